@@ -1,0 +1,239 @@
+// Package mesh carries authenticated, encrypted messages between validators.
+//
+// A Mesh is one listening port. Connections are one-way: a validator dials
+// every peer and sends only on what it dialled, so trouble on the way into one
+// validator leaves its outgoing traffic alone. Each connection is TLS 1.3 with
+// both ends' keys pinned and the chain's id bound into the handshake.
+//
+// Delivery is best effort. The messages that one peer does receive arrive whole,
+// once and in the order sent; those sent while its link is down or backed up
+// are lost, and repairing that is left to the protocol above.
+package mesh
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// MaxMessage is the size in bytes of the largest message.
+const MaxMessage = 32 << 20
+
+// tendInterval paces the one timer that looks after all of a mesh's connections.
+const tendInterval = 250 * time.Millisecond
+
+// Kind says which handler a message is for.
+type Kind byte
+
+// Config describes one validator's place in a mesh.
+type Config struct {
+	Self      int                 // this validator's number
+	Key       ed25519.PrivateKey  // the private half of Keys[Self]
+	Keys      []ed25519.PublicKey // every validator's key, by number
+	ChainID   string              // peers that name another are refused
+	Listen    string              // the host:port to bind
+	Listener  net.Listener        // optional: a port already bound, used instead of Listen
+	Addresses []string            // where to dial each validator, by number; an empty one is not dialled
+	Logger    *slog.Logger        // optional
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.Self < 0 || c.Self >= len(c.Keys):
+		return fmt.Errorf("validator %d is not one of the %d in the set", c.Self, len(c.Keys))
+	case len(c.Addresses) != len(c.Keys):
+		return fmt.Errorf("%d addresses for %d validators", len(c.Addresses), len(c.Keys))
+	case len(c.Key) != ed25519.PrivateKeySize || !c.Keys[c.Self].Equal(c.Key.Public()):
+		return fmt.Errorf("the private key is not validator %d's", c.Self)
+	}
+	return nil
+}
+
+// Stats counts a mesh's traffic since it started. Bytes include framing but not TLS.
+type Stats struct {
+	BytesSent, BytesReceived uint64
+	Dropped                  uint64 // messages refused because a link was down or backed up
+}
+
+// A Mesh connects one validator to all the others. Apart from Handle, its
+// methods may be called from any goroutine.
+type Mesh struct {
+	identity *identity
+	listener net.Listener
+	log      *slog.Logger
+	handlers [256]func(from int, msg []byte)
+	links    []*link  // outgoing, by peer; nil for Self
+	inlets   []*inlet // incoming, by peer; nil for Self
+	lobby    lobby
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	sent, received, dropped atomic.Uint64
+}
+
+// Listen binds the mesh's port. Nothing is sent or received until Start.
+func Listen(cfg Config) (*Mesh, error) {
+	if err := cfg.validate(); err != nil {
+		return nil, fmt.Errorf("mesh: %w", err)
+	}
+	id, err := newIdentity(cfg)
+	if err != nil {
+		return nil, fmt.Errorf("mesh: %w", err)
+	}
+	m := &Mesh{
+		identity: id,
+		listener: cfg.Listener,
+		log:      cfg.Logger,
+		links:    make([]*link, len(cfg.Keys)),
+		inlets:   make([]*inlet, len(cfg.Keys)),
+		lobby:    lobby{limit: lobbySeatsPerPeer * len(cfg.Keys)},
+	}
+	if m.listener == nil {
+		if m.listener, err = net.Listen("tcp", cfg.Listen); err != nil {
+			return nil, fmt.Errorf("mesh: %w", err)
+		}
+	}
+	if m.log == nil {
+		m.log = slog.New(slog.DiscardHandler)
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	for peer, address := range cfg.Addresses {
+		if peer != cfg.Self {
+			m.links[peer] = &link{mesh: m, peer: peer, address: address}
+			m.inlets[peer] = newInlet(m, peer)
+		}
+	}
+	return m, nil
+}
+
+// Addr is the address that the mesh listens on.
+func (m *Mesh) Addr() net.Addr { return m.listener.Addr() }
+
+// Handle names the handler for one kind of message, and must be called before
+// Start. Messages of a kind with no handler are ignored.
+//
+// A handler owns msg. It runs on the goroutine that reads from that peer, so
+// calls for one peer never overlap, and a slow call holds up that peer alone.
+func (m *Mesh) Handle(kind Kind, handler func(from int, msg []byte)) {
+	m.handlers[kind] = handler
+}
+
+// Start begins accepting and dialling, and keeps at it until Close.
+func (m *Mesh) Start() {
+	m.running.Go(m.accept)
+	m.running.Go(m.tend)
+}
+
+// Send queues msg for one peer and never blocks. It reports false if the message
+// was dropped because the peer's link is down or backed up, msg is longer than
+// MaxMessage, or to is not a peer. The caller must not change msg afterwards.
+func (m *Mesh) Send(to int, kind Kind, msg []byte) bool {
+	if !m.isPeer(to) {
+		return false
+	}
+	if s := m.links[to].current.Load(); s != nil && len(msg) <= MaxMessage && s.enqueue(kind, msg) {
+		return true
+	}
+	m.dropped.Add(1)
+	return false
+}
+
+// Broadcast sends msg to every peer. The queues share msg rather than copy it.
+func (m *Mesh) Broadcast(kind Kind, msg []byte) {
+	for peer := range m.links {
+		m.Send(peer, kind, msg)
+	}
+}
+
+// Connected reports whether peer has, in the last two seconds, acknowledged
+// receiving something from this validator.
+func (m *Mesh) Connected(peer int) bool {
+	if !m.isPeer(peer) {
+		return false
+	}
+	s := m.links[peer].current.Load()
+	return s != nil && s.confirmed.Load() && !s.suspect(time.Now())
+}
+
+// Queued is the number of bytes that wait to be written to peer.
+func (m *Mesh) Queued(peer int) int {
+	if !m.isPeer(peer) {
+		return 0
+	}
+	if s := m.links[peer].current.Load(); s != nil {
+		return int(s.queued.Load())
+	}
+	return 0
+}
+
+// LastHeard is when anything last arrived from peer, or the zero time. A live
+// peer is heard from more than once a second, even when it has nothing to say.
+func (m *Mesh) LastHeard(peer int) time.Time {
+	if !m.isPeer(peer) {
+		return time.Time{}
+	}
+	return m.inlets[peer].heard.get()
+}
+
+// Stats returns the traffic counters.
+func (m *Mesh) Stats() Stats {
+	return Stats{BytesSent: m.sent.Load(), BytesReceived: m.received.Load(), Dropped: m.dropped.Load()}
+}
+
+// Close drops every connection and waits for running handlers to return.
+func (m *Mesh) Close() error {
+	m.cancel()
+	err := m.listener.Close()
+	m.running.Wait()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+func (m *Mesh) isPeer(peer int) bool {
+	return peer >= 0 && peer < len(m.links) && m.links[peer] != nil
+}
+
+// tend does all timed work from one ticker, so that an idle mesh wakes four
+// times a second however many peers it has.
+func (m *Mesh) tend() {
+	ticker := time.NewTicker(tendInterval)
+	defer ticker.Stop()
+	for {
+		now := time.Now()
+		for peer, l := range m.links {
+			if l != nil {
+				l.tend(now)
+				m.inlets[peer].tend(now)
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}
+
+// An instant is a reading of the monotonic clock that goroutines can share.
+type instant struct{ sinceOrigin atomic.Int64 }
+
+var clockOrigin = time.Now().Add(-time.Second) // so that no reading is zero
+
+func (i *instant) set(t time.Time) { i.sinceOrigin.Store(int64(t.Sub(clockOrigin))) }
+
+func (i *instant) get() time.Time {
+	if d := i.sinceOrigin.Load(); d != 0 {
+		return clockOrigin.Add(time.Duration(d))
+	}
+	return time.Time{}
+}
