@@ -1,0 +1,117 @@
+package workload
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// FaultKind is the kind key of a [[fault]].
+type FaultKind string
+
+// The kinds of fault.
+const (
+	Crash       FaultKind = "crash"
+	PowerLoss   FaultKind = "power_loss"
+	Wipe        FaultKind = "wipe"
+	Pause       FaultKind = "pause"
+	Partition   FaultKind = "partition"
+	GossipDelay FaultKind = "gossip_delay"
+	GossipCut   FaultKind = "gossip_cut"
+	Lie         FaultKind = "lie"
+)
+
+var behaviours = []string{
+	"invent_fill", "overfill", "fill_dead", "overdraw", "break_priority", "ignore_cancels", "censor", "empty",
+	"slow", "withhold", "equivocate", "vote_all", "vote_none", "drop_orders", "junk_gossip", "false_report",
+}
+
+// Fault is one [[fault]] of the file.
+type Fault struct {
+	Kind         FaultKind
+	At, Duration time.Duration
+	// From and To bound the fault's positions in the fault order, To excluded.
+	// They are equal for an empty slice, which a run must skip and report.
+	From, To   int
+	Delay      time.Duration // of GossipDelay, and of a Lie that is slow
+	Behaviours []string      // of a Lie, by their names in the file
+}
+
+// End is the instant at which the fault is lifted. It may be after the run.
+func (f Fault) End() time.Duration { return f.At + f.Duration }
+
+// Slice picks the fault's validators from the result of Workload.FaultOrder.
+func (f Fault) Slice(order []int) []int { return slices.Clone(order[f.From:f.To]) }
+
+// FaultOrder is the list of validators that faults cut their slices from. proposers
+// lists every validator in the order they are due to propose at time 0; it is nil if
+// that cannot be known.
+func (w *Workload) FaultOrder(proposers []int) []int {
+	order := w.random("fault order").Perm(w.Network.Validators)
+	switch w.Network.FaultOrder {
+	case "proposer":
+		if len(proposers) == len(order) {
+			return slices.Clone(proposers)
+		}
+	case "region":
+		region := w.Network.RegionOf
+		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(region[a], region[b]) })
+	case "busiest":
+		accounts := make([]int, len(order))
+		for _, a := range w.Traders() {
+			accounts[a.Validators[0]]++
+		}
+		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(accounts[b], accounts[a]) })
+	}
+	return order
+}
+
+// Touched reports, for each validator, whether any fault acts on it during the phase.
+func (w *Workload) Touched(p Phase, order []int) []bool {
+	touched := make([]bool, w.Network.Validators)
+	for _, f := range w.Faults {
+		if f.At < p.End() && p.Start < f.End() {
+			for _, v := range f.Slice(order) {
+				touched[v] = true
+			}
+		}
+	}
+	return touched
+}
+
+func (w *Workload) readFault(t *table) Fault {
+	defer t.done()
+	t.require("kind", "duration_s")
+	f := Fault{
+		Kind: FaultKind(t.choice("kind", "",
+			"crash", "power_loss", "wipe", "pause", "partition", "gossip_delay", "gossip_cut", "lie")),
+		At:       w.readStart(t),
+		Duration: t.duration("duration_s", 0, length),
+	}
+	f.From, f.To = w.readSlice(t)
+	switch f.Kind {
+	case GossipDelay:
+		f.Delay = t.duration("delay_ms", 3*time.Second, nonNegative)
+	case Lie:
+		f.Delay = t.duration("delay_ms", 800*time.Millisecond, nonNegative)
+		f.Behaviours = list(t, "behaviours", nil, func(v any) string { return t.toChoice("behaviours", v, behaviours) })
+		if len(f.Behaviours) == 0 {
+			t.fail("behaviours", "at least one is required")
+		}
+	}
+	return f
+}
+
+func (w *Workload) readSlice(t *table) (from, to int) {
+	if t.has("of_f") == t.has("of_n") {
+		t.fail("of_f", "give exactly one of of_f and of_n")
+	}
+	// A share of f may pass 1: that is how a file asks for more faults than are tolerated.
+	ofF, ofN := t.span("of_f", Range{}, nonNegative), t.span("of_n", Range{}, fraction)
+	f, n := float64(w.Network.F()), float64(w.Network.Validators)
+	from, to = floor(ofF.Low*f)+floor(ofN.Low*n), floor(ofF.High*f)+floor(ofN.High*n)
+	if to > w.Network.Validators {
+		t.fail("of_f", "reaches past the last of %d validators", w.Network.Validators)
+	}
+	return from, to
+}
