@@ -1,0 +1,163 @@
+package block
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Bounds on a block. A body within the counts is within MaxBytes, so no input
+// can make a block too large to propose.
+const (
+	MaxMatches = 16384
+	MaxActions = 2048
+	MaxBytes   = 32 << 20
+)
+
+// Body is all that the ledger needs to apply a block, in the order applied.
+type Body struct {
+	Cut     Cut
+	Reports []Report           // by validator, at most one each
+	Impacts []Impact           // by market, at most one each
+	Actions []envelope.Excerpt // the account actions that succeeded
+	Orders  []envelope.Excerpt // the orders behind Matches, each once, in order of first use
+	Matches []Match
+}
+
+// Append encodes y.
+func (y *Body) Append(b []byte) []byte {
+	b = wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts)
+	return wire.AppendList(wire.AppendList(wire.AppendList(b, y.Actions), y.Orders), y.Matches)
+}
+
+// Read decodes y.
+func (y *Body) Read(r *wire.Reader) {
+	y.Cut = wire.List[Tip](r, genesis.MaxValidators)
+	y.Reports = wire.List[Report](r, genesis.MaxValidators)
+	y.Impacts = wire.List[Impact](r, genesis.MaxMarkets)
+	y.Actions = wire.List[envelope.Excerpt](r, MaxActions)
+	y.Orders = wire.List[envelope.Excerpt](r, 2*MaxMatches)
+	y.Matches = wire.List[Match](r, MaxMatches)
+}
+
+// Cut says how far a block reads into each lane: one Tip for each validator.
+type Cut []Tip
+
+// Tip names a batch of a lane, and by its hash all before it. The zero Tip is
+// the start of the lane.
+type Tip struct {
+	Incarnation uint64 // rises when the origin restarts
+	Number      uint64 // from 1 in each incarnation
+	Hash        unit.Hash
+}
+
+// Before reports whether t comes earlier in its lane than u.
+func (t Tip) Before(u Tip) bool {
+	return t.Incarnation < u.Incarnation || (t.Incarnation == u.Incarnation && t.Number < u.Number)
+}
+
+// Append encodes t.
+func (t *Tip) Append(b []byte) []byte {
+	return append(wire.AppendUint(wire.AppendUint(b, t.Incarnation), t.Number), t.Hash[:]...)
+}
+
+// Read decodes t.
+func (t *Tip) Read(r *wire.Reader) {
+	t.Incarnation, t.Number = wire.Uint[uint64](r), wire.Uint[uint64](r)
+	r.Fill(t.Hash[:])
+}
+
+// Report is one validator's signed view of the index prices.
+type Report struct {
+	Validator unit.Validator
+	Time      unit.Time
+	Prices    []unit.Ticks // by market; 0 where it has none
+	Signature signature.Signature
+}
+
+// Message is what the validator signs.
+func (p *Report) Message(chainID string) []byte {
+	return signature.Message("halyard/report", chainID, p.appendContent(nil))
+}
+
+func (p *Report) appendContent(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendInt(wire.AppendUint(b, p.Validator), p.Time), uint64(len(p.Prices)))
+	for _, price := range p.Prices {
+		b = wire.AppendInt(b, price)
+	}
+	return b
+}
+
+// Append encodes p.
+func (p *Report) Append(b []byte) []byte { return append(p.appendContent(b), p.Signature[:]...) }
+
+// Read decodes p.
+func (p *Report) Read(r *wire.Reader) {
+	p.Validator, p.Time = wire.Uint[unit.Validator](r), wire.Int[unit.Time](r)
+	p.Prices = make([]unit.Ticks, r.Count(genesis.MaxMarkets))
+	for i := range p.Prices {
+		p.Prices[i] = wire.Int[unit.Ticks](r)
+	}
+	r.Fill(p.Signature[:])
+}
+
+// Impact is the prices at which a standard order would sell into and buy from
+// a market's book, or 0 where the book is too thin. Funding is drawn from them.
+type Impact struct {
+	Market   unit.Market
+	Bid, Ask unit.Ticks
+}
+
+// Append encodes m.
+func (m *Impact) Append(b []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendUint(b, m.Market), m.Bid), m.Ask)
+}
+
+// Read decodes m.
+func (m *Impact) Read(r *wire.Reader) {
+	m.Market, m.Bid, m.Ask = wire.Uint[unit.Market](r), wire.Int[unit.Ticks](r), wire.Int[unit.Ticks](r)
+}
+
+// Match is a fill as a block carries it: just enough for the ledger to work
+// out the rest. Its price is the maker's, or for deleveraging the ledger's.
+type Match struct {
+	Kind FillKind
+	Size unit.Lots
+
+	Maker        uint32       // Trade, Liquidation: index in Body.Orders
+	Taker        uint32       // Trade: the same
+	Account      unit.Address // Liquidation, Deleverage: whose position is being closed
+	Counterparty unit.Address // Deleverage: who takes it over
+	Market       unit.Market  // Deleverage
+}
+
+// Append encodes m.
+func (m *Match) Append(b []byte) []byte {
+	b = wire.AppendInt(wire.AppendUint(b, m.Kind), m.Size)
+	switch m.Kind {
+	case Trade:
+		return wire.AppendUint(wire.AppendUint(b, m.Maker), m.Taker)
+	case Liquidation:
+		return append(wire.AppendUint(b, m.Maker), m.Account[:]...)
+	default:
+		return wire.AppendUint(append(append(b, m.Account[:]...), m.Counterparty[:]...), m.Market)
+	}
+}
+
+// Read decodes m.
+func (m *Match) Read(r *wire.Reader) {
+	m.Kind, m.Size = wire.UpTo(r, Deleverage), wire.Int[unit.Lots](r)
+	switch m.Kind {
+	case Trade:
+		m.Maker, m.Taker = wire.Uint[uint32](r), wire.Uint[uint32](r)
+	case Liquidation:
+		m.Maker = wire.Uint[uint32](r)
+		r.Fill(m.Account[:])
+	default:
+		r.Fill(m.Account[:])
+		r.Fill(m.Counterparty[:])
+		m.Market = wire.Uint[unit.Market](r)
+	}
+}

@@ -1,0 +1,81 @@
+package block
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// FillKind says how a fill came about.
+type FillKind uint8
+
+// The kinds of fill.
+const (
+	Trade       FillKind = iota // two orders met
+	Liquidation                 // the taker was liquidated into a resting order
+	Deleverage                  // the taker's position was closed against the maker's, with no order
+)
+
+func (k FillKind) String() string { return name(k, "trade", "liquidation", "deleverage") }
+
+// Fill is one trade, as traders see it. Its sequence is its index in its
+// block's fills.
+type Fill struct {
+	Kind         FillKind
+	Market       unit.Market
+	TakerSide    unit.Side
+	Price        unit.Ticks
+	Size         unit.Lots
+	Maker, Taker Party
+}
+
+// Party is one side of a fill.
+type Party struct {
+	Account unit.Address
+	Order   unit.ID     // 0 if it traded without an order
+	Fee     unit.Micros // negative if it was paid
+}
+
+// Append encodes f.
+func (f *Fill) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, f.Kind), f.Market), f.TakerSide)
+	b = wire.AppendInt(wire.AppendInt(b, f.Price), f.Size)
+	for _, p := range []*Party{&f.Maker, &f.Taker} {
+		b = wire.AppendInt(wire.AppendUint(append(b, p.Account[:]...), p.Order), p.Fee)
+	}
+	return b
+}
+
+// Read decodes f.
+func (f *Fill) Read(r *wire.Reader) {
+	f.Kind, f.Market, f.TakerSide = wire.UpTo(r, Deleverage), wire.Uint[unit.Market](r), wire.UpTo(r, unit.Sell)
+	f.Price, f.Size = wire.Int[unit.Ticks](r), wire.Int[unit.Lots](r)
+	for _, p := range []*Party{&f.Maker, &f.Taker} {
+		r.Fill(p.Account[:])
+		p.Order, p.Fee = wire.Uint[unit.ID](r), wire.Int[unit.Micros](r)
+	}
+}
+
+// Withdrawal is money that has left the ledger. With its proof, it is the
+// receipt on which a custodian pays.
+type Withdrawal struct {
+	Number      uint64 // counts all withdrawals from 1, so that none is paid twice
+	Account     unit.Address
+	ID          unit.ID
+	Amount      unit.Micros
+	Destination string
+}
+
+// Append encodes w.
+func (w *Withdrawal) Append(b []byte) []byte {
+	b = wire.AppendUint(append(wire.AppendUint(b, w.Number), w.Account[:]...), w.ID)
+	return wire.AppendBytes(wire.AppendInt(b, w.Amount), w.Destination)
+}
+
+// Read decodes w.
+func (w *Withdrawal) Read(r *wire.Reader) {
+	w.Number = wire.Uint[uint64](r)
+	r.Fill(w.Account[:])
+	w.ID, w.Amount = wire.Uint[unit.ID](r), wire.Int[unit.Micros](r)
+	w.Destination = string(r.Bytes(envelope.MaxDestinationLen))
+}

@@ -1,0 +1,114 @@
+package block
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Status is what became of an order or of another action.
+type Status uint8
+
+// An order may be Armed and then Resting, and ends at most once. Any other
+// action is Done or Refused, except that a cancel of one order that succeeds
+// shows only as that order's Cancelled.
+const (
+	Resting Status = iota // on the book
+	Armed                 // waiting for its trigger
+
+	Filled    // in full
+	Cancelled // by its owner: a cancel, a replacement or the dead-man switch
+	Expired   // at its expiry height
+	Dropped   // by the rule that Reason names, on arrival or later
+
+	Done
+	Refused
+)
+
+// Ends reports whether an order with this status can never fill again.
+func (s Status) Ends() bool { return s >= Filled && s <= Dropped }
+
+func (s Status) String() string {
+	return name(s, "resting", "armed", "filled", "cancelled", "expired", "dropped", "done", "refused")
+}
+
+func name[N ~uint8](n N, names ...string) string {
+	if int(n) < len(names) {
+		return names[n]
+	}
+	return fmt.Sprintf("unknown_%d", uint8(n))
+}
+
+// Outcome is a committed fact about one order or action.
+type Outcome struct {
+	ID       unit.ID
+	Filled   unit.Lots // of the order, in its whole life so far
+	ClientID unit.ClientID
+	Status   Status
+	Reason   refusal.Code
+}
+
+// Append encodes o.
+func (o *Outcome) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, o.ID), o.Status), o.Reason)
+	named := o.ClientID != unit.ClientID{}
+	b = wire.AppendBool(wire.AppendInt(b, o.Filled), named)
+	if named {
+		b = append(b, o.ClientID[:]...)
+	}
+	return b
+}
+
+// Read decodes o.
+func (o *Outcome) Read(r *wire.Reader) {
+	o.ID, o.Status, o.Reason = wire.Uint[unit.ID](r), wire.UpTo(r, Refused), wire.Uint[refusal.Code](r)
+	if o.Filled = wire.Int[unit.Lots](r); r.Bool() {
+		if r.Fill(o.ClientID[:]); o.ClientID == (unit.ClientID{}) {
+			r.Fail("client id is zero")
+		}
+	}
+}
+
+// Statement is all the outcomes of one account in one block, in the order
+// they happened. A block's statements are sorted by account. Proving them an
+// account at a time costs a tenth of the hashing, and shows that none is left out.
+type Statement struct {
+	Account  unit.Address
+	First    uint32 // the sequence of Outcomes[0] among the block's outcomes
+	Outcomes []Outcome
+}
+
+// Append encodes s.
+func (s *Statement) Append(b []byte) []byte {
+	return wire.AppendList(wire.AppendUint(append(b, s.Account[:]...), s.First), s.Outcomes)
+}
+
+// Read decodes s.
+func (s *Statement) Read(r *wire.Reader) {
+	r.Fill(s.Account[:])
+	s.First = wire.Uint[uint32](r)
+	s.Outcomes = wire.List[Outcome](r, math.MaxInt32)
+}
+
+// Level is the size resting at one price. In a block's depth changes, which
+// are sorted by market, side and price, a size of 0 removes the level.
+type Level struct {
+	Market unit.Market
+	Side   unit.Side
+	Price  unit.Ticks
+	Size   unit.Lots
+}
+
+// Append encodes l.
+func (l *Level) Append(b []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendUint(wire.AppendUint(b, l.Market), l.Side), l.Price), l.Size)
+}
+
+// Read decodes l.
+func (l *Level) Read(r *wire.Reader) {
+	l.Market, l.Side = wire.Uint[unit.Market](r), wire.UpTo(r, unit.Sell)
+	l.Price, l.Size = wire.Int[unit.Ticks](r), wire.Int[unit.Lots](r)
+}

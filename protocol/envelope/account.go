@@ -1,0 +1,108 @@
+package envelope
+
+import (
+	"math"
+
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Bounds on an account action.
+const (
+	MaxAttestations   = 16
+	MaxDestinationLen = 128
+)
+
+// AccountAction holds the arguments of an account action; see Kind.
+type AccountAction struct {
+	Number       uint64
+	Address      unit.Address
+	Amount       unit.Micros
+	Attestations []Attestation
+	Destination  string // where a custodian should pay; it means nothing to Halyard
+	Until        unit.Time
+	Market       unit.Market
+	Leverage     uint16
+	Isolated     bool
+}
+
+// Attestation is a custodian's signature of a DepositMessage.
+type Attestation struct {
+	Custodian uint8 // index in genesis
+	Signature signature.Signature
+}
+
+// DepositMessage is what custodians sign to credit their deposit of that
+// number. Anyone may then send it, in an envelope of their own.
+func DepositMessage(chainID string, number uint64, to unit.Address, amount unit.Micros) []byte {
+	content := wire.AppendInt(append(wire.AppendUint(nil, number), to[:]...), amount)
+	return signature.Message("halyard/deposit", chainID, content)
+}
+
+// Append encodes a.
+func (a *Attestation) Append(b []byte) []byte {
+	return append(wire.AppendUint(b, a.Custodian), a.Signature[:]...)
+}
+
+// Read decodes a.
+func (a *Attestation) Read(r *wire.Reader) {
+	a.Custodian = wire.Uint[uint8](r)
+	r.Fill(a.Signature[:])
+}
+
+func (a *AccountAction) append(b []byte, kind Kind) []byte {
+	switch kind {
+	case Deposit:
+		b = append(wire.AppendUint(b, a.Number), a.Address[:]...)
+		b = wire.AppendList(wire.AppendInt(b, a.Amount), a.Attestations)
+	case Withdraw:
+		b = wire.AppendBytes(wire.AppendInt(b, a.Amount), a.Destination)
+	case Transfer:
+		b = wire.AppendInt(append(b, a.Address[:]...), a.Amount)
+	case OpenSubaccount:
+		b = wire.AppendInt(wire.AppendUint(b, a.Number), a.Amount)
+	case GrantKey:
+		b = wire.AppendInt(append(b, a.Address[:]...), a.Until)
+	case RevokeKey:
+		b = append(b, a.Address[:]...)
+	case SetLeverage:
+		b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, a.Market), a.Leverage), a.Isolated)
+	case MoveMargin:
+		b = wire.AppendInt(wire.AppendUint(b, a.Market), a.Amount)
+	}
+	return b
+}
+
+func (a *AccountAction) read(r *wire.Reader, kind Kind) {
+	switch kind {
+	case Deposit:
+		a.Number = wire.Uint[uint64](r)
+		r.Fill(a.Address[:])
+		a.Amount = wire.Int[unit.Micros](r)
+		a.Attestations = wire.List[Attestation](r, MaxAttestations)
+	case Withdraw:
+		a.Amount = wire.Int[unit.Micros](r)
+		a.Destination = string(r.Bytes(MaxDestinationLen))
+	case Transfer:
+		r.Fill(a.Address[:])
+		a.Amount = wire.Int[unit.Micros](r)
+	case OpenSubaccount:
+		a.Number = wire.UpTo[uint64](r, math.MaxUint16)
+		a.Amount = wire.Int[unit.Micros](r)
+	case GrantKey:
+		r.Fill(a.Address[:])
+		a.Until = wire.Int[unit.Time](r)
+	case RevokeKey:
+		r.Fill(a.Address[:])
+	case SetLeverage:
+		a.Market = wire.Uint[unit.Market](r)
+		a.Leverage = wire.Uint[uint16](r)
+		a.Isolated = r.Bool()
+	case MoveMargin:
+		a.Market = wire.Uint[unit.Market](r)
+		a.Amount = wire.Int[unit.Micros](r)
+	default:
+		r.Fail("unknown action %d", kind)
+	}
+}

@@ -1,0 +1,91 @@
+package envelope
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Kind says what an action does.
+type Kind uint8
+
+// Actions on the book, which never enter a block unless they fill.
+const (
+	Place            Kind = iota + 1 // Order
+	Cancel                           // the order Target
+	CancelByClientID                 // earlier orders with Order.ClientID
+	CancelMarket                     // earlier orders in Order.Market
+	CancelAll                        // all earlier orders
+	CancelAfter                      // the dead-man switch: all orders from before Deadline, at Deadline; 0 disarms
+)
+
+// Account actions, which enter a block when they succeed. Each names the
+// fields of AccountAction that it uses.
+const (
+	Deposit        Kind = iota + 16 // Number, Address, Amount, Attestations
+	Withdraw                        // Amount, Destination
+	Transfer                        // Address, Amount
+	OpenSubaccount                  // Number, Amount
+	GrantKey                        // Address (of the key), Until
+	RevokeKey                       // Address (of the key)
+	SetLeverage                     // Market, Leverage, Isolated
+	MoveMargin                      // Market, Amount (into the isolated position; out if negative)
+)
+
+// IsCancel reports whether k can only remove orders.
+func (k Kind) IsCancel() bool { return k >= Cancel && k <= CancelAfter }
+
+// IsAccount reports whether k is an account action.
+func (k Kind) IsAccount() bool { return k >= Deposit && k <= MoveMargin }
+
+// Action is one instruction. Only the fields that its Kind names are signed.
+// It is one flat struct because 120,000 are decoded every second.
+type Action struct {
+	Kind     Kind
+	Order    Order
+	Target   unit.ID
+	Deadline unit.Time
+	Account  *AccountAction // set if Kind.IsAccount
+}
+
+// Append encodes a.
+func (a *Action) Append(b []byte) []byte {
+	b = wire.AppendUint(b, a.Kind)
+	switch a.Kind {
+	case Place:
+		return a.Order.append(b)
+	case Cancel:
+		return wire.AppendUint(b, a.Target)
+	case CancelByClientID:
+		return append(b, a.Order.ClientID[:]...)
+	case CancelMarket:
+		return wire.AppendUint(b, a.Order.Market)
+	case CancelAll:
+		return b
+	case CancelAfter:
+		return wire.AppendInt(b, a.Deadline)
+	}
+	if a.Account == nil {
+		return b // not a valid action, which Read will say
+	}
+	return a.Account.append(b, a.Kind)
+}
+
+// Read decodes a.
+func (a *Action) Read(r *wire.Reader) {
+	switch a.Kind = wire.Uint[Kind](r); a.Kind {
+	case Place:
+		a.Order.read(r)
+	case Cancel:
+		a.Target = wire.UpTo(r, unit.MaxID)
+	case CancelByClientID:
+		a.Order.ClientID = readClientID(r)
+	case CancelMarket:
+		a.Order.Market = wire.Uint[unit.Market](r)
+	case CancelAll:
+	case CancelAfter:
+		a.Deadline = wire.Int[unit.Time](r)
+	default:
+		a.Account = new(AccountAction)
+		a.Account.read(r, a.Kind)
+	}
+}

@@ -1,0 +1,180 @@
+// Package envelope is what a trader signs: one or more actions of one account
+// under one signature.
+//
+// The signature covers the Merkle root of the actions. So a fill can carry
+// its order as an Excerpt, which proves it without revealing its siblings.
+//
+// Decoding checks form alone. Signatures are checked through a
+// signature.Batch; whether the signer may act for the account is the ledger's
+// to say.
+package envelope
+
+import (
+	"crypto/ed25519"
+
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Bounds on an envelope.
+const (
+	MaxActions = 128
+	MaxBytes   = 16 << 10
+)
+
+// An envelope's first byte names its signing scheme and layout.
+const (
+	ed25519Own       = 1 // the account is the key's own, and is left out
+	ed25519Delegated = 2 // the key signs for another account
+)
+
+// Seal is the part of an envelope that says who signed it. All that depends
+// on the signing scheme is in its methods.
+type Seal struct {
+	Key       unit.Key
+	Signer    unit.Address // Key's address
+	Account   unit.Address // whose actions these are
+	Nonce     unit.ID      // the first action's ID; the others count up from it
+	Count     uint8        // of actions, from 1 to MaxActions
+	Signature signature.Signature
+}
+
+// Message is what the key signs, given the root of the actions.
+func (s *Seal) Message(chainID string, root unit.Hash) []byte {
+	var stack [64]byte
+	content := wire.AppendUint(wire.AppendUint(append(stack[:0], s.Account[:]...), s.Nonce), s.Count)
+	return signature.Message("halyard/envelope", chainID, append(content, root[:]...))
+}
+
+func (s *Seal) append(b []byte) []byte {
+	if s.Account == s.Signer {
+		b = append(append(b, ed25519Own), s.Key[:]...)
+	} else {
+		b = append(append(append(b, ed25519Delegated), s.Key[:]...), s.Account[:]...)
+	}
+	return append(wire.AppendUint(wire.AppendUint(b, s.Nonce), s.Count), s.Signature[:]...)
+}
+
+func (s *Seal) read(r *wire.Reader) {
+	form := wire.Uint[uint8](r)
+	r.Fill(s.Key[:])
+	s.Signer = s.Key.Address()
+	switch form {
+	case ed25519Own:
+		s.Account = s.Signer
+	case ed25519Delegated:
+		if r.Fill(s.Account[:]); s.Account == s.Signer {
+			r.Fail("the key's own account is spelled out")
+		}
+	default:
+		r.Fail("unknown envelope form %d", form)
+	}
+	s.Nonce = wire.UpTo(r, unit.MaxID-MaxActions)
+	if s.Count = wire.UpTo[uint8](r, MaxActions); s.Count == 0 {
+		r.Fail("no actions")
+	}
+	r.Fill(s.Signature[:])
+}
+
+// Envelope is a decoded envelope. It is immutable.
+type Envelope struct {
+	Seal
+	Actions []Action
+	Tree    merkle.Tree // of Actions
+	Raw     []byte      // its encoding
+}
+
+// Sign makes an envelope. It uses up the IDs from nonce to nonce+len(actions)-1.
+func Sign(chainID string, key ed25519.PrivateKey, account unit.Address, nonce unit.ID, actions ...Action) (*Envelope, error) {
+	if len(actions) > MaxActions {
+		return nil, refusal.Errorf(refusal.TooLarge, "%d actions in one envelope; send at most %d", len(actions), MaxActions)
+	}
+	public := signature.KeyOf(key)
+	seal := Seal{Key: public, Signer: public.Address(), Account: account, Nonce: nonce, Count: uint8(len(actions))}
+	seal.Signature = signature.Sign(key, seal.Message(chainID, merkle.Of(actions).Root()))
+	raw := seal.append(make([]byte, 0, 128+24*len(actions)))
+	for i := range actions {
+		raw = actions[i].Append(raw)
+	}
+	return Decode(raw)
+}
+
+// Decode reads an envelope, which keeps raw. Its errors are refusals.
+func Decode(raw []byte) (*Envelope, error) {
+	if len(raw) > MaxBytes {
+		return nil, refusal.Errorf(refusal.TooLarge, "envelope of %d bytes; send at most %d", len(raw), MaxBytes)
+	}
+	e, r := &Envelope{Raw: raw}, wire.NewReader(raw)
+	e.Seal.read(r)
+	e.Actions = make([]Action, min(int(e.Count), len(r.Rest())))
+	if len(e.Actions) < int(e.Count) {
+		r.Fail("cut short")
+	}
+	e.Tree = merkle.Build(len(e.Actions), func(i int) unit.Hash {
+		before := r.Rest()
+		e.Actions[i].Read(r)
+		return merkle.Leaf(before[:len(before)-len(r.Rest())])
+	})
+	if err := r.Close(); err != nil {
+		return nil, refusal.Errorf(refusal.Malformed, "envelope is %v", err)
+	}
+	return e, nil
+}
+
+// ID is that of action i.
+func (e *Envelope) ID(i int) unit.ID { return e.Nonce + unit.ID(i) }
+
+// Enlist adds the envelope's one signature to a batch.
+func (e *Envelope) Enlist(batch *signature.Batch, chainID string) {
+	batch.Add(e.Key, e.Message(chainID, e.Tree.Root()), e.Signature)
+}
+
+// Excerpt proves action i.
+func (e *Envelope) Excerpt(i int) Excerpt {
+	return Excerpt{Seal: e.Seal, Index: uint8(i), Action: e.Actions[i], Path: e.Tree.AppendPath(nil, i)}
+}
+
+// Excerpt is one action with the proof that it was signed.
+type Excerpt struct {
+	Seal
+	Index  uint8
+	Action Action
+	Path   []unit.Hash
+}
+
+// ID is that of the action.
+func (x *Excerpt) ID() unit.ID { return x.Nonce + unit.ID(x.Index) }
+
+// Enlist adds the excerpt's one signature to a batch. A wrong path gives a
+// root that nobody signed, and so fails as a bad signature.
+func (x *Excerpt) Enlist(batch *signature.Batch, chainID string) {
+	var stack [128]byte
+	root, _ := merkle.Climb(merkle.Leaf(x.Action.Append(stack[:0])), int(x.Index), int(x.Count), x.Path)
+	batch.Add(x.Key, x.Message(chainID, root), x.Signature)
+}
+
+// Append encodes x.
+func (x *Excerpt) Append(b []byte) []byte {
+	b = x.Action.Append(wire.AppendUint(x.Seal.append(b), x.Index))
+	for i := range x.Path {
+		b = append(b, x.Path[i][:]...)
+	}
+	return b
+}
+
+// Read decodes x.
+func (x *Excerpt) Read(r *wire.Reader) {
+	x.Seal.read(r)
+	if x.Index = wire.Uint[uint8](r); x.Index >= x.Count {
+		r.Fail("action %d of %d", x.Index, x.Count)
+	}
+	x.Action.Read(r)
+	for range merkle.PathLen(int(x.Index), int(x.Count)) {
+		var sibling unit.Hash
+		r.Fill(sibling[:])
+		x.Path = append(x.Path, sibling)
+	}
+}

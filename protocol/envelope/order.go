@@ -1,0 +1,122 @@
+package envelope
+
+import (
+	"math"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// TimeInForce says what becomes of an order when it meets the book.
+type TimeInForce uint8
+
+// The times in force. A market order is an IOC priced at its slippage bound.
+const (
+	Limit    TimeInForce = iota // trade what crosses, and rest the remainder
+	PostOnly                    // rest, or be rejected if any of it would trade
+	IOC                         // trade what crosses, and drop the remainder
+	FOK                         // trade in full, or not at all
+)
+
+// Rests reports whether such an order may stay on the book.
+func (t TimeInForce) Rests() bool { return t <= PostOnly }
+
+// Trigger keeps an order out of the book until the index reaches a price.
+type Trigger uint8
+
+// The triggers.
+const (
+	NoTrigger  Trigger = iota
+	Stop               // a buy at or above the trigger price, a sell at or below
+	TakeProfit         // a buy at or below the trigger price, a sell at or above
+)
+
+// Order is what a trader signs to trade.
+type Order struct {
+	Market       unit.Market
+	Side         unit.Side
+	TimeInForce  TimeInForce
+	ReduceOnly   bool
+	Trigger      Trigger
+	Price        unit.Ticks // the worst at which it may trade
+	Size         unit.Lots
+	Expiry       unit.Height // the last block in which it may fill
+	TriggerPrice unit.Ticks
+	Replaces     unit.ID // if not 0: cancel that order, and place this one only if that succeeds
+	ClientID     unit.ClientID
+}
+
+// TriggersOnRise reports whether the order waits for an index at or above its
+// trigger price, rather than at or below.
+func (o *Order) TriggersOnRise() bool { return (o.Trigger == Stop) == (o.Side == unit.Buy) }
+
+// An order's flags, from the lowest bit.
+const (
+	sideShift        = 0 // one bit
+	timeInForceShift = 1 // two bits
+	reduceOnlyFlag   = 1 << 3
+	triggerShift     = 4 // two bits
+	replacesFlag     = 1 << 6
+	clientIDFlag     = 1 << 7
+)
+
+func (o *Order) append(b []byte) []byte {
+	flags := byte(o.Side)<<sideShift | byte(o.TimeInForce)<<timeInForceShift | byte(o.Trigger)<<triggerShift
+	if o.ReduceOnly {
+		flags |= reduceOnlyFlag
+	}
+	if o.Replaces != 0 {
+		flags |= replacesFlag
+	}
+	if o.ClientID != (unit.ClientID{}) {
+		flags |= clientIDFlag
+	}
+	b = wire.AppendUint(append(b, flags), o.Market)
+	b = wire.AppendUint(b, uint64(o.Price))
+	b = wire.AppendUint(b, uint64(o.Size))
+	b = wire.AppendUint(b, o.Expiry)
+	if o.Trigger != NoTrigger {
+		b = wire.AppendUint(b, uint64(o.TriggerPrice))
+	}
+	if flags&replacesFlag != 0 {
+		b = wire.AppendUint(b, o.Replaces)
+	}
+	if flags&clientIDFlag != 0 {
+		b = append(b, o.ClientID[:]...)
+	}
+	return b
+}
+
+func (o *Order) read(r *wire.Reader) {
+	var first [1]byte
+	r.Fill(first[:])
+	flags := first[0]
+	o.Side = unit.Side(flags >> sideShift & 1)
+	o.TimeInForce = TimeInForce(flags >> timeInForceShift & 3)
+	o.ReduceOnly = flags&reduceOnlyFlag != 0
+	if o.Trigger = Trigger(flags >> triggerShift & 3); o.Trigger > TakeProfit {
+		r.Fail("unknown trigger")
+	}
+	o.Market = wire.Uint[unit.Market](r)
+	o.Price = unit.Ticks(wire.UpTo[uint64](r, math.MaxInt64))
+	o.Size = unit.Lots(wire.UpTo[uint64](r, math.MaxInt64))
+	o.Expiry = wire.Uint[unit.Height](r)
+	if o.Trigger != NoTrigger {
+		o.TriggerPrice = unit.Ticks(wire.UpTo[uint64](r, math.MaxInt64))
+	}
+	if flags&replacesFlag != 0 {
+		if o.Replaces = wire.UpTo(r, unit.MaxID); o.Replaces == 0 {
+			r.Fail("replaces order 0")
+		}
+	}
+	if flags&clientIDFlag != 0 {
+		o.ClientID = readClientID(r)
+	}
+}
+
+func readClientID(r *wire.Reader) (id unit.ClientID) {
+	if r.Fill(id[:]); id == (unit.ClientID{}) {
+		r.Fail("client id is zero")
+	}
+	return id
+}

@@ -1,0 +1,76 @@
+// Package genesis is the one file that all validators and clients of a network
+// share: who validates, what trades, under which rules, and who starts with
+// what. It is a client's only root of trust.
+package genesis
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Genesis describes a network. Treat it as immutable once validated.
+type Genesis struct {
+	ChainID    string      `json:"chain_id"`
+	Time       time.Time   `json:"time"`
+	Validators Validators  `json:"validators"`
+	Rules      Rules       `json:"rules"`
+	Markets    []Market    `json:"markets"`
+	Custodians Custodians  `json:"custodians"`
+	Insurance  unit.Micros `json:"insurance_fund"`
+	Accounts   []Account   `json:"accounts"`
+}
+
+// Custodians are the keys that vouch for deposits, Threshold of them at a time.
+type Custodians struct {
+	Keys      []unit.Key `json:"keys"`
+	Threshold int        `json:"threshold"`
+}
+
+// Account is an account that exists from the start.
+type Account struct {
+	Address    unit.Address `json:"address"`
+	Collateral unit.Micros  `json:"collateral"`
+	Positions  []Position   `json:"positions,omitempty"`
+}
+
+// Position is a cross-margined position, entered at the market's starting price.
+type Position struct {
+	Market unit.Market `json:"market"`
+	Size   unit.Lots   `json:"lots"`
+}
+
+// Parse reads and validates a genesis file.
+func Parse(text []byte) (*Genesis, error) {
+	g, decoder := new(Genesis), json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(g); err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrInvalid, err)
+	}
+	if err := g.Validate(); err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+// Marshal writes the genesis file.
+func (g *Genesis) Marshal() ([]byte, error) { return json.MarshalIndent(g, "", "  ") }
+
+// Hash identifies the genesis, however its file is laid out.
+func (g *Genesis) Hash() unit.Hash {
+	text, _ := json.Marshal(g) // only a time beyond year 9999 can fail, and Validate refuses it
+	return unit.Sum(text)
+}
+
+// MarketNamed finds a market.
+func (g *Genesis) MarketNamed(name string) (unit.Market, bool) {
+	for i := range g.Markets {
+		if g.Markets[i].Name == name {
+			return unit.Market(i), true
+		}
+	}
+	return 0, false
+}

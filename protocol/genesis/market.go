@@ -1,0 +1,66 @@
+package genesis
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Market is one perpetual contract.
+type Market struct {
+	Name              string       `json:"name"`
+	Tick              unit.Micros  `json:"tick"`  // price step, per contract
+	Lot               unit.Decimal `json:"lot"`   // size step, in contracts
+	Price             unit.Micros  `json:"price"` // the index until validators report one
+	InitialMargin     unit.Decimal `json:"initial_margin"`
+	MaintenanceMargin unit.Decimal `json:"maintenance_margin"`
+	Band              unit.Decimal `json:"band"`      // how far from the index a trade may be, as a share of it
+	MakerFee          unit.Decimal `json:"maker_fee"` // negative for a rebate
+	TakerFee          unit.Decimal `json:"taker_fee"`
+}
+
+// NewMarket is a market with ordinary margins and fees.
+func NewMarket(name string, tick unit.Micros, lot unit.Decimal, price unit.Micros) Market {
+	return Market{
+		Name: name, Tick: tick, Lot: lot, Price: price,
+		InitialMargin: 50_000, MaintenanceMargin: 25_000, Band: 50_000,
+		MakerFee: 100, TakerFee: 350,
+	}
+}
+
+// StepValue is the value of one lot at a price of one tick. Validate sees that it is whole.
+func (m *Market) StepValue() unit.Micros { return m.Tick * unit.Micros(m.Lot) / unit.Million }
+
+// StartPrice is Price in ticks.
+func (m *Market) StartPrice() unit.Ticks { return unit.Ticks(m.Price / m.Tick) }
+
+// Notional is the value of size at price. It reports false on overflow, since
+// both numbers come from a trader and a wrapped product would mint collateral.
+func (m *Market) Notional(price unit.Ticks, size unit.Lots) (unit.Micros, bool) {
+	steps, ok := unit.Mul(int64(price), int64(size))
+	value, fits := unit.Mul(unit.Micros(steps), m.StepValue())
+	return value, ok && fits
+}
+
+// ParsePrice reads a price in dollars.
+func (m *Market) ParsePrice(s string) (unit.Ticks, error) {
+	n, err := unit.ParseSteps(s, int64(m.Tick))
+	if err != nil {
+		return 0, refusal.Errorf(refusal.OffTick, "%s price: %v", m.Name, err)
+	}
+	return unit.Ticks(n), nil
+}
+
+// ParseSize reads a size in contracts.
+func (m *Market) ParseSize(s string) (unit.Lots, error) {
+	n, err := unit.ParseSteps(s, int64(m.Lot))
+	if err != nil {
+		return 0, refusal.Errorf(refusal.BadSize, "%s size: %v", m.Name, err)
+	}
+	return unit.Lots(n), nil
+}
+
+// FormatPrice writes a price in dollars.
+func (m *Market) FormatPrice(p unit.Ticks) string { return unit.FormatSteps(int64(p), int64(m.Tick)) }
+
+// FormatSize writes a size in contracts.
+func (m *Market) FormatSize(s unit.Lots) string { return unit.FormatSteps(int64(s), int64(m.Lot)) }

@@ -1,0 +1,119 @@
+package genesis
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Bounds on a network.
+const (
+	MaxValidators = 1024
+	MaxMarkets    = 1024
+	MaxMoney      = 1_000_000_000_000 * unit.USD // all that may be deposited at one time
+	maxPower      = 1 << 40
+)
+
+// ErrInvalid is wrapped by every complaint about a genesis.
+var ErrInvalid = errors.New("bad_genesis")
+
+var nameSyntax = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)
+
+// Validate reports the first thing wrong with g.
+func (g *Genesis) Validate() error {
+	c := new(checker)
+	c.require(nameSyntax.MatchString(g.ChainID), "chain_id must be 1 to 48 letters, digits, dots or dashes")
+	within(c, "the year of time", g.Time.Year(), 1970, 2200)
+	g.Rules.validate(c)
+	g.Validators.validate(c)
+	g.Custodians.validate(c)
+	within(c, "the number of markets", len(g.Markets), 1, MaxMarkets)
+	for i := range g.Markets {
+		first, _ := g.MarketNamed(g.Markets[i].Name)
+		c.require(int(first) == i, "market %s is listed twice", g.Markets[i].Name)
+		g.Markets[i].validate(c)
+	}
+	if c.err == nil {
+		g.validateAccounts(c)
+	}
+	return c.err
+}
+
+func (vs Validators) validate(c *checker) {
+	within(c, "the number of validators", len(vs), 1, MaxValidators)
+	for i, v := range vs {
+		first, _ := vs.Find(v.Key)
+		c.require(int(first) == i, "validators %d and %d have the same key", first, i)
+		within(c, fmt.Sprintf("validator %d's power", i), v.Power, 1, maxPower)
+	}
+}
+
+func (cs *Custodians) validate(c *checker) {
+	within(c, "the number of custodians", len(cs.Keys), 0, envelope.MaxAttestations)
+	within(c, "the custodians' threshold", cs.Threshold, min(1, len(cs.Keys)), len(cs.Keys))
+	seen := map[unit.Key]bool{}
+	for _, key := range cs.Keys {
+		c.require(!seen[key], "custodian %v is listed twice", key)
+		seen[key] = true
+	}
+}
+
+func (m *Market) validate(c *checker) {
+	c.require(nameSyntax.MatchString(m.Name), "market name %q must be 1 to 48 letters, digits, dots or dashes", m.Name)
+	within(c, m.Name+" tick", m.Tick, 1, 1000*unit.USD)
+	within(c, m.Name+" lot", m.Lot, 1, unit.Million*unit.Million)
+	within(c, m.Name+" price", m.Price, m.Tick, 1_000_000_000*unit.USD)
+	within(c, m.Name+" initial_margin", m.InitialMargin, 1, unit.Million)
+	within(c, m.Name+" maintenance_margin", m.MaintenanceMargin, 1, m.InitialMargin)
+	within(c, m.Name+" band", m.Band, 1, unit.Million/2)
+	within(c, m.Name+" taker_fee", m.TakerFee, 0, unit.Million/100)
+	within(c, m.Name+" maker_fee", m.MakerFee, -m.TakerFee, unit.Million/100)
+	if c.err == nil {
+		step, ok := unit.Mul(int64(m.Tick), int64(m.Lot))
+		c.require(ok && step%unit.Million == 0, "%s: tick times lot must be a whole number of millionths of a dollar", m.Name)
+		c.require(m.Price%m.Tick == 0, "%s: price must be a multiple of tick", m.Name)
+	}
+}
+
+func (g *Genesis) validateAccounts(c *checker) {
+	within(c, "insurance_fund", g.Insurance, 0, MaxMoney)
+	money, net, seen := g.Insurance, make([]unit.Lots, len(g.Markets)), map[unit.Address]bool{}
+	for _, a := range g.Accounts {
+		c.require(!seen[a.Address], "account %v is listed twice", a.Address)
+		seen[a.Address] = true
+		c.require(a.Collateral >= 0 && a.Collateral <= MaxMoney-money, "account %v: collateral is negative, or takes the total over %v", a.Address, MaxMoney)
+		money += a.Collateral
+		for i, p := range a.Positions {
+			c.require(int(p.Market) < len(g.Markets) && (i == 0 || a.Positions[i-1].Market < p.Market),
+				"account %v: positions must name known markets, in rising order", a.Address)
+			if c.err != nil {
+				return
+			}
+			m := &g.Markets[p.Market]
+			value, ok := m.Notional(m.StartPrice(), p.Size)
+			sum, fits := unit.Add(net[p.Market], p.Size)
+			c.require(p.Size != 0 && ok && fits && max(value, -value) <= MaxMoney, "account %v: position in %s is empty or too large", a.Address, m.Name)
+			net[p.Market] = sum
+		}
+	}
+	for i, size := range net {
+		c.require(size == 0, "%s: longs and shorts differ by %d lots", g.Markets[i].Name, size)
+	}
+}
+
+// checker keeps the first complaint.
+type checker struct{ err error }
+
+func (c *checker) require(ok bool, format string, args ...any) {
+	if !ok && c.err == nil {
+		c.err = fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
+	}
+}
+
+func within[N cmp.Ordered](c *checker, what string, n, low, high N) {
+	c.require(low <= n && n <= high, "%s is %v; it must be from %v to %v", what, n, low, high)
+}

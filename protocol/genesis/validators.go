@@ -1,0 +1,38 @@
+package genesis
+
+import "github.com/halyard-exchange/halyard/protocol/unit"
+
+// Validator is one member of the fixed validator set.
+type Validator struct {
+	Name   string   `json:"name"`
+	Key    unit.Key `json:"key"`
+	Power  int64    `json:"power"`
+	Region string   `json:"region,omitempty"`
+}
+
+// Validators is the set, indexed by unit.Validator.
+type Validators []Validator
+
+// Power is the total voting power.
+func (vs Validators) Power() (total int64) {
+	for i := range vs {
+		total += vs[i].Power
+	}
+	return total
+}
+
+// Quorum is the least power over two thirds: 41 of 60.
+func (vs Validators) Quorum() int64 { return 2*vs.Power()/3 + 1 }
+
+// OneHonest is the least power that the faulty cannot muster, f+1: 20 of 60.
+func (vs Validators) OneHonest() int64 { return (vs.Power() + 2) / 3 }
+
+// Find is the validator with that key.
+func (vs Validators) Find(key unit.Key) (unit.Validator, bool) {
+	for i := range vs {
+		if vs[i].Key == key {
+			return unit.Validator(i), true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,108 @@
+// Package merkle commits to a list so that one item can be proved without
+// the others. The tree is that of RFC 6962, over SHA-256.
+package merkle
+
+import "github.com/halyard-exchange/halyard/protocol/unit"
+
+// Leaf hashes one item.
+func Leaf(item []byte) unit.Hash {
+	var stack [256]byte // keeps small items off the heap
+	return unit.Sum(append(stack[:1], item...))
+}
+
+func parent(left, right *unit.Hash) unit.Hash {
+	b := [1 + 2*len(left)]byte{0: 1}
+	copy(b[1:], left[:])
+	copy(b[1+len(left):], right[:])
+	return unit.Sum(b[:])
+}
+
+// Tree is an immutable tree. The zero Tree has no leaves.
+type Tree struct {
+	leaves int
+	nodes  []unit.Hash // level by level, leaves first
+}
+
+// Build makes the tree of n leaves, asking leaf for each in order.
+func Build(n int, leaf func(i int) unit.Hash) Tree {
+	size := n
+	for width := n; width > 1; size += width {
+		width = (width + 1) / 2
+	}
+	nodes := make([]unit.Hash, n, size)
+	for i := range nodes {
+		nodes[i] = leaf(i)
+	}
+	for level := nodes; len(level) > 1; {
+		start := len(nodes)
+		for i := 0; i+1 < len(level); i += 2 {
+			nodes = append(nodes, parent(&level[i], &level[i+1]))
+		}
+		if len(level)%2 == 1 {
+			nodes = append(nodes, level[len(level)-1])
+		}
+		level = nodes[start:]
+	}
+	return Tree{n, nodes}
+}
+
+// Of makes the tree whose leaves are the encodings of items.
+func Of[T any, P interface {
+	*T
+	Append([]byte) []byte
+}](items []T) Tree {
+	var buf []byte
+	return Build(len(items), func(i int) unit.Hash {
+		buf = P(&items[i]).Append(append(buf[:0], 0))
+		return unit.Sum(buf)
+	})
+}
+
+// Len is the number of leaves.
+func (t Tree) Len() int { return t.leaves }
+
+// Root is the tree's hash, and all zeros if it has no leaves.
+func (t Tree) Root() unit.Hash {
+	if t.leaves == 0 {
+		return unit.Hash{}
+	}
+	return t.nodes[len(t.nodes)-1]
+}
+
+// AppendPath appends the siblings on the way from a leaf up to the root.
+func (t Tree) AppendPath(path []unit.Hash, index int) []unit.Hash {
+	for start, width := 0, t.leaves; width > 1; start, width, index = start+width, (width+1)/2, index/2 {
+		if sibling := index ^ 1; sibling < width {
+			path = append(path, t.nodes[start+sibling])
+		}
+	}
+	return path
+}
+
+// PathLen is the length of the path of leaf index among count.
+func PathLen(index, count int) (n int) {
+	for ; count > 1; count, index = (count+1)/2, index/2 {
+		if index^1 < count {
+			n++
+		}
+	}
+	return n
+}
+
+// Climb returns the root that path gives to leaf, as item index of count. It
+// reports false if the path cannot belong to that position. The caller must
+// have count from the same source as the root that it compares with.
+func Climb(leaf unit.Hash, index, count int, path []unit.Hash) (unit.Hash, bool) {
+	if index < 0 || index >= count || len(path) != PathLen(index, count) {
+		return unit.Hash{}, false
+	}
+	for ; count > 1; count, index = (count+1)/2, index/2 {
+		switch {
+		case index%2 == 1:
+			leaf, path = parent(&path[0], &leaf), path[1:]
+		case index+1 < count:
+			leaf, path = parent(&leaf, &path[0]), path[1:]
+		}
+	}
+	return leaf, true
+}
