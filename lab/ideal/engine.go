@@ -1,0 +1,203 @@
+package ideal
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/halyard-exchange/halyard/lab/workload"
+)
+
+// An engine holds the books and accounts. An expired order stays in its queue until a
+// taker meets it or a phase ends, which spares an index by expiry.
+type engine struct {
+	markets  workload.Markets
+	now      time.Duration
+	prices   []workload.Micros
+	accounts []account
+	queues   [][2]*btree.BTreeG[entry] // by market and side, best first
+	resting  map[uint64]*order
+	tally    Phase
+}
+
+type order struct {
+	workload.Message // Size is what is left of it
+	owner            *account
+}
+
+// An entry is an order's place in its queue.
+type entry struct {
+	rank   workload.Ticks // the price, negated for a buy
+	number uint64
+}
+
+func (a entry) before(b entry) bool {
+	return a.rank < b.rank || a.rank == b.rank && a.number < b.number
+}
+
+func (o *order) entry() entry {
+	if o.Side == workload.Buy {
+		return entry{-o.Price, o.Order}
+	}
+	return entry{o.Price, o.Order}
+}
+
+func (o *order) crosses(maker *order) bool {
+	if o.Side == workload.Buy {
+		return o.Price >= maker.Price
+	}
+	return o.Price <= maker.Price
+}
+
+func newEngine(w *workload.Workload) *engine {
+	e := &engine{markets: w.Markets, prices: w.Index.At(0), resting: map[uint64]*order{}}
+	for _, a := range w.Population {
+		e.accounts = append(e.accounts, newAccount(a))
+	}
+	queue := func() *btree.BTreeG[entry] { return btree.NewBTreeGOptions(entry.before, btree.Options{NoLocks: true}) }
+	for range w.Markets.Count {
+		e.queues = append(e.queues, [2]*btree.BTreeG[entry]{queue(), queue()})
+	}
+	return e
+}
+
+func (e *engine) handle(r workload.Request) {
+	if r.Source == workload.FromFlood {
+		return
+	}
+	e.now = r.At
+	owner := &e.accounts[r.Account-1]
+	if r.Amount > 0 || r.Amount < 0 && owner.spare(e.prices, e.markets.InitialMargin) >= -r.Amount {
+		owner.cash += r.Amount
+	}
+	for _, m := range r.Messages {
+		if m.Kind != workload.Cancel {
+			e.place(&order{m, owner})
+		} else if o := e.resting[m.Order]; o != nil {
+			e.remove(o)
+		}
+	}
+}
+
+func (e *engine) place(o *order) {
+	if o.Kind == workload.PostOnly && e.match(o) != nil {
+		return
+	}
+	if o.Kind == workload.ReduceOnly {
+		o.Size = min(o.Size, o.owner.closable(o.Market, o.Side))
+	}
+	for o.Size > 0 {
+		maker := e.match(o)
+		if maker == nil {
+			break
+		}
+		if !e.canAfford(o, maker.Price, min(o.Size, maker.Size)) {
+			return
+		}
+		if e.fill(o, maker) {
+			e.tally.Fills++
+		}
+	}
+	if o.Size > 0 && !o.Kind.Taker() {
+		e.resting[o.Order] = o
+		e.queues[o.Market-1][o.Side].Set(o.entry())
+	}
+}
+
+// match returns the best live order that taker would trade with, if there is one.
+func (e *engine) match(taker *order) *order {
+	for {
+		first, ok := e.queues[taker.Market-1][taker.Side.Opposite()].Min()
+		if !ok {
+			return nil
+		}
+		switch maker := e.resting[first.number]; {
+		case maker.Expires < e.now:
+			e.remove(maker)
+		case taker.crosses(maker):
+			return maker
+		default:
+			return nil
+		}
+	}
+}
+
+// fill trades as much as the two orders allow. If the maker is the taker's own or
+// lacks the margin, fill removes it instead and reports false.
+func (e *engine) fill(taker, maker *order) bool {
+	size := min(taker.Size, maker.Size)
+	if maker.owner == taker.owner || !e.canAfford(maker, maker.Price, size) {
+		e.remove(maker)
+		return false
+	}
+	for _, o := range []*order{taker, maker} {
+		o.owner.trade(o.Market, o.Side.Signed(size), e.money(maker.Price))
+		o.Size -= size
+	}
+	if maker.Size == 0 {
+		e.remove(maker)
+	}
+	return true
+}
+
+func (e *engine) money(price workload.Ticks) workload.Micros {
+	return workload.Micros(price) * e.markets.Tick
+}
+
+// canAfford reports whether a fill of o shrinks a position or leaves initial margin.
+func (e *engine) canAfford(o *order, price workload.Ticks, size workload.Lots) bool {
+	if size <= o.owner.closable(o.Market, o.Side) {
+		return true
+	}
+	change := o.Side.Signed(size)
+	o.owner.trade(o.Market, change, e.money(price))
+	defer o.owner.trade(o.Market, -change, e.money(price))
+	return o.owner.spare(e.prices, e.markets.InitialMargin) >= 0
+}
+
+func (e *engine) remove(o *order) {
+	delete(e.resting, o.Order)
+	e.queues[o.Market-1][o.Side].Delete(o.entry())
+}
+
+func (e *engine) reprice(step workload.IndexStep) {
+	e.now, e.prices = step.At, step.Prices
+	for i := range e.accounts {
+		e.liquidate(&e.accounts[i])
+	}
+}
+
+// liquidate closes an account's positions into the book, largest first and at any
+// price, until it has maintenance margin again or the book has nothing to offer.
+func (e *engine) liquidate(a *account) {
+	for len(a.positions) > 0 && a.spare(e.prices, e.markets.MaintenanceMargin) < 0 {
+		if !a.liquidated {
+			a.liquidated = true
+			e.tally.Liquidated++
+		}
+		p := a.largest(e.prices)
+		taker := &order{workload.Message{Market: p.Market, Side: workload.Sell, Size: p.Size}, a}
+		if p.Size < 0 {
+			taker.Side, taker.Size, taker.Price = workload.Buy, -p.Size, math.MaxInt64
+		}
+		maker := e.match(taker)
+		if maker == nil {
+			return
+		}
+		if e.fill(taker, maker) {
+			e.tally.LiquidationFills++
+		}
+	}
+}
+
+func (e *engine) endPhase(end time.Duration) Phase {
+	for _, o := range e.resting {
+		if o.Expires < end {
+			e.remove(o)
+		}
+	}
+	phase := e.tally
+	phase.Resting, e.tally = len(e.resting), Phase{}
+	return phase
+}
