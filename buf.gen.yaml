@@ -1,0 +1,10 @@
+# `buf generate` rewrites protocol/halyardv1. It needs protoc-gen-go and
+# protoc-gen-connect-go on the PATH, at the versions in go.mod.
+version: v2
+plugins:
+  - local: protoc-gen-go
+    out: .
+    opt: module=github.com/halyard-exchange/halyard
+  - local: protoc-gen-connect-go
+    out: .
+    opt: module=github.com/halyard-exchange/halyard
