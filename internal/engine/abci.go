@@ -1,0 +1,103 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// abciApp presents an App to CometBFT.
+type abciApp struct {
+	abci.BaseApplication
+	engine *Engine
+	app    App
+}
+
+func (a *abciApp) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	height, root := a.app.Last()
+	return &abci.ResponseInfo{LastBlockHeight: int64(height), LastBlockAppHash: root[:]}, nil
+}
+
+func (a *abciApp) InitChain(context.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	_, root := a.app.Last()
+	return &abci.ResponseInitChain{AppHash: root[:]}, nil
+}
+
+func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	if direct := a.engine.direct; direct != nil && direct.overtaken(req.Height) {
+		return &abci.ResponsePrepareProposal{}, nil // nobody will vote on it: do not delay catching up
+	}
+	cfg := a.engine.cfg
+	round := a.engine.schedule.position().round
+	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(round))
+	defer cancel()
+	txs := a.app.Propose(ctx, uint64(req.Height), round)
+	if size(txs) > cfg.MaxBlockBytes || types.ToTxs(txs).Validate(req.MaxTxBytes) != nil {
+		cfg.Logger.Error("proposing an empty block in place of an oversized one", "height", req.Height, "bytes", size(txs))
+		txs = nil
+	}
+	return &abci.ResponsePrepareProposal{Txs: txs}, nil
+}
+
+func (a *abciApp) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	a.engine.sendOwnBlock()
+	if err := a.check(req); err != nil {
+		a.engine.cfg.Logger.Warn("rejecting a proposed block", "height", req.Height, "proposer", a.engine.roster.index(req.ProposerAddress), "err", err)
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+}
+
+func (a *abciApp) check(req *abci.RequestProcessProposal) error {
+	if got, limit := size(req.Txs), a.engine.cfg.MaxBlockBytes; got > limit {
+		return fmt.Errorf("its %d bytes exceed the limit of %d", got, limit)
+	}
+	return a.app.Check(uint64(req.Height), req.Txs)
+}
+
+func (a *abciApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	root, err := a.apply(req)
+	if err != nil {
+		return nil, a.engine.abort(fmt.Errorf("applying block %d: %w", req.Height, err))
+	}
+	results := make([]*abci.ExecTxResult, len(req.Txs))
+	for i := range results {
+		results[i] = &abci.ExecTxResult{}
+	}
+	return &abci.ResponseFinalizeBlock{TxResults: results, AppHash: root[:]}, nil
+}
+
+func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (root [32]byte, err error) {
+	e := a.engine
+	meta := e.stores.blocks.LoadBlockMeta(req.Height)
+	if meta == nil {
+		return root, ErrNoBlock
+	}
+	d, err := e.decided(&meta.Header, req.Txs)
+	if err != nil {
+		return root, err
+	}
+	if !e.replaying() {
+		e.schedule.reach(position{height: req.Height + 1})
+	}
+	return a.app.Apply(d)
+}
+
+func (a *abciApp) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	if err := a.app.Commit(); err != nil {
+		return nil, a.engine.abort(fmt.Errorf("committing: %w", err))
+	}
+	return &abci.ResponseCommit{}, nil
+}
+
+// replaying reports whether Start is still feeding stored blocks to the app.
+func (e *Engine) replaying() bool { return e.schedule == nil }
+
+func size(txs [][]byte) (bytes int64) {
+	for _, tx := range txs {
+		bytes += int64(len(tx))
+	}
+	return bytes
+}

@@ -1,0 +1,187 @@
+package engine
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/types"
+)
+
+// Defaults for the fields of Config that may be left zero.
+const (
+	DefaultProposeTimeout = 3 * time.Second
+	DefaultMaxBlockBytes  = 16 << 20
+)
+
+const (
+	// maxEvidenceBytes is the room in a block for proofs of double signing.
+	maxEvidenceBytes = 64 << 10
+	// framingBytes is the room in a block for the length prefixes of its txs.
+	framingBytes = 64 << 10
+	// blockBytesLimit keeps a block with all its overheads under CometBFT's 100 MiB.
+	blockBytesLimit = 96 << 20
+)
+
+// A Validator is a member of the fixed validator set.
+type Validator struct {
+	PubKey ed25519.PublicKey
+	Power  int64
+}
+
+// A Peer is another validator and the host:port at which to reach its engine.
+type Peer struct {
+	Index   int
+	Address string
+}
+
+// Config describes one validator's engine. ChainID, GenesisTime, Validators and
+// MaxBlockBytes must be the same on every validator.
+type Config struct {
+	Dir         string // holds the blocks, the write-ahead log and the last signature
+	ChainID     string
+	GenesisTime time.Time
+	Validators  []Validator        // in genesis order, which numbers them
+	Key         ed25519.PrivateKey // signs votes and authenticates connections
+	Listen      string             // host:port
+
+	// Peers are the validators to stay connected to. Both ends must list a
+	// link; the lower index dials. With every other validator listed, votes and
+	// blocks go to each of them directly. With fewer (see Neighbours) they are
+	// flooded, which needs fewer connections and much more CPU.
+	Peers []Peer
+
+	// ProposeTimeout is how long round 0 waits for a block. It must cover
+	// App.Propose and the block's journey. Later rounds wait longer.
+	ProposeTimeout time.Duration
+	// MaxBlockBytes bounds the total size of a block's txs.
+	MaxBlockBytes int64
+	Logger        *slog.Logger
+
+	// Absent, if set, reports that a validator is known to be down, so that its
+	// turn to propose is not waited for. A wrong answer costs only time. It is
+	// called from several goroutines and must not block.
+	Absent func(validator int) bool
+}
+
+func (c Config) withDefaults() Config {
+	if c.ProposeTimeout == 0 {
+		c.ProposeTimeout = DefaultProposeTimeout
+	}
+	if c.MaxBlockBytes == 0 {
+		c.MaxBlockBytes = DefaultMaxBlockBytes
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Absent == nil {
+		c.Absent = func(int) bool { return false }
+	}
+	return c
+}
+
+// check validates c and returns the index of the validator that owns c.Key.
+func (c Config) check() (self int, err error) {
+	switch {
+	case c.Dir == "":
+		return 0, errors.New("no data folder")
+	case c.GenesisTime.IsZero():
+		return 0, errors.New("no genesis time")
+	case len(c.Key) != ed25519.PrivateKeySize:
+		return 0, errors.New("the key is not an ed25519 private key")
+	case c.ProposeTimeout < 0:
+		return 0, fmt.Errorf("propose timeout %v is negative", c.ProposeTimeout)
+	case c.MaxBlockBytes < 0 || c.MaxBlockBytes > blockBytesLimit:
+		return 0, fmt.Errorf("block size %d is outside 1 to %d bytes", c.MaxBlockBytes, blockBytesLimit)
+	}
+	if err := checkValidators(c.Validators); err != nil {
+		return 0, err
+	}
+	public := c.Key.Public().(ed25519.PublicKey)
+	self = slices.IndexFunc(c.Validators, func(v Validator) bool { return bytes.Equal(v.PubKey, public) })
+	if self < 0 {
+		return 0, fmt.Errorf("key %x is not among the validators", public)
+	}
+	listed := map[int]bool{self: true}
+	for _, p := range c.Peers {
+		if p.Index < 0 || p.Index >= len(c.Validators) || listed[p.Index] {
+			return 0, fmt.Errorf("peer %d is unknown, repeated or this validator itself", p.Index)
+		}
+		listed[p.Index] = true
+	}
+	return self, nil
+}
+
+func checkValidators(validators []Validator) error {
+	seen := map[string]bool{}
+	var total int64
+	for i, v := range validators {
+		switch {
+		case len(v.PubKey) != ed25519.PublicKeySize || seen[string(v.PubKey)]:
+			return fmt.Errorf("validator %d has a malformed or repeated key", i)
+		case v.Power <= 0 || v.Power > types.MaxTotalVotingPower-total:
+			return fmt.Errorf("validator %d has a voting power of %d, which is out of range", i, v.Power)
+		}
+		seen[string(v.PubKey)] = true
+		total += v.Power
+	}
+	return nil
+}
+
+func (c Config) totalPower() (power int64) {
+	for _, v := range c.Validators {
+		power += v.Power
+	}
+	return power
+}
+
+// meshed reports whether this validator is linked to all the others.
+func (c Config) meshed() bool { return len(c.Peers) == len(c.Validators)-1 }
+
+// wireBlockBytes is the size limit of a whole block, as CometBFT counts it.
+func (c Config) wireBlockBytes() int64 {
+	return c.MaxBlockBytes + framingBytes + maxEvidenceBytes +
+		types.MaxOverheadForBlock + types.MaxHeaderBytes + types.MaxCommitBytes(len(c.Validators))
+}
+
+func (c Config) genesis() (*types.GenesisDoc, error) {
+	params := types.DefaultConsensusParams()
+	params.Block.MaxBytes = c.wireBlockBytes()
+	params.Evidence.MaxBytes = maxEvidenceBytes
+	doc := &types.GenesisDoc{ChainID: c.ChainID, GenesisTime: c.GenesisTime.UTC(), ConsensusParams: params}
+	for _, v := range c.Validators {
+		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: cmted25519.PubKey(v.PubKey), Power: v.Power})
+	}
+	return doc, doc.ValidateAndComplete()
+}
+
+func (c Config) consensus() *cmtconfig.ConsensusConfig {
+	cfg := cmtconfig.DefaultConsensusConfig()
+	cfg.RootDir, cfg.WalPath = c.Dir, "wal/wal"
+	cfg.TimeoutPropose, cfg.TimeoutProposeDelta = c.ProposeTimeout, 250*time.Millisecond
+	cfg.TimeoutPrevote, cfg.TimeoutPrevoteDelta = 300*time.Millisecond, 100*time.Millisecond
+	cfg.TimeoutPrecommit, cfg.TimeoutPrecommitDelta = 100*time.Millisecond, 50*time.Millisecond
+	cfg.TimeoutCommit = 0 // App.Propose sets the pace
+	cfg.PeerGossipSleepDuration = 20 * time.Millisecond
+	cfg.PeerQueryMaj23SleepDuration = 500 * time.Millisecond
+	return cfg
+}
+
+// A roster finds a validator's index from its CometBFT address.
+type roster map[string]int
+
+func newRoster(validators []Validator) roster {
+	r := make(roster, len(validators))
+	for i, v := range validators {
+		r[string(cmted25519.PubKey(v.PubKey).Address())] = i
+	}
+	return r
+}
+
+func (r roster) index(address types.Address) int { return r[string(address)] }

@@ -1,0 +1,256 @@
+package engine
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/conn"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+const (
+	// relayChannel carries a proposal and block parts that the receiver is to
+	// pass on to its group. The others are CometBFT's channels.
+	relayChannel = byte(0x24)
+	// maxDirectBytes is the most that a proposer uploads to spare its block the
+	// extra hop through relays.
+	maxDirectBytes = 4 << 20
+)
+
+// direct wraps CometBFT's consensus reactor on a full mesh. A validator sends
+// its own votes and blocks to everyone, once, and forwards nobody else's. That
+// is best-effort: whatever a crash, a liar or a full queue loses, repair fetches.
+type direct struct {
+	*consensus.Reactor
+	engine  *Engine
+	indexes map[p2p.ID]int
+	links   []link // by validator
+	repair  *repair
+	sent    position // of our last proposal; belongs to the consensus goroutine
+}
+
+// A link is all that concerns one peer. It outlives the connection.
+type link struct {
+	peer    atomic.Pointer[p2p.Peer]
+	height  atomic.Int64 // the highest that its messages have named
+	inbox   inbox
+	session atomic.Pointer[session] // our latest spell of helping this peer
+
+	relayMu sync.Mutex
+	relayAt position // its latest proposal that we relayed
+	relayed int      // how many messages of that
+}
+
+// connected returns the link's connection, or nil.
+func (l *link) connected() p2p.Peer {
+	if p := l.peer.Load(); p != nil && (*p).IsRunning() {
+		return *p
+	}
+	return nil
+}
+
+// send drops the message if the peer is down or its queue is full.
+func (l *link) send(e p2p.Envelope) {
+	if peer := l.connected(); peer != nil {
+		peer.TrySend(e)
+	}
+}
+
+func newDirect(e *Engine) *direct {
+	d := &direct{Reactor: e.reactor, engine: e, indexes: e.cfg.peerIndexes(), links: make([]link, len(e.cfg.Validators))}
+	for i := range d.links {
+		d.links[i].inbox = inbox{maxMessages: maxHeldVotes + d.maxParts(), maxBytes: int(e.cfg.wireBlockBytes()) * 5 / 4}
+	}
+	d.repair = newRepair(d)
+	return d
+}
+
+func (d *direct) maxParts() int {
+	return int(d.engine.cfg.wireBlockBytes())/int(types.BlockPartSizeBytes) + 1
+}
+
+func (d *direct) GetChannels() []*conn.ChannelDescriptor {
+	channels := d.Reactor.GetChannels()
+	var relay conn.ChannelDescriptor
+	for _, c := range channels {
+		if c.ID == consensus.DataChannel {
+			c.SendQueueCapacity = max(c.SendQueueCapacity, d.maxParts()+1)
+			c.RecvBufferCapacity = 0 // grow on demand: most peers seldom send a part
+			relay = *c
+		}
+	}
+	relay.ID = relayChannel
+	return append(channels, &relay)
+}
+
+func (d *direct) SetSwitch(sw p2p.Switcher) {
+	d.Reactor.SetSwitch(quietSwitch{sw, d.repair})
+}
+
+// AddPeer keeps the peer from CometBFT, which would start to flood it.
+func (d *direct) AddPeer(peer p2p.Peer) { d.links[d.indexes[peer.ID()]].peer.Store(&peer) }
+
+func (d *direct) Receive(e p2p.Envelope) {
+	from := d.indexes[e.Src.ID()]
+	if _, ok := e.Message.(*cmtcons.NewRoundStep); ok && e.ChannelID == consensus.StateChannel {
+		d.repair.help(&d.links[from], e)
+		return
+	}
+	m, ok := newMessage(e)
+	if !ok {
+		d.Reactor.Receive(e)
+		return
+	}
+	if e.ChannelID == relayChannel {
+		m.ChannelID = consensus.DataChannel
+		d.relay(from, m)
+	}
+	if l := &d.links[from]; m.at.height > l.height.Load() {
+		l.height.Store(m.at.height)
+	}
+	d.repair.heard(m.at.height)
+	d.links[from].inbox.receive(m, d.open, d.deliver)
+}
+
+// overtaken reports whether height is decided: over a third of the power, and so
+// an honest validator, has moved beyond it.
+func (d *direct) overtaken(height int64) bool {
+	var power int64
+	for v := range d.links {
+		if d.links[v].height.Load() > height {
+			power += d.engine.cfg.Validators[v].Power
+		}
+	}
+	return 3*power > d.engine.cfg.totalPower()
+}
+
+// deliver hands a message to CometBFT. Its reactor counts on the connection to
+// recover from a panic at a malformed one, but a held message has left that.
+func (d *direct) deliver(e p2p.Envelope) {
+	if err := catch(func() error { d.Reactor.Receive(e); return nil }); err != nil {
+		d.Switch.StopPeerForError(e.Src, err)
+	}
+}
+
+// open is the newest position whose messages CometBFT will take.
+func (d *direct) open() position {
+	if d.WaitSync() {
+		return position{}
+	}
+	return d.engine.schedule.position()
+}
+
+// releaseHeld hands over early messages whenever consensus moves.
+func (d *direct) releaseHeld() {
+	for {
+		select {
+		case <-d.engine.ctx.Done():
+			return
+		case <-d.engine.schedule.moved:
+		}
+		for i := range d.links {
+			d.links[i].inbox.release(d.open(), d.deliver)
+		}
+	}
+}
+
+func (d *direct) sendToAll(e p2p.Envelope) {
+	for i := range d.links {
+		d.links[i].send(e)
+	}
+}
+
+func (d *direct) sendVote(vote cmtproto.Vote) {
+	vote.ExtensionSignature = nil // FilePV adds one even though extensions are off
+	d.sendToAll(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: &vote}})
+}
+
+// sendBlock sends our proposal, unless it has been sent already.
+func (d *direct) sendBlock(proposal *types.Proposal, set *types.PartSet) {
+	at := position{proposal.Height, proposal.Round}
+	if !at.after(d.sent) {
+		return
+	}
+	d.sent = at
+	head := p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.Proposal{Proposal: *proposal.ToProto()}}
+	parts := make([]p2p.Envelope, set.Total())
+	for i := range parts {
+		part, _ := set.GetPart(i).ToProto() // fails only for a missing part
+		parts[i] = p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: at.height, Round: at.round, Part: *part}}
+	}
+	if set.ByteSize()*int64(len(d.indexes)) > maxDirectBytes {
+		d.sendThroughRelays(head, parts)
+		return
+	}
+	d.sendToAll(head)
+	for _, part := range parts {
+		d.sendToAll(part)
+	}
+}
+
+// group returns the range of validators that share relays with v: about √n of them.
+func (d *direct) group(v int) (first, end int) {
+	size := int(math.Ceil(math.Sqrt(float64(len(d.links)))))
+	first = v / size * size
+	return first, min(first+size, len(d.links))
+}
+
+// sendThroughRelays deals the parts out among the live members of each group,
+// so that the proposer uploads √n copies of the block and not n. Each relay gets
+// the proposal first, because CometBFT drops a part that arrives before it.
+func (d *direct) sendThroughRelays(head p2p.Envelope, parts []p2p.Envelope) {
+	head.ChannelID = relayChannel
+	for v := 0; v < len(d.links); {
+		var relays []*link
+		for _, end := d.group(v); v < end; v++ {
+			if d.links[v].connected() != nil && !d.engine.cfg.Absent(v) {
+				relays = append(relays, &d.links[v])
+			}
+		}
+		for i := 0; i < len(parts) && len(relays) > 0; i++ {
+			relay, part := relays[(i+int(d.sent.height))%len(relays)], parts[i]
+			if i < len(relays) {
+				relay.send(head)
+			}
+			part.ChannelID = relayChannel
+			relay.send(part)
+		}
+	}
+}
+
+// relay passes a proposer's message on to our group. It must be well formed, or
+// the group would disconnect us for it, and a proposer gets one block a round.
+func (d *direct) relay(from int, m message) {
+	if m.vote || d.engine.schedule.proposer(m.at) != from || !d.wellFormed(m.Envelope) || !d.links[from].mayRelay(m.at, d.maxParts()+1) {
+		return
+	}
+	for v, end := d.group(d.engine.self); v < end; v++ {
+		if v != from {
+			d.links[v].send(m.Envelope)
+		}
+	}
+}
+
+func (d *direct) wellFormed(e p2p.Envelope) bool {
+	msg, err := consensus.MsgFromProto(e.Message)
+	if err != nil || msg.ValidateBasic() != nil {
+		return false
+	}
+	p, ok := msg.(*consensus.ProposalMessage)
+	return !ok || p.Proposal.ValidateBlockSize(d.engine.cfg.wireBlockBytes()) == nil
+}
+
+func (l *link) mayRelay(at position, limit int) bool {
+	l.relayMu.Lock()
+	defer l.relayMu.Unlock()
+	if at.after(l.relayAt) {
+		l.relayAt, l.relayed = at, 0
+	}
+	l.relayed++
+	return at == l.relayAt && l.relayed <= limit
+}

@@ -1,0 +1,268 @@
+// Package engine orders blocks among a fixed set of validators. It is the only
+// part of a validator that knows CometBFT, and it knows nothing of trading.
+//
+// CometBFT's state machine, write-ahead log, block store and transport are used
+// unmodified. The engine adds what makes sixty validators cheap and quick:
+// votes and blocks go straight to every peer (direct.go), CometBFT's flooding
+// runs only for a validator that is stuck (repair.go), and a proposer known to
+// be down is not waited for. None of this bears on safety. All that relies on
+// CometBFT's behaviour beyond its documentation is in hooks.go.
+//
+// Validators are numbered from 0 in genesis order.
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/blocksync"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/evidence"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+// App is the replicated state machine. The engine calls one method at a time,
+// and may call any of them before Start returns. Votes wait while a call runs.
+type App interface {
+	// Last is the newest block that the app holds durably and the root after
+	// it, or 0 and the genesis root. The engine replays the blocks since.
+	Last() (height uint64, root [32]byte)
+	// Propose returns the txs of a new block; nil is an empty block. The engine
+	// does not pause between blocks, so Propose sets the pace. ctx ends when
+	// the engine stops or the others will have stopped waiting.
+	Propose(ctx context.Context, height uint64, round int32) [][]byte
+	// Check says whether to vote for a proposed block. Every honest validator
+	// must give the same answer.
+	Check(height uint64, txs [][]byte) error
+	// Apply executes a final block, whether or not Check has seen it, and
+	// returns the root after it. An error stops the engine.
+	Apply(d Decided) (root [32]byte, err error)
+	// Commit makes the last Apply durable. An error stops the engine.
+	Commit() error
+}
+
+// Decided is a final block.
+type Decided struct {
+	Height uint64
+	// Proposer is the validator that the header names. A liar may name another.
+	Proposer int
+	// Time is the median time of the votes for the block before.
+	Time time.Time
+	Txs  [][]byte
+	// Commit is a protobuf tendermint.types.SignedHeader: the block's header
+	// and the signatures of over 2/3 of the voting power. Validators may hold
+	// different sets of signatures for one block.
+	Commit []byte
+}
+
+// An Engine is one running validator. Its methods are safe for concurrent use.
+type Engine struct {
+	cfg      Config
+	self     int
+	roster   roster
+	schedule *schedule
+	stores   *stores
+	state    *consensus.State
+	reactor  *consensus.Reactor
+	direct   *direct // nil when votes are flooded
+
+	ctx    context.Context // ends when Stop is called
+	cancel context.CancelFunc
+	undo   []func() error // run in reverse by Stop
+
+	failed             chan error
+	failOnce, stopOnce sync.Once
+}
+
+// Start brings app up to the last stored block and joins the network.
+func Start(cfg Config, app App) (*Engine, error) {
+	cfg = cfg.withDefaults()
+	self, err := cfg.check()
+	if err != nil {
+		return nil, fmt.Errorf("consensus config: %w", err)
+	}
+	e := &Engine{cfg: cfg, self: self, roster: newRoster(cfg.Validators), failed: make(chan error, 1)}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	if err := catch(func() error { return e.start(app) }); err != nil {
+		e.Stop()
+		return nil, fmt.Errorf("starting consensus: %w", err)
+	}
+	return e, nil
+}
+
+func (e *Engine) start(app App) (err error) {
+	if e.stores, err = openStores(e.cfg.Dir); err != nil {
+		return err
+	}
+	e.onStop(e.stores.close)
+	signer, err := openSigner(e)
+	if err != nil {
+		return err
+	}
+	conns := proxy.NewAppConns(proxy.NewLocalClientCreator(&abciApp{engine: e, app: app}), proxy.NopMetrics())
+	if err := conns.Start(); err != nil {
+		return err
+	}
+	e.onStop(conns.Stop)
+	state, err := e.replay(conns)
+	if err != nil {
+		return err
+	}
+	e.schedule = newSchedule(state, e.roster)
+
+	pool, err := evidence.NewPool(e.stores.evidence, e.stores.state, e.stores.blocks)
+	if err != nil {
+		return err
+	}
+	// The executor is given no tolerance for block time, so no vote depends on a clock.
+	executor := sm.NewBlockExecutor(e.stores.state, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.blocks)
+	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), executor, e.stores.blocks, &mempool.NopMempool{}, pool)
+	e.state.SetTimeoutTicker(watchTimeouts(consensus.NewTimeoutTicker(), e))
+	e.state.SetLogger(e.logger())
+	e.state.SetPrivValidator(signer)
+	return e.join(state, executor)
+}
+
+// replay loads the stored state and applies the blocks that the app lacks.
+func (e *Engine) replay(conns proxy.AppConns) (sm.State, error) {
+	genesis, err := e.cfg.genesis()
+	if err != nil {
+		return sm.State{}, err
+	}
+	state, err := e.stores.loadState(genesis)
+	if err != nil {
+		return sm.State{}, fmt.Errorf("%s: %w", e.cfg.Dir, err)
+	}
+	handshake := consensus.NewHandshaker(e.stores.state, state, e.stores.blocks, genesis)
+	handshake.SetLogger(e.logger())
+	if err := handshake.HandshakeWithContext(e.ctx, conns); err != nil {
+		return sm.State{}, err
+	}
+	return e.stores.state.Load()
+}
+
+// join connects to the peers. Block sync starts the voting once it has caught up.
+func (e *Engine) join(state sm.State, executor *sm.BlockExecutor) error {
+	events, err := silentEventBus()
+	if err != nil {
+		return err
+	}
+	e.reactor = consensus.NewReactor(e.state, true)
+	e.reactor.SetLogger(e.logger())
+	e.reactor.SetEventBus(events)
+	voting := &votingReactor{Reactor: e.reactor, engine: e}
+	if e.cfg.meshed() {
+		e.direct = newDirect(e)
+		voting.Reactor = e.direct
+	}
+	// Given our address, block sync would wrongly skip itself for one of four.
+	alone := 3*e.cfg.Validators[e.self].Power > 2*e.cfg.totalPower()
+	syncing := blocksync.NewReactor(!alone, false, state.Copy(), executor, e.stores.blocks, nil, 0, blocksync.NopMetrics())
+	syncing.SetLogger(e.logger())
+
+	if err := e.connect(state, map[string]p2p.Reactor{"CONSENSUS": voting, "BLOCKSYNC": syncing}); err != nil {
+		return err
+	}
+	e.onStop(syncing.Stop) // first of all, or it could start the voting after Stop
+	if e.direct != nil {
+		go e.direct.releaseHeld()
+		go e.direct.repair.run()
+	}
+	if alone {
+		voting.SwitchToConsensus(state, false)
+	}
+	return nil
+}
+
+func (e *Engine) onStop(undo func() error) { e.undo = append(e.undo, undo) }
+
+// Stop leaves the network and closes the stores. The app is not called after
+// it returns. It may be called more than once, but not from within the app.
+func (e *Engine) Stop() {
+	e.stopOnce.Do(func() {
+		e.cancel()
+		for i := len(e.undo) - 1; i >= 0; i-- {
+			if err := e.undo[i](); err != nil {
+				e.cfg.Logger.Warn("stopping consensus", "err", err)
+			}
+		}
+	})
+}
+
+// Failed delivers the reason, once, if consensus stops by itself: the app
+// returned an error, the disk failed, or the others decided a block that is
+// invalid here. The engine has then stopped voting; call Stop.
+func (e *Engine) Failed() <-chan error { return e.failed }
+
+func (e *Engine) fail(err error) {
+	e.failOnce.Do(func() { e.failed <- fmt.Errorf("consensus failed: %w", err) })
+}
+
+// MayPropose reports whether height is the open one and validator is its
+// proposer in some round up to the one after ours. Height H+1 is open from the
+// moment that App.Apply is called for H. It never waits for consensus.
+func (e *Engine) MayPropose(validator int, height uint64) bool {
+	return e.schedule.mayPropose(validator, int64(height))
+}
+
+// Round is the open height and the round that this validator has reached in it.
+func (e *Engine) Round() (height uint64, round int32) {
+	at := e.schedule.position()
+	return uint64(at.height), at.round
+}
+
+// Syncing reports whether the engine is still fetching the blocks that it
+// missed while it was down. It votes only afterwards.
+func (e *Engine) Syncing() bool { return e.reactor.WaitSync() }
+
+// ErrNoBlock is returned by Block for a height that has not been decided here.
+var ErrNoBlock = errors.New("no such block")
+
+// Block returns a stored block.
+func (e *Engine) Block(height uint64) (d Decided, err error) {
+	err = catch(func() error {
+		block := e.stores.blocks.LoadBlock(int64(height))
+		if block == nil {
+			return ErrNoBlock
+		}
+		d, err = e.decided(&block.Header, block.Txs.ToSliceOfBytes())
+		return err
+	})
+	if err != nil {
+		return Decided{}, fmt.Errorf("block %d: %w", height, err)
+	}
+	return d, nil
+}
+
+func (e *Engine) decided(header *types.Header, txs [][]byte) (Decided, error) {
+	commit := e.stores.blocks.LoadSeenCommit(header.Height)
+	if commit == nil {
+		return Decided{}, errors.New("its commit is missing from the store")
+	}
+	signed, err := (&types.SignedHeader{Header: header, Commit: commit}).ToProto().Marshal()
+	return Decided{
+		Height:   uint64(header.Height),
+		Proposer: e.roster.index(header.ProposerAddress),
+		Time:     header.Time,
+		Txs:      txs,
+		Commit:   signed,
+	}, err
+}
+
+// catch turns a panic into an error. It is how CometBFT reports a damaged
+// store, or an app whose root differs from the chain's.
+func catch(f func() error) (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("%v", r)
+		}
+	}()
+	return f()
+}

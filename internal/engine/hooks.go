@@ -1,0 +1,147 @@
+package engine
+
+// This file holds all that leans on how CometBFT v0.40 behaves rather than on
+// what it documents. Each hook has a test; read both again before an upgrade.
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+// absencePoll is how often a validator that waits for a proposal asks Absent.
+const absencePoll = 50 * time.Millisecond
+
+// ticker is consensus.TimeoutTicker, generic because its message type is private.
+type ticker[T any] interface {
+	Start() error
+	Stop() error
+	Chan() <-chan T
+	ScheduleTimeout(T)
+	SetLogger(cmtlog.Logger)
+}
+
+// A timeoutWatcher sees every timeout that CometBFT sets. Since each round
+// begins with one, they tell the schedule where consensus is. It cuts short the
+// two that would wait for an absent proposer.
+type timeoutWatcher[T any] struct {
+	ticker[T]
+	engine *Engine
+	set    atomic.Uint64 // counts the waits for a proposal, each of which ends the last
+}
+
+func watchTimeouts[T any](t ticker[T], e *Engine) *timeoutWatcher[T] {
+	return &timeoutWatcher[T]{ticker: t, engine: e}
+}
+
+func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
+	fields := reflect.ValueOf(&timeout).Elem()
+	at := position{fields.FieldByName("Height").Int(), int32(fields.FieldByName("Round").Int())}
+	step, duration := cstypes.RoundStepType(fields.FieldByName("Step").Uint()), fields.FieldByName("Duration")
+	fire := func() {
+		duration.SetInt(0)
+		w.ticker.ScheduleTimeout(timeout)
+	}
+	w.engine.schedule.reach(at)
+	switch {
+	case step == cstypes.RoundStepPropose:
+		w.awaitProposal(at, time.Now().Add(time.Duration(duration.Int())), w.set.Add(1), fire)
+	case step == cstypes.RoundStepPrecommitWait && w.engine.skips(at):
+		fire()
+	default:
+		w.ticker.ScheduleTimeout(timeout)
+	}
+}
+
+// awaitProposal fires at the deadline, or as soon as the proposer is absent. To
+// fire late is harmless: CometBFT ignores a timeout for a step that it has left.
+func (w *timeoutWatcher[T]) awaitProposal(at position, deadline time.Time, number uint64, fire func()) {
+	left := time.Until(deadline)
+	switch {
+	case w.engine.ctx.Err() != nil || w.set.Load() != number:
+	case left <= 0 || w.engine.skips(at):
+		fire()
+	default:
+		time.AfterFunc(min(left, absencePoll), func() { w.awaitProposal(at, deadline, number, fire) })
+	}
+}
+
+// sendOwnBlock sends this validator's proposal, if it has just made one. It
+// reads the round's state without the lock, so it is only for callbacks from
+// the consensus goroutine, which holds it.
+func (e *Engine) sendOwnBlock() {
+	if e.direct == nil {
+		return
+	}
+	proposal, parts := e.state.Proposal, e.state.ProposalBlockParts
+	if proposal != nil && parts.HasHeader(proposal.BlockID.PartSetHeader) && parts.IsComplete() &&
+		e.schedule.proposer(position{proposal.Height, proposal.Round}) == e.self {
+		e.direct.sendBlock(proposal, parts)
+	}
+}
+
+// noteFailure watches the log: it is the only place where CometBFT says why its
+// consensus goroutine has died.
+func (e *Engine) noteFailure(msg string, keyvals []any) {
+	if msg == "CONSENSUS FAILURE!!!" && len(keyvals) >= 2 {
+		e.fail(fmt.Errorf("%v", keyvals[1]))
+	}
+}
+
+// abort reports a fatal error met in a callback, and returns it for CometBFT.
+// Block sync would answer with a panic that nothing recovers, so its goroutine
+// is ended here instead.
+func (e *Engine) abort(err error) error {
+	e.fail(err)
+	if !e.replaying() && e.Syncing() {
+		runtime.Goexit()
+	}
+	return err
+}
+
+// votingReactor is what block sync finds under the name "CONSENSUS" and calls
+// when it has caught up.
+type votingReactor struct {
+	p2p.Reactor
+	engine    *Engine
+	stillborn atomic.Bool
+}
+
+func (r *votingReactor) SwitchToConsensus(state sm.State, _ bool) {
+	e := r.engine
+	err := catch(func() error {
+		if err := markWAL(e.cfg.consensus().WalFile(), state.LastBlockHeight); err != nil {
+			return fmt.Errorf("write-ahead log: %w", err)
+		}
+		e.reactor.SwitchToConsensus(state, false)
+		return nil
+	})
+	if err != nil {
+		r.stillborn.Store(true)
+		e.fail(err)
+	}
+}
+
+// Stop would wait for ever for a consensus goroutine that never started.
+func (r *votingReactor) Stop() error {
+	if r.stillborn.Load() {
+		return nil
+	}
+	return r.Reactor.Stop()
+}
+
+// silentEventBus returns a bus that has been stopped, on which publishing is a
+// no-op. CometBFT needs one, and a running one wakes a goroutine for each vote.
+func silentEventBus() (*types.EventBus, error) {
+	bus := types.NewEventBus()
+	return bus, errors.Join(bus.Start(), bus.Stop())
+}

@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/types"
+)
+
+func TestProposerThatGoesAbsentIsNotWaitedFor(t *testing.T) {
+	w := newNetwork(t, 4, 0)
+	var known atomic.Bool
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+		w.configs[i].Absent = func(v int) bool { return v == 3 && known.Load() }
+	}
+	w.start(0, 1, 2)
+	await(t, "everyone to wait for validator 3", func() bool {
+		for _, e := range w.engines[:3] {
+			if e.Syncing() || e.schedule.proposer(e.schedule.position()) != 3 {
+				return false
+			}
+		}
+		return true
+	})
+	known.Store(true)
+	w.reach(10, 0, 1, 2)
+}
+
+func TestWrongAbsentCostsOnlyTime(t *testing.T) {
+	w := newNetwork(t, 4, 0)
+	for i := range w.configs {
+		w.configs[i].Absent = func(int) bool { return true }
+	}
+	w.start(w.all()...)
+	w.reach(3, w.all()...)
+}
+
+func TestAppErrorSurfaces(t *testing.T) {
+	w := newNetwork(t, 4, 0)
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = 500 * time.Millisecond
+	}
+	w.apps[3].onApply = func(d Decided) error {
+		if d.Height == 2 {
+			return errDisk
+		}
+		return nil
+	}
+	w.start(w.all()...)
+	if err := w.expectFailure(3); !errors.Is(err, errDisk) {
+		t.Errorf("while voting: %v", err)
+	}
+	if _, err := Start(w.configs[3], w.apps[3]); err == nil || !strings.Contains(err.Error(), errDisk.Error()) {
+		t.Errorf("while replaying: %v", err)
+	}
+	w.reach(7, 0)
+	w.configs[3].Dir, w.apps[3].durable = t.TempDir(), 0
+	w.start(3)
+	if err := w.expectFailure(3); !errors.Is(err, errDisk) || !w.engines[3].Syncing() {
+		t.Errorf("while syncing: %v", err)
+	}
+}
+
+func TestDivergedValidatorFails(t *testing.T) {
+	w := newNetwork(t, 4, 0)
+	w.apps[3].onApply = func(d Decided) error {
+		if d.Height == 2 {
+			w.apps[3].mu.Lock()
+			defer w.apps[3].mu.Unlock()
+			w.apps[3].roots[0][0]++
+		}
+		return nil
+	}
+	w.start(w.all()...)
+	if err := w.expectFailure(3); !strings.Contains(err.Error(), "AppHash") {
+		t.Errorf("got %v, want a complaint about the root", err)
+	}
+}
+
+func TestSilentEventBusNeverBlocks(t *testing.T) {
+	bus, err := silentEventBus()
+	for range 1000 {
+		err = errors.Join(err, bus.PublishEventVote(types.EventDataVote{}))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestMarkWALKeepsOnlyALogThatHasTheMark(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "wal", "wal")
+	has := func(height int64) (found bool) {
+		err := withWAL(path, func(wal *consensus.BaseWAL) error {
+			rest, ok, err := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{})
+			if found = ok; ok {
+				return rest.Close()
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return found
+	}
+	if err := markWAL(path, 5); err != nil || !has(5) {
+		t.Fatalf("a new log was not marked: %v", err)
+	}
+	err := withWAL(path, func(wal *consensus.BaseWAL) error { return wal.WriteSync(consensus.EndHeightMessage{Height: 6}) })
+	if err = errors.Join(err, markWAL(path, 6)); err != nil || !has(5) || !has(6) {
+		t.Fatalf("a marked log was not left alone: %v", err)
+	}
+	if err := markWAL(path, 9); err != nil || !has(9) {
+		t.Fatalf("the mark is missing after block sync: %v", err)
+	}
+}

@@ -1,0 +1,141 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/conn"
+	"github.com/cometbft/cometbft/p2p/pex"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/version"
+)
+
+const (
+	// redialInterval replaces CometBFT's own redialling, which waits five
+	// seconds between attempts and in the end gives up.
+	redialInterval = 250 * time.Millisecond
+	// spareConnections is the room for inbound handshakes beyond one a peer.
+	spareConnections = 256
+)
+
+// peerID is the name by which CometBFT knows a validator's connections.
+func (c Config) peerID(validator int) p2p.ID {
+	return p2p.PubKeyToID(cmted25519.PubKey(c.Validators[validator].PubKey))
+}
+
+// peerIndexes maps the ID of each configured peer to its index.
+func (c Config) peerIndexes() map[p2p.ID]int {
+	indexes := make(map[p2p.ID]int, len(c.Peers))
+	for _, p := range c.Peers {
+		indexes[c.peerID(p.Index)] = p.Index
+	}
+	return indexes
+}
+
+func (c Config) connection() conn.MConnConfig {
+	cfg := conn.DefaultMConnConfig()
+	cfg.SendRate, cfg.RecvRate = 1<<30, 1<<30
+	cfg.MaxPacketMsgPayloadSize = 16 << 10
+	// A machine that lost power closes nothing, and until its old connection is
+	// found dead a new one is refused.
+	cfg.PingInterval, cfg.PongTimeout = 10*time.Second, 8*time.Second
+	cfg.FlushThrottle = 5 * time.Millisecond // flooding sends many small messages
+	if c.meshed() {
+		cfg.FlushThrottle = 100 * time.Microsecond
+	}
+	return cfg
+}
+
+// connect listens, starts the reactors, and keeps the links to the peers up.
+// Only configured peers get past the handshake.
+func (e *Engine) connect(state sm.State, reactors map[string]p2p.Reactor) error {
+	transport, err := e.listen(state, reactors)
+	if err != nil {
+		return fmt.Errorf("listening on %s: %w", e.cfg.Listen, err)
+	}
+	e.onStop(transport.Close)
+
+	peers := e.cfg.peerIndexes()
+	cfg := cmtconfig.DefaultP2PConfig()
+	cfg.AllowDuplicateIP, cfg.MaxNumInboundPeers = true, len(peers)
+	sw := p2p.NewSwitch(cfg, transport, p2p.SwitchPeerFilters(func(_ p2p.IPeerSet, p p2p.Peer) error {
+		if _, ok := peers[p.ID()]; !ok {
+			return errors.New("not a configured peer")
+		}
+		return nil
+	}))
+	sw.SetLogger(quietLogger{e.logger()})
+	sw.SetAddrBook(pex.NewAddrBook("", false)) // never saved, but the switch expects one
+	for name, reactor := range reactors {
+		sw.AddReactor(name, reactor)
+	}
+	if err := sw.Start(); err != nil {
+		return err
+	}
+	e.onStop(sw.Stop)
+	for _, p := range e.cfg.Peers {
+		if p.Index > e.self {
+			go e.keepDialling(sw, p)
+		}
+	}
+	return nil
+}
+
+func (e *Engine) listen(state sm.State, reactors map[string]p2p.Reactor) (*p2p.MultiplexTransport, error) {
+	address, err := net.ResolveTCPAddr("tcp", e.cfg.Listen)
+	if err != nil {
+		return nil, err
+	}
+	if address.IP == nil {
+		address.IP = net.IPv6unspecified
+	}
+	info := p2p.DefaultNodeInfo{
+		ProtocolVersion: p2p.NewProtocolVersion(version.P2PProtocol, state.Version.Consensus.Block, state.Version.Consensus.App),
+		DefaultNodeID:   e.cfg.peerID(e.self),
+		ListenAddr:      address.String(),
+		Network:         e.cfg.ChainID,
+		Version:         version.TMCoreSemVer,
+		Moniker:         fmt.Sprint("validator-", e.self),
+	}
+	for _, reactor := range reactors {
+		for _, channel := range reactor.GetChannels() {
+			info.Channels = append(info.Channels, channel.ID)
+		}
+	}
+	transport := p2p.NewMultiplexTransport(info, p2p.NodeKey{PrivKey: cmted25519.PrivKey(e.cfg.Key)}, e.cfg.connection())
+	p2p.MultiplexTransportMaxIncomingConnections(len(e.cfg.Peers) + spareConnections)(transport)
+	return transport, transport.Listen(*p2p.NewNetAddress(info.DefaultNodeID, address))
+}
+
+// keepDialling resolves the address afresh each time, since a replaced machine
+// may keep its name and not its IP address.
+func (e *Engine) keepDialling(sw *p2p.Switch, p Peer) {
+	id := e.cfg.peerID(p.Index)
+	for e.ctx.Err() == nil {
+		if peer := sw.Peers().Get(id); peer != nil {
+			select {
+			case <-peer.Quit():
+			case <-e.ctx.Done():
+			}
+		} else if err := dial(sw, id, p.Address); err != nil {
+			e.cfg.Logger.Debug("dialling a consensus peer", "validator", p.Index, "address", p.Address, "err", err)
+		}
+		time.Sleep(redialInterval)
+	}
+	if peer := sw.Peers().Get(id); peer != nil { // a dial that outlasted Stop
+		sw.StopPeerGracefully(peer)
+	}
+}
+
+func dial(sw *p2p.Switch, id p2p.ID, hostPort string) error {
+	address, err := p2p.NewNetAddressString(p2p.IDAddressString(id, hostPort))
+	if err != nil {
+		return err
+	}
+	return sw.DialPeerWithAddress(address)
+}

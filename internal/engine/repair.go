@@ -1,0 +1,198 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+)
+
+const (
+	// A validator is stuck when it has made no step for busyPatience though
+	// messages have come since the last, or for idlePatience in silence.
+	busyPatience = 400 * time.Millisecond
+	idlePatience = 1500 * time.Millisecond
+
+	repairTick = 100 * time.Millisecond // one more helper is asked at each
+	maxHelpers = 3
+	tenure     = 2 * time.Second // after which a helper makes way for the next
+	lease      = time.Second     // how long a helper goes on after it was last asked
+)
+
+// repair runs CometBFT's own gossip on demand.
+//
+// That gossip sends a peer whatever it lacks, going by the steps and votes that
+// the peer announces. Here nobody announces anything until it is stuck. Then it
+// announces to a few helpers, and an announcement is itself the request for
+// help. Helpers are taken in turn, so a stuck validator in the end hears all
+// that any honest one knows, which is what Tendermint's liveness asks for.
+type repair struct {
+	direct *direct
+
+	mu         sync.Mutex
+	step       *cmtcons.NewRoundStep  // where we are
+	wanted     *cmtcons.NewValidBlock // the block that we last knew to be the round's
+	stepped    time.Time
+	firstHeard time.Time // since stepped; zero if nothing has come
+	behind     bool      // whether a message since the last tick was two heights ahead
+	helpers    []helper
+	next       int // the validator to ask next
+}
+
+type helper struct {
+	*link
+	since  time.Time
+	height int64 // ours when we last needed it
+}
+
+func newRepair(d *direct) *repair { return &repair{direct: d, next: rand.IntN(len(d.links))} }
+
+// quietSwitch takes the place of the switch in CometBFT's reactor, so that its
+// announcements go to our helpers alone.
+type quietSwitch struct {
+	p2p.Switcher
+	repair *repair
+}
+
+func (s quietSwitch) BroadcastAsync(e p2p.Envelope) { s.repair.announce(e) }
+func (s quietSwitch) TryBroadcast(e p2p.Envelope)   { s.repair.announce(e) }
+
+// announce is called from a new goroutine each time, so in no certain order.
+func (r *repair) announce(e p2p.Envelope) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch m := e.Message.(type) {
+	case *cmtcons.NewRoundStep:
+		if r.step != nil && !stepAfter(m, r.step) {
+			return
+		}
+		r.step, r.stepped, r.firstHeard = m, time.Now(), time.Time{}
+	case *cmtcons.NewValidBlock:
+		if r.wanted == nil || m.Height > r.wanted.Height || m.Height == r.wanted.Height && m.Round >= r.wanted.Round {
+			r.wanted = m
+		}
+	}
+	for _, h := range r.helpers {
+		h.send(e)
+	}
+}
+
+func stepAfter(a, b *cmtcons.NewRoundStep) bool {
+	p, q := position{a.Height, a.Round}, position{b.Height, b.Round}
+	return p.after(q) || p == q && a.Step > b.Step
+}
+
+// heard notes a peer's message. It is unverified, so a liar can make us ask for
+// help that we do not need, but cannot keep us from asking.
+func (r *repair) heard(height int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.step == nil || height < r.step.Height {
+		return
+	}
+	if r.firstHeard.IsZero() {
+		r.firstHeard = time.Now()
+	}
+	r.behind = r.behind || height >= r.step.Height+2
+}
+
+func (r *repair) run() {
+	ticker := time.NewTicker(repairTick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-r.direct.engine.ctx.Done():
+			return
+		case <-ticker.C:
+			r.tick(time.Now())
+		}
+	}
+}
+
+func (r *repair) tick(now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.step == nil {
+		return
+	}
+	stuck := now.Sub(r.stepped) > idlePatience || !r.firstHeard.IsZero() && now.Sub(r.firstHeard) > busyPatience
+	r.helpers = slices.DeleteFunc(r.helpers, func(h helper) bool {
+		return now.Sub(h.since) > tenure || h.connected() == nil || h.height < r.step.Height && !stuck && !r.behind
+	})
+	for _, h := range r.helpers {
+		h.send(p2p.Envelope{ChannelID: consensus.StateChannel, Message: r.step})
+	}
+	if stuck && len(r.helpers) < maxHelpers || r.behind && len(r.helpers) == 0 {
+		r.askNext(now)
+	}
+	r.behind = false
+}
+
+func (r *repair) askNext(now time.Time) {
+	links := r.direct.links
+	for range links {
+		l := &links[r.next]
+		r.next = (r.next + 1) % len(links)
+		if l.connected() == nil || slices.ContainsFunc(r.helpers, func(h helper) bool { return h.link == l }) {
+			continue
+		}
+		r.helpers = append(r.helpers, helper{l, now, r.step.Height})
+		l.send(p2p.Envelope{ChannelID: consensus.StateChannel, Message: r.step})
+		if r.wanted != nil && r.wanted.Height == r.step.Height {
+			l.send(p2p.Envelope{ChannelID: consensus.StateChannel, Message: r.wanted})
+		}
+		return
+	}
+}
+
+// help answers a peer's announcement of its step by letting CometBFT gossip to
+// it. A new session starts with a blank record of what the peer holds.
+func (r *repair) help(l *link, e p2p.Envelope) {
+	reactor := r.direct.Reactor
+	if s := l.session.Load(); s != nil && s.Peer == e.Src && s.renew() {
+		reactor.Receive(e)
+		return
+	}
+	s := &session{Peer: e.Src, until: time.Now().Add(lease)}
+	l.session.Store(s)
+	reactor.InitPeer(s)
+	reactor.Receive(e)
+	reactor.AddPeer(s)
+}
+
+// A session is a peer as CometBFT's gossip sees it: one that leaves for good
+// when its lease runs out.
+type session struct {
+	p2p.Peer
+	mu    sync.Mutex
+	until time.Time
+}
+
+func (s *session) renew() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if now.After(s.until) {
+		return false
+	}
+	s.until = now.Add(lease)
+	return true
+}
+
+func (s *session) IsRunning() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !time.Now().After(s.until) && s.Peer.IsRunning()
+}
+
+// Send withholds our own step, which the peer would take for a request.
+func (s *session) Send(e p2p.Envelope) bool {
+	if _, ok := e.Message.(*cmtcons.NewRoundStep); ok {
+		return true
+	}
+	return s.Peer.Send(e)
+}

@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+// A position is a round of a height.
+type position struct {
+	height int64
+	round  int32
+}
+
+func (p position) after(q position) bool {
+	return p.height > q.height || p.height == q.height && p.round > q.round
+}
+
+// A schedule follows the engine's position and the rotation of proposers, so
+// that neither needs CometBFT's lock, which is held while the app runs.
+//
+// With a fixed validator set the rotation is one sequence: it moves one step
+// for each height, and within a height one step for each round.
+type schedule struct {
+	moved chan struct{} // signalled when a position is reached, even again
+
+	mu       sync.Mutex
+	at       position
+	upcoming []int               // the proposers from round 0 of at.height on
+	rotation *types.ValidatorSet // its proposer is the one after upcoming
+	roster   roster
+}
+
+func newSchedule(state sm.State, r roster) *schedule {
+	return &schedule{
+		moved:    make(chan struct{}, 1),
+		at:       position{height: state.LastBlockHeight + 1},
+		rotation: state.Validators.Copy(),
+		roster:   r,
+	}
+}
+
+func (s *schedule) position() position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.at
+}
+
+// reach moves the position forward to p, and never back.
+func (s *schedule) reach(p position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.at.after(p) {
+		return
+	}
+	heights := int(p.height - s.at.height)
+	s.extend(heights)
+	s.upcoming, s.at = s.upcoming[heights:], p
+	select {
+	case s.moved <- struct{}{}:
+	default:
+	}
+}
+
+// extend computes at least n upcoming proposers.
+func (s *schedule) extend(n int) {
+	for len(s.upcoming) < n {
+		s.upcoming = append(s.upcoming, s.roster.index(s.rotation.GetProposer().Address))
+		s.rotation.IncrementProposerPriority(1)
+	}
+}
+
+func (s *schedule) mayPropose(validator int, height int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	rounds := int(s.at.round) + 2
+	s.extend(rounds)
+	return height == s.at.height && slices.Contains(s.upcoming[:rounds], validator)
+}
+
+// lookahead is how many heights and rounds beyond ours proposer will answer for.
+const lookahead = 4
+
+// proposer returns the proposer at p, or -1 if p is past or far ahead.
+func (s *schedule) proposer(p position) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.height < s.at.height || p.height > s.at.height+lookahead || p.round < 0 || p.round > s.at.round+lookahead {
+		return -1
+	}
+	step := int(p.height-s.at.height) + int(p.round)
+	s.extend(step + 1)
+	return s.upcoming[step]
+}
+
+// skips reports whether the round at p should not be waited for. A network that
+// can decide has at most a third of its validators down, so if that many rounds
+// have failed, Absent is wrong and the ordinary, growing timeouts return.
+func (e *Engine) skips(p position) bool {
+	proposer := e.schedule.proposer(p)
+	return int(p.round) <= len(e.cfg.Validators)/3 && proposer >= 0 && proposer != e.self && e.cfg.Absent(proposer)
+}
