@@ -55,6 +55,7 @@ func Parse(text []byte, o Overrides) (*Workload, error) {
 	if len(problems) > 0 {
 		return nil, errors.Join(problems...)
 	}
+	w.Text = text
 	w.Index = w.drawIndex()
 	w.Population = w.drawPopulation()
 	return w, nil

@@ -31,7 +31,8 @@ func load(t testing.TB, name string, o Overrides) *Workload {
 
 func TestDefaultsAreThoseOfPeak(t *testing.T) {
 	bare := parse(t, "phase = [{duration_s = 30, measure = false}, {duration_s = 300}]", Overrides{})
-	if !reflect.DeepEqual(bare, load(t, "peak.toml", Overrides{})) {
+	peak := load(t, "peak.toml", Overrides{})
+	if bare.Text = peak.Text; !reflect.DeepEqual(bare, peak) {
 		t.Error("a file with only phases differs from peak.toml")
 	}
 }

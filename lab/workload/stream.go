@@ -37,22 +37,23 @@ func (w *Workload) Stream() *Stream {
 }
 
 // Preload yields the requests that fill the book before time 0. Range over all of it
-// before Run. It goes round the accounts, so that no validator gets a long burst.
+// before Run. They come shuffled, so that each account keeps its usual share of the rate.
 func (s *Stream) Preload() iter.Seq[Request] {
 	return func(yield func(Request) bool) {
 		f := s.newPreloadFlow()
-		quota := make([]int, s.w.Accounts.Count)
-		left := s.w.Book.RestingOrders
-		for range left {
-			quota[s.accounts.draw(f.r)]++
+		orders := make([]int, s.w.Accounts.Count)
+		for range s.w.Book.RestingOrders {
+			orders[s.accounts.draw(f.r)]++
 		}
-		for i := 0; left > 0; i = (i + 1) % len(quota) {
-			n := min(quota[i], PreloadBatch)
-			if n == 0 {
-				continue
+		type batch struct{ account, size int }
+		var batches []batch
+		for i, left := range orders {
+			for ; left > 0; left -= PreloadBatch {
+				batches = append(batches, batch{i + 1, min(left, PreloadBatch)})
 			}
-			quota[i], left = quota[i]-n, left-n
-			request := Request{Account: i + 1, Source: FromPreload, Messages: make([]Message, n)}
+		}
+		for _, i := range f.r.Perm(len(batches)) {
+			request := Request{Account: batches[i].account, Source: FromPreload, Messages: make([]Message, batches[i].size)}
 			for j := range request.Messages {
 				request.Messages[j] = s.resting(f, request.Account, PostOnly)
 			}

@@ -35,6 +35,8 @@ const (
 // Workload is a checked workload file, with defaults, overrides and the scale
 // already applied to every field. It is read-only, so goroutines may share it.
 type Workload struct {
+	Text []byte // the file
+
 	Seed     int64
 	Scale    float64
 	Network  Network

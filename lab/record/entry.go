@@ -1,0 +1,258 @@
+package record
+
+import (
+	"math"
+
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Entry is one event in the clients' log: a *Sent, *Receipts, *Commit, *Delivery,
+// *Gap, *Failover or *Forgery.
+//
+// The log is in causal order. A Sent comes before anything that answers it, a Commit
+// before any Delivery of its height, and an account's Sents are in order of ID. Times
+// are from the lab's one clock. Accounts go by their numbers in the workload.
+type Entry interface {
+	Append(b []byte) []byte
+	Read(r *wire.Reader)
+	tag() byte
+}
+
+func (*Sent) tag() byte     { return 1 }
+func (*Receipts) tag() byte { return 2 }
+func (*Commit) tag() byte   { return 3 }
+func (*Delivery) tag() byte { return 4 }
+func (*Gap) tag() byte      { return 5 }
+func (*Failover) tag() byte { return 6 }
+func (*Forgery) tag() byte  { return 7 }
+
+var entryOfTag = map[byte]func() Entry{
+	1: func() Entry { return new(Sent) },
+	2: func() Entry { return new(Receipts) },
+	3: func() Entry { return new(Commit) },
+	4: func() Entry { return new(Delivery) },
+	5: func() Entry { return new(Gap) },
+	6: func() Entry { return new(Failover) },
+	7: func() Entry { return new(Forgery) },
+}
+
+const anyLength = math.MaxInt32
+
+// Sent is a request as it first left its client.
+type Sent struct {
+	Request       uint64 // counts the run's requests from 0
+	Account       uint32
+	Source        workload.Source
+	Scheduled, At unit.Time
+	Validator     unit.Validator // the account's first, at the time
+	// Bogus marks a flood's wrongly signed envelope, or its copy of another's. No
+	// trader stands behind it, so it must have no effect.
+	Bogus    bool
+	Crossing []byte // the indexes of its crossing IOC orders
+	Envelope []byte
+}
+
+// Append encodes s.
+func (s *Sent) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, s.Request), s.Account), s.Source)
+	b = wire.AppendInt(wire.AppendInt(b, s.Scheduled), s.At-s.Scheduled)
+	b = wire.AppendBool(wire.AppendUint(b, s.Validator), s.Bogus)
+	return wire.AppendBytes(wire.AppendBytes(b, s.Crossing), s.Envelope)
+}
+
+// Read decodes s.
+func (s *Sent) Read(r *wire.Reader) {
+	s.Request, s.Account, s.Source = wire.Uint[uint64](r), wire.Uint[uint32](r), wire.Uint[workload.Source](r)
+	s.Scheduled = wire.Int[unit.Time](r)
+	s.At = s.Scheduled + wire.Int[unit.Time](r)
+	s.Validator, s.Bogus = wire.Uint[unit.Validator](r), r.Bool()
+	s.Crossing, s.Envelope = r.Bytes(envelope.MaxActions), r.Bytes(envelope.MaxBytes)
+}
+
+// Receipts is one answer of a validator to submitted envelopes. A request has a
+// receipt for each copy and resend that got through, and may have none.
+type Receipts struct {
+	At        unit.Time
+	Validator unit.Validator
+	Items     []Receipt
+}
+
+// Append encodes s.
+func (s *Receipts) Append(b []byte) []byte {
+	return wire.AppendList(wire.AppendUint(wire.AppendInt(b, s.At), s.Validator), s.Items)
+}
+
+// Read decodes s.
+func (s *Receipts) Read(r *wire.Reader) {
+	s.At, s.Validator, s.Items = wire.Int[unit.Time](r), wire.Uint[unit.Validator](r), wire.List[Receipt](r, anyLength)
+}
+
+// Receipt says that a request was received, or else why it was refused.
+type Receipt struct {
+	Request uint64
+	Refusal refusal.Code
+}
+
+// Append encodes c.
+func (c *Receipt) Append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, c.Request), c.Refusal)
+}
+
+// Read decodes c.
+func (c *Receipt) Read(r *wire.Reader) {
+	c.Request, c.Refusal = wire.Uint[uint64](r), wire.Uint[refusal.Code](r)
+}
+
+// Commit is the first proof that any client verified of a header at some height. Two
+// Commits for one height are a fork.
+type Commit struct {
+	At        unit.Time
+	Validator unit.Validator
+	Height    unit.Height
+	Header    *block.Header // nil for an empty block
+	Proof     []byte        // the API's BlockProof, in protobuf
+}
+
+// Append encodes c.
+func (c *Commit) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendInt(b, c.At), c.Validator), c.Height)
+	b = wire.AppendBool(wire.AppendBytes(b, c.Proof), c.Header != nil)
+	if c.Header != nil {
+		b = c.Header.Append(b)
+	}
+	return b
+}
+
+// Read decodes c.
+func (c *Commit) Read(r *wire.Reader) {
+	c.At, c.Validator, c.Height = wire.Int[unit.Time](r), wire.Uint[unit.Validator](r), wire.Uint[unit.Height](r)
+	if c.Proof = r.Bytes(anyLength); r.Bool() {
+		c.Header = new(block.Header)
+		c.Header.Read(r)
+	}
+}
+
+// Delivery is what some accounts learnt of one block from one validator, and believed
+// because its proofs held. It has either fills or statements, and is never empty. An
+// account is told of each height's fills once, and of its statement once, in order of
+// height.
+type Delivery struct {
+	At         unit.Time
+	Validator  unit.Validator
+	Height     unit.Height
+	Fills      []HeldFill
+	Statements []block.Statement
+}
+
+// Append encodes d.
+func (d *Delivery) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendInt(b, d.At), d.Validator), d.Height)
+	return wire.AppendList(wire.AppendList(b, d.Fills), d.Statements)
+}
+
+// Read decodes d.
+func (d *Delivery) Read(r *wire.Reader) {
+	d.At, d.Validator, d.Height = wire.Int[unit.Time](r), wire.Uint[unit.Validator](r), wire.Uint[unit.Height](r)
+	d.Fills, d.Statements = wire.List[HeldFill](r, anyLength), wire.List[block.Statement](r, anyLength)
+}
+
+// HeldFill is a fill, and which of its parties got it in this delivery.
+type HeldFill struct {
+	block.Fill
+	Sequence         uint32
+	ByMaker, ByTaker bool
+}
+
+// Append encodes f.
+func (f *HeldFill) Append(b []byte) []byte {
+	return wire.AppendBool(wire.AppendBool(wire.AppendUint(f.Fill.Append(b), f.Sequence), f.ByMaker), f.ByTaker)
+}
+
+// Read decodes f.
+func (f *HeldFill) Read(r *wire.Reader) {
+	f.Fill.Read(r)
+	f.Sequence, f.ByMaker, f.ByTaker = wire.Uint[uint32](r), r.Bool(), r.Bool()
+}
+
+// Gap says that an account's validator had not kept the heights from From up to To,
+// To excluded, so that the account went on without them.
+type Gap struct {
+	At        unit.Time
+	Account   uint32
+	Validator unit.Validator
+	From, To  unit.Height
+	Fills     bool // it is fills that were missed, and not statements
+}
+
+// Append encodes g.
+func (g *Gap) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendInt(b, g.At), g.Account), g.Validator)
+	return wire.AppendBool(wire.AppendUint(wire.AppendUint(b, g.From), g.To), g.Fills)
+}
+
+// Read decodes g.
+func (g *Gap) Read(r *wire.Reader) {
+	g.At, g.Account, g.Validator = wire.Int[unit.Time](r), wire.Uint[uint32](r), wire.Uint[unit.Validator](r)
+	g.From, g.To, g.Fills = wire.Uint[unit.Height](r), wire.Uint[unit.Height](r), r.Bool()
+}
+
+// Cause is why an account changed validators.
+type Cause uint8
+
+// The causes of a failover.
+const (
+	ConnectionFailed Cause = iota
+	NoBlocks
+	TakerUnanswered
+)
+
+func (c Cause) String() string {
+	return [...]string{"connection_failed", "no_blocks", "taker_unanswered"}[c]
+}
+
+// Failover is an account's move. From and To are its first validator before and after.
+type Failover struct {
+	At       unit.Time
+	Account  uint32
+	From, To unit.Validator
+	Cause    Cause
+	Resent   uint32 // how many of its latest requests it sent again
+}
+
+// Append encodes f.
+func (f *Failover) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendInt(b, f.At), f.Account), f.From), f.To)
+	return wire.AppendUint(wire.AppendUint(b, f.Cause), f.Resent)
+}
+
+// Read decodes f.
+func (f *Failover) Read(r *wire.Reader) {
+	f.At, f.Account = wire.Int[unit.Time](r), wire.Uint[uint32](r)
+	f.From, f.To = wire.Uint[unit.Validator](r), wire.Uint[unit.Validator](r)
+	f.Cause, f.Resent = wire.UpTo(r, TakerUnanswered), wire.Uint[uint32](r)
+}
+
+// Forgery is something that a validator told its clients and could not prove. They
+// believed none of it, and left.
+type Forgery struct {
+	At        unit.Time
+	Validator unit.Validator
+	Height    unit.Height
+	Detail    string
+}
+
+// Append encodes f.
+func (f *Forgery) Append(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendUint(wire.AppendUint(wire.AppendInt(b, f.At), f.Validator), f.Height), f.Detail)
+}
+
+// Read decodes f.
+func (f *Forgery) Read(r *wire.Reader) {
+	f.At, f.Validator, f.Height = wire.Int[unit.Time](r), wire.Uint[unit.Validator](r), wire.Uint[unit.Height](r)
+	f.Detail = string(r.Bytes(anyLength))
+}

@@ -1,0 +1,89 @@
+// Package record is the history of one lab run, as a folder of files. The report and
+// the safety checks read nothing else, so both can be repeated long after the run.
+//
+// The clients' side is in four files: the workload, the genesis, a manifest with the
+// run's overrides and its time 0, and a log of all that clients sent and received.
+package record
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	manifestFile = "manifest.json"
+	workloadFile = "workload.toml"
+	genesisFile  = "genesis.json"
+	clientsFile  = "clients.log"
+)
+
+type manifest struct {
+	Seed       int64     `json:"seed"`
+	Scale      float64   `json:"scale"`
+	Validators int       `json:"validators"`
+	Zero       unit.Time `json:"zero_us"` // 0 if the run ended in its preload
+}
+
+func (m manifest) write(dir string) error {
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, manifestFile), text, 0o644)
+}
+
+// Create starts the record of a run in dir, replacing any that is there.
+func Create(dir string, w *workload.Workload, g *genesis.Genesis) (*Writer, error) {
+	genesisText, err := g.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	m := manifest{Seed: w.Seed, Scale: w.Scale, Validators: w.Network.Validators}
+	if err := errors.Join(
+		os.MkdirAll(dir, 0o755),
+		os.WriteFile(filepath.Join(dir, workloadFile), w.Text, 0o644),
+		os.WriteFile(filepath.Join(dir, genesisFile), genesisText, 0o644),
+		m.write(dir),
+	); err != nil {
+		return nil, fmt.Errorf("create record: %w", err)
+	}
+	return newWriter(dir, m)
+}
+
+// Run is a finished run's record, open for reading.
+type Run struct {
+	Dir      string
+	Workload *workload.Workload
+	Genesis  *genesis.Genesis
+	Zero     unit.Time // the workload's time 0; itself 0 if the preload never ended
+}
+
+// Open reads what describes a run. Entries then reads its history.
+func Open(dir string) (*Run, error) {
+	manifestText, err1 := os.ReadFile(filepath.Join(dir, manifestFile))
+	genesisText, err2 := os.ReadFile(filepath.Join(dir, genesisFile))
+	if err := errors.Join(err1, err2); err != nil {
+		return nil, fmt.Errorf("open record: %w", err)
+	}
+	var m manifest
+	if err := json.Unmarshal(manifestText, &m); err != nil {
+		return nil, fmt.Errorf("%s: %w", manifestFile, err)
+	}
+	g, err := genesis.Parse(genesisText)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", genesisFile, err)
+	}
+	w, err := workload.Load(filepath.Join(dir, workloadFile),
+		workload.Overrides{Seed: &m.Seed, Scale: m.Scale, Validators: m.Validators})
+	if err != nil {
+		return nil, err
+	}
+	return &Run{dir, w, g, m.Zero}, nil
+}
