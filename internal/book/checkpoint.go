@@ -1,0 +1,179 @@
+package book
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Checkpoint is the committed book as it was at one moment. Its bytes depend
+// only on the committed changes that led there, not on undos or restores.
+//
+// Taking one copies no order. It shares the book's storage, and until it is
+// released the book reuses no record, copies an account's IDs before changing
+// them, and tells it the old size of any order that it reduces.
+type Checkpoint struct {
+	head     head
+	accounts []capturedAccount
+	orders   slab[record]
+	evidence blobs
+	released *atomic.Bool
+
+	mu   sync.Mutex        // guards left, and Left in every record
+	left map[ref]unit.Lots // of the orders reduced since
+}
+
+type capturedAccount struct {
+	address unit.Address
+	prefix  prefix
+	entries []entry
+}
+
+// Checkpoint captures the committed book, after undoing any outstanding changes.
+// The caller must release it.
+func (b *Book) Checkpoint() *Checkpoint {
+	b.Undo()
+	c := &Checkpoint{
+		head: b.clone(), released: new(atomic.Bool), left: map[ref]unit.Lots{},
+		orders: slab[record]{pages: b.orders.pages}, evidence: blobs{cells: slab[cell]{pages: b.evidence.cells.pages}},
+		accounts: make([]capturedAccount, 0, len(b.accounts.byAddress)),
+	}
+	for _, a := range b.accounts.slots {
+		if a != nil {
+			a.own() // an account is lent to one checkpoint at a time
+			a.lent = c.released
+			c.accounts = append(c.accounts, capturedAccount{a.address, a.prefix, a.entries})
+		}
+	}
+	b.captures = append(b.captures, c)
+	return c
+}
+
+// Release lets the book reuse its storage. Any goroutine may call it, once
+// WriteTo has returned or if it will never be called.
+func (c *Checkpoint) Release() { c.released.Store(true) }
+
+func (c *Checkpoint) isReleased() bool { return c.released.Load() }
+
+// setLeft changes the size of a resting order, out of sight of any checkpoint.
+func (b *Book) setLeft(r ref, left unit.Lots) {
+	rec := b.orders.at(r)
+	b.resize(rec, left-rec.Left)
+	for _, c := range b.captures {
+		c.mu.Lock()
+		if _, saved := c.left[r]; !saved {
+			c.left[r] = rec.Left
+		}
+		c.mu.Unlock()
+	}
+	rec.Left = left // no checkpoint reads this again
+}
+
+func (c *Checkpoint) leftOf(r ref) unit.Lots {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if left, ok := c.left[r]; ok {
+		return left
+	}
+	return c.orders.at(r).Left
+}
+
+// A checkpoint is a series of frames, each a length, a kind and its fields.
+const (
+	headFrame     = iota + 1 // first
+	accountFrame             // by address; the next two kinds belong to it, by ID
+	usedFrame                // an ID that is not an open order
+	orderFrame               // an open order
+	markFrame                // after all accounts
+	deadlineFrame            // after all marks
+	endFrame
+
+	checkpointVersion = 1
+	maxFrameBytes     = MaxEvidence + 256
+)
+
+// WriteTo writes the checkpoint. One goroutine at a time may call it, whatever
+// the book is doing meanwhile.
+func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
+	out := &frameWriter{w: bufio.NewWriterSize(w, 1<<16)}
+	f := wire.AppendUint(out.begin(headFrame), uint8(checkpointVersion))
+	for _, n := range []uint64{c.head.arrivals, uint64(c.head.horizon), c.head.digest, c.head.history} {
+		f = wire.AppendUint(f, n)
+	}
+	out.end(f)
+	slices.SortFunc(c.accounts, func(x, y capturedAccount) int { return bytes.Compare(x.address[:], y.address[:]) })
+	for i := 0; i < len(c.accounts) && out.err == nil; i++ {
+		c.writeAccount(out, &c.accounts[i])
+	}
+	out.notes(markFrame, c.head.marks)
+	out.notes(deadlineFrame, c.head.deadlines)
+	out.end(out.begin(endFrame))
+	err := out.w.Flush()
+	return out.written - int64(out.w.Buffered()), err
+}
+
+func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount) {
+	previous, named := unit.ID(0), false
+	for _, e := range a.entries {
+		if e.order == 0 && e.id < c.head.horizon {
+			continue // another validator may have forgotten it already
+		}
+		if !named {
+			out.end(append(out.begin(accountFrame), a.address[:]...))
+			named = true
+		}
+		if e.order == 0 {
+			out.end(wire.AppendUint(out.begin(usedFrame), e.id-previous))
+		} else {
+			out.end(c.appendOrder(wire.AppendUint(out.begin(orderFrame), e.id-previous), a, e.order))
+		}
+		previous = e.id
+	}
+}
+
+func (c *Checkpoint) appendOrder(f []byte, a *capturedAccount, r ref) []byte {
+	rec := c.orders.at(r)
+	f = wire.AppendUint(wire.AppendUint(wire.AppendUint(f, rec.arrival), rec.Market), rec.Ladder)
+	f = wire.AppendInt(wire.AppendInt(wire.AppendInt(f, rec.Price), rec.Size), c.leftOf(r))
+	f = wire.AppendBool(wire.AppendUint(f, rec.Expiry), rec.evidence.named)
+	if rec.evidence.named {
+		name := rec.evidence.name(&c.evidence)
+		f = append(f, name[:]...)
+	}
+	var stack [512]byte
+	return wire.AppendBytes(f, rec.evidence.appendTo(stack[:0], &c.evidence, &a.prefix))
+}
+
+type frameWriter struct {
+	w       *bufio.Writer // keeps its first error
+	frame   []byte
+	written int64
+	err     error
+}
+
+func (w *frameWriter) begin(kind byte) []byte { return append(w.frame[:0], kind) }
+
+func (w *frameWriter) end(frame []byte) {
+	w.frame = frame
+	w.write(wire.AppendUint(w.w.AvailableBuffer(), uint64(len(frame))))
+	w.write(frame)
+}
+
+func (w *frameWriter) write(b []byte) {
+	n, err := w.w.Write(b)
+	w.written, w.err = w.written+int64(n), err
+}
+
+func (w *frameWriter) notes(kind byte, t timetable) {
+	t.bySubject.Scan(func(n note) bool {
+		f := wire.AppendUint(wire.AppendUint(append(w.begin(kind), n.account[:]...), n.scope.kind), n.scope.market)
+		w.end(wire.AppendUint(append(f, n.scope.name[:]...), n.id))
+		return w.err == nil
+	})
+}

@@ -1,0 +1,36 @@
+package book
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// mix hashes a few words. The book's digest is a sum of such hashes, so that a
+// change updates it in constant time. It catches bugs, not adversaries.
+func mix(words ...uint64) (h uint64) {
+	const golden = 0x9e3779b97f4a7c15 // odd, with no pattern in its bits
+	for _, w := range words {
+		hi, lo := bits.Mul64((h^w)+golden, golden)
+		h = hi ^ lo
+	}
+	return h
+}
+
+func mixAddress(a unit.Address) uint64 {
+	le := binary.LittleEndian
+	return mix(le.Uint64(a[:]), le.Uint64(a[8:]), uint64(le.Uint32(a[16:])))
+}
+
+// mix covers the order's place in its queues through its arrival number.
+func (r *record) mix(owner *Account) uint64 {
+	return mix(owner.hash, uint64(r.ID), uint64(r.Price), uint64(r.Size), uint64(r.Left),
+		uint64(r.Expiry), uint64(r.Market)<<8|uint64(r.Ladder), r.arrival)
+}
+
+func (n note) mix() uint64 {
+	le := binary.LittleEndian
+	return mix(mixAddress(n.account), uint64(n.scope.kind)<<16|uint64(n.scope.market),
+		le.Uint64(n.scope.name[:]), le.Uint64(n.scope.name[8:]), uint64(n.id))
+}

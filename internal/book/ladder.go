@@ -1,0 +1,222 @@
+package book
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A Ladder is one of a market's four lists of price levels.
+type Ladder uint8
+
+// The ladders.
+const (
+	Bids    Ladder = iota // highest price first
+	Asks                  // lowest price first
+	Falling               // orders that wait for the price to fall to theirs, highest first
+	Rising                // orders that wait for the price to rise to theirs, lowest first
+	ladderKinds
+)
+
+// LadderOf is where orders of that side rest.
+func LadderOf(side unit.Side) Ladder { return Ladder(side) }
+
+// Waits reports whether the ladder's orders wait for a trigger, and cannot yet trade.
+func (l Ladder) Waits() bool { return l >= Falling }
+
+// A level is the queue of orders at one price.
+type level struct {
+	queue
+	size    unit.Lots
+	touched uint64 // the journal's epoch when it last changed
+}
+
+// A ladder holds levels that have orders. An emptied level leaves it at once,
+// so finding the best price never skips anything, but is freed only when the
+// speculation ends.
+type ladder struct {
+	market  unit.Market
+	kind    Ladder
+	levels  btree.Map[unit.Ticks, ref] // by rank
+	touched []touch                    // in this speculation, oldest first
+}
+
+// A touch notes a level's size before a speculation first changed it. A price
+// that is emptied and used again gets a new level, and so a second touch.
+type touch struct {
+	rank   unit.Ticks
+	before unit.Lots
+	level  ref
+}
+
+// rank maps a price to a key that sorts best first, and back.
+func (d *ladder) rank(price unit.Ticks) unit.Ticks {
+	if d.kind == Bids || d.kind == Falling {
+		return -price
+	}
+	return price
+}
+
+func ladderIndex(market unit.Market, kind Ladder) int {
+	return int(market)*int(ladderKinds) + int(kind)
+}
+
+// ladder returns a ladder, making it if need be.
+func (b *Book) ladder(market unit.Market, kind Ladder) *ladder {
+	for len(b.ladders) <= ladderIndex(market, kind) {
+		n := len(b.ladders)
+		b.ladders = append(b.ladders, &ladder{market: unit.Market(n / int(ladderKinds)), kind: Ladder(n % int(ladderKinds))})
+	}
+	return b.ladders[ladderIndex(market, kind)]
+}
+
+// levelAt returns the level at a price, which the caller must leave with an order in it.
+func (b *Book) levelAt(market unit.Market, kind Ladder, price unit.Ticks) ref {
+	d := b.ladder(market, kind)
+	r, ok := d.levels.Get(d.rank(price))
+	if !ok {
+		var l *level
+		r, l = b.levels.alloc()
+		*l = level{touched: b.journal.epoch - 1}
+		d.levels.Set(d.rank(price), r)
+	}
+	return r
+}
+
+// resize adds to the size of an order's level, and returns the level.
+func (b *Book) resize(rec *record, by unit.Lots) *level {
+	l := b.levels.at(rec.level)
+	if l.touched != b.journal.epoch {
+		l.touched = b.journal.epoch
+		d := b.ladder(rec.Market, rec.Ladder)
+		d.touched = append(d.touched, touch{rank: d.rank(rec.Price), before: l.size, level: rec.level})
+	}
+	l.size += by
+	return l
+}
+
+// Best returns the first order on a ladder, or zero if there is none.
+func (b *Book) Best(market unit.Market, kind Ladder) Handle {
+	if _, r, ok := b.ladder(market, kind).levels.Min(); ok {
+		return Handle(b.levels.at(r).head)
+	}
+	return 0
+}
+
+// BestPrice returns the price of the first order on a ladder, if there is one.
+func (b *Book) BestPrice(market unit.Market, kind Ladder) (unit.Ticks, bool) {
+	d := b.ladder(market, kind)
+	rank, _, ok := d.levels.Min()
+	return d.rank(rank), ok
+}
+
+// Orders yields a ladder's orders in priority. The book must not change meanwhile.
+func (b *Book) Orders(market unit.Market, kind Ladder) iter.Seq[Handle] {
+	return func(yield func(Handle) bool) {
+		b.ladder(market, kind).levels.Scan(func(_ unit.Ticks, l ref) bool {
+			for r := b.levels.at(l).head; r != 0; r = b.orders.at(r).links[byPrice].next {
+				if !yield(Handle(r)) {
+					return false
+				}
+			}
+			return true
+		})
+	}
+}
+
+// Depth returns the best levels on one side of the committed book, at most limit.
+func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Level {
+	kind := LadderOf(side)
+	if ladderIndex(market, kind) >= len(b.ladders) {
+		return nil
+	}
+	d := b.ladders[ladderIndex(market, kind)]
+	var depth []block.Level
+	add := func(rank unit.Ticks, size unit.Lots) {
+		if size != 0 && len(depth) < limit {
+			depth = append(depth, d.level(rank, size))
+		}
+	}
+	// Merge the levels that are as committed with the old sizes of the others.
+	moves := b.moves(d)
+	d.levels.Scan(func(rank unit.Ticks, r ref) bool {
+		for ; len(moves) > 0 && moves[0].rank <= rank; moves = moves[1:] {
+			add(moves[0].rank, moves[0].before)
+		}
+		if l := b.levels.at(r); l.touched != b.journal.epoch {
+			add(rank, l.size)
+		}
+		return len(depth) < limit
+	})
+	for _, m := range moves {
+		add(m.rank, m.before)
+	}
+	return depth
+}
+
+// moves returns one touch for each price that the speculation touched, best
+// first, with its committed size and its newest level.
+func (b *Book) moves(d *ladder) []touch {
+	all := slices.Clone(d.touched)
+	slices.SortFunc(all, func(x, y touch) int { return cmp.Compare(x.rank, y.rank) })
+	moves := all[:0]
+	for _, t := range all {
+		if len(moves) == 0 || moves[len(moves)-1].rank != t.rank {
+			moves = append(moves, t)
+			continue
+		}
+		// Of a price's levels only the first had size before, and only the last has any now.
+		m := &moves[len(moves)-1]
+		m.before += t.before
+		if b.levels.at(t.level).head != 0 {
+			m.level = t.level
+		}
+	}
+	return moves
+}
+
+// Changes lists the bids and asks whose size differs from the committed book's,
+// by market, side and rising price. A size of zero means that the level is gone.
+func (b *Book) Changes() []block.Level {
+	touches := 0
+	for _, d := range b.ladders {
+		touches += len(d.touched)
+	}
+	changes := slices.Grow([]block.Level(nil), touches)
+	for _, d := range b.ladders {
+		if d.kind.Waits() {
+			continue
+		}
+		first := len(changes)
+		for _, m := range b.moves(d) {
+			if size := b.levels.at(m.level).size; size != m.before {
+				changes = append(changes, d.level(m.rank, size))
+			}
+		}
+		if d.kind == Bids {
+			slices.Reverse(changes[first:])
+		}
+	}
+	return changes
+}
+
+func (d *ladder) level(rank unit.Ticks, size unit.Lots) block.Level {
+	return block.Level{Market: d.market, Side: unit.Side(d.kind), Price: d.rank(rank), Size: size}
+}
+
+// freeEmptyLevels ends a speculation for the ladders.
+func (b *Book) freeEmptyLevels() {
+	for _, d := range b.ladders {
+		for _, t := range d.touched {
+			if b.levels.at(t.level).head == 0 {
+				b.levels.free(t.level)
+			}
+		}
+		d.touched = d.touched[:0]
+	}
+}

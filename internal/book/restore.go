@@ -1,0 +1,173 @@
+package book
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Restore reads a checkpoint to its end. It is safe on hostile bytes, but only
+// their source can vouch that they are true. It asks check about every order.
+func Restore(r io.Reader, check func(unit.Address, OpenOrder) error) (*Book, error) {
+	s := restorer{book: New(), in: bufio.NewReaderSize(r, 1<<16), check: check}
+	if err := s.readFrames(); err != nil {
+		return nil, fmt.Errorf("book checkpoint: %w", err)
+	}
+	b := s.book
+	if b.digest != s.digest {
+		return nil, fmt.Errorf("book checkpoint: %w: the orders do not match their digest", wire.ErrMalformed)
+	}
+	slices.SortFunc(s.arrivals, func(x, y arrival) int { return cmp.Compare(x.number, y.number) })
+	for _, a := range s.arrivals {
+		b.enqueue(a.order)
+	}
+	b.Commit()
+	for _, d := range b.ladders {
+		d.touched = nil // it has listed every level
+	}
+	return b, nil
+}
+
+type restorer struct {
+	book     *Book
+	in       *bufio.Reader
+	check    func(unit.Address, OpenOrder) error
+	digest   uint64
+	account  *Account // being read
+	arrivals []arrival
+}
+
+type arrival struct {
+	number uint64
+	order  ref
+}
+
+func (s *restorer) readFrames() error {
+	buffer := make([]byte, maxFrameBytes)
+	for first := true; ; first = false {
+		length, err := binary.ReadUvarint(s.in)
+		if err == nil && (length == 0 || length > uint64(len(buffer))) {
+			err = fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, length)
+		}
+		if err == nil {
+			_, err = io.ReadFull(s.in, buffer[:length])
+		}
+		if err == io.EOF {
+			return io.ErrUnexpectedEOF
+		} else if err != nil {
+			return err
+		}
+		kind, r := buffer[0], wire.NewReader(buffer[1:length])
+		if first != (kind == headFrame) {
+			r.Fail("the head is out of place")
+		}
+		s.readFrame(kind, r)
+		if err := r.Close(); err != nil {
+			return err
+		}
+		if kind == endFrame {
+			return s.expectEnd()
+		}
+	}
+}
+
+func (s *restorer) expectEnd() error {
+	switch _, err := s.in.ReadByte(); err {
+	case io.EOF:
+		return nil
+	case nil:
+		return fmt.Errorf("%w: bytes after the end", wire.ErrMalformed)
+	default:
+		return err
+	}
+}
+
+func (s *restorer) readFrame(kind byte, r *wire.Reader) {
+	b := s.book
+	switch kind {
+	case headFrame:
+		if v := wire.Uint[uint8](r); v != checkpointVersion {
+			r.Fail("version %d", v)
+		}
+		b.arrivals, b.horizon = wire.Uint[uint64](r), wire.Uint[unit.ID](r)
+		s.digest, b.history = wire.Uint[uint64](r), wire.Uint[uint64](r)
+	case accountFrame:
+		var address unit.Address
+		if r.Fill(address[:]); s.account != nil && bytes.Compare(address[:], s.account.address[:]) <= 0 {
+			r.Fail("accounts are out of order")
+		}
+		s.account = b.Account(address)
+	case usedFrame:
+		s.readID(r)
+	case orderFrame:
+		s.readOrder(s.readID(r), r)
+	case markFrame:
+		b.marks.set(readNote(r))
+	case deadlineFrame:
+		n := readNote(r)
+		if n.scope != (Scope{}) || n.id.Time() < 0 {
+			r.Fail("a bad deadline")
+		}
+		b.deadlines.set(n)
+	case endFrame:
+	default:
+		r.Fail("a frame of kind %d", kind)
+	}
+}
+
+// readID appends the next ID to the account's list.
+func (s *restorer) readID(r *wire.Reader) unit.ID {
+	a, id := s.account, wire.UpTo(r, unit.MaxID)
+	if a == nil {
+		r.Fail("an ID without an account")
+		return 0
+	}
+	if n := len(a.entries); n > 0 {
+		if id += a.entries[n-1].id; id == a.entries[n-1].id || id > unit.MaxID {
+			r.Fail("IDs are out of order")
+		}
+	}
+	if len(a.entries) == cap(a.entries) {
+		a.compact(0)
+	}
+	a.entries = append(a.entries, entry{id: id})
+	return id
+}
+
+func (s *restorer) readOrder(id unit.ID, r *wire.Reader) {
+	number := wire.UpTo(r, s.book.arrivals)
+	o := Order{ID: id, Market: wire.Uint[unit.Market](r), Ladder: wire.UpTo(r, ladderKinds-1)}
+	o.Price, o.Size, o.Left = wire.Int[unit.Ticks](r), wire.Int[unit.Lots](r), wire.Int[unit.Lots](r)
+	o.Expiry = wire.Uint[unit.Height](r)
+	var name unit.ClientID
+	if r.Bool() {
+		r.Fill(name[:])
+	}
+	evidence := r.Bytes(MaxEvidence)
+	if o.Price < 0 || o.Left <= 0 || o.Left > o.Size {
+		r.Fail("order %d is out of range", id)
+	}
+	if r.Err() != nil {
+		return
+	}
+	if err := s.check(s.account.address, OpenOrder{o, evidence}); err != nil {
+		r.Fail("order %d: %v", id, err)
+		return
+	}
+	s.arrivals = append(s.arrivals, arrival{number, s.book.store(s.account, o, number, name, evidence)})
+}
+
+func readNote(r *wire.Reader) (n note) {
+	r.Fill(n.account[:])
+	n.scope.kind, n.scope.market = wire.Uint[uint8](r), wire.Uint[unit.Market](r)
+	r.Fill(n.scope.name[:])
+	n.id = wire.Uint[unit.ID](r)
+	return n
+}
