@@ -1,0 +1,154 @@
+// Package config reads and writes a validator's home folder:
+//
+//	config.toml    this validator's own settings
+//	genesis.json   the same on every validator
+//	validator.key  its secret key
+//	data/          all that it stores while it runs
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/halyard-exchange/halyard/internal/feed"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+)
+
+// ErrInvalid is wrapped by every complaint about a home folder, but for those
+// about the contents of its genesis.
+var ErrInvalid = errors.New("bad_config")
+
+// Config is config.toml. Validators of one network may differ in all of it.
+type Config struct {
+	LogLevel        slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR. The log goes to standard error."`
+	ProposeTimeout  Duration   `toml:"propose_timeout" comment:"How long to wait for a block from a proposer that is not known to be down."`
+	ConsensusDegree int        `toml:"consensus_degree" comment:"0 sends votes and blocks straight to every validator, which is quickest and cheapest.\nAny other number floods them through that many neighbours instead. Use one value throughout a network."`
+	KeepOutcomes    Duration   `toml:"keep_outcomes" comment:"How long the outcomes of orders, and their proofs, can be fetched."`
+	Listen          Listen     `toml:"listen" comment:"Where this validator listens, each as host:port."`
+	Gossip          Gossip     `toml:"gossip"`
+	Prices          Prices     `toml:"prices"`
+	Peers           []Peer     `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
+}
+
+// Listen is the addresses of one validator's own sockets.
+type Listen struct {
+	API       string `toml:"api" comment:"For traders."`
+	Admin     string `toml:"admin" comment:"For the operator. It has no authentication: keep it on loopback."`
+	Consensus string `toml:"consensus" comment:"For other validators: votes and blocks,"`
+	Control   string `toml:"control" comment:"the witness round and repairs,"`
+	Orders    string `toml:"orders" comment:"and order gossip."`
+}
+
+// Peer is the addresses at which to dial another validator.
+type Peer struct {
+	Consensus string `toml:"consensus"`
+	Control   string `toml:"control"`
+	Orders    string `toml:"orders"`
+}
+
+// Gossip tunes this validator's lane and what it keeps of the others.
+type Gossip struct {
+	SealInterval Duration `toml:"seal_interval" comment:"How long orders are gathered into one batch."`
+	RetainFor    Duration `toml:"retain_for" comment:"How long batches are kept for validators whose books trail,"`
+	RetainMiB    int      `toml:"retain_mib" comment:"and how much memory that may take."`
+}
+
+// Prices says where index prices come from.
+type Prices struct {
+	Interval Duration      `toml:"interval" comment:"How often to poll the sources and report to the network."`
+	Sources  []feed.Source `toml:"sources,omitempty" comment:"The median of the sources is reported. Give each a preset (binance, coinbase, kraken, okx, halyard),\nor a url with symbol_field, price_field, a symbol such as '{market}-USD' and, for a WebSocket, subscribe.\nsymbols = {BTC = 'XBT-USD', SOL = ''} renames one market and leaves out another."`
+}
+
+// Duration is a time.Duration written as in "1m30s".
+type Duration struct{ time.Duration }
+
+// MarshalText writes what time.ParseDuration reads.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText reads what time.ParseDuration does.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// Default is every setting but the peers and the price sources.
+func Default() Config {
+	return Config{
+		LogLevel:       slog.LevelInfo,
+		ProposeTimeout: Duration{3 * time.Second},
+		KeepOutcomes:   Duration{time.Hour},
+		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
+		Gossip:         Gossip{SealInterval: Duration{25 * time.Millisecond}, RetainFor: Duration{2 * time.Minute}, RetainMiB: 2048},
+		Prices:         Prices{Interval: Duration{500 * time.Millisecond}},
+	}
+}
+
+// Parse reads a config file. What it leaves out keeps its default.
+func Parse(text []byte) (Config, error) {
+	c := Default()
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&c)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return c, fmt.Errorf("line %d: there is no setting %s", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return c, fmt.Errorf("line %d: %w", line, err)
+	}
+	return c, err
+}
+
+// Validate reports all that is wrong with c on the network of g.
+func (c *Config) Validate(g *genesis.Genesis) error {
+	problems := []error{
+		within("propose_timeout", c.ProposeTimeout.Duration, 2*g.Rules.BlockInterval.Duration(), time.Minute),
+		within("consensus_degree", c.ConsensusDegree, 0, genesis.MaxValidators),
+		within("keep_outcomes", c.KeepOutcomes.Duration, time.Second, 366*24*time.Hour),
+		within("gossip.seal_interval", c.Gossip.SealInterval.Duration, time.Millisecond, time.Second),
+		within("gossip.retain_for", c.Gossip.RetainFor.Duration, time.Second, 24*time.Hour),
+		within("gossip.retain_mib", c.Gossip.RetainMiB, 1, 1<<20),
+		within("prices.interval", c.Prices.Interval.Duration, 10*time.Millisecond, g.Rules.ReportLife.Duration()/2),
+		address("listen.api", c.Listen.API),
+		address("listen.admin", c.Listen.Admin),
+		Peer{c.Listen.Consensus, c.Listen.Control, c.Listen.Orders}.validate("listen"),
+	}
+	for i, source := range c.Prices.Sources {
+		if err := source.Validate(g); err != nil {
+			problems = append(problems, fmt.Errorf("prices.sources[%d]: %w", i, err))
+		}
+	}
+	if len(c.Peers) != len(g.Validators) {
+		problems = append(problems, fmt.Errorf("there are %d peers, but genesis has %d validators", len(c.Peers), len(g.Validators)))
+	}
+	for i, p := range c.Peers {
+		problems = append(problems, p.validate(fmt.Sprintf("peers[%d]", i)))
+	}
+	return errors.Join(problems...)
+}
+
+func (p Peer) validate(name string) error {
+	return errors.Join(address(name+".consensus", p.Consensus), address(name+".control", p.Control), address(name+".orders", p.Orders))
+}
+
+func address(name, value string) error {
+	_, port, _ := net.SplitHostPort(value) // the port is empty on error
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		return fmt.Errorf("%s is %q; it must be host:port", name, value)
+	}
+	return nil
+}
+
+func within[N int | time.Duration](name string, n, low, high N) error {
+	if n < low || n > high {
+		return fmt.Errorf("%s is %v; it must be from %v to %v", name, n, low, high)
+	}
+	return nil
+}

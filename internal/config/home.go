@@ -1,0 +1,138 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The names in a home folder.
+const (
+	ConfigFile  = "config.toml"
+	GenesisFile = "genesis.json"
+	KeyFile     = "validator.key"
+	dataFolder  = "data"
+)
+
+// A Home is a validator's folder, read and checked.
+type Home struct {
+	Dir     string
+	Config  Config
+	Genesis *genesis.Genesis
+	Key     ed25519.PrivateKey
+	Self    unit.Validator // the key's index in genesis
+}
+
+// DataDir is where the validator stores things.
+func (h *Home) DataDir() string { return filepath.Join(h.Dir, dataFolder) }
+
+// Load reads the home folder dir.
+func Load(dir string) (*Home, error) {
+	path := filepath.Join(dir, ConfigFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w (halyard init makes home folders)", ErrInvalid, err)
+	}
+	h := &Home{Dir: dir}
+	if h.Genesis, err = ReadGenesis(filepath.Join(dir, GenesisFile)); err != nil {
+		return nil, err
+	}
+	if h.Config, err = Parse(text); err == nil {
+		err = h.Config.Validate(h.Genesis)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrInvalid, path, err)
+	}
+	if h.Key, err = ReadKey(filepath.Join(dir, KeyFile)); err != nil {
+		return nil, err
+	}
+	var found bool
+	if h.Self, found = h.Genesis.Validators.Find(signature.KeyOf(h.Key)); !found {
+		return nil, fmt.Errorf("%w: the key in %s is not that of a validator in %s", ErrInvalid, filepath.Join(dir, KeyFile), GenesisFile)
+	}
+	return h, nil
+}
+
+// Write makes a new home folder. It never replaces a key.
+func Write(dir string, c Config, g *genesis.Genesis, key ed25519.PrivateKey) error {
+	if err := g.Validate(); err != nil {
+		return err
+	}
+	if err := c.Validate(g); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if err := WriteKey(filepath.Join(dir, KeyFile), key); err != nil {
+		return err
+	}
+	return errors.Join(WriteGenesis(filepath.Join(dir, GenesisFile), g), WriteConfig(dir, c))
+}
+
+// WriteConfig replaces the config of the home folder dir.
+func WriteConfig(dir string, c Config) error {
+	text, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, ConfigFile), text, 0o644)
+}
+
+// ReadGenesis reads and validates a genesis file.
+func ReadGenesis(path string) (*genesis.Genesis, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", genesis.ErrInvalid, err)
+	}
+	g, err := genesis.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%w (in %s)", err, path)
+	}
+	return g, nil
+}
+
+// WriteGenesis writes a genesis file.
+func WriteGenesis(path string, g *genesis.Genesis) error {
+	text, err := g.Marshal()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// ReadKey reads a key file: a seed in hex, which only its owner may read.
+func ReadKey(path string) (ed25519.PrivateKey, error) {
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
+		return nil, fmt.Errorf("%w: other users can use %s: run chmod 600 on it", ErrInvalid, path)
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
+	if err != nil || len(seed) != ed25519.SeedSize {
+		return nil, fmt.Errorf("%w: %s must hold %d hex digits", ErrInvalid, path, 2*ed25519.SeedSize)
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// WriteKey writes a key file that does not exist yet.
+func WriteKey(path string, key ed25519.PrivateKey) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "%x\n", key.Seed())
+	return errors.Join(err, file.Sync(), file.Close())
+}
