@@ -92,6 +92,11 @@ func Sign(chainID string, key ed25519.PrivateKey, account unit.Address, nonce un
 	if len(actions) > MaxActions {
 		return nil, refusal.Errorf(refusal.TooLarge, "%d actions in one envelope; send at most %d", len(actions), MaxActions)
 	}
+	for i := range actions {
+		if actions[i].Kind == Place && !actions[i].Order.encodable() {
+			return nil, refusal.Errorf(refusal.Malformed, "action %d: unknown side, time in force or trigger, or a trigger price with no trigger", i)
+		}
+	}
 	public := signature.KeyOf(key)
 	seal := Seal{Key: public, Signer: public.Address(), Account: account, Nonce: nonce, Count: uint8(len(actions))}
 	seal.Signature = signature.Sign(key, seal.Message(chainID, merkle.Of(actions).Root()))

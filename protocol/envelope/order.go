@@ -60,6 +60,12 @@ const (
 	clientIDFlag     = 1 << 7
 )
 
+// encodable reports whether append keeps o's meaning. A value too large for
+// its bits would spill into the next flag, and so sign a different order.
+func (o *Order) encodable() bool {
+	return o.Side <= unit.Sell && o.TimeInForce <= FOK && o.Trigger <= TakeProfit && (o.Trigger != NoTrigger || o.TriggerPrice == 0)
+}
+
 func (o *Order) append(b []byte) []byte {
 	flags := byte(o.Side)<<sideShift | byte(o.TimeInForce)<<timeInForceShift | byte(o.Trigger)<<triggerShift
 	if o.ReduceOnly {

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -50,6 +51,9 @@ func Parse(text []byte) (*Genesis, error) {
 	if err := decoder.Decode(g); err != nil {
 		return nil, fmt.Errorf("%w: %v", ErrInvalid, err)
 	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return nil, fmt.Errorf("%w: text follows the closing brace", ErrInvalid)
+	}
 	if err := g.Validate(); err != nil {
 		return nil, err
 	}
@@ -61,7 +65,15 @@ func (g *Genesis) Marshal() ([]byte, error) { return json.MarshalIndent(g, "", "
 
 // Hash identifies the genesis, however its file is laid out.
 func (g *Genesis) Hash() unit.Hash {
-	text, _ := json.Marshal(g) // only a time beyond year 9999 can fail, and Validate refuses it
+	plain := *g
+	plain.Time = g.Time.UTC()
+	if len(g.Accounts) == 0 {
+		plain.Accounts = nil
+	}
+	if len(g.Custodians.Keys) == 0 {
+		plain.Custodians.Keys = nil
+	}
+	text, _ := json.Marshal(&plain) // only a time beyond year 9999 can fail, and Validate refuses it
 	return unit.Sum(text)
 }
 
