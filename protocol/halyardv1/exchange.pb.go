@@ -1213,8 +1213,12 @@ type OutcomesRequest struct {
 	// As in FillsRequest.
 	From *Cursor `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// Empty means all. At most 65,536.
-	Accounts      []string `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Format        Format   `protobuf:"varint,3,opt,name=format,proto3,enum=halyard.v1.Format" json:"format,omitempty"`
+	Accounts []string `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Format   Format   `protobuf:"varint,3,opt,name=format,proto3,enum=halyard.v1.Format" json:"format,omitempty"`
+	// For each of the accounts that has no statement in a block, add to `leaves`
+	// the statements on either side of where it would be. Statements are sorted
+	// by account, so they prove that nothing was left out.
+	Complete      bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1272,13 @@ func (x *OutcomesRequest) GetFormat() Format {
 		return x.Format
 	}
 	return Format_FORMAT_DECODED
+}
+
+func (x *OutcomesRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 // OutcomesPage is all or part of what matches at one height.
@@ -3534,11 +3545,12 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\v2\x12.halyard.v1.CursorR\x04next\x12'\n" +
 	"\x05block\x18\x03 \x01(\v2\x11.halyard.v1.BlockR\x05block\x12&\n" +
 	"\x05fills\x18\x04 \x03(\v2\x10.halyard.v1.FillR\x05fills\x12(\n" +
-	"\x06leaves\x18\x05 \x03(\v2\x10.halyard.v1.LeafR\x06leaves\"\x81\x01\n" +
+	"\x06leaves\x18\x05 \x03(\v2\x10.halyard.v1.LeafR\x06leaves\"\x9d\x01\n" +
 	"\x0fOutcomesRequest\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.halyard.v1.CursorR\x04from\x12\x1a\n" +
 	"\baccounts\x18\x02 \x03(\tR\baccounts\x12*\n" +
-	"\x06format\x18\x03 \x01(\x0e2\x12.halyard.v1.FormatR\x06format\"\xd2\x01\n" +
+	"\x06format\x18\x03 \x01(\x0e2\x12.halyard.v1.FormatR\x06format\x12\x1a\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"\xd2\x01\n" +
 	"\fOutcomesPage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.halyard.v1.CursorR\x04next\x12'\n" +

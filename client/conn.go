@@ -1,0 +1,187 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+	"unicode"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	maxMessageBytes = 64 << 20         // from a validator
+	pingAfter       = 10 * time.Second // of silence, to find a connection that died unannounced
+)
+
+// Conn talks to one validator over one HTTP/2 connection, which it makes when
+// needed. It checks proofs, but never retries, times out or fails over: that
+// is Client's work. It is safe for concurrent use.
+type Conn struct {
+	endpoint  string
+	verifier  *Verifier
+	transport *http.Transport
+	api       halyardv1connect.ExchangeClient
+}
+
+// NewConn prepares to talk to the validator at an http:// or https:// URL.
+func NewConn(endpoint string, verifier *Verifier) (*Conn, error) {
+	if u, err := url.Parse(endpoint); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+		return nil, refusal.Errorf(refusal.BadRequest, "endpoint %q is not a URL such as http://127.0.0.1:8080", endpoint)
+	}
+	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter}}
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	api := halyardv1connect.NewExchangeClient(&http.Client{Transport: transport}, endpoint,
+		connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	return &Conn{endpoint, verifier, transport, api}, nil
+}
+
+// Endpoint is the validator's URL.
+func (c *Conn) Endpoint() string { return c.endpoint }
+
+// API is the validator's whole API. Nothing that comes through it is verified.
+func (c *Conn) API() halyardv1connect.ExchangeClient { return c.api }
+
+// Close frees the connection. End its calls first, through their contexts.
+func (c *Conn) Close() { c.transport.CloseIdleConnections() }
+
+// Block fetches and checks the block at a height, or for 0 the newest that the
+// validator admits to.
+func (c *Conn) Block(ctx context.Context, height unit.Height) (Block, error) {
+	request := &halyardv1.GetBlockRequest{Height: uint64(height), Format: halyardv1.Format_FORMAT_PROVED, HeaderOnly: true}
+	response, err := c.api.GetBlock(ctx, connect.NewRequest(request))
+	if err != nil {
+		return Block{}, refusalIn(err)
+	}
+	return c.verify(response.Msg.Block, height)
+}
+
+// verify checks a block that must be at the given height, unless that is 0.
+func (c *Conn) verify(claimed *halyardv1.Block, height unit.Height) (Block, error) {
+	b, err := c.verifier.Block(claimed.GetProof())
+	if err == nil && height != 0 && b.Height != height {
+		return Block{}, badProof("block %d came in place of block %d", b.Height, height)
+	}
+	return b, err
+}
+
+// Receipts is a validator's answer to some envelopes. It proves nothing.
+type Receipts struct {
+	Height   unit.Height // of its ledger
+	Refusals []error     // one for each envelope: nil if received, or else a *refusal.Error
+}
+
+// Submit hands envelopes to the validator.
+func (c *Conn) Submit(ctx context.Context, envelopes ...*envelope.Envelope) (Receipts, error) {
+	response, err := c.api.Submit(ctx, connect.NewRequest(submitRequest(envelopes)))
+	if err != nil {
+		return Receipts{}, refusalIn(err)
+	}
+	if len(response.Msg.Receipts) != len(envelopes) {
+		return Receipts{}, badProof("%d receipts for %d envelopes", len(response.Msg.Receipts), len(envelopes))
+	}
+	return receiptsIn(response.Msg), nil
+}
+
+// SubmitStream submits without waiting for receipts. One goroutine may send
+// while another receives.
+type SubmitStream struct {
+	stream *connect.BidiStreamForClient[halyardv1.SubmitRequest, halyardv1.SubmitResponse]
+}
+
+// SubmitStream makes a stream, which opens at its first Send and lasts until ctx ends.
+func (c *Conn) SubmitStream(ctx context.Context) *SubmitStream {
+	return &SubmitStream{c.api.SubmitStream(ctx)}
+}
+
+// Send sends at most 4,096 envelopes, of 4 MiB in all. If it fails, Receive says why.
+func (s *SubmitStream) Send(envelopes ...*envelope.Envelope) error {
+	return s.stream.Send(submitRequest(envelopes))
+}
+
+// CloseSend says that no more will be sent.
+func (s *SubmitStream) CloseSend() error { return s.stream.CloseRequest() }
+
+// Receive waits for the answer to the oldest Send not yet answered. After the
+// last it returns io.EOF. The caller should check the number of receipts.
+func (s *SubmitStream) Receive() (Receipts, error) {
+	response, err := s.stream.Receive()
+	if err == nil {
+		return receiptsIn(response), nil
+	}
+	_ = s.stream.CloseResponse() // the stream has already failed or ended
+	if errors.Is(err, io.EOF) {
+		return Receipts{}, io.EOF
+	}
+	return Receipts{}, refusalIn(err)
+}
+
+func submitRequest(envelopes []*envelope.Envelope) *halyardv1.SubmitRequest {
+	raw := make([][]byte, len(envelopes))
+	for i, e := range envelopes {
+		raw[i] = e.Raw
+	}
+	return &halyardv1.SubmitRequest{Envelopes: raw}
+}
+
+func receiptsIn(response *halyardv1.SubmitResponse) Receipts {
+	refusals := make([]error, len(response.Receipts))
+	for i, receipt := range response.Receipts {
+		if !receipt.GetReceived() {
+			refusals[i] = asError(receipt.GetRefusal())
+		}
+	}
+	return Receipts{unit.Height(response.Height), refusals}
+}
+
+// NotKeptError is the refusal of a validator that does not have a height's outcomes.
+type NotKeptError struct {
+	error
+	KeptFrom unit.Height // the next height that it says it has, or 0
+}
+
+func (e *NotKeptError) Unwrap() error { return e.error }
+
+// refusalIn is the refusal that a failed call carries, or else err itself.
+func refusalIn(err error) error {
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range failure.Details() {
+			value, _ := detail.Value() // nil if it is of a type unknown here
+			if r, ok := value.(*halyardv1.Refusal); ok {
+				return asError(r)
+			}
+		}
+	}
+	return err
+}
+
+func asError(r *halyardv1.Refusal) error {
+	// The text is a stranger's, and may be bound for a terminal.
+	detail := strings.Map(func(c rune) rune {
+		if unicode.IsPrint(c) {
+			return c
+		}
+		return ' '
+	}, r.GetDetail())
+	code, _ := refusal.Parse(r.GetCode())
+	if code == refusal.None {
+		code, detail = refusal.BadRequest, fmt.Sprintf("%.40q: %s", r.GetCode(), detail)
+	}
+	err := &refusal.Error{Code: code, Detail: detail}
+	if code == refusal.NotKept {
+		return &NotKeptError{err, unit.Height(r.KeptFrom)}
+	}
+	return err
+}

@@ -1,0 +1,29 @@
+// Package client trades on Halyard without trusting any validator.
+//
+// A bot wants a [Client]. It signs and batches actions, hands them to a
+// validator, moves to another when that one fails, goes silent, lags or lies,
+// and gives a [Ticket] on which to wait for each action's committed outcome.
+// Its parts can be used alone, say to carry many accounts over one connection:
+// [Signer], [Verifier] and [Conn].
+//
+// # What is proved
+//
+// The only root of trust is the genesis, which must come from someone you
+// trust. Given it, and fewer than a third of the validators lying:
+//
+//   - Every [Block], [Fill], [Outcome] and [Withdrawal] was committed by over two
+//     thirds of the validators, at the height and sequence given, and is final.
+//   - A stream gives every height once, in order, even across a failover.
+//   - No outcome is hidden from a Ticket, nor anything from a [Subscription] that
+//     is Complete.
+//
+// # What is not
+//
+//   - Depth, balances, positions, open orders, index prices and status are one
+//     validator's word. They come as halyardv1 messages, never as the types above.
+//   - So is "received", and so is a refusal of an envelope: a liar may refuse an
+//     order and gossip it all the same. Only an outcome is final.
+//   - A validator can leave fills out of a Subscription that is not Complete. It
+//     cannot change the Filled total with which each order ends.
+//   - A validator can delay. Client notices within a few times its Patience.
+package client
