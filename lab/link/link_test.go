@@ -23,6 +23,7 @@ var relayCommand = []string{os.Args[0], "relay"}
 
 func TestMain(m *testing.M) {
 	if len(os.Args) != 2 || os.Args[1] != relayCommand[1] {
+		os.Setenv("GORACE", "atexit_sleep_ms=0") // or each relay lingers for a second
 		m.Run()
 	} else if err := Serve(os.Stdin, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, err)

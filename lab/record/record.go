@@ -3,6 +3,9 @@
 //
 // The clients' side is in four files: the workload, the genesis, a manifest with the
 // run's overrides and its time 0, and a log of all that clients sent and received.
+//
+// The validators' side has what the lab did to them (Network), how they looked each
+// second (Sample), and what each one served of every height at the end (Served).
 package record
 
 import (

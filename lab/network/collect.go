@@ -1,0 +1,204 @@
+package network
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// auditLead is how far above the chain the final height is set, so that no
+	// book has passed it by the time that it is asked.
+	auditLead = 4
+
+	// callTimeout bounds one question to a validator that should know the answer.
+	callTimeout = time.Minute
+
+	accountReaders = 8
+)
+
+// Collect waits for every validator to catch up, and saves in the record what
+// each one serves of the whole run. A validator that fails in this is an error,
+// but spoils nothing that the others serve.
+func (n *Network) Collect(ctx context.Context) error {
+	if err := record.ClearServed(n.Dir); err != nil {
+		return err
+	}
+	behind := n.await(ctx, n.tip(ctx)+1)
+	var current []*validator
+	for _, v := range n.validators {
+		if behind[v.index] == nil {
+			current = append(current, v)
+		}
+	}
+	accountsErr := n.collectAccounts(ctx, current)
+	final := n.tip(ctx)
+	if len(current) > 0 {
+		final += auditLead
+	}
+	return errors.Join(accountsErr, n.each(func(v *validator) error {
+		served := &record.Served{Validator: v.index, Final: final}
+		err := behind[v.index]
+		if err != nil {
+			err = fmt.Errorf("did not catch up: %w", err)
+		} else {
+			err = v.audit(ctx, served, n.Patience)
+		}
+		if err = errors.Join(err, v.collect(ctx, n.Dir, served)); err != nil {
+			served.Failure = err.Error()
+		}
+		return errors.Join(err, record.WriteServed(n.Dir, served))
+	}))
+}
+
+// tip asks the validators for the greatest height committed.
+func (n *Network) tip(ctx context.Context) unit.Height {
+	heights := make([]unit.Height, len(n.validators))
+	_ = n.each(func(v *validator) error {
+		status, err := v.status(ctx)
+		heights[v.index] = unit.Height(status.GetHeight())
+		return err // one that is silent is found out by whoever waits for it
+	})
+	return max(n.Progress().Height, slices.Max(heights))
+}
+
+func (n *Network) collectAccounts(ctx context.Context, from []*validator) error {
+	if len(from) == 0 {
+		return nil
+	}
+	accounts := make([]*halyardv1.GetAccountResponse, len(n.Genesis.Accounts))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(accountReaders)
+	for i, a := range n.Genesis.Accounts {
+		group.Go(func() (err error) {
+			v := from[i%len(from)]
+			if accounts[i], err = ask(ctx, callTimeout, v.api.GetAccount, &halyardv1.GetAccountRequest{Account: a.Address.String()}); err != nil {
+				return fmt.Errorf("validator %d: account %v: %w", v.index, a.Address, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return record.WriteAccounts(n.Dir, accounts)
+}
+
+func (v *validator) audit(ctx context.Context, served *record.Served, patience time.Duration) error {
+	audit, err := ask(ctx, patience, v.admin.AuditBook, &halyardv1.AuditBookRequest{Height: uint64(served.Final)})
+	if err != nil {
+		return fmt.Errorf("audit of the book at height %d: %w", served.Final, err)
+	}
+	served.BookHash = audit.Hash
+	return nil
+}
+
+// collect fills in served.Blocks, as far as the validator can serve them.
+func (v *validator) collect(ctx context.Context, dir string, served *record.Served) error {
+	var blocksErr error
+	for height := unit.Height(1); height <= served.Final; height++ {
+		b, err := v.block(ctx, dir, height)
+		if err != nil {
+			blocksErr = fmt.Errorf("block %d: %w", height, err)
+			break
+		}
+		served.Blocks = append(served.Blocks, b)
+	}
+	last := unit.Height(len(served.Blocks))
+	if served.BookHash == "" {
+		last = min(last, v.sample().BookHeight) // a stream would wait for the rest
+	}
+	for from := unit.Height(1); from <= last; {
+		var err error
+		if from, err = v.statements(ctx, dir, served.Blocks[:last], from); err != nil {
+			return errors.Join(blocksErr, fmt.Errorf("outcomes at height %d: %w", from, err))
+		}
+	}
+	return blocksErr
+}
+
+func (v *validator) block(ctx context.Context, dir string, height unit.Height) (record.ServedBlock, error) {
+	answer, err := ask(ctx, callTimeout, v.api.GetBlock, &halyardv1.GetBlockRequest{
+		Height: uint64(height), Format: halyardv1.Format_FORMAT_PROVED, WithTxs: true,
+	})
+	if err != nil {
+		return record.ServedBlock{}, err
+	}
+	var txs []record.Item
+	for i, tx := range answer.Txs {
+		txs = append(txs, record.Item{Index: uint32(i), Bytes: tx})
+	}
+	b, errs := record.ServedBlock{Block: answer.Block}, [3]error{}
+	b.Txs, errs[0] = record.WriteList(dir, txs)
+	b.Fills, errs[1] = record.WriteList(dir, items(answer.FillLeaves))
+	b.Withdrawals, errs[2] = record.WriteList(dir, items(answer.WithdrawalLeaves))
+	return b, errors.Join(errs[:]...)
+}
+
+// statements fills in those of blocks, starting at from, for as long as one stream
+// lasts. It returns the height to go on from.
+func (v *validator) statements(ctx context.Context, dir string, blocks []record.ServedBlock, from unit.Height) (unit.Height, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(callTimeout, cancel)
+	defer stalled.Stop()
+	stream, err := v.api.StreamOutcomes(ctx, connect.NewRequest(&halyardv1.OutcomesRequest{
+		From: &halyardv1.Cursor{Height: uint64(from)}, Format: halyardv1.Format_FORMAT_CANONICAL,
+	}))
+	if err != nil {
+		return skipNotKept(from, err)
+	}
+	defer stream.Close()
+	var list []record.Item
+	for int(from) <= len(blocks) {
+		if !stream.Receive() {
+			return skipNotKept(from, cmp.Or(stream.Err(), io.ErrUnexpectedEOF))
+		}
+		stalled.Reset(callTimeout)
+		page := stream.Msg()
+		if page.Height != uint64(from) {
+			return from, fmt.Errorf("got a page of height %d", page.Height)
+		}
+		if list = append(list, items(page.Leaves)...); page.Next.GetHeight() > page.Height {
+			if blocks[from-1].Statements, err = record.WriteList(dir, list); err != nil {
+				return from, err
+			}
+			from, list = from+1, nil
+		}
+	}
+	cancel() // or Close would wait for an endless stream to end
+	return from, nil
+}
+
+// skipNotKept returns the next height worth asking for if err says that the
+// validator lacks height at, and otherwise err.
+func skipNotKept(at unit.Height, err error) (unit.Height, error) {
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range failure.Details() {
+			value, _ := detail.Value()
+			if r, ok := value.(*halyardv1.Refusal); ok && r.Code == refusal.NotKept.String() {
+				return max(at+1, unit.Height(r.KeptFrom)), nil
+			}
+		}
+	}
+	return at, err
+}
+
+func items(leaves []*halyardv1.Leaf) (list []record.Item) {
+	for _, leaf := range leaves {
+		list = append(list, record.Item{Index: leaf.Index, Bytes: leaf.Item})
+	}
+	return list
+}

@@ -1,0 +1,166 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/lab/link"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// unsupported says why the lab cannot inject a kind of fault.
+var unsupported = map[workload.FaultKind]string{
+	workload.PowerLoss: "it has no way yet to drop the writes that a validator did not sync",
+	workload.Lie:       "it has no lying validator yet",
+}
+
+// Check names everything in w that a Network cannot honour.
+func Check(w *workload.Workload) error {
+	var problems []error
+	for i, f := range w.Faults {
+		if why, ok := unsupported[f.Kind]; ok {
+			problems = append(problems, fmt.Errorf("fault %d: the lab cannot inject %q: %s", i+1, f.Kind, why))
+		}
+	}
+	for a, row := range w.Network.RTT {
+		for b, rtt := range row[:a] {
+			if rtt != w.Network.RTT[b][a] {
+				problems = append(problems, fmt.Errorf("network.rtt_ms gives two round trips between %s and %s",
+					w.Network.Regions[a], w.Network.Regions[b]))
+			}
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// A condition is all that is wrong with the network at one time. Faults may
+// overlap, so the lab works out the whole of it at each change.
+type condition struct {
+	validators []ailments
+	partitions [][]int // the slice of each
+}
+
+type ailments struct {
+	down, wiped, paused bool
+	gossip              link.Fault
+}
+
+func conditionAt(w *workload.Workload, order []int, t time.Duration) condition {
+	c := condition{validators: make([]ailments, w.Network.Validators)}
+	for _, f := range w.Faults {
+		if !inForce(w, f, t) {
+			continue
+		}
+		if f.Kind == workload.Partition {
+			c.partitions = append(c.partitions, f.Slice(order))
+		}
+		for _, v := range f.Slice(order) {
+			switch a := &c.validators[v]; f.Kind {
+			case workload.Crash:
+				a.down = true
+			case workload.Wipe:
+				a.down, a.wiped = true, true
+			case workload.Pause:
+				a.paused = true
+			case workload.GossipDelay:
+				a.gossip.Delay = max(a.gossip.Delay, f.Delay)
+			case workload.GossipCut:
+				a.gossip.Cut = true
+			}
+		}
+	}
+	return c
+}
+
+func inForce(w *workload.Workload, f workload.Fault, t time.Duration) bool {
+	return f.From < f.To && f.At <= t && t < min(f.End(), w.Duration())
+}
+
+// on is the condition's effect on one relay.
+func (c condition) on(h hop) (fault link.Fault) {
+	if h.port == ordersPort {
+		fault = c.validators[h.to].gossip
+	}
+	for _, slice := range c.partitions {
+		fault.Cut = fault.Cut || h.port != apiPort && parts(slice, h.from, h.to)
+	}
+	return fault
+}
+
+// changes lists the times at which the condition may change. The last is the run's end.
+func changes(w *workload.Workload) []time.Duration {
+	times := []time.Duration{w.Duration()}
+	for _, f := range w.Faults {
+		times = append(times, min(f.At, w.Duration()), min(f.End(), w.Duration()))
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
+}
+
+func (n *Network) injectFaults(ctx context.Context, zero time.Time) error {
+	w := n.Workload
+	order := w.FaultOrder(proposers(n.Genesis.Validators, n.Progress().Height+1))
+	n.log.FaultOrder = order
+	for _, f := range w.Faults {
+		n.log.Faults = append(n.log.Faults, record.Fault{Kind: f.Kind, Validators: f.Slice(order)})
+	}
+	for _, t := range changes(w) {
+		if err := sleep(ctx, time.Until(zero.Add(t))); err != nil {
+			return err
+		}
+		before := unit.TimeOf(time.Now())
+		if err := n.impose(conditionAt(w, order, t)); err != nil {
+			return err
+		}
+		for i, f := range w.Faults {
+			switch applied := &n.log.Faults[i]; {
+			case f.From == f.To && f.At == t:
+				n.Say("%s is skipped: its slice of %d validators is empty", f.Kind, len(order))
+			case inForce(w, f, t) && applied.Began == 0:
+				applied.Began = unit.TimeOf(time.Now())
+				n.Say("%s begins on validators %v", f.Kind, applied.Validators)
+			case !inForce(w, f, t) && applied.Began != 0 && applied.Ended == 0:
+				applied.Ended = before
+				n.Say("%s ends on validators %v", f.Kind, applied.Validators)
+			}
+		}
+	}
+	return nil
+}
+
+// impose brings every link and process into condition c.
+func (n *Network) impose(c condition) error {
+	faults := make([]link.Fault, len(n.wiring.hops))
+	for i, h := range n.wiring.hops {
+		faults[i] = c.on(h)
+	}
+	if err := n.relays.SetFaults(faults); err != nil {
+		return err
+	}
+	return n.each(func(v *validator) error { return v.suffer(c.validators[v.index]) })
+}
+
+// proposers lists validators of equal power in the order that they are due to
+// propose, starting at height.
+func proposers(validators genesis.Validators, height unit.Height) []int {
+	var members []*types.Validator
+	for _, v := range validators {
+		members = append(members, types.NewValidator(ed25519.PubKey(v.Key[:]), v.Power))
+	}
+	var turns []int // of heights 1 to n, which then repeat
+	for set := types.NewValidatorSet(members); len(turns) < len(validators); set.IncrementProposerPriority(1) {
+		index, _ := validators.Find(unit.Key(set.GetProposer().PubKey.Bytes()))
+		turns = append(turns, int(index))
+	}
+	first := int(height-1) % len(turns)
+	return slices.Concat(turns[first:], turns[:first])
+}

@@ -1,0 +1,60 @@
+package network
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/keyring"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Genesis is the chain for a workload, under the rules of a public network.
+// Market m of the workload is market m-1, and its keys are those of package
+// keyring. An account with no collateral is left out, since it would not exist.
+func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
+	g := &genesis.Genesis{
+		ChainID:    "halyard-lab",
+		Time:       now.UTC().Truncate(time.Second),
+		Rules:      genesis.DefaultRules(),
+		Custodians: genesis.Custodians{Keys: []unit.Key{signature.KeyOf(keyring.Custodian(w.Seed))}, Threshold: 1},
+	}
+	for i, region := range w.Network.RegionOf {
+		g.Validators = append(g.Validators, genesis.Validator{
+			Name: validatorName(i), Key: signature.KeyOf(keyring.Validator(w.Seed, i)), Power: 1, Region: w.Network.Regions[region],
+		})
+	}
+	for number := 1; number <= w.Markets.Count; number++ {
+		m := genesis.NewMarket(fmt.Sprintf("M%d", number),
+			unit.Micros(w.Markets.Tick), unit.Million/workload.LotsPerContract, unit.Micros(workload.StartPrice))
+		m.InitialMargin, m.MaintenanceMargin = decimal(w.Markets.InitialMargin), decimal(w.Markets.MaintenanceMargin)
+		g.Markets = append(g.Markets, m)
+	}
+	for _, a := range w.Population {
+		if a.Collateral > 0 {
+			g.Accounts = append(g.Accounts, account(w.Seed, a))
+		}
+	}
+	if err := g.Validate(); err != nil {
+		return nil, fmt.Errorf("no chain can run this workload: %w", err)
+	}
+	return g, nil
+}
+
+func account(seed int64, a workload.Account) genesis.Account {
+	out := genesis.Account{
+		Address:    signature.KeyOf(keyring.Account(seed, a.Number)).Address(),
+		Collateral: unit.Micros(a.Collateral),
+	}
+	for _, p := range a.Positions {
+		out.Positions = append(out.Positions, genesis.Position{Market: unit.Market(p.Market - 1), Size: unit.Lots(p.Size)})
+	}
+	return out
+}
+
+func decimal(share float64) unit.Decimal { return unit.Decimal(math.Round(share * unit.Million)) }
+
+func validatorName(i int) string { return fmt.Sprintf("validator-%03d", i) }

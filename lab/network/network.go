@@ -1,0 +1,277 @@
+// Package network runs a workload's validators as real processes on this machine:
+// the same binary that an operator runs, joined only by delayed links.
+//
+// It plays the part of the world: it publishes the index, injects the faults, and
+// watches each validator from outside, through the operating system and the API.
+// A Network's life is Start, Run, Collect and Stop, called from one goroutine.
+package network
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/lab/link"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Folders in Config.Dir.
+const (
+	homesDir = "homes"
+	logsDir  = "logs"
+)
+
+// Config describes a network. Every field is required.
+type Config struct {
+	Workload *workload.Workload
+	Genesis  *genesis.Genesis
+	Dir      string   // the run's record, which also takes the validators' homes and logs
+	Node     string   // the halyard binary
+	Relay    []string // a command that calls link.Serve
+	// Patience is how long validators may take to start, or to catch up at the end.
+	Patience time.Duration
+	// Say tells the person watching of an event.
+	Say func(format string, args ...any)
+	// Fail is called, from any goroutine, when a validator or relay stops by
+	// itself. It should end the context of whichever call is under way.
+	Fail func(error)
+}
+
+// Network is a running network.
+type Network struct {
+	Config
+	ports      link.Ports
+	wiring     *wiring
+	relays     *link.Fleet
+	index      *index
+	leash      *leash
+	client     *http.Client
+	validators []*validator
+
+	stopWatching context.CancelFunc
+	watchers     sync.WaitGroup
+	log          record.Network
+}
+
+// Start returns once every validator is voting and has a book. If it fails,
+// nothing is left running.
+func Start(ctx context.Context, cfg Config) (*Network, error) {
+	if err := Check(cfg.Workload); err != nil {
+		return nil, err
+	}
+	n := &Network{Config: cfg, client: &http.Client{Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: accountReaders}}}
+	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
+	n.stopWatching = stop
+	err := n.build()
+	if err == nil {
+		err = n.each(func(v *validator) error { return v.suffer(ailments{}) })
+	}
+	if err == nil {
+		n.watch(watching)
+		behind := n.await(ctx, 1)
+		err = n.each(func(v *validator) error { return behind[v.index] })
+	}
+	if err != nil {
+		err = fmt.Errorf("the network did not start: %w", cmp.Or(context.Cause(ctx), err))
+		return nil, errors.Join(err, n.Stop(err))
+	}
+	return n, nil
+}
+
+func (n *Network) build() (err error) {
+	for _, dir := range []string{filepath.Join(n.Dir, homesDir), filepath.Join(n.Dir, logsDir)} {
+		if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o755)); err != nil {
+			return err
+		}
+	}
+	if n.leash, err = newLeash(); err != nil {
+		return err
+	}
+	if n.wiring, err = wire(n.Workload, &n.ports); err != nil {
+		return err
+	}
+	if n.relays, err = link.Start(n.Relay, n.wiring.routes, n.Workload.Seed); err != nil {
+		return err
+	}
+	if n.index, err = serveIndex(n.Workload, n.Genesis); err != nil {
+		return err
+	}
+	for i := range n.Genesis.Validators {
+		n.validators = append(n.validators, n.newValidator(i))
+	}
+	return n.each(n.writeHome)
+}
+
+func (n *Network) newValidator(i int) *validator {
+	url := func(p port) string { return "http://" + n.wiring.listen[i][p].String() }
+	home, log := filepath.Join(n.Dir, homesDir, validatorName(i)), filepath.Join(n.Dir, logsDir, validatorName(i)+".log")
+	return &validator{
+		index: i, home: config.Home{Dir: home},
+		api:   halyardv1connect.NewExchangeClient(n.client, url(apiPort)),
+		admin: halyardv1connect.NewAdminClient(n.client, url(adminPort)),
+		launch: func() (*process, error) {
+			cmd := exec.Command(n.Node, "node", "--home", home)
+			// The later of two settings wins, so the lab's own environment can overrule this.
+			cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threads(runtime.GOMAXPROCS(0), len(n.validators)))}, os.Environ()...)
+			return n.leash.start(cmd, log, func(err error) { n.Fail(fmt.Errorf("validator %d %w", i, err)) })
+		},
+	}
+}
+
+// threads is the GOMAXPROCS of validators that share a machine: twice a fair share,
+// for bursts. With one for every core, idle threads would spend the machine on
+// looking for work.
+func threads(cores, validators int) int { return max(2, min(cores, 2*cores/validators)) }
+
+func (n *Network) watch(ctx context.Context) {
+	for _, v := range n.validators {
+		n.watchers.Go(func() { v.watch(ctx) })
+	}
+	n.watchers.Go(func() {
+		for sleep(ctx, sampleInterval) == nil {
+			if _, err := n.relays.Stats(); err != nil {
+				n.Fail(err)
+				return
+			}
+		}
+	})
+}
+
+// await waits, within Patience, for each validator to be at work with its book at
+// height. It returns, by validator, what is wrong with those that never were.
+func (n *Network) await(ctx context.Context, height unit.Height) []error {
+	ctx, cancel := context.WithTimeout(ctx, n.Patience)
+	defer cancel()
+	behind := make([]error, len(n.validators))
+	for i, v := range n.validators {
+		for behind[i] = lagging(v.sample(), height); behind[i] != nil && sleep(ctx, sampleInterval/10) == nil; {
+			behind[i] = lagging(v.sample(), height)
+		}
+	}
+	return behind
+}
+
+// Endpoint is the URL at which the clients of a region reach a validator.
+func (n *Network) Endpoint(region, validator int) string {
+	return "http://" + n.wiring.api(region, validator)
+}
+
+// Run moves the index and injects the faults, taking zero as the workload's time 0.
+// It returns at the workload's end, with every fault lifted.
+func (n *Network) Run(ctx context.Context, zero time.Time) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.index.play(ctx, zero) })
+	group.Go(func() error { return n.injectFaults(ctx, zero) })
+	return group.Wait()
+}
+
+// Progress sums up the latest samples of the validators that answered.
+type Progress struct {
+	Up         int
+	Height     unit.Height // the greatest
+	LowestBook unit.Height
+	Resting    uint64        // in the book that is furthest on
+	CPU        time.Duration // used by all validators so far
+	RSS        uint64        // of all validators
+}
+
+// Progress may be called from any goroutine.
+func (n *Network) Progress() (p Progress) {
+	var highestBook unit.Height
+	for _, v := range n.validators {
+		s := v.sample()
+		p.CPU, p.RSS = p.CPU+s.CPU, p.RSS+s.RSS
+		if !s.Up {
+			continue
+		}
+		if p.Up++; p.Up == 1 || s.BookHeight < p.LowestBook {
+			p.LowestBook = s.BookHeight
+		}
+		if s.BookHeight > highestBook {
+			highestBook, p.Resting = s.BookHeight, s.Resting
+		}
+		p.Height = max(p.Height, s.Height)
+	}
+	return p
+}
+
+// Stop ends every process and saves the network's side of the record. failure is
+// what cut the run short, or nil. Without one, each validator must stop cleanly
+// when asked.
+func (n *Network) Stop(failure error) error {
+	n.stopWatching()
+	n.watchers.Wait()
+	errs := []error{n.each(func(v *validator) error { return v.stop(failure == nil) })}
+	if n.leash != nil {
+		n.leash.release()
+	}
+	if n.index != nil {
+		n.index.close()
+	}
+	if n.relays != nil {
+		n.log.Relays = closeRelays(n.relays)
+	}
+	n.client.CloseIdleConnections()
+	n.ports.Release()
+
+	if failure != nil {
+		n.log.Failure = failure.Error()
+	}
+	var samples []record.Sample
+	for _, v := range n.validators {
+		samples = append(samples, v.samples...)
+	}
+	return errors.Join(append(errs, record.WriteNetwork(n.Dir, &n.log, samples))...)
+}
+
+func closeRelays(fleet *link.Fleet) record.Relays {
+	r := record.Relays{Processes: fleet.Processes()}
+	if stats, err := fleet.Stats(); err == nil { // a dead relay has failed the run already
+		late := &stats.Lateness
+		r.Writes, r.Bytes = stats.Writes, stats.Bytes
+		r.LatenessP50, r.LatenessP99, r.LatenessMax = late.Quantile(0.5), late.Quantile(0.99), late.Max
+	}
+	r.CPU = fleet.Close()
+	return r
+}
+
+// RemoveHomes frees the disk that a stopped network's validators used. Their logs stay.
+func RemoveHomes(dir string) error { return os.RemoveAll(filepath.Join(dir, homesDir)) }
+
+// each calls do for all validators at once, and names those for which it fails.
+func (n *Network) each(do func(*validator) error) error {
+	errs := make([]error, len(n.validators))
+	var running sync.WaitGroup
+	for i, v := range n.validators {
+		running.Go(func() {
+			if err := do(v); err != nil {
+				errs[i] = fmt.Errorf("validator %d: %w", i, err)
+			}
+		})
+	}
+	running.Wait()
+	return errors.Join(errs...)
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}

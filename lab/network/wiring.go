@@ -1,0 +1,127 @@
+package network
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/lab/link"
+	"github.com/halyard-exchange/halyard/lab/workload"
+)
+
+// A port is one of the things that a validator listens for.
+type port int
+
+const (
+	consensusPort port = iota
+	controlPort
+	ordersPort
+	apiPort
+	adminPort
+	portCount
+)
+
+var peerPorts = []port{consensusPort, controlPort, ordersPort}
+
+// A hop names a relay: who dials it, and where it leads.
+type hop struct {
+	from int // for apiPort a region; otherwise the validator that stands for the dialler's class
+	to   int
+	port port
+}
+
+// wiring is every address in a network.
+//
+// A relay for each pair of validators would need 67,000 ports for 150 of them. So
+// diallers that no delay or fault can tell apart form a class, and share relays.
+type wiring struct {
+	listen  [][portCount]netip.AddrPort // by validator
+	class   []int                       // by validator: the first of its class
+	hops    []hop
+	routes  []link.Route // one for each hop
+	routeOf map[hop]int
+}
+
+func wire(w *workload.Workload, ports *link.Ports) (*wiring, error) {
+	n := w.Network.Validators
+	x := &wiring{listen: make([][portCount]netip.AddrPort, n), class: classify(w), routeOf: map[hop]int{}}
+	for to, region := range w.Network.RegionOf {
+		for from := range w.Network.Regions {
+			x.add(hop{from, to, apiPort}, path(w.Network, from, region))
+		}
+		for from, home := range w.Network.RegionOf {
+			for _, p := range peerPorts {
+				if from != to {
+					x.add(hop{x.class[from], to, p}, path(w.Network, home, region))
+				}
+			}
+		}
+	}
+	return x, x.assign(ports)
+}
+
+// add makes room for one more connection over h.
+func (x *wiring) add(h hop, path link.Path) {
+	if _, ok := x.routeOf[h]; !ok {
+		x.routeOf[h] = len(x.routes)
+		x.hops, x.routes = append(x.hops, h), append(x.routes, link.Route{Path: path})
+	}
+	x.routes[x.routeOf[h]].Connections++
+}
+
+func (x *wiring) assign(ports *link.Ports) (err error) {
+	for v := range x.listen {
+		for p := range portCount {
+			if x.listen[v][p], err = ports.Take(); err != nil {
+				return err
+			}
+		}
+	}
+	for i, h := range x.hops {
+		x.routes[i].Target = x.listen[h.to][h.port]
+		if x.routes[i].Listen, err = ports.Take(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// peer is the address at which one validator reaches another's port.
+func (x *wiring) peer(from, to int, p port) string {
+	if from == to {
+		return x.listen[to][p].String()
+	}
+	return x.routes[x.routeOf[hop{x.class[from], to, p}]].Listen.String()
+}
+
+// api is the address at which a region's clients reach a validator.
+func (x *wiring) api(region, to int) string {
+	return x.routes[x.routeOf[hop{region, to, apiPort}]].Listen.String()
+}
+
+// classify groups the validators that share a region and a side of every partition.
+func classify(w *workload.Workload) []int {
+	order := w.FaultOrder(nil)
+	alike := func(a, b int) bool {
+		return w.Network.RegionOf[a] == w.Network.RegionOf[b] && !slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
+			// The proposers' order is known only at time 0, so any two may yet be parted.
+			return f.Kind == workload.Partition && (w.Network.FaultOrder == "proposer" || parts(order[f.From:f.To], a, b))
+		})
+	}
+	class := make([]int, w.Network.Validators)
+	for v := range class {
+		for class[v] < v && !alike(class[v], v) {
+			class[v]++
+		}
+	}
+	return class
+}
+
+// parts reports whether exactly one of a and b is in slice.
+func parts(slice []int, a, b int) bool { return slices.Contains(slice, a) != slices.Contains(slice, b) }
+
+func path(n workload.Network, from, to int) link.Path {
+	if from == to {
+		return link.Path{RTT: n.RTT[from][to]}
+	}
+	return link.Path{RTT: n.RTT[from][to], Jitter: n.Jitter, Loss: n.LossPercent / 100}
+}

@@ -1,0 +1,105 @@
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	networkFile = "network.json"
+	samplesFile = "samples.json"
+)
+
+// Network is what the lab did to the validators, and how well it did it.
+type Network struct {
+	// FaultOrder is the list that the faults' slices were cut from.
+	FaultOrder []int `json:"fault_order"`
+	// Faults has one entry for each of the workload's, in the same order.
+	Faults []Fault `json:"faults"`
+	Relays Relays  `json:"relays"`
+	// Failure says why the run was cut short, if it was.
+	Failure string `json:"failure,omitempty"`
+}
+
+// Fault is a fault as it was applied. It was fully in force from Began until
+// Ended, when the lab set about lifting it. Both are 0 if it never began, as
+// when its slice is empty. A fault that outlasts the run is lifted at its end.
+type Fault struct {
+	Kind       workload.FaultKind `json:"kind"`
+	Validators []int              `json:"validators"`
+	Began      unit.Time          `json:"began_us"`
+	Ended      unit.Time          `json:"ended_us"`
+}
+
+// Relays describes the processes that delayed the links, over the whole run.
+// Lateness is an upper bound on the delay that they added to the workload's.
+type Relays struct {
+	Processes   int           `json:"processes"`
+	Writes      uint64        `json:"writes"`
+	Bytes       uint64        `json:"bytes"`
+	CPU         time.Duration `json:"cpu_ns"`
+	LatenessP50 time.Duration `json:"lateness_p50_ns"`
+	LatenessP99 time.Duration `json:"lateness_p99_ns"`
+	LatenessMax time.Duration `json:"lateness_max_ns"`
+}
+
+// Sample is one look at one validator. Each is looked at about once a second.
+type Sample struct {
+	At        unit.Time `json:"at_us"`
+	Validator int       `json:"validator"`
+	// Up says that it answered. If not, the figures from Received on are its last answer's.
+	Up  bool          `json:"up"`
+	CPU time.Duration `json:"cpu_ns"` // so far, over all its restarts
+	RSS uint64        `json:"rss"`    // bytes; 0 while it is down
+
+	Received   uint64      `json:"received"` // bytes from other validators so far, over all its restarts
+	Height     unit.Height `json:"height"`
+	BookHeight unit.Height `json:"book_height"`
+	Resting    uint64      `json:"resting"`
+	BookDigest uint64      `json:"book_digest"` // at BookHeight
+	HasBook    bool        `json:"has_book"`
+	Voting     bool        `json:"voting"`
+}
+
+// WriteNetwork saves the network's side of a run.
+func WriteNetwork(dir string, n *Network, samples []Sample) error {
+	if err := writeJSON(filepath.Join(dir, networkFile), n); err != nil {
+		return err
+	}
+	return writeJSON(filepath.Join(dir, samplesFile), samples)
+}
+
+// ReadNetwork reads what the lab did to the validators.
+func ReadNetwork(dir string) (*Network, error) {
+	return readJSON[*Network](filepath.Join(dir, networkFile))
+}
+
+// ReadSamples reads every sample. Those of one validator are in order of time.
+func ReadSamples(dir string) ([]Sample, error) {
+	return readJSON[[]Sample](filepath.Join(dir, samplesFile))
+}
+
+func writeJSON(path string, v any) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+func readJSON[T any](path string) (v T, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return v, err
+	}
+	if err := json.Unmarshal(text, &v); err != nil {
+		return v, fmt.Errorf("%s: %w", path, err)
+	}
+	return v, nil
+}
