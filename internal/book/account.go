@@ -178,7 +178,10 @@ func (b *Book) Forget(horizon unit.ID) {
 	}
 }
 
-// Used reports whether the account has used id, or id is below the horizon.
+// Horizon is the lowest ID of which the book knows whether it was used.
+func (b *Book) Horizon() unit.ID { return b.horizon }
+
+// Used reports whether the account has used id, or may have.
 func (b *Book) Used(a *Account, id unit.ID) bool {
 	if id < b.horizon {
 		return true

@@ -1,0 +1,305 @@
+package book
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A listed order is one in the plain list that a Book is compared with. The list
+// is in order of arrival.
+type listed struct {
+	OpenOrder
+	account unit.Address
+	name    unit.ClientID
+}
+
+const (
+	testMarkets  = 2
+	testAccounts = 5
+)
+
+// A driver makes the same random changes to some books and to a list.
+type driver struct {
+	*rand.Rand
+	clock unit.ID
+	list  []listed
+}
+
+func (d *driver) change(books ...*Book) {
+	d.clock += 10
+	if d.IntN(400) >= len(d.list) {
+		d.add(books)
+		return
+	}
+	i := d.IntN(len(d.list))
+	o := &d.list[i]
+	by := 1 + unit.Lots(d.Int64N(int64(2*o.Left)))
+	for _, b := range books {
+		if h := b.Account(o.account).Find(o.ID); by < o.Left {
+			b.Reduce(h, by)
+		} else {
+			b.Remove(h)
+		}
+	}
+	if o.Left -= by; o.Left <= 0 {
+		d.list = slices.Delete(d.list, i, i+1)
+	}
+}
+
+func (d *driver) add(books []*Book) {
+	size := 1 + unit.Lots(d.IntN(9))
+	o := listed{account: unit.Address{byte(d.IntN(testAccounts))}}
+	o.Order = Order{
+		ID: d.clock - unit.ID(d.IntN(300)), Market: unit.Market(d.IntN(testMarkets)), Ladder: Ladder(d.IntN(int(ladderKinds))),
+		Price: unit.Ticks(1 + d.IntN(20)), Size: size, Left: size, Expiry: unit.Height(d.IntN(30)),
+	}
+	o.Evidence = bytes.Repeat([]byte{byte(d.IntN(2))}, 1+d.IntN(40))
+	for range d.IntN(600) {
+		o.Evidence = append(o.Evidence, byte(d.Uint32()))
+	}
+	o.name[0] = byte(d.IntN(3))
+	for _, b := range books {
+		a := b.Account(o.account)
+		if b.Used(a, o.ID) {
+			return
+		}
+		b.Use(a, o.ID)
+		b.Add(a, o.Order, o.name, o.Evidence)
+		b.Mark(a, Named(o.name), o.ID)
+		b.SetDeadline(a, unit.Time(o.Expiry))
+	}
+	d.list = append(d.list, o)
+}
+
+func inPriority(list []listed, market unit.Market, kind Ladder) []listed {
+	list = slices.DeleteFunc(slices.Clone(list), func(o listed) bool { return o.Market != market || o.Ladder != kind })
+	slices.SortStableFunc(list, func(x, y listed) int {
+		if kind == Bids || kind == Falling {
+			x, y = y, x
+		}
+		return cmp.Compare(x.Price, y.Price)
+	})
+	return list
+}
+
+func depthOf(list []listed, market unit.Market, side unit.Side) (depth []block.Level) {
+	for _, o := range inPriority(list, market, LadderOf(side)) {
+		if len(depth) == 0 || depth[len(depth)-1].Price != o.Price {
+			depth = append(depth, block.Level{Market: market, Side: side, Price: o.Price})
+		}
+		depth[len(depth)-1].Size += o.Left
+	}
+	return depth
+}
+
+func same[T any](t *testing.T, what string, got, want []T) {
+	t.Helper()
+	if len(got)+len(want) > 0 && !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s:\n got %v\nwant %v", what, got, want)
+	}
+}
+
+// checkLive compares what matching sees.
+func checkLive(t *testing.T, b *Book, list []listed) {
+	t.Helper()
+	for i := range testMarkets * int(ladderKinds) {
+		market, kind := unit.Market(i%testMarkets), Ladder(i/testMarkets)
+		var got []listed
+		for h := range b.Orders(market, kind) {
+			o, a := b.Order(h)
+			got = append(got, listed{OpenOrder{o, b.AppendEvidence(nil, h)}, a.Address(), b.ClientID(h)})
+		}
+		same(t, "ladder", got, inPriority(list, market, kind))
+	}
+	if len(list) > 0 {
+		want := slices.MinFunc(list, func(x, y listed) int { return cmp.Compare(x.Expiry, y.Expiry) })
+		if got, _ := b.Order(b.NextExpiry(want.Expiry + 1)); got != want.Order || b.NextExpiry(want.Expiry) != 0 {
+			t.Fatalf("next to expire is %v, want %v", got, want.Order)
+		}
+	}
+}
+
+// checkCommitted compares what queries see.
+func checkCommitted(t *testing.T, b *Book, list []listed) {
+	t.Helper()
+	for i := range 2 * testMarkets {
+		market, side := unit.Market(i/2), unit.Side(i%2)
+		want := depthOf(list, market, side)
+		same(t, "depth", b.Depth(market, side, 100), want)
+		same(t, "top of depth", b.Depth(market, side, 3), want[:min(3, len(want))])
+	}
+	for i := range byte(testAccounts) {
+		var want []OpenOrder
+		for _, o := range list {
+			if o.account == (unit.Address{i}) {
+				want = append(want, o.OpenOrder)
+			}
+		}
+		slices.SortFunc(want, func(x, y OpenOrder) int { return cmp.Compare(x.ID, y.ID) })
+		same(t, "open orders", b.OpenOrders(unit.Address{i}), want)
+	}
+}
+
+func acceptAll(unit.Address, OpenOrder) error { return nil }
+
+func encode(t testing.TB, c *Checkpoint) []byte {
+	defer c.Release()
+	var buf bytes.Buffer
+	if n, err := c.WriteTo(&buf); err != nil || n != int64(buf.Len()) {
+		t.Errorf("wrote %d of %d bytes: %v", n, buf.Len(), err)
+	}
+	return buf.Bytes()
+}
+
+// One book is undone and restored, the other never is. They must stay alike,
+// and like the list.
+func TestUndoAndRestoreLeaveNoTrace(t *testing.T) {
+	d := &driver{Rand: rand.New(rand.NewPCG(1, 1)), clock: 1000}
+	b, plain := New(), New()
+	for round := range 150 {
+		before := slices.Clone(d.list)
+		b.Forget(d.clock - 100)
+		for range d.IntN(300) {
+			d.change(b)
+		}
+		checkLive(t, b, d.list)
+		checkCommitted(t, b, before)
+		b.Undo()
+		d.list = before
+		checkLive(t, b, d.list)
+
+		b.Forget(d.clock - 200)
+		plain.Forget(d.clock - 200)
+		for range d.IntN(100) {
+			d.change(b, plain)
+		}
+		same(t, "changes", b.Changes(), plain.Changes())
+		b.Commit()
+		plain.Commit()
+		checkCommitted(t, b, d.list)
+
+		saved := encode(t, b.Checkpoint())
+		if b.Committed() != plain.Committed() || !bytes.Equal(saved, encode(t, plain.Checkpoint())) {
+			t.Fatalf("round %d: the books differ", round)
+		}
+		if round%7 == 0 {
+			var err error
+			if b, err = Restore(bytes.NewReader(saved), acceptAll); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func filledBook(seed uint64, changes int) (*Book, *driver) {
+	b, d := New(), &driver{Rand: rand.New(rand.NewPCG(seed, 1)), clock: 1000}
+	for range changes {
+		d.change(b)
+	}
+	b.Commit()
+	return b, d
+}
+
+func TestCheckpointsAreWrittenWhileTheBookMovesOn(t *testing.T) {
+	b, d := filledBook(2, 2000)
+	churn := func() {
+		for range 20 {
+			b.Forget(d.clock - 500)
+			for range 100 {
+				d.change(b)
+			}
+			b.Commit()
+		}
+	}
+	var done []chan struct{}
+	for range 3 { // they overlap
+		want, c, written := encode(t, b.Checkpoint()), b.Checkpoint(), make(chan struct{})
+		churn()
+		go func() {
+			defer close(written)
+			if !bytes.Equal(encode(t, c), want) {
+				t.Error("a checkpoint changed after it was taken")
+			}
+		}()
+		done = append(done, written)
+	}
+	churn()
+	for _, written := range done {
+		<-written
+	}
+	checkLive(t, b, d.list)
+}
+
+func TestMemoryIsReused(t *testing.T) {
+	b, d := filledBook(3, 50)
+	for i := range 1000 {
+		b.Forget(d.clock - 500)
+		b.Use(b.Account(unit.Address{1, 1, byte(i), byte(i >> 8)}), d.clock) // is never heard from again
+		for range 50 {
+			d.change(b)
+		}
+		b.Commit()
+		if i%100 == 0 {
+			b.Checkpoint().Release()
+		}
+	}
+	ids := 0
+	for _, a := range b.accounts.byAddress {
+		ids += cap(a.entries)
+	}
+	if b.orders.last > 500 || b.evidence.cells.last > 4000 || b.levels.last > 300 || len(b.accounts.slots) > 20 || ids > 1000 {
+		t.Errorf("for %d orders: %d records, %d cells, %d levels, %d accounts and room for %d IDs",
+			b.count, b.orders.last, b.evidence.cells.last, b.levels.last, len(b.accounts.slots), ids)
+	}
+}
+
+func TestDigestCoversQueuePosition(t *testing.T) {
+	summary := func(ids ...unit.ID) block.BookSummary {
+		b := New()
+		for _, id := range ids {
+			a := b.Account(unit.Address{1})
+			b.Use(a, id)
+			b.Add(a, Order{ID: id, Price: 5, Size: 1, Left: 1}, unit.ClientID{}, nil)
+		}
+		return b.Summary()
+	}
+	if summary(1, 2) == summary(2, 1) || summary(1, 2) != summary(1, 2) {
+		t.Error("the digest does not follow the order of arrival")
+	}
+}
+
+func TestRestoreRefusesATruncatedCheckpoint(t *testing.T) {
+	b, _ := filledBook(4, 5)
+	saved := encode(t, b.Checkpoint())
+	for n := range saved {
+		if _, err := Restore(bytes.NewReader(saved[:n]), acceptAll); err == nil {
+			t.Fatalf("restored from %d of %d bytes", n, len(saved))
+		}
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	b, _ := filledBook(5, 4)
+	f.Add(encode(f, b.Checkpoint()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		b, err := Restore(bytes.NewReader(data), acceptAll)
+		if err != nil {
+			return
+		}
+		for h := b.NextExpiry(1 << 62); h != 0; h = b.NextExpiry(1 << 62) {
+			b.Remove(h)
+		}
+		b.Forget(unit.MaxID)
+		if _, err := b.Checkpoint().WriteTo(io.Discard); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
