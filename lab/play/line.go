@@ -1,0 +1,189 @@
+package play
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// maxQueued bounds the requests that wait for a validator which is not reading.
+	// Further ones are dropped, and so count as not accepted.
+	maxQueued = 1 << 16
+	// maxInFlight bounds the submissions that await their receipts. While it is
+	// reached, requests gather in the queue and go in larger submissions.
+	maxInFlight = 4096
+	// maxSubmission envelopes of the largest size fit the API's limit of 4 MiB.
+	maxSubmission  = 250
+	maxAnswerBytes = 64 << 20
+)
+
+// lineKey says who shares a line. A flooder shares with nobody.
+type lineKey struct {
+	region    int
+	validator unit.Validator
+	flooder   int
+}
+
+// A line is one HTTP/2 connection to one validator. At its first failure it is down
+// for good, and the next account that needs it opens another.
+type line struct {
+	lineKey
+	api  halyardv1connect.ExchangeClient
+	ctx  context.Context
+	fail context.CancelFunc
+	wake chan struct{}
+
+	// Guarded by Player.mu.
+	queue         []*request
+	subscriptions [feeds][]*subscription // oldest first
+	subscribed    int                    // how many it has ever had
+}
+
+func (l *line) down() bool { return l.ctx.Err() != nil }
+
+// connect puts a on lines to the given validators.
+func (p *Player) connect(a *account, validators []int, now time.Time) {
+	a.lines, a.heard = a.lines[:0], now
+	for _, v := range validators {
+		key := lineKey{region: a.region, validator: unit.Validator(v)}
+		if a.Role == workload.Flooder {
+			key.flooder = a.Number
+		}
+		if l := p.lines[key]; l == nil || l.down() {
+			p.lines[key] = p.openLine(key)
+		}
+		a.lines = append(a.lines, p.lines[key])
+	}
+	for feed := range a.places {
+		a.places[feed].subscription = nil
+	}
+}
+
+func (p *Player) openLine(key lineKey) *line {
+	l := &line{lineKey: key, wake: make(chan struct{}, 1)}
+	l.ctx, l.fail = context.WithCancel(p.ctx)
+	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, DialContext: l.dial}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	l.api = halyardv1connect.NewExchangeClient(&http.Client{Transport: transport}, p.Endpoint(key.region, int(key.validator)),
+		connect.WithReadMaxBytes(maxAnswerBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	p.workers.Go(func() { p.serve(l) })
+	return l
+}
+
+// dial ties a socket's life to the line's, so that no call can outlast the line.
+func (l *line) dial(_ context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(l.ctx, network, address)
+	if err == nil {
+		context.AfterFunc(l.ctx, func() { conn.Close() })
+	}
+	return conn, err
+}
+
+// enqueue needs Player.mu.
+func (l *line) enqueue(r *request) {
+	if len(l.queue) < maxQueued {
+		l.queue = append(l.queue, r)
+	}
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// serve submits the line's queue over one stream, without waiting for receipts.
+func (p *Player) serve(l *line) {
+	defer l.fail()
+	stream := l.api.SubmitStream(l.ctx)
+	defer stream.CloseRequest()
+	if stream.Send(nil) != nil { // only opens the stream
+		return
+	}
+	inFlight := make(chan []*request, maxInFlight)
+	p.workers.Go(func() {
+		defer l.fail()
+		for {
+			answer, err := stream.Receive()
+			if err != nil {
+				return
+			}
+			if err := p.takeReceipts(l, inFlight, answer.Receipts); err != nil {
+				p.Record.Add(&record.Forgery{At: now(), Validator: l.validator, Detail: err.Error()})
+				return
+			}
+		}
+	})
+	for batch := p.dequeue(l); batch != nil; batch = p.dequeue(l) {
+		submission := &halyardv1.SubmitRequest{Envelopes: make([][]byte, len(batch))}
+		for i, r := range batch {
+			submission.Envelopes[i] = r.raw
+		}
+		select {
+		case inFlight <- batch:
+		case <-l.ctx.Done():
+			return
+		}
+		if stream.Send(submission) != nil {
+			return
+		}
+	}
+}
+
+// dequeue waits for the next submission's requests. It returns nil once l is down.
+func (p *Player) dequeue(l *line) (batch []*request) {
+	for {
+		p.locked(func() {
+			n := min(len(l.queue), maxSubmission)
+			batch, l.queue = l.queue[:n], l.queue[n:]
+		})
+		if len(batch) > 0 {
+			return batch
+		}
+		select {
+		case <-l.wake:
+		case <-l.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// takeReceipts matches an answer to the oldest submission in flight.
+func (p *Player) takeReceipts(l *line, inFlight chan []*request, receipts []*halyardv1.Receipt) error {
+	var batch []*request
+	if len(inFlight) > 0 {
+		batch = <-inFlight
+	}
+	if len(receipts) != len(batch) {
+		return fmt.Errorf("%d receipts for %d envelopes", len(receipts), len(batch))
+	}
+	entry := &record.Receipts{At: now(), Validator: l.validator, Items: make([]record.Receipt, len(batch))}
+	for i, r := range batch {
+		entry.Items[i].Request = r.number
+		if !receipts[i].GetReceived() {
+			code := codeOf(receipts[i].GetRefusal())
+			entry.Items[i].Refusal = code
+			p.locked(func() { p.refuse(r, code) })
+		}
+	}
+	p.Record.Add(entry)
+	return nil
+}
+
+// codeOf is a refusal's code. It is never None, whatever the validator sent.
+func codeOf(r *halyardv1.Refusal) refusal.Code {
+	if code, _ := refusal.Parse(r.GetCode()); code != refusal.None {
+		return code
+	}
+	return refusal.BadRequest
+}

@@ -1,0 +1,161 @@
+// Package play acts as all of a workload's clients. It signs the workload's requests,
+// sends each at its scheduled time through the public API, reads commits and checks
+// their proofs, fails over as the workload says, and records all of it.
+//
+// The run is open loop: nothing that a validator does can delay a send. Accounts that
+// are in one region and use one validator share a connection and its subscriptions,
+// since 20,000 of each would measure the lab and not the exchange. In every other way
+// an account acts alone: it knows only what its own validator has proved to it.
+package play
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/keyring"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Config says what to play, and against which network.
+type Config struct {
+	Workload *workload.Workload
+	// Genesis has the workload's markets in order, and the keyring's accounts.
+	Genesis *genesis.Genesis
+	// Endpoint is the URL at which clients in a region reach a validator's API.
+	Endpoint func(region, validator int) string
+	Record   *record.Writer
+}
+
+// Check reports what in a workload Halyard's clients cannot do.
+func Check(w *workload.Workload) error {
+	var problems []error
+	fits := func(key string, messages int) {
+		if messages > envelope.MaxActions {
+			problems = append(problems, fmt.Errorf("%s asks for %d messages under one signature, and Halyard takes at most %d",
+				key, messages, envelope.MaxActions))
+		}
+	}
+	for i, p := range w.Phases {
+		for _, batch := range p.Flow.Batch {
+			if batch.Weight > 0 {
+				fits(fmt.Sprintf("the batch of phase %d", i+1), int(batch.Value))
+			}
+		}
+	}
+	for i, event := range w.Events {
+		if e, ok := event.(workload.MassCancel); ok {
+			fits(fmt.Sprintf("the per_request of event %d", i+1), min(e.PerRequest, e.Quotes))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// Player plays one workload, once. Call Preload, Run and Close, in that order and from
+// one goroutine. Progress may be called from any.
+type Player struct {
+	Config
+	stream   *workload.Stream
+	accounts []*account // by number, less 1
+	composer composer
+	signers  []chan draft
+	prover   *prover
+
+	ctx     context.Context // ends at Close
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	// mu guards the rest, and the parts of accounts and lines that say so. Nothing
+	// is signed, verified or waited for under it.
+	mu       sync.Mutex
+	lines    map[lineKey]*line
+	random   *rand.Rand
+	replays  reservoir
+	progress Progress
+}
+
+// An account is one of the workload's accounts, with its client's state.
+type account struct {
+	*workload.Account
+	key     ed25519.PrivateKey
+	address unit.Address
+	region  int
+
+	// Guarded by Player.mu.
+	lines  []*line   // it reads from the first
+	heard  time.Time // when it last connected or got a block
+	recent []*request
+	takers []waitingTaker
+	places [feeds]place
+}
+
+// New connects every account to its validators.
+func New(c Config) *Player {
+	w := c.Workload
+	p := &Player{
+		Config:   c,
+		stream:   w.Stream(),
+		composer: newComposer(w, c.Genesis),
+		prover:   newProver(c.Genesis, c.Record),
+		lines:    map[lineKey]*line{},
+		random:   rand.New(rand.NewPCG(uint64(w.Seed), 0)),
+	}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	for i := range w.Population {
+		a := &account{Account: &w.Population[i], key: keyring.Account(w.Seed, i+1)}
+		a.address, a.region = signature.KeyOf(a.key).Address(), w.Network.RegionOf[a.Validators[0]]
+		a.places = [feeds]place{{next: 1}, {next: 1}}
+		p.accounts = append(p.accounts, a)
+	}
+	p.locked(func() {
+		for _, a := range p.accounts {
+			p.connect(a, a.Validators, time.Now())
+		}
+	})
+	p.startSigners()
+	p.workers.Go(p.watch)
+	return p
+}
+
+// Close ends every connection. After it, the player writes nothing more to the record.
+func (p *Player) Close() {
+	p.stop()
+	p.workers.Wait()
+}
+
+func (p *Player) locked(f func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f()
+}
+
+// await polls a condition under the lock, and reports whether it came true in time.
+func (p *Player) await(ctx context.Context, limit time.Duration, condition func() bool) (met bool) {
+	for deadline := time.Now().Add(limit); ; {
+		p.locked(func() { met = condition() })
+		if met || time.Now().After(deadline) || !sleep(ctx, watchInterval) {
+			return met
+		}
+	}
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func now() unit.Time { return unit.TimeOf(time.Now()) }

@@ -1,0 +1,82 @@
+package play
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A prover checks blocks for all the clients, with the verifier that real clients use,
+// and records the first proof of each. It is safe for concurrent use.
+type prover struct {
+	genesis  *genesis.Genesis
+	verifier *client.Verifier
+	record   *record.Writer
+
+	mu     sync.Mutex
+	proved map[client.Block]bool
+	height unit.Height
+	cut    unit.Time
+}
+
+func newProver(g *genesis.Genesis, w *record.Writer) *prover {
+	return &prover{genesis: g, verifier: client.NewVerifier(g), record: w, proved: map[client.Block]bool{}}
+}
+
+// head is the highest height proved so far, and the latest cut's time.
+func (p *prover) head() (unit.Height, unit.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.height, p.cut
+}
+
+func (p *prover) prove(from unit.Validator, height unit.Height, proof *halyardv1.BlockProof) (client.Block, error) {
+	b, err := p.verifier.Block(proof)
+	if errors.Is(err, client.ErrFork) {
+		// Both branches belong in the record, as the evidence.
+		b, err = client.NewVerifier(p.genesis).Block(proof)
+	}
+	if err != nil {
+		return b, err
+	}
+	if b.Height != height {
+		return b, fmt.Errorf("the proof is of height %d", b.Height)
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.proved[b] {
+		return b, nil
+	}
+	p.proved[b] = true
+	p.height, p.cut = max(p.height, height), max(p.cut, b.Header.Time)
+	commit := &record.Commit{At: now(), Validator: from, Height: height}
+	if !b.Empty {
+		commit.Header = &b.Header
+	}
+	commit.Proof, _ = proto.Marshal(proof) // it has only bytes fields, which cannot fail
+	p.record.Add(commit)
+	return b, nil
+}
+
+// openLeaves checks that leaves are in order, and opens each with its proof.
+func openLeaves[T any](leaves []*halyardv1.Leaf, open func(*halyardv1.Leaf) (T, error)) (items []T, err error) {
+	items = make([]T, len(leaves))
+	for i, leaf := range leaves {
+		if i > 0 && leaf.GetIndex() <= leaves[i-1].GetIndex() {
+			return nil, fmt.Errorf("item %d is repeated or out of order", leaf.GetIndex())
+		}
+		if items[i], err = open(leaf); err != nil {
+			return nil, err
+		}
+	}
+	return items, nil
+}

@@ -1,0 +1,204 @@
+package play
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// errUnproved is wrapped by every complaint about what a validator streamed.
+var errUnproved = errors.New("unproved")
+
+// page is what the two feeds' messages have in common.
+type page interface {
+	GetHeight() uint64
+	GetNext() *halyardv1.Cursor
+	GetBlock() *halyardv1.Block
+	GetLeaves() []*halyardv1.Leaf
+}
+
+// A reader puts one subscription's pages together into heights.
+type reader struct {
+	*Player
+	*subscription
+	height unit.Height // the one being read
+	block  *halyardv1.Block
+	leaves []*halyardv1.Leaf
+}
+
+// read runs a subscription until it ends. A validator that is only behind is asked
+// again; any other failure takes the line down.
+func (p *Player) read(s *subscription, from unit.Height) {
+	defer s.end()
+	r := &reader{Player: p, subscription: s, height: from}
+	err := r.stream()
+	switch refused := refusalIn(err); {
+	case errors.Is(err, errUnproved):
+		p.Record.Add(&record.Forgery{At: now(), Validator: s.line.validator, Height: r.height, Detail: err.Error()})
+		s.line.fail()
+	case s.ctx.Err() != nil:
+	case codeOf(refused) == refusal.NotKept && r.skipTo(unit.Height(refused.GetKeptFrom())):
+	case codeOf(refused).Retryable():
+		sleep(s.ctx, retryDelay)
+	default:
+		s.line.fail()
+	}
+}
+
+func refusalIn(err error) *halyardv1.Refusal {
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range failure.Details() {
+			value, _ := detail.Value() // nil if it is of an unknown type
+			if refused, ok := value.(*halyardv1.Refusal); ok {
+				return refused
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reader) stream() error {
+	var accounts []string
+	for address := range r.subscription.accounts {
+		accounts = append(accounts, address.String())
+	}
+	ctx, from, proved := r.subscription.ctx, &halyardv1.Cursor{Height: uint64(r.height)}, halyardv1.Format_FORMAT_PROVED
+	if r.feed == fillFeed {
+		pages, err := r.line.api.StreamFills(ctx, connect.NewRequest(&halyardv1.FillsRequest{From: from, Accounts: accounts, Format: proved}))
+		if err != nil {
+			return err
+		}
+		return readPages(r, pages)
+	}
+	pages, err := r.line.api.StreamOutcomes(ctx, connect.NewRequest(&halyardv1.OutcomesRequest{From: from, Accounts: accounts, Format: proved}))
+	if err != nil {
+		return err
+	}
+	return readPages(r, pages)
+}
+
+func readPages[T any, P interface {
+	*T
+	page
+}](r *reader, pages *connect.ServerStreamForClient[T]) error {
+	for pages.Receive() {
+		if err := r.take(P(pages.Msg())); err != nil {
+			return fmt.Errorf("%w: %w", errUnproved, err)
+		}
+	}
+	return pages.Err() // the subscription's context releases the stream
+}
+
+func (r *reader) take(p page) error {
+	if unit.Height(p.GetHeight()) != r.height {
+		return fmt.Errorf("a page of height %d came instead", p.GetHeight())
+	}
+	if r.block == nil {
+		r.block = p.GetBlock()
+	}
+	if r.leaves = append(r.leaves, p.GetLeaves()...); p.GetNext().GetHeight() == p.GetHeight() {
+		return nil
+	}
+	b, err := r.prover.prove(r.line.validator, r.height, r.block.GetProof())
+	if err != nil {
+		return err
+	}
+	if r.feed == fillFeed {
+		err = r.deliverFills(&b)
+	} else {
+		err = r.deliverStatements(&b)
+	}
+	if err == nil {
+		r.height, r.block, r.leaves = r.height+1, nil, nil
+	}
+	return err
+}
+
+func (r *reader) deliverFills(b *client.Block) error {
+	fills, err := openLeaves(r.leaves, b.Fill)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	told, clock := r.advance(r.height), time.Now()
+	for _, a := range told {
+		a.heard = clock
+	}
+	var held []record.HeldFill
+	for _, fill := range fills {
+		maker, taker := told[fill.Maker.Account], told[fill.Taker.Account]
+		if maker != nil || taker != nil {
+			held = append(held, record.HeldFill{Fill: fill.Fill, Sequence: fill.Sequence, ByMaker: maker != nil, ByTaker: taker != nil})
+		}
+		if taker != nil {
+			r.progress.Fills++
+			if request := taker.answer(fill.Taker.Order); request != nil {
+				r.progress.FillLatency = clock.Sub(request.scheduled)
+			}
+		}
+	}
+	if len(held) > 0 {
+		r.Record.Add(&record.Delivery{At: unit.TimeOf(clock), Validator: r.line.validator, Height: r.height, Fills: held})
+	}
+	return nil
+}
+
+func (r *reader) deliverStatements(b *client.Block) error {
+	statements, err := openLeaves(r.leaves, b.Statement)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	told := r.advance(r.height)
+	var held []block.Statement
+	for _, statement := range statements {
+		if a := told[statement.Account]; a != nil {
+			held = append(held, statement)
+			r.noteOutcomes(a, statement.Outcomes)
+		}
+	}
+	if len(held) > 0 {
+		r.Record.Add(&record.Delivery{At: now(), Validator: r.line.validator, Height: r.height, Statements: held})
+	}
+	return nil
+}
+
+func (p *Player) noteOutcomes(a *account, outcomes []block.Outcome) {
+	if !p.progress.Running {
+		p.progress.Preloaded += len(outcomes) // nothing trades or expires yet, so an order has just one
+	}
+	for i := 0; i < len(outcomes) && len(a.takers) > 0; i++ {
+		a.answer(outcomes[i].ID)
+	}
+}
+
+// skipTo moves accounts past heights that the validator has not kept, and reports
+// whether there were any. keptFrom is 0 if it has kept none at all.
+func (r *reader) skipTo(keptFrom unit.Height) bool {
+	head, _ := r.prover.head()
+	if keptFrom == 0 || keptFrom > head {
+		keptFrom = head + 1
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, a := range r.subscription.accounts {
+		if place := &a.places[r.feed]; r.serves(a) && r.height <= place.next && place.next < keptFrom {
+			r.Record.Add(&record.Gap{
+				At: now(), Account: uint32(a.Number), Validator: r.line.validator, From: place.next, To: keptFrom, Fills: r.feed == fillFeed,
+			})
+			place.next = keptFrom
+		}
+	}
+	return keptFrom > r.height
+}
