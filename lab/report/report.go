@@ -1,0 +1,186 @@
+// Package report works out a run's figures from its record, as workloads/README.md
+// defines them.
+//
+// Where that leaves room, it reads it thus:
+//
+//   - A message belongs to the phase in which it was scheduled, and a fill to its
+//     taker's, so that both sides of the comparison with the ideal engine count the same
+//     orders. Liquidations are counted apart, on both sides.
+//   - A message is accepted if a validator said that it received it or a block gave it an
+//     outcome, unless that outcome says the exchange had no room for it.
+//   - A block commits when the first client holds its proof.
+//   - Each figure under "validator" is the worst of any validator that no fault touched,
+//     and "resting" is from the one furthest from the ideal engine.
+package report
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/lab/ideal"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+)
+
+// Report is report.json. Fields that workloads/README.md names must stay as they are.
+type Report struct {
+	Validators int     `json:"validators"`
+	Scale      float64 `json:"scale"`
+	Seed       int64   `json:"seed"`
+	// Violations and FillsChecked are for the caller to set, from the safety checks.
+	Violations   int     `json:"violations"`
+	FillsChecked int     `json:"fills_checked"`
+	Phases       []Phase `json:"phases"` // the measured ones
+}
+
+// Phase is the figures of one measured phase.
+type Phase struct {
+	StartS         float64   `json:"start_s"`
+	Sustained      bool      `json:"sustained"`
+	OfferedPerS    float64   `json:"offered_per_s"`
+	AcceptedPerS   float64   `json:"accepted_per_s"`
+	FillsPerS      float64   `json:"fills_per_s"`
+	IdealFillsPerS float64   `json:"ideal_fills_per_s"`
+	Resting        int       `json:"resting"`
+	StaleFillShare float64   `json:"stale_fill_share"`
+	FillMS         Latency   `json:"fill_ms"`
+	CancelMS       Latency   `json:"cancel_ms"`
+	BlockMS        Latency   `json:"block_ms"`
+	Validator      Resources `json:"validator"`
+
+	// The rest is beyond what the format asks for.
+
+	DurationS    float64 `json:"duration_s"`
+	IdealResting int     `json:"ideal_resting"`
+	// RestingByValidator has every validator that no fault touched.
+	RestingByValidator map[int]int `json:"resting_by_validator"`
+	// SettledPerS counts the messages whose clients learnt a committed outcome.
+	SettledPerS float64 `json:"settled_per_s"`
+	// Refusals counts messages that were refused or dropped, by reason.
+	Refusals         map[string]int `json:"refusals"`
+	LiquidationFills int            `json:"liquidation_fills"`
+	// Misses are the crossing IOCs that never filled.
+	Misses Misses `json:"misses"`
+	// TradingBlockMS is BlockMS without the empty blocks.
+	TradingBlockMS Latency        `json:"trading_block_ms"`
+	Failovers      map[string]int `json:"failovers"` // by cause
+	// Forgeries counts what validators told clients and could not prove.
+	Forgeries int `json:"forgeries"`
+	// SendLateMS is how far the lab itself fell behind its schedule. The latencies include it.
+	SendLateMS Latency `json:"send_late_ms"`
+}
+
+// Misses sorts the crossing IOCs that never filled. Only Counted ones are in fill_ms.
+type Misses struct {
+	Counted        int `json:"counted"`
+	LackedMargin   int `json:"lacked_margin"`
+	AfterPriceJump int `json:"after_price_jump"`
+}
+
+// What makes a load sustained.
+const (
+	leastAccepted = 0.99
+	mostOffIdeal  = 0.10
+)
+
+// Build reads the record in dir and plays its workload on the ideal engine. At full
+// scale that takes a minute or two.
+func Build(ctx context.Context, dir string) (*Report, error) {
+	run, err := record.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if run.Zero == 0 {
+		return nil, errors.New("the run ended in its preload, so there is nothing to report")
+	}
+	samples, err := record.ReadSamples(dir)
+	if err != nil {
+		return nil, err
+	}
+	network, err := record.ReadNetwork(dir)
+	if err != nil {
+		return nil, err
+	}
+	return build(ctx, run, samples, network.FaultOrder)
+}
+
+func build(ctx context.Context, run *record.Run, samples []record.Sample, faultOrder []int) (*Report, error) {
+	w := run.Workload
+	var ideals []ideal.Phase
+	var clients *history
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) { ideals, err = ideal.Run(ctx, w); return err })
+	group.Go(func() (err error) { clients, err = readHistory(ctx, run); return err })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+
+	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}}
+	for i, phase := range w.Phases {
+		if phase.Measure {
+			p := clients.figures(i, ideals[i])
+			p.addValidators(clients, phase, samples, w.Touched(phase, faultOrder))
+			p.judge(&clients.tallies[i], ideals[i])
+			r.Phases = append(r.Phases, p)
+		}
+	}
+	return r, nil
+}
+
+func (h *history) figures(index int, want ideal.Phase) Phase {
+	phase, t := h.workload.Phases[index], &h.tallies[index]
+	p := Phase{
+		StartS:           phase.Start.Seconds(),
+		DurationS:        phase.Duration.Seconds(),
+		OfferedPerS:      perSecond(t.offered, phase),
+		AcceptedPerS:     perSecond(t.accepted, phase),
+		SettledPerS:      perSecond(t.settled, phase),
+		FillsPerS:        perSecond(t.fills, phase),
+		IdealFillsPerS:   perSecond(want.Fills, phase),
+		IdealResting:     want.Resting,
+		FillMS:           t.fillLatency.summary(),
+		CancelMS:         t.cancelLatency.summary(),
+		BlockMS:          h.intervals(h.commits, phase).summary(),
+		TradingBlockMS:   h.intervals(h.tradingCommits, phase).summary(),
+		SendLateMS:       t.lateness.summary(),
+		Refusals:         t.refusals,
+		LiquidationFills: t.liquidationFills,
+		Misses:           t.misses,
+		Failovers:        t.failovers,
+		Forgeries:        t.forgeries,
+	}
+	if t.fills > 0 {
+		p.StaleFillShare = float64(t.staleFills) / float64(t.fills)
+	}
+	return p
+}
+
+func (p *Phase) judge(t *tally, want ideal.Phase) {
+	near := func(got, want int) bool { return math.Abs(float64(got-want)) <= mostOffIdeal*float64(want) }
+	// A fault may touch every validator, and then there is no book to judge.
+	bookNear := len(p.RestingByValidator) == 0 || near(p.Resting, want.Resting)
+	p.Sustained = float64(t.accepted) >= leastAccepted*float64(t.offered) && near(t.fills, want.Fills) && bookNear
+}
+
+func perSecond(count int, p workload.Phase) float64 {
+	return round(float64(count)/p.Duration.Seconds(), 2)
+}
+
+func round(x float64, decimals int) float64 {
+	return math.Round(x*math.Pow10(decimals)) / math.Pow10(decimals)
+}
+
+// Write saves the report as report.json in dir.
+func (r *Report) Write(dir string) error {
+	text, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "report.json"), append(text, '\n'), 0o644)
+}

@@ -1,0 +1,55 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Summary is the report for a person, in a few lines for each phase.
+func (r *Report) Summary() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d validators, scale %v, seed %d: %d violations, %d fills checked\n",
+		r.Validators, r.Scale, r.Seed, r.Violations, r.FillsChecked)
+	for i := range r.Phases {
+		r.Phases[i].summarise(&b)
+	}
+	return b.String()
+}
+
+func (p *Phase) summarise(b *strings.Builder) {
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(b, "  %-10s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	verdict := "sustained"
+	if !p.Sustained {
+		verdict = "NOT sustained"
+	}
+	fmt.Fprintf(b, "\n%v to %v s: load %s\n", p.StartS, p.StartS+p.DurationS, verdict)
+	line("messages/s", "%.0f offered, %.0f accepted, %.0f settled", p.OfferedPerS, p.AcceptedPerS, p.SettledPerS)
+	line("fills/s", "%.1f (ideal %.1f), %.3f%% stale; %d more fills by liquidation",
+		p.FillsPerS, p.IdealFillsPerS, 100*p.StaleFillShare, p.LiquidationFills)
+	line("resting", "%d (ideal %d)", p.Resting, p.IdealResting)
+	line("fill ms", "%v; never filled: %d counted, %d for margin, %d after a price jump",
+		p.FillMS, p.Misses.Counted, p.Misses.LackedMargin, p.Misses.AfterPriceJump)
+	line("cancel ms", "%v", p.CancelMS)
+	line("block ms", "%v; without empty blocks %v", p.BlockMS, p.TradingBlockMS)
+	line("validator", "%.2f cores, %d MiB, %.2f MB/s received", p.Validator.Cores, p.Validator.RSSMiB, p.Validator.ReceivedMB)
+	line("refusals", "%s", counts(p.Refusals))
+	line("failovers", "%s; %d forgeries caught", counts(p.Failovers), p.Forgeries)
+	line("lab late", "%v ms", p.SendLateMS)
+}
+
+func (l Latency) String() string { return fmt.Sprintf("p50 %v, p99 %v, max %v", l.P50, l.P99, l.Max) }
+
+func counts(byName map[string]int) string {
+	if len(byName) == 0 {
+		return "none"
+	}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		parts = append(parts, fmt.Sprintf("%d %s", byName[name], name))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,101 @@
+package report
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Resources is what a validator used in a phase.
+type Resources struct {
+	Cores      float64 `json:"cores"`         // the mean
+	RSSMiB     int     `json:"rss_mib"`       // the peak
+	ReceivedMB float64 `json:"received_mb_s"` // the mean, in millions of bytes a second
+}
+
+// addValidators fills in the figures that come from the validators that no fault touched.
+func (p *Phase) addValidators(h *history, phase workload.Phase, samples []record.Sample, touched []bool) {
+	series := make([][]record.Sample, len(touched))
+	for _, s := range samples {
+		if at := h.since(s.At); phase.Start <= at && at <= phase.End() {
+			series[s.Validator] = append(series[s.Validator], s)
+		}
+	}
+	p.RestingByValidator = map[int]int{}
+	for v, samples := range series {
+		if touched[v] {
+			continue
+		}
+		p.RestingByValidator[v] = 0 // unless it shows otherwise
+		if len(samples) > 0 {
+			last := samples[len(samples)-1]
+			p.RestingByValidator[v] = int(last.Resting) - h.dust.at(last.BookHeight)
+			p.Validator.takeWorse(samples)
+		}
+	}
+	if counts := slices.Sorted(maps.Values(p.RestingByValidator)); len(counts) > 0 {
+		least, most := counts[0], counts[len(counts)-1]
+		if p.Resting = least; most-p.IdealResting > p.IdealResting-least {
+			p.Resting = most
+		}
+	}
+}
+
+// takeWorse raises r to one validator's use over its samples.
+func (r *Resources) takeWorse(samples []record.Sample) {
+	for _, s := range samples {
+		r.RSSMiB = max(r.RSSMiB, int(s.RSS>>20))
+	}
+	first, last := samples[0], samples[len(samples)-1]
+	if seconds := (last.At - first.At).Duration().Seconds(); seconds > 0 {
+		r.Cores = max(r.Cores, round((last.CPU-first.CPU).Seconds()/seconds, 3))
+		r.ReceivedMB = max(r.ReceivedMB, round(float64(last.Received-first.Received)/1e6/seconds, 3))
+	}
+}
+
+// A dustCount follows the resting orders of floods, which must not count in a book's size.
+type dustCount struct {
+	resting map[dustOrder]bool
+	changes map[unit.Height]int
+	resets  []unit.Height
+}
+
+type dustOrder struct {
+	account unit.Address
+	id      unit.ID
+}
+
+func newDustCount() dustCount {
+	return dustCount{resting: map[dustOrder]bool{}, changes: map[unit.Height]int{}}
+}
+
+func (d *dustCount) commit(header *block.Header) {
+	if header.Reset {
+		d.resets = append(d.resets, header.Height)
+	}
+}
+
+func (d *dustCount) add(height unit.Height, s *block.Statement) {
+	for _, outcome := range s.Outcomes {
+		switch order := (dustOrder{s.Account, outcome.ID}); {
+		case outcome.Status == block.Resting:
+			d.resting[order] = true
+			d.changes[height]++
+		case d.resting[order]:
+			delete(d.resting, order)
+			d.changes[height]--
+		}
+	}
+}
+
+// at is how many rest after the block at height.
+func (d *dustCount) at(height unit.Height) (count int) {
+	for ; height > 0 && !slices.Contains(d.resets, height); height-- {
+		count += d.changes[height]
+	}
+	return count
+}
