@@ -1,0 +1,172 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Defaults of a Config.
+const (
+	DefaultPatience = 2 * time.Second
+	DefaultLifetime = time.Hour
+)
+
+var (
+	// ErrClosed ends whatever waits on a Client that is closed.
+	ErrClosed = errors.New("closed: the client was closed")
+	// ErrUnreachable is wrapped when no validator gave a usable answer.
+	ErrUnreachable = errors.New("unreachable")
+)
+
+// Config describes a Client. Only Genesis and Endpoints are required.
+type Config struct {
+	Genesis   *genesis.Genesis
+	Endpoints []string           // validators' URLs, the preferred first
+	Key       ed25519.PrivateKey // without one, the Client can only read
+	Account   unit.Address       // if not the key's own: a subaccount, or one that granted the key
+
+	// Patience is how long a validator may take to answer, to send the next
+	// block, or to catch up with another, before the next is tried.
+	Patience time.Duration
+	// Lifetime is that of a resting or triggered order sent with no Expiry.
+	Lifetime time.Duration
+	Logger   *slog.Logger // hears of each failover
+}
+
+// Client acts for one account, through whichever validator serves it well.
+// It is safe for concurrent use.
+type Client struct {
+	config  Config
+	conns   []*Conn
+	signer  *Signer // nil if there is no key
+	tickets *tracker
+
+	preferred atomic.Int64  // index in conns
+	head      atomic.Uint64 // the greatest height proved so far
+
+	life     context.Context // ends with ErrClosed or ErrFork
+	end      context.CancelCauseFunc
+	starting sync.Mutex // guards tracking, and orders work.Go before work.Wait
+	tracking bool
+	work     sync.WaitGroup
+}
+
+// New makes a Client. It connects when first used.
+func New(config Config) (*Client, error) {
+	if config.Genesis == nil || len(config.Endpoints) == 0 {
+		return nil, refusal.Errorf(refusal.BadRequest, "a client needs a genesis and at least one endpoint")
+	}
+	if err := config.Genesis.Validate(); err != nil {
+		return nil, err
+	}
+	if config.Key != nil && len(config.Key) != ed25519.PrivateKeySize {
+		return nil, refusal.Errorf(refusal.BadRequest, "the key has %d bytes, not %d", len(config.Key), ed25519.PrivateKeySize)
+	}
+	config.Patience = cmp.Or(config.Patience, DefaultPatience)
+	config.Lifetime = cmp.Or(config.Lifetime, DefaultLifetime)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+
+	c := &Client{config: config, tickets: newTracker(config.Genesis.Rules)}
+	verifier := NewVerifier(config.Genesis)
+	for _, endpoint := range config.Endpoints {
+		conn, err := NewConn(endpoint, verifier)
+		if err != nil {
+			return nil, err
+		}
+		c.conns = append(c.conns, conn)
+	}
+	if config.Key != nil {
+		c.signer = NewSigner(config.Genesis.ChainID, config.Key, config.Account)
+		c.config.Account = c.signer.Account()
+	}
+	c.life, c.end = context.WithCancelCause(context.Background())
+	return c, nil
+}
+
+// Close ends the Client's streams and tickets. Its orders stay on the book.
+func (c *Client) Close() {
+	c.starting.Lock()
+	c.end(ErrClosed)
+	c.starting.Unlock()
+	c.work.Wait()
+	for _, conn := range c.conns {
+		conn.Close()
+	}
+}
+
+// Account is the account that the Client acts for.
+func (c *Client) Account() unit.Address { return c.config.Account }
+
+// Genesis is the network that the Client trusts.
+func (c *Client) Genesis() *genesis.Genesis { return c.config.Genesis }
+
+// Head is the newest block. A validator can pass off an old block as its
+// newest, so one that is not recent by our clock sends us on to ask the rest.
+func (c *Client) Head(ctx context.Context) (Block, error) {
+	var newest Block
+	errOld := errors.New("its newest block is old")
+	err := c.ask(ctx, func(ctx context.Context, conn *Conn) error {
+		b, err := conn.Block(ctx, 0)
+		if err != nil {
+			return err
+		}
+		if b.Height > newest.Height {
+			newest = b
+		}
+		if time.Since(b.Time.Clock()) > 2*c.config.Patience {
+			return errOld
+		}
+		return nil
+	})
+	if newest.Height == 0 || errors.Is(err, ErrFork) {
+		return Block{}, err
+	}
+	c.saw(newest.Height)
+	return newest, nil
+}
+
+func (c *Client) saw(height unit.Height) {
+	for {
+		if old := c.head.Load(); old >= uint64(height) || c.head.CompareAndSwap(old, uint64(height)) {
+			return
+		}
+	}
+}
+
+// Expiry is the height at which an order signed now has lived for lifetime, if
+// blocks come as fast as genesis allows. Slower blocks make it live longer:
+// for a deadline by the clock, use CancelAfter.
+func (c *Client) Expiry(ctx context.Context, lifetime time.Duration) (unit.Height, error) {
+	rules := &c.config.Genesis.Rules
+	interval := rules.BlockInterval.Duration()
+	if longest := time.Duration(rules.MaxLifetime) * interval; lifetime <= 0 || lifetime > longest {
+		return 0, refusal.Errorf(refusal.ExpiryTooFar, "a lifetime of %v; it must be above zero and at most %v", lifetime, longest)
+	}
+	if err := c.track(ctx); err != nil {
+		return 0, err
+	}
+	return c.expiry(lifetime), nil
+}
+
+func (c *Client) expiry(lifetime time.Duration) unit.Height {
+	rules := &c.config.Genesis.Rules
+	blocks := unit.Height(1 + (lifetime-1)/rules.BlockInterval.Duration())
+	return unit.Height(c.head.Load()) + min(blocks, rules.MaxLifetime)
+}
+
+// during is ctx, cut short if the Client ends.
+func (c *Client) during(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(c.life, func() { cancel(context.Cause(c.life)) })
+	return ctx, func() { stop(); cancel(nil) }
+}

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// WithdrawalReceipt proves a withdrawal to anyone who has the genesis, with no
+// network. It has no readable fields, so that nobody pays on an unchecked one.
+// Its file form is its JSON.
+type WithdrawalReceipt struct {
+	SignedHeader    []byte `json:"signed_header"`
+	Header          []byte `json:"header"`
+	CertificateHash []byte `json:"certificate_hash"`
+	Index           uint32 `json:"index"`
+	Item            []byte `json:"item"`
+	Path            []byte `json:"path"`
+}
+
+// Withdrawal checks a receipt, and gives what it proves. A receipt stays good
+// for ever, so a custodian must remember the Numbers that it has paid.
+func (v *Verifier) Withdrawal(r *WithdrawalReceipt) (Withdrawal, error) {
+	b, err := v.Block(&halyardv1.BlockProof{SignedHeader: r.SignedHeader, Header: r.Header, CertificateHash: r.CertificateHash})
+	if err != nil {
+		return Withdrawal{}, err
+	}
+	return b.Withdrawal(&halyardv1.Leaf{Index: r.Index, Item: r.Item, Path: r.Path})
+}
+
+// WithdrawalReceipt fetches and checks the receipt of an account's Withdraw action.
+func (c *Client) WithdrawalReceipt(ctx context.Context, account unit.Address, id unit.ID) (receipt *WithdrawalReceipt, w Withdrawal, err error) {
+	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
+		response, err := conn.api.GetWithdrawal(ctx, connect.NewRequest(&halyardv1.GetWithdrawalRequest{Account: account.String(), Id: uint64(id)}))
+		if err != nil {
+			return refusalIn(err)
+		}
+		proof, leaf := response.Msg.GetBlock().GetProof(), response.Msg.GetLeaf()
+		receipt = &WithdrawalReceipt{proof.GetSignedHeader(), proof.GetHeader(), proof.GetCertificateHash(), leaf.GetIndex(), leaf.GetItem(), leaf.GetPath()}
+		// A fresh memory, since this copy of the commit must convince others too.
+		if w, err = NewVerifier(c.config.Genesis).Withdrawal(receipt); err == nil && (w.Account != account || w.ID != id) {
+			return badProof("the receipt is that of another withdrawal")
+		}
+		return err
+	})
+	if err != nil {
+		return nil, Withdrawal{}, err
+	}
+	return receipt, w, nil
+}
