@@ -1,0 +1,74 @@
+package bots
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	quoteLifetime = time.Minute
+	quoteRefresh  = 10 * time.Second // also restores what was taken
+	requoteMove   = 3                // of the index, in basis points
+	takerSlippage = unit.Million / 100
+)
+
+// ladder is a maker's quotes on each side of a market.
+var ladder = []struct {
+	basisPoints unit.Ticks // from the index
+	dollars     float64    // on average
+}{{5, 2_000}, {10, 5_000}, {20, 10_000}, {40, 25_000}, {80, 60_000}}
+
+// newMaker quotes its share of the markets. Its quotes are not post-only, so
+// they fill a trader's resting order when the index moves through it.
+func newMaker(g *genesis.Genesis, maker int) strategy {
+	type quoted struct {
+		index unit.Ticks
+		at    time.Time
+	}
+	last := make([]quoted, len(g.Markets))
+	return func(now time.Time, index []unit.Ticks) (actions []envelope.Action) {
+		for m := maker; m < len(index); m += makers {
+			moved := max(index[m]-last[m].index, last[m].index-index[m])
+			if moved*10_000 >= requoteMove*index[m] || now.Sub(last[m].at) >= quoteRefresh {
+				last[m] = quoted{index[m], now}
+				actions = append(actions, quotes(g, unit.Market(m), index[m])...)
+			}
+		}
+		return actions
+	}
+}
+
+// quotes swaps a market's quotes for new ones. The cancel reaches only orders
+// signed before it.
+func quotes(g *genesis.Genesis, m unit.Market, index unit.Ticks) []envelope.Action {
+	actions := []envelope.Action{client.CancelMarket(m)}
+	for i, rung := range ladder {
+		away := max(unit.Ticks(i+1), index*rung.basisPoints/10_000)
+		for side, price := range []unit.Ticks{unit.Buy: index - away, unit.Sell: index + away} {
+			if price > 0 {
+				size := lotsWorth(&g.Markets[m], index, rung.dollars*(0.5+rand.Float64()))
+				actions = append(actions, client.Place(envelope.Order{Market: m, Side: unit.Side(side), Price: price, Size: size}))
+			}
+		}
+	}
+	return actions
+}
+
+// newTaker sends one small market order a turn, mostly in the first markets.
+func newTaker(g *genesis.Genesis) strategy {
+	return func(_ time.Time, index []unit.Ticks) []envelope.Action {
+		u := rand.Float64()
+		m := unit.Market(u * u * u * float64(len(index)))
+		size := lotsWorth(&g.Markets[m], index[m], 20+300*rand.ExpFloat64())
+		return []envelope.Action{client.Place(client.MarketOrder(m, unit.Side(rand.IntN(2)), size, index[m], takerSlippage))}
+	}
+}
+
+func lotsWorth(m *genesis.Market, price unit.Ticks, dollars float64) unit.Lots {
+	return 1 + unit.Lots(dollars*unit.Million/float64(m.StepValue())/float64(max(1, price)))
+}
