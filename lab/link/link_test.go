@@ -25,8 +25,6 @@ func TestMain(m *testing.M) {
 	if len(os.Args) != 2 || os.Args[1] != relayCommand[1] {
 		os.Setenv("GORACE", "atexit_sleep_ms=0") // or each relay lingers for a second
 		m.Run()
-	} else if os.Getenv("RELAY") == "goroutines" {
-		serveWithGoroutines(os.Stdin, os.Stdout)
 	} else if err := Serve(os.Stdin, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
