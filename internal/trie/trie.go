@@ -26,8 +26,9 @@ import (
 	"iter"
 )
 
-// A Value appends its canonical encoding to b. A stored value, and all that it
-// points to, must never change. AppendTo may be called from several goroutines.
+// A Value appends its canonical encoding to b. Once frozen into a Trie, a value
+// and all that it points to must never change. Freeze may encode several values
+// at the same time.
 type Value interface {
 	AppendTo(b []byte) []byte
 }

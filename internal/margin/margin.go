@@ -1,0 +1,124 @@
+// Package margin is the arithmetic of positions: what they are worth, what
+// they must be backed by, and what a trade does to them. docs/trading.md gives
+// the same rules to traders.
+//
+// Nothing here can overflow. Genesis bounds a lot's value below 2^44 micros, a
+// position below 2^50 lots and the markets at 2^10, so an account's notional is
+// below 2^104. A balance changes by no more than that with one fill, and only
+// by passing on what a price move or funding had already added to its equity.
+// That leaves a wide.Int room for millions of moves across the whole range of
+// prices, with every market at its limit and nobody ever liquidated.
+package margin
+
+import (
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Million is the scale of a unit.Decimal.
+var Million = wide.Of[int64](unit.Million)
+
+// Share is rate × amount, rounded up.
+func Share(amount wide.Int, rate unit.Decimal) wide.Int {
+	return wide.Ceil(amount, wide.Of(rate), Million)
+}
+
+// A Mark values one lot of a market. Requirements are rounded once per lot, so
+// that they are exactly proportional to size and need no division per position.
+type Mark struct {
+	Value       unit.Micros // at the index
+	Initial     unit.Micros
+	Maintenance unit.Micros
+	Funding     wide.Int // all that one long lot has had to pay since genesis
+}
+
+// NewMark values a lot at an index between 1 and m.MaxPrice().
+func NewMark(m *genesis.Market, index unit.Ticks, funding wide.Int) Mark {
+	value := LotValue(m, index)
+	return Mark{
+		Value:       value,
+		Initial:     Share(wide.Of(value), m.InitialMargin).Micros(),
+		Maintenance: Share(wide.Of(value), m.MaintenanceMargin).Micros(),
+		Funding:     funding,
+	}
+}
+
+// LotValue is the value of one lot at a price of at most m.MaxPrice().
+func LotValue(m *genesis.Market, price unit.Ticks) unit.Micros {
+	return unit.Micros(price) * m.StepValue()
+}
+
+// InitialAt is a lot's initial margin at a chosen leverage; 0 means the market's own.
+func (m *Mark) InitialAt(leverage uint16) unit.Micros {
+	if leverage == 0 {
+		return m.Initial
+	}
+	return (m.Value + unit.Micros(leverage) - 1) / unit.Micros(leverage)
+}
+
+// Health describes a pool: the money and the positions that stand or fall
+// together. An account has one cross pool, and one for each isolated position.
+type Health struct {
+	Equity      wide.Int
+	Unrealised  wide.Int // the part of Equity that is open profit or loss
+	Initial     wide.Int
+	Maintenance wide.Int
+}
+
+// Add joins two parts of a pool.
+func (h Health) Add(o Health) Health {
+	return Health{h.Equity.Add(o.Equity), h.Unrealised.Add(o.Unrealised), h.Initial.Add(o.Initial), h.Maintenance.Add(o.Maintenance)}
+}
+
+// Sub takes a part out of a pool.
+func (h Health) Sub(o Health) Health {
+	return Health{h.Equity.Sub(o.Equity), h.Unrealised.Sub(o.Unrealised), h.Initial.Sub(o.Initial), h.Maintenance.Sub(o.Maintenance)}
+}
+
+// Free is the equity beyond initial margin, and negative if that is not met.
+func (h Health) Free() wide.Int { return h.Equity.Sub(h.Initial) }
+
+// Withdrawable is what may leave the pool. Open profit does not count, so the
+// pool is still margined if that profit vanishes.
+func (h Health) Withdrawable() wide.Int {
+	return wide.Max(h.Free().Sub(wide.Max(h.Unrealised, wide.Zero)), wide.Zero)
+}
+
+// Due reports whether the pool is below its maintenance margin.
+func (h Health) Due() bool { return h.Equity.Less(h.Maintenance) }
+
+// Allows reports whether a fill may take the pool from h to after. One that
+// only reduces a position may leave it short of initial margin, so long as the
+// ratio of equity to maintenance margin does not fall.
+func (h Health) Allows(after Health, reduces bool) bool {
+	switch {
+	case after.Equity.Negative():
+		return false
+	case !after.Free().Negative():
+		return true
+	}
+	return reduces && !after.Equity.Less(wide.Ceil(h.Equity, after.Maintenance, h.Maintenance))
+}
+
+// A Shortfall is how far a pool is from one and a half times its maintenance
+// margin, which is where a liquidation stops. It is in halves of a micro.
+type Shortfall struct{ halves wide.Int }
+
+// Shortfall is that of the pool.
+func (h Health) Shortfall() Shortfall {
+	return Shortfall{h.Maintenance.Mul(3).Sub(h.Equity.Mul(2))}
+}
+
+// Remains reports whether the pool has yet to reach its target.
+func (s Shortfall) Remains() bool { return s.halves.Positive() }
+
+// Close gives the fewest lots, up to most, whose closing makes up s when each
+// costs the pool so much; and what is then left of s.
+func (s Shortfall) Close(m *Mark, cost unit.Micros, most unit.Lots) (unit.Lots, Shortfall) {
+	gain := 3*m.Maintenance - 2*cost
+	if gain > 0 {
+		most = min(most, unit.Lots(wide.Ceil(s.halves, wide.Of[int64](1), wide.Of(gain)).Int64()))
+	}
+	return most, Shortfall{s.halves.Sub(wide.Product(most, gain))}
+}

@@ -1,0 +1,94 @@
+package margin
+
+import (
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A Position is an account's holding in one market, and its settings there,
+// which outlast the holding. With no Size it has no Cost, Funding or Margin.
+type Position struct {
+	Market   unit.Market
+	Leverage uint16 // 0 for the most that the market allows
+	Isolated bool
+	Size     unit.Lots
+	Cost     wide.Int // what was paid for Size; negative for a short
+	Funding  wide.Int // the market's Mark.Funding when it was last settled
+	Margin   wide.Int // an isolated position's own balance
+}
+
+// Lots is the size without its sign.
+func (p *Position) Lots() unit.Lots { return max(p.Size, -p.Size) }
+
+// ClosingSide is the side on which the position is reduced.
+func (p *Position) ClosingSide() unit.Side {
+	if p.Size > 0 {
+		return unit.Sell
+	}
+	return unit.Buy
+}
+
+// ReducedBy reports whether a change of size shrinks the position without turning it round.
+func (p *Position) ReducedBy(change unit.Lots) bool {
+	return (change < 0) == (p.Size > 0) && max(change, -change) <= p.Lots()
+}
+
+// Unrealised is the profit of closing at the index.
+func (p *Position) Unrealised(m *Mark) wide.Int { return wide.Product(p.Size, m.Value).Sub(p.Cost) }
+
+// FundingOwed is the funding not yet settled, and negative if it is to be received.
+func (p *Position) FundingOwed(m *Mark) wide.Int { return m.Funding.Sub(p.Funding).Mul(int64(p.Size)) }
+
+// Health is that of an isolated position's pool, or else the position's part of the cross pool's.
+func (p *Position) Health(m *Mark) Health {
+	unrealised := p.Unrealised(m)
+	return Health{
+		Equity:      p.Margin.Add(unrealised).Sub(p.FundingOwed(m)),
+		Unrealised:  unrealised,
+		Initial:     wide.Product(p.Lots(), m.InitialAt(p.Leverage)),
+		Maintenance: wide.Product(p.Lots(), m.Maintenance),
+	}
+}
+
+// Excess is Health's equity less its maintenance margin, at a fraction of the cost.
+func (p *Position) Excess(m *Mark) wide.Int {
+	value := m.Value - m.Maintenance
+	if p.Size < 0 {
+		value = m.Value + m.Maintenance
+	}
+	return wide.Of(value).Sub(m.Funding).Add(p.Funding).Mul(int64(p.Size)).Sub(p.Cost).Add(p.Margin)
+}
+
+// Trade changes the size at so much a lot. It settles funding, and returns that
+// with the profit realised, for the caller to add to the pool's balance.
+// Rounding moves money only between that balance and Cost, never out of equity.
+func (p *Position) Trade(m *Mark, change unit.Lots, lotValue unit.Micros) wide.Int {
+	size := p.Size + change
+	paid := p.Cost.Add(wide.Product(change, lotValue))
+	cost := paid
+	switch {
+	case p.ReducedBy(change):
+		cost = wide.Floor(p.Cost, wide.Of(max(size, -size)), wide.Of(p.Lots()))
+	case (size > 0) != (p.Size > 0):
+		cost = wide.Product(size, lotValue)
+	}
+	realised := cost.Sub(paid).Sub(p.FundingOwed(m))
+	p.Size, p.Cost, p.Funding = size, cost, m.Funding
+	if size == 0 {
+		p.Funding = wide.Zero
+	}
+	return realised
+}
+
+// Append encodes p.
+func (p *Position) Append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, p.Market), p.Leverage), p.Isolated)
+	return p.Margin.Append(p.Funding.Append(p.Cost.Append(wire.AppendInt(b, p.Size))))
+}
+
+// Read decodes p.
+func (p *Position) Read(r *wire.Reader) {
+	p.Market, p.Leverage, p.Isolated = wire.Uint[unit.Market](r), wire.Uint[uint16](r), r.Bool()
+	p.Size, p.Cost, p.Funding, p.Margin = wire.Int[unit.Lots](r), wide.Read(r), wide.Read(r), wide.Read(r)
+}
