@@ -22,7 +22,7 @@ type Market struct {
 func NewMarket(name string, tick unit.Micros, lot unit.Decimal, price unit.Micros) Market {
 	return Market{
 		Name: name, Tick: tick, Lot: lot, Price: price,
-		InitialMargin: 50_000, MaintenanceMargin: 25_000, Band: 50_000,
+		InitialMargin: 50_000, MaintenanceMargin: 25_000, Band: 100_000,
 		MakerFee: 100, TakerFee: 350,
 	}
 }
@@ -32,6 +32,9 @@ func (m *Market) StepValue() unit.Micros { return m.Tick * unit.Micros(m.Lot) / 
 
 // StartPrice is Price in ticks.
 func (m *Market) StartPrice() unit.Ticks { return unit.Ticks(m.Price / m.Tick) }
+
+// MaxPrice is the highest price of an order or of the index.
+func (m *Market) MaxPrice() unit.Ticks { return unit.Ticks(MaxLotValue / m.StepValue()) }
 
 // Notional is the value of size at price. It reports false on overflow, since
 // both numbers come from a trader and a wrapped product would mint collateral.

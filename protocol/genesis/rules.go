@@ -2,6 +2,8 @@ package genesis
 
 import "github.com/halyard-exchange/halyard/protocol/unit"
 
+const hour = 3600 * unit.Second
+
 // Rules are the numbers on which all validators must agree.
 type Rules struct {
 	// BlockInterval is the least time between the cuts of two blocks. It lets
@@ -19,6 +21,27 @@ type Rules struct {
 	MinDeposit unit.Micros `json:"min_deposit"`
 	// ReportLife is how long a validator's price report counts.
 	ReportLife unit.Time `json:"report_life_us"`
+
+	// Funding is paid every FundingInterval, at a pace that would pay the whole
+	// premium over FundingPeriod. The premium is that of an order worth
+	// ImpactValue, and counts up to MaxPremium either way.
+	FundingInterval unit.Time    `json:"funding_interval_us"`
+	FundingPeriod   unit.Time    `json:"funding_period_us"`
+	ImpactValue     unit.Micros  `json:"impact_value"`
+	MaxPremium      unit.Decimal `json:"max_premium"`
+
+	// InsuranceShare is the insurance fund's part of trading fees.
+	InsuranceShare unit.Decimal `json:"insurance_share"`
+	// LiquidationFee is the share of a liquidated size's value that goes to the fund.
+	LiquidationFee unit.Decimal `json:"liquidation_fee"`
+	// LiquidationGrace is for how many blocks a solvent account may wait for
+	// the book to take its position, before it is deleveraged.
+	LiquidationGrace uint32 `json:"liquidation_grace_blocks"`
+
+	// An account may keep one order open for each EquityPerOrder that it has,
+	// and send one more message a second for each EquityPerMessage.
+	EquityPerOrder   unit.Micros `json:"equity_per_order"`
+	EquityPerMessage unit.Micros `json:"equity_per_message"`
 }
 
 // DefaultRules suit a public network.
@@ -31,11 +54,22 @@ func DefaultRules() Rules {
 		MinOrderValue: 1 * unit.USD,
 		MinDeposit:    10 * unit.USD,
 		ReportLife:    10 * unit.Second,
+
+		FundingInterval: hour,
+		FundingPeriod:   8 * hour,
+		ImpactValue:     10_000 * unit.USD,
+		MaxPremium:      40_000,
+
+		InsuranceShare:   500_000,
+		LiquidationFee:   5_000,
+		LiquidationGrace: 5,
+
+		EquityPerOrder:   5 * unit.USD,
+		EquityPerMessage: 100 * unit.USD,
 	}
 }
 
 func (r *Rules) validate(c *checker) {
-	const hour = 3600 * unit.Second
 	within(c, "block_interval_us", r.BlockInterval, 10*unit.Millisecond, unit.Second)
 	within(c, "nonce_behind_us", r.NonceBehind, unit.Second, hour)
 	within(c, "nonce_ahead_us", r.NonceAhead, unit.Second, hour)
@@ -43,4 +77,13 @@ func (r *Rules) validate(c *checker) {
 	within(c, "min_order_value", r.MinOrderValue, 0, MaxMoney)
 	within(c, "min_deposit", r.MinDeposit, 1, MaxMoney)
 	within(c, "report_life_us", r.ReportLife, unit.Second, hour)
+	within(c, "funding_period_us", r.FundingPeriod, unit.Second, 24*hour)
+	within(c, "funding_interval_us", r.FundingInterval, unit.Second, r.FundingPeriod)
+	within(c, "impact_value", r.ImpactValue, 1, MaxMoney)
+	within(c, "max_premium", r.MaxPremium, 0, unit.Million/10)
+	within(c, "insurance_share", r.InsuranceShare, 0, unit.Million)
+	within(c, "liquidation_fee", r.LiquidationFee, 0, unit.Million/10)
+	within(c, "liquidation_grace_blocks", r.LiquidationGrace, 0, 1<<20)
+	within(c, "equity_per_order", r.EquityPerOrder, 1, MaxMoney)
+	within(c, "equity_per_message", r.EquityPerMessage, 1, MaxMoney)
 }

@@ -12,10 +12,12 @@ import (
 
 // Bounds on a network.
 const (
-	MaxValidators = 1024
-	MaxMarkets    = 1024
-	MaxMoney      = 1_000_000_000_000 * unit.USD // all that may be deposited at one time
-	maxPower      = 1 << 40
+	MaxValidators   = 1024
+	MaxMarkets      = 1024
+	MaxMoney        = 1_000_000_000_000 * unit.USD // all that may be deposited at one time
+	MaxLotValue     = 10_000_000 * unit.USD        // of one lot, at any price
+	MaxOpenInterest = unit.Lots(1e15)              // the sum of a market's long positions
+	maxPower        = 1 << 40
 )
 
 // ErrInvalid is wrapped by every complaint about a genesis.
@@ -77,11 +79,15 @@ func (m *Market) validate(c *checker) {
 		c.require(ok && step%unit.Million == 0, "%s: tick times lot must be a whole number of millionths of a dollar", m.Name)
 		c.require(m.Price%m.Tick == 0, "%s: price must be a multiple of tick", m.Name)
 	}
+	if c.err == nil {
+		c.require(m.StartPrice() <= m.MaxPrice(), "%s: a lot must be worth at most %v", m.Name, MaxLotValue)
+	}
 }
 
 func (g *Genesis) validateAccounts(c *checker) {
 	within(c, "insurance_fund", g.Insurance, 0, MaxMoney)
 	money, net, seen := g.Insurance, make([]unit.Lots, len(g.Markets)), map[unit.Address]bool{}
+	long := make([]unit.Lots, len(g.Markets))
 	for _, a := range g.Accounts {
 		c.require(!seen[a.Address], "account %v is listed twice", a.Address)
 		seen[a.Address] = true
@@ -97,7 +103,9 @@ func (g *Genesis) validateAccounts(c *checker) {
 			value, ok := m.Notional(m.StartPrice(), p.Size)
 			sum, fits := unit.Add(net[p.Market], p.Size)
 			c.require(p.Size != 0 && ok && fits && max(value, -value) <= MaxMoney, "account %v: position in %s is empty or too large", a.Address, m.Name)
+			c.require(p.Size <= MaxOpenInterest-long[p.Market], "%s: more than %d lots are long", m.Name, MaxOpenInterest)
 			net[p.Market] = sum
+			long[p.Market] += max(p.Size, 0)
 		}
 	}
 	for i, size := range net {

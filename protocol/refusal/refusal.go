@@ -54,6 +54,7 @@ const (
 	CatchingUp
 	NotKept
 	BadRequest
+	NotTriggered
 )
 
 var names = [...]string{
@@ -69,6 +70,7 @@ var names = [...]string{
 	InsufficientFunds: "insufficient_funds", BadAmount: "bad_amount", BadLeverage: "bad_leverage",
 	BadDeposit: "bad_deposit", TooManyKeys: "too_many_keys", BookReset: "book_reset",
 	Overloaded: "overloaded", CatchingUp: "catching_up", NotKept: "not_kept", BadRequest: "bad_request",
+	NotTriggered: "not_triggered",
 }
 
 func (c Code) String() string {

@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// MaxKeys bounds an account's unexpired trading keys.
+const MaxKeys = 16
+
+// Account is one trader's money, positions and keys. State.View values it.
+type Account struct {
+	owner     unit.Address      // of a subaccount; otherwise zero
+	balance   wide.Int          // the cross pool's
+	positions []margin.Position // by market
+	keys      []Key             // in the order granted
+	overdue   uint32            // blocks in a row in which it was due for liquidation
+}
+
+// Key lets a signer trade for an account, but not take money out of it.
+type Key struct {
+	Address unit.Address
+	Until   unit.Time // the first time at which it no longer works
+}
+
+// owns reports whether signer has full control of the account at address.
+func (a *Account) owns(address, signer unit.Address) bool {
+	return signer == address || signer == a.owner && signer != unit.Address{}
+}
+
+func (a *Account) mayTrade(address, signer unit.Address, now unit.Time) bool {
+	return a.owns(address, signer) ||
+		slices.ContainsFunc(a.keys, func(k Key) bool { return k.Address == signer && now < k.Until })
+}
+
+func (a *Account) find(m unit.Market) (int, bool) {
+	low, high := 0, len(a.positions)
+	for low < high { // slices.BinarySearchFunc would copy each position that it probes
+		mid := (low + high) / 2
+		switch cmp.Compare(a.positions[mid].Market, m) {
+		case 0:
+			return mid, true
+		case -1:
+			low = mid + 1
+		default:
+			high = mid
+		}
+	}
+	return low, false
+}
+
+func (a *Account) position(m unit.Market) margin.Position {
+	if i, ok := a.find(m); ok {
+		return a.positions[i]
+	}
+	return margin.Position{Market: m}
+}
+
+// setPosition stores p, unless it has neither a size nor a setting.
+func (a *Account) setPosition(p margin.Position) {
+	i, found := a.find(p.Market)
+	switch blank := (p == margin.Position{Market: p.Market}); {
+	case found && blank:
+		a.positions = slices.Delete(a.positions, i, i+1)
+	case found:
+		a.positions[i] = p
+	case !blank:
+		a.positions = slices.Insert(a.positions, i, p)
+	}
+}
+
+func (a *Account) clone() *Account {
+	c := *a
+	c.positions, c.keys = slices.Clone(a.positions), slices.Clone(a.keys)
+	return &c
+}
+
+// standing is an account valued at the index.
+type standing struct {
+	cross    margin.Health
+	isolated wide.Int // the equity of all other pools
+}
+
+func (s standing) equity() wide.Int { return s.cross.Equity.Add(s.isolated) }
+
+func (h *head) standing(a *Account) standing {
+	s := standing{cross: margin.Health{Equity: a.balance}}
+	for i := range a.positions {
+		p := &a.positions[i]
+		if health := p.Health(&h.markets[p.Market].mark); p.Isolated {
+			s.isolated = s.isolated.Add(health.Equity)
+		} else {
+			s.cross = s.cross.Add(health)
+		}
+	}
+	return s
+}
+
+func (a *Account) flat() bool {
+	return !slices.ContainsFunc(a.positions, func(p margin.Position) bool { return p.Size != 0 })
+}
+
+// AppendTo encodes a.
+func (a *Account) AppendTo(b []byte) []byte {
+	b = wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), a.overdue)
+	return wire.AppendList(wire.AppendList(b, a.positions), a.keys)
+}
+
+func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
+	a := new(Account)
+	r.Fill(a.owner[:])
+	a.balance, a.overdue = wide.Read(r), wire.Uint[uint32](r)
+	a.positions, a.keys = wire.List[margin.Position](r, len(g.Markets)), wire.List[Key](r, MaxKeys)
+	for i, p := range a.positions {
+		if int(p.Market) >= len(g.Markets) || i > 0 && p.Market <= a.positions[i-1].Market {
+			r.Fail("market %d is unknown or out of order", p.Market)
+		}
+	}
+	return a
+}
+
+// Append encodes k.
+func (k *Key) Append(b []byte) []byte { return wire.AppendInt(append(b, k.Address[:]...), k.Until) }
+
+// Read decodes k.
+func (k *Key) Read(r *wire.Reader) {
+	r.Fill(k.Address[:])
+	k.Until = wire.Int[unit.Time](r)
+}

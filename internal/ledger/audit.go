@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Audit visits every account and reports the first invariant that is broken:
+// money is conserved to the micro, longs equal shorts, and an account with no
+// position owes nothing.
+func (s *State) Audit() error {
+	money := s.insurance.Add(s.treasury)
+	long, short := make([]unit.Lots, len(s.markets)), make([]unit.Lots, len(s.markets))
+	for address, a := range s.accounts.Range(nil) {
+		money = money.Add(s.standing(a).equity())
+		exposed := false
+		for _, p := range a.positions {
+			long[p.Market] += max(p.Size, 0)
+			short[p.Market] += max(-p.Size, 0)
+			exposed = exposed || p.Size != 0 && !p.Isolated
+			if p.Size == 0 && p.Cost != wide.Zero || (p.Size == 0 || !p.Isolated) && p.Margin != wide.Zero {
+				return fmt.Errorf("account %v has money stranded in market %d", unit.Address(address), p.Market)
+			}
+		}
+		if !exposed && a.balance.Negative() {
+			return fmt.Errorf("account %v owes %v micros and has nothing to liquidate", unit.Address(address), a.balance.Neg())
+		}
+	}
+	for i := range s.markets {
+		if m := &s.markets[i]; long[i] != m.openInterest || short[i] != m.openInterest {
+			return fmt.Errorf("%s has %d lots long, %d short and an open interest of %d", m.spec.Name, long[i], short[i], m.openInterest)
+		}
+	}
+	if money != wide.Of(s.custody) {
+		return fmt.Errorf("the ledger holds %v micros, but %d are in custody", money, int64(s.custody))
+	}
+	return nil
+}

@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Signatures are checked so many to a batch, on at most so many goroutines.
+const (
+	signaturesPerBatch = 512
+	signatureWorkers   = 4
+)
+
+// Check is a voter's verdict on a decoded block at that height, and the block's
+// effect if it passes. It needs no book, gossip or clock, so all honest
+// validators give the same answer. It is safe on hostile blocks.
+func (s *State) Check(height unit.Height, b *block.Block) (*Result, error) {
+	if b.Header.Height != height || b.Header.Parent != s.root {
+		return nil, fmt.Errorf("block %d on ledger %v is not block %d on %v", b.Header.Height, b.Header.Parent, height, s.root)
+	}
+	if err := b.Certificate.Verify(s.genesis, &b.Header); err != nil {
+		return nil, err
+	}
+	if b.Header.Reset {
+		r := s.Reset(height)
+		if r.Header != b.Header {
+			return nil, errors.New("a reset block does more than reset")
+		}
+		return r, nil
+	}
+	if err := s.CheckCut(b.Header.Time, b.Body.Cut); err != nil {
+		return nil, err
+	}
+	if err := s.checkSignatures(&b.Body); err != nil {
+		return nil, err
+	}
+	return s.execute(b)
+}
+
+// CheckCut says whether a block with that time and cut may follow s.
+func (s *State) CheckCut(time unit.Time, cut block.Cut) error {
+	if earliest := s.time + s.genesis.Rules.BlockInterval; time < earliest || time > unit.MaxID.Time() {
+		return fmt.Errorf("time %d is before %d, or out of range", time, earliest)
+	}
+	if len(cut) != len(s.cut) {
+		return fmt.Errorf("cut of %d lanes, not %d", len(cut), len(s.cut))
+	}
+	for i, tip := range cut {
+		if tip != s.cut[i] && (!s.cut[i].Before(tip) || tip.Number == 0) {
+			return fmt.Errorf("cut goes back or sideways in lane %d", i)
+		}
+	}
+	return nil
+}
+
+func (s *State) checkSignatures(body *block.Body) error {
+	g := s.genesis
+	var checks errgroup.Group
+	checks.SetLimit(signatureWorkers)
+	checks.Go(func() error {
+		var batch signature.Batch
+		for i, p := range body.Reports {
+			if int(p.Validator) >= len(g.Validators) {
+				return fmt.Errorf("report %d: unknown validator", i)
+			}
+			batch.Add(g.Validators[p.Validator].Key, p.Message(g.ChainID), p.Signature)
+		}
+		return verify(&batch, "a price report")
+	})
+	for _, list := range [][]envelope.Excerpt{body.Actions, body.Orders} {
+		for excerpts := range slices.Chunk(list, signaturesPerBatch) {
+			checks.Go(func() error {
+				var batch signature.Batch
+				for i := range excerpts {
+					excerpts[i].Enlist(&batch, g.ChainID)
+				}
+				return verify(&batch, "an order or action")
+			})
+		}
+	}
+	return checks.Wait()
+}
+
+func verify(batch *signature.Batch, what string) error {
+	if ok, _ := batch.Verify(); !ok {
+		return refusal.Errorf(refusal.BadSignature, "%s is wrongly signed", what)
+	}
+	return nil
+}
+
+// execute takes the block's steps through a Draft, and requires that they give
+// the same block back. That one comparison refuses all that a Draft would not
+// have done: an unused order, an unusable report, a missing deleveraging.
+func (s *State) execute(b *block.Block) (*Result, error) {
+	d := s.Begin(b.Header.Height, b.Header.Time, b.Body.Cut)
+	d.Open(b.Body.Reports, b.Body.Impacts)
+	for i := range b.Body.Actions {
+		if code := d.Act(&b.Body.Actions[i]); code != refusal.None {
+			return nil, refusal.Errorf(code, "account action %d", i)
+		}
+	}
+	if err := d.replayMatches(&b.Body); err != nil {
+		return nil, err
+	}
+	r := d.Seal()
+	r.Header.Statements, r.Header.Book = b.Header.Statements, b.Header.Book
+	switch {
+	case r.Header.Body != b.Header.Body:
+		return nil, errors.New("the body is not the one that its own steps give")
+	case r.Header != b.Header:
+		return nil, fmt.Errorf("the header is %+v, but the body gives %+v", b.Header, r.Header)
+	}
+	return r, nil
+}
+
+func (d *Draft) replayMatches(body *block.Body) (err error) {
+	orders := body.Orders
+	for i, m := range body.Matches {
+		if m.Kind != block.Deleverage && int64(max(m.Maker, m.Taker)) >= int64(len(orders)) {
+			return fmt.Errorf("match %d names an order that is not in the block", i)
+		}
+	}
+	// next is the first match not yet made, if it is of that kind.
+	next := func(kind block.FillKind) *block.Match {
+		if i := len(d.fills); err == nil && i < len(body.Matches) && body.Matches[i].Kind == kind {
+			return &body.Matches[i]
+		}
+		return nil
+	}
+	for m := next(block.Trade); m != nil; m = next(block.Trade) {
+		if maker, taker := d.Trade(&orders[m.Maker], &orders[m.Taker], m.Size); maker != refusal.None {
+			return refusal.Errorf(maker, "the maker of match %d", len(d.fills))
+		} else if taker != refusal.None {
+			return refusal.Errorf(taker, "the taker of match %d", len(d.fills))
+		}
+	}
+	if err := d.checkFillOrKill(); err != nil {
+		return err
+	}
+	d.Liquidate(func(l *Liquidation) {
+		for m := next(block.Liquidation); m != nil && m.Account == l.Account && orders[m.Maker].Action.Order.Market == l.Market; m = next(block.Liquidation) {
+			at := len(d.fills)
+			if size, code := l.Fill(&orders[m.Maker], m.Size); code != refusal.None {
+				err = refusal.Errorf(code, "the maker of match %d", at)
+			} else if size == 0 || size != m.Size {
+				err = fmt.Errorf("match %d liquidates %d lots where the rules allow %d", at, m.Size, size)
+			}
+		}
+	})
+	return err
+}
+
+// checkFillOrKill requires all of each fill-or-kill order to have filled. Of a
+// reduce-only one, all is what closes the position, which later fills may hide.
+func (d *Draft) checkFillOrKill() error {
+	for i := range d.body.Orders {
+		x := &d.body.Orders[i]
+		if o := &x.Action.Order; o.TimeInForce == envelope.FOK && !o.ReduceOnly {
+			if filled, _ := d.filled.Get(filledKey(x.Account, x.ID(), o.Expiry)); unit.Lots(filled) != o.Size {
+				return refusal.Errorf(refusal.NoLiquidity, "fill-or-kill order %d fills in part", i)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/trie"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxPruned bounds the records of one kind that a block forgets. It is twice
+// what a block can add, so a backlog drains.
+const maxPruned = 4 * block.MaxMatches
+
+// A Draft is one block in the making. Call Open, then Act for each account
+// action, then Trade for each match, then Liquidate, then Seal; a voter will
+// take the steps in that order. To undo the block, drop the Draft.
+//
+// A Draft belongs to one goroutine. It checks no signature of an envelope or of
+// a report, and copies what it keeps of its arguments.
+type Draft struct {
+	head
+	parent *State
+	rules  *genesis.Rules
+	height unit.Height
+
+	accounts *trie.Editor[*Account]
+	reports  *trie.Editor[*report]
+	filled   *trie.Editor[number]
+	acted    *trie.Editor[number]
+	deposits *trie.Editor[number]
+
+	traders map[unit.Address]*Trader
+	payers  []*Trader           // accounts that money has left, which Seal closes if empty
+	orders  map[orderKey]uint32 // indexes in body.Orders
+	undo    []tradeUndo         // one for each Trade
+
+	depositsTried int
+	liquidated    bool
+
+	body     block.Body
+	fills    []block.Fill
+	receipts []block.Withdrawal
+}
+
+// Result is a block's effect. Its Header lacks only Statements and Book.
+type Result struct {
+	State       *State
+	Header      block.Header
+	Body        block.Body
+	Fills       []block.Fill
+	Withdrawals []block.Withdrawal
+}
+
+// Begin starts the block that follows s. Voters will accept it only if
+// CheckCut does its time and cut.
+func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft {
+	d := &Draft{
+		head: s.head, parent: s, rules: &s.genesis.Rules, height: height,
+		accounts: s.accounts.Edit(), reports: s.reports.Edit(),
+		filled: s.filled.Edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
+		traders: map[unit.Address]*Trader{}, orders: map[orderKey]uint32{},
+	}
+	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
+	d.body.Cut = d.cut
+	return d
+}
+
+// Open sets the block's prices, pays funding if it is due, and forgets what can
+// no longer be replayed. Reports come by validator and impacts by market. Those
+// that are unusable or say nothing are left out of the body.
+func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
+	if d.WantsImpacts() {
+		d.samplePremiums(impacts)
+	}
+	d.takeReports(reports)
+	d.updateIndexes()
+	if d.enters(d.rules.FundingInterval) {
+		d.payFunding()
+	}
+	prune(d.parent.filled, d.filled, uint64(d.height))
+	prune(d.parent.acted, d.acted, uint64(max(d.time-d.rules.NonceBehind, 0)))
+}
+
+// prune deletes the records whose keys start with a number below limit.
+func prune(records trie.Trie[number], draft *trie.Editor[number], limit uint64) {
+	end, pruned := numberKey(limit), 0
+	for key := range records.Range(nil) {
+		if pruned++; pruned > maxPruned || bytes.Compare(key, end) >= 0 {
+			return
+		}
+		draft.Delete(key)
+	}
+}
+
+// Seal finishes the block, after which the Draft and its Traders must not be
+// used. If Liquidate has not been called, Seal calls it with an empty book.
+func (d *Draft) Seal() *Result {
+	d.Liquidate(func(*Liquidation) {})
+	for _, t := range d.payers {
+		if t.account.flat() && t.account.balance == wide.Zero {
+			d.accounts.Delete(t.address[:])
+		}
+	}
+	next := &State{
+		head: d.head, accounts: d.accounts.Freeze(), reports: d.reports.Freeze(),
+		filled: d.filled.Freeze(), acted: d.acted.Freeze(), deposits: d.deposits.Freeze(),
+	}
+	r := &Result{State: next.seal(), Body: d.body, Fills: d.fills, Withdrawals: d.receipts}
+	return r.withHeader(d.height, d.parent)
+}
+
+// Reset is the block that declares the book lost. It voids every ID that could
+// have been admitted so far, so that no order comes back without its cancel.
+func (s *State) Reset(height unit.Height) *Result {
+	next := *s
+	next.floor = unit.ID(s.time + s.genesis.Rules.NonceAhead)
+	next.resets++ // changes the root, so that a reset's certificate works once
+	r := (&Result{State: next.seal()}).withHeader(height, s)
+	r.Header.Reset = true
+	return r
+}
+
+func (r *Result) withHeader(height unit.Height, parent *State) *Result {
+	r.Header = block.Header{
+		Height: height, Time: r.State.time, Parent: parent.root, Ledger: r.State.root,
+		Body:        unit.Sum(r.Body.Append(nil)),
+		Fills:       block.ListOf(merkle.Of(r.Fills)),
+		Withdrawals: block.ListOf(merkle.Of(r.Withdrawals)),
+	}
+	return r
+}

@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// samplesPerInterval is how often the premium is measured between two payments.
+const samplesPerInterval = 60
+
+// funding is one market's payments between longs and shorts. Paying only raises
+// total. A position's equity counts the rise since it last settled, so no
+// account is visited; and as total is in whole micros a lot, the longs pay
+// exactly what the shorts receive.
+type funding struct {
+	total   wide.Int
+	carry   int64        // the fraction of a micro not yet in total, over a million FundingPeriods
+	sum     unit.Decimal // of this interval's samples
+	samples int64
+	last    unit.Decimal // the premium of the last payment
+}
+
+// premium is the mean of this interval's samples, rounded toward zero.
+func (f *funding) premium() unit.Decimal { return f.sum / unit.Decimal(max(f.samples, 1)) }
+
+func (f *funding) pay(lotValue unit.Micros, rules *genesis.Rules) {
+	whole := int64(unit.Million * rules.FundingPeriod)
+	owed := wide.Product(lotValue, f.premium()).Mul(int64(rules.FundingInterval)).Add(wide.Of(f.carry))
+	paid := wide.Floor(owed, wide.Of[int64](1), wide.Of(whole))
+	*f = funding{total: f.total.Add(paid), carry: owed.Sub(paid.Mul(whole)).Int64(), last: f.premium()}
+}
+
+// WantsImpacts reports whether this block samples the premium. If so, Open
+// needs each market's impact prices, from the book as the last block left it.
+func (d *Draft) WantsImpacts() bool { return d.enters(d.rules.FundingInterval / samplesPerInterval) }
+
+// ImpactSize is the order whose average price is m's impact price.
+func (d *Draft) ImpactSize(m unit.Market) unit.Lots {
+	return unit.Lots(min(max(d.rules.ImpactValue/d.parent.markets[m].mark.Value, 1), unit.Micros(MaxOrderLots)))
+}
+
+// enters reports whether this block is the first of a span, counted from genesis.
+func (d *Draft) enters(span unit.Time) bool {
+	start := unit.TimeOf(d.genesis.Time)
+	return (d.time-start)/span > (d.parent.time-start)/span
+}
+
+// samplePremiums runs before the index moves, since the impacts are those of a
+// book that has not yet seen the move.
+func (d *Draft) samplePremiums(impacts []block.Impact) {
+	next := 0
+	for _, impact := range impacts {
+		i := int(impact.Market)
+		if i < next || i >= len(d.markets) || d.markets[i].stale {
+			continue
+		}
+		if premium := d.markets[i].premium(impact, d.rules.MaxPremium); premium != 0 {
+			d.markets[i].funding.sum += premium
+			d.body.Impacts, next = append(d.body.Impacts, impact), i+1
+		}
+	}
+	for i := range d.markets {
+		if m := &d.markets[i]; !m.stale {
+			m.funding.samples++
+		}
+	}
+}
+
+// premium is how far the index lies outside the impact prices, as a share of it.
+func (m *market) premium(impact block.Impact, limit unit.Decimal) unit.Decimal {
+	share := func(gap unit.Ticks) unit.Decimal {
+		return min(unit.Decimal(wide.Floor(wide.Of(gap), margin.Million, wide.Of(m.index)).Int64()), limit)
+	}
+	switch {
+	case impact.Bid > m.index:
+		return share(impact.Bid - m.index)
+	case impact.Ask > 0 && impact.Ask < m.index:
+		return -share(m.index - impact.Ask)
+	}
+	return 0
+}
+
+func (d *Draft) payFunding() {
+	for i := range d.markets {
+		m := &d.markets[i]
+		m.funding.pay(m.mark.Value, d.rules)
+		m.mark.Funding = m.funding.total
+	}
+}
+
+func (f *funding) append(b []byte) []byte {
+	b = wire.AppendInt(f.total.Append(b), f.carry)
+	return wire.AppendInt(wire.AppendInt(wire.AppendInt(b, f.sum), f.samples), f.last)
+}
+
+func (f *funding) read(r *wire.Reader) {
+	f.total, f.carry = wide.Read(r), wire.Int[int64](r)
+	f.sum, f.samples, f.last = wire.Int[unit.Decimal](r), wire.Int[int64](r), wire.Int[unit.Decimal](r)
+}

@@ -1,0 +1,226 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxLiquidationFills bounds the liquidations that one block puts to the book,
+// each of which costs every voter a signature check.
+const maxLiquidationFills = 4096
+
+// Liquidate deals with every pool that is below its maintenance margin, worst
+// first. It has sweep offer each position to the book, and then deleverages
+// what cannot wait. A second call does nothing.
+//
+// The ledger alone decides who, in which order, how much and at what limit. A
+// voter repeats those decisions, so the proposer has no say in them.
+func (d *Draft) Liquidate(sweep func(*Liquidation)) {
+	if d.liquidated {
+		return
+	}
+	d.liquidated = true
+	due := d.duePools()
+	// Half the room is kept for deleveraging.
+	end := len(d.fills) + min(maxLiquidationFills, (block.MaxMatches-len(d.fills))/2)
+	for _, p := range due {
+		if len(d.fills) == end {
+			break
+		}
+		if !p.health().Due() {
+			continue // it has been the maker to a worse pool
+		}
+		for _, position := range p.closable() {
+			if l := newLiquidation(p.trader, &position, end); l.Wants() {
+				sweep(l)
+			}
+		}
+	}
+	d.deleverage(due)
+}
+
+// A pool is an account's cross pool or one of its isolated positions.
+type pool struct {
+	trader   *Trader
+	isolated bool
+	market   unit.Market // if isolated
+}
+
+func (t *Trader) poolOf(p *margin.Position) pool {
+	if p.Isolated {
+		return pool{t, true, p.Market}
+	}
+	return pool{trader: t}
+}
+
+func (p pool) health() margin.Health {
+	if p.isolated {
+		position := p.trader.account.position(p.market)
+		return position.Health(&p.trader.draft.markets[p.market].mark)
+	}
+	return p.trader.cross
+}
+
+// closable is the pool's positions whose index is fresh, largest maintenance margin first.
+func (p pool) closable() []margin.Position {
+	markets := p.trader.draft.markets
+	var positions []margin.Position
+	for _, position := range p.trader.account.positions {
+		if position.Size != 0 && !markets[position.Market].stale && p.trader.poolOf(&position) == p {
+			positions = append(positions, position)
+		}
+	}
+	weight := func(p *margin.Position) wide.Int { return wide.Product(p.Lots(), markets[p.Market].mark.Maintenance) }
+	slices.SortStableFunc(positions, func(a, b margin.Position) int { return weight(&b).Cmp(weight(&a)) })
+	return positions
+}
+
+// duePools finds the pools to liquidate, in order, and counts each account's wait.
+func (d *Draft) duePools() []pool {
+	var suspects []unit.Address
+	for address, a := range d.accounts.Range(nil) {
+		if a.overdue > 0 || d.anyDue(a) {
+			suspects = append(suspects, unit.Address(address))
+		}
+	}
+	type ranked struct {
+		pool
+		ratio wide.Int
+		place int
+	}
+	var found []ranked
+	for _, address := range suspects {
+		t := d.Trader(address)
+		pools := t.duePools()
+		if a := t.edit(); len(pools) == 0 {
+			a.overdue = 0
+		} else {
+			a.overdue = min(a.overdue, d.rules.LiquidationGrace) + 1
+		}
+		for _, p := range pools {
+			h := p.health()
+			found = append(found, ranked{p, wide.Floor(h.Equity, margin.Million, h.Maintenance), len(found)})
+		}
+	}
+	slices.SortFunc(found, func(a, b ranked) int { return cmp.Or(a.ratio.Cmp(b.ratio), a.place-b.place) })
+	due := make([]pool, len(found))
+	for i := range found {
+		due[i] = found[i].pool
+	}
+	return due
+}
+
+// anyDue reports whether any of a's pools is below maintenance. It runs for
+// every account in every block, and so works out nothing else.
+func (d *Draft) anyDue(a *Account) bool {
+	cross := a.balance
+	for i := range a.positions {
+		p := &a.positions[i]
+		if excess := p.Excess(&d.markets[p.Market].mark); !p.Isolated {
+			cross = cross.Add(excess)
+		} else if excess.Negative() {
+			return true
+		}
+	}
+	return cross.Negative()
+}
+
+// duePools is t's pools that are due and have a position to close: the cross
+// pool, then the others by market.
+func (t *Trader) duePools() []pool {
+	pools := []pool{{trader: t}}
+	for i := range t.account.positions {
+		if p := &t.account.positions[i]; p.Isolated {
+			pools = append(pools, t.poolOf(p))
+		}
+	}
+	return slices.DeleteFunc(pools, func(p pool) bool { return !p.health().Due() || len(p.closable()) == 0 })
+}
+
+// A Liquidation is one position on offer to the book, much like an IOC order.
+// It is valid only during the call that it is passed to.
+type Liquidation struct {
+	Account unit.Address
+	Market  unit.Market
+	Side    unit.Side  // on which the account trades
+	Limit   unit.Ticks // the worst price that it takes
+
+	trader *Trader
+	end    int // the block's count of fills at which to stop
+}
+
+func newLiquidation(t *Trader, p *margin.Position, end int) *Liquidation {
+	m := &t.draft.markets[p.Market]
+	reach := min(m.shareOfIndex(m.spec.MaintenanceMargin), m.band)
+	if p.ClosingSide() == unit.Sell {
+		reach = -reach
+	}
+	return &Liquidation{Account: t.address, Market: p.Market, Side: p.ClosingSide(), Limit: m.index + reach, trader: t, end: end}
+}
+
+// Wants reports whether more is to be closed.
+func (l *Liquidation) Wants() bool {
+	s := l.trader.stake(l.Market)
+	return len(l.trader.draft.fills) < l.end && s.position.Size != 0 && s.health().Shortfall().Remains()
+}
+
+// Fill takes up to available lots from a resting order, and returns how many. A
+// refusal is the maker's fault. No lots and no refusal mean that the
+// liquidation goes no further: it is done, or the price is past its limit, or
+// the insurance fund cannot bear the loss.
+func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.Lots, refusal.Code) {
+	d, price := l.trader.draft, maker.Action.Order.Price
+	if !l.Wants() || !l.Side.Accepts(l.Limit, price) {
+		return 0, refusal.None
+	}
+	if code := d.checkLive(maker, false); code != refusal.None {
+		return 0, code
+	}
+	taker := l.trader.stake(l.Market)
+	m := taker.market
+	cost := margin.LotValue(m.spec, m.slippage(l.Side, min(price, m.maxPrice))) + d.liquidationFee(m)
+	size, _ := taker.health().Shortfall().Close(&m.mark, cost, min(available, taker.position.Lots()))
+
+	var resting leg
+	if code := d.checkMaker(&resting, maker, size, l.Account, l.Market, l.Side); code != refusal.None {
+		return 0, code
+	}
+	if code := resting.try(size, price, max(m.spec.MakerFee, 0)); code != refusal.None {
+		return 0, code
+	}
+	fee := taker.close(size, price, wide.Product(size, d.liquidationFee(m)))
+	if fee.Negative() && d.insurance.Less(fee.Neg()) {
+		return 0, refusal.None
+	}
+
+	taker.store()
+	d.insurance = d.insurance.Add(fee)
+	d.record(
+		block.Match{Kind: block.Liquidation, Size: size, Maker: d.settle(&resting, size), Account: l.Account},
+		block.Fill{Market: l.Market, TakerSide: l.Side, Price: price, Maker: resting.party(), Taker: block.Party{Account: l.Account, Fee: fee.Micros()}},
+	)
+	d.collect(resting.fee)
+	return size, refusal.None
+}
+
+// liquidationFee is the fee on one lot.
+func (d *Draft) liquidationFee(m *market) unit.Micros {
+	return margin.Share(wide.Of(m.mark.Value), d.rules.LiquidationFee).Micros()
+}
+
+// close reduces the position by force and charges the pool for the insurance
+// fund, but no more than its equity. So if that is negative the charge is too,
+// and makes the pool whole. It returns what it charged.
+func (s *stake) close(size unit.Lots, price unit.Ticks, charge wide.Int) wide.Int {
+	s.trade(s.position.ClosingSide().Signed(size), price)
+	charge = wide.Min(charge, s.health().Equity)
+	s.credit(charge.Neg())
+	return charge
+}

@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// market is what the ledger keeps of one market.
+type market struct {
+	index        unit.Ticks
+	stale        bool
+	openInterest unit.Lots
+	funding      funding
+	highs, lows  peaks // lows holds negated prices
+
+	// These follow from genesis and from the fields above.
+	spec     *genesis.Market
+	mark     margin.Mark
+	maxPrice unit.Ticks
+	band     unit.Ticks // how far from the index a trade may be
+}
+
+// setIndex also brings the derived fields up to date.
+func (m *market) setIndex(index unit.Ticks) {
+	m.maxPrice = m.spec.MaxPrice()
+	m.index = min(index, m.maxPrice)
+	m.mark = margin.NewMark(m.spec, m.index, m.funding.total)
+	m.band = m.shareOfIndex(m.spec.Band)
+}
+
+// shareOfIndex is rounded down.
+func (m *market) shareOfIndex(rate unit.Decimal) unit.Ticks {
+	return unit.Ticks(wide.Floor(wide.Of(m.index), wide.Of(rate), margin.Million).Int64())
+}
+
+// slippage is how much worse than the index a price is for that side.
+func (m *market) slippage(side unit.Side, price unit.Ticks) unit.Ticks {
+	if side == unit.Sell {
+		return m.index - price
+	}
+	return price - m.index
+}
+
+func (m *market) append(b []byte) []byte {
+	b = wire.AppendInt(wire.AppendBool(wire.AppendInt(b, m.index), m.stale), m.openInterest)
+	return wire.AppendList(wire.AppendList(m.funding.append(b), m.highs), m.lows)
+}
+
+func (m *market) read(r *wire.Reader, spec *genesis.Market) {
+	m.spec = spec
+	m.index, m.stale, m.openInterest = wire.Int[unit.Ticks](r), r.Bool(), wire.Int[unit.Lots](r)
+	m.funding.read(r)
+	m.highs, m.lows = wire.List[peak](r, maxPeaks), wire.List[peak](r, maxPeaks)
+	if m.index < 1 || m.index > spec.MaxPrice() {
+		r.Fail("index %d is out of range", m.index)
+		return
+	}
+	m.setIndex(m.index)
+}

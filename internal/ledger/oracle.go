@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// report is a validator's latest prices, as the state keeps them.
+type report struct{ block.Report }
+
+func (p *report) AppendTo(b []byte) []byte { return p.Append(b) }
+
+// takeReports keeps the usable reports, in the state and in the body.
+func (d *Draft) takeReports(reports []block.Report) {
+	for _, p := range reports {
+		if d.usable(&p) {
+			p.Prices = slices.Clone(p.Prices)
+			d.reports.Set(numberKey(uint64(p.Validator)), &report{p})
+			d.body.Reports = append(d.body.Reports, p)
+		}
+	}
+}
+
+func (d *Draft) usable(p *block.Report) bool {
+	taken := d.body.Reports
+	if int(p.Validator) >= len(d.genesis.Validators) || len(taken) > 0 && p.Validator <= taken[len(taken)-1].Validator {
+		return false
+	}
+	if last, ok := d.reports.Get(numberKey(uint64(p.Validator))); ok && p.Time <= last.Time {
+		return false
+	}
+	return len(p.Prices) == len(d.markets) && d.recent(p) && p.Time <= d.time+d.rules.NonceAhead
+}
+
+func (d *Draft) recent(p *block.Report) bool { return p.Time >= d.time-d.rules.ReportLife }
+
+// updateIndexes sets each market's index from the recent reports, or marks it stale.
+func (d *Draft) updateIndexes() {
+	var recent []*report
+	for _, p := range d.reports.Range(nil) {
+		if d.recent(&p.Report) {
+			recent = append(recent, p)
+		}
+	}
+	quorum, votes := d.genesis.Validators.Quorum(), make([]vote, 0, len(recent))
+	for i := range d.markets {
+		votes = votes[:0]
+		for _, p := range recent {
+			if p.Prices[i] > 0 {
+				votes = append(votes, vote{p.Prices[i], d.genesis.Validators[p.Validator].Power})
+			}
+		}
+		m := &d.markets[i]
+		index, ok := median(votes, quorum)
+		if m.stale = !ok; ok {
+			m.setIndex(index)
+		}
+		m.highs, m.lows = m.highs.with(d.time, m.index), m.lows.with(d.time, -m.index)
+	}
+}
+
+type vote struct {
+	price unit.Ticks
+	power int64
+}
+
+// median is the lowest price with half the votes' power at or below it, if they
+// make a quorum. The faulty are less than half of any quorum, so it lies
+// between two honest prices.
+func median(votes []vote, quorum int64) (unit.Ticks, bool) {
+	var total int64
+	for _, v := range votes {
+		total += v.power
+	}
+	if total < quorum {
+		return 0, false
+	}
+	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.price, b.price) })
+	i := 0
+	for below := votes[0].power; 2*below < total; below += votes[i].power {
+		i++
+	}
+	return votes[i].price, true
+}

@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// MaxOrderLots bounds an order's size, so that millions of them sum in an int64.
+const MaxOrderLots unit.Lots = 5e11
+
+// CheckOrder says whether t may place o. Resting orders reserve nothing, so the
+// test of margin is whether this order alone could fill in full at the index.
+// An order with a trigger is spared the tests that depend on the account, which
+// may have changed by the time that it matters. Trade repeats all that counts.
+func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Code {
+	if code := d.checkID(id, d.time, o.Trigger == envelope.NoTrigger); code != refusal.None {
+		return code
+	}
+	if code := d.checkForm(o, d.height); code != refusal.None || o.Trigger != envelope.NoTrigger {
+		return code
+	}
+	m, p, size := &d.markets[o.Market], t.account.position(o.Market), o.Size
+	if o.ReduceOnly {
+		if p.Size == 0 || p.ClosingSide() != o.Side {
+			return refusal.NothingToReduce
+		}
+		size = min(size, p.Lots())
+	}
+	free := t.cross.Free()
+	if !p.Isolated && !t.isolated.Negative() && !free.Less(wide.Product(size, m.mark.InitialAt(p.Leverage))) {
+		return refusal.None // the usual case, and a sufficient condition for the next
+	}
+	if s := t.stake(o.Market); !s.tryFill(o.Side.Signed(size), m.index, wide.Zero) {
+		return refusal.InsufficientMargin
+	}
+	return refusal.None
+}
+
+// checkID says whether an action with this ID can be in force at that time. One
+// that is only now arriving must also be recent.
+func (h *head) checkID(id unit.ID, now unit.Time, arriving bool) refusal.Code {
+	switch rules := &h.genesis.Rules; {
+	case id > unit.MaxID || id.Time() > now+rules.NonceAhead:
+		return refusal.NonceTooNew
+	case arriving && id.Time() < now-rules.NonceBehind:
+		return refusal.NonceTooOld
+	case id <= h.floor:
+		return refusal.BookReset
+	}
+	return refusal.None
+}
+
+// checkForm makes the tests that depend on neither the account nor the index.
+func (h *head) checkForm(o *envelope.Order, height unit.Height) refusal.Code {
+	if int(o.Market) >= len(h.markets) {
+		return refusal.UnknownMarket
+	}
+	m, rules := &h.markets[o.Market], &h.genesis.Rules
+	value, fits := m.spec.Notional(o.Price, o.Size)
+	switch {
+	case o.Price < 1 || o.Price > m.maxPrice:
+		return refusal.BadPrice
+	case o.Trigger != envelope.NoTrigger && (o.TriggerPrice < 1 || o.TriggerPrice > m.maxPrice):
+		return refusal.BadPrice
+	case o.Size < 1 || o.Size > MaxOrderLots || !fits || value > genesis.MaxMoney:
+		return refusal.BadSize
+	case value < rules.MinOrderValue && !o.ReduceOnly:
+		return refusal.BelowMinimum
+	case o.Expiry < height:
+		return refusal.Expired
+	case o.Expiry-height > rules.MaxLifetime:
+		return refusal.ExpiryTooFar
+	}
+	return refusal.None
+}

@@ -1,0 +1,139 @@
+// Package ledger is the exchange's committed state and every rule that changes
+// it: accounts, prices, margin, funding, liquidation. docs/trading.md states
+// the same rules for traders.
+//
+// A State is an immutable value. A Draft makes the next one, step by step, and
+// records the steps that succeeded as a block's body. The matcher builds a
+// block through a Draft, and a voter checks it by taking the same steps through
+// another, so that what an honest proposer makes always passes.
+//
+// The package reads no clock and does no I/O. A trader's mistake is a
+// refusal.Code and changes nothing. No state of the market is an error.
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/trie"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// State is the ledger after some block. It is safe for concurrent use, and
+// callers must not modify what it returns. It does not hold the height, because
+// an empty block leaves it as it is.
+type State struct {
+	head
+	accounts trie.Trie[*Account] // by address
+	reports  trie.Trie[*report]  // each validator's latest
+	filled   trie.Trie[number]   // lots, by filledKey, until the order expires
+	acted    trie.Trie[number]   // account actions, by actedKey, until they are too old to replay
+	deposits trie.Trie[number]   // runs of credited numbers: the first, by the last
+	root     unit.Hash
+}
+
+// head is the small part of a State, which every block rewrites.
+type head struct {
+	genesis     *genesis.Genesis
+	genesisHash unit.Hash
+
+	time    unit.Time
+	cut     block.Cut
+	floor   unit.ID
+	resets  uint64
+	markets []market
+	funds
+	withdrawals uint64
+}
+
+// funds is the money that is in no account, and the total.
+type funds struct {
+	custody   unit.Micros // deposits less withdrawals
+	insurance wide.Int    // negative if it has advanced more than it could collect
+	treasury  wide.Int    // the fees that did not go to insurance
+}
+
+// New is the state at a valid genesis.
+func New(g *genesis.Genesis) *State {
+	s := &State{head: head{
+		genesis: g, genesisHash: g.Hash(),
+		time:    unit.TimeOf(g.Time),
+		cut:     make(block.Cut, len(g.Validators)),
+		markets: make([]market, len(g.Markets)),
+		funds:   funds{custody: g.Insurance, insurance: wide.Of(g.Insurance)},
+	}}
+	for i := range s.markets {
+		s.markets[i] = market{spec: &g.Markets[i], stale: true}
+		s.markets[i].setIndex(g.Markets[i].StartPrice())
+	}
+	accounts := s.accounts.Edit()
+	for _, opening := range g.Accounts {
+		a := &Account{balance: wide.Of(opening.Collateral)}
+		for _, p := range opening.Positions {
+			m := &s.markets[p.Market]
+			a.setPosition(margin.Position{Market: p.Market, Size: p.Size, Cost: wide.Product(p.Size, m.mark.Value)})
+			m.openInterest += max(p.Size, 0)
+		}
+		accounts.Set(opening.Address[:], a)
+		s.custody += opening.Collateral
+	}
+	s.accounts = accounts.Freeze()
+	return s.seal()
+}
+
+// seal gives a finished state its root.
+func (s *State) seal() *State {
+	b := s.head.append([]byte("halyard/ledger"))
+	for _, root := range [][32]byte{s.accounts.Root(), s.reports.Root(), s.filled.Root(), s.acted.Root(), s.deposits.Root()} {
+		b = append(b, root[:]...)
+	}
+	s.root = unit.Sum(b)
+	return s
+}
+
+// Root commits to the whole state and to the genesis.
+func (s *State) Root() unit.Hash { return s.root }
+
+// Genesis is the network's.
+func (h *head) Genesis() *genesis.Genesis { return h.genesis }
+
+// Time is that of the cut.
+func (h *head) Time() unit.Time { return h.time }
+
+// Cut is how far into each lane the ledger's blocks have read.
+func (h *head) Cut() block.Cut { return h.cut }
+
+// Floor is the highest ID that the last reset of the book made void.
+func (h *head) Floor() unit.ID { return h.floor }
+
+// Price is the index of one of the genesis's markets.
+func (h *head) Price(m unit.Market) unit.Ticks { return h.markets[m].index }
+
+// Stale reports whether m's index lacks a quorum of recent reports.
+func (h *head) Stale(m unit.Market) bool { return h.markets[m].stale }
+
+// Account finds an account.
+func (s *State) Account(address unit.Address) (*Account, bool) { return s.accounts.Get(address[:]) }
+
+// Filled is how much of an order has filled. It is 0 again some time after the expiry.
+func (s *State) Filled(account unit.Address, id unit.ID, expiry unit.Height) unit.Lots {
+	lots, _ := s.filled.Get(filledKey(account, id, expiry))
+	return unit.Lots(lots)
+}
+
+// filledKey starts with the expiry, so that the records to prune come first.
+func filledKey(account unit.Address, id unit.ID, expiry unit.Height) []byte {
+	key := binary.BigEndian.AppendUint64(make([]byte, 0, 36), uint64(expiry))
+	return binary.BigEndian.AppendUint64(append(key, account[:]...), uint64(id))
+}
+
+// actedKey starts with the ID, for the same reason.
+func actedKey(account unit.Address, id unit.ID) []byte {
+	return append(numberKey(uint64(id)), account[:]...)
+}
+
+// numberKey sorts as n does.
+func numberKey(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }

@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/trie"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A record's first byte says which part of the state it belongs to.
+const (
+	headTable = iota
+	accountsTable
+	reportsTable
+	filledTable
+	actedTable
+	depositsTable
+)
+
+// keyLengths is that of the rest of a record's key, by table.
+var keyLengths = [...]int{headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 36, actedTable: 28, depositsTable: 8}
+
+// number is a plain integer in a trie.
+type number uint64
+
+func (n number) AppendTo(b []byte) []byte { return wire.AppendUint(b, n) }
+
+// Changes calls put, in key order, with each record that differs from since's.
+// A nil value is a deletion, and a nil since gives every record. Its cost
+// follows the number of changes, and put may keep its arguments.
+func (s *State) Changes(since *State, put func(key, value []byte)) {
+	if since == nil {
+		since = new(State)
+	}
+	if s.root == since.root {
+		return
+	}
+	put([]byte{headTable}, s.head.append(nil))
+	putChanges(accountsTable, s.accounts, since.accounts, put)
+	putChanges(reportsTable, s.reports, since.reports, put)
+	putChanges(filledTable, s.filled, since.filled, put)
+	putChanges(actedTable, s.acted, since.acted, put)
+	putChanges(depositsTable, s.deposits, since.deposits, put)
+}
+
+func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key, value []byte)) {
+	for c := range now.ChangesSince(since) {
+		var value []byte
+		if !c.Deleted {
+			value = c.Value.AppendTo(nil)
+		}
+		put(slices.Concat([]byte{table}, c.Key), value)
+	}
+}
+
+// Load rebuilds a state from the records that Changes gave, in any order, and
+// keeps no reference to them. It is safe on hostile records, but the state must
+// not be used until the caller has compared its Root with one that it trusts.
+func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error) {
+	s := new(State)
+	accounts, reports := s.accounts.Edit(), s.reports.Edit()
+	numbers := map[byte]*trie.Editor[number]{filledTable: s.filled.Edit(), actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit()}
+	for key, value := range records {
+		if len(key) == 0 || int(key[0]) >= len(keyLengths) || len(key) != 1+keyLengths[key[0]] {
+			return nil, fmt.Errorf("ledger record %.64x: unknown key", key)
+		}
+		r := wire.NewReader(value)
+		switch table, rest := key[0], key[1:]; table {
+		case headTable:
+			s.head.read(r, g)
+		case accountsTable:
+			accounts.Set(rest, readAccount(r, g))
+		case reportsTable:
+			p := new(report)
+			p.Read(r)
+			reports.Set(rest, p)
+		default:
+			numbers[table].Set(rest, wire.Uint[number](r))
+		}
+		if err := r.Close(); err != nil {
+			return nil, fmt.Errorf("ledger record %x: %w", key, err)
+		}
+	}
+	if s.genesis == nil {
+		return nil, errors.New("the ledger's head record is missing")
+	}
+	s.accounts, s.reports = accounts.Freeze(), reports.Freeze()
+	s.filled, s.acted, s.deposits = numbers[filledTable].Freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
+	return s.seal(), nil
+}
+
+func (h *head) append(b []byte) []byte {
+	b = wire.AppendList(wire.AppendInt(append(b, h.genesisHash[:]...), h.time), h.cut)
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.floor), h.resets), h.withdrawals)
+	b = h.treasury.Append(h.insurance.Append(wire.AppendInt(b, h.custody)))
+	for i := range h.markets {
+		b = h.markets[i].append(b)
+	}
+	return b
+}
+
+func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
+	if r.Fill(h.genesisHash[:]); h.genesisHash != g.Hash() {
+		r.Fail("the ledger belongs to another genesis")
+	}
+	h.genesis, h.time, h.cut = g, wire.Int[unit.Time](r), wire.List[block.Tip](r, len(g.Validators))
+	h.floor, h.resets, h.withdrawals = wire.Uint[unit.ID](r), wire.Uint[uint64](r), wire.Uint[uint64](r)
+	h.custody, h.insurance, h.treasury = wire.Int[unit.Micros](r), wide.Read(r), wide.Read(r)
+	h.markets = make([]market, len(g.Markets))
+	for i := range h.markets {
+		h.markets[i].read(r, &g.Markets[i])
+	}
+}

@@ -1,0 +1,224 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// MaxTrades bounds a block's trades. The rest of block.MaxMatches is kept for
+// liquidation, which no amount of trading can then crowd out.
+const MaxTrades = block.MaxMatches * 3 / 4
+
+type orderKey struct {
+	account unit.Address
+	id      unit.ID
+}
+
+// A leg is one order's side of a fill that is being tried.
+type leg struct {
+	stake
+	excerpt *envelope.Excerpt
+	filled  unit.Lots // before this fill
+	fee     wide.Int
+}
+
+// Trade fills size between two orders at the maker's price, after every check
+// that a voter makes. If it refuses, it changes nothing and blames exactly one
+// side: a maker to be taken off the book, or a taker to go no further.
+func (d *Draft) Trade(maker, taker *envelope.Excerpt, size unit.Lots) (makerCode, takerCode refusal.Code) {
+	if len(d.fills) >= MaxTrades {
+		return refusal.None, refusal.BlockFull
+	}
+	var resting, arriving leg
+	if code := d.checkTaker(&arriving, taker, size); code != refusal.None {
+		return refusal.None, code
+	}
+	t, price := &taker.Action.Order, maker.Action.Order.Price
+	if code := d.checkMaker(&resting, maker, size, taker.Account, t.Market, t.Side); code != refusal.None {
+		return code, refusal.None
+	}
+	if !t.Side.Accepts(t.Price, price) {
+		return refusal.None, refusal.BadPrice
+	}
+	m, before := arriving.market, [2]stake{resting.stake, arriving.stake}
+	if m.slippage(t.Side, price) > m.band { // before the maker's margin, so that a sweep cannot evict the far book
+		return refusal.None, refusal.OutsideBand
+	}
+	if code := resting.try(size, price, m.spec.MakerFee); code != refusal.None {
+		return code, refusal.None
+	}
+	if code := arriving.try(size, price, m.spec.TakerFee); code != refusal.None {
+		return refusal.None, code
+	}
+	if m.openInterest+resting.longsAdded()+arriving.longsAdded() > genesis.MaxOpenInterest {
+		return refusal.None, refusal.BadSize
+	}
+
+	d.undo = append(d.undo, tradeUndo{before, d.funds, len(d.body.Orders)})
+	d.record(
+		block.Match{Kind: block.Trade, Size: size, Maker: d.settle(&resting, size), Taker: d.settle(&arriving, size)},
+		block.Fill{Market: t.Market, TakerSide: t.Side, Price: price, Maker: resting.party(), Taker: arriving.party()},
+	)
+	d.collect(resting.fee.Add(arriving.fee))
+	return refusal.None, refusal.None
+}
+
+// checkTaker is checkLeg for an order that meets the book in this block.
+func (d *Draft) checkTaker(l *leg, x *envelope.Excerpt, size unit.Lots) refusal.Code {
+	o := &x.Action.Order
+	if code := d.checkLeg(l, x, size, o.Trigger == envelope.NoTrigger); code != refusal.None {
+		return code
+	}
+	if o.TimeInForce == envelope.PostOnly {
+		return refusal.WouldCross
+	}
+	if _, here := d.orders[orderKey{x.Account, x.ID()}]; l.filled > 0 && !here {
+		return refusal.Replayed
+	}
+	return refusal.None
+}
+
+// checkMaker is checkLeg for a resting order that such a taker meets.
+func (d *Draft) checkMaker(l *leg, x *envelope.Excerpt, size unit.Lots, taker unit.Address, m unit.Market, takerSide unit.Side) refusal.Code {
+	switch o := &x.Action.Order; {
+	case o.Market != m || o.Side == takerSide || !o.TimeInForce.Rests():
+		return refusal.Malformed
+	case x.Account == taker:
+		return refusal.SelfTrade
+	}
+	return d.checkLeg(l, x, size, false)
+}
+
+// checkLeg says whether x is a live order with size left to fill, and if so sets l.
+func (d *Draft) checkLeg(l *leg, x *envelope.Excerpt, size unit.Lots, arriving bool) refusal.Code {
+	if code := d.checkLive(x, arriving); code != refusal.None {
+		return code
+	}
+	o := &x.Action.Order
+	filled, _ := d.filled.Get(filledKey(x.Account, x.ID(), o.Expiry))
+	*l = leg{stake: d.Trader(x.Account).stake(o.Market), excerpt: x, filled: unit.Lots(filled)}
+	switch {
+	case size < 1 || size > o.Size-l.filled:
+		return refusal.BadSize
+	case o.ReduceOnly && !l.position.ReducedBy(o.Side.Signed(size)):
+		return refusal.NothingToReduce
+	}
+	return refusal.None
+}
+
+func (d *Draft) checkLive(x *envelope.Excerpt, arriving bool) refusal.Code {
+	o, t := &x.Action.Order, d.Trader(x.Account)
+	switch {
+	case x.Action.Kind != envelope.Place:
+		return refusal.Malformed
+	case t == nil:
+		return refusal.UnknownAccount
+	case !t.MayTrade(x.Signer):
+		return refusal.KeyNotAllowed
+	}
+	if code := d.checkID(x.ID(), d.time, arriving); code != refusal.None {
+		return code
+	}
+	if code := d.checkForm(o, d.height); code != refusal.None {
+		return code
+	}
+	if o.Trigger != envelope.NoTrigger && !d.markets[o.Market].mayHaveTriggered(o, x.ID().Time()-d.rules.NonceAhead) {
+		return refusal.NotTriggered
+	}
+	return refusal.None
+}
+
+// try works the fill out on the leg's stake. A price outside the band is the
+// fault of the side that it cheats.
+func (l *leg) try(size unit.Lots, price unit.Ticks, feeRate unit.Decimal) refusal.Code {
+	side := l.excerpt.Action.Order.Side
+	if l.market.slippage(side, price) > l.market.band {
+		return refusal.OutsideBand
+	}
+	l.fee = margin.Share(wide.Product(size, margin.LotValue(l.market.spec, price)), feeRate)
+	if !l.tryFill(side.Signed(size), price, l.fee) {
+		return refusal.InsufficientMargin
+	}
+	return refusal.None
+}
+
+func (l *leg) party() block.Party {
+	return block.Party{Account: l.excerpt.Account, Order: l.excerpt.ID(), Fee: l.fee.Micros()}
+}
+
+// settle stores a leg that has passed, and returns its order's index in the body.
+func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
+	x := l.excerpt
+	l.store()
+	d.filled.Set(filledKey(x.Account, x.ID(), x.Action.Order.Expiry), number(l.filled+size))
+	index, ok := d.orders[orderKey{x.Account, x.ID()}]
+	if !ok {
+		index = uint32(len(d.body.Orders))
+		d.orders[orderKey{x.Account, x.ID()}] = index
+		d.body.Orders = append(d.body.Orders, cloneExcerpt(x))
+	}
+	return index
+}
+
+func cloneExcerpt(x *envelope.Excerpt) envelope.Excerpt {
+	c := *x
+	c.Path = slices.Clone(x.Path)
+	return c
+}
+
+// record adds a match and its fill, which has the same kind and size.
+func (d *Draft) record(match block.Match, fill block.Fill) {
+	fill.Kind, fill.Size = match.Kind, match.Size
+	d.body.Matches, d.fills = append(d.body.Matches, match), append(d.fills, fill)
+}
+
+// collect splits trading fees between the insurance fund and the treasury.
+func (d *Draft) collect(fees wide.Int) {
+	share := margin.Share(fees, d.rules.InsuranceShare)
+	d.insurance, d.treasury = d.insurance.Add(share), d.treasury.Add(fees.Sub(share))
+}
+
+// A Mark is a point among a Draft's trades.
+type Mark int
+
+// tradeUndo is what a trade overwrote.
+type tradeUndo struct {
+	stakes [2]stake
+	funds  funds
+	orders int // len(body.Orders)
+}
+
+// Mark returns the present point, for a fill-or-kill order to roll back to.
+func (d *Draft) Mark() Mark { return Mark(len(d.undo)) }
+
+// Rollback undoes the trades since mark. There must have been no other step since.
+func (d *Draft) Rollback(mark Mark) {
+	for i := len(d.undo) - 1; i >= int(mark); i-- {
+		u, match := &d.undo[i], d.body.Matches[i]
+		u.stakes[0].store()
+		u.stakes[1].store()
+		d.unfill(&d.body.Orders[match.Maker], match.Size)
+		d.unfill(&d.body.Orders[match.Taker], match.Size)
+		for _, x := range d.body.Orders[u.orders:] {
+			delete(d.orders, orderKey{x.Account, x.ID()})
+		}
+		d.funds, d.body.Orders = u.funds, d.body.Orders[:u.orders]
+		d.undo, d.body.Matches, d.fills = d.undo[:i], d.body.Matches[:i], d.fills[:i]
+	}
+}
+
+func (d *Draft) unfill(x *envelope.Excerpt, size unit.Lots) {
+	key := filledKey(x.Account, x.ID(), x.Action.Order.Expiry)
+	if filled, _ := d.filled.Get(key); filled > number(size) {
+		d.filled.Set(key, filled-number(size))
+	} else {
+		d.filled.Delete(key)
+	}
+}

@@ -1,0 +1,170 @@
+package ledger
+
+import (
+	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Bounds on the limits that grow with equity.
+const (
+	MaxOpenOrders  = 200_000
+	MinMessageRate = 20
+	MaxMessageRate = 20_000
+)
+
+// A Trader is an account within one Draft. It follows the Draft's changes, and
+// keeps its standing at hand so that a check costs the same however many
+// positions it holds.
+type Trader struct {
+	draft   *Draft
+	address unit.Address
+	account *Account
+	owned   bool // account is this Draft's own copy
+	standing
+}
+
+// Trader finds an account, or returns nil. Call it only after Open.
+func (d *Draft) Trader(address unit.Address) *Trader {
+	if t, ok := d.traders[address]; ok {
+		return t
+	}
+	a, ok := d.accounts.Get(address[:])
+	if !ok {
+		return nil
+	}
+	t := &Trader{draft: d, address: address, account: a, standing: d.standing(a)}
+	d.traders[address] = t
+	return t
+}
+
+// MayTrade reports whether signer may place and cancel the account's orders.
+func (t *Trader) MayTrade(signer unit.Address) bool {
+	return t.account.mayTrade(t.address, signer, t.draft.time)
+}
+
+// Equity is that of all the account's pools.
+func (t *Trader) Equity() unit.Micros { return t.equity().Micros() }
+
+// Position is the size held in m.
+func (t *Trader) Position(m unit.Market) unit.Lots { return t.account.position(m).Size }
+
+// MaxOpenOrders is how many orders the account's equity lets it keep on the book.
+func (t *Trader) MaxOpenOrders() int { return maxOpenOrders(t.Equity(), t.draft.rules) }
+
+// MessageRate is how many messages a second the account's equity lets it send.
+func (t *Trader) MessageRate() int { return messageRate(t.Equity(), t.draft.rules) }
+
+func maxOpenOrders(equity unit.Micros, rules *genesis.Rules) int {
+	return int(min(max(equity, 0)/rules.EquityPerOrder, MaxOpenOrders))
+}
+
+func messageRate(equity unit.Micros, rules *genesis.Rules) int {
+	return MinMessageRate + int(min(max(equity, 0)/rules.EquityPerMessage, MaxMessageRate-MinMessageRate))
+}
+
+// edit returns the account for changing. The caller keeps standing up to date.
+func (t *Trader) edit() *Account {
+	if !t.owned {
+		t.account, t.owned = t.account.clone(), true
+		t.draft.accounts.Set(t.address[:], t.account)
+	}
+	return t.account
+}
+
+// credit adds to the cross pool's balance.
+func (t *Trader) credit(amount wide.Int) {
+	a := t.edit()
+	a.balance, t.cross.Equity = a.balance.Add(amount), t.cross.Equity.Add(amount)
+}
+
+// A stake is all of an account that a change in one market can touch. Changes
+// are tried on a stake, which is a copy, and stored only if they pass.
+type stake struct {
+	trader   *Trader
+	market   *market
+	position margin.Position
+	balance  wide.Int // the cross pool's
+	rest     standing // without position and balance
+}
+
+func (t *Trader) stake(m unit.Market) stake {
+	s := stake{trader: t, market: &t.draft.markets[m], position: t.account.position(m), balance: t.account.balance, rest: t.standing}
+	s.rest.cross.Equity = s.rest.cross.Equity.Sub(s.balance)
+	if own := s.position.Health(&s.market.mark); s.position.Isolated {
+		s.rest.isolated = s.rest.isolated.Sub(own.Equity)
+	} else {
+		s.rest.cross = s.rest.cross.Sub(own)
+	}
+	return s
+}
+
+func (s *stake) standing() standing {
+	all := s.rest
+	all.cross.Equity = all.cross.Equity.Add(s.balance)
+	if own := s.position.Health(&s.market.mark); s.position.Isolated {
+		all.isolated = all.isolated.Add(own.Equity)
+	} else {
+		all.cross = all.cross.Add(own)
+	}
+	return all
+}
+
+// health is that of the pool that the position is in.
+func (s *stake) health() margin.Health {
+	if s.position.Isolated {
+		return s.position.Health(&s.market.mark)
+	}
+	return s.standing().cross
+}
+
+// credit adds to the balance of the pool that the position is in.
+func (s *stake) credit(amount wide.Int) {
+	if s.position.Isolated {
+		s.position.Margin = s.position.Margin.Add(amount)
+	} else {
+		s.balance = s.balance.Add(amount)
+	}
+}
+
+// isolate moves money from the cross pool to the isolated position.
+func (s *stake) isolate(amount wide.Int) {
+	s.balance, s.position.Margin = s.balance.Sub(amount), s.position.Margin.Add(amount)
+}
+
+// trade changes the position at a price, with no check.
+func (s *stake) trade(change unit.Lots, price unit.Ticks) {
+	s.credit(s.position.Trade(&s.market.mark, change, margin.LotValue(s.market.spec, price)))
+}
+
+// tryFill trades and pays a fee, and reports whether margin allows that.
+func (s *stake) tryFill(change unit.Lots, price unit.Ticks, fee wide.Int) bool {
+	before, reduces := s.health(), s.position.ReducedBy(change)
+	s.trade(change, price)
+	s.credit(fee.Neg())
+	if s.position.Isolated && !reduces {
+		topUp := wide.Max(s.health().Free().Neg(), wide.Zero)
+		if s.standing().cross.Withdrawable().Less(topUp) {
+			return false
+		}
+		s.isolate(topUp)
+	}
+	return before.Allows(s.health(), reduces) && !s.standing().equity().Negative()
+}
+
+// longsAdded is what storing s would add to its market's open interest.
+func (s *stake) longsAdded() unit.Lots {
+	return max(s.position.Size, 0) - max(s.trader.Position(s.position.Market), 0)
+}
+
+// store writes s to its account. A closed position gives back its margin.
+func (s *stake) store() {
+	if s.position.Size == 0 {
+		s.isolate(s.position.Margin.Neg())
+	}
+	s.market.openInterest += s.longsAdded()
+	a := s.trader.edit()
+	a.setPosition(s.position)
+	a.balance, s.trader.standing = s.balance, s.standing()
+}

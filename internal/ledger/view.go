@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Views show money as unit.Micros. An amount beyond its nine trillion dollars
+// shows as the nearest that fits; the ledger's own figure stays exact.
+
+// AccountView is an account valued at the index.
+type AccountView struct {
+	Address unit.Address
+	Owner   unit.Address // of a subaccount; otherwise zero
+	Equity  unit.Micros  // of all pools together
+
+	// These describe the cross pool.
+	Balance           unit.Micros // its equity without open profit and unsettled funding
+	CrossEquity       unit.Micros
+	InitialMargin     unit.Micros
+	MaintenanceMargin unit.Micros
+	Free              unit.Micros // equity beyond initial margin; may be negative
+	Withdrawable      unit.Micros
+
+	WithdrawalsSuspended bool // by stale prices
+	MaxOpenOrders        int
+	MessageRate          int
+	Positions            []PositionView // by market, with those that have only settings
+	Keys                 []Key          // unexpired
+}
+
+// PositionView is a position valued at the index.
+type PositionView struct {
+	Market           unit.Market
+	Size             unit.Lots
+	Leverage         uint16 // as set; 0 for the most that the market allows
+	Isolated         bool
+	Cost             unit.Micros // what was paid for Size; negative for a short
+	EntryPrice       unit.Ticks  // on average, rounded down
+	Unrealised       unit.Micros
+	FundingOwed      unit.Micros // since it last traded
+	Margin           unit.Micros // an isolated position's own balance
+	InitialMargin    unit.Micros
+	LiquidationPrice unit.Ticks // the index at which its pool is due if all else stays; 0 if there is none
+}
+
+// View values an account.
+func (s *State) View(address unit.Address) (AccountView, bool) {
+	a, ok := s.Account(address)
+	if !ok {
+		return AccountView{}, false
+	}
+	standing := s.standing(a)
+	cross, equity := standing.cross, standing.equity().Micros()
+	v := AccountView{
+		Address: address, Owner: a.owner, Equity: equity,
+		Balance: a.balance.Micros(), CrossEquity: cross.Equity.Micros(),
+		InitialMargin: cross.Initial.Micros(), MaintenanceMargin: cross.Maintenance.Micros(),
+		Free: cross.Free().Micros(), Withdrawable: cross.Withdrawable().Micros(),
+		WithdrawalsSuspended: s.allStale() || s.crossIsStale(a),
+		MaxOpenOrders:        maxOpenOrders(equity, &s.genesis.Rules),
+		MessageRate:          messageRate(equity, &s.genesis.Rules),
+	}
+	for i := range a.positions {
+		p := &a.positions[i]
+		v.Positions = append(v.Positions, s.markets[p.Market].view(p, cross))
+	}
+	for _, key := range a.keys {
+		if s.time < key.Until {
+			v.Keys = append(v.Keys, key)
+		}
+	}
+	return v, true
+}
+
+// Addresses yields every account's, in order.
+func (s *State) Addresses() iter.Seq[unit.Address] {
+	return func(yield func(unit.Address) bool) {
+		for address := range s.accounts.Range(nil) {
+			if !yield(unit.Address(address)) {
+				return
+			}
+		}
+	}
+}
+
+func (m *market) view(p *margin.Position, cross margin.Health) PositionView {
+	own := p.Health(&m.mark)
+	v := PositionView{
+		Market: p.Market, Size: p.Size, Leverage: p.Leverage, Isolated: p.Isolated,
+		Cost: p.Cost.Micros(), Unrealised: own.Unrealised.Micros(), FundingOwed: p.FundingOwed(&m.mark).Micros(),
+		Margin: p.Margin.Micros(), InitialMargin: own.Initial.Micros(),
+	}
+	if p.Size == 0 {
+		return v
+	}
+	var rest margin.Health
+	if !p.Isolated {
+		rest = cross.Sub(own)
+	}
+	v.EntryPrice = unit.Ticks(wide.Floor(p.Cost.Abs(), wide.Of[int64](1), wide.Product(p.Lots(), m.spec.StepValue())).Int64())
+	v.LiquidationPrice = m.liquidationPrice(p, rest)
+	return v
+}
+
+// liquidationPrice searches rather than solves, and so agrees with the rule to the tick.
+func (m *market) liquidationPrice(p *margin.Position, rest margin.Health) unit.Ticks {
+	long := p.Size > 0
+	// A long is due at the lowest prices and a short at the highest: count the low ones.
+	low := unit.Ticks(sort.Search(int(m.maxPrice), func(i int) bool {
+		mark := margin.NewMark(m.spec, unit.Ticks(i+1), m.funding.total)
+		return rest.Add(p.Health(&mark)).Due() != long
+	}))
+	switch {
+	case long:
+		return low
+	case low == m.maxPrice:
+		return 0
+	}
+	return low + 1
+}
+
+// MarketView is what the ledger knows of a market.
+type MarketView struct {
+	Price        unit.Ticks // the index
+	Stale        bool
+	OpenInterest unit.Lots
+	Premium      unit.Decimal // so far in this funding interval
+	LastPremium  unit.Decimal // of the last payment
+	FundingRate  unit.Decimal // the share of their value that longs would pay next at Premium
+	FundingTotal unit.Micros  // all that one long lot has had to pay since genesis
+	NextFunding  unit.Time
+}
+
+// Market describes one of the genesis's markets.
+func (s *State) Market(id unit.Market) MarketView {
+	m, rules := &s.markets[id], &s.genesis.Rules
+	elapsed := s.time - unit.TimeOf(s.genesis.Time)
+	return MarketView{
+		Price: m.index, Stale: m.stale, OpenInterest: m.openInterest,
+		Premium: m.funding.premium(), LastPremium: m.funding.last,
+		FundingRate:  m.funding.premium() * unit.Decimal(rules.FundingInterval) / unit.Decimal(rules.FundingPeriod),
+		FundingTotal: m.funding.total.Micros(),
+		NextFunding:  s.time - elapsed%rules.FundingInterval + rules.FundingInterval,
+	}
+}
+
+// FundsView is the money that is in no account, and the total.
+type FundsView struct {
+	Custody   unit.Micros // deposits less withdrawals: all equity, Insurance and Treasury together
+	Insurance unit.Micros // negative while the fund is in debt
+	Treasury  unit.Micros // the fees that did not go to the fund
+}
+
+// Funds describes them.
+func (s *State) Funds() FundsView {
+	return FundsView{s.custody, s.insurance.Micros(), s.treasury.Micros()}
+}
