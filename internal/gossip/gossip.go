@@ -1,0 +1,265 @@
+// Package gossip moves lanes between validators.
+//
+// An origin pushes each batch once to every peer on the orders mesh. Adverts of
+// how far each lane has got, and pulls for what is missing, go on the control
+// mesh, so that order traffic cannot delay its own repair. All the rules are
+// in package lane; this one adds the clock, the goroutines and the sockets.
+package gossip
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Defaults for what a Config leaves zero.
+const (
+	DefaultSealInterval = 40 * time.Millisecond
+	DefaultRetainBytes  = 512 << 20
+	DefaultRetainFor    = 2 * time.Minute
+)
+
+// tickInterval paces adverts and repair.
+const tickInterval = 50 * time.Millisecond
+
+// Errors of Read and Judge.
+var (
+	ErrBadCut   = lane.ErrBadCut
+	ErrTooLarge = lane.ErrTooLarge
+	ErrNotLevel = lane.ErrNotLevel
+)
+
+// Span is one block's input.
+type Span = lane.Span
+
+// Config is what a Gossip needs.
+type Config struct {
+	Genesis         *genesis.Genesis
+	Self            unit.Validator
+	Key             ed25519.PrivateKey
+	Orders, Control *mesh.Mesh    // not yet started; kinds 1 to 15 of each are gossip's
+	SealInterval    time.Duration // the longest that an envelope waits for its batch
+	// The batches of committed blocks are kept for laggards within both of these.
+	// Until a quorum's books are past them they may take twice RetainBytes.
+	RetainBytes int
+	RetainFor   time.Duration
+	Logger      *slog.Logger // optional
+}
+
+// Stats counts what gossip has done since it started, and what it holds now.
+type Stats struct {
+	Sealed         uint64 // batches of our own
+	Received       uint64 // batches from peers, whatever became of them
+	ReceivedBytes  uint64
+	Duplicates     uint64
+	DuplicateBytes uint64
+	Dropped        uint64 // for want of room, or because no block can use them
+	Void           uint64
+	Forged         uint64 // also those that could not be parsed
+	Pulls          uint64 // stretches of a lane asked for
+	ServedBytes    uint64 // in answer to pulls, or spread
+
+	Backlog       lane.Work // ours, not yet committed
+	Loose         lane.Work // everyone's, not known to be committed
+	RetainedBytes int
+}
+
+// Gossip is one validator's end of all lanes. Any goroutine may call its methods.
+type Gossip struct {
+	cfg       Config
+	started   time.Time
+	sealWake  signal
+	checkWake signal // there is something to verify
+	checkNow  signal // and it should not wait for more
+	pullWake  signal
+
+	writerMu sync.Mutex // apart from mu, so that traders do not wait for peers
+	writer   *lane.Writer
+
+	mu      sync.Mutex
+	store   *lane.Store
+	peers   []peer
+	inbox   inbox
+	readers []*reader
+	repair  repair
+	stats   Stats
+}
+
+// New registers gossip's handlers, so call it before starting the meshes.
+func New(cfg Config) *Gossip {
+	cfg.SealInterval = cmp.Or(cfg.SealInterval, DefaultSealInterval)
+	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, DefaultRetainBytes)
+	cfg.RetainFor = cmp.Or(cfg.RetainFor, DefaultRetainFor)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	n, now := len(cfg.Genesis.Validators), time.Now()
+	g := &Gossip{
+		cfg: cfg, started: now,
+		sealWake: newSignal(), checkWake: newSignal(), checkNow: newSignal(), pullWake: newSignal(),
+		writer: lane.NewWriter(cfg.Genesis, cfg.Self, cfg.Key, unit.TimeOf(now)),
+		store:  lane.NewStore(n),
+		peers:  newPeers(n),
+		inbox:  newInbox(n),
+		repair: newRepair(n),
+	}
+	cfg.Orders.Handle(KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
+	cfg.Orders.Handle(KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
+	cfg.Orders.Handle(KindServed, decoded(g.onServed))
+	cfg.Control.Handle(KindAdvert, decoded(g.onAdvert))
+	cfg.Control.Handle(KindPull, decoded(g.onPull))
+	return g
+}
+
+// Run seals, verifies and repairs until ctx ends.
+func (g *Gossip) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { g.sealLoop(ctx) })
+	running.Go(func() { g.verifyLoop(ctx) })
+
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for tick := 0; ; {
+		select {
+		case <-ticker.C:
+			tick++
+			g.advertise(tick)
+			g.probe(tick)
+		case <-g.pullWake:
+		case <-ctx.Done():
+			return
+		}
+		g.pull()
+	}
+}
+
+// Choose is the newest level cut after from whose batches are all here and
+// verified, within a block's work halved shrink times.
+func (g *Gossip) Choose(from block.Cut, shrink int) block.Cut {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.store.Choose(from, shrink)
+}
+
+// A reader is a call of Read that is waiting.
+type reader struct {
+	walk   *lane.Walk
+	source unit.Validator
+	done   signal
+}
+
+// Read returns what the lanes carry after from and up to to. It waits until all
+// of that is here and verified, pulling from source first and then from others.
+//
+// It is safe on any cuts. It fails with ErrBadCut or ErrTooLarge as soon as
+// that shows, and waits until ctx ends for a batch that nobody has.
+func (g *Gossip) Read(ctx context.Context, from, to block.Cut, source unit.Validator) (Span, error) {
+	g.mu.Lock()
+	r := &reader{walk: g.store.Walk(from, to, g.now()), source: source, done: newSignal()}
+	if !r.walk.Done() {
+		g.readers = append(g.readers, r)
+		g.mu.Unlock()
+		g.checkNow.raise()
+		r.done.wait(ctx)
+		g.mu.Lock()
+		g.readers = slices.DeleteFunc(g.readers, func(other *reader) bool { return other == r })
+	}
+	g.store.Close(r.walk)
+	if !r.walk.Done() {
+		g.mu.Unlock()
+		return Span{}, ctx.Err()
+	}
+	batches, err := r.walk.Batches()
+	g.mu.Unlock()
+	return lane.Merge(batches), err
+}
+
+// wakeReaders must follow every addition to the store.
+func (g *Gossip) wakeReaders() {
+	for _, r := range g.readers {
+		if r.walk.Done() {
+			r.done.raise()
+		}
+	}
+}
+
+// Judge, after a Read of the same cuts, returns ErrNotLevel if to leaves out
+// batches that had long been here when its freshest arrived.
+func (g *Gossip) Judge(from, to block.Cut) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.store.Judge(from, to)
+}
+
+// Committed gives the ledger's newest cut: first at start-up, then after each block.
+func (g *Gossip) Committed(height unit.Height, cut block.Cut) {
+	if len(cut) != len(g.peers) {
+		return
+	}
+	g.writerMu.Lock()
+	g.writer.Committed(cut[g.cfg.Self])
+	g.writerMu.Unlock()
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.store.Commit(height, cut, g.now())
+	g.store.Prune(lane.Retention{For: span(g.cfg.RetainFor), Bytes: g.cfg.RetainBytes}, g.quorumBookHeight(), g.now())
+}
+
+// Followed says that the book is now at this height and cut, by applying a
+// block or by starting there. From the first call on, the batches of the next
+// committed blocks are fetched without waiting for a Read.
+func (g *Gossip) Followed(height unit.Height, cut block.Cut) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.store.Follow(height, cut)
+}
+
+// Stats returns the counters.
+func (g *Gossip) Stats() Stats {
+	g.writerMu.Lock()
+	backlog := g.writer.Backlog()
+	g.writerMu.Unlock()
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	stats := g.stats
+	stats.Backlog, stats.Loose, stats.RetainedBytes = backlog, g.store.LooseWork(), g.store.RetainedBytes()
+	return stats
+}
+
+// now is a monotonic clock, for every time that is not signed.
+func (g *Gossip) now() unit.Time { return unit.TimeOf(g.started) + span(time.Since(g.started)) }
+
+func span(d time.Duration) unit.Time { return unit.Time(d.Microseconds()) }
+
+// A signal wakes one goroutine. Raising it twice is the same as raising it once.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait reports false if ctx ended first.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,75 @@
+package gossip
+
+import (
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxInboxWork bounds what one peer may have waiting to be verified: at most 8 MiB.
+// More is dropped, and pulled later if it is needed.
+const maxInboxWork lane.Work = 1 << 16
+
+// A delivery is a batch that awaits its verdict, or else the end of an answer,
+// which must not overtake the batches before it.
+type delivery struct {
+	from    unit.Validator
+	route   lane.Route
+	checked lane.Checked
+	served  *served
+}
+
+func (d *delivery) work() lane.Work {
+	if d.served != nil {
+		return 1
+	}
+	return d.checked.Work()
+}
+
+// An inbox shares verification among peers. It queues by sender and not by
+// lane, since until a batch is verified anyone can claim that it is anyone's.
+type inbox struct {
+	queues  []queue
+	turn    int
+	work    lane.Work
+	pending map[unit.Hash]struct{} // batches queued or being verified
+}
+
+type queue struct {
+	deliveries []*delivery
+	work       lane.Work
+}
+
+func newInbox(peers int) inbox {
+	return inbox{queues: make([]queue, peers), pending: map[unit.Hash]struct{}{}}
+}
+
+// put reports false if the sender's queue is full.
+func (in *inbox) put(d *delivery) bool {
+	q := &in.queues[d.from]
+	if q.work >= maxInboxWork {
+		return false
+	}
+	q.deliveries = append(q.deliveries, d)
+	q.work += d.work()
+	in.work += d.work()
+	if d.served == nil {
+		in.pending[d.checked.Hash] = struct{}{}
+	}
+	return true
+}
+
+// take removes about limit of work, a full batch's worth from each peer in turn.
+func (in *inbox) take(limit lane.Work) (taken []*delivery) {
+	for limit > 0 && in.work > 0 {
+		in.turn = (in.turn + 1) % len(in.queues)
+		q := &in.queues[in.turn]
+		for share := lane.MaxBatchWork; share > 0 && len(q.deliveries) > 0; {
+			d := q.deliveries[0]
+			q.deliveries[0], q.deliveries = nil, q.deliveries[1:]
+			taken = append(taken, d)
+			work := d.work()
+			share, limit, q.work, in.work = share-work, limit-work, q.work-work, in.work-work
+		}
+	}
+	return taken
+}

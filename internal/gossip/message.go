@@ -1,0 +1,87 @@
+package gossip
+
+import (
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Messages on the orders mesh.
+const (
+	KindPush   mesh.Kind = 1 // a batch, from its origin as it is sealed
+	KindRelay  mesh.Kind = 2 // a batch that was pulled, or that a witness passes on
+	KindServed mesh.Kind = 3 // the end of the answer to a pull
+)
+
+// Messages on the control mesh.
+const (
+	KindAdvert mesh.Kind = 4
+	KindPull   mesh.Kind = 5
+)
+
+// maxWants bounds one pull.
+const maxWants = 256
+
+// decoded is a mesh handler that ignores a message unless it is a well-formed T.
+func decoded[T any, P wire.Item[T]](handle func(unit.Validator, *T)) func(int, []byte) {
+	return func(from int, msg []byte) {
+		if v, err := wire.Decode[T, P](msg); err == nil {
+			handle(unit.Validator(from), v)
+		}
+	}
+}
+
+// An advert is what a validator says that it holds. It may be a lie.
+type advert struct {
+	oldest unit.Height // the first block whose batches it keeps
+	book   unit.Height
+	heads  []place // by lane
+}
+
+func (a *advert) Append(b []byte) []byte {
+	return wire.AppendList(wire.AppendUint(wire.AppendUint(b, a.oldest), a.book), a.heads)
+}
+
+func (a *advert) Read(r *wire.Reader) {
+	a.oldest, a.book = wire.Uint[unit.Height](r), wire.Uint[unit.Height](r)
+	a.heads = wire.List[place](r, genesis.MaxValidators)
+}
+
+// reaches reports whether the advert claims origin's lane as far as tip.
+func (a *advert) reaches(origin unit.Validator, tip block.Tip) bool {
+	return int(origin) < len(a.heads) && !a.heads[origin].tip().Before(tip)
+}
+
+// A place is a tip without its hash, which would make adverts four times the size.
+type place struct{ incarnation, number uint64 }
+
+func (p place) tip() block.Tip { return block.Tip{Incarnation: p.incarnation, Number: p.number} }
+
+func (p *place) Append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, p.incarnation), p.number)
+}
+
+func (p *place) Read(r *wire.Reader) {
+	p.incarnation, p.number = wire.Uint[uint64](r), wire.Uint[uint64](r)
+}
+
+// A pull asks for batches. One with no wants only measures how long an answer takes.
+type pull struct {
+	sent  unit.Time
+	wants []lane.Want
+}
+
+func (p *pull) Append(b []byte) []byte { return wire.AppendList(wire.AppendInt(b, p.sent), p.wants) }
+
+func (p *pull) Read(r *wire.Reader) {
+	p.sent, p.wants = wire.Int[unit.Time](r), wire.List[lane.Want](r, maxWants)
+}
+
+// served follows the last batch in answer to the pull that was sent at that time.
+type served struct{ sent unit.Time }
+
+func (s *served) Append(b []byte) []byte { return wire.AppendInt(b, s.sent) }
+func (s *served) Read(r *wire.Reader)    { s.sent = wire.Int[unit.Time](r) }

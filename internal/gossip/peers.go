@@ -1,0 +1,122 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// advertTicks is how often each peer gets an advert. Peers take turns, so in
+	// a large network somebody's advert arrives on every tick.
+	advertTicks = 12
+
+	// advertLife is how long a silent peer's advert is believed.
+	advertLife = 5 * unit.Second
+)
+
+// A peer is what is known of one validator.
+type peer struct {
+	advert
+	advertised unit.Time
+
+	ignoredUntil unit.Time // it sent a forged batch
+	suspectUntil unit.Time // its lane had a void batch
+	shunnedUntil unit.Time // a pull from it came to nothing
+
+	lastAnswer unit.Time     // when the last pull that it answered was sent; each counts once
+	allowance  *rate.Limiter // of bytes served to it
+}
+
+func newPeers(n int) []peer {
+	peers := make([]peer, n)
+	for i := range peers {
+		peers[i].allowance = rate.NewLimiter(maxServeRate, 2*maxAnswerBytes)
+	}
+	return peers
+}
+
+func (g *Gossip) ownAdvert() advert {
+	a := advert{heads: make([]place, len(g.peers))}
+	a.oldest, a.book, _ = g.store.Heights()
+	for i := range a.heads {
+		head, _ := g.store.Head(unit.Validator(i))
+		a.heads[i] = place{head.Incarnation, head.Number}
+	}
+	return a
+}
+
+func (g *Gossip) advertise(tick int) {
+	g.mu.Lock()
+	a := g.ownAdvert()
+	g.peers[g.cfg.Self].advert, g.peers[g.cfg.Self].advertised = a, g.now()
+	g.mu.Unlock()
+
+	msg, n := a.Append(nil), len(g.peers)
+	for offset := 1 + tick%advertTicks; offset < n; offset += advertTicks {
+		g.cfg.Control.Send((int(g.cfg.Self)+offset)%n, KindAdvert, msg)
+	}
+}
+
+func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
+	if len(a.heads) != len(g.peers) {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.peers[from].advert, g.peers[from].advertised = *a, g.now()
+	g.noteLeads(from)
+}
+
+// BookHeight is the height of the book that peer last advertised, or 0.
+func (g *Gossip) BookHeight(peer unit.Validator) unit.Height {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if int(peer) >= len(g.peers) {
+		return 0
+	}
+	return g.peers[peer].book
+}
+
+// Forgotten reports whether, by the adverts, the batches of the block at height
+// are no longer to be had. Liars cannot keep it false by claiming to have
+// them, once books that include an honest one have moved on without them.
+func (g *Gossip) Forgotten(height unit.Height) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var heard, keeping, past int64
+	validators, now := g.cfg.Genesis.Validators, g.now()
+	for i := range g.peers {
+		p := &g.peers[i]
+		if now-p.advertised > advertLife {
+			continue
+		}
+		heard += validators[i].Power
+		if p.oldest <= height {
+			keeping += validators[i].Power
+		} else if p.book >= height {
+			past += validators[i].Power
+		}
+	}
+	return (keeping == 0 && heard >= validators.Quorum()) ||
+		(keeping < validators.OneHonest() && past >= validators.OneHonest())
+}
+
+// quorumBookHeight is the greatest height that a quorum's books claim to have reached.
+func (g *Gossip) quorumBookHeight() unit.Height {
+	order := make([]int, len(g.peers))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(g.peers[b].book, g.peers[a].book) })
+	missing := g.cfg.Genesis.Validators.Quorum()
+	for _, i := range order {
+		if missing -= g.cfg.Genesis.Validators[i].Power; missing <= 0 {
+			return g.peers[i].book
+		}
+	}
+	return 0
+}

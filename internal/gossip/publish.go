@@ -1,0 +1,79 @@
+package gossip
+
+import (
+	"context"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Publish puts verified envelopes into this validator's lane. If its backlog is
+// too long, some or all are refused with refusal.Overloaded; those that only
+// cancel are the last to be. Sending them all again does no harm.
+func (g *Gossip) Publish(envelopes ...*envelope.Envelope) (err error) {
+	g.write(func(now unit.Time) {
+		for _, e := range envelopes {
+			if refused := g.writer.Add(e, now); refused != nil {
+				err = refused
+			}
+		}
+	})
+	return err
+}
+
+// Report signs index prices, by market, into the next batch.
+func (g *Gossip) Report(prices []unit.Ticks) {
+	g.write(func(now unit.Time) { g.writer.Report(prices, now) })
+}
+
+// write wakes the sealer only when change begins a batch or fills one.
+func (g *Gossip) write(change func(now unit.Time)) {
+	g.writerMu.Lock()
+	defer g.writerMu.Unlock()
+	begun, _ := g.writer.Waiting()
+	change(unit.TimeOf(time.Now()))
+	if some, full := g.writer.Waiting(); full || some != begun {
+		g.sealWake.raise()
+	}
+}
+
+// sealLoop seals one interval after a batch's first envelope, so that a quiet
+// lane seals seldom and an idle one never.
+func (g *Gossip) sealLoop(ctx context.Context) {
+	var due <-chan time.Time
+	for {
+		select {
+		case <-g.sealWake:
+			g.seal(false)
+			if due == nil {
+				due = time.After(g.cfg.SealInterval)
+			}
+		case <-due:
+			due = nil
+			g.seal(true)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// seal sends every full batch that is waiting, and with flush the remainder too.
+func (g *Gossip) seal(flush bool) {
+	var batches []lane.Checked
+	g.writerMu.Lock()
+	for some, full := g.writer.Waiting(); full || (some && flush); some, full = g.writer.Waiting() {
+		batches = append(batches, g.writer.Seal(unit.TimeOf(time.Now())))
+	}
+	g.writerMu.Unlock()
+
+	for _, b := range batches {
+		g.cfg.Orders.Broadcast(KindPush, b.Raw)
+		g.mu.Lock()
+		g.stats.Sealed++
+		g.store.Add(b, lane.Own, g.now())
+		g.wakeReaders()
+		g.mu.Unlock()
+	}
+}

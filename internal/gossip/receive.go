@@ -1,0 +1,168 @@
+package gossip
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// Batches wait up to gatherTime for a pool of poolWork to form, unless a
+	// Read is waiting. A signature costs less than half as much in a pool.
+	gatherTime           = 10 * time.Millisecond
+	poolWork   lane.Work = 512
+
+	// roundWork is the most that one core verifies before the results are stored.
+	roundWork lane.Work = 2048
+
+	maxVerifyCores = 8
+
+	// penalty is how long a peer that sent a forged batch is ignored, and how
+	// long a lane that had a void one is verified apart from the others.
+	penalty = 10 * unit.Second
+)
+
+func (g *Gossip) onBatch(from unit.Validator, route lane.Route, raw []byte) {
+	b, err := lane.Parse(raw)
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stats.Received++
+	g.stats.ReceivedBytes += uint64(len(raw))
+	if err != nil || int(b.Origin) >= len(g.peers) || (route == lane.Direct && b.Origin != from) {
+		g.punish(from)
+		return
+	}
+	if _, pending := g.inbox.pending[b.Hash]; pending || g.store.Holds(b) {
+		g.stats.Duplicates++
+		g.stats.DuplicateBytes += uint64(len(raw))
+		return
+	}
+	// Whether a relayed batch has a place may depend on those queued before it.
+	useless := route == lane.Direct && !g.store.Admits(b)
+	if useless || g.now() < g.peers[from].ignoredUntil || !g.deliver(&delivery{from: from, route: route, checked: lane.Checked{Batch: b}}) {
+		g.stats.Dropped++
+	}
+}
+
+func (g *Gossip) onServed(from unit.Validator, s *served) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.deliver(&delivery{from: from, served: s})
+}
+
+func (g *Gossip) deliver(d *delivery) bool {
+	idle := g.inbox.work == 0
+	if !g.inbox.put(d) {
+		return false
+	}
+	if idle {
+		g.checkWake.raise()
+	}
+	if g.inbox.work >= poolWork || len(g.readers) > 0 {
+		g.checkNow.raise()
+	}
+	return true
+}
+
+// punish is for a peer that sent what no honest validator would have kept.
+func (g *Gossip) punish(from unit.Validator) {
+	g.stats.Forged++
+	if p := &g.peers[from]; g.now() >= p.ignoredUntil {
+		p.ignoredUntil = g.now() + penalty
+		g.cfg.Logger.Warn("ignoring a peer that sent a forged batch", "peer", from, "for", penalty.Duration())
+	}
+}
+
+func (g *Gossip) verifyLoop(ctx context.Context) {
+	gathered := time.NewTimer(gatherTime)
+	defer gathered.Stop()
+	for g.checkWake.wait(ctx) {
+		gathered.Reset(gatherTime)
+		select {
+		case <-gathered.C:
+		case <-g.checkNow:
+			gathered.Stop()
+		}
+		for g.verifyRound() && ctx.Err() == nil {
+		}
+	}
+}
+
+// verifyRound verifies and stores some of the inbox, and reports whether it left any.
+func (g *Gossip) verifyRound() (more bool) {
+	cores := min(runtime.GOMAXPROCS(0), maxVerifyCores)
+	g.mu.Lock()
+	deliveries := g.inbox.take(roundWork * lane.Work(cores))
+	more = g.inbox.work > 0
+	pools := g.pool(deliveries, cores)
+	g.mu.Unlock()
+
+	var verifying sync.WaitGroup
+	for _, pool := range pools[1:] {
+		verifying.Go(func() { lane.Verify(g.cfg.Genesis, pool) })
+	}
+	lane.Verify(g.cfg.Genesis, pools[0])
+	verifying.Wait()
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.now()
+	for _, d := range deliveries {
+		g.accept(d, now)
+	}
+	g.wakeReaders()
+	return more
+}
+
+// pool divides the batches into at least one pool: as many as there is work for
+// cores, and one more for lanes whose bad signatures would slow the others.
+func (g *Gossip) pool(deliveries []*delivery, cores int) [][]*lane.Checked {
+	var total lane.Work
+	for _, d := range deliveries {
+		total += d.work()
+	}
+	size, now := max(total/lane.Work(cores), poolWork), g.now()
+	pools, filled := make([][]*lane.Checked, 1), lane.Work(0)
+	var suspects []*lane.Checked
+	for _, d := range deliveries {
+		switch {
+		case d.served != nil:
+		case now < g.peers[d.checked.Origin].suspectUntil:
+			suspects = append(suspects, &d.checked)
+		default:
+			if filled >= size {
+				pools, filled = append(pools, nil), 0
+			}
+			pools[len(pools)-1] = append(pools[len(pools)-1], &d.checked)
+			filled += d.work()
+		}
+	}
+	if suspects != nil {
+		pools = append(pools, suspects)
+	}
+	return pools
+}
+
+func (g *Gossip) accept(d *delivery, now unit.Time) {
+	if d.served != nil {
+		g.answered(d.from, d.served.sent, now)
+		return
+	}
+	delete(g.inbox.pending, d.checked.Hash)
+	switch d.checked.Verdict {
+	case lane.Forged:
+		g.punish(d.from)
+		return
+	case lane.Void:
+		g.stats.Void++
+		g.peers[d.checked.Origin].suspectUntil = now + penalty
+	}
+	if !g.store.Add(d.checked, d.route, now) {
+		g.stats.Dropped++
+	}
+}

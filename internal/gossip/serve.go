@@ -1,0 +1,87 @@
+package gossip
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// maxAnswerBytes bounds the answer to one pull, and the queue behind which
+	// one is still begun. maxServeRate bounds one peer's answers, in bytes a second.
+	maxAnswerBytes = 2 << 20
+	maxServeRate   = 32 << 20
+
+	// A batch that has been here for rareAfter should be in others' adverts.
+	// If it is not, a witness passes it on to spreadFanout of them.
+	rareAfter    = 2 * unit.Second
+	spreadFanout = 4
+)
+
+func (g *Gossip) onPull(from unit.Validator, p *pull) {
+	if len(p.wants) > 0 && g.canServe(from) {
+		for _, b := range g.answer(from, p.wants) {
+			g.cfg.Orders.Send(int(from), KindRelay, b.Raw)
+		}
+	}
+	g.cfg.Orders.Send(int(from), KindServed, (&served{p.sent}).Append(nil))
+}
+
+func (g *Gossip) canServe(to unit.Validator) bool {
+	return g.cfg.Orders.Connected(int(to)) && g.cfg.Orders.Queued(int(to)) < maxAnswerBytes
+}
+
+func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.Batch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, allowance := time.Now(), g.peers[to].allowance
+	room, size := min(maxAnswerBytes, int(allowance.TokensAt(now))), 0
+	for _, want := range wants {
+		for b := range g.store.Find(want) {
+			if size >= room {
+				break
+			}
+			batches, size = append(batches, b), size+len(b.Raw)
+		}
+	}
+	allowance.ReserveN(now, size)
+	g.stats.ServedBytes += uint64(size)
+	return batches
+}
+
+// Spread passes on the batches between two cuts that few others have. A witness
+// calls it before it signs, since it may be their only honest holder. It sends
+// nothing for batches that came straight from their origins in good time.
+func (g *Gossip) Spread(from, to block.Cut) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	rare := g.store.Rare(from, to, g.now()-rareAfter, g.common)
+	if len(rare) == 0 {
+		return
+	}
+	order := rand.Perm(len(g.peers))
+	for _, b := range rare {
+		sent := 0
+		for _, i := range order {
+			lacks := i != int(b.Origin) && !g.peers[i].reaches(b.Origin, b.Tip())
+			if sent < spreadFanout && lacks && g.canServe(unit.Validator(i)) && g.cfg.Orders.Send(i, KindRelay, b.Raw) {
+				sent++
+				g.stats.ServedBytes += uint64(len(b.Raw))
+			}
+		}
+	}
+}
+
+// common reports whether some honest validator other than this one has advertised b's place.
+func (g *Gossip) common(b *lane.Batch) bool {
+	var power int64
+	for i := range g.peers {
+		if i != int(g.cfg.Self) && g.peers[i].reaches(b.Origin, b.Tip()) {
+			power += g.cfg.Genesis.Validators[i].Power
+		}
+	}
+	return power >= g.cfg.Genesis.Validators.OneHonest()
+}

@@ -1,0 +1,188 @@
+// Package lane is the numbered gossip from which every book is built.
+//
+// Each validator publishes what traders send it as one stream of signed,
+// hash-chained batches: its lane. A block's cut names one batch of each lane,
+// and so by hash everything before it. The span between two cuts is therefore
+// the same on every validator, whatever it heard, when, and from whom.
+//
+// A Writer makes this validator's lane. A Store holds everyone's, and chooses,
+// reads and judges cuts. The package reads no clock and does no I/O: times are
+// passed in, and each value belongs to one goroutine unless it says otherwise.
+package lane
+
+import (
+	"crypto/ed25519"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Work measures what batches cost to verify, match and hold: one for each
+// action, and one for each bytesPerWork bytes, which is about one signature.
+// The brief's peak is 170,000 to 240,000 a second.
+type Work int
+
+// All validators must agree on these.
+const (
+	MaxBlockWork Work = 1 << 19 // between two cuts
+	MaxBatchWork Work = 1 << 11
+
+	emptyBatchWork Work = 8
+
+	bytesPerWork = 128
+)
+
+func workOf(actions, bytes int) Work { return emptyBatchWork + Work(actions+bytes/bytesPerWork) }
+
+// Header places a batch in its lane.
+type Header struct {
+	Origin      unit.Validator
+	Incarnation uint64
+	Number      uint64    // from 1 in each incarnation
+	Previous    unit.Hash // zero in the first batch of an incarnation
+	Stamp       unit.Time // the origin's clock when it sealed the batch
+}
+
+// Parent is the tip that the batch follows. For the first of an incarnation
+// that is the incarnation's start, whose number and hash are zero.
+func (h *Header) Parent() block.Tip {
+	return block.Tip{Incarnation: h.Incarnation, Number: h.Number - 1, Hash: h.Previous}
+}
+
+// Batch is one link of a lane, with its contents still encoded. It is immutable.
+//
+// Its encoding is the header, the count of actions, the contents and the
+// origin's signature. Its hash covers the signature too, so that two validators
+// that hold the same hash reach the same verdict on it.
+type Batch struct {
+	Header
+	Hash unit.Hash
+	Raw  []byte
+
+	actions  int // as the origin declares; a false count voids the batch
+	contents []byte
+	digest   unit.Hash // of all but the signature
+}
+
+// Contents is what a batch carries. It is immutable.
+type Contents struct {
+	Report    *block.Report // may be nil
+	Envelopes []*envelope.Envelope
+}
+
+// Seal encodes and signs a batch. Keeping within MaxBatchWork is left to the caller.
+func Seal(chainID string, key ed25519.PrivateKey, h Header, c *Contents) *Batch {
+	actions, size := c.measure()
+	raw := make([]byte, 0, size)
+	raw = wire.AppendUint(wire.AppendUint(wire.AppendUint(raw, h.Origin), h.Incarnation), h.Number)
+	raw = wire.AppendUint(wire.AppendInt(append(raw, h.Previous[:]...), h.Stamp), uint64(actions))
+	start := len(raw)
+	raw = c.append(raw)
+	b := &Batch{Header: h, actions: actions, contents: raw[start:], digest: unit.Sum(raw)}
+	sig := signature.Sign(key, b.message(chainID))
+	b.Raw = append(raw, sig[:]...)
+	b.Hash = hashOf(b.digest, sig)
+	return b
+}
+
+// Parse reads a batch's header and hashes it. The batch keeps raw.
+// Nothing in it is to be believed until Verify has passed it.
+func Parse(raw []byte) (*Batch, error) {
+	signed := raw[:max(0, len(raw)-ed25519.SignatureSize)]
+	b, r := &Batch{Raw: raw}, wire.NewReader(signed)
+	b.Origin = wire.UpTo[unit.Validator](r, genesis.MaxValidators-1)
+	b.Incarnation, b.Number = wire.Uint[uint64](r), wire.Uint[uint64](r)
+	r.Fill(b.Previous[:])
+	b.Stamp = wire.Int[unit.Time](r)
+	b.actions = int(wire.UpTo(r, uint64(MaxBatchWork)))
+	if b.Number == 0 || (b.Number == 1) != (b.Previous == unit.Hash{}) {
+		r.Fail("batch number %d does not go with its previous hash", b.Number)
+	}
+	if b.Work() > MaxBatchWork {
+		r.Fail("batch is too large")
+	}
+	if err := r.Err(); err != nil {
+		return nil, err
+	}
+	b.contents, b.digest = r.Rest(), unit.Sum(signed)
+	b.Hash = hashOf(b.digest, b.signature())
+	return b, nil
+}
+
+// Tip names the batch in a cut.
+func (b *Batch) Tip() block.Tip {
+	return block.Tip{Incarnation: b.Incarnation, Number: b.Number, Hash: b.Hash}
+}
+
+// Work is what the batch counts for against every bound, even if it is void.
+func (b *Batch) Work() Work { return workOf(b.actions, len(b.Raw)) }
+
+func (b *Batch) message(chainID string) []byte {
+	return signature.Message("halyard/batch", chainID, b.digest[:])
+}
+
+func (b *Batch) signature() signature.Signature {
+	return signature.Signature(b.Raw[len(b.Raw)-ed25519.SignatureSize:])
+}
+
+func hashOf(digest unit.Hash, sig signature.Signature) unit.Hash {
+	return unit.Sum(append(digest[:], sig[:]...))
+}
+
+// Upper bounds on the encoded parts of a batch.
+const (
+	maxFrameBytes  = 160 // header, counts and signature
+	maxLengthBytes = 3   // of one envelope
+	maxPriceBytes  = 10
+)
+
+// measure counts c's actions, and bounds the bytes of a batch that carries it.
+func (c *Contents) measure() (actions, bytes int) {
+	bytes = maxFrameBytes
+	if c.Report != nil {
+		bytes += maxFrameBytes + maxPriceBytes*len(c.Report.Prices)
+	}
+	for _, e := range c.Envelopes {
+		actions += len(e.Actions)
+		bytes += maxLengthBytes + len(e.Raw)
+	}
+	return actions, bytes
+}
+
+func (c *Contents) append(b []byte) []byte {
+	if b = wire.AppendBool(b, c.Report != nil); c.Report != nil {
+		b = c.Report.Append(b)
+	}
+	for _, e := range c.Envelopes {
+		b = wire.AppendBytes(b, e.Raw)
+	}
+	return b
+}
+
+// decode reads b's contents, or returns nil if they are malformed. It checks no signature.
+func (b *Batch) decode() *Contents {
+	c, r := new(Contents), wire.NewReader(b.contents)
+	if r.Bool() {
+		c.Report = new(block.Report)
+		if c.Report.Read(r); c.Report.Validator != b.Origin {
+			return nil
+		}
+	}
+	actions := 0
+	for len(r.Rest()) > 0 && actions < b.actions {
+		e, err := envelope.Decode(r.Bytes(envelope.MaxBytes))
+		if err != nil {
+			return nil
+		}
+		c.Envelopes = append(c.Envelopes, e)
+		actions += len(e.Actions)
+	}
+	if r.Close() != nil || actions != b.actions {
+		return nil
+	}
+	return c
+}

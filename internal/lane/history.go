@@ -1,0 +1,161 @@
+package lane
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// lookahead is how many blocks beyond the book are fetched and kept decoded.
+	lookahead = 16
+
+	// Estimates of the memory that goes with each batch and each trail.
+	entryBytes = 512
+	trailBytes = 256
+)
+
+// history is the committed blocks whose batches are kept.
+type history struct {
+	started bool
+	height  unit.Height // the ledger's
+	blocks  []*Walk     // those that moved the cut, oldest first
+	floor   unit.Height // no block at or below it is kept
+	bytes   int
+
+	book     unit.Height
+	followed block.Cut // nil while there is no book
+}
+
+// Commit records the ledger's newest cut. Of blocks up to the first one that it
+// is told of, the store keeps nothing.
+func (s *Store) Commit(height unit.Height, cut block.Cut, now unit.Time) {
+	if len(cut) != len(s.lanes) || (s.started && height <= s.height) {
+		return
+	}
+	if !s.started {
+		s.started, s.floor = true, height
+	} else if from := s.committedCut(); !slices.Equal(from, cut) {
+		w := &Walk{committed: true, height: height, since: now}
+		s.blocks = append(s.blocks, w)
+		s.begin(w, from, cut)
+		s.bytes += trailBytes * len(w.trails)
+	}
+	s.height = height
+	for i, l := range s.lanes {
+		l.commit(height, cut[i])
+	}
+}
+
+func (s *Store) committedCut() block.Cut {
+	cut := make(block.Cut, len(s.lanes))
+	for i, l := range s.lanes {
+		cut[i] = l.committed
+	}
+	return cut
+}
+
+func (s *Store) settle(e *entry, height unit.Height) {
+	e.settled = true
+	s.lanes[e.Origin].looseWork -= e.Work()
+	s.bytes += entryBytes + len(e.Raw)
+	if ahead := s.ahead(); len(ahead) == 0 || height < ahead[0].height || height > ahead[len(ahead)-1].height {
+		e.Contents = nil // several times the size of the batch, and not needed soon
+	}
+}
+
+// above is the index of the first block kept that is higher than height.
+func (s *Store) above(height unit.Height) int {
+	i, _ := slices.BinarySearchFunc(s.blocks, height+1, func(w *Walk, h unit.Height) int { return cmp.Compare(w.height, h) })
+	return i
+}
+
+// ahead is the blocks that the book will apply next, if there is a book.
+func (s *Store) ahead() []*Walk {
+	if s.followed == nil {
+		return nil
+	}
+	blocks := s.blocks[s.above(s.book):]
+	return blocks[:min(len(blocks), lookahead)]
+}
+
+// Follow records that the book has applied the block at height, whose cut is cut.
+func (s *Store) Follow(height unit.Height, cut block.Cut) {
+	if len(cut) != len(s.lanes) {
+		return
+	}
+	first, end := s.above(min(s.book, height)), s.above(height)
+	s.book, s.followed = height, slices.Clone(cut)
+	skipped := 0
+	for i := first; i < end; i++ {
+		s.blocks[i].dropContents()
+		if s.blocks[i].open > 0 {
+			skipped = i + 1 // the book came from a checkpoint, so this gap will never be filled
+		}
+	}
+	for range skipped {
+		s.dropOldest()
+	}
+}
+
+func (w *Walk) dropContents() {
+	for _, t := range w.trails {
+		for _, e := range t.found {
+			e.Contents = nil
+		}
+	}
+}
+
+// AppendGaps appends what the book lacks of the next blocks that it must apply, oldest first.
+func (s *Store) AppendGaps(gaps []Gap) []Gap {
+	for _, w := range s.ahead() {
+		gaps = w.AppendGaps(gaps)
+	}
+	return gaps
+}
+
+// Retention says how long the batches of committed blocks are kept for laggards.
+type Retention struct {
+	For   unit.Time
+	Bytes int
+}
+
+// Prune drops blocks beyond the retention once this book, and the books of a
+// quorum, are past them: quorumPast is the height that those have reached.
+//
+// At twice the retention's bytes it waits for nobody. So many later blocks
+// were witnessed by books that can serve a checkpoint.
+func (s *Store) Prune(keep Retention, quorumPast unit.Height, now unit.Time) {
+	if s.followed != nil {
+		quorumPast = min(quorumPast, s.book)
+	}
+	for len(s.blocks) > 0 {
+		oldest := s.blocks[0]
+		spare := oldest.height <= quorumPast && (s.bytes > keep.Bytes || now-oldest.since > keep.For)
+		if !spare && (s.bytes <= 2*keep.Bytes || len(s.blocks) <= lookahead) {
+			return
+		}
+		s.dropOldest()
+	}
+}
+
+func (s *Store) dropOldest() {
+	w := s.blocks[0]
+	s.blocks[0], s.blocks, s.floor = nil, s.blocks[1:], w.height
+	s.Close(w)
+	for _, t := range w.trails {
+		s.bytes -= trailBytes
+		for _, e := range t.found {
+			s.bytes -= entryBytes + len(e.Raw)
+			s.lanes[t.origin].remove(e)
+		}
+	}
+}
+
+// Heights are the oldest block whose batches are kept, the book's and the ledger's.
+func (s *Store) Heights() (oldest, book, ledger unit.Height) { return s.floor + 1, s.book, s.height }
+
+// RetainedBytes estimates the memory that committed batches hold.
+func (s *Store) RetainedBytes() int { return s.bytes }

@@ -1,0 +1,44 @@
+package lane
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+)
+
+// Span is what the lanes carry between two cuts: one block's input.
+type Span struct {
+	Reports   []block.Report       // the last of each lane that has one, by validator
+	Envelopes []*envelope.Envelope // verified, in order of (stamp, origin, position)
+}
+
+// Merge makes a span of the batches that a Walk found. It touches no Store, so
+// it needs no lock.
+func Merge(batches []Checked) Span {
+	var span Span
+	batches = slices.DeleteFunc(batches, func(c Checked) bool { return c.Verdict != Sound })
+	count := 0
+	for i := range batches {
+		c := &batches[i]
+		if c.Contents == nil {
+			c.Contents = c.decode()
+		}
+		count += len(c.Contents.Envelopes)
+		if report := c.Contents.Report; report != nil {
+			if last := len(span.Reports) - 1; last >= 0 && span.Reports[last].Validator == c.Origin {
+				span.Reports = span.Reports[:last]
+			}
+			span.Reports = append(span.Reports, *report)
+		}
+	}
+	slices.SortFunc(batches, func(a, b Checked) int {
+		return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Number, b.Number))
+	})
+	span.Envelopes = make([]*envelope.Envelope, 0, count)
+	for _, c := range batches {
+		span.Envelopes = append(span.Envelopes, c.Contents.Envelopes...)
+	}
+	return span
+}

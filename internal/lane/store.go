@@ -1,0 +1,92 @@
+package lane
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Route is the way by which a batch came.
+type Route uint8
+
+// The routes.
+const (
+	Own     Route = iota // from this validator's Writer
+	Direct               // pushed by its origin
+	Relayed              // pulled, or passed on by a witness
+)
+
+// A Store holds the verified batches of every lane.
+//
+// A batch is loose until it is found below a committed cut, and settled from
+// then on. Loose batches are bounded for each lane, so a liar can crowd out only
+// itself. Settled ones are bounded by Prune.
+type Store struct {
+	lanes  []*lane
+	limits limits
+	history
+}
+
+// NewStore is an empty store whose committed cut is the start of every lane.
+func NewStore(validators int) *Store {
+	s := &Store{limits: limitsFor(validators), lanes: make([]*lane, validators)}
+	for i := range s.lanes {
+		s.lanes[i] = newLane()
+	}
+	return s
+}
+
+// Holds reports whether b is in the store.
+func (s *Store) Holds(b *Batch) bool {
+	return int(b.Origin) < len(s.lanes) && s.lanes[b.Origin].byTip[b.Tip()] != nil
+}
+
+// Admits reports whether Add would now take b, if it proves to be its origin's.
+func (s *Store) Admits(b *Batch) bool {
+	if int(b.Origin) >= len(s.lanes) || s.Holds(b) {
+		return false
+	}
+	l := s.lanes[b.Origin]
+	for _, t := range l.wanted[b.Tip()] {
+		// A cut that is only proposed may be a liar's, so what it brings in has a bound too.
+		if t.walk.committed || l.looseWork < s.limits.held+2*MaxBlockWork {
+			return true
+		}
+	}
+	passed := l.committed
+	if s.followed != nil {
+		passed = s.followed[b.Origin]
+	}
+	// The chain has room of its own, or strays could keep a proposer from
+	// batches that its witnesses expect it to read.
+	return passed.Before(b.Tip()) && (l.looseWork < s.limits.held || (l.extends(b) && l.chainWork < s.limits.held))
+}
+
+// Add takes a batch that Verify has judged, and reports whether it was kept.
+func (s *Store) Add(c Checked, route Route, now unit.Time) bool {
+	if c.Verdict == Forged || s.Holds(c.Batch) || (route != Own && !s.Admits(c.Batch)) {
+		return false
+	}
+	l := s.lanes[c.Origin]
+	l.insert(&entry{Checked: c, arrived: now, heardOf: now, touched: s.height, relayed: route == Relayed})
+	waiting := l.wanted[c.Tip()]
+	delete(l.wanted, c.Tip())
+	for _, t := range waiting {
+		s.advance(t)
+	}
+	return true
+}
+
+// Head is the end of the gapless chain held of a lane, counting from the
+// committed cut, and whether the store has room for more of it.
+func (s *Store) Head(origin unit.Validator) (head block.Tip, room bool) {
+	l := s.lanes[origin]
+	return l.head, l.chainWork < s.limits.held
+}
+
+// LooseWork is the work held that is not known to be committed.
+func (s *Store) LooseWork() (total Work) {
+	for _, l := range s.lanes {
+		total += l.looseWork
+	}
+	return total
+}

@@ -1,0 +1,72 @@
+package lane
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+)
+
+// Verdict is what a batch's signatures show. It depends on the batch alone.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Forged is a batch that its origin did not sign. It is no part of any lane.
+	Forged Verdict = iota
+	// Void is a batch that its origin signed, with something malformed or
+	// wrongly signed inside. It keeps its place in the lane and carries nothing.
+	Void
+	// Sound is a batch whose every signature is good.
+	Sound
+)
+
+// Checked is a batch with its verdict.
+type Checked struct {
+	*Batch
+	Verdict  Verdict
+	Contents *Contents // of a sound batch; nil also once dropped to save memory
+}
+
+// Verify gives each batch its verdict, checking all their signatures as one
+// pool. A bad signature makes that several times slower, and changes no other
+// batch's verdict. Calls on different batches may run at once.
+func Verify(g *genesis.Genesis, batches []*Checked) {
+	var pool signature.Batch
+	ends := make([]int, len(batches)) // of each batch's signatures in the pool
+	for i, c := range batches {
+		c.enlist(&pool, g)
+		ends[i] = pool.Len()
+	}
+	_, good := pool.Verify()
+	start := 0
+	for i, c := range batches {
+		switch own := good[start:ends[i]]; {
+		case len(own) == 0 || !own[0]:
+			c.Verdict, c.Contents = Forged, nil
+		case c.Contents == nil || slices.Contains(own, false):
+			c.Verdict, c.Contents = Void, nil
+		default:
+			c.Verdict = Sound
+		}
+		start = ends[i]
+	}
+}
+
+// enlist decodes c and adds its signatures to pool, the origin's first.
+func (c *Checked) enlist(pool *signature.Batch, g *genesis.Genesis) {
+	if int(c.Origin) >= len(g.Validators) {
+		return
+	}
+	key := g.Validators[c.Origin].Key
+	pool.Add(key, c.message(g.ChainID), c.signature())
+	if c.Contents = c.decode(); c.Contents == nil {
+		return
+	}
+	if report := c.Contents.Report; report != nil {
+		pool.Add(key, report.Message(g.ChainID), report.Signature)
+	}
+	for _, e := range c.Contents.Envelopes {
+		e.Enlist(pool, g.ChainID)
+	}
+}

@@ -1,0 +1,146 @@
+package lane
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxBacklogAge is how long a lane with more than its quota uncommitted may
+// wait for a block before it refuses orders. They would only be stale.
+const maxBacklogAge = 5 * unit.Second
+
+// limits are the bounds on one lane, which depend on how many there are.
+type limits struct {
+	quota   Work // a lane's equal share of a block
+	orders  Work // the backlog at which its origin refuses orders
+	cancels Work // the backlog at which its origin refuses everything
+	held    Work // the most that others take from it uncommitted
+}
+
+func limitsFor(validators int) limits {
+	quota := MaxBlockWork / Work(validators)
+	// The busiest lane carries many times its share, and needs room for some seconds of that.
+	orders := min(max(16*quota, MaxBlockWork/4), MaxBlockWork)
+	return limits{quota: quota, orders: orders, cancels: orders * 3 / 2, held: orders * 2}
+}
+
+// A Writer makes this validator's lane, and bounds how far it runs ahead of the blocks.
+type Writer struct {
+	genesis *genesis.Genesis
+	self    unit.Validator
+	key     ed25519.PrivateKey
+	limits  limits
+
+	tip   block.Tip
+	stamp unit.Time
+
+	report      *block.Report
+	waiting     []*envelope.Envelope
+	waitingWork Work
+	uncommitted []*Batch
+	sealedWork  Work
+}
+
+// NewWriter starts an incarnation numbered by the clock, so that a validator
+// needs no disk to avoid forking its lane when it restarts.
+func NewWriter(g *genesis.Genesis, self unit.Validator, key ed25519.PrivateKey, now unit.Time) *Writer {
+	return &Writer{
+		genesis: g, self: self, key: key, limits: limitsFor(len(g.Validators)),
+		tip: block.Tip{Incarnation: uint64(now / unit.Millisecond)},
+	}
+}
+
+// Add queues a verified envelope for the next batch. When the backlog is too
+// long it refuses with refusal.Overloaded: orders first, and cancels much later.
+func (w *Writer) Add(e *envelope.Envelope, now unit.Time) error {
+	backlog := w.Backlog()
+	stale := backlog > w.limits.quota && len(w.uncommitted) > 0 && now-w.uncommitted[0].Stamp > maxBacklogAge
+	if backlog >= w.limits.cancels || ((stale || backlog >= w.limits.orders) && !onlyCancels(e)) {
+		return refusal.Errorf(refusal.Overloaded, "this validator has too much waiting for a block: retry shortly, or send to another")
+	}
+	w.waiting = append(w.waiting, e)
+	w.waitingWork += envelopeWork(e)
+	return nil
+}
+
+func onlyCancels(e *envelope.Envelope) bool {
+	for i := range e.Actions {
+		if !e.Actions[i].Kind.IsCancel() {
+			return false
+		}
+	}
+	return true
+}
+
+// envelopeWork is at least what e adds to a batch.
+func envelopeWork(e *envelope.Envelope) Work {
+	return Work(len(e.Actions) + (len(e.Raw)+maxLengthBytes+bytesPerWork-1)/bytesPerWork)
+}
+
+// Report signs prices, one for each market, for the next batch. It replaces a
+// report that is still waiting, and is dropped if the lane takes nothing more.
+func (w *Writer) Report(prices []unit.Ticks, now unit.Time) {
+	if w.Backlog() >= w.limits.cancels {
+		return
+	}
+	w.report = &block.Report{Validator: w.self, Time: now, Prices: make([]unit.Ticks, len(w.genesis.Markets))}
+	copy(w.report.Prices, prices)
+	w.report.Signature = signature.Sign(w.key, w.report.Message(w.genesis.ChainID))
+}
+
+// Backlog is the work that has been taken and not yet committed.
+func (w *Writer) Backlog() Work { return w.waitingWork + w.sealedWork }
+
+// Waiting reports whether there is anything to seal, and whether it fills a batch.
+func (w *Writer) Waiting() (some, full bool) {
+	return w.report != nil || len(w.waiting) > 0, w.waitingWork >= MaxBatchWork
+}
+
+// Seal makes the next batch from as much as fits of what is waiting.
+func (w *Writer) Seal(now unit.Time) Checked {
+	contents := &Contents{Report: w.report}
+	room, count := MaxBatchWork-workOf(contents.measure())-1, 0
+	for ; count < len(w.waiting) && envelopeWork(w.waiting[count]) <= room; count++ {
+		room -= envelopeWork(w.waiting[count])
+		w.waitingWork -= envelopeWork(w.waiting[count])
+	}
+	contents.Envelopes = slices.Clone(w.waiting[:count])
+	clear(w.waiting[:count])
+	w.report, w.waiting = nil, w.waiting[count:]
+
+	w.stamp = max(w.stamp, now) // a clock that steps back must not reorder the lane
+	b := Seal(w.genesis.ChainID, w.key, Header{
+		Origin: w.self, Incarnation: w.tip.Incarnation, Number: w.tip.Number + 1, Previous: w.tip.Hash, Stamp: w.stamp,
+	}, contents)
+	w.tip = b.Tip()
+	w.uncommitted = append(w.uncommitted, b)
+	w.sealedWork += b.Work()
+	return Checked{Batch: b, Verdict: Sound, Contents: contents}
+}
+
+// Committed frees the backlog up to tip, the ledger's place in this lane.
+//
+// If the ledger has gone where this Writer never did, because the clock was set
+// back over a restart or a twin has the same key, nothing that it has sealed
+// can commit. It then starts again in a later incarnation.
+func (w *Writer) Committed(tip block.Tip) {
+	ours := !w.tip.Before(tip)
+	for len(w.uncommitted) > 0 && !tip.Before(w.uncommitted[0].Tip()) {
+		b := w.uncommitted[0]
+		if b.Incarnation == tip.Incarnation && b.Number == tip.Number && b.Hash != tip.Hash {
+			ours = false
+		}
+		w.sealedWork -= b.Work()
+		w.uncommitted[0], w.uncommitted = nil, w.uncommitted[1:]
+	}
+	if !ours {
+		w.tip, w.uncommitted, w.sealedWork = block.Tip{Incarnation: tip.Incarnation + 1}, nil, 0
+	}
+}
