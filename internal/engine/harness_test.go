@@ -7,10 +7,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/ports"
 )
 
 // patience bounds every wait. It is far above what a loaded laptop needs.
@@ -114,28 +115,18 @@ func testConfig(dir string, self int, addresses []string, degree int) Config {
 	return cfg
 }
 
-// freeAddresses returns ports below the range that outgoing connections take,
-// so that they are still free when a validator restarts.
 func freeAddresses(t testing.TB, n int) (addresses []string) {
-	portMu.Lock()
-	defer portMu.Unlock()
-	for tries := 0; len(addresses) < n; tries++ {
-		nextPort = (nextPort + 1) % 10_000
-		l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 20_000+nextPort))
-		if err == nil {
-			addresses = append(addresses, l.Addr().String())
-			l.Close()
-		} else if tries > 10_000 {
+	var pool ports.Pool
+	t.Cleanup(pool.Release)
+	for range n {
+		address, err := pool.Take()
+		if err != nil {
 			t.Fatal(err)
 		}
+		addresses = append(addresses, address.String())
 	}
 	return addresses
 }
-
-var (
-	portMu   sync.Mutex
-	nextPort = int(time.Now().UnixMicro() % 10_000)
-)
 
 // A network is n validators in this process. Change configs and apps, then start.
 type network struct {

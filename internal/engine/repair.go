@@ -38,7 +38,6 @@ type repair struct {
 	wanted     *cmtcons.NewValidBlock // the block that we last knew to be the round's
 	stepped    time.Time
 	firstHeard time.Time // since stepped; zero if nothing has come
-	behind     bool      // whether a message since the last tick was two heights ahead
 	helpers    []helper
 	next       int // the validator to ask next
 }
@@ -46,7 +45,7 @@ type repair struct {
 type helper struct {
 	*link
 	since  time.Time
-	height int64 // ours when we last needed it
+	height int64 // ours when we asked
 }
 
 func newRepair(d *direct) *repair { return &repair{direct: d, next: rand.IntN(len(d.links))} }
@@ -91,13 +90,9 @@ func stepAfter(a, b *cmtcons.NewRoundStep) bool {
 func (r *repair) heard(height int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.step == nil || height < r.step.Height {
-		return
-	}
-	if r.firstHeard.IsZero() {
+	if r.step != nil && height >= r.step.Height && r.firstHeard.IsZero() {
 		r.firstHeard = time.Now()
 	}
-	r.behind = r.behind || height >= r.step.Height+2
 }
 
 func (r *repair) run() {
@@ -120,16 +115,16 @@ func (r *repair) tick(now time.Time) {
 		return
 	}
 	stuck := now.Sub(r.stepped) > idlePatience || !r.firstHeard.IsZero() && now.Sub(r.firstHeard) > busyPatience
+	behind := r.direct.overtaken(r.step.Height + 1) // being one height behind is ordinary
 	r.helpers = slices.DeleteFunc(r.helpers, func(h helper) bool {
-		return now.Sub(h.since) > tenure || h.connected() == nil || h.height < r.step.Height && !stuck && !r.behind
+		return now.Sub(h.since) > tenure || h.connected() == nil || h.height < r.step.Height && !stuck && !behind
 	})
 	for _, h := range r.helpers {
 		h.send(p2p.Envelope{ChannelID: consensus.StateChannel, Message: r.step})
 	}
-	if stuck && len(r.helpers) < maxHelpers || r.behind && len(r.helpers) == 0 {
+	if stuck && len(r.helpers) < maxHelpers || behind && len(r.helpers) == 0 {
 		r.askNext(now)
 	}
-	r.behind = false
 }
 
 func (r *repair) askNext(now time.Time) {

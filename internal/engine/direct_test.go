@@ -1,0 +1,207 @@
+package engine
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+// With 1 down, every vote counts, and 0 and 3 can hear each other only through 2.
+func TestRepairCarriesVotesAndBlocksAroundABrokenLink(t *testing.T) {
+	w := newNetwork(t, 4, 0)
+	w.configs[0].Peers[2] = Peer{3, w.configs[1].Listen}
+	for i := range w.configs {
+		w.apps[i].blockBytes = 100 << 10
+		w.configs[i].Absent = func(v int) bool { return v == 1 }
+	}
+	w.start(0, 2, 3)
+	w.reach(3, 0, 2, 3)
+}
+
+func TestStalledValidatorCatchesUpAndVotesAgain(t *testing.T) {
+	w := newNetwork(t, 4, 0)
+	resume := make(chan struct{})
+	w.apps[3].onApply = func(Decided) error { <-resume; return nil }
+	for i := range w.configs {
+		w.apps[i].pace = 0
+		w.configs[i].Absent = func(v int) bool { return v == 3 }
+	}
+	w.start(w.all()...)
+	w.reach(maxHeldVotes, 0, 1, 2)
+	w.engines[0].Stop()
+	for i := range w.engines[3].direct.links { // as if it had lagged beyond all that it could hold
+		w.engines[3].direct.links[i].inbox.release(position{height: math.MaxInt64}, nil)
+	}
+	close(resume)
+	w.reach(w.apps[1].height()+2, 1, 2, 3)
+}
+
+func TestLargeBlocksAreDecided(t *testing.T) {
+	w := newNetwork(t, 4, 0)
+	for _, app := range w.apps {
+		app.blockBytes = maxDirectBytes / 2
+	}
+	w.start(w.all()...)
+	w.reach(2, w.all()...)
+}
+
+func TestMalformedMessagesHarmNobody(t *testing.T) {
+	w := newNetwork(t, 4, 0)
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = 500 * time.Millisecond
+	}
+	w.start(w.all()...)
+	w.reach(1, w.all()...)
+	victim := &w.engines[3].direct.links[0]
+	for i := range 8 {
+		await(t, "the liar to reconnect", func() bool { return victim.connected() != nil })
+		height, _ := w.engines[0].Round()
+		h := int64(height) + int64(i/4) // half are held, and met only later
+		victim.send([]p2p.Envelope{
+			{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{}},
+			{ChannelID: relayChannel, Message: &cmtcons.Vote{Vote: &cmtproto.Vote{Height: h, ValidatorIndex: -1}}},
+			{ChannelID: relayChannel, Message: &cmtcons.BlockPart{Height: h, Round: -1}},
+			{ChannelID: relayChannel, Message: &cmtcons.Proposal{Proposal: cmtproto.Proposal{Height: h}}},
+		}[i%4])
+		w.reach(int(h), 0, 1, 2)
+	}
+	w.reach(w.apps[0].height()+2, w.all()...)
+}
+
+// fakePeer delivers what it is sent by a call.
+type fakePeer struct {
+	p2p.Peer
+	receive func(p2p.Envelope)
+}
+
+func (fakePeer) IsRunning() bool               { return true }
+func (p fakePeer) TrySend(e p2p.Envelope) bool { p.receive(e); return true }
+
+// fakeMesh joins n senders, less those that are down, and records what each receives.
+func fakeMesh(t *testing.T, n int, down ...int) (mesh []*direct, received [][]message) {
+	received = make([][]message, n)
+	for self := range n {
+		cfg := testConfig("", self, make([]string, n), 0).withDefaults()
+		genesis, _ := cfg.genesis()
+		state, err := sm.MakeGenesisState(genesis)
+		if err != nil {
+			t.Fatal(err)
+		}
+		mesh = append(mesh, newDirect(&Engine{cfg: cfg, self: self, schedule: newSchedule(state, newRoster(cfg.Validators))}))
+	}
+	for from := range n {
+		for to := range n {
+			var peer p2p.Peer = fakePeer{receive: func(e p2p.Envelope) {
+				m, _ := newMessage(e)
+				received[to] = append(received[to], m)
+				if m.ChannelID == relayChannel {
+					m.ChannelID = consensus.DataChannel
+					mesh[to].relay(from, m)
+				}
+			}}
+			if to != from && !slices.Contains(down, to) {
+				mesh[from].links[to].peer.Store(&peer)
+			}
+		}
+	}
+	return mesh, received
+}
+
+func fakeBlock(parts int) (*types.Proposal, *types.PartSet) {
+	set := types.NewPartSetFromData(make([]byte, parts*int(types.BlockPartSizeBytes)), types.BlockPartSizeBytes)
+	proposal := types.NewProposal(1, 0, -1, types.BlockID{Hash: set.Hash(), PartSetHeader: set.Header()})
+	proposal.Signature = []byte{1}
+	return proposal, set
+}
+
+func TestRelaysBringEachLiveValidatorEachPartOnce(t *testing.T) {
+	const n, parts = 14, 6
+	down := []int{0, 5, 6}
+	mesh, received := fakeMesh(t, n, down...)
+	proposer := mesh[0].engine.schedule.proposer(position{height: 1})
+	mesh[proposer].sendBlock(fakeBlock(parts))
+	mesh[proposer].sendBlock(fakeBlock(parts))
+	uploads := 0
+	for v, messages := range received {
+		if v == proposer || slices.Contains(down, v) {
+			continue
+		}
+		var got []uint32
+		for i, m := range messages {
+			if part, ok := m.Message.(*cmtcons.BlockPart); ok && i > 0 {
+				got = append(got, part.Part.Index)
+				if m.ChannelID == relayChannel {
+					uploads++
+				}
+			}
+		}
+		if slices.Sort(got); !slices.Equal(got, []uint32{0, 1, 2, 3, 4, 5}) {
+			t.Errorf("validator %d got parts %v after the proposal", v, got)
+		}
+	}
+	if uploads != 4*parts {
+		t.Errorf("the proposer uploaded %d parts, want %d for each of 4 groups", uploads, parts)
+	}
+}
+
+func TestRelayServesOnlyTheProposerAndOnlyOneBlock(t *testing.T) {
+	mesh, received := fakeMesh(t, 9)
+	proposer := mesh[0].engine.schedule.proposer(position{height: 1})
+	relay := (proposer/3 + 1) % 3 * 3 // the first of another group
+	_, set := fakeBlock(1)
+	part, _ := set.GetPart(0).ToProto()
+	good, _ := newMessage(p2p.Envelope{Message: &cmtcons.BlockPart{Height: 1, Part: *part}})
+	malformed, _ := newMessage(p2p.Envelope{Message: &cmtcons.BlockPart{Height: 1}})
+
+	mesh[relay].relay(relay+2, good)
+	mesh[relay].relay(proposer, malformed)
+	if got := len(received[relay+1]); got != 0 {
+		t.Fatalf("relayed %d messages that it should not", got)
+	}
+	for range 1000 {
+		mesh[relay].relay(proposer, good)
+	}
+	if got, want := len(received[relay+1]), mesh[relay].maxParts()+1; got != want {
+		t.Errorf("relayed %d messages, want %d", got, want)
+	}
+}
+
+func TestInboxHoldsEarlyMessagesWithinItsBounds(t *testing.T) {
+	in := inbox{maxMessages: 3, maxBytes: 100}
+	var delivered []byte
+	deliver := func(e p2p.Envelope) { delivered = append(delivered, e.ChannelID) }
+	receive := func(name byte, at position, vote bool, bytes int) {
+		in.receive(message{p2p.Envelope{ChannelID: name}, at, vote, bytes}, func() position { return position{5, 0} }, deliver)
+	}
+	expect := func(want string) {
+		t.Helper()
+		if string(delivered) != want {
+			t.Errorf("delivered %q, want %q", delivered, want)
+		}
+		delivered = nil
+	}
+	receive('a', position{4, 0}, true, 1)  // decided already
+	receive('b', position{5, 1}, true, 1)  // a vote of a later round is due
+	receive('c', position{5, 1}, false, 1) // a proposal is not
+	receive('d', position{6, 0}, true, 1)
+	expect("b")
+	in.release(position{5, 1}, deliver)
+	expect("c")
+	for _, name := range []byte("efg") {
+		receive(name, position{6, 0}, false, 1)
+	}
+	in.release(position{6, 0}, deliver)
+	expect("efg")
+	receive('h', position{6, 0}, false, 60)
+	receive('i', position{6, 0}, false, 60)
+	in.release(position{6, 0}, deliver)
+	expect("i")
+}
