@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/devnet"
+	"github.com/halyard-exchange/halyard/internal/feed"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// portsEach is how many consecutive ports a validator takes.
+const portsEach = 5
+
+type initFlags struct {
+	dir, chainID                     string
+	hosts, prices, custodians, funds []string
+	port, threshold                  int
+}
+
+func initCommand() *cobra.Command {
+	var f initFlags
+	cmd := &cobra.Command{
+		Use:   "init --hosts HOST,HOST,...",
+		Short: "Make the keys, genesis and configs of a new network",
+		Long: `Make a home folder for a validator on each host, and the genesis that they share.
+
+Each validator takes five ports, from --port up: the traders' API, the admin API
+(loopback only), consensus, control and orders. A host that is listed again takes
+the next five. To change markets or rules, edit genesis.json and copy it into
+every home folder before the first start.`,
+		Example: "  halyard init --dir net --hosts a.example,b.example,c.example,d.example",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.OutOrStdout()) },
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.hosts, "hosts", nil, "the name or IP address of each validator's machine")
+	flags.StringVar(&f.dir, "dir", "halyard-net", "the folder to write")
+	flags.StringVar(&f.chainID, "chain-id", "", "the network's name, which every signature covers (default: a random one)")
+	flags.IntVar(&f.port, "port", 8080, "the first port on each host")
+	flags.StringSliceVar(&f.prices, "prices", []string{"binance", "kraken", "okx"}, "price sources: presets (binance, coinbase, kraken, okx), or URLs that serve {\"BTC\":\"65000.5\",...}")
+	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
+	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit (default: a majority)")
+	flags.StringArrayVar(&f.funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
+	return cmd
+}
+
+func (f *initFlags) run(out io.Writer) error {
+	g, err := f.genesis()
+	if err != nil {
+		return err
+	}
+	configs, apis, err := f.configs()
+	if err != nil {
+		return err
+	}
+	if err := config.Found(f.dir, g, configs); err != nil {
+		return err
+	}
+	directory, err := devnet.Directory{Endpoints: apis}.Write(f.dir)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Made network %s. Copy each folder, which holds a secret key, to its host:\n\n", g.ChainID)
+	for i, host := range f.hosts {
+		fmt.Fprintf(out, "  %s:  halyard node --home %s\n", host, config.HomeOf(f.dir, i))
+	}
+	fmt.Fprintf(out, "\nTraders need %s and the genesis.json beside it.\n", directory)
+	if len(g.Accounts) == 0 && len(g.Custodians.Keys) == 0 {
+		fmt.Fprintln(out, "Nobody can ever hold money on this network: it was made without --fund or --custodians.")
+	}
+	return nil
+}
+
+func (f *initFlags) genesis() (*genesis.Genesis, error) {
+	accounts, err := parseFunds(f.funds)
+	if err != nil {
+		return nil, err
+	}
+	g := &genesis.Genesis{
+		ChainID:    f.chainID,
+		Time:       time.Now().UTC().Truncate(time.Second),
+		Rules:      genesis.DefaultRules(),
+		Markets:    devnet.Markets(),
+		Custodians: genesis.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: f.threshold},
+		Accounts:   accounts,
+	}
+	if g.ChainID == "" {
+		g.ChainID = devnet.RandomChainID("halyard")
+	}
+	for i, text := range f.custodians {
+		if err := g.Custodians.Keys[i].UnmarshalText([]byte(text)); err != nil {
+			return nil, fmt.Errorf("%w: --custodians: %w", errUsage, err)
+		}
+	}
+	if f.threshold == 0 && len(f.custodians) > 0 {
+		g.Custodians.Threshold = len(f.custodians)/2 + 1
+	}
+	return g, nil
+}
+
+// configs returns each validator's config and the URL of its API.
+func (f *initFlags) configs() (configs []config.Config, apis []string, err error) {
+	if len(f.hosts) == 0 {
+		return nil, nil, fmt.Errorf("%w: --hosts must list a machine for each validator", errUsage)
+	}
+	var peers []config.Peer
+	listed := map[string]int{}
+	for _, host := range f.hosts {
+		if host == "" || strings.ContainsAny(host, ":/ ") && net.ParseIP(host) == nil {
+			return nil, nil, fmt.Errorf("%w: --hosts: %q is not a name or an IP address (set ports with --port)", errUsage, host)
+		}
+		first := f.port + portsEach*listed[host]
+		if listed[host]++; first < 1 || first+portsEach > 1<<16 {
+			return nil, nil, fmt.Errorf("%w: --port %d leaves no room for the validators on %s", errUsage, f.port, host)
+		}
+		at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(first+offset)) }
+		bind := ""
+		if ip := net.ParseIP(host); host == "localhost" || ip.IsLoopback() {
+			bind = host
+		}
+		c := config.Default()
+		c.Listen = config.Listen{API: at(bind, 0), Admin: at("127.0.0.1", 1), Consensus: at(bind, 2), Control: at(bind, 3), Orders: at(bind, 4)}
+		c.Prices.Sources = priceSources(f.prices)
+		configs, apis = append(configs, c), append(apis, "http://"+at(host, 0))
+		peers = append(peers, config.Peer{Consensus: at(host, 2), Control: at(host, 3), Orders: at(host, 4)})
+	}
+	for i := range configs {
+		configs[i].Peers = peers
+	}
+	return configs, apis, nil
+}
+
+func priceSources(names []string) (sources []feed.Source) {
+	for _, name := range names {
+		if strings.Contains(name, "://") {
+			sources = append(sources, feed.Source{Preset: "halyard", URL: name})
+		} else {
+			sources = append(sources, feed.Source{Preset: name})
+		}
+	}
+	return sources
+}
+
+// parseFunds reads the values of --fund.
+func parseFunds(funds []string) ([]genesis.Account, error) {
+	accounts := make([]genesis.Account, len(funds))
+	for i, fund := range funds {
+		address, usd, ok := strings.Cut(fund, "=")
+		if !ok {
+			return nil, fmt.Errorf("%w: --fund %s must be ADDRESS=USD", errUsage, fund)
+		}
+		var err error
+		if accounts[i].Address, err = unit.ParseAddress(address); err == nil {
+			accounts[i].Collateral, err = unit.ParseMicros(usd)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: --fund: %w", errUsage, err)
+		}
+	}
+	return accounts, nil
+}

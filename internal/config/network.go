@@ -1,0 +1,57 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+)
+
+// HomeOf is the home folder of a validator in a folder written by Found.
+func HomeOf(dir string, validator int) string {
+	return filepath.Join(dir, fmt.Sprint("validator-", validator))
+}
+
+// Found starts a new network of equal validators, one for each config. It makes
+// their keys, lists them in g, and writes into dir a home folder for each and,
+// last, the genesis. It writes nothing if any of that is invalid or exists.
+func Found(dir string, g *genesis.Genesis, configs []Config) error {
+	keys := make([]ed25519.PrivateKey, len(configs))
+	paths := []string{filepath.Join(dir, GenesisFile)}
+	g.Validators = nil
+	for i := range keys {
+		keys[i] = NewKey()
+		paths = append(paths, HomeOf(dir, i))
+		g.Validators = append(g.Validators, genesis.Validator{Name: filepath.Base(HomeOf(dir, i)), Key: signature.KeyOf(keys[i]), Power: 1})
+	}
+	if err := g.Validate(); err != nil {
+		return err
+	}
+	for _, c := range configs {
+		if err := c.Validate(g); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+	}
+	for _, path := range paths {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %s is in the way: use another folder, or remove it", ErrInvalid, path)
+		}
+	}
+	for i, c := range configs {
+		if err := Write(HomeOf(dir, i), c, g, keys[i]); err != nil {
+			return err
+		}
+	}
+	return WriteGenesis(filepath.Join(dir, GenesisFile), g)
+}
+
+// NewKey makes a random key.
+func NewKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // the system's source of randomness cannot fail
+	return key
+}

@@ -1,0 +1,57 @@
+package devnet
+
+import (
+	"math"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// listings are forty familiar coins, at round prices that only look the part.
+var listings = []struct {
+	name    string
+	dollars float64
+}{
+	{"BTC", 65000}, {"ETH", 3200}, {"SOL", 150}, {"BNB", 600}, {"XRP", 2.2},
+	{"DOGE", 0.15}, {"ADA", 0.6}, {"TRX", 0.25}, {"AVAX", 28}, {"LINK", 15},
+	{"DOT", 5.5}, {"LTC", 90}, {"BCH", 450}, {"XLM", 0.3}, {"SUI", 3},
+	{"UNI", 8}, {"NEAR", 4}, {"APT", 7}, {"ICP", 8}, {"ETC", 22},
+	{"AAVE", 200}, {"ATOM", 6}, {"FIL", 4}, {"ARB", 0.6}, {"OP", 1.4},
+	{"INJ", 18}, {"HBAR", 0.18}, {"ALGO", 0.22}, {"STX", 1.2}, {"IMX", 1.1},
+	{"GRT", 0.16}, {"TIA", 4.5}, {"SEI", 0.35}, {"LDO", 1.3}, {"CRV", 0.6},
+	{"SAND", 0.4}, {"MANA", 0.38}, {"XTZ", 0.8}, {"COMP", 55}, {"ZEC", 45},
+}
+
+// Markets are the markets of a new network. Each has five significant figures
+// of price, and a lot worth from 10 cents to a dollar.
+func Markets() []genesis.Market {
+	markets := make([]genesis.Market, len(listings))
+	for i, l := range listings {
+		magnitude := int(math.Floor(math.Log10(l.dollars)))
+		tick, lot := unit.Micros(math.Pow10(magnitude+2)), unit.Decimal(math.Pow10(5-magnitude))
+		markets[i] = genesis.NewMarket(l.name, tick, lot, unit.Micros(math.Round(l.dollars*unit.Million)))
+	}
+	return markets
+}
+
+// swells are the waves of the simulated index. They add up to 2% at most.
+var swells = []struct{ seconds, height float64 }{{7, 0.0001}, {31, 0.0004}, {173, 0.0015}, {1201, 0.005}, {9001, 0.013}}
+
+// index is the simulated price of each market. It is a function of the clock, so
+// a network that resumes needs no memory of it, and it begins at the genesis prices.
+func index(g *genesis.Genesis, now time.Time) []unit.Ticks {
+	elapsed := now.Sub(g.Time).Seconds()
+	prices := make([]unit.Ticks, len(g.Markets))
+	for m := range prices {
+		level := 1.0
+		for i, s := range swells {
+			// Each market has its own tempo and direction for each swell.
+			tempo := math.Tan(float64(1 + m*len(swells) + i))
+			tempo = math.Copysign(1+math.Mod(math.Abs(tempo), 1), tempo)
+			level += s.height * math.Sin(2*math.Pi*tempo*elapsed/s.seconds)
+		}
+		prices[m] = unit.Ticks(math.Round(level * float64(g.Markets[m].StartPrice())))
+	}
+	return prices
+}
