@@ -33,9 +33,6 @@ const (
 // each one serves of the whole run. A validator that fails in this is an error,
 // but spoils nothing that the others serve.
 func (n *Network) Collect(ctx context.Context) error {
-	if err := record.ClearServed(n.Dir); err != nil {
-		return err
-	}
 	behind := n.await(ctx, n.tip(ctx)+1)
 	var current []*validator
 	for _, v := range n.validators {

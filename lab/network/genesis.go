@@ -57,4 +57,6 @@ func account(seed int64, a workload.Account) genesis.Account {
 
 func decimal(share float64) unit.Decimal { return unit.Decimal(math.Round(share * unit.Million)) }
 
-func validatorName(i int) string { return fmt.Sprintf("validator-%03d", i) }
+const validatorPrefix = "validator-"
+
+func validatorName(i int) string { return fmt.Sprintf("%s%03d", validatorPrefix, i) }

@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -94,10 +95,9 @@ func Start(ctx context.Context, cfg Config) (*Network, error) {
 }
 
 func (n *Network) build() (err error) {
-	for _, dir := range []string{filepath.Join(n.Dir, homesDir), filepath.Join(n.Dir, logsDir)} {
-		if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o755)); err != nil {
-			return err
-		}
+	logs := filepath.Join(n.Dir, logsDir)
+	if err := errors.Join(record.ClearNetwork(n.Dir), RemoveHomes(n.Dir), removeOurs(logs), os.MkdirAll(logs, 0o755)); err != nil {
+		return err
 	}
 	if n.leash, err = newLeash(); err != nil {
 		return err
@@ -211,12 +211,12 @@ func (n *Network) Progress() (p Progress) {
 }
 
 // Stop ends every process and saves the network's side of the record. failure is
-// what cut the run short, or nil. Without one, each validator must stop cleanly
-// when asked.
+// what cut the run short, or nil. Without one, a validator that does not stop
+// cleanly when asked becomes the record's failure.
 func (n *Network) Stop(failure error) error {
 	n.stopWatching()
 	n.watchers.Wait()
-	errs := []error{n.each(func(v *validator) error { return v.stop(failure == nil) })}
+	unclean := n.each(func(v *validator) error { return v.stop(failure == nil) })
 	if n.leash != nil {
 		n.leash.release()
 	}
@@ -229,14 +229,14 @@ func (n *Network) Stop(failure error) error {
 	n.client.CloseIdleConnections()
 	n.ports.Release()
 
-	if failure != nil {
+	if failure = cmp.Or(failure, unclean); failure != nil {
 		n.log.Failure = failure.Error()
 	}
 	var samples []record.Sample
 	for _, v := range n.validators {
 		samples = append(samples, v.samples...)
 	}
-	return errors.Join(append(errs, record.WriteNetwork(n.Dir, &n.log, samples))...)
+	return record.WriteNetwork(n.Dir, &n.log, samples)
 }
 
 func closeRelays(fleet *link.Fleet) record.Relays {
@@ -251,7 +251,22 @@ func closeRelays(fleet *link.Fleet) record.Relays {
 }
 
 // RemoveHomes frees the disk that a stopped network's validators used. Their logs stay.
-func RemoveHomes(dir string) error { return os.RemoveAll(filepath.Join(dir, homesDir)) }
+func RemoveHomes(dir string) error { return removeOurs(filepath.Join(dir, homesDir)) }
+
+// removeOurs removes what is named for a validator in dir, and dir itself if that was
+// all. The user chose where the record goes, and may keep other logs there.
+func removeOurs(dir string) error {
+	entries, _ := os.ReadDir(dir) // it need not exist
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), validatorPrefix) {
+			if err := os.RemoveAll(filepath.Join(dir, entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	_ = os.Remove(dir)
+	return nil
+}
 
 // each calls do for all validators at once, and names those for which it fails.
 func (n *Network) each(do func(*validator) error) error {

@@ -2,6 +2,7 @@ package record
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,7 +24,8 @@ type Network struct {
 	// Faults has one entry for each of the workload's, in the same order.
 	Faults []Fault `json:"faults"`
 	Relays Relays  `json:"relays"`
-	// Failure says why the run was cut short, if it was.
+	// Failure says why the run failed, if that was plain without checking the record:
+	// a validator exited, never caught up, or would not stop.
 	Failure string `json:"failure,omitempty"`
 }
 
@@ -65,6 +67,14 @@ type Sample struct {
 	BookDigest uint64      `json:"book_digest"` // at BookHeight
 	HasBook    bool        `json:"has_book"`
 	Voting     bool        `json:"voting"`
+}
+
+// ClearNetwork makes room in dir for the validators' side of a run, dropping an earlier run's.
+func ClearNetwork(dir string) (err error) {
+	for _, name := range []string{networkFile, samplesFile, servedDir} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+	}
+	return errors.Join(err, os.MkdirAll(filepath.Join(dir, servedDir, listsDir), 0o755))
 }
 
 // WriteNetwork saves the network's side of a run.

@@ -69,12 +69,6 @@ func (i *Item) Append(b []byte) []byte { return wire.AppendBytes(wire.AppendUint
 // Read decodes i.
 func (i *Item) Read(r *wire.Reader) { i.Index, i.Bytes = wire.Uint[uint32](r), r.Bytes(anyLength) }
 
-// ClearServed makes room in dir for what validators serve, dropping an earlier run's.
-func ClearServed(dir string) error {
-	dir = filepath.Join(dir, servedDir)
-	return errors.Join(os.RemoveAll(dir), os.MkdirAll(filepath.Join(dir, listsDir), 0o755))
-}
-
 // WriteList stores a list, unless it is there already. Goroutines may call it together.
 func WriteList(dir string, items []Item) (Ref, error) {
 	encoded := wire.AppendList(nil, items)

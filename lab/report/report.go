@@ -28,6 +28,9 @@ import (
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
 
+// File is the report's name in a run's folder.
+const File = "report.json"
+
 // Report is report.json. Fields that workloads/README.md names must stay as they are.
 type Report struct {
 	Validators int     `json:"validators"`
@@ -182,5 +185,5 @@ func (r *Report) Write(dir string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, "report.json"), append(text, '\n'), 0o644)
+	return os.WriteFile(filepath.Join(dir, File), append(text, '\n'), 0o644)
 }

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/report"
+)
+
+func checkCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "check DIR",
+		Short: "Judge the record of an earlier run again, and rewrite its report.json",
+		Args:  cobra.ExactArgs(1),
+		RunE:  func(cmd *cobra.Command, args []string) error { return judge(cmd.Context(), args[0], cmd.OutOrStdout()) },
+	}
+}
+
+// judge writes and prints the report of the record in dir. It fails unless the run
+// finished and kept every promise.
+func judge(ctx context.Context, dir string, out io.Writer) error {
+	network, err := record.ReadNetwork(dir)
+	if err != nil {
+		return fmt.Errorf("%s holds no finished run: %w", dir, err)
+	}
+	var failure error
+	if network.Failure != "" {
+		failure = errors.New("the run failed: " + network.Failure)
+	}
+	r, err := report.Build(ctx, dir)
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	fmt.Fprintf(out, "\n%s\n%s\n", r.Summary(), describeRelays(network.Relays))
+	return errors.Join(failure, r.Write(dir))
+}
+
+func describeRelays(r record.Relays) string {
+	const precision = 100 * time.Microsecond
+	return fmt.Sprintf("relays: %d writes, %d MB, %.0f core-seconds; late by at most p50 %v, p99 %v, max %v",
+		r.Writes, r.Bytes/1e6, r.CPU.Seconds(),
+		r.LatenessP50.Round(precision), r.LatenessP99.Round(precision), r.LatenessMax.Round(precision))
+}

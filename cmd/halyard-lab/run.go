@@ -1,0 +1,163 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/lab/network"
+	"github.com/halyard-exchange/halyard/lab/play"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/report"
+	"github.com/halyard-exchange/halyard/lab/workload"
+)
+
+// headStart is the time between the end of the preload and time 0, in which the
+// generator gets ahead of the schedule.
+const headStart = 250 * time.Millisecond
+
+// A run is one use of the run command.
+type run struct {
+	dir, node string
+	patience  time.Duration
+	keepHomes bool
+
+	workload *workload.Workload
+	console  *console
+}
+
+func runCommand() *cobra.Command {
+	var (
+		r         run
+		overrides workload.Overrides
+		seed      int64
+	)
+	cmd := &cobra.Command{
+		Use:   "run FILE --out DIR",
+		Short: "Start validators, play a workload file, and judge the record",
+		Long: "Run starts the validators as processes on this machine, with the file's delays on every link,\n" +
+			"plays the file, checks the recorded history and stops everything that it started. It exits 0\n" +
+			"only if it finished and no promise broke. The file's format is in workloads/README.md.",
+		Example: "  halyard-lab run workloads/price-jump.toml --out /tmp/jump --validators 7 --scale 0.02",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			given := cmd.Flags().Changed
+			if given("scale") && overrides.Scale <= 0 || given("validators") && overrides.Validators <= 0 || r.patience <= 0 {
+				return errors.New("bad_flag: --validators, --scale and --patience must be above 0")
+			}
+			if given("seed") {
+				overrides.Seed = &seed
+			}
+			if r.workload, err = workload.Load(args[0], overrides); err != nil {
+				return err
+			}
+			r.console = &console{out: cmd.ErrOrStderr()}
+			if err := r.record(cmd.Context()); err != nil {
+				return err
+			}
+			if err := judge(cmd.Context(), r.dir, cmd.OutOrStdout()); err != nil || r.keepHomes {
+				return err
+			}
+			return network.RemoveHomes(r.dir)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&r.dir, "out", "", "folder for the record, the validators' logs and report.json; an earlier run there is replaced")
+	flags.IntVar(&overrides.Validators, "validators", 0, "number of validators (default: the file's)")
+	flags.Float64Var(&overrides.Scale, "scale", 0, "factor on the file's accounts, rates and resting orders (default: the file's)")
+	flags.Int64Var(&seed, "seed", 0, "seed of every draw (default: the file's)")
+	flags.StringVar(&r.node, "halyard", "", "the validator's binary (default: halyard, beside this program)")
+	flags.DurationVar(&r.patience, "patience", 3*time.Minute, "how long validators may take to start, and to catch up at the end")
+	flags.BoolVar(&r.keepHomes, "keep-homes", false, "keep the validators' home folders even if the run passes")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	return cmd
+}
+
+// record plays the workload and leaves its record in r.dir. If it returns no error the
+// record can be judged, though it may say that the run failed after the load.
+func (r *run) record(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	cfg, err := r.prepare(fail)
+	if err != nil {
+		return err
+	}
+	w := r.workload
+	clients, err := record.Create(r.dir, w, cfg.Genesis)
+	if err != nil {
+		return err
+	}
+	r.console.say("starting %d validators: scale %v, seed %d, %v of load", w.Network.Validators, w.Scale, w.Seed, w.Duration())
+	net, err := network.Start(ctx, cfg)
+	if err != nil {
+		return errors.Join(err, clients.Close())
+	}
+	stopFollowing := r.console.follow(net)
+	defer stopFollowing()
+
+	if err := errors.Join(r.play(ctx, net, clients), clients.Close()); err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+		return errors.Join(err, net.Stop(err))
+	}
+	r.console.say("waiting for every validator to catch up, then saving what each one serves")
+	err = net.Collect(ctx)
+	stopFollowing()
+	return net.Stop(cmp.Or(context.Cause(ctx), err))
+}
+
+// prepare finds all that would stop the run before it starts anything.
+func (r *run) prepare(fail func(error)) (cfg network.Config, err error) {
+	w := r.workload
+	if err := errors.Join(network.Check(w), play.Check(w)); err != nil {
+		return cfg, err
+	}
+	for _, warning := range w.Warnings() {
+		r.console.say("warning: %s", warning)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return cfg, err
+	}
+	cfg = network.Config{
+		Workload: w, Dir: r.dir, Relay: []string{self, relayName},
+		Patience: r.patience, Say: r.console.say, Fail: fail,
+	}
+	if cfg.Node, err = exec.LookPath(cmp.Or(r.node, filepath.Join(filepath.Dir(self), "halyard"))); err != nil {
+		return cfg, fmt.Errorf("%w: `make build` puts halyard beside halyard-lab, or give --halyard", err)
+	}
+	if cfg.Genesis, err = network.Genesis(w, time.Now()); err != nil {
+		return cfg, err
+	}
+	if err := os.Remove(filepath.Join(r.dir, report.File)); !errors.Is(err, fs.ErrNotExist) {
+		return cfg, err
+	}
+	return cfg, nil
+}
+
+func (r *run) play(ctx context.Context, net *network.Network, clients *record.Writer) error {
+	player := play.New(play.Config{Workload: r.workload, Genesis: net.Genesis, Endpoint: net.Endpoint, Record: clients})
+	defer player.Close()
+	r.console.player.Store(player)
+	defer r.console.player.Store(nil)
+
+	r.console.say("preloading %d orders", r.workload.Book.RestingOrders)
+	if err := player.Preload(ctx); err != nil {
+		return err
+	}
+	zero := time.Now().Add(headStart)
+	r.console.zero.Store(&zero)
+	r.console.say("the load begins")
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return net.Run(ctx, zero) })
+	group.Go(func() error { return player.Run(ctx, zero) })
+	return group.Wait()
+}
