@@ -76,9 +76,9 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 		}
 		p.dispatch(ctx, r, scheduled, 0)
 	}
-	end := zero.Add(p.Workload.Duration())
-	sleep(ctx, time.Until(end))
-	p.drain(ctx, unit.TimeOf(end))
+
+	sleep(ctx, time.Until(zero.Add(p.Workload.Duration())))
+	p.drain(ctx, now())
 	return ctx.Err()
 }
 

@@ -1,0 +1,58 @@
+package record
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+func TestTheLogGivesBackEveryEntryAndReportsATornOne(t *testing.T) {
+	want := []Entry{
+		&Sent{1, 2, 3, 4, 5, 6, true, []byte{7}, []byte{8}},
+		&Receipts{1, 2, []Receipt{{3, refusal.Overloaded}}},
+		&Commit{1, 2, 3, &block.Header{Height: 3}, []byte{4}},
+		&Commit{1, 2, 4, nil, []byte{5}},
+		&Delivery{1, 2, 3, []HeldFill{{block.Fill{Size: 4}, 5, true, false}}, []block.Statement{{First: 6}}},
+		&Gap{1, 2, 3, 4, 5, true},
+		&Failover{1, 2, 3, 4, NoBlocks, 5},
+		&Forgery{1, 2, 3, "four"},
+	}
+	run := &Run{Dir: t.TempDir()}
+	w, err := newWriter(run.Dir, manifest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, e := range want {
+		w.Add(e)
+	}
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	read := func() (got []Entry, failure error) {
+		for e, err := range run.Entries() {
+			if failure = err; err == nil {
+				got = append(got, e)
+			}
+		}
+		return got, failure
+	}
+	if got, err := read(); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %v, %v", got, err)
+	}
+
+	path := filepath.Join(run.Dir, clientsFile)
+	info, err := os.Stat(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Truncate(path, info.Size()-1); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := read(); err == nil || len(got) != len(want)-1 {
+		t.Errorf("a torn log gave %d entries and error %v", len(got), err)
+	}
+}

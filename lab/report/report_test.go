@@ -1,0 +1,223 @@
+package report
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/ideal"
+	"github.com/halyard-exchange/halyard/lab/keyring"
+	"github.com/halyard-exchange/halyard/lab/network"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// With no flow, the ideal engine has no fills and keeps its 100 orders.
+const quietWorkload = `
+network.validators = 4
+accounts.count = 2
+book = {resting_orders = 100, tiers = [{share = 1, depth_bp = [5000, 6000], life_s = 1e6, slack_s = 1}]}
+flow.rate = 0
+phase = [{duration_s = 10, measure = false}, {duration_s = 10}, {duration_s = 10}]
+event = [{kind = "price_jump", at_s = 19, percent = 1}, {kind = "flood", at_s = 0, style = "dust", rate = 0, accounts = 1}]
+fault = [{kind = "crash", at_s = 15, duration_s = 5, of_f = [0, 1]}]
+`
+
+const (
+	maker, taker, flooder = 1, 2, 4
+
+	zero = 1_000_000 * unit.Second
+)
+
+var never = Millis(math.Inf(1))
+
+// A script writes a record by hand. Its times are milliseconds from time 0.
+type script struct {
+	*testing.T
+	*record.Writer
+	dir      string
+	requests uint64
+	samples  []record.Sample
+}
+
+func at(ms int) unit.Time { return zero + unit.Time(ms)*unit.Millisecond }
+
+func address(account int) unit.Address { return signature.KeyOf(keyring.Account(1, account)).Address() }
+
+func newScript(t *testing.T) *script {
+	s := &script{T: t, dir: t.TempDir()}
+	w, err := workload.Parse([]byte(quietWorkload), workload.Overrides{})
+	s.must(err)
+	g, err := network.Genesis(w, time.Now())
+	s.must(err)
+	s.Writer, err = record.Create(s.dir, w, g)
+	s.must(err)
+	s.must(s.SetZero(zero))
+	return s
+}
+
+func (s *script) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+// send records a request of one action, sent 5 ms late, and its receipt.
+func (s *script) send(ms, account int, action envelope.Action, receipt refusal.Code) block.Party {
+	e, err := envelope.Sign("test", keyring.Account(1, account), address(account), unit.ID(at(ms)), action)
+	s.must(err)
+	sent := &record.Sent{Request: s.requests, Account: uint32(account), Source: workload.FromFlow, Scheduled: at(ms), At: at(ms + 5), Envelope: e.Raw}
+	if action.Order.TimeInForce == envelope.IOC {
+		sent.Crossing = []byte{0}
+	}
+	s.Add(sent)
+	s.Add(&record.Receipts{Items: []record.Receipt{{Request: s.requests, Refusal: receipt}}})
+	s.requests++
+	return block.Party{Account: e.Account, Order: e.Nonce}
+}
+
+func (s *script) quote(ms int) block.Party {
+	return s.send(ms, maker, envelope.Action{Kind: envelope.Place}, refusal.None)
+}
+
+func (s *script) cross(ms int) block.Party {
+	return s.send(ms, taker, envelope.Action{Kind: envelope.Place, Order: envelope.Order{TimeInForce: envelope.IOC}}, refusal.None)
+}
+
+func (s *script) cancel(ms int, order block.Party) block.Party {
+	return s.send(ms, maker, envelope.Action{Kind: envelope.Cancel, Target: order.Order}, refusal.None)
+}
+
+// fill tells the maker of a fill, and 100 ms later the taker.
+func (s *script) fill(ms int, maker, taker block.Party) {
+	fill := block.Fill{Maker: maker, Taker: taker}
+	s.Add(&record.Delivery{At: at(ms - 100), Height: unit.Height(ms), Fills: []record.HeldFill{{Fill: fill, ByMaker: true}}})
+	s.Add(&record.Delivery{At: at(ms), Height: unit.Height(ms), Fills: []record.HeldFill{{Fill: fill, ByTaker: true}}})
+}
+
+func (s *script) outcome(ms int, of block.Party, status block.Status, reason refusal.Code) {
+	s.Add(&record.Delivery{At: at(ms), Height: unit.Height(ms), Statements: []block.Statement{
+		{Account: of.Account, Outcomes: []block.Outcome{{ID: of.Order, Status: status, Reason: reason}}},
+	}})
+}
+
+// phases builds the report, and reads it back from report.json.
+func (s *script) phases() []Phase {
+	s.must(s.Close())
+	s.must(record.WriteNetwork(s.dir, &record.Network{FaultOrder: []int{3, 2, 1, 0}}, s.samples))
+	built, err := Build(s.Context(), s.dir)
+	s.must(err)
+	s.must(built.Write(s.dir))
+	text, err := os.ReadFile(filepath.Join(s.dir, "report.json"))
+	s.must(err)
+	var read Report
+	s.must(json.Unmarshal(text, &read))
+	if len(read.Phases) != 2 || !strings.Contains(read.Summary(), "10 to 20 s") {
+		s.Fatalf("the report is %s", text)
+	}
+	return read.Phases
+}
+
+func (s *script) equal(what string, got, want any) {
+	s.Helper()
+	if !reflect.DeepEqual(got, want) {
+		s.Errorf("%s: got %#v, want %#v", what, got, want)
+	}
+}
+
+func TestFillLatencyAndStaleFills(t *testing.T) {
+	s := newScript(t)
+	stale, raced := s.quote(1000), s.quote(1001)
+	s.cancel(8999, stale)
+	s.cancel(9000, raced)
+	first := s.cross(11_000)
+	s.fill(11_700, stale, first)
+	s.fill(12_500, raced, first)
+	s.fill(21_000, s.quote(17_000), s.cross(18_000)) // belongs to its taker's phase
+	s.outcome(19_000, s.cross(18_100), block.Dropped, refusal.InsufficientMargin)
+	s.outcome(19_001, s.cross(18_200), block.Dropped, refusal.NoLiquidity)
+	s.cross(19_000)
+
+	p := s.phases()[0]
+	s.equal("fill_ms", p.FillMS, Latency{P50: 3000, P99: never, Max: never, Count: 3})
+	s.equal("misses", p.Misses, Misses{Counted: 1, LackedMargin: 1, AfterPriceJump: 1})
+	s.equal("fills_per_s", p.FillsPerS, 0.3)
+	s.equal("stale_fill_share", p.StaleFillShare, 1.0/3)
+	s.equal("send_late_ms", p.SendLateMS.Max, Millis(5))
+}
+
+func TestCancelLatencyAndAcceptance(t *testing.T) {
+	s := newScript(t)
+	open, closed, lost := s.quote(1000), s.quote(1001), s.quote(1002)
+	s.cancel(11_000, open)
+	s.outcome(11_400, open, block.Cancelled, refusal.None)
+	s.outcome(12_900, s.cancel(12_000, closed), block.Refused, refusal.OrderClosed)
+	s.outcome(14_000, s.quote(13_000), block.Dropped, refusal.RateLimited)
+	s.send(14_000, maker, envelope.Action{Kind: envelope.Place}, refusal.Overloaded)
+	s.cancel(20_000, lost)
+
+	phases := s.phases()
+	p := phases[0]
+	s.equal("cancel_ms", p.CancelMS, Latency{P50: 400, P99: 900, Max: 900, Count: 2})
+	s.equal("offered, accepted and settled", []float64{p.OfferedPerS, p.AcceptedPerS, p.SettledPerS}, []float64{0.4, 0.2, 0.3})
+	s.equal("refusals", p.Refusals, map[string]int{"order_closed": 1, "rate_limited": 1, "overloaded": 1})
+	s.equal("an unanswered cancel", phases[1].CancelMS.P50, never)
+}
+
+func TestAHaltCountsInEveryPhaseThatItTouches(t *testing.T) {
+	s := newScript(t)
+	for _, ms := range []int{1000, 9500, 10_500, 11_000, 11_500, 12_000, 23_000} {
+		s.Add(&record.Commit{At: at(ms), Header: new(block.Header)})
+	}
+	s.Add(&record.Commit{At: at(24_000)})
+	phases := s.phases()
+	s.equal("the first phase", phases[0].BlockMS, Latency{P50: 500, P99: 11_000, Max: 11_000, Count: 5})
+	s.equal("the second", phases[1].BlockMS, Latency{P50: 6000, P99: 11_000, Max: 11_000, Count: 3})
+	s.equal("the second without its empty block", phases[1].TradingBlockMS.P50, Millis(7000))
+}
+
+func TestTheWorstUntouchedValidator(t *testing.T) {
+	s := newScript(t)
+	s.outcome(5, block.Party{Account: address(flooder), Order: 1}, block.Resting, refusal.None)
+	for v, resting := range []uint64{101, 109, 96, 1} {
+		for second := range 31 {
+			s.samples = append(s.samples, record.Sample{
+				At: at(1000 * second), Validator: v, BookHeight: 10, Resting: resting,
+				CPU: time.Duration(second*v) * time.Second / 10, RSS: uint64(100-v) << 20, Received: uint64(second * v * 1e6),
+			})
+		}
+	}
+	phases := s.phases()
+	s.equal("validator", phases[0].Validator, Resources{Cores: 0.2, RSSMiB: 100, ReceivedMB: 2})
+	s.equal("resting, less the dust", []int{phases[0].Resting, phases[1].Resting}, []int{108, 0})
+	s.equal("sustained", []bool{phases[0].Sustained, phases[1].Sustained}, []bool{true, false})
+}
+
+func TestSustainedNeedsAllThree(t *testing.T) {
+	for _, c := range []struct {
+		accepted, fills, resting int
+		want                     bool
+	}{
+		{990, 90, 110, true},
+		{989, 100, 100, false},
+		{1000, 89, 100, false},
+		{1000, 111, 100, false},
+		{1000, 100, 111, false},
+	} {
+		p := Phase{Resting: c.resting, RestingByValidator: map[int]int{0: c.resting}}
+		if p.judge(&tally{offered: 1000, accepted: c.accepted, fills: c.fills}, ideal.Phase{Fills: 100, Resting: 100}); p.Sustained != c.want {
+			t.Errorf("%+v: got %v", c, p.Sustained)
+		}
+	}
+}
