@@ -66,7 +66,7 @@ func (g *Gossip) Spread(from, to block.Cut) {
 	for _, b := range rare {
 		sent := 0
 		for _, i := range order {
-			lacks := i != int(b.Origin) && !g.peers[i].reaches(b.Origin, b.Tip())
+			lacks := i != int(b.Origin) && !g.advertised(i, b)
 			if sent < spreadFanout && lacks && g.canServe(unit.Validator(i)) && g.cfg.Orders.Send(i, KindRelay, b.Raw) {
 				sent++
 				g.stats.ServedBytes += uint64(len(b.Raw))
@@ -75,13 +75,19 @@ func (g *Gossip) Spread(from, to block.Cut) {
 	}
 }
 
-// common reports whether some honest validator other than this one has advertised b's place.
+// common reports whether some honest validator other than this one has advertised b.
 func (g *Gossip) common(b *lane.Batch) bool {
 	var power int64
 	for i := range g.peers {
-		if i != int(g.cfg.Self) && g.peers[i].reaches(b.Origin, b.Tip()) {
+		if i != int(g.cfg.Self) && g.advertised(i, b) {
 			power += g.cfg.Genesis.Validators[i].Power
 		}
 	}
 	return power >= g.cfg.Genesis.Validators.OneHonest()
+}
+
+// advertised reports whether a peer claims to hold b. Adverts carry no hashes,
+// so on a forked lane they prove nothing.
+func (g *Gossip) advertised(peer int, b *lane.Batch) bool {
+	return !g.store.Forked(b.Origin) && g.peers[peer].reaches(b.Origin, b.Tip())
 }

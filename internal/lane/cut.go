@@ -102,7 +102,7 @@ func (s *Store) Judge(from, to block.Cut) error {
 		if read[i] > 0 {
 			left = l.next(l.byTip[to[i]])
 		}
-		if left == nil || read[i]+left.Work() >= share || s.height < l.forkedUntil {
+		if left == nil || read[i]+left.Work() >= share || s.Forked(unit.Validator(i)) {
 			continue
 		}
 		if lead := freshest - left.arrived; lead > LevelTolerance {

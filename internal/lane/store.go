@@ -83,6 +83,9 @@ func (s *Store) Head(origin unit.Validator) (head block.Tip, room bool) {
 	return l.head, l.chainWork < s.limits.held
 }
 
+// Forked reports whether an origin has lately been seen to sign two batches for one place.
+func (s *Store) Forked(origin unit.Validator) bool { return s.height < s.lanes[origin].forkedUntil }
+
 // LooseWork is the work held that is not known to be committed.
 func (s *Store) LooseWork() (total Work) {
 	for _, l := range s.lanes {

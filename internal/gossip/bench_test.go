@@ -1,0 +1,101 @@
+package gossip
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// peakEnvelopes has the brief's mix of messages to a signature, 2.5 on average.
+func peakEnvelopes() (envelopes []*envelope.Envelope) {
+	for size, share := range map[int]int{1: 65, 2: 15, 4: 12, 10: 7, 40: 1} {
+		for range share {
+			envelopes = append(envelopes, lanetest.Orders(unit.ID(len(envelopes)), size))
+		}
+	}
+	return envelopes
+}
+
+// offer publishes rate messages a second through random validators for half a second.
+func (net *network) offer(envelopes []*envelope.Envelope, rate int) {
+	began := time.Now()
+	for sent := 0; sent < rate/2; time.Sleep(time.Millisecond) {
+		for due := min(rate/2, int(time.Since(began).Seconds()*float64(rate))); sent < due; {
+			e := envelopes[rand.IntN(len(envelopes))]
+			if err := net.nodes[rand.IntN(len(net.nodes))].Publish(e); err != nil {
+				net.tb.Fatal(err)
+			}
+			sent += len(e.Actions)
+		}
+	}
+}
+
+func atDefaults(cfg *Config) { cfg.SealInterval = 0 }
+
+// BenchmarkBlock runs validators in one process, with a block every half second.
+// The cores that it reports include the test's relays and its load.
+func BenchmarkBlock(b *testing.B) {
+	envelopes := peakEnvelopes()
+	for _, c := range []struct{ validators, rate int }{{13, 6_000}, {4, 120_000}} {
+		b.Run(fmt.Sprintf("validators=%d/rate=%d", c.validators, c.rate), func(b *testing.B) {
+			net := newNetwork(b, c.validators, atDefaults)
+			cpu := cpuTime(b)
+			for b.Loop() {
+				net.offer(envelopes, c.rate)
+				net.commit(0, net.nodes[0].Choose(net.cut(), 0))
+				for i := range net.nodes {
+					net.follow(i)
+				}
+			}
+			b.ReportMetric(float64(cpuTime(b)-cpu)/float64(b.Elapsed())/float64(c.validators), "cores/validator")
+			s := net.nodes[1].Stats()
+			b.ReportMetric(float64(s.ReceivedBytes)/float64(s.ReceivedBytes-s.DuplicateBytes), "copies")
+		})
+	}
+}
+
+// BenchmarkDelayed counts the copies that reach a validator whose orders mesh becomes 3 s slow.
+func BenchmarkDelayed(b *testing.B) {
+	envelopes, net := peakEnvelopes(), newNetwork(b, 4, atDefaults)
+	net.orders.Relays[3].Delay(3 * time.Second)
+	for b.Loop() {
+		net.offer(envelopes, 6_000)
+		net.commit(0, net.nodes[0].Choose(net.cut(), 0))
+		net.follow(0, 1, 2)
+	}
+	net.follow(3)
+	time.Sleep(4 * time.Second) // for the last answers
+	s := net.nodes[3].Stats()
+	b.ReportMetric(float64(s.ReceivedBytes)/float64(s.ReceivedBytes-s.DuplicateBytes), "copies")
+}
+
+// BenchmarkCatchUp cuts a validator off at the peak rate, and times its return.
+func BenchmarkCatchUp(b *testing.B) {
+	envelopes, net := peakEnvelopes(), newNetwork(b, 4, atDefaults)
+	net.orders.Relays[3].Blackhole(true)
+	for b.Loop() {
+		net.offer(envelopes, 120_000)
+		net.commit(0, net.nodes[0].Choose(net.cut(), 0))
+		net.follow(0, 1, 2)
+	}
+	net.orders.Relays[3].Blackhole(false)
+	began := time.Now()
+	net.follow(3)
+	b.ReportMetric(float64(b.Elapsed())/float64(time.Since(began)), "×real-time")
+	s := net.nodes[3].Stats()
+	b.ReportMetric(float64(s.ReceivedBytes)/float64(s.ReceivedBytes-s.DuplicateBytes), "copies")
+}
