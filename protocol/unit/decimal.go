@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"math/bits"
 	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -65,9 +66,28 @@ func ParseSteps(s string, step int64) (int64, error) {
 
 // FormatSteps writes n steps of so many millionths, with no trailing zeros.
 func FormatSteps(n, step int64) string {
+	if millionths, ok := Mul(n, step); ok {
+		return formatMillionths(millionths)
+	}
 	millionths := new(big.Int).Mul(big.NewInt(n), big.NewInt(step))
 	text := new(big.Rat).SetFrac(millionths, big.NewInt(Million)).FloatString(6)
 	return strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
+}
+
+// formatMillionths spares the API big numbers, as it writes many prices a second.
+func formatMillionths(n int64) string {
+	text := make([]byte, 0, 24)
+	if n < 0 {
+		text = append(text, '-')
+	}
+	text = strconv.AppendUint(text, magnitude(n)/Million, 10)
+	if rest := magnitude(n) % Million; rest != 0 {
+		text = append(text, '.')
+		for place := uint64(Million / 10); rest != 0; rest, place = rest%place, place/10 {
+			text = append(text, '0'+byte(rest/place))
+		}
+	}
+	return string(text)
 }
 
 // Add is a+b. It reports false on overflow.
