@@ -2040,10 +2040,15 @@ func (*GetMarketsRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetMarketsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Markets       []*Market              `protobuf:"bytes,2,rep,name=markets,proto3" json:"markets,omitempty"`
-	InsuranceFund string                 `protobuf:"bytes,3,opt,name=insurance_fund,json=insuranceFund,proto3" json:"insurance_fund,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Height  uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Markets []*Market              `protobuf:"bytes,2,rep,name=markets,proto3" json:"markets,omitempty"`
+	// Negative while it is in debt.
+	InsuranceFund string `protobuf:"bytes,3,opt,name=insurance_fund,json=insuranceFund,proto3" json:"insurance_fund,omitempty"`
+	// The fees that did not go to the fund.
+	Treasury string `protobuf:"bytes,4,opt,name=treasury,proto3" json:"treasury,omitempty"`
+	// Deposits less withdrawals: all accounts' equity and the two above.
+	Custody       string `protobuf:"bytes,5,opt,name=custody,proto3" json:"custody,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2099,6 +2104,20 @@ func (x *GetMarketsResponse) GetInsuranceFund() string {
 	return ""
 }
 
+func (x *GetMarketsResponse) GetTreasury() string {
+	if x != nil {
+		return x.Treasury
+	}
+	return ""
+}
+
+func (x *GetMarketsResponse) GetCustody() string {
+	if x != nil {
+		return x.Custody
+	}
+	return ""
+}
+
 type Market struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What an order calls it.
@@ -2120,11 +2139,14 @@ type Market struct {
 	MakerFee          string `protobuf:"bytes,11,opt,name=maker_fee,json=makerFee,proto3" json:"maker_fee,omitempty"`
 	TakerFee          string `protobuf:"bytes,12,opt,name=taker_fee,json=takerFee,proto3" json:"taker_fee,omitempty"`
 	MaxLeverage       uint32 `protobuf:"varint,13,opt,name=max_leverage,json=maxLeverage,proto3" json:"max_leverage,omitempty"`
-	// The share of notional that longs paid shorts at the last funding.
+	// The share of notional that longs will next pay shorts, if the premium stays.
 	FundingRate     string `protobuf:"bytes,14,opt,name=funding_rate,json=fundingRate,proto3" json:"funding_rate,omitempty"`
 	NextFundingTime int64  `protobuf:"varint,15,opt,name=next_funding_time,json=nextFundingTime,proto3" json:"next_funding_time,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The book's premium over the index: so far in this interval, and in the last.
+	Premium       string `protobuf:"bytes,16,opt,name=premium,proto3" json:"premium,omitempty"`
+	LastPremium   string `protobuf:"bytes,17,opt,name=last_premium,json=lastPremium,proto3" json:"last_premium,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Market) Reset() {
@@ -2260,6 +2282,20 @@ func (x *Market) GetNextFundingTime() int64 {
 		return x.NextFundingTime
 	}
 	return 0
+}
+
+func (x *Market) GetPremium() string {
+	if x != nil {
+		return x.Premium
+	}
+	return ""
+}
+
+func (x *Market) GetLastPremium() string {
+	if x != nil {
+		return x.LastPremium
+	}
+	return ""
 }
 
 type GetDepthRequest struct {
@@ -2479,16 +2515,21 @@ type GetAccountResponse struct {
 	Account string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	// Whose key controls it: itself, or for a subaccount its parent.
 	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	// Cash in the cross account, and that with its positions at index prices.
-	Collateral        string `protobuf:"bytes,4,opt,name=collateral,proto3" json:"collateral,omitempty"`
-	Equity            string `protobuf:"bytes,5,opt,name=equity,proto3" json:"equity,omitempty"`
+	// The cross pool's cash, without open profit or unsettled funding.
+	Collateral string `protobuf:"bytes,4,opt,name=collateral,proto3" json:"collateral,omitempty"`
+	// The whole account at index prices, isolated positions included.
+	Equity string `protobuf:"bytes,5,opt,name=equity,proto3" json:"equity,omitempty"`
+	// These describe the cross pool.
+	CrossEquity       string `protobuf:"bytes,14,opt,name=cross_equity,json=crossEquity,proto3" json:"cross_equity,omitempty"`
 	InitialMargin     string `protobuf:"bytes,6,opt,name=initial_margin,json=initialMargin,proto3" json:"initial_margin,omitempty"`
 	MaintenanceMargin string `protobuf:"bytes,7,opt,name=maintenance_margin,json=maintenanceMargin,proto3" json:"maintenance_margin,omitempty"`
-	// Equity less initial margin.
-	Free         string      `protobuf:"bytes,8,opt,name=free,proto3" json:"free,omitempty"`
-	Withdrawable string      `protobuf:"bytes,9,opt,name=withdrawable,proto3" json:"withdrawable,omitempty"`
-	Positions    []*Position `protobuf:"bytes,10,rep,name=positions,proto3" json:"positions,omitempty"`
-	Keys         []*Key      `protobuf:"bytes,11,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Cross equity less initial margin; may be negative.
+	Free         string `protobuf:"bytes,8,opt,name=free,proto3" json:"free,omitempty"`
+	Withdrawable string `protobuf:"bytes,9,opt,name=withdrawable,proto3" json:"withdrawable,omitempty"`
+	// Prices are stale, so no money can leave for now.
+	WithdrawalsSuspended bool        `protobuf:"varint,15,opt,name=withdrawals_suspended,json=withdrawalsSuspended,proto3" json:"withdrawals_suspended,omitempty"`
+	Positions            []*Position `protobuf:"bytes,10,rep,name=positions,proto3" json:"positions,omitempty"`
+	Keys                 []*Key      `protobuf:"bytes,11,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The limits that its equity earns.
 	MaxOpenOrders       uint32 `protobuf:"varint,12,opt,name=max_open_orders,json=maxOpenOrders,proto3" json:"max_open_orders,omitempty"`
 	MaxActionsPerSecond uint32 `protobuf:"varint,13,opt,name=max_actions_per_second,json=maxActionsPerSecond,proto3" json:"max_actions_per_second,omitempty"`
@@ -2561,6 +2602,13 @@ func (x *GetAccountResponse) GetEquity() string {
 	return ""
 }
 
+func (x *GetAccountResponse) GetCrossEquity() string {
+	if x != nil {
+		return x.CrossEquity
+	}
+	return ""
+}
+
 func (x *GetAccountResponse) GetInitialMargin() string {
 	if x != nil {
 		return x.InitialMargin
@@ -2587,6 +2635,13 @@ func (x *GetAccountResponse) GetWithdrawable() string {
 		return x.Withdrawable
 	}
 	return ""
+}
+
+func (x *GetAccountResponse) GetWithdrawalsSuspended() bool {
+	if x != nil {
+		return x.WithdrawalsSuspended
+	}
+	return false
 }
 
 func (x *GetAccountResponse) GetPositions() []*Position {
@@ -2634,6 +2689,9 @@ type Position struct {
 	Margin string `protobuf:"bytes,9,opt,name=margin,proto3" json:"margin,omitempty"`
 	// Funding accrued and not yet settled; negative if owed.
 	Funding       string `protobuf:"bytes,10,opt,name=funding,proto3" json:"funding,omitempty"`
+	InitialMargin string `protobuf:"bytes,11,opt,name=initial_margin,json=initialMargin,proto3" json:"initial_margin,omitempty"`
+	// What was paid for it, exactly; entry_price is rounded down to a tick.
+	Cost          string `protobuf:"bytes,12,opt,name=cost,proto3" json:"cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2734,6 +2792,20 @@ func (x *Position) GetMargin() string {
 func (x *Position) GetFunding() string {
 	if x != nil {
 		return x.Funding
+	}
+	return ""
+}
+
+func (x *Position) GetInitialMargin() string {
+	if x != nil {
+		return x.InitialMargin
+	}
+	return ""
+}
+
+func (x *Position) GetCost() string {
+	if x != nil {
+		return x.Cost
 	}
 	return ""
 }
@@ -3611,11 +3683,13 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x0f \x01(\x04R\rreceivedBytes\x12\x19\n" +
 	"\bid_floor\x18\x10 \x01(\x04R\aidFloor\x122\n" +
 	"\x15keep_outcomes_seconds\x18\x11 \x01(\x04R\x13keepOutcomesSeconds\"\x13\n" +
-	"\x11GetMarketsRequest\"\x81\x01\n" +
+	"\x11GetMarketsRequest\"\xb7\x01\n" +
 	"\x12GetMarketsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\amarkets\x18\x02 \x03(\v2\x12.halyard.v1.MarketR\amarkets\x12%\n" +
-	"\x0einsurance_fund\x18\x03 \x01(\tR\rinsuranceFund\"\xca\x03\n" +
+	"\x0einsurance_fund\x18\x03 \x01(\tR\rinsuranceFund\x12\x1a\n" +
+	"\btreasury\x18\x04 \x01(\tR\btreasury\x12\x18\n" +
+	"\acustody\x18\x05 \x01(\tR\acustody\"\x87\x04\n" +
 	"\x06Market\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3633,7 +3707,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\ttaker_fee\x18\f \x01(\tR\btakerFee\x12!\n" +
 	"\fmax_leverage\x18\r \x01(\rR\vmaxLeverage\x12!\n" +
 	"\ffunding_rate\x18\x0e \x01(\tR\vfundingRate\x12*\n" +
-	"\x11next_funding_time\x18\x0f \x01(\x03R\x0fnextFundingTime\"A\n" +
+	"\x11next_funding_time\x18\x0f \x01(\x03R\x0fnextFundingTime\x12\x18\n" +
+	"\apremium\x18\x10 \x01(\tR\apremium\x12!\n" +
+	"\flast_premium\x18\x11 \x01(\tR\vlastPremium\"A\n" +
 	"\x0fGetDepthRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x16\n" +
 	"\x06levels\x18\x02 \x01(\rR\x06levels\"x\n" +
@@ -3645,7 +3721,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05price\x18\x01 \x01(\tR\x05price\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\tR\x04size\"-\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xd8\x03\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xb0\x04\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +
@@ -3653,16 +3729,18 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\n" +
 	"collateral\x18\x04 \x01(\tR\n" +
 	"collateral\x12\x16\n" +
-	"\x06equity\x18\x05 \x01(\tR\x06equity\x12%\n" +
+	"\x06equity\x18\x05 \x01(\tR\x06equity\x12!\n" +
+	"\fcross_equity\x18\x0e \x01(\tR\vcrossEquity\x12%\n" +
 	"\x0einitial_margin\x18\x06 \x01(\tR\rinitialMargin\x12-\n" +
 	"\x12maintenance_margin\x18\a \x01(\tR\x11maintenanceMargin\x12\x12\n" +
 	"\x04free\x18\b \x01(\tR\x04free\x12\"\n" +
-	"\fwithdrawable\x18\t \x01(\tR\fwithdrawable\x122\n" +
+	"\fwithdrawable\x18\t \x01(\tR\fwithdrawable\x123\n" +
+	"\x15withdrawals_suspended\x18\x0f \x01(\bR\x14withdrawalsSuspended\x122\n" +
 	"\tpositions\x18\n" +
 	" \x03(\v2\x14.halyard.v1.PositionR\tpositions\x12#\n" +
 	"\x04keys\x18\v \x03(\v2\x0f.halyard.v1.KeyR\x04keys\x12&\n" +
 	"\x0fmax_open_orders\x18\f \x01(\rR\rmaxOpenOrders\x123\n" +
-	"\x16max_actions_per_second\x18\r \x01(\rR\x13maxActionsPerSecond\"\xb6\x02\n" +
+	"\x16max_actions_per_second\x18\r \x01(\rR\x13maxActionsPerSecond\"\xf1\x02\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\tR\x04size\x12\x1f\n" +
@@ -3676,7 +3754,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\bisolated\x18\b \x01(\bR\bisolated\x12\x16\n" +
 	"\x06margin\x18\t \x01(\tR\x06margin\x12\x18\n" +
 	"\afunding\x18\n" +
-	" \x01(\tR\afunding\"5\n" +
+	" \x01(\tR\afunding\x12%\n" +
+	"\x0einitial_margin\x18\v \x01(\tR\rinitialMargin\x12\x12\n" +
+	"\x04cost\x18\f \x01(\tR\x04cost\"5\n" +
 	"\x03Key\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"y\n" +
