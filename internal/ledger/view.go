@@ -77,6 +77,16 @@ func (s *State) View(address unit.Address) (AccountView, bool) {
 	return v, true
 }
 
+// Limits is what an account's equity earns it. It costs far less than View.
+func (s *State) Limits(address unit.Address) (openOrders, messagesPerSecond int, ok bool) {
+	a, ok := s.Account(address)
+	if !ok {
+		return 0, 0, false
+	}
+	equity := s.standing(a).equity().Micros()
+	return maxOpenOrders(equity, &s.genesis.Rules), messageRate(equity, &s.genesis.Rules), true
+}
+
 // Addresses yields every account's, in order.
 func (s *State) Addresses() iter.Seq[unit.Address] {
 	return func(yield func(unit.Address) bool) {
