@@ -1,0 +1,141 @@
+// Package archive is what a validator keeps on disk beside the consensus
+// engine's own files: the ledger, and what each block did, with its proofs.
+//
+// The ledger and the blocks' fills are saved together and never dropped.
+// Outcomes and depth changes are fifty times the volume, arrive later, and are
+// kept for a limited time. They have a store of their own, so that they cannot
+// delay the write on which consensus waits.
+//
+// Readers pull: they ask for a height, and wait if it has not come. So the
+// archive holds nothing for any reader, and a slow one delays nobody.
+//
+// All methods are safe for concurrent use. PublishBlock and Save must be called
+// in order of height. What is published is shared, and must not be changed.
+package archive
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// DefaultKeepOutcomes is about 7 GB at 120,000 actions a second.
+const DefaultKeepOutcomes = time.Hour
+
+// Bounds on what is held in memory, in blocks.
+const (
+	recentBlocks   = 64
+	recentBooks    = 8
+	rereadRecords  = 4  // of each kind, read back from disk
+	unwrittenBooks = 32 // beyond this PublishBook waits for the disk
+)
+
+var (
+	// ErrNotYet says that a height is still to come.
+	ErrNotYet = errors.New("archive: not there yet")
+	// ErrClosed is returned by every call after Close.
+	ErrClosed = errors.New("archive: closed")
+)
+
+// NotKeptError says that a past height is not here and will not be.
+type NotKeptError struct {
+	Height   unit.Height
+	KeptFrom unit.Height // the next height worth asking for
+}
+
+func (e *NotKeptError) Error() string {
+	return fmt.Sprintf("this validator does not have height %d; ask another, or skip to height %d", e.Height, e.KeptFrom)
+}
+
+// Options tune an Archive. The zero value is usable.
+type Options struct {
+	KeepOutcomes time.Duration // and depth changes; 0 means DefaultKeepOutcomes
+	Logger       *slog.Logger
+	FS           vfs.FS // nil means the real disk
+}
+
+// Archive is one validator's records.
+type Archive struct {
+	keepOutcomes time.Duration
+	logger       *slog.Logger
+
+	ledgerStore, bookStore *store
+	blocks                 *shelf[*Record]
+	books                  *shelf[*Book]
+
+	mu      sync.Mutex
+	unsaved []*Record // published since the last Save
+	failure error     // of the books' writer
+
+	unwritten chan *Book
+	closing   chan struct{}
+	writer    sync.WaitGroup
+	close     func() error
+}
+
+// Open opens or creates the archive in dir.
+func Open(dir string, options Options) (*Archive, error) {
+	a := &Archive{
+		keepOutcomes: cmp.Or(options.KeepOutcomes, DefaultKeepOutcomes),
+		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		unwritten:    make(chan *Book, unwrittenBooks),
+		closing:      make(chan struct{}),
+	}
+	var err error
+	if a.ledgerStore, err = openStore(filepath.Join(dir, "ledger"), options.FS, a.logger); err != nil {
+		return nil, err
+	}
+	if a.bookStore, err = openStore(filepath.Join(dir, "outcomes"), options.FS, a.logger); err != nil {
+		return nil, errors.Join(err, a.ledgerStore.close())
+	}
+	a.close = sync.OnceValue(func() error {
+		close(a.closing)
+		a.writer.Wait()
+		return errors.Join(a.failure, a.ledgerStore.close(), a.bookStore.close())
+	})
+
+	lastBlock, blockErr := a.ledgerStore.lastHeight(blockSpace)
+	lastBook, bookErr := a.bookStore.lastHeight(bookSpace)
+	if err := errors.Join(blockErr, bookErr); err != nil {
+		return nil, errors.Join(err, a.close())
+	}
+	a.blocks = newShelf(lastBlock, recentBlocks, a.readBlock)
+	a.books = newShelf(lastBook, recentBooks, a.readBook)
+	a.writer.Go(a.writeBooks)
+	return a, nil
+}
+
+// Close writes out the outcomes published so far, and releases all who wait.
+func (a *Archive) Close() error { return a.close() }
+
+// KeepOutcomes is how long outcomes and depth changes are kept.
+func (a *Archive) KeepOutcomes() time.Duration { return a.keepOutcomes }
+
+// A key's first byte says what it holds.
+const (
+	// In the ledger's store.
+	metaSpace         = 'm' // the genesis hash and the ledger's root
+	stateSpace        = 's' // + the ledger's own key
+	blockSpace        = 'b' // + height
+	withdrawalSpace   = 'w' // + number: a height
+	withdrawalIDSpace = 'i' // + account + ID: a number
+
+	// In the books' store.
+	bookSpace = 'o' // + height + part
+)
+
+// numbered makes a key that sorts by n.
+func numbered[N ~uint64](space byte, n N) []byte {
+	return binary.BigEndian.AppendUint64([]byte{space}, uint64(n))
+}
+
+func heightOf(key []byte) unit.Height { return unit.Height(binary.BigEndian.Uint64(key[1:])) }

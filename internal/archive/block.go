@@ -1,0 +1,143 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Block is a committed block, as the node hands it over.
+type Block struct {
+	Height   unit.Height
+	Proposer unit.Validator
+	Time     unit.Time // CometBFT's; used only if the block is empty
+	Commit   []byte    // the SignedHeader, in protobuf
+	Txs      [][]byte
+	Result   *ledger.Result // nil if the block is empty
+}
+
+// Record is what is kept of a block: what it did, and the proof. It is immutable.
+type Record struct {
+	Height   unit.Height
+	Proposer unit.Validator
+	Time     unit.Time // the cut's, or CometBFT's if the block is empty
+	Commit   []byte
+
+	// These are zero if the block is empty.
+	RawHeader       []byte
+	Header          block.Header
+	CertificateHash unit.Hash
+	Fills           []block.Fill
+	Withdrawals     []block.Withdrawal
+
+	fillTree, withdrawalTree lazy[merkle.Tree]
+	fillsByAccount           lazy[map[unit.Address][]uint32]
+}
+
+// PublishBlock shows a block to readers at once. Only Save makes it durable,
+// but it is final already: after a crash the engine replays it.
+func (a *Archive) PublishBlock(b Block) {
+	record := &Record{Height: b.Height, Proposer: b.Proposer, Time: b.Time, Commit: b.Commit}
+	if b.Result != nil {
+		// The header is encoded afresh, since a slice of Txs would pin the whole block.
+		record.Header, record.RawHeader = b.Result.Header, b.Result.Header.Append(nil)
+		record.Time, record.CertificateHash = record.Header.Time, unit.Sum(b.Txs[block.TxCount-1])
+		record.Fills, record.Withdrawals = b.Result.Fills, b.Result.Withdrawals
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.unsaved = append(a.unsaved, record)
+	a.blocks.put(b.Height, record)
+}
+
+// Height is that of the newest block published.
+func (a *Archive) Height() unit.Height {
+	head, _ := a.blocks.top()
+	return head
+}
+
+// Block returns the record of a height, ErrNotYet or a *NotKeptError.
+func (a *Archive) Block(h unit.Height) (*Record, error) { return a.blocks.get(h) }
+
+// AwaitBlock waits until Block would no longer say ErrNotYet.
+func (a *Archive) AwaitBlock(ctx context.Context, h unit.Height) error {
+	return a.blocks.await(ctx, h, a.closing)
+}
+
+func (a *Archive) readBlock(h unit.Height) (*Record, error) {
+	value, err := a.ledgerStore.get(numbered(blockSpace, h))
+	if err != nil {
+		return nil, err
+	} else if value == nil {
+		return nil, a.blocks.notKept(h, a.ledgerStore, blockSpace)
+	}
+	record, r := &Record{Height: h}, wire.NewReader(value)
+	record.Proposer, record.Time, record.Commit = wire.Uint[unit.Validator](r), wire.Int[unit.Time](r), r.Bytes(math.MaxInt32)
+	if r.Bool() {
+		record.Header.Read(r)
+		record.RawHeader = record.Header.Append(nil)
+		r.Fill(record.CertificateHash[:])
+		record.Fills = wire.List[block.Fill](r, block.MaxMatches)
+		record.Withdrawals = wire.List[block.Withdrawal](r, block.MaxActions)
+	}
+	if err := r.Close(); err != nil {
+		return nil, fmt.Errorf("archive: block %d on disk: %w", h, err)
+	}
+	return record, nil
+}
+
+func (r *Record) put(b *batch) {
+	value := wire.AppendBytes(wire.AppendInt(wire.AppendUint(nil, r.Proposer), r.Time), r.Commit)
+	if value = wire.AppendBool(value, !r.Empty()); !r.Empty() {
+		value = append(append(value, r.RawHeader...), r.CertificateHash[:]...)
+		value = wire.AppendList(wire.AppendList(value, r.Fills), r.Withdrawals)
+	}
+	b.put(numbered(blockSpace, r.Height), value)
+	r.indexWithdrawals(b)
+}
+
+// Empty reports whether the block only raised the height.
+func (r *Record) Empty() bool { return r.RawHeader == nil }
+
+// FillTree proves Fills.
+func (r *Record) FillTree() merkle.Tree {
+	return r.fillTree.get(func() merkle.Tree { return merkle.Of(r.Fills) })
+}
+
+// WithdrawalTree proves Withdrawals.
+func (r *Record) WithdrawalTree() merkle.Tree {
+	return r.withdrawalTree.get(func() merkle.Tree { return merkle.Of(r.Withdrawals) })
+}
+
+// FillsOf lists the sequences of an account's fills, in order.
+func (r *Record) FillsOf(account unit.Address) []uint32 {
+	return r.fillsByAccount.get(func() map[unit.Address][]uint32 {
+		index := map[unit.Address][]uint32{}
+		for i := range r.Fills {
+			maker, taker := r.Fills[i].Maker.Account, r.Fills[i].Taker.Account
+			if index[maker] = append(index[maker], uint32(i)); taker != maker {
+				index[taker] = append(index[taker], uint32(i))
+			}
+		}
+		return index
+	})[account]
+}
+
+// lazy is a value that its first reader builds for all. A validator that
+// nobody asks builds none.
+type lazy[T any] struct {
+	once  sync.Once
+	value T
+}
+
+func (l *lazy[T]) get(build func() T) T {
+	l.once.Do(func() { l.value = build() })
+	return l.value
+}

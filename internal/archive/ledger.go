@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// ErrOtherGenesis says that the disk belongs to another network.
+var ErrOtherGenesis = errors.New("wrong_genesis")
+
+var (
+	genesisKey = []byte{metaSpace, 'g'}
+	rootKey    = []byte{metaSpace, 'r'}
+)
+
+// LoadLedger returns the ledger as last saved, and its height. On an empty disk
+// it saves and returns the ledger at genesis. Call it before any PublishBlock.
+func (a *Archive) LoadLedger(g *genesis.Genesis) (*ledger.State, unit.Height, error) {
+	hash := g.Hash()
+	saved, err := a.ledgerStore.get(genesisKey)
+	switch {
+	case err != nil:
+		return nil, 0, fmt.Errorf("archive: load the ledger: %w", err)
+	case saved == nil:
+		state := ledger.New(g)
+		return state, 0, a.Save(nil, state)
+	case !bytes.Equal(saved, hash[:]):
+		return nil, 0, fmt.Errorf("%w: the data on disk is of genesis %x, not %v; restore that genesis, or start from an empty data folder", ErrOtherGenesis, saved, hash)
+	}
+	state, err := a.readLedger(g)
+	if err != nil {
+		return nil, 0, fmt.Errorf("archive: load the ledger: %w", err)
+	}
+	return state, a.Height(), nil
+}
+
+func (a *Archive) readLedger(g *genesis.Genesis) (state *ledger.State, err error) {
+	scanErr := a.ledgerStore.scan(stateSpace, func(it *pebble.Iterator) {
+		state, err = ledger.Load(g, func(yield func(key, value []byte) bool) {
+			for it.First(); it.Valid() && yield(bytes.Clone(it.Key()[1:]), bytes.Clone(it.Value())); {
+				it.Next()
+			}
+		})
+	})
+	saved, getErr := a.ledgerStore.get(rootKey)
+	if err := errors.Join(scanErr, getErr, err); err != nil {
+		return nil, err
+	}
+	if root := state.Root(); !bytes.Equal(root[:], saved) {
+		return nil, fmt.Errorf("its records give root %v, but it was saved with root %x", root, saved)
+	}
+	return state, nil
+}
+
+// Save makes next, and the blocks published since the last Save, durable in
+// one step. prev is the ledger last saved or loaded, or nil to write all anew.
+// It also reports any failure to write outcomes. After an error the node must stop.
+func (a *Archive) Save(prev, next *ledger.State) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.failure != nil {
+		return a.failure
+	}
+	err := a.ledgerStore.write(func(b *batch) {
+		if prev != next {
+			putLedger(b, prev, next)
+		}
+		for _, record := range a.unsaved {
+			record.put(b)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("archive: save the ledger: %w", err)
+	}
+	if n := len(a.unsaved); n > 0 {
+		a.blocks.stored(a.unsaved[n-1].Height)
+	}
+	a.unsaved = nil
+	return nil
+}
+
+func putLedger(b *batch, prev, next *ledger.State) {
+	if prev == nil {
+		hash := next.Genesis().Hash()
+		b.put(genesisKey, hash[:])
+		b.deleteRange([]byte{stateSpace}, []byte{stateSpace + 1})
+	}
+	spaced := []byte{stateSpace}
+	next.Changes(prev, func(key, value []byte) {
+		spaced = append(spaced[:1], key...)
+		b.put(spaced, value)
+	})
+	root := next.Root()
+	b.put(rootKey, root[:])
+}

@@ -1,0 +1,142 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// memTableBytes holds several peak blocks. Pebble starts smaller and grows to it.
+const memTableBytes = 16 << 20
+
+// store is a Pebble database that answers ErrClosed once closed, where Pebble
+// would panic. A client's request may well outlive the node.
+type store struct {
+	mu sync.RWMutex
+	db *pebble.DB // nil once closed
+}
+
+func openStore(dir string, fs vfs.FS, logger *slog.Logger) (*store, error) {
+	db, err := pebble.Open(dir, &pebble.Options{
+		FS:                 fs,
+		Logger:             pebbleLogger{logger},
+		MemTableSize:       memTableBytes,
+		FormatMajorVersion: pebble.FormatVirtualSSTables,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("archive: open %s: %w", dir, err)
+	}
+	return &store{db: db}, nil
+}
+
+func (s *store) close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	db := s.db
+	s.db = nil
+	return db.Close()
+}
+
+func (s *store) use(f func(*pebble.DB) error) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.db == nil {
+		return ErrClosed
+	}
+	return f(s.db)
+}
+
+// get returns nil if the key is absent.
+func (s *store) get(key []byte) (value []byte, err error) {
+	err = s.use(func(db *pebble.DB) error {
+		borrowed, closer, err := db.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		value = bytes.Clone(borrowed)
+		return closer.Close()
+	})
+	return value, err
+}
+
+// write applies all that fill asks for, atomically and durably.
+func (s *store) write(fill func(*batch)) error {
+	return s.use(func(db *pebble.DB) error {
+		b := &batch{Batch: db.NewBatch()}
+		if fill(b); b.err == nil {
+			b.err = b.Commit(pebble.Sync)
+		}
+		return errors.Join(b.err, b.Close())
+	})
+}
+
+// scan lends f an iterator over one key space.
+func (s *store) scan(space byte, f func(*pebble.Iterator)) error {
+	return s.use(func(db *pebble.DB) error {
+		it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{space}, UpperBound: []byte{space + 1}})
+		if err != nil {
+			return err
+		}
+		f(it)
+		return it.Close()
+	})
+}
+
+// lastHeight is the greatest height in a key space, or 0.
+func (s *store) lastHeight(space byte) (last unit.Height, err error) {
+	err = s.scan(space, func(it *pebble.Iterator) {
+		if it.Last() {
+			last = heightOf(it.Key())
+		}
+	})
+	return last, err
+}
+
+// nextHeight is the least height above h in a key space, or 0.
+func (s *store) nextHeight(space byte, h unit.Height) (next unit.Height, err error) {
+	err = s.scan(space, func(it *pebble.Iterator) {
+		if it.SeekGE(numbered(space, h+1)) {
+			next = heightOf(it.Key())
+		}
+	})
+	return next, err
+}
+
+// batch remembers its errors, so that it can be filled without checks.
+type batch struct {
+	*pebble.Batch
+	err error
+}
+
+// put sets a key, or deletes it if value is nil.
+func (b *batch) put(key, value []byte) {
+	if value == nil {
+		b.err = errors.Join(b.err, b.Delete(key, nil))
+	} else {
+		b.err = errors.Join(b.err, b.Set(key, value, nil))
+	}
+}
+
+func (b *batch) deleteRange(from, to []byte) {
+	b.err = errors.Join(b.err, b.DeleteRange(from, to, nil))
+}
+
+type pebbleLogger struct{ *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
+
+// Fatalf must not return: Pebble calls it when the disk has failed a commit.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	panic("archive: " + fmt.Sprintf(format, args...))
+}
