@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/internal/devnet"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+)
+
+func devnetCommand() *cobra.Command {
+	var o devnet.Options
+	var noBots bool
+	var funds []string
+	cmd := &cobra.Command{
+		Use:   "devnet",
+		Short: "Run a whole network on this machine",
+		Long: `Run validator processes on loopback, with a simulated price feed, a faucet and a few
+trading bots, until Ctrl-C. A folder that holds a devnet already is resumed; remove
+it to start afresh.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cmd.Flags().Changed("validators") && o.Validators == 0 {
+				return fmt.Errorf("%w: --validators must be from 1 to %d", errUsage, devnet.MaxValidators)
+			}
+			if o.Funds, err = parseFunds(funds); err != nil {
+				return err
+			}
+			if o.Binary, err = os.Executable(); err != nil {
+				return err
+			}
+			elsewhere := o.Dir != ""
+			if o.Dir, err = devnetFolder(o.Dir); err != nil {
+				return err
+			}
+			o.Bots, o.Out = !noBots, cmd.OutOrStdout()
+			o.Ready = func(g *genesis.Genesis, d devnet.Directory) { welcome(o.Out, o, g, d, elsewhere) }
+			return devnet.Run(cmd.Context(), o)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&o.Validators, "validators", 0, fmt.Sprintf("how many, from 1 to %d (default %d, or as many as the folder holds)", devnet.MaxValidators, devnet.DefaultValidators))
+	flags.StringVar(&o.Dir, "dir", "", "the devnet's folder (default $HALYARD_HOME/devnet, or ~/.halyard/devnet)")
+	flags.IntVar(&o.APIPort, "api-port", 8080, "validator i serves its API on this port plus i")
+	flags.BoolVar(&noBots, "no-bots", false, "leave the books empty")
+	flags.StringArrayVar(&funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
+	return cmd
+}
+
+// devnetFolder is dir, or by default the place where trader commands look.
+func devnetFolder(dir string) (string, error) {
+	if dir != "" {
+		return filepath.Abs(dir)
+	}
+	home := os.Getenv("HALYARD_HOME")
+	if home == "" {
+		user, err := os.UserHomeDir()
+		if err != nil {
+			return "", err
+		}
+		home = filepath.Join(user, ".halyard")
+	}
+	return filepath.Abs(filepath.Join(home, "devnet"))
+}
+
+func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d devnet.Directory, elsewhere bool) {
+	last := len(d.Endpoints) - 1
+	fmt.Fprintf(out, "\nThe devnet is ready. Validators: %d. Markets: %d.\n\n", len(g.Validators), len(g.Markets))
+	fmt.Fprintf(out, "  API     %s", d.Endpoints[0])
+	if last > 0 {
+		fmt.Fprintf(out, " to %s", d.Endpoints[last])
+	}
+	fmt.Fprintf(out, "\n  Faucet  %s/fund\n  Logs    %s\n", d.Faucet, filepath.Join(o.Dir, "validator-*", "node.log"))
+
+	fmt.Fprint(out, "\nTry, in another terminal:\n\n")
+	if elsewhere {
+		fmt.Fprintf(out, "  export HALYARD_NETWORK=%q\n", o.Dir)
+	}
+	order := "order buy 0.01 BTC"
+	if !o.Bots {
+		order += " --price 64000"
+	}
+	for _, command := range []string{"keys new alice", "faucet 10000", "book BTC", order, fmt.Sprint("account --via ", last), "fills"} {
+		fmt.Fprintf(out, "  %s %s\n", os.Args[0], command)
+	}
+	fmt.Fprintln(out, "\nCtrl-C stops it all.")
+}

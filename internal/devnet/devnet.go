@@ -1,0 +1,224 @@
+// Package devnet runs a whole network on one machine, for trying Halyard out
+// and for developing against it: real validator processes on loopback, a
+// simulated price feed, a faucet and a few trading bots.
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/internal/bots"
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/feed"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+)
+
+// Bounds on a devnet's size.
+const (
+	DefaultValidators = 4
+	MaxValidators     = 150
+)
+
+const (
+	priceInterval = 500 * time.Millisecond
+	readyPoll     = 100 * time.Millisecond
+	readyPatience = 5 * time.Minute
+)
+
+// ErrOptions is wrapped by every complaint about Options.
+var ErrOptions = errors.New("bad_flag")
+
+// Options describe a devnet.
+type Options struct {
+	Dir        string            // resumed if it holds a devnet
+	Binary     string            // the halyard executable
+	Validators int               // 0 for as many as Dir holds, or else DefaultValidators
+	APIPort    int               // validator i serves traders on APIPort+i
+	Funds      []genesis.Account // in the genesis of a new devnet
+	Bots       bool
+	Out        io.Writer // for progress, and news of validators that stop
+
+	// Ready is called once, when every validator is trading.
+	Ready func(*genesis.Genesis, Directory)
+}
+
+// Run runs a devnet until ctx ends, and leaves no process behind.
+func Run(ctx context.Context, o Options) error {
+	if o.Validators < 0 || o.Validators > MaxValidators {
+		return fmt.Errorf("%w: --validators must be from 1 to %d", ErrOptions, MaxValidators)
+	}
+	claim, err := lock(o.Dir)
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
+	g, err := o.stored()
+	if err != nil {
+		return err
+	}
+	n, verb := cmp.Or(o.Validators, DefaultValidators), "Starting"
+	if g != nil {
+		n, verb = len(g.Validators), "Resuming"
+	}
+	s, err := findSites(n, o.APIPort)
+	if err != nil {
+		return err
+	}
+	defer s.release()
+	if g == nil {
+		g, err = o.found(s)
+	} else {
+		err = o.move(s)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(o.Out, "%s %s in %s ...\n", verb, g.ChainID, o.Dir)
+	d := &devnet{Options: o, genesis: g, sites: s, directory: s.directory(), exited: make(chan *process, n)}
+	if err := d.run(ctx); ctx.Err() == nil {
+		return err
+	}
+	fmt.Fprintln(o.Out, "\nStopped. The same command resumes this devnet.")
+	return nil
+}
+
+type devnet struct {
+	Options
+	genesis   *genesis.Genesis
+	sites     *sites
+	directory Directory
+	processes []*process
+	exited    chan *process
+}
+
+func (d *devnet) run(ctx context.Context) error {
+	defer func() { stopAll(d.processes) }()
+	var services sync.WaitGroup
+	defer services.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	if _, err := d.directory.Write(d.Dir); err != nil {
+		return err
+	}
+	faucet, err := openFaucet(d.Dir, d.genesis, d.directory.Endpoints)
+	if err != nil {
+		return err
+	}
+	defer faucet.client.Close()
+	services.Go(func() { d.serve(ctx, faucet) })
+	for i := range d.genesis.Validators {
+		p, err := startProcess(d.Binary, config.HomeOf(d.Dir, i), i, len(d.genesis.Validators), d.exited)
+		if err != nil {
+			return err
+		}
+		d.processes = append(d.processes, p)
+	}
+	if err := d.awaitTrading(ctx); err != nil {
+		return err
+	}
+	botsFailed := make(chan error, 1)
+	if d.Bots {
+		services.Go(func() { botsFailed <- d.runBots(ctx) })
+	}
+	d.Ready(d.genesis, d.directory)
+	return d.watch(ctx, botsFailed)
+}
+
+// serve runs the price feed and the faucet.
+func (d *devnet) serve(ctx context.Context, faucet http.Handler) {
+	prices, mux := feed.NewServer(d.genesis), http.NewServeMux()
+	mux.Handle("GET /prices", prices)
+	mux.Handle("POST /fund", faucet)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	defer server.Close()
+	go server.Serve(d.sites.services)
+	for ticks := time.Tick(priceInterval); ; {
+		prices.Set(index(d.genesis, time.Now()))
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
+
+// awaitTrading waits until each validator's book has followed a block made in
+// this run, so that the first order sent finds everything working.
+func (d *devnet) awaitTrading(ctx context.Context) error {
+	began, deadline := time.Now(), time.After(readyPatience)
+	for i, endpoint := range d.directory.Endpoints {
+		for !trading(ctx, endpoint, began) {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case p := <-d.exited:
+				return errors.New(p.obituary())
+			case <-deadline:
+				return fmt.Errorf("validator %d is not trading after %v: see %s", i, readyPatience, d.processes[i].logPath())
+			case <-time.After(readyPoll):
+			}
+		}
+	}
+	return nil
+}
+
+func trading(ctx context.Context, endpoint string, since time.Time) bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	exchange := halyardv1connect.NewExchangeClient(http.DefaultClient, endpoint)
+	response, err := exchange.GetStatus(ctx, connect.NewRequest(&halyardv1.GetStatusRequest{}))
+	if err != nil {
+		return false
+	}
+	s := response.Msg
+	return s.Voting && s.HasBook && !s.CatchingUp && s.Time > since.UnixMicro() && s.BookHeight+1 >= s.Height
+}
+
+// watch carries on when a validator stops: killing one is a thing to try.
+func (d *devnet) watch(ctx context.Context, botsFailed <-chan error) error {
+	for running := len(d.processes); running > 0; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-botsFailed:
+			if ctx.Err() == nil {
+				fmt.Fprintf(d.Out, "\nThe bots stopped: %v\n", err)
+			}
+		case p := <-d.exited:
+			running--
+			fmt.Fprintf(d.Out, "\n%s\nTo bring it back, in another terminal: %s node --home %s\n", p.obituary(), d.Binary, p.home)
+		}
+	}
+	return errors.New("all the validators that the devnet started have stopped")
+}
+
+// botAccounts are funded even in a devnet that begins without bots, as it may resume with them.
+func botAccounts(chainID string) (accounts []genesis.Account) {
+	for _, address := range bots.Accounts(chainID) {
+		accounts = append(accounts, genesis.Account{Address: address, Collateral: bots.Collateral})
+	}
+	return accounts
+}
+
+func (d *devnet) runBots(ctx context.Context) error {
+	log, err := os.Create(filepath.Join(d.Dir, botsLogFile))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	return bots.Run(ctx, d.genesis, d.directory.Endpoints, slog.New(slog.NewTextHandler(log, nil)))
+}
