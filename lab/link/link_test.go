@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/ports"
 )
 
 const (
@@ -47,13 +49,13 @@ type rig struct {
 }
 
 func newRig(t testing.TB, routes ...Route) *rig {
-	ports := new(Ports)
-	t.Cleanup(ports.Release)
-	address := must(ports.Take())
+	pool := new(ports.Pool)
+	t.Cleanup(pool.Release)
+	address := must(pool.Take())
 	target := must(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address)))
 	t.Cleanup(func() { target.Close() })
 	for i := range routes {
-		routes[i].Listen, routes[i].Target = must(ports.Take()), address
+		routes[i].Listen, routes[i].Target = must(pool.Take()), address
 	}
 	fleet := must(Start(relayCommand, routes, 1))
 	t.Cleanup(func() { fleet.Close() })

@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/ports"
 	"github.com/halyard-exchange/halyard/lab/link"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -25,9 +26,9 @@ func parse(t *testing.T, validators int, text string) *workload.Workload {
 
 func wired(t *testing.T, w *workload.Workload) *wiring {
 	t.Helper()
-	var ports link.Ports
-	t.Cleanup(ports.Release)
-	x, err := wire(w, &ports)
+	var pool ports.Pool
+	t.Cleanup(pool.Release)
+	x, err := wire(w, &pool)
 	if err != nil {
 		t.Fatal(err)
 	}

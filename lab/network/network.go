@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/ports"
 	"github.com/halyard-exchange/halyard/lab/link"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -56,7 +57,7 @@ type Config struct {
 // Network is a running network.
 type Network struct {
 	Config
-	ports      link.Ports
+	ports      ports.Pool
 	wiring     *wiring
 	relays     *link.Fleet
 	index      *index

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/ports"
 	"github.com/halyard-exchange/halyard/lab/link"
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
@@ -41,7 +42,7 @@ type wiring struct {
 	routeOf map[hop]int
 }
 
-func wire(w *workload.Workload, ports *link.Ports) (*wiring, error) {
+func wire(w *workload.Workload, pool *ports.Pool) (*wiring, error) {
 	n := w.Network.Validators
 	x := &wiring{listen: make([][portCount]netip.AddrPort, n), class: classify(w), routeOf: map[hop]int{}}
 	for to, region := range w.Network.RegionOf {
@@ -56,7 +57,7 @@ func wire(w *workload.Workload, ports *link.Ports) (*wiring, error) {
 			}
 		}
 	}
-	return x, x.assign(ports)
+	return x, x.assign(pool)
 }
 
 // add makes room for one more connection over h.
@@ -68,17 +69,17 @@ func (x *wiring) add(h hop, path link.Path) {
 	x.routes[x.routeOf[h]].Connections++
 }
 
-func (x *wiring) assign(ports *link.Ports) (err error) {
+func (x *wiring) assign(pool *ports.Pool) (err error) {
 	for v := range x.listen {
 		for p := range portCount {
-			if x.listen[v][p], err = ports.Take(); err != nil {
+			if x.listen[v][p], err = pool.Take(); err != nil {
 				return err
 			}
 		}
 	}
 	for i, h := range x.hops {
 		x.routes[i].Target = x.listen[h.to][h.port]
-		if x.routes[i].Listen, err = ports.Take(); err != nil {
+		if x.routes[i].Listen, err = pool.Take(); err != nil {
 			return err
 		}
 	}
