@@ -1,0 +1,229 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// expire ends the orders whose last block has passed.
+func (r *run) expire() {
+	for range r.room.expiries {
+		h := r.book.NextExpiry(r.height)
+		if h == 0 {
+			return
+		}
+		_, owner := r.book.Order(h)
+		r.end(r.trader(owner.Address()), h, block.Expired, refusal.None)
+	}
+}
+
+// cancel carries out every cancel in the block, and lists the placements for
+// afterwards. So a cancel below the cut beats every fill of the block.
+func (r *run) cancel(envelopes []*envelope.Envelope) {
+	for _, e := range envelopes {
+		t := r.sender(e)
+		if t == nil {
+			continue
+		}
+		for i := range e.Actions {
+			switch a := &e.Actions[i]; {
+			case a.Kind.IsCancel():
+				r.cancelAction(t, e.ID(i), a)
+			case a.Kind == envelope.Place && a.Order.Replaces != 0:
+				r.replace(placement{trader: t, envelope: e, index: i})
+			case a.Kind == envelope.Place:
+				r.placements = append(r.placements, placement{trader: t, envelope: e, index: i})
+			}
+		}
+	}
+	r.fireDeadlines()
+	for _, t := range r.roster {
+		if t.sweep != nil {
+			r.carryOut(t, t.sweep)
+		}
+	}
+}
+
+// cancelAction runs one cancel. A cancel is never too old and never too fast,
+// but a stale one has no outcome of its own, since it may have had one already.
+func (r *run) cancelAction(t *trader, id unit.ID, a *envelope.Action) {
+	c := r.claim(t, id)
+	if c == repeated || c == early {
+		return
+	}
+	code := refusal.None
+	switch a.Kind {
+	case envelope.Cancel:
+		if code = r.cancelOrder(t, a.Target, refusal.None); code == refusal.None {
+			return // the order's own outcome says it
+		}
+	case envelope.CancelByClientID:
+		r.cancelNamed(t, a.Order.ClientID, id, c)
+	case envelope.CancelMarket:
+		code = r.cancelMarket(t, a.Order.Market, id)
+	case envelope.CancelAll:
+		r.cancelAll(t, id, refusal.None)
+	case envelope.CancelAfter:
+		if c.fresh() { // a replay must not turn the switch back
+			code = r.setDeadline(t, id, a.Deadline)
+		}
+	}
+	if c.fresh() {
+		r.answer(t, id, code)
+	}
+}
+
+// cancelOrder ends one order, whether it rests, waits for this block's
+// placements or has yet to arrive. If it cannot, it says why.
+func (r *run) cancelOrder(t *trader, target unit.ID, reason refusal.Code) refusal.Code {
+	if h := t.Find(target); h != 0 {
+		r.end(t, h, block.Cancelled, reason)
+		return refusal.None
+	}
+	if i, ok := r.replacing[subject{t, target}]; ok {
+		delete(r.replacing, subject{t, target})
+		r.conclude(&r.placements[i], block.Cancelled, reason)
+		return refusal.None
+	}
+	switch c := r.claim(t, target); {
+	case c.fresh(): // when the order comes, it will be a repeat
+		r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: reason})
+		return refusal.None
+	case c == early:
+		return refusal.NonceTooNew
+	default:
+		return refusal.OrderClosed
+	}
+}
+
+// replace runs the cancel of a replacement, and lists its order for placing
+// only if that cancel is what ended the old one.
+//
+// The cancel runs even if the new order's ID is used or stale. A later cancel or
+// replacement may have overtaken this one, and the trader wants the old order gone.
+func (r *run) replace(p placement) {
+	t := p.trader
+	c := r.claim(t, p.id())
+	if c == early {
+		return
+	}
+	code := r.cancelOrder(t, p.order().Replaces, refusal.Replaced)
+	switch {
+	case !c.fresh():
+	case code != refusal.None:
+		r.conclude(&p, block.Dropped, code)
+	case c == throttled:
+		r.conclude(&p, block.Dropped, refusal.RateLimited)
+	default:
+		p.claimed = true
+		r.replacing[subject{t, p.id()}] = len(r.placements)
+		r.placements = append(r.placements, p)
+	}
+}
+
+func (r *run) cancelNamed(t *trader, name unit.ClientID, id unit.ID, c claim) {
+	for h := t.FirstNamed(name, id); h != 0; h = t.FirstNamed(name, id) {
+		r.end(t, h, block.Cancelled, refusal.None)
+	}
+	switch c {
+	case granted:
+		r.mark(t, book.Named(name), id)
+	case throttled:
+		// A mark for each name would have no bound, so this one reaches every
+		// earlier order that is still to be placed.
+		r.mark(t, book.Everything, id)
+	}
+}
+
+// A sweep gathers an account's wide cancels, so that however many a block
+// holds, the account's orders are gone through once. Each reaches the orders
+// with lower IDs.
+type sweep struct {
+	all     unit.ID
+	reason  refusal.Code // of all
+	markets map[unit.Market]unit.ID
+	highest unit.ID
+}
+
+func (t *trader) sweepBelow(id unit.ID) *sweep {
+	if t.sweep == nil {
+		t.sweep = &sweep{markets: map[unit.Market]unit.ID{}}
+	}
+	t.sweep.highest = max(t.sweep.highest, id)
+	return t.sweep
+}
+
+func (r *run) cancelMarket(t *trader, market unit.Market, id unit.ID) refusal.Code {
+	if int(market) >= len(r.genesis.Markets) {
+		return refusal.UnknownMarket
+	}
+	s := t.sweepBelow(id)
+	s.markets[market] = max(s.markets[market], id)
+	r.mark(t, book.InMarket(market), id)
+	return refusal.None
+}
+
+func (r *run) cancelAll(t *trader, id unit.ID, reason refusal.Code) {
+	if s := t.sweepBelow(id); id > s.all {
+		s.all, s.reason = id, reason
+	}
+	r.mark(t, book.Everything, id)
+}
+
+func (r *run) carryOut(t *trader, s *sweep) {
+	for h, o := range t.Before(s.highest) {
+		if o.ID < s.all {
+			r.end(t, h, block.Cancelled, s.reason)
+		} else if o.ID < s.markets[o.Market] {
+			r.end(t, h, block.Cancelled, refusal.None)
+		}
+	}
+}
+
+// mark remembers a wide cancel for the sake of the orders that it overtook.
+func (r *run) mark(t *trader, scope book.Scope, id unit.ID) {
+	r.book.Mark(t.Account, scope, id)
+	t.marked = max(t.marked, id)
+}
+
+// overtaken reports whether a wide cancel that came first reaches this order.
+func (r *run) overtaken(t *trader, id unit.ID, o *envelope.Order) bool {
+	if id >= t.marked {
+		return false
+	}
+	return id < r.book.Marked(t.Account, book.Everything) ||
+		id < r.book.Marked(t.Account, book.InMarket(o.Market)) ||
+		id < r.book.Marked(t.Account, book.Named(o.ClientID))
+}
+
+// setDeadline sets the dead-man switch, unless a later setting overtook this one.
+func (r *run) setDeadline(t *trader, id unit.ID, deadline unit.Time) refusal.Code {
+	rules := &r.genesis.Rules
+	switch {
+	case deadline < 0:
+		return refusal.BadRequest
+	case deadline > r.time+unit.Time(rules.MaxLifetime)*rules.BlockInterval:
+		return refusal.ExpiryTooFar
+	case id < r.book.Marked(t.Account, book.Renewal):
+		return refusal.Replaced
+	}
+	r.book.Mark(t.Account, book.Renewal, id)
+	r.book.SetDeadline(t.Account, deadline)
+	return refusal.None
+}
+
+// fireDeadlines trips the dead-man switches that this block did not renew.
+func (r *run) fireDeadlines() {
+	for {
+		account, deadline, ok := r.book.NextDeadline()
+		if !ok || deadline > r.time {
+			return
+		}
+		t := r.trader(account)
+		r.book.SetDeadline(t.Account, 0)
+		r.cancelAll(t, unit.ID(deadline), refusal.DeadMan)
+	}
+}

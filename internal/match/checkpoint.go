@@ -1,0 +1,71 @@
+package match
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Checkpoint is all that a Matcher needs to go on from one committed block. Its
+// bytes are the same on every validator. Any goroutine may call WriteTo, and
+// then must call Release: until then the book holds on to removed orders.
+type Checkpoint = book.Checkpoint
+
+// Checkpoint captures the committed book, without copying its orders. It first
+// undoes a Run that was not committed.
+func (m *Matcher) Checkpoint() *Checkpoint { return m.book.Checkpoint() }
+
+// Restore makes a Matcher from a checkpoint. No bytes can make it panic, but it
+// checks no signatures: the caller must trust their source.
+func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
+	b, err := book.Restore(r, func(account unit.Address, o book.OpenOrder) error {
+		x, err := wire.Decode[envelope.Excerpt](o.Evidence)
+		switch {
+		case err != nil:
+			return err
+		case int(o.Market) >= len(g.Markets):
+			return errors.New("its market is unknown")
+		case x.Account != account || !describes(x, o.Order):
+			return errors.New("it is not the order that was signed")
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	m := New(g)
+	m.book = b
+	return m, nil
+}
+
+func describes(x *envelope.Excerpt, o book.Order) bool {
+	signed := &x.Action.Order
+	ladder, price := book.LadderOf(signed.Side), signed.Price
+	if o.Ladder.Waits() {
+		ladder, price = triggerLadder(signed), signed.TriggerPrice
+	}
+	return x.Action.Kind == envelope.Place && o == book.Order{
+		ID: x.ID(), Market: signed.Market, Ladder: ladder, Price: price, Size: signed.Size, Left: o.Left, Expiry: signed.Expiry,
+	}
+}
+
+// excerpt returns a resting order with its proof, in memory of its own.
+func (r *run) excerpt(h book.Handle) *envelope.Excerpt {
+	r.evidence = r.book.AppendEvidence(r.evidence[:0], h)
+	return mustDecode(r.evidence)
+}
+
+// mustDecode reads evidence that this package encoded, or that Restore checked.
+func mustDecode(evidence []byte) *envelope.Excerpt {
+	x, err := wire.Decode[envelope.Excerpt](evidence)
+	if err != nil {
+		panic(fmt.Sprintf("match: a resting order's evidence is damaged: %v", err))
+	}
+	return x
+}

@@ -1,0 +1,37 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+)
+
+// limits bound the work of one block. They are part of the protocol, and are
+// fields only so that tests can reach them with small blocks.
+type limits struct {
+	// trades is how many fills orders may make. A taker that would make another
+	// is dropped with block_full. The rest of a block's room is for liquidations.
+	trades int
+	// steps is how many resting orders one taker may fill or evict. What is
+	// left of it then is dropped with match_limit.
+	steps int
+	// wasted is how many steps may be spent on fill-or-kill orders that fail,
+	// which unlike other takers use up nothing. Later ones get block_full.
+	wasted int
+	// expiries is how many orders are swept out. Any others go in the next
+	// blocks, or when a taker meets them; none can fill.
+	expiries int
+	// triggers is how many armed orders fire. The others stay armed.
+	triggers int
+	// strangers is how many deposits are heard from senders that have no
+	// account, and so no message rate. Any others leave no trace.
+	strangers int
+}
+
+var blockLimits = limits{
+	trades:    ledger.MaxTrades,
+	steps:     2048,
+	wasted:    block.MaxMatches,
+	expiries:  1 << 17,
+	triggers:  4096,
+	strangers: 2 * block.MaxActions,
+}

@@ -1,0 +1,105 @@
+// Package match turns the envelopes below a cut into a block: it applies the
+// rules of trading to the book, and offers each fill to the ledger, which
+// checks it as a voter would.
+//
+// It is pure. The same ledger state, book and input give the same block and
+// the same book on every validator, which is what lets witnesses vouch for a
+// proposer. docs/trading.md states the rules for traders.
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Input is what one block is made from.
+type Input struct {
+	Height    unit.Height // may jump, over empty blocks
+	Time      unit.Time
+	Cut       block.Cut
+	Reports   []block.Report       // the newest of each lane, by validator
+	Envelopes []*envelope.Envelope // verified, in order of stamp, origin and position
+}
+
+// Result is a block, complete but for its certificate, and all that it did.
+// It shares no memory that the Matcher will write again.
+type Result struct {
+	*ledger.Result
+	Statements []block.Statement
+	Depth      []block.Level // the levels that changed
+}
+
+// Matcher holds the book and matches one block at a time against it.
+//
+// It is not safe for concurrent use, except that Summary, Depth and OpenOrders
+// may run beside each other. Those three always see the committed book.
+type Matcher struct {
+	genesis *genesis.Genesis
+	book    *book.Book
+	limits  limits
+	spare   buffers
+}
+
+// New returns a Matcher with an empty book.
+func New(g *genesis.Genesis) *Matcher {
+	return &Matcher{genesis: g, book: book.New(), limits: blockLimits}
+}
+
+// Run matches a block on top of state, which must be the ledger as of the last
+// committed Run. The book's changes are speculative until Commit, and the next
+// Run undoes them otherwise. No input can make it fail.
+func (m *Matcher) Run(state *ledger.State, in Input) *Result {
+	m.book.Undo()
+	r := m.begin(state, in)
+	r.draft.Open(in.Reports, r.impacts())
+	r.actOnAccounts(in.Envelopes)
+	r.expire()
+	r.cancel(in.Envelopes)
+	r.place()
+	r.fireTriggers()
+	r.liquidate()
+	r.trim()
+	r.closeThrottles()
+
+	result := &Result{Result: r.draft.Seal(), Statements: r.statements(), Depth: m.book.Changes()}
+	result.Header.Statements = block.ListOf(merkle.Of(result.Statements))
+	result.Header.Book = m.book.Summary()
+	m.spare = r.buffers.emptied()
+	return result
+}
+
+// Commit makes the last Run final.
+func (m *Matcher) Commit() { m.book.Commit() }
+
+// Undo takes back the last Run, unless it was committed.
+func (m *Matcher) Undo() { m.book.Undo() }
+
+// Summary describes the committed book.
+func (m *Matcher) Summary() block.BookSummary { return m.book.Committed() }
+
+// Depth returns up to levels prices on each side of a market, best first.
+func (m *Matcher) Depth(market unit.Market, levels int) (bids, asks []block.Level) {
+	return m.book.Depth(market, unit.Buy, levels), m.book.Depth(market, unit.Sell, levels)
+}
+
+// OpenOrder is an order that can still fill.
+type OpenOrder struct {
+	ID     unit.ID
+	Order  envelope.Order // as signed
+	Filled unit.Lots
+	Armed  bool // it waits for its trigger
+}
+
+// OpenOrders returns an account's orders, by ID.
+func (m *Matcher) OpenOrders(account unit.Address) []OpenOrder {
+	var open []OpenOrder
+	for _, o := range m.book.OpenOrders(account) {
+		open = append(open, OpenOrder{o.ID, mustDecode(o.Evidence).Action.Order, o.Filled(), o.Ladder.Waits()})
+	}
+	return open
+}

@@ -1,0 +1,73 @@
+package match
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A report is an outcome on its way into a statement.
+type report struct {
+	block.Outcome
+	trader uint32
+}
+
+func (r *run) report(t *trader, o block.Outcome) {
+	t.outcomes++
+	r.reports = append(r.reports, report{o, t.number})
+}
+
+// answer reports on an action that is not an order.
+func (r *run) answer(t *trader, id unit.ID, code refusal.Code) {
+	if code == refusal.None {
+		r.report(t, block.Outcome{ID: id, Status: block.Done})
+	} else {
+		r.report(t, block.Outcome{ID: id, Status: block.Refused, Reason: code})
+	}
+}
+
+// end removes a resting order and tells its owner why.
+func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.Code) {
+	o, _ := r.book.Order(h)
+	filled := o.Filled()
+	if status == block.Filled {
+		filled = o.Size
+	}
+	r.report(t, block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason})
+	r.book.Remove(h)
+}
+
+// statements groups the outcomes by account, in one allocation.
+func (r *run) statements() []block.Statement {
+	type listing struct {
+		account          unit.Address
+		number, outcomes uint32
+	}
+	listed := make([]listing, 0, len(r.roster))
+	for _, t := range r.roster {
+		if t.outcomes > 0 {
+			listed = append(listed, listing{t.Address(), t.number, t.outcomes})
+		}
+	}
+	slices.SortFunc(listed, func(x, y listing) int { return bytes.Compare(x.account[:], y.account[:]) })
+
+	statements := slices.Grow([]block.Statement(nil), len(listed))
+	outcomes := make([]block.Outcome, len(r.reports))
+	next := make([]uint32, len(r.roster)) // where each trader's next outcome goes
+	var first uint32
+	for _, l := range listed {
+		end := first + l.outcomes
+		statements = append(statements, block.Statement{Account: l.account, First: first, Outcomes: outcomes[first:end:end]})
+		next[l.number], first = first, end
+	}
+	for i := range r.reports {
+		p := &r.reports[i]
+		outcomes[next[p.trader]] = p.Outcome
+		next[p.trader]++
+	}
+	return statements
+}

@@ -1,0 +1,80 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// impactLevels bounds how deep an impact price looks.
+const impactLevels = 1024
+
+// impacts measures the committed book for funding, if this block samples it.
+func (r *run) impacts() []block.Impact {
+	if !r.draft.WantsImpacts() {
+		return nil
+	}
+	impacts := make([]block.Impact, len(r.genesis.Markets))
+	for i := range impacts {
+		m := unit.Market(i)
+		impacts[i] = block.Impact{Market: m, Bid: r.impactPrice(m, unit.Buy), Ask: r.impactPrice(m, unit.Sell)}
+	}
+	return impacts
+}
+
+// impactPrice is the average price of the best ImpactSize lots on one side, or
+// zero if there are fewer. It rounds away from the other side.
+func (r *run) impactPrice(market unit.Market, side unit.Side) unit.Ticks {
+	size := r.draft.ImpactSize(market)
+	left, cost := size, wide.Zero
+	for _, l := range r.book.Depth(market, side, impactLevels) {
+		taken := min(left, l.Size)
+		cost = cost.Add(wide.Product(side.Signed(taken), l.Price))
+		if left -= taken; left == 0 {
+			mean := wide.Floor(cost, wide.Of[int64](1), wide.Of(size)).Int64() // negated for asks
+			return unit.Ticks(max(mean, -mean))
+		}
+	}
+	return 0
+}
+
+// liquidate offers the book each position that the ledger says must be closed.
+func (r *run) liquidate() {
+	r.draft.Liquidate(func(l *ledger.Liquidation) {
+		r.walk(liquidation{l}, l.Account, l.Market, l.Side)
+		r.applySteps()
+		r.trader(l.Account).mayBePoorer = true
+	})
+}
+
+// A liquidation is a taker whose every decision is the ledger's.
+type liquidation struct{ *ledger.Liquidation }
+
+func (l liquidation) wants(price unit.Ticks) bool { return l.Side.Accepts(l.Limit, price) && l.Wants() }
+
+func (l liquidation) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code) {
+	return l.Fill(maker, offered)
+}
+
+// trim drops the newest orders of accounts that have paid or traded away the
+// equity behind them. Otherwise one deposit, passed from account to account,
+// could fill the book.
+func (r *run) trim() {
+	for _, t := range r.roster {
+		if !t.mayBePoorer {
+			continue
+		}
+		allowed := r.funds(t).MaxOpenOrders()
+		if t.OpenCount() <= allowed {
+			continue
+		}
+		for h := range t.Before(unit.MaxID + 1) {
+			if allowed--; allowed < 0 {
+				r.end(t, h, block.Dropped, refusal.TooManyOrders)
+			}
+		}
+	}
+}

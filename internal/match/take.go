@@ -1,0 +1,159 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A taker trades against resting orders: it is an order or a liquidation.
+type taker interface {
+	// wants reports whether it would go on to meet an order at this price.
+	wants(price unit.Ticks) bool
+	// fill takes up to offered lots from a maker. A refusal is the maker's fault.
+	// No lots and no refusal mean that the taker can go no further.
+	fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code)
+}
+
+// A step is what a taker does to one resting order. The book is changed only
+// after the walk, so that a fill-or-kill has only the ledger to roll back.
+type step struct {
+	maker  book.Handle
+	size   unit.Lots    // filled
+	status block.Status // Resting if the maker stays
+	reason refusal.Code
+}
+
+// walk has a taker meet resting orders in price-time priority, and leaves what
+// became of them in r.steps. It reports false if it stopped at the limit on steps.
+func (r *run) walk(k taker, account unit.Address, market unit.Market, side unit.Side) bool {
+	r.steps = r.steps[:0]
+	for h := range r.book.Orders(market, book.LadderOf(side.Opposite())) {
+		if o, _ := r.book.Order(h); !k.wants(o.Price) {
+			break
+		}
+		if len(r.steps) == r.room.steps {
+			return false
+		}
+		s := r.meet(k, account, h)
+		if s.size > 0 || s.status.Ends() {
+			r.steps = append(r.steps, s)
+		}
+		if !s.status.Ends() {
+			break // nothing may fill ahead of an order that stays
+		}
+	}
+	return true
+}
+
+// meet fills a taker against one resting order, or evicts that order.
+func (r *run) meet(k taker, account unit.Address, h book.Handle) step {
+	o, owner := r.book.Order(h)
+	switch {
+	case o.Expiry < r.height:
+		return step{maker: h, status: block.Expired}
+	case owner.Address() == account:
+		return step{maker: h, status: block.Dropped, reason: refusal.SelfTrade}
+	}
+	x := r.excerpt(h)
+	size, code, offered := unit.Lots(0), refusal.None, r.tradable(r.trader(x.Account), &x.Action.Order, o.Left)
+	if offered > 0 {
+		size, code = k.fill(x, offered)
+	}
+	switch {
+	case code != refusal.None:
+		return step{maker: h, status: block.Dropped, reason: code}
+	case size == o.Left:
+		return step{maker: h, size: size, status: block.Filled}
+	case size == offered:
+		return step{maker: h, size: size, status: block.Dropped, reason: refusal.NothingToReduce}
+	default:
+		return step{maker: h, size: size, status: block.Resting}
+	}
+}
+
+// tradable is how much of what is left of an order may trade now. That is all of
+// it, unless the order is reduce-only.
+func (r *run) tradable(t *trader, o *envelope.Order, left unit.Lots) unit.Lots {
+	if !o.ReduceOnly {
+		return left
+	}
+	if funds := r.funds(t); funds != nil {
+		return min(left, max(0, -o.Side.Signed(funds.Position(o.Market))))
+	}
+	return 0
+}
+
+// applySteps changes the book as the last walk found.
+func (r *run) applySteps() {
+	for _, s := range r.steps {
+		_, owner := r.book.Order(s.maker)
+		t := r.trader(owner.Address())
+		t.mayBePoorer = t.mayBePoorer || s.size > 0
+		if s.size > 0 && s.status != block.Filled {
+			r.book.Reduce(s.maker, s.size)
+		}
+		if s.status.Ends() {
+			r.end(t, s.maker, s.status, s.reason)
+		}
+	}
+}
+
+// An arrival is an order that takes.
+type arrival struct {
+	run     *run
+	trader  *trader
+	excerpt envelope.Excerpt
+	left    unit.Lots
+	stopped refusal.Code // why it can go no further
+}
+
+func (k *arrival) wants(price unit.Ticks) bool {
+	o := &k.excerpt.Action.Order
+	return k.left > 0 && k.stopped == refusal.None && o.Side.Accepts(o.Price, price)
+}
+
+func (k *arrival) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code) {
+	r, o := k.run, &k.excerpt.Action.Order
+	if r.room.trades == 0 {
+		k.stopped = refusal.BlockFull
+		return 0, refusal.None
+	}
+	size := min(offered, r.tradable(k.trader, o, k.left))
+	makerCode, takerCode := r.draft.Trade(maker, &k.excerpt, size)
+	if makerCode != refusal.None || takerCode != refusal.None {
+		k.stopped = takerCode
+		return 0, makerCode
+	}
+	r.room.trades--
+	if k.left -= size; k.left > 0 && r.tradable(k.trader, o, k.left) == 0 {
+		k.stopped = refusal.NothingToReduce
+	}
+	return size, refusal.None
+}
+
+// take trades an order that crosses. If it stops for any cause but a lack of
+// liquidity within its limit, it says why.
+func (r *run) take(t *trader, x *envelope.Excerpt) (filled unit.Lots, reason refusal.Code) {
+	o := &x.Action.Order
+	allOrNothing := o.TimeInForce == envelope.FOK
+	if allOrNothing && r.room.wasted <= 0 {
+		return 0, refusal.BlockFull
+	}
+	k := &arrival{run: r, trader: t, excerpt: *x, left: o.Size}
+	trades, mark := r.room.trades, r.draft.Mark()
+	if !r.walk(k, x.Account, o.Market, o.Side) {
+		k.stopped = refusal.MatchLimit
+	}
+	if allOrNothing && k.left > 0 {
+		r.draft.Rollback(mark)
+		r.room.trades = trades
+		r.room.wasted -= len(r.steps)
+		return 0, k.stopped
+	}
+	r.applySteps()
+	t.mayBePoorer = t.mayBePoorer || k.left < o.Size
+	return o.Size - k.left, k.stopped
+}
