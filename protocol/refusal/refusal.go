@@ -55,6 +55,7 @@ const (
 	NotKept
 	BadRequest
 	NotTriggered
+	MatchLimit
 )
 
 var names = [...]string{
@@ -70,7 +71,7 @@ var names = [...]string{
 	InsufficientFunds: "insufficient_funds", BadAmount: "bad_amount", BadLeverage: "bad_leverage",
 	BadDeposit: "bad_deposit", TooManyKeys: "too_many_keys", BookReset: "book_reset",
 	Overloaded: "overloaded", CatchingUp: "catching_up", NotKept: "not_kept", BadRequest: "bad_request",
-	NotTriggered: "not_triggered",
+	NotTriggered: "not_triggered", MatchLimit: "match_limit",
 }
 
 func (c Code) String() string {
