@@ -1,0 +1,135 @@
+// Package api serves the trader's API, which proto/halyard/v1 defines and
+// docs/api.md describes, to gRPC, Connect and plain JSON clients.
+//
+// It decides nothing. It turns away envelopes that could never count, hands the
+// rest to gossip, and shows what the ledger, the book and the archive hold.
+// Every caller is a stranger, so all that a call can cost has a bound.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Node is the validator behind the API. All methods are called concurrently.
+// Errors that are refusals reach the client; others are logged.
+type Node interface {
+	// These three are called for every submission, and must not wait for the book.
+
+	// Ledger is the newest committed state.
+	Ledger() (*ledger.State, unit.Height)
+	// CatchingUp reports whether that state is too old to judge envelopes by.
+	CatchingUp() bool
+	// Publish puts verified envelopes into the validator's lane.
+	Publish(...*envelope.Envelope) error
+
+	Status() Status
+	// Txs is a committed block's transactions.
+	Txs(unit.Height) ([][]byte, error)
+	// Depth and OpenOrders read the committed book, and give its height. The
+	// caller owns the slices. Without a book they refuse with CatchingUp.
+	Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error)
+	OpenOrders(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
+	// AuditBook waits for the book to reach a height, and hashes its checkpoint.
+	AuditBook(context.Context, unit.Height) (unit.Hash, error)
+}
+
+// Status is how a validator is doing.
+type Status struct {
+	Validator          unit.Validator
+	Height, BookHeight unit.Height
+	Time               unit.Time
+	LedgerRoot         unit.Hash
+	Book               block.BookSummary
+
+	HasBook, Voting, Witnessing bool
+	Peers                       int
+	ReceivedBytes               uint64
+}
+
+// Bounds on the server as a whole. A call beyond one is refused as overloaded.
+const (
+	// maxCalls bounds calls in progress, streams included.
+	maxCalls = 1 << 15
+	// maxFollowed bounds the accounts named by all open streams together.
+	maxFollowed = 1 << 21
+	// maxQueries bounds the reads of the book or of history that run at once.
+	// Others wait their turn for up to queryWait.
+	maxQueries = 4
+	queryWait  = 5 * time.Second
+)
+
+// maxRequestBytes bounds one message: the largest submission, in JSON's base64.
+const maxRequestBytes = 6 << 20
+
+// exchange implements the Exchange service.
+type exchange struct {
+	node    Node
+	archive *archive.Archive
+	genesis *genesis.Genesis
+	gate    *gate
+	// genesisResponse is built once: with its accounts, a genesis is megabytes.
+	genesisResponse func() (*pb.GetGenesisResponse, error)
+
+	followed, queries *semaphore.Weighted
+	stallTimeout      time.Duration
+}
+
+func newExchange(node Node, archive *archive.Archive) *exchange {
+	state, _ := node.Ledger()
+	g := state.Genesis()
+	return &exchange{
+		node: node, archive: archive, genesis: g, gate: newGate(node, g.ChainID),
+		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
+		followed:        semaphore.NewWeighted(maxFollowed), queries: semaphore.NewWeighted(maxQueries),
+		stallTimeout: stallTimeout,
+	}
+}
+
+// Handler serves the Exchange service. node.Ledger must already work.
+func Handler(node Node, archive *archive.Archive, logger *slog.Logger) http.Handler {
+	return newExchange(node, archive).handler(logger)
+}
+
+func (x *exchange) handler(logger *slog.Logger) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(halyardv1connect.NewExchangeHandler(x, handlerOptions(logger)))
+	return allowBrowsers(limitCalls(maxCalls, withController(mux)))
+}
+
+// AdminHandler serves the Admin service. It asks for no credentials, and must
+// be reachable by the operator alone.
+func AdminHandler(node Node) http.Handler {
+	const maxAudits = 16
+	mux := http.NewServeMux()
+	mux.Handle(halyardv1connect.NewAdminHandler(admin{node}, handlerOptions(slog.Default())))
+	return limitCalls(maxAudits, withController(mux))
+}
+
+func handlerOptions(logger *slog.Logger) connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxRequestBytes),
+		// Hashes and signatures do not shrink, and a validator has no CPU to spare.
+		connect.WithCompressMinBytes(math.MaxInt),
+		connect.WithCodec(jsonCodec{"json"}),
+		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithInterceptors(translator{logger}),
+	)
+}

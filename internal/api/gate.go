@@ -1,0 +1,124 @@
+package api
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+var (
+	errCatchingUp   = refusal.Errorf(refusal.CatchingUp, "this validator is behind the chain; try another")
+	errReplayed     = refusal.Errorf(refusal.Replayed, "this validator has already received that very envelope; its outcome will be in a block")
+	errBadSignature = refusal.Errorf(refusal.BadSignature, "the signature is not that key's over these actions; check the chain id")
+)
+
+// gate decides which envelopes enter this validator's lane.
+//
+// Only the signature check is a duty: one bad signature would void a whole
+// batch at every peer. The rest saves the network useless work and tells the
+// trader early; the book checks it all again.
+//
+// Cheap checks come first. Nothing is remembered of an envelope, or charged to
+// its account, until its signature has proved good.
+type gate struct {
+	node     Node
+	verifier *verifier
+
+	// mu makes remembering and publishing one step. Otherwise a resend could be
+	// called a replay of an envelope that the lane then refused.
+	mu      sync.Mutex
+	recent  *recent
+	limiter *limiter
+}
+
+func newGate(node Node, chainID string) *gate {
+	return &gate{node: node, verifier: newVerifier(chainID), recent: newRecent(recentEnvelopes), limiter: newLimiter()}
+}
+
+// candidate is an envelope on its way through the gate.
+type candidate struct {
+	*envelope.Envelope
+	fingerprint fingerprint
+	cancels     int // how many of its actions
+	verdict     *error
+}
+
+func (c candidate) onlyCancels() bool { return c.cancels == len(c.Actions) }
+func (c candidate) refused() bool     { return *c.verdict != nil }
+
+// admit publishes what it can, in order. For each envelope it returns nil or
+// the reason why not, and it gives the height of the ledger that it judged by.
+func (g *gate) admit(raws [][]byte) ([]error, unit.Height) {
+	state, height := g.node.Ledger()
+	if g.node.CatchingUp() {
+		return slices.Repeat([]error{errCatchingUp}, len(raws)), height
+	}
+	now := unit.TimeOf(time.Now())
+	verdicts, candidates := make([]error, len(raws)), make([]candidate, 0, len(raws))
+	for i, raw := range raws {
+		if e, err := envelope.Decode(raw); err != nil {
+			verdicts[i] = err
+		} else {
+			candidates = append(candidates, candidate{e, fingerprintOf(raw), countCancels(e), &verdicts[i]})
+		}
+	}
+	// Replays come before the ledger's checks, which a first copy that has since
+	// filled might fail: its sender must not be told that it came to nothing.
+	candidates = g.siftLocked(candidates, g.checkNew)
+	candidates = sift(candidates, func(c candidate) error { return state.Admit(c.Envelope, height, now) })
+	candidates = g.verifier.sift(candidates)
+	g.siftLocked(candidates, func(c candidate) error { return g.publish(c, state) })
+	return verdicts, height
+}
+
+// sift gives each candidate check's verdict, and returns those that pass.
+func sift(candidates []candidate, check func(candidate) error) []candidate {
+	for _, c := range candidates {
+		*c.verdict = check(c)
+	}
+	return slices.DeleteFunc(candidates, candidate.refused)
+}
+
+func (g *gate) siftLocked(candidates []candidate, check func(candidate) error) []candidate {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return sift(candidates, check)
+}
+
+func (g *gate) checkNew(c candidate) error {
+	if g.recent.has(c.fingerprint) {
+		return errReplayed
+	}
+	return nil
+}
+
+func (g *gate) publish(c candidate, state *ledger.State) error {
+	if err := g.checkNew(c); err != nil { // a copy may have passed meanwhile
+		return err
+	}
+	now := time.Now()
+	allowance := g.limiter.allowance(state, c.Account, now)
+	if err := allowance.check(c, now); err != nil {
+		return err
+	}
+	if err := g.node.Publish(c.Envelope); err != nil {
+		return err
+	}
+	allowance.spend(c, now)
+	g.recent.add(c.fingerprint)
+	return nil
+}
+
+func countCancels(e *envelope.Envelope) (n int) {
+	for i := range e.Actions {
+		if e.Actions[i].Kind.IsCancel() {
+			n++
+		}
+	}
+	return n
+}

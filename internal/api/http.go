@@ -1,0 +1,125 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+// stallTimeout is how long a stream may leave one message unread, once the
+// transport's buffers are full, before it is dropped.
+const stallTimeout = 10 * time.Second
+
+// NewServer returns a server for a handler of this package. It speaks HTTP/1
+// and, for gRPC, HTTP/2 without TLS. End it with Close: Shutdown would wait
+// for streams, which never finish.
+func NewServer(handler http.Handler) *http.Server {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:           handler,
+		Protocols:         protocols,
+		MaxHeaderBytes:    64 << 10,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second, // streams lift this
+		WriteTimeout:      60 * time.Second, // and this
+		IdleTimeout:       5 * time.Minute,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 4096,
+			// A window of 1 MiB would hold a sender 250 ms away to 4 MiB a second.
+			MaxReceiveBufferPerConnection: 4<<20 - 1,
+			MaxReceiveBufferPerStream:     4<<20 - 1,
+			SendPingTimeout:               30 * time.Second,
+			WriteByteTimeout:              30 * time.Second,
+		},
+	}
+}
+
+// allowBrowsers lets a page from any origin call the API. That is safe since
+// authority lies in signatures, and never in cookies or in where a call is from.
+func allowBrowsers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		if r.Method != http.MethodOptions {
+			header.Set("Access-Control-Expose-Headers", "*")
+			next.ServeHTTP(w, r)
+			return
+		}
+		header.Set("Access-Control-Allow-Methods", "GET, POST")
+		header.Set("Access-Control-Allow-Headers", "*")
+		header.Set("Access-Control-Max-Age", "7200")
+		w.WriteHeader(http.StatusNoContent)
+	})
+}
+
+func limitCalls(limit int64, next http.Handler) http.Handler {
+	calls, errors := semaphore.NewWeighted(limit), connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !calls.TryAcquire(1) {
+			busy := &refusal.Error{Code: refusal.Overloaded, Detail: fmt.Sprintf("%d calls are in progress; try another validator", limit)}
+			_ = errors.Write(w, r, connectError(refusalMessage(busy))) // fails only if the caller has gone
+			return
+		}
+		defer calls.Release(1)
+		next.ServeHTTP(w, r)
+	})
+}
+
+type controllerKey struct{}
+
+// withController lets a call reach its own deadlines, which Connect hides.
+func withController(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), controllerKey{}, http.NewResponseController(w))))
+	})
+}
+
+// longCall is a call that is exempt from the server's timeouts. Setting a
+// deadline fails only on a dead connection, which the next write will report.
+type longCall struct {
+	controller *http.ResponseController
+	stall      time.Duration
+}
+
+func prolong(ctx context.Context, stall time.Duration) longCall {
+	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
+	_ = controller.SetReadDeadline(time.Time{})
+	_ = controller.SetWriteDeadline(time.Time{})
+	return longCall{controller, stall}
+}
+
+// send sends one message, and breaks the stream if the client does not take it in time.
+func send[M any](call longCall, stream interface{ Send(*M) error }, message *M) error {
+	_ = call.controller.SetWriteDeadline(time.Now().Add(call.stall))
+	if err := stream.Send(message); err != nil {
+		return connect.NewError(connect.CodeCanceled, err)
+	}
+	_ = call.controller.SetWriteDeadline(time.Time{})
+	return nil
+}
+
+// jsonCodec differs from Connect's for the sake of people with curl. It writes
+// zeros, such as a first fill's sequence. And it refuses unknown fields, since
+// a misspelt filter would otherwise match everything.
+type jsonCodec struct{ name string }
+
+func (c jsonCodec) Name() string { return c.name }
+
+func (jsonCodec) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+}
+
+func (jsonCodec) Unmarshal(text []byte, message any) error {
+	return protojson.Unmarshal(text, message.(proto.Message))
+}

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// burstSeconds is how much of its rate an account may save up.
+	burstSeconds = 10
+	// Cancels have an allowance of their own, at cancelFactor times the rate, so
+	// an account that has placed too fast can still take its orders back.
+	cancelFactor = 2
+	// strangersRate is shared by all senders that have no account, and so can
+	// only be bringing deposits. Keys are free, so they get none each.
+	strangersRate = 500
+	// limitedAccounts bounds the accounts whose spending is remembered. The one
+	// that has been silent longest is forgotten, and starts afresh.
+	limitedAccounts = 1 << 16
+)
+
+// limiter holds each account to the rate of actions that its equity earns, at
+// this validator. It keeps a flood out of the lane; the book enforces the limit
+// across all validators. It belongs to the gate's lock.
+type limiter struct {
+	accounts  *simplelru.LRU[unit.Address, *allowance]
+	strangers *allowance
+}
+
+type allowance struct {
+	ledger          unit.Hash // the state that the rates are from
+	cancels, others *rate.Limiter
+}
+
+func newLimiter() *limiter {
+	accounts, _ := simplelru.NewLRU[unit.Address, *allowance](limitedAccounts, nil) // fails only for a size below 1
+	return &limiter{accounts, newAllowance(0, strangersRate)}
+}
+
+func newAllowance(openOrders, perSecond int) *allowance {
+	others, cancels := bursts(openOrders, perSecond)
+	return &allowance{
+		others:  rate.NewLimiter(rate.Limit(perSecond), others),
+		cancels: rate.NewLimiter(rate.Limit(cancelFactor*perSecond), cancels),
+	}
+}
+
+// allowance is the account's, at its equity in state.
+func (l *limiter) allowance(state *ledger.State, account unit.Address, now time.Time) *allowance {
+	a, known := l.accounts.Get(account)
+	if known && a.ledger == state.Root() {
+		return a
+	}
+	openOrders, perSecond, exists := state.Limits(account)
+	if !exists {
+		return l.strangers
+	}
+	if !known {
+		a = newAllowance(openOrders, perSecond)
+		l.accounts.Add(account, a)
+	}
+	a.ledger = state.Root()
+	a.earn(openOrders, perSecond, now)
+	return a
+}
+
+// earn changes the rates, and keeps what has been saved up.
+func (a *allowance) earn(openOrders, perSecond int, now time.Time) {
+	others, cancels := bursts(openOrders, perSecond)
+	a.others.SetLimitAt(now, rate.Limit(perSecond))
+	a.others.SetBurstAt(now, others)
+	a.cancels.SetLimitAt(now, rate.Limit(cancelFactor*perSecond))
+	a.cancels.SetBurstAt(now, cancels)
+}
+
+// bursts lets an account cancel all its orders at once, one by one.
+func bursts(openOrders, perSecond int) (others, cancels int) {
+	return burstSeconds * perSecond, cancelFactor*burstSeconds*perSecond + openOrders
+}
+
+func (a *allowance) check(c candidate, now time.Time) error {
+	if a.cancels.TokensAt(now) < float64(c.cancels) {
+		return refusal.Errorf(refusal.RateLimited, "the account's equity allows %v cancels a second; one action can cancel a market, or everything", a.cancels.Limit())
+	}
+	if a.others.TokensAt(now) < float64(len(c.Actions)-c.cancels) {
+		return refusal.Errorf(refusal.RateLimited, "the account's equity allows %v actions a second, in bursts of %d: slow down or deposit more; cancels sent alone still pass",
+			a.others.Limit(), a.others.Burst())
+	}
+	return nil
+}
+
+func (a *allowance) spend(c candidate, now time.Time) {
+	a.cancels.AllowN(now, c.cancels)
+	a.others.AllowN(now, len(c.Actions)-c.cancels)
+}

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"context"
+	"iter"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func (x *exchange) StreamBlocks(ctx context.Context, request *connect.Request[pb.StreamBlocksRequest], stream *connect.ServerStream[pb.Block]) error {
+	s, err := x.subscribe(nil, nil, request.Msg.Format)
+	if err != nil {
+		return err
+	}
+	return follow(ctx, x, stream, s, &pb.Cursor{Height: request.Msg.FromHeight}, x.archive.AwaitBlock, s.blockPages)
+}
+
+func (x *exchange) StreamFills(ctx context.Context, request *connect.Request[pb.FillsRequest], stream *connect.ServerStream[pb.FillsPage]) error {
+	s, err := x.subscribe(request.Msg.Accounts, request.Msg.Markets, request.Msg.Format)
+	if err != nil {
+		return err
+	}
+	return follow(ctx, x, stream, s, request.Msg.From, x.archive.AwaitBlock, s.fillPages)
+}
+
+func (x *exchange) StreamOutcomes(ctx context.Context, request *connect.Request[pb.OutcomesRequest], stream *connect.ServerStream[pb.OutcomesPage]) error {
+	s, err := x.subscribeToOutcomes(request.Msg)
+	if err != nil {
+		return err
+	}
+	return follow(ctx, x, stream, s, request.Msg.From, x.archive.AwaitBook, s.outcomePages)
+}
+
+func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.DepthRequest], stream *connect.ServerStream[pb.DepthPage]) error {
+	s, err := x.subscribe(nil, request.Msg.Markets, pb.Format_FORMAT_DECODED)
+	if err != nil {
+		return err
+	}
+	return follow(ctx, x, stream, s, request.Msg.From, x.archive.AwaitBook, s.depthPages)
+}
+
+func (x *exchange) subscribe(accounts, markets []string, format pb.Format) (s subscription, err error) {
+	s.archive = x.archive
+	if s.filter, err = parseFilter(x.genesis, accounts, markets); err == nil {
+		s.render, err = newRenderer(x.genesis, format)
+	}
+	return s, err
+}
+
+func (x *exchange) subscribeToOutcomes(request *pb.OutcomesRequest) (subscription, error) {
+	s, err := x.subscribe(request.Accounts, nil, request.Format)
+	s.filter.complete = request.Complete && s.render.leaves
+	return s, err
+}
+
+// follow sends the pages of each height in turn, until the call ends. History
+// and live blocks take this one path, so there is no seam at which a page could
+// be lost or repeated, and all that a subscriber holds is its cursor.
+func follow[P any](
+	ctx context.Context, x *exchange, stream *connect.ServerStream[P], s subscription, from *pb.Cursor,
+	await func(context.Context, unit.Height) error, pagesAt func(cursor) (iter.Seq[*P], error),
+) error {
+	accounts := int64(len(s.filter.accounts))
+	if !x.followed.TryAcquire(accounts) {
+		return refusal.Errorf(refusal.Overloaded, "this validator's streams already follow too many accounts; try another")
+	}
+	defer x.followed.Release(accounts)
+
+	at := cursor{unit.Height(from.GetHeight()), from.GetSequence()}
+	if at.height == 0 {
+		at = cursor{height: x.archive.Height() + 1}
+	}
+	// The headers go now, so a client that has them knows that its start is fixed.
+	call := prolong(ctx, x.stallTimeout)
+	if err := send[P](call, stream, nil); err != nil {
+		return err
+	}
+	for ; ; at = at.nextHeight() {
+		if err := await(ctx, at.height); err != nil {
+			return err
+		}
+		pages, err := pagesAt(at)
+		if err != nil {
+			return err
+		}
+		for page := range pages {
+			if err := send(call, stream, page); err != nil {
+				return err
+			}
+		}
+	}
+}

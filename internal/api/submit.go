@@ -1,0 +1,139 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+// Bounds on one submission.
+const (
+	maxSubmitEnvelopes = 4096
+	maxSubmitBytes     = 4 << 20
+)
+
+// A stream reads ahead of its receipts by at most readAheadBytes, counting
+// itemOverhead for each message and envelope. Then it stops reading, and the
+// sender feels HTTP/2's flow control.
+const (
+	itemOverhead      = 256
+	readAheadBytes    = maxSubmitBytes + (1+maxSubmitEnvelopes)*itemOverhead
+	readAheadMessages = 1024
+)
+
+var received = &pb.Receipt{Received: true}
+
+func (x *exchange) Submit(_ context.Context, request *connect.Request[pb.SubmitRequest]) (*connect.Response[pb.SubmitResponse], error) {
+	s, err := newSubmission(request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(x.answer(s)[0]), nil
+}
+
+// SubmitStream reads on one goroutine and answers on another. Whatever arrives
+// while one lot of signatures is being checked makes the next lot, so small
+// messages batch as well as large ones, and reach the lane in the order sent.
+func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[pb.SubmitRequest, pb.SubmitResponse]) error {
+	call := prolong(ctx, x.stallTimeout)
+	queue, room := make(chan submission, readAheadMessages), semaphore.NewWeighted(readAheadBytes)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(queue)
+		return readSubmissions(ctx, stream, queue, room)
+	})
+	group.Go(func() error {
+		for first := range queue {
+			lot := []submission{first}
+			for range len(queue) {
+				lot = append(lot, <-queue)
+			}
+			for i, response := range x.answer(lot...) {
+				// A failed send breaks the stream both ways, which ends the reader.
+				if err := send(call, stream, response); err != nil {
+					return err
+				}
+				room.Release(lot[i].weight)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func readSubmissions(ctx context.Context, stream *connect.BidiStream[pb.SubmitRequest, pb.SubmitResponse], queue chan<- submission, room *semaphore.Weighted) error {
+	for {
+		request, err := stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		s, err := newSubmission(request)
+		if err != nil {
+			return err
+		}
+		if err := room.Acquire(ctx, s.weight); err != nil {
+			return err
+		}
+		select {
+		case queue <- s:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// submission is one request's envelopes, within the bounds.
+type submission struct {
+	envelopes [][]byte
+	weight    int64 // toward readAheadBytes
+}
+
+func newSubmission(request *pb.SubmitRequest) (submission, error) {
+	count, size := len(request.Envelopes), 0
+	for _, raw := range request.Envelopes {
+		size += len(raw)
+	}
+	if count > maxSubmitEnvelopes || size > maxSubmitBytes {
+		return submission{}, refusal.Errorf(refusal.TooLarge, "%d envelopes of %d bytes in one request; send at most %d, of %d bytes in all",
+			count, size, maxSubmitEnvelopes, maxSubmitBytes)
+	}
+	return submission{request.Envelopes, int64(size + (1+count)*itemOverhead)}, nil
+}
+
+// answer admits the submissions together, and gives a response for each.
+func (x *exchange) answer(submissions ...submission) []*pb.SubmitResponse {
+	var all [][]byte
+	for _, s := range submissions {
+		all = append(all, s.envelopes...)
+	}
+	verdicts, height := x.gate.admit(all)
+	receipts := make([]*pb.Receipt, len(verdicts))
+	for i, err := range verdicts {
+		receipts[i] = receipt(err)
+	}
+	responses := make([]*pb.SubmitResponse, len(submissions))
+	for i, s := range submissions {
+		n := len(s.envelopes)
+		responses[i], receipts = &pb.SubmitResponse{Receipts: receipts[:n], Height: uint64(height)}, receipts[n:]
+	}
+	return responses
+}
+
+func receipt(verdict error) *pb.Receipt {
+	if verdict == nil {
+		return received
+	}
+	if refusal.CodeOf(verdict) == refusal.None { // our fault, so another validator may do better
+		verdict = refusal.Errorf(refusal.Overloaded, "%v", verdict)
+	}
+	return &pb.Receipt{Refusal: refusalMessage(verdict)}
+}

@@ -1,0 +1,115 @@
+package api
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+)
+
+const (
+	// A pool of signatures is checked once it holds poolSize, or poolLinger
+	// after it opened. journal/api-admission.md has the measurements.
+	poolSize   = 128
+	poolLinger = 2 * time.Millisecond
+
+	// maxUnverified bounds the envelopes that wait for the check: about half a
+	// second of one core. Those that only cancel may fill twice that.
+	maxUnverified = 1 << 15
+)
+
+var errUnverified = refusal.Errorf(refusal.Overloaded, "too many signatures wait to be checked; send it again shortly, or to another validator")
+
+// verifier checks the signatures of all connections in shared batches, which
+// cost less than half as much. It has no goroutine of its own to stop.
+type verifier struct {
+	chainID string
+	linger  time.Duration
+	limit   int
+	batches chan *signature.Batch // those not in use; half the cores are left to consensus
+
+	mu      sync.Mutex
+	open    *pool // nil if none
+	waiting int   // envelopes in all pools not yet checked
+}
+
+// pool is the candidates whose signatures are checked together.
+type pool struct {
+	candidates []candidate
+	timer      *time.Timer
+	checked    chan struct{}
+}
+
+func newVerifier(chainID string) *verifier {
+	v := &verifier{chainID: chainID, linger: poolLinger, limit: maxUnverified}
+	v.batches = make(chan *signature.Batch, max(1, runtime.GOMAXPROCS(0)/2))
+	for range cap(v.batches) {
+		v.batches <- new(signature.Batch)
+	}
+	return v
+}
+
+// sift returns the candidates that are well signed, and gives the others a verdict.
+func (v *verifier) sift(candidates []candidate) []candidate {
+	for _, p := range v.enlist(candidates) {
+		<-p.checked
+	}
+	return slices.DeleteFunc(candidates, candidate.refused)
+}
+
+// enlist returns the pools that the candidates joined.
+func (v *verifier) enlist(candidates []candidate) (joined []*pool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, c := range candidates {
+		if v.waiting >= 2*v.limit || (v.waiting >= v.limit && !c.onlyCancels()) {
+			*c.verdict = errUnverified
+			continue
+		}
+		if v.open == nil {
+			p := &pool{checked: make(chan struct{})}
+			p.timer = time.AfterFunc(v.linger, func() { v.check(p) })
+			v.open = p
+		}
+		p := v.open
+		if len(joined) == 0 || joined[len(joined)-1] != p {
+			joined = append(joined, p)
+		}
+		v.waiting++
+		if p.candidates = append(p.candidates, c); len(p.candidates) == poolSize {
+			if v.open = nil; p.timer.Stop() {
+				go v.check(p)
+			}
+		}
+	}
+	return joined
+}
+
+func (v *verifier) check(p *pool) {
+	batch := <-v.batches // the pool stays open while it waits for a core
+	v.mu.Lock()
+	if v.open == p {
+		v.open = nil
+	}
+	v.mu.Unlock()
+
+	for _, c := range p.candidates {
+		c.Enlist(batch, v.chainID)
+	}
+	if all, each := batch.Verify(); !all {
+		for i, c := range p.candidates {
+			if !each[i] {
+				*c.verdict = errBadSignature
+			}
+		}
+	}
+	v.batches <- batch
+
+	v.mu.Lock()
+	v.waiting -= len(p.candidates)
+	v.mu.Unlock()
+	close(p.checked)
+}
