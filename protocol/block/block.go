@@ -95,8 +95,11 @@ func (h *Header) Read(r *wire.Reader) {
 }
 
 // Txs encodes b as CometBFT transactions.
-func (b *Block) Txs() [][]byte {
-	return [][]byte{b.Header.Append(nil), b.Body.Append(nil), wire.AppendList(nil, b.Certificate)}
+func (b *Block) Txs() [][]byte { return Txs(&b.Header, b.Body.Append(nil), b.Certificate) }
+
+// Txs is Block.Txs for a body that is already encoded.
+func Txs(h *Header, body []byte, c Certificate) [][]byte {
+	return [][]byte{h.Append(nil), body, wire.AppendList(nil, c)}
 }
 
 // Decode reads a block's transactions, and checks that its body is the one

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// capture is a wish for the book as it will be at a height.
+type capture struct {
+	height unit.Height
+	taken  chan *match.Checkpoint // receives once: nil if the book skipped the height
+}
+
+// WriteCheckpoint waits for the book to reach a height that it has not yet
+// passed, and writes the whole book as it is there. Every honest validator
+// writes the same bytes. Matching goes on meanwhile.
+func (r *Replica) WriteCheckpoint(ctx context.Context, height unit.Height, w io.Writer) error {
+	c := capture{height, make(chan *match.Checkpoint, 1)}
+	r.mu.Lock()
+	r.captures = append(r.captures, c)
+	if at := r.Position.Load(); at.HasBook {
+		r.serveCaptures(at.Height)
+	}
+	r.mu.Unlock()
+
+	defer context.AfterFunc(ctx, func() { r.withdraw(c) })()
+	checkpoint := <-c.taken
+	if checkpoint == nil {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return refusal.Errorf(refusal.NotKept, "the book is past height %d", height)
+	}
+	defer checkpoint.Release()
+	_, err := checkpoint.WriteTo(w)
+	return err
+}
+
+// withdraw answers c with nothing, unless it has been answered.
+func (r *Replica) withdraw(c capture) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.Index(r.captures, c); i >= 0 {
+		r.captures = slices.Delete(r.captures, i, i+1)
+		c.taken <- nil
+	}
+}
+
+// serveCaptures answers those that are due, the book being at that height.
+func (r *Replica) serveCaptures(height unit.Height) {
+	r.captures = slices.DeleteFunc(r.captures, func(c capture) bool {
+		switch {
+		case c.height == height:
+			r.trial = nil // taking a checkpoint undoes it
+			c.taken <- r.matcher.Checkpoint()
+		case c.height < height:
+			c.taken <- nil
+		}
+		return c.height <= height
+	})
+}
+
+// CanAdopt reports whether Adopt could begin with a checkpoint of that height.
+func (r *Replica) CanAdopt(height unit.Height) bool {
+	s, _ := r.backlog.get(height)
+	return s.after != nil
+}
+
+// Adopt reads a checkpoint, for which the caller vouches, and makes it the
+// book. It leaves alone a book that a reset has supplied in the meantime.
+func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
+	s, _ := r.backlog.get(height)
+	if s.after == nil {
+		return fmt.Errorf("the ledger of height %d is not at hand", height)
+	}
+	matcher, err := match.Restore(s.after.Genesis(), checkpoint)
+	if err != nil {
+		return fmt.Errorf("restoring the book of height %d: %w", height, err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.matcher == nil {
+		r.matcher = matcher
+		r.arrive(height, s.after)
+	}
+	return nil
+}

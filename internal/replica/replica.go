@@ -1,0 +1,121 @@
+// Package replica keeps this validator's copy of the book in step with the
+// committed blocks.
+//
+// The book needs gossip and the ledger does not, so the book may trail. It
+// therefore keeps its own ledger state, at its own height. It repeats the match
+// of every committed block and must arrive at the same header, so a book that
+// drifts is found in the very block where it does.
+//
+// A replica may have no book: after a restart, or once it trails further than
+// its peers keep gossip. It then waits to Adopt a checkpoint, or for a reset.
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Lanes is where the gossip below a cut comes from; see package gossip.
+type Lanes interface {
+	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
+	Followed(height unit.Height, cut block.Cut)
+	Forgotten(height unit.Height) bool
+}
+
+// Config connects a Replica.
+type Config struct {
+	Lanes Lanes
+	// Publish receives what each followed block did to the book, in order.
+	Publish func(height unit.Height, statements []block.Statement, depth []block.Level)
+	Logger  *slog.Logger
+}
+
+// Position is how far the book has come.
+type Position struct {
+	HasBook bool
+	Height  unit.Height
+	Book    block.BookSummary
+}
+
+// At reports whether there is a book, and it has followed exactly that height.
+func (p Position) At(height unit.Height) bool { return p.HasBook && p.Height == height }
+
+// Replica is safe for concurrent use.
+type Replica struct {
+	Position *watch.Value[Position]
+
+	cfg     Config
+	backlog *backlog
+
+	mu       sync.RWMutex
+	matcher  *match.Matcher // nil with no book
+	state    *ledger.State  // the ledger at the book's height
+	trial    *match.Result  // the match that the matcher holds uncommitted, if any
+	captures []capture
+}
+
+// New starts from the ledger at that height. The book lived in memory, so
+// there is one only if the ledger shows that it was empty.
+func New(cfg Config, height unit.Height, state *ledger.State) *Replica {
+	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height)}
+	if StartsEmpty(state) {
+		r.matcher = match.New(state.Genesis())
+		r.arrive(height, state)
+	}
+	return r
+}
+
+// StartsEmpty reports whether no cut has been committed since genesis or since
+// the last reset, so that the book needs no recovering.
+func StartsEmpty(state *ledger.State) bool {
+	g := state.Genesis()
+	return state.Time() == unit.TimeOf(g.Time) || state.Floor().Time() == state.Time()+g.Rules.NonceAhead
+}
+
+// ErrMoved says that the book is not at the height before the one to match.
+var ErrMoved = errors.New("the book is at another height")
+
+// Try matches the next block without committing it. If that block is then
+// committed, following it costs nothing more.
+func (r *Replica) Try(in match.Input) (*match.Result, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.Position.Load().At(in.Height - 1) {
+		return nil, ErrMoved
+	}
+	r.trial = r.matcher.Run(r.state, in)
+	return r.trial, nil
+}
+
+var errNoBook = refusal.Errorf(refusal.CatchingUp, "this validator is recovering its book; ask another")
+
+// Depth is the best levels of a market's committed book, and its height.
+func (r *Replica) Depth(market unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.matcher == nil {
+		return nil, nil, 0, errNoBook
+	}
+	bids, asks = r.matcher.Depth(market, levels)
+	return bids, asks, r.Position.Load().Height, nil
+}
+
+// OpenOrders is an account's orders in the committed book, and its height.
+func (r *Replica) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.matcher == nil {
+		return nil, 0, errNoBook
+	}
+	return r.matcher.OpenOrders(account), r.Position.Load().Height, nil
+}

@@ -1,0 +1,79 @@
+// Package voter follows the ledger from block to block.
+//
+// Its verdict on a block depends on that block and the committed ledger alone:
+// never on the book, on gossip or on a clock. So a validator that has seen no
+// orders at all can still vote, and honest validators cannot disagree.
+package voter
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Head is the ledger after the newest committed block. It is immutable.
+type Head struct {
+	Height unit.Height
+	State  *ledger.State
+	// Idle is how many empty blocks have been committed in a row, and IdlePower
+	// the voting power of their proposers, each counted once.
+	Idle      int
+	IdlePower int64
+}
+
+// Voter checks blocks. Check and Advance belong to one goroutine;
+// Head may be read by any.
+type Voter struct {
+	Head *watch.Value[Head]
+
+	idlers []unit.Validator
+	// The last block that passed at the open height, which is nearly always
+	// the one that commits.
+	passedTxs [][]byte
+	passed    *ledger.Result
+}
+
+// New continues from the ledger at that height.
+func New(height unit.Height, state *ledger.State) *Voter {
+	return &Voter{Head: watch.New(Head{Height: height, State: state})}
+}
+
+// Check returns what a block would do, which is nil for an empty one, or why
+// it must not be voted for.
+func (v *Voter) Check(height unit.Height, txs [][]byte) (*ledger.Result, error) {
+	head := v.Head.Load()
+	if height != head.Height+1 {
+		return nil, fmt.Errorf("block %d does not follow block %d", height, head.Height)
+	}
+	if v.passed != nil && slices.EqualFunc(txs, v.passedTxs, slices.Equal) {
+		return v.passed, nil
+	}
+	b, err := block.Decode(txs)
+	if b == nil {
+		return nil, err
+	}
+	result, err := head.State.Check(height, b)
+	if err != nil {
+		return nil, err
+	}
+	v.passedTxs, v.passed = txs, result
+	return result, nil
+}
+
+// Advance moves the head past a committed block, given what Check said of it.
+func (v *Voter) Advance(proposer unit.Validator, result *ledger.Result) {
+	v.passedTxs, v.passed = nil, nil
+	head := v.Head.Load()
+	head.Height++
+	if result != nil {
+		head, v.idlers = Head{Height: head.Height, State: result.State}, v.idlers[:0]
+	} else if head.Idle++; !slices.Contains(v.idlers, proposer) {
+		v.idlers = append(v.idlers, proposer)
+		head.IdlePower += head.State.Genesis().Validators[proposer].Power
+	}
+	v.Head.Store(head)
+}
