@@ -1,0 +1,169 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// A cut's time may be this far from the witness's clock. Ahead is the
+	// tighter, because the next block must wait for a time set in the future.
+	maxAhead  = 500 * unit.Millisecond
+	maxBehind = 3 * unit.Second
+	// maxQuestions bounds the work that a proposer can ask for in one round.
+	maxQuestions = 2 * maxAttempts
+	// maxWork is how long a witness tries to answer one question.
+	maxWork = 5 * time.Second
+)
+
+// errAbstain is a witness's silence: it cannot tell, or it was not asked properly.
+var errAbstain = errors.New("abstaining")
+
+// desk serves one proposer, one question at a time. A new question replaces
+// the one in hand, so a peer can queue no work.
+type desk struct {
+	*Service
+	proposer unit.Validator
+	inbox    *watch.Value[any]            // the newest *borrow or *request
+	signed   atomic.Pointer[match.Result] // until it is fetched or its height is decided
+
+	turn      turn // only serve uses these
+	questions int
+}
+
+type turn struct {
+	height uint64
+	round  int32
+}
+
+func newDesk(s *Service, proposer unit.Validator) *desk {
+	return &desk{Service: s, proposer: proposer, inbox: watch.New[any](nil)}
+}
+
+func (d *desk) serve(ctx context.Context, turns Turns) error {
+	var last any
+	for {
+		question, err := d.inbox.Await(ctx, func(q any) bool { return q != last })
+		if err != nil {
+			return err
+		}
+		last = question
+		work, stop := context.WithTimeout(ctx, maxWork)
+		go func() {
+			_, _ = d.inbox.Await(work, func(q any) bool { return q != question })
+			stop()
+		}()
+		switch q := question.(type) {
+		case *borrow:
+			d.lend(work, turns, q)
+		case *request:
+			d.witness(work, turns, q)
+		}
+		stop()
+	}
+}
+
+// ready waits until this validator can work on the block of that height, and
+// checks that the proposer is entitled to ask.
+func (d *desk) ready(ctx context.Context, turns Turns, height unit.Height) (voter.Head, bool) {
+	head, err := d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= height })
+	if err != nil || !turns.MayPropose(int(d.proposer), uint64(height)) {
+		return head, false
+	}
+	var now turn
+	if now.height, now.round = turns.Round(); now != d.turn {
+		d.turn, d.questions = now, 0
+	}
+	if d.questions++; d.questions > maxQuestions {
+		return head, false
+	}
+	at, _ := d.Replica.Position.Await(ctx, func(p replica.Position) bool { return !p.HasBook || p.Height+1 >= height })
+	return head, head.Height+1 == height && at.At(head.Height)
+}
+
+func (d *desk) lend(ctx context.Context, turns Turns, q *borrow) {
+	if head, ok := d.ready(ctx, turns, q.Height); ok {
+		d.send(d.proposer, kindLoan, (&loan{q.Height, d.choose(head)}).Append(nil))
+	}
+}
+
+func (d *desk) witness(ctx context.Context, turns Turns, q *request) {
+	asked := unit.TimeOf(time.Now())
+	head, ok := d.ready(ctx, turns, q.Height)
+	if !ok {
+		return
+	}
+	matched, err := d.match(ctx, head, q, asked)
+	if errors.Is(err, errAbstain) {
+		return
+	}
+	if err != nil {
+		d.Logger.Info("refused to witness", "height", q.Height, "proposer", d.proposer, "why", err)
+		d.send(d.proposer, kindVerdict, (&verdict{Request: q.Time}).Append(nil))
+		return
+	}
+	d.Lanes.Spread(head.State.Cut(), q.Cut)
+	d.signed.Store(matched)
+	defer d.signed.Store(nil)
+	hash := matched.Header.Hash()
+	sig := signature.Sign(d.Key, block.WitnessMessage(d.Genesis.ChainID, hash))
+	d.send(d.proposer, kindVerdict, (&verdict{q.Time, true, hash, sig}).Append(nil))
+	_, _ = d.Head.Await(ctx, func(h voter.Head) bool { return h.Height >= q.Height }) // it may be fetched till then
+}
+
+// match judges the cut of a request that arrived at the time asked, and matches it.
+func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked unit.Time) (*match.Result, error) {
+	switch n := len(d.Genesis.Validators); {
+	case len(q.Cut) != n || int(q.Source) >= n:
+		return nil, errors.New("the cut is not for this validator set")
+	case q.Time < earliest(head):
+		return nil, errors.New("the cut comes too soon after the last")
+	case q.Time > asked+maxAhead || q.Time < asked-maxBehind:
+		return nil, fmt.Errorf("the cut's time is %v from this clock", (q.Time - asked).Duration())
+	}
+	from := head.State.Cut()
+	span, err := d.Lanes.Read(ctx, from, q.Cut, q.Source)
+	if ctx.Err() != nil {
+		return nil, errAbstain
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Once an honest proposer must have been among those who failed, any cut
+	// is better than none. Liars alone cannot bring that about.
+	if head.IdlePower < d.Genesis.Validators.OneHonest() {
+		if err := d.Lanes.Judge(from, q.Cut); err != nil {
+			return nil, err
+		}
+	}
+	matched, err := d.Replica.Try(match.Input{
+		Height: q.Height, Time: q.Time, Cut: q.Cut, Reports: span.Reports, Envelopes: span.Envelopes,
+	})
+	if err != nil {
+		return nil, errAbstain
+	}
+	return matched, nil
+}
+
+// deliver sends the proposer the block that this witness signed, once.
+func (d *desk) deliver(header unit.Hash) {
+	if m := d.signed.Load(); m != nil && m.Header.Hash() == header && d.signed.CompareAndSwap(m, nil) {
+		d.send(d.proposer, kindResult, (&result{m.Header, m.Body.Append(nil)}).Append(nil))
+	}
+}
+
+// earliest is the least time that the cut after head may have.
+func earliest(head voter.Head) unit.Time {
+	return head.State.Time() + head.State.Genesis().Rules.BlockInterval
+}

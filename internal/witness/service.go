@@ -1,0 +1,124 @@
+// Package witness runs the round that comes before a proposal.
+//
+// The proposer names a cut. Every validator whose book is current matches it
+// and signs the header that results, and f+1 equal signatures make the block's
+// certificate. One of those is honest, so below the cut priority held and
+// every cancel was honoured. Voters can check neither from the block alone.
+//
+// The proposer is simply one of its own witnesses. So one whose book trails
+// runs the same round: it borrows a cut, and fetches the block from a witness.
+//
+// The judgements made here (clocks, whether a cut is level, whose turn it is)
+// are local and may differ between honest validators. That can cost an empty
+// block, but no vote depends on them.
+package witness
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Lanes chooses, reads and judges cuts; see package gossip.
+type Lanes interface {
+	Choose(from block.Cut, shrink int) block.Cut
+	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
+	Judge(from, to block.Cut) error
+	Spread(from, to block.Cut)
+}
+
+// Turns knows whose turn it is to propose; see package engine.
+type Turns interface {
+	MayPropose(validator int, height uint64) bool
+	Round() (height uint64, round int32)
+}
+
+// Config connects a Service.
+type Config struct {
+	Genesis *genesis.Genesis
+	Self    unit.Validator
+	Key     ed25519.PrivateKey
+	Control *mesh.Mesh
+	Lanes   Lanes
+	Head    *watch.Value[voter.Head]
+	Replica *replica.Replica
+	Logger  *slog.Logger
+}
+
+// Service is one validator's part in witness rounds, its own and others'.
+type Service struct {
+	Config
+	desks   []*desk                 // by proposer
+	answers atomic.Pointer[answers] // set while this validator proposes
+	handle  map[mesh.Kind]func(from unit.Validator, msg []byte)
+
+	// Only Propose uses these.
+	lastRequest unit.Time
+	shunned     []unit.Validator // lenders whose cuts failed, oldest first
+}
+
+// New registers the round's messages with the mesh, which must not have started.
+func New(cfg Config) *Service {
+	s := &Service{Config: cfg, handle: map[mesh.Kind]func(unit.Validator, []byte){}}
+	for v := range cfg.Genesis.Validators {
+		s.desks = append(s.desks, newDesk(s, unit.Validator(v)))
+	}
+	on(s, kindBorrow, func(from unit.Validator, m *borrow) { s.desks[from].inbox.Store(m) })
+	on(s, kindRequest, func(from unit.Validator, m *request) { s.desks[from].inbox.Store(m) })
+	on(s, kindFetch, func(from unit.Validator, m *fetch) { s.desks[from].deliver(m.Header) })
+	on(s, kindLoan, func(from unit.Validator, m *loan) { s.answered(from, m) })
+	on(s, kindVerdict, func(from unit.Validator, m *verdict) { s.answered(from, m) })
+	on(s, kindResult, func(from unit.Validator, m *result) { s.answered(from, m) })
+	return s
+}
+
+// Serve works for each round's proposer until ctx ends.
+func (s *Service) Serve(ctx context.Context, turns Turns) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, d := range s.desks {
+		group.Go(func() error { return d.serve(ctx, turns) })
+	}
+	return group.Wait()
+}
+
+// on handles one kind of message, from a peer or from this validator itself.
+// Malformed ones are dropped.
+func on[T any, P wire.Item[T]](s *Service, kind mesh.Kind, handle func(unit.Validator, *T)) {
+	s.handle[kind] = func(from unit.Validator, msg []byte) {
+		if m, err := wire.Decode[T, P](msg); err == nil {
+			handle(from, m)
+		}
+	}
+	s.Control.Handle(kind, func(from int, msg []byte) { s.handle[kind](unit.Validator(from), msg) })
+}
+
+func (s *Service) send(to unit.Validator, kind mesh.Kind, msg []byte) {
+	if to == s.Self {
+		s.handle[kind](to, msg)
+		return
+	}
+	s.Control.Send(int(to), kind, msg)
+}
+
+// maxShrink bounds how often the size allowed to a cut is halved.
+const maxShrink = 4
+
+// choose is the cut that this validator would propose after head. Each empty
+// block makes it smaller, so that a backlog too large to witness in time
+// cannot feed itself.
+func (s *Service) choose(head voter.Head) block.Cut {
+	return s.Lanes.Choose(head.State.Cut(), min(head.Idle, maxShrink))
+}
