@@ -1,0 +1,78 @@
+// Package recovery gets a book back for a validator that has none.
+//
+// The validator keeps asking its peers. Those with a book then write a
+// checkpoint at the next of the heights that all of them agree to use, and
+// offer its Merkle root. A root that f+1 offer is an honest one, and each chunk
+// is checked against it on arrival, so liars cost only time. While nobody
+// asks, nobody writes a checkpoint.
+//
+// If too few claim a book for that ever to succeed, the validator signs that
+// it has none and can get none. A quorum of those lets a proposer reset the
+// book. Slowness alone never does: a validator with a book, however far
+// behind, does not sign.
+package recovery
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Config connects a Service.
+type Config struct {
+	Genesis *genesis.Genesis
+	Self    unit.Validator
+	Key     ed25519.PrivateKey
+	// Chunks hold orders, so they travel with the orders. All else is control.
+	Control, Orders *mesh.Mesh
+	Head            *watch.Value[voter.Head]
+	Replica         *replica.Replica
+	Dir             string // for checkpoints, which do not outlive the process
+	Logger          *slog.Logger
+}
+
+// Service is both sides of recovery: it seeks a book, and it helps those who do.
+type Service struct {
+	*resets
+	donor  *donor
+	seeker *seeker
+}
+
+// New registers recovery's messages with the meshes, which must not have started.
+func New(cfg Config) *Service {
+	resets := newResets(cfg)
+	s := &Service{resets, newDonor(cfg), newSeeker(cfg, resets)}
+	on(cfg.Control, kindWant, func(from unit.Validator, _ *want) { s.donor.onWant(from) })
+	on(cfg.Control, kindOffer, s.seeker.onOffer)
+	on(cfg.Control, kindGet, s.donor.onGet)
+	on(cfg.Orders, kindChunk, s.seeker.onChunk)
+	on(cfg.Control, kindBookless, resets.onBookless)
+	return s
+}
+
+// Run works until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.donor.run(ctx) })
+	group.Go(func() error { return s.seeker.run(ctx) })
+	return group.Wait()
+}
+
+// on handles one kind of message. Malformed ones are dropped.
+func on[T any, P wire.Item[T]](m *mesh.Mesh, kind mesh.Kind, handle func(unit.Validator, *T)) {
+	m.Handle(kind, func(from int, msg []byte) {
+		if decoded, err := wire.Decode[T, P](msg); err == nil {
+			handle(unit.Validator(from), decoded)
+		}
+	})
+}
