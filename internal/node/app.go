@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// app is the validator as the consensus engine sees it.
+type app struct {
+	*node
+	saved *ledger.State // what the archive holds durably
+}
+
+func (a *app) Last() (uint64, [32]byte) {
+	head := a.voter.Head.Load()
+	return uint64(head.Height), head.State.Root()
+}
+
+// Propose offers a reset if a quorum has asked for one, else a witnessed block,
+// else an empty one.
+func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte {
+	if b := a.recovery.ResetBlock(); b != nil {
+		return b.Txs()
+	}
+	// The last third of the engine's wait is left for the block to travel.
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)*2/3)
+		defer cancel()
+	}
+	began := time.Now()
+	txs, err := a.witness.Propose(ctx)
+	if err != nil {
+		a.Logger.Warn("proposing an empty block", "height", height, "round", round, "why", err)
+		// Empty blocks carry no time, so only their proposers keep them to the pace.
+		_ = watch.Sleep(ctx, a.Genesis.Rules.BlockInterval.Duration()-time.Since(began))
+	}
+	a.Logger.Debug("proposing", "height", height, "round", round, "took", time.Since(began))
+	return txs
+}
+
+func (a *app) Check(height uint64, txs [][]byte) error {
+	_, err := a.voter.Check(unit.Height(height), txs)
+	if err != nil {
+		a.Logger.Warn("rejected a proposal", "height", height, "why", err)
+	}
+	return err
+}
+
+// Apply tells traders of a block at once. The engine has already stored it
+// durably, and will replay it should Commit never be reached.
+func (a *app) Apply(d engine.Decided) ([32]byte, error) {
+	height, proposer := unit.Height(d.Height), unit.Validator(d.Proposer)
+	result, err := a.voter.Check(height, d.Txs)
+	if err != nil {
+		return [32]byte{}, fmt.Errorf("over a third of the validators voted for an invalid block %d: %w", height, err)
+	}
+	a.voter.Advance(proposer, result) // first, so that whoever sees a fill can read its balance
+	state := a.voter.Head.Load().State
+	a.archive.PublishBlock(archive.Block{
+		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result,
+	})
+	a.gossip.Committed(height, state.Cut())
+	a.replica.Committed(height, proposer, result, state)
+	return state.Root(), nil
+}
+
+func (a *app) Commit() error {
+	state := a.voter.Head.Load().State
+	if err := a.archive.Save(a.saved, state); err != nil {
+		return err
+	}
+	a.saved = state
+	return nil
+}

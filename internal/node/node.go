@@ -1,0 +1,245 @@
+// Package node wires the parts of a validator together and runs them.
+//
+//	api -> gossip -> witness -> engine -> voter -> archive -> api
+//	                    |                   |
+//	                    +----- replica <----+
+//	                              |
+//	                           recovery
+//
+// It holds no rule of its own. If any part fails, the whole validator stops:
+// that costs the network one of its f, where carrying on could cost a wrong answer.
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/feed"
+	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/recovery"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/witness"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Config is one validator of one network.
+type Config struct {
+	Genesis  *genesis.Genesis
+	Key      ed25519.PrivateKey
+	Settings config.Config
+	Dir      string // for all that it stores
+	Logger   *slog.Logger
+}
+
+type node struct {
+	Config
+	self    unit.Validator
+	started time.Time
+
+	apiPort, adminPort net.Listener
+	control, orders    *mesh.Mesh
+
+	archive  *archive.Archive
+	voter    *voter.Voter
+	gossip   *gossip.Gossip
+	replica  *replica.Replica
+	witness  *witness.Service
+	recovery *recovery.Service
+
+	opened []func() error // how to close each, in the order opened
+}
+
+// Run runs a validator until ctx ends, which is no error, or a part of it fails.
+func Run(ctx context.Context, cfg Config) error {
+	self, ok := cfg.Genesis.Validators.Find(signature.KeyOf(cfg.Key))
+	if !ok {
+		return fmt.Errorf("%w: this key is not a validator in genesis", config.ErrInvalid)
+	}
+	n := &node{Config: cfg, self: self, started: time.Now()}
+	defer n.close()
+	if err := n.listen(); err != nil {
+		return err
+	}
+	if err := n.assemble(); err != nil {
+		return err
+	}
+	if err := n.run(ctx); ctx.Err() == nil || !errors.Is(err, ctx.Err()) {
+		return err
+	}
+	return nil
+}
+
+func (n *node) close() {
+	for i := len(n.opened) - 1; i >= 0; i-- {
+		if err := n.opened[i](); err != nil && !errors.Is(err, net.ErrClosed) {
+			n.Logger.Error("shutting down", "err", err)
+		}
+	}
+}
+
+// listen binds the ports before anything is written, so that one in use changes nothing.
+func (n *node) listen() (err error) {
+	at := n.Settings.Listen
+	if n.apiPort, err = n.bind("api", at.API); err != nil {
+		return err
+	}
+	if n.adminPort, err = n.bind("admin", at.Admin); err != nil {
+		return err
+	}
+	if n.control, err = n.newMesh("control", at.Control, func(p config.Peer) string { return p.Control }); err != nil {
+		return err
+	}
+	n.orders, err = n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders })
+	return err
+}
+
+func (n *node) bind(name, address string) (net.Listener, error) {
+	port, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("port_unavailable: listen.%s: %w", name, err)
+	}
+	n.opened = append(n.opened, port.Close)
+	return port, nil
+}
+
+func (n *node) newMesh(name, listen string, address func(config.Peer) string) (*mesh.Mesh, error) {
+	port, err := n.bind(name, listen)
+	if err != nil {
+		return nil, err
+	}
+	cfg := mesh.Config{
+		Self: int(n.self), Key: n.Key, ChainID: n.Genesis.ChainID + "/" + name,
+		Listener: port, Logger: n.Logger.With("mesh", name),
+	}
+	for v, peer := range n.Settings.Peers {
+		cfg.Keys = append(cfg.Keys, n.Genesis.Validators[v].Key[:])
+		cfg.Addresses = append(cfg.Addresses, address(peer))
+	}
+	return mesh.Listen(cfg)
+}
+
+// assemble loads the ledger, and builds every part but the engine on it.
+func (n *node) assemble() (err error) {
+	if err := os.MkdirAll(n.Dir, 0o700); err != nil {
+		return err
+	}
+	n.archive, err = archive.Open(filepath.Join(n.Dir, "archive"), archive.Options{
+		KeepOutcomes: n.Settings.KeepOutcomes.Duration, Logger: n.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.opened = append(n.opened, n.archive.Close)
+	state, height, err := n.archive.LoadLedger(n.Genesis)
+	if err != nil {
+		return err
+	}
+	n.voter = voter.New(height, state)
+	n.gossip = gossip.New(gossip.Config{
+		Genesis: n.Genesis, Self: n.self, Key: n.Key, Orders: n.orders, Control: n.control, Logger: n.Logger,
+		SealInterval: n.Settings.Gossip.SealInterval.Duration,
+		RetainFor:    n.Settings.Gossip.RetainFor.Duration,
+		RetainBytes:  n.Settings.Gossip.RetainMiB << 20,
+	})
+	n.gossip.Committed(height, state.Cut())
+	n.replica = replica.New(replica.Config{Lanes: n.gossip, Publish: n.archive.PublishBook, Logger: n.Logger}, height, state)
+	n.witness = witness.New(witness.Config{
+		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control,
+		Lanes: n.gossip, Head: n.voter.Head, Replica: n.replica, Logger: n.Logger,
+	})
+	n.recovery = recovery.New(recovery.Config{
+		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control, Orders: n.orders,
+		Head: n.voter.Head, Replica: n.replica, Dir: n.Dir, Logger: n.Logger,
+	})
+	return nil
+}
+
+func (n *node) run(ctx context.Context) error {
+	for _, m := range []*mesh.Mesh{n.control, n.orders} {
+		m.Start()
+		n.opened = append(n.opened, m.Close)
+	}
+	consensus, err := engine.Start(n.engineConfig(), &app{n, n.voter.Head.Load().State})
+	if err != nil {
+		return err
+	}
+	defer consensus.Stop()
+	n.Logger.Info("validator started", "validator", n.self, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { n.gossip.Run(ctx); return nil })
+	group.Go(func() error { return n.replica.Follow(ctx) })
+	group.Go(func() error { return n.witness.Serve(ctx, consensus) })
+	group.Go(func() error { return n.recovery.Run(ctx) })
+	group.Go(func() error {
+		prices := n.Settings.Prices
+		return feed.Run(ctx, prices.Sources, n.Genesis, prices.Interval.Duration, n.Logger, n.gossip.Report)
+	})
+	group.Go(func() error { return serve(ctx, n.apiPort, api.Handler(served{n, consensus}, n.archive, n.Logger)) })
+	group.Go(func() error { return serve(ctx, n.adminPort, api.AdminHandler(served{n, consensus})) })
+	group.Go(func() error {
+		select {
+		case err := <-consensus.Failed():
+			return fmt.Errorf("consensus stopped: %w", err)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	return group.Wait()
+}
+
+func serve(ctx context.Context, port net.Listener, handler http.Handler) error {
+	server := api.NewServer(handler)
+	defer context.AfterFunc(ctx, func() { server.Close() })() // not Shutdown: streams never end
+	if err := server.Serve(port); ctx.Err() == nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (n *node) engineConfig() engine.Config {
+	cfg := engine.Config{
+		Dir: filepath.Join(n.Dir, "engine"), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
+		Key: n.Key, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
+		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes, Absent: n.absent,
+	}
+	for v := range n.Genesis.Validators {
+		validator := &n.Genesis.Validators[v]
+		cfg.Validators = append(cfg.Validators, engine.Validator{PubKey: validator.Key[:], Power: validator.Power})
+	}
+	count, degree := len(cfg.Validators), n.Settings.ConsensusDegree
+	if degree == 0 {
+		degree = count
+	}
+	for _, v := range engine.Neighbours(count, int(n.self), degree) {
+		cfg.Peers = append(cfg.Peers, engine.Peer{Index: v, Address: n.Settings.Peers[v].Consensus})
+	}
+	return cfg
+}
+
+// silence is how long a peer must have said nothing to be taken for down. A
+// live one is heard from more than once a second.
+const silence = 2 * time.Second
+
+func (n *node) absent(validator int) bool {
+	return validator != int(n.self) && time.Since(n.started) > silence && time.Since(n.control.LastHeard(validator)) > silence
+}

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// served is the validator as the API sees it.
+type served struct {
+	*node
+	engine *engine.Engine
+}
+
+func (s served) Ledger() (*ledger.State, unit.Height) {
+	head := s.voter.Head.Load()
+	return head.State, head.Height
+}
+
+func (s served) CatchingUp() bool { return s.engine.Syncing() }
+
+func (s served) Publish(envelopes ...*envelope.Envelope) error { return s.gossip.Publish(envelopes...) }
+
+func (s served) Txs(height unit.Height) ([][]byte, error) {
+	d, err := s.engine.Block(uint64(height))
+	return d.Txs, err
+}
+
+func (s served) Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error) {
+	return s.replica.Depth(m, levels)
+}
+
+func (s served) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
+	return s.replica.OpenOrders(account)
+}
+
+func (s served) AuditBook(ctx context.Context, height unit.Height) (unit.Hash, error) {
+	hash := sha256.New()
+	err := s.replica.WriteCheckpoint(ctx, height, hash)
+	return unit.Hash(hash.Sum(nil)), err
+}
+
+func (s served) Status() api.Status {
+	head, book := s.voter.Head.Load(), s.replica.Position.Load()
+	status := api.Status{
+		Validator:     s.self,
+		Height:        head.Height,
+		Time:          head.State.Time(),
+		LedgerRoot:    head.State.Root(),
+		HasBook:       book.HasBook,
+		BookHeight:    book.Height,
+		Book:          book.Book,
+		Voting:        !s.engine.Syncing(),
+		ReceivedBytes: s.control.Stats().BytesReceived + s.orders.Stats().BytesReceived,
+	}
+	// A book one block behind is in the middle of following it.
+	status.Witnessing = status.Voting && book.HasBook && book.Height+1 >= head.Height
+	for v := range s.Genesis.Validators {
+		if s.control.Connected(v) {
+			status.Peers++
+		}
+	}
+	return status
+}
