@@ -1,6 +1,7 @@
 package play
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ type waitingTaker struct {
 func (p *Player) watch() {
 	for sleep(p.ctx, watchInterval) {
 		p.locked(func() {
+			if p.ctx.Err() != nil {
+				return // lines that Close took down are nobody's failure
+			}
 			now := time.Now()
 			for _, a := range p.accounts {
 				p.tend(a, now)
@@ -52,12 +56,14 @@ func (p *Player) tend(a *account, now time.Time) {
 }
 
 func (p *Player) failOver(a *account, cause record.Cause, due, now time.Time) {
-	from := a.lines[0].validator
-	resent := p.reconnect(a, p.drawValidators(int(from)), due, now)
+	move := &record.Failover{At: unit.TimeOf(now), Account: uint32(a.Number), From: a.lines[0].validator, Cause: cause}
+	if i := slices.IndexFunc(a.lines, (*line).down); i >= 0 {
+		move.Detail = context.Cause(a.lines[i].ctx).Error()
+	}
+	move.Resent = uint32(p.reconnect(a, p.drawValidators(int(move.From)), due, now))
+	move.To = a.lines[0].validator
+	p.Record.Add(move)
 	p.progress.Failovers++
-	p.Record.Add(&record.Failover{
-		At: unit.TimeOf(now), Account: uint32(a.Number), From: from, To: a.lines[0].validator, Cause: cause, Resent: uint32(resent),
-	})
 }
 
 // drawValidators draws an account's validators uniformly, leaving out the one that it

@@ -42,7 +42,7 @@ type line struct {
 	lineKey
 	api  halyardv1connect.ExchangeClient
 	ctx  context.Context
-	fail context.CancelFunc
+	fail context.CancelCauseFunc
 	wake chan struct{}
 
 	// Guarded by Player.mu.
@@ -73,7 +73,7 @@ func (p *Player) connect(a *account, validators []int, now time.Time) {
 
 func (p *Player) openLine(key lineKey) *line {
 	l := &line{lineKey: key, wake: make(chan struct{}, 1)}
-	l.ctx, l.fail = context.WithCancel(p.ctx)
+	l.ctx, l.fail = context.WithCancelCause(p.ctx)
 	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, DialContext: l.dial}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	l.api = halyardv1connect.NewExchangeClient(&http.Client{Transport: transport}, p.Endpoint(key.region, int(key.validator)),
@@ -102,29 +102,20 @@ func (l *line) enqueue(r *request) {
 	}
 }
 
+type submitStream = connect.BidiStreamForClient[halyardv1.SubmitRequest, halyardv1.SubmitResponse]
+
 // serve submits the line's queue over one stream, without waiting for receipts.
 func (p *Player) serve(l *line) {
-	defer l.fail()
 	stream := l.api.SubmitStream(l.ctx)
 	defer stream.CloseRequest()
-	if stream.Send(nil) != nil { // only opens the stream
-		return
-	}
 	inFlight := make(chan []*request, maxInFlight)
-	p.workers.Go(func() {
-		defer l.fail()
-		for {
-			answer, err := stream.Receive()
-			if err != nil {
-				return
-			}
-			if err := p.takeReceipts(l, inFlight, answer.Receipts); err != nil {
-				p.Record.Add(&record.Forgery{At: now(), Validator: l.validator, Detail: err.Error()})
-				return
-			}
+	err := stream.Send(nil) // only opens the stream
+	p.workers.Go(func() { l.fail(p.receive(l, stream, inFlight)) })
+	for err == nil {
+		batch := p.dequeue(l)
+		if batch == nil {
+			return
 		}
-	})
-	for batch := p.dequeue(l); batch != nil; batch = p.dequeue(l) {
 		submission := &halyardv1.SubmitRequest{Envelopes: make([][]byte, len(batch))}
 		for i, r := range batch {
 			submission.Envelopes[i] = r.raw
@@ -134,8 +125,21 @@ func (p *Player) serve(l *line) {
 		case <-l.ctx.Done():
 			return
 		}
-		if stream.Send(submission) != nil {
-			return
+		err = stream.Send(submission)
+		time.Sleep(pace)
+	}
+	l.fail(fmt.Errorf("submit: %w", err))
+}
+
+func (p *Player) receive(l *line, stream *submitStream, inFlight chan []*request) error {
+	for {
+		answer, err := stream.Receive()
+		if err != nil {
+			return fmt.Errorf("receipts: %w", err)
+		}
+		if err := p.takeReceipts(l, inFlight, answer.Receipts); err != nil {
+			p.Record.Add(&record.Forgery{At: now(), Validator: l.validator, Detail: err.Error()})
+			return err
 		}
 	}
 }

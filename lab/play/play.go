@@ -67,7 +67,7 @@ type Player struct {
 	stream   *workload.Stream
 	accounts []*account // by number, less 1
 	composer composer
-	signers  []chan draft
+	signers  []signer
 	prover   *prover
 
 	ctx     context.Context // ends at Close
@@ -128,7 +128,7 @@ func New(c Config) *Player {
 
 // Close ends every connection. After it, the player writes nothing more to the record.
 func (p *Player) Close() {
-	p.stop()
+	p.locked(p.stop)
 	p.workers.Wait()
 }
 

@@ -182,8 +182,11 @@ func TestEverythingIsSentAndHeard(t *testing.T) {
 		}
 	}
 	sent := len(entries[*record.Sent](r))
-	if refused[refusal.BadSignature] != 20 || refused[refusal.None] != 2*(sent-40)+20 || len(entries[*record.Failover](r)) > 0 {
-		t.Errorf("%d requests got receipts %v, with progress %v", sent, refused, r.Progress())
+	if refused[refusal.BadSignature] != 20 || refused[refusal.None] != 2*(sent-40)+20 {
+		t.Errorf("%d requests got receipts %v", sent, refused)
+	}
+	for _, f := range entries[*record.Failover](r) {
+		t.Errorf("a failover with no fault: %+v", f)
 	}
 }
 

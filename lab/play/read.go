@@ -1,8 +1,10 @@
 package play
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"connectrpc.com/connect"
@@ -44,13 +46,13 @@ func (p *Player) read(s *subscription, from unit.Height) {
 	switch refused := refusalIn(err); {
 	case errors.Is(err, errUnproved):
 		p.Record.Add(&record.Forgery{At: now(), Validator: s.line.validator, Height: r.height, Detail: err.Error()})
-		s.line.fail()
+		s.line.fail(err)
 	case s.ctx.Err() != nil:
 	case codeOf(refused) == refusal.NotKept && r.skipTo(unit.Height(refused.GetKeptFrom())):
 	case codeOf(refused).Retryable():
 		sleep(s.ctx, retryDelay)
 	default:
-		s.line.fail()
+		s.line.fail(fmt.Errorf("subscription: %w", cmp.Or(err, io.EOF)))
 	}
 }
 

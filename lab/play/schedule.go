@@ -26,7 +26,8 @@ const (
 	// lookahead bounds the requests generated before their time. It lets the generator
 	// take its time over a price jump without delaying a send.
 	lookahead = 1 << 16
-	// pace is the shortest sleep between sends. Requests due within it go together.
+	// pace is the shortest pause of the schedule, and between two submissions on a line.
+	// Requests due within it go together.
 	pace = time.Millisecond
 
 	// After the run, clients read on until a block's cut is drainMargin past its end,
@@ -56,7 +57,8 @@ func (p *Player) Preload(ctx context.Context) error {
 		if err := awaitOutcomes(int(rate * preloadWindow.Seconds())); err != nil {
 			return err
 		}
-		p.dispatch(ctx, r, time.Now(), preloadAllowed-time.Since(start))
+		p.gather(r, time.Now(), preloadAllowed-time.Since(start))
+		p.flush()
 		sent += len(r.Messages)
 	}
 	return awaitOutcomes(0)
@@ -71,11 +73,16 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 	p.locked(func() { p.progress.Running = true })
 	for r := range p.ahead(ctx, p.stream.Run()) {
 		scheduled := zero.Add(r.At)
-		if wait := time.Until(scheduled); wait > 0 && !sleep(ctx, max(wait, pace)) {
-			break
+		if wait := time.Until(scheduled); wait > 0 {
+			p.flush()
+			sleep(ctx, max(wait, pace))
 		}
-		p.dispatch(ctx, r, scheduled, 0)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		p.gather(r, scheduled, 0)
 	}
+	p.flush()
 
 	sleep(ctx, time.Until(zero.Add(p.Workload.Duration())))
 	p.drain(ctx, now())

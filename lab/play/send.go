@@ -2,7 +2,6 @@ package play
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -17,9 +16,10 @@ import (
 )
 
 const (
-	// signerQueue bounds the drafts that wait for one signer. When it is full the
+	// signerQueue bounds the flushes that wait for one signer. When it is full the
 	// schedule slips, which the report shows as the lab's own lateness.
-	signerQueue = 4096
+	signerQueue = 1024
+	maxGathered = 32
 	maxSigners  = 16
 	// retryDelay is the pause before trying the same validator again.
 	retryDelay = 250 * time.Millisecond
@@ -36,15 +36,22 @@ type request struct {
 	refused         bool // guarded by Player.mu
 }
 
+// A signer signs for a fixed share of the accounts, and so keeps each one's order.
+type signer struct {
+	gathered []draft // the scheduling goroutine's, until the next flush
+	queue    chan []draft
+}
+
 func (p *Player) startSigners() {
-	for range min(runtime.GOMAXPROCS(0), maxSigners) {
-		drafts := make(chan draft, signerQueue)
-		p.signers = append(p.signers, drafts)
+	p.signers = make([]signer, min(runtime.GOMAXPROCS(0), maxSigners))
+	for i := range p.signers {
+		queue := make(chan []draft, signerQueue)
+		p.signers[i].queue = queue
 		p.workers.Go(func() {
 			for {
 				select {
-				case d := <-drafts:
-					p.send(&d, p.sign(&d))
+				case drafts := <-queue:
+					p.signAndSend(drafts)
 				case <-p.ctx.Done():
 					return
 				}
@@ -53,14 +60,35 @@ func (p *Player) startSigners() {
 	}
 }
 
-// dispatch hands a request to its account's signer, which keeps the account's order.
-func (p *Player) dispatch(ctx context.Context, r workload.Request, scheduled time.Time, extraLife time.Duration) {
+// gather drafts a request for the next flush. Waking a signer for each request would
+// cost more than the schedule can spare at 120,000 a second.
+func (p *Player) gather(r workload.Request, scheduled time.Time, extraLife time.Duration) {
 	height, _ := p.prover.head()
 	d := p.composer.compose(r, p.accounts[r.Account-1], now(), height, extraLife)
 	d.scheduled = scheduled
-	select {
-	case p.signers[r.Account%len(p.signers)] <- d:
-	case <-ctx.Done():
+	s := &p.signers[r.Account%len(p.signers)]
+	if s.gathered = append(s.gathered, d); len(s.gathered) == maxGathered {
+		p.flush()
+	}
+}
+
+func (p *Player) flush() {
+	for i := range p.signers {
+		if s := &p.signers[i]; len(s.gathered) > 0 {
+			s.queue <- s.gathered
+			s.gathered = nil
+		}
+	}
+}
+
+func (p *Player) signAndSend(drafts []draft) {
+	for i := range drafts {
+		drafts[i].raw = p.sign(&drafts[i])
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range drafts {
+		p.send(&drafts[i])
 	}
 }
 
@@ -81,15 +109,13 @@ func (p *Player) sign(d *draft) (raw []byte) {
 	return e.Raw
 }
 
-func (p *Player) send(d *draft, raw []byte) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+func (p *Player) send(d *draft) {
 	r, a := new(d.request), d.account
-	r.raw, r.sent = raw, time.Now()
+	r.sent = time.Now()
 	p.Record.Add(&record.Sent{
 		Request: r.number, Account: uint32(a.Number), Source: r.source,
 		Scheduled: unit.TimeOf(r.scheduled), At: unit.TimeOf(r.sent), Validator: a.lines[0].validator,
-		Bogus: d.style == workload.BadSignature || d.style == workload.Replay, Crossing: d.crossing, Envelope: raw,
+		Bogus: d.style == workload.BadSignature || d.style == workload.Replay, Crossing: d.crossing, Envelope: r.raw,
 	})
 	a.submit(r)
 	if r.source == workload.FromFlood {
@@ -99,7 +125,7 @@ func (p *Player) send(d *draft, raw []byte) {
 	for _, i := range d.crossing {
 		a.takers = append(a.takers, waitingTaker{d.nonce + unit.ID(i), r, r.sent})
 	}
-	p.replays.offer(p.random, raw)
+	p.replays.offer(p.random, r.raw)
 	p.progress.Sent += r.messages
 	p.progress.Lateness = r.sent.Sub(r.scheduled)
 }

@@ -222,19 +222,20 @@ type Failover struct {
 	From, To unit.Validator
 	Cause    Cause
 	Resent   uint32 // how many of its latest requests it sent again
+	Detail   string // how the connection failed
 }
 
 // Append encodes f.
 func (f *Failover) Append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendInt(b, f.At), f.Account), f.From), f.To)
-	return wire.AppendUint(wire.AppendUint(b, f.Cause), f.Resent)
+	return wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, f.Cause), f.Resent), f.Detail)
 }
 
 // Read decodes f.
 func (f *Failover) Read(r *wire.Reader) {
 	f.At, f.Account = wire.Int[unit.Time](r), wire.Uint[uint32](r)
 	f.From, f.To = wire.Uint[unit.Validator](r), wire.Uint[unit.Validator](r)
-	f.Cause, f.Resent = wire.UpTo(r, TakerUnanswered), wire.Uint[uint32](r)
+	f.Cause, f.Resent, f.Detail = wire.UpTo(r, TakerUnanswered), wire.Uint[uint32](r), string(r.Bytes(anyLength))
 }
 
 // Forgery is something that a validator told its clients and could not prove. They

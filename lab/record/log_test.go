@@ -18,7 +18,7 @@ func TestTheLogGivesBackEveryEntryAndReportsATornOne(t *testing.T) {
 		&Commit{1, 2, 4, nil, []byte{5}},
 		&Delivery{1, 2, 3, []HeldFill{{block.Fill{Size: 4}, 5, true, false}}, []block.Statement{{First: 6}}},
 		&Gap{1, 2, 3, 4, 5, true},
-		&Failover{1, 2, 3, 4, NoBlocks, 5},
+		&Failover{1, 2, 3, 4, NoBlocks, 5, "six"},
 		&Forgery{1, 2, 3, "four"},
 	}
 	run := &Run{Dir: t.TempDir()}
