@@ -50,7 +50,7 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w: %w (see %s --help)", errUsage, err, cmd.CommandPath())
 	})
-	addGroup(root, "operate", "Running validators:", devnetCommand(), initCommand())
+	addGroup(root, "operate", "Running validators:", devnetCommand(), initCommand(), nodeCommand())
 	return root
 }
 
