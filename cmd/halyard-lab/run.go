@@ -117,10 +117,10 @@ func (r *run) record(ctx context.Context) error {
 // prepare finds all that would stop the run before it starts anything.
 func (r *run) prepare(fail func(error)) (cfg network.Config, err error) {
 	w := r.workload
-	if err := errors.Join(network.Check(w), play.Check(w)); err != nil {
+	if err := network.Check(w); err != nil {
 		return cfg, err
 	}
-	for _, warning := range w.Warnings() {
+	for _, warning := range append(w.Warnings(), play.Warnings(w)...) {
 		r.console.say("warning: %s", warning)
 	}
 	self, err := os.Executable()

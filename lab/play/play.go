@@ -11,7 +11,6 @@ package play
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -36,12 +35,12 @@ type Config struct {
 	Record   *record.Writer
 }
 
-// Check reports what in a workload Halyard's clients cannot do.
-func Check(w *workload.Workload) error {
-	var problems []error
+// Warnings lists where the clients must depart from a workload.
+func Warnings(w *workload.Workload) (warnings []string) {
 	fits := func(key string, messages int) {
 		if messages > envelope.MaxActions {
-			problems = append(problems, fmt.Errorf("%s asks for %d messages under one signature, and Halyard takes at most %d",
+			warnings = append(warnings, fmt.Sprintf(
+				"%s asks for %d messages under one signature; they will go at one instant in envelopes of %d, Halyard's limit",
 				key, messages, envelope.MaxActions))
 		}
 	}
@@ -57,7 +56,7 @@ func Check(w *workload.Workload) error {
 			fits(fmt.Sprintf("the per_request of event %d", i+1), min(e.PerRequest, e.Quotes))
 		}
 	}
-	return errors.Join(problems...)
+	return warnings
 }
 
 // Player plays one workload, once. Call Preload, Run and Close, in that order and from

@@ -1,7 +1,6 @@
 package play
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -269,13 +268,18 @@ func TestSubscriptionsMerge(t *testing.T) {
 	r.checkFills()
 }
 
-func TestCheckRefusesWhatCannotBeSigned(t *testing.T) {
-	w, err := workload.Parse([]byte(smallWorkload), workload.Overrides{})
-	if err := errors.Join(err, Check(w)); err != nil {
-		t.Fatal(err)
+func TestALargeRequestIsSplitWithAWarning(t *testing.T) {
+	r := newRig(t, patientClients)
+	if warnings := Warnings(r.Workload); warnings != nil {
+		t.Fatal(warnings)
 	}
-	w.Phases[0].Flow.Batch = []workload.Weighted{{Value: envelope.MaxActions + 1, Weight: 1}}
-	if err := Check(w); err == nil || !strings.Contains(err.Error(), "phase 1") {
-		t.Errorf("got %v", err)
+	r.Workload.Phases[0].Flow.Batch = []workload.Weighted{{Value: envelope.MaxActions + 1, Weight: 1}}
+	if warnings := Warnings(r.Workload); len(warnings) != 1 || !strings.Contains(warnings[0], "phase 1") {
+		t.Errorf("warnings %q", warnings)
+	}
+	r.play(func() {})
+	r.checkSent()
+	if flow := r.Progress().Sent - r.Workload.Book.RestingOrders; flow == 0 || flow%(envelope.MaxActions+1) != 0 {
+		t.Errorf("the flow sent %d messages", flow)
 	}
 }

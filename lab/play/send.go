@@ -63,6 +63,11 @@ func (p *Player) startSigners() {
 // gather drafts a request for the next flush. Waking a signer for each request would
 // cost more than the schedule can spare at 120,000 a second.
 func (p *Player) gather(r workload.Request, scheduled time.Time, extraLife time.Duration) {
+	for len(r.Messages) > envelope.MaxActions {
+		part := r
+		part.Messages, r.Messages = r.Messages[:envelope.MaxActions], r.Messages[envelope.MaxActions:]
+		p.gather(part, scheduled, extraLife)
+	}
 	height, _ := p.prover.head()
 	d := p.composer.compose(r, p.accounts[r.Account-1], now(), height, extraLife)
 	d.scheduled = scheduled
@@ -99,7 +104,7 @@ func (p *Player) sign(d *draft) (raw []byte) {
 	}
 	e, err := envelope.Sign(p.Genesis.ChainID, d.account.key, d.account.address, d.nonce, d.actions...)
 	if err != nil {
-		panic(fmt.Sprintf("a workload that passed Check gave an envelope that cannot be signed: %v", err))
+		panic(fmt.Sprintf("a valid workload gave an envelope that cannot be signed: %v", err))
 	}
 	if d.style == workload.BadSignature {
 		// The lowest bit of the scalar: the signature stays well formed, so refusing
