@@ -50,6 +50,9 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w: %w (see %s --help)", errUsage, err, cmd.CommandPath())
 	})
+	addGroup(root, "trade", "Trading:", traderCommands()...)
+	addGroup(root, "look", "Looking:", queryCommands()...)
+	addGroup(root, "money", "Keys and money:", moneyCommands()...)
 	addGroup(root, "operate", "Running validators:", devnetCommand(), initCommand(), nodeCommand())
 	return root
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -53,18 +54,7 @@ it to start afresh.`,
 
 // devnetFolder is dir, or by default the place where trader commands look.
 func devnetFolder(dir string) (string, error) {
-	if dir != "" {
-		return filepath.Abs(dir)
-	}
-	home := os.Getenv("HALYARD_HOME")
-	if home == "" {
-		user, err := os.UserHomeDir()
-		if err != nil {
-			return "", err
-		}
-		home = filepath.Join(user, ".halyard")
-	}
-	return filepath.Abs(filepath.Join(home, "devnet"))
+	return filepath.Abs(cmp.Or(dir, filepath.Join(homeDir(), "devnet")))
 }
 
 func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d devnet.Directory, elsewhere bool) {

@@ -1,0 +1,264 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/devnet"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Stable codes of what can go wrong on the trader's side. The rest are refusals.
+var (
+	errNoNetwork = errors.New("no_network")
+	errKey       = errors.New("bad_key")
+	errFaucet    = errors.New("faucet_failed")
+	errTimeout   = errors.New("timeout")
+)
+
+func traderCommands() []*cobra.Command {
+	return []*cobra.Command{orderCommand(), cancelCommand(), deadManCommand(), leverageCommand(), marginCommand()}
+}
+
+func queryCommands() []*cobra.Command {
+	return []*cobra.Command{marketsCommand(), bookCommand(), accountCommand(), ordersCommand(), fillsCommand(), statusCommand()}
+}
+
+func moneyCommands() []*cobra.Command {
+	return []*cobra.Command{
+		keysCommand(), faucetCommand(), transferCommand(), subaccountCommand(), apiKeyCommand(),
+		withdrawCommand(), receiptCommand(), depositCommand(),
+	}
+}
+
+// session is one run of a trader's command: its flags, and what they lead to.
+type session struct {
+	networkFlag, genesisFlag, viaFlag, keyFlag, accountFlag string
+	json                                                    bool
+	timeout                                                 time.Duration
+
+	cmd       *cobra.Command
+	out       io.Writer
+	directory devnet.Directory // with Endpoints narrowed by --via
+	genesis   *genesis.Genesis
+	client    *client.Client
+}
+
+// needs says how much of a session a command uses.
+type needs int
+
+const (
+	needsKeys    needs = iota // the key files alone
+	needsGenesis              // those and the genesis, offline
+	needsNetwork              // a client that reads
+	needsSigner               // a client that signs
+)
+
+// define gives cmd the common flags, and makes it call run in a session.
+func define(cmd *cobra.Command, level needs, run func(ctx context.Context, s *session, args []string) error) *cobra.Command {
+	s, flags := &session{cmd: cmd}, cmd.Flags()
+	flags.BoolVar(&s.json, "json", false, "print JSON")
+	if level >= needsGenesis {
+		flags.StringVar(&s.networkFlag, "network", "", "the network.json `FILE`, or its folder (default: $HALYARD_NETWORK, or the devnet)")
+		flags.StringVar(&s.keyFlag, "key", "", "the `KEY` to use: a name or a .key file (default: $HALYARD_KEY, or the default key)")
+	}
+	if level == needsGenesis {
+		flags.StringVar(&s.genesisFlag, "genesis", "", "the genesis `FILE`, in place of --network")
+	}
+	if level >= needsNetwork {
+		flags.StringVar(&s.viaFlag, "via", "", "use only this `VALIDATOR`: its number or URL (default: any that works)")
+		flags.DurationVar(&s.timeout, "timeout", 30*time.Second, "how long to wait")
+	}
+	if level == needsSigner {
+		flags.StringVar(&s.accountFlag, "account", "", "act for this `ACCOUNT`: a subaccount such as alice/1, or one that granted the key")
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s.out = cmd.OutOrStdout()
+		if level >= needsGenesis {
+			if err := s.loadNetwork(); err != nil {
+				return err
+			}
+		}
+		if level < needsNetwork {
+			return run(cmd.Context(), s, args)
+		}
+		if err := s.connect(level == needsSigner); err != nil {
+			return err
+		}
+		defer s.client.Close()
+		ctx, cancel := context.WithTimeoutCause(cmd.Context(), s.timeout, fmt.Errorf("%w: gave up after %v", errTimeout, s.timeout))
+		defer cancel()
+		return s.advise(run(ctx, s, args))
+	}
+	return cmd
+}
+
+// arguments accepts from least to most arguments, and shows the usage otherwise.
+func arguments(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || len(args) > most {
+			return fmt.Errorf("%w: usage: %s (see --help)", errUsage, cmd.UseLine())
+		}
+		return nil
+	}
+}
+
+// family is a command that only holds others.
+func family(use, short, long string, members ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Long: long, RunE: func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return fmt.Errorf("%w: there is no `%s %s` (see --help)", errUsage, cmd.CommandPath(), args[0])
+		}
+		return cmd.Help()
+	}}
+	cmd.AddCommand(members...)
+	return cmd
+}
+
+func (s *session) connect(signs bool) (err error) {
+	if n, err := strconv.Atoi(s.viaFlag); err == nil {
+		if n < 0 || n >= len(s.directory.Endpoints) {
+			return fmt.Errorf("%w: --via %d: the validators are numbered from 0 to %d", errUsage, n, len(s.directory.Endpoints)-1)
+		}
+		s.directory.Endpoints = s.directory.Endpoints[n : n+1]
+	} else if s.viaFlag != "" {
+		s.directory.Endpoints = []string{s.viaFlag}
+	}
+	config := client.Config{Genesis: s.genesis, Endpoints: s.directory.Endpoints, Lifetime: defaultLifetime}
+	if signs {
+		if config.Key, err = loadKey(s.keyFlag); err != nil {
+			return err
+		}
+		if config.Account, err = s.account(s.accountFlag); err != nil {
+			return err
+		}
+	}
+	s.client, err = client.New(config)
+	return err
+}
+
+func (s *session) loadNetwork() error {
+	if s.genesisFlag != "" {
+		return s.loadGenesis(s.genesisFlag)
+	}
+	path := cmp.Or(s.networkFlag, os.Getenv("HALYARD_NETWORK"))
+	if path == "" {
+		if path = filepath.Join(homeDir(), "network.json"); !exists(path) {
+			path = filepath.Join(homeDir(), "devnet")
+		}
+	}
+	if filepath.Ext(path) != ".json" {
+		path = filepath.Join(path, "network.json")
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("%w: %w: start one with `halyard devnet`, or name one with --network", errNoNetwork, err)
+	}
+	if err := json.Unmarshal(text, &s.directory); err != nil || s.directory.Genesis == "" || len(s.directory.Endpoints) == 0 {
+		return fmt.Errorf(`%w: %s must be like {"genesis": "genesis.json", "endpoints": ["http://127.0.0.1:8080"]}`, errNoNetwork, path)
+	}
+	if !filepath.IsAbs(s.directory.Genesis) {
+		s.directory.Genesis = filepath.Join(filepath.Dir(path), s.directory.Genesis)
+	}
+	return s.loadGenesis(s.directory.Genesis)
+}
+
+func (s *session) loadGenesis(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("%w: %w", genesis.ErrInvalid, err)
+	}
+	s.genesis, err = genesis.Parse(text)
+	return err
+}
+
+// advise adds the likely remedy to the errors that a newcomer meets.
+func (s *session) advise(err error) error {
+	switch {
+	case errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrBadProof):
+		return fmt.Errorf("%w\nIs the network running? A local one starts with `halyard devnet`", err)
+	case refusal.CodeOf(err) == refusal.UnknownAccount && s.directory.Faucet != "":
+		return fmt.Errorf("%w\nOn this network, `halyard faucet` opens an account", err)
+	}
+	return err
+}
+
+func homeDir() string {
+	user, _ := os.UserHomeDir() // with none, the folder is in the current one
+	return cmp.Or(os.Getenv("HALYARD_HOME"), filepath.Join(user, ".halyard"))
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// account reads an address or the name of a key, with /N after it for a
+// subaccount. Nothing means the session's key.
+func (s *session) account(text string) (unit.Address, error) {
+	if cut := strings.LastIndexByte(text, '/'); cut > 0 && !isKeyFile(text) {
+		n, err := parseNumber[uint16](text[cut+1:], "a subaccount's number")
+		if err != nil {
+			return unit.Address{}, err
+		}
+		owner, err := s.account(text[:cut])
+		return owner.Subaccount(n), err
+	}
+	if address, err := unit.ParseAddress(text); err == nil {
+		return address, nil
+	} else if strings.HasPrefix(text, "0x") {
+		return address, fmt.Errorf("%w: %w", errUsage, err)
+	}
+	key, err := loadKey(cmp.Or(text, s.keyFlag))
+	if err != nil {
+		return unit.Address{}, err
+	}
+	return addressOf(key), nil
+}
+
+func (s *session) market(name string) (unit.Market, *genesis.Market, error) {
+	for _, spelling := range []string{name, strings.ToUpper(name)} {
+		if m, ok := s.genesis.MarketNamed(spelling); ok {
+			return m, &s.genesis.Markets[m], nil
+		}
+	}
+	return 0, nil, refusal.Errorf(refusal.UnknownMarket, "there is no market %q; `halyard markets` lists them", name)
+}
+
+func parseNumber[N ~uint8 | ~uint16 | ~uint64](text, what string) (N, error) {
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || n > uint64(^N(0)) {
+		return 0, fmt.Errorf("%w: %q is not %s", errUsage, text, what)
+	}
+	return N(n), nil
+}
+
+func parseUSD(text string) (unit.Micros, error) {
+	amount, err := unit.ParseMicros(text)
+	if err != nil || amount <= 0 {
+		return 0, refusal.Errorf(refusal.BadAmount, "%q is not a positive number of dollars with at most six decimals, such as 250.50", text)
+	}
+	return amount, nil
+}
+
+// optional is the i-th argument, or nothing.
+func optional(args []string, i int) string {
+	if i < len(args) {
+		return args[i]
+	}
+	return ""
+}

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func transferCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "transfer USD ACCOUNT", Short: "Move money to another account",
+		Example: "  halyard transfer 250 bob\n  halyard transfer 100 alice --account alice/1", Args: arguments(2, 2),
+	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
+		amount, err := parseUSD(args[0])
+		if err != nil {
+			return err
+		}
+		to, err := s.account(args[1])
+		if err != nil {
+			return err
+		}
+		return s.announce(ctx, client.Transfer(to, amount), "Transferred %v USD to %v", amount, to)
+	})
+}
+
+func subaccountCommand() *cobra.Command {
+	return family("subaccount", "Open subaccounts",
+		`A subaccount has its own money, positions and orders, under its owner's key.
+Name it as OWNER/NUMBER: halyard order buy 1 SOL --account alice/1`,
+		define(&cobra.Command{
+			Use: "open NUMBER USD", Short: "Open a subaccount, and move money into it",
+			Example: "  halyard subaccount open 1 500", Args: arguments(2, 2),
+		}, needsSigner, func(ctx context.Context, s *session, args []string) error {
+			n, err := parseNumber[uint16](args[0], "a subaccount's number, from 0 to 65535")
+			if err != nil {
+				return err
+			}
+			amount, err := parseUSD(args[1])
+			if err != nil {
+				return err
+			}
+			return s.announce(ctx, client.OpenSubaccount(n, amount), "Opened subaccount %d, %v, with %v USD", n, s.client.Account().Subaccount(n), amount)
+		}))
+}
+
+func apiKeyCommand() *cobra.Command {
+	var lifetime time.Duration
+	grant := define(&cobra.Command{
+		Use: "grant KEY", Short: "Let a key, given by name or address, trade for the account", Args: arguments(1, 1),
+		Example: "  halyard keys new bot\n  halyard apikey grant bot --lifetime 168h\n  halyard order buy 1 SOL --key bot --account alice",
+	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
+		key, err := s.account(args[0])
+		if err != nil {
+			return err
+		}
+		if lifetime <= 0 {
+			return fmt.Errorf("%w: --lifetime must be above zero", errUsage)
+		}
+		until := time.Now().Add(lifetime)
+		return s.announce(ctx, client.GrantKey(key, until), "%v may trade for %v until %s", key, s.client.Account(), clock(unit.TimeOf(until)))
+	})
+	grant.Flags().DurationVar(&lifetime, "lifetime", 30*24*time.Hour, "how long the key may trade")
+	revoke := define(&cobra.Command{
+		Use: "revoke KEY", Short: "Stop a key from trading, and its resting orders from filling", Args: arguments(1, 1),
+	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
+		key, err := s.account(args[0])
+		if err != nil {
+			return err
+		}
+		return s.announce(ctx, client.RevokeKey(key), "%v may no longer trade for %v", key, s.client.Account())
+	})
+	return family("apikey", "Grant and revoke keys that can trade but not move money",
+		"An API key can place and cancel an account's orders, and cannot move its money.\n`halyard account` lists them.", grant, revoke)
+}
+
+func leverageCommand() *cobra.Command {
+	var isolated bool
+	cmd := define(&cobra.Command{
+		Use: "leverage MARKET TIMES", Short: "Set your leverage and margin mode in a market",
+		Long: `Set the most leverage that you use in a market. A cross position draws on the whole
+account. An isolated one has margin of its own, and can lose no more than that.`,
+		Example: "  halyard leverage BTC 5\n  halyard leverage SOL 3 --isolated", Args: arguments(2, 2),
+	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
+		index, m, err := s.market(args[0])
+		if err != nil {
+			return err
+		}
+		times, err := parseNumber[uint16](strings.TrimSuffix(args[1], "x"), "a whole number, such as 5")
+		if err != nil {
+			return err
+		}
+		mode := "cross"
+		if isolated {
+			mode = "isolated"
+		}
+		return s.announce(ctx, client.SetLeverage(index, times, isolated), "%s is now %dx %s", m.Name, times, mode)
+	})
+	cmd.Flags().BoolVar(&isolated, "isolated", false, "give the position margin of its own")
+	return cmd
+}
+
+func marginCommand() *cobra.Command {
+	move := func(verb, short, done string, sign unit.Micros) *cobra.Command {
+		return define(&cobra.Command{
+			Use: verb + " USD MARKET", Short: short, Example: "  halyard margin " + verb + " 100 SOL", Args: arguments(2, 2),
+		}, needsSigner, func(ctx context.Context, s *session, args []string) error {
+			amount, err := parseUSD(args[0])
+			if err != nil {
+				return err
+			}
+			index, m, err := s.market(args[1])
+			if err != nil {
+				return err
+			}
+			return s.announce(ctx, client.MoveMargin(index, sign*amount), "Moved %v USD %s the %s position", amount, done, m.Name)
+		})
+	}
+	return family("margin", "Move money into or out of an isolated position", "",
+		move("add", "Move money into an isolated position", "into", 1),
+		move("remove", "Move money out of an isolated position", "out of", -1))
+}

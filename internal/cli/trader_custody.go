@@ -1,0 +1,237 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func faucetCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "faucet [USD] [ACCOUNT]", Short: "Get play money on a devnet",
+		Long:    "Have a devnet's faucet deposit money: by default 10,000 USD, to your own account.",
+		Example: "  halyard faucet\n  halyard faucet 50000 bob", Args: arguments(0, 2),
+	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
+		amount, err := parseUSD(cmp.Or(optional(args, 0), "10000"))
+		if err != nil {
+			return err
+		}
+		to, err := s.account(optional(args, 1))
+		if err != nil {
+			return err
+		}
+		if err := askFaucet(ctx, s.directory.Faucet, to, amount); err != nil {
+			return fmt.Errorf("%w: %w", errFaucet, err)
+		}
+		// The faucet answers once its own validator has the deposit; ours may be a moment behind.
+		for {
+			account, err := s.client.Holdings(ctx, to)
+			if err == nil {
+				return s.report(account, "Deposited %v USD to %v.", amount, to)
+			} else if refusal.CodeOf(err) != refusal.UnknownAccount {
+				return err
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func askFaucet(ctx context.Context, faucet string, to unit.Address, amount unit.Micros) error {
+	if faucet == "" {
+		return refusal.Errorf(refusal.BadRequest, "this network has no faucet: money comes by `halyard deposit` or `halyard transfer`")
+	}
+	body := fmt.Appendf(nil, `{"address":"%v","usd":"%v"}`, to, amount)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, faucet+"/fund", bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return fmt.Errorf("%w\nIs `halyard devnet` running?", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // the status stands in for a missing reason
+		return fmt.Errorf("%s", cmp.Or(printable(strings.TrimSpace(string(text))), response.Status))
+	}
+	return nil
+}
+
+type withdrawalView struct {
+	Height      unit.Height  `json:"height,string"`
+	Number      uint64       `json:"number,string"`
+	Account     unit.Address `json:"account"`
+	ID          unit.ID      `json:"id,string"`
+	Amount      unit.Micros  `json:"amount"`
+	Destination string       `json:"destination"`
+	Receipt     string       `json:"receipt"`
+}
+
+func (s *session) reportWithdrawal(w client.Withdrawal, path, closing string) error {
+	return s.report(withdrawalView{w.Height, w.Number, w.Account, w.ID, w.Amount, w.Destination, path},
+		"Withdrawal number %d: %v USD from %v to %q (height %d).\n%s", w.Number, w.Amount, w.Account, w.Destination, w.Height, closing)
+}
+
+// saveReceipt fetches a withdrawal's receipt, and writes it to a file.
+func (s *session) saveReceipt(ctx context.Context, account unit.Address, id unit.ID, path string) error {
+	receipt, w, err := s.client.WithdrawalReceipt(ctx, account, id)
+	if err != nil {
+		return err
+	}
+	path = cmp.Or(path, fmt.Sprintf("withdrawal-%d.json", id))
+	text, _ := json.MarshalIndent(receipt, "", "  ") // bytes always marshal
+	if err := os.WriteFile(path, append(text, '\n'), 0o644); err != nil {
+		return fmt.Errorf("%w: --out: %w", errUsage, err)
+	}
+	return s.reportWithdrawal(w, path, "Give the receipt in "+path+" to a custodian.")
+}
+
+const outUsage = "the `FILE` for the receipt (default: withdrawal-ID.json)"
+
+func withdrawCommand() *cobra.Command {
+	var path string
+	cmd := define(&cobra.Command{
+		Use: "withdraw USD DESTINATION", Short: "Take money off the exchange, and get a receipt",
+		Long: `Debit the account, and save a receipt on which a custodian pays. Halyard itself pays
+nothing: the destination is any text, of up to 128 bytes, that the custodian understands.`,
+		Example: `  halyard withdraw 500 "IBAN DE89 3704 0044 0532 0130 00"`, Args: arguments(2, 2),
+	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
+		amount, err := parseUSD(args[0])
+		if err != nil {
+			return err
+		}
+		if args[1] == "" || len(args[1]) > envelope.MaxDestinationLen {
+			return fmt.Errorf("%w: a destination has from 1 to %d bytes", errUsage, envelope.MaxDestinationLen)
+		}
+		result, err := s.perform(ctx, client.Withdraw(amount, args[1]))
+		if err != nil {
+			return err
+		}
+		if err := s.saveReceipt(ctx, result.Account, result.ID, path); err != nil {
+			return fmt.Errorf("%w\nThe money WAS withdrawn. Get the receipt with `halyard receipt get %d %v`", err, result.ID, result.Account)
+		}
+		return nil
+	})
+	cmd.Flags().StringVar(&path, "out", "", outUsage)
+	return cmd
+}
+
+func receiptCommand() *cobra.Command {
+	var path string
+	get := define(&cobra.Command{
+		Use: "get ID [ACCOUNT]", Short: "Fetch the receipt of an earlier withdrawal", Args: arguments(1, 2),
+	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
+		id, err := parseNumber[unit.ID](args[0], "a withdrawal's ID")
+		if err != nil {
+			return err
+		}
+		account, err := s.account(optional(args, 1))
+		if err != nil {
+			return err
+		}
+		return s.saveReceipt(ctx, account, id, path)
+	})
+	get.Flags().StringVar(&path, "out", "", outUsage)
+	verify := define(&cobra.Command{
+		Use: "verify FILE", Short: "Check a receipt against the genesis, with no network",
+		Example: "  halyard receipt verify withdrawal.json --genesis genesis.json", Args: arguments(1, 1),
+	}, needsGenesis, verifyReceipt)
+	return family("receipt", "Fetch and check withdrawal receipts", "", get, verify)
+}
+
+func verifyReceipt(_ context.Context, s *session, args []string) error {
+	text, err := os.ReadFile(args[0])
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUsage, err)
+	}
+	var receipt client.WithdrawalReceipt
+	if err := json.Unmarshal(text, &receipt); err != nil {
+		return fmt.Errorf("%w: %s is not a receipt: %w", client.ErrBadProof, args[0], err)
+	}
+	w, err := client.NewVerifier(s.genesis).Withdrawal(&receipt)
+	if err != nil {
+		return err
+	}
+	return s.reportWithdrawal(w, args[0], "The validators of "+s.genesis.ChainID+" committed it. Pay each number only once.")
+}
+
+func depositCommand() *cobra.Command {
+	return family("deposit", "Attest and credit deposits, as a custodian",
+		`A deposit is credited once enough of the custodians named in genesis attest it. Each
+signs its number, account and amount, offline; then anyone sends the attestations.
+Deposits are numbered from 1, and each number is credited once.`,
+		define(&cobra.Command{
+			Use: "sign NUMBER ACCOUNT USD", Short: "Print a custodian's attestation, with no network",
+			Example: "  halyard deposit sign 7 bob 1000 --key custodian", Args: arguments(3, 3),
+		}, needsGenesis, signDeposit),
+		define(&cobra.Command{
+			Use: "send NUMBER ACCOUNT USD ATTESTATION...", Short: "Credit a deposit",
+			Example: "  halyard deposit send 7 bob 1000 $(halyard deposit sign 7 bob 1000 --key custodian)",
+			Args:    arguments(4, 3+envelope.MaxAttestations),
+		}, needsSigner, sendDeposit))
+}
+
+func (s *session) parseDeposit(args []string) (d envelope.AccountAction, err error) {
+	if d.Number, err = parseNumber[uint64](args[0], "a deposit's number"); err != nil {
+		return d, err
+	}
+	if d.Address, err = s.account(args[1]); err != nil {
+		return d, err
+	}
+	d.Amount, err = parseUSD(args[2])
+	return d, err
+}
+
+func signDeposit(_ context.Context, s *session, args []string) error {
+	d, err := s.parseDeposit(args)
+	if err != nil {
+		return err
+	}
+	key, err := loadKey(s.keyFlag)
+	if err != nil {
+		return err
+	}
+	index := slices.Index(s.genesis.Custodians.Keys, signature.KeyOf(key))
+	if index < 0 {
+		return fmt.Errorf("%w: %v is not a custodian's key on %s", errKey, signature.KeyOf(key), s.genesis.ChainID)
+	}
+	a := client.Attest(s.genesis.ChainID, uint8(index), key, d.Number, d.Address, d.Amount)
+	text := fmt.Sprintf("%d:%x", a.Custodian, a.Signature)
+	return s.report(map[string]string{"attestation": text}, "%s", text)
+}
+
+func sendDeposit(ctx context.Context, s *session, args []string) error {
+	d, err := s.parseDeposit(args)
+	if err != nil {
+		return err
+	}
+	for _, text := range args[3:] {
+		number, digits, _ := strings.Cut(text, ":")
+		index, badIndex := parseNumber[uint8](number, "")
+		sig, badDigits := hex.DecodeString(digits)
+		if badIndex != nil || badDigits != nil || len(sig) != len(signature.Signature{}) {
+			return fmt.Errorf("%w: %.20q is not what `halyard deposit sign` prints", errUsage, text)
+		}
+		d.Attestations = append(d.Attestations, envelope.Attestation{Custodian: index, Signature: signature.Signature(sig)})
+	}
+	slices.SortFunc(d.Attestations, func(a, b envelope.Attestation) int { return cmp.Compare(a.Custodian, b.Custodian) })
+	return s.announce(ctx, client.Deposit(d.Number, d.Address, d.Amount, d.Attestations...), "Deposited %v USD to %v", d.Amount, d.Address)
+}

@@ -1,0 +1,347 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// defaultLifetime is that of a resting order placed by hand.
+const defaultLifetime = 24 * time.Hour
+
+type orderFlags struct {
+	price, slippage, stop, takeProfit, clientID string
+	postOnly, ioc, fok, reduceOnly, wait        bool
+	lifetime                                    time.Duration
+	replace                                     uint64
+}
+
+func orderCommand() *cobra.Command {
+	var f orderFlags
+	cmd := define(&cobra.Command{
+		Use:   "order buy|sell SIZE MARKET",
+		Short: "Place an order",
+		Long: `Place an order, and wait for the committed block that says what became of it.
+
+With --price it is a limit order, and what does not trade at once rests on the book.
+Without, it is a market order: it trades at once, within --slippage of the index
+price (or of its trigger), and the rest is dropped. Every fill and outcome printed
+has been checked against the validators' signatures.`,
+		Example: `  halyard order buy 0.01 BTC
+  halyard order sell 0.5 ETH --price 3300 --post-only --lifetime 2h
+  halyard order sell 0.01 BTC --stop 60000 --reduce-only
+  halyard order buy 0.02 BTC --price 64100 --replace 1798761600000000`,
+		Args: arguments(3, 3),
+	}, needsSigner, f.run)
+	flags := cmd.Flags()
+	flags.StringVar(&f.price, "price", "", "the worst `PRICE` at which to trade, in dollars")
+	flags.StringVar(&f.slippage, "slippage", "1%", "how far a market order may trade from the index, as a `PERCENT`")
+	flags.BoolVar(&f.postOnly, "post-only", false, "rest, or be dropped if it would trade at once")
+	flags.BoolVar(&f.ioc, "ioc", false, "immediate or cancel: never rest")
+	flags.BoolVar(&f.fok, "fok", false, "fill or kill: trade in full at once, or not at all")
+	flags.BoolVar(&f.reduceOnly, "reduce-only", false, "only ever shrink the position")
+	flags.StringVar(&f.stop, "stop", "", "wait until the index moves against you to this `PRICE`")
+	flags.StringVar(&f.takeProfit, "take-profit", "", "wait until the index moves in your favour to this `PRICE`")
+	flags.DurationVar(&f.lifetime, "lifetime", 0, "expire after about this long (default 24h)")
+	flags.StringVar(&f.clientID, "client-id", "", "your own `NAME` for the order: up to 16 bytes, or 32 hex digits")
+	flags.Uint64Var(&f.replace, "replace", 0, "cancel the order with this `ID`, and place this one only if that succeeds")
+	flags.BoolVar(&f.wait, "wait", false, "if it rests, wait until it ends")
+	return cmd
+}
+
+func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
+	if err := cmp.Or(s.atMostOne("post-only", "ioc", "fok"), s.atMostOne("stop", "take-profit"), s.atMostOne("price", "slippage")); err != nil {
+		return err
+	}
+	o, err := f.order(ctx, s, args[0], args[1], args[2])
+	if err != nil {
+		return err
+	}
+	ticket, result, err := s.send(ctx, client.Place(o))
+	if err != nil {
+		return err
+	}
+	placed := result.Height
+	if f.wait && !result.Status.Ends() {
+		fmt.Fprintf(s.cmd.ErrOrStderr(), "Order %d is %v. Waiting for it to end; Ctrl-C leaves it open.\n", ticket.ID, result.Status)
+		if !s.cmd.Flags().Changed("timeout") {
+			ctx = s.cmd.Context()
+		}
+		if result, err = await(ctx, ticket, ticket.Wait); err != nil {
+			return err
+		}
+	}
+	if result.Filled == 0 && (result.Status == block.Dropped || result.Status == block.Refused || result.Inferred) {
+		return failure(result, fmt.Sprint("order ", ticket.ID))
+	}
+	return s.reportOrder(ctx, &ticket.Action.Order, placed, result)
+}
+
+func (s *session) atMostOne(flags ...string) error {
+	given := slices.DeleteFunc(flags, func(name string) bool { return !s.cmd.Flags().Changed(name) })
+	if len(given) > 1 {
+		return fmt.Errorf("%w: --%s and --%s do not go together", errUsage, given[0], given[1])
+	}
+	return nil
+}
+
+func (f *orderFlags) order(ctx context.Context, s *session, side, size, market string) (o envelope.Order, err error) {
+	o = envelope.Order{ReduceOnly: f.reduceOnly, Replaces: unit.ID(f.replace), TimeInForce: f.timeInForce()}
+	if side = strings.ToLower(side); side == "sell" {
+		o.Side = unit.Sell
+	} else if side != "buy" {
+		return o, fmt.Errorf("%w: %q is neither buy nor sell; try `halyard order buy 0.01 BTC`", errUsage, side)
+	}
+	var m *genesis.Market
+	if o.Market, m, err = s.market(market); err != nil {
+		return o, err
+	}
+	if o.Size, err = m.ParseSize(size); err != nil || o.Size <= 0 {
+		return o, cmp.Or(err, refusal.Errorf(refusal.BadSize, "the size must be above zero"))
+	}
+	if o.ClientID, err = parseClientID(f.clientID); err != nil {
+		return o, err
+	}
+	if trigger := f.stop + f.takeProfit; trigger != "" {
+		if o.Trigger = envelope.Stop; f.stop == "" {
+			o.Trigger = envelope.TakeProfit
+		}
+		if o.TriggerPrice, err = parsePrice(m, trigger); err != nil {
+			return o, err
+		}
+	}
+	if s.cmd.Flags().Changed("price") {
+		o.Price, err = parsePrice(m, f.price)
+	} else {
+		o.Price, err = f.slippageBound(ctx, s, &o)
+	}
+	if err == nil && f.lifetime != 0 {
+		o.Expiry, err = s.client.Expiry(ctx, f.lifetime)
+	}
+	return o, err
+}
+
+func (f *orderFlags) timeInForce() envelope.TimeInForce {
+	switch {
+	case f.postOnly:
+		return envelope.PostOnly
+	case f.fok:
+		return envelope.FOK
+	case f.ioc, f.price == "":
+		return envelope.IOC
+	}
+	return envelope.Limit
+}
+
+func parsePrice(m *genesis.Market, text string) (unit.Ticks, error) {
+	price, err := m.ParsePrice(text)
+	if err == nil && price <= 0 {
+		err = refusal.Errorf(refusal.BadPrice, "a price must be above zero")
+	}
+	return price, err
+}
+
+// slippageBound is the limit price of a market order.
+func (f *orderFlags) slippageBound(ctx context.Context, s *session, o *envelope.Order) (unit.Ticks, error) {
+	if f.postOnly {
+		return 0, fmt.Errorf("%w: --post-only needs a --price", errUsage)
+	}
+	number, isPercent := strings.CutSuffix(f.slippage, "%")
+	slippage, err := unit.ParseSteps(number, 100)
+	if !isPercent || err != nil || slippage < 0 || slippage > unit.Million {
+		return 0, fmt.Errorf("%w: --slippage is a percentage from 0%% to 100%%, such as 0.5%%", errUsage)
+	}
+	reference := o.TriggerPrice
+	if o.Trigger == envelope.NoTrigger {
+		if reference, err = s.indexPrice(ctx, o.Market); err != nil {
+			return 0, err
+		}
+	}
+	return client.MarketOrder(o.Market, o.Side, o.Size, reference, unit.Decimal(slippage)).Price, nil
+}
+
+func (s *session) indexPrice(ctx context.Context, m unit.Market) (unit.Ticks, error) {
+	response, err := s.client.Markets(ctx)
+	if err != nil {
+		return 0, err
+	}
+	market := &s.genesis.Markets[m]
+	i := slices.IndexFunc(response.Markets, func(listed *halyardv1.Market) bool { return listed.Name == market.Name })
+	if i < 0 {
+		return 0, refusal.Errorf(refusal.UnknownMarket, "the validator does not list %s: is it of this network?", market.Name)
+	}
+	return parsePrice(market, response.Markets[i].IndexPrice)
+}
+
+// reportOrder prints an order's outcome, and its fills since it was placed.
+func (s *session) reportOrder(ctx context.Context, o *envelope.Order, placed unit.Height, result client.Result) error {
+	m := &s.genesis.Markets[o.Market]
+	blocks, err := s.client.PastFills(ctx, placed, result.Height, result.Account)
+	if err != nil { // the order stands all the same, so this must not look like its failure
+		fmt.Fprintln(s.cmd.ErrOrStderr(), "warning: could not fetch the fills:", err)
+	}
+	var text strings.Builder
+	fills := s.viewFills(blocks, func(f *client.Fill) bool {
+		return (f.Maker.Account == result.Account && f.Maker.Order == result.ID) || (f.Taker.Account == result.Account && f.Taker.Order == result.ID)
+	})
+	for _, f := range fills {
+		_, role, own := f.part(result.Account)
+		fmt.Fprintf(&text, "%s %s %s at %s as %s, fee %v (height %d, sequence %d)\n",
+			[]string{unit.Buy: "Bought", unit.Sell: "Sold"}[o.Side], f.Size, f.Market, f.Price, role, own.Fee, f.Height, f.Sequence)
+	}
+	fmt.Fprintf(&text, "Order %d %s", result.ID, describeOrder(m, o, result))
+	return s.report(struct {
+		outcomeView
+		Market string      `json:"market"`
+		Side   string      `json:"side"`
+		Price  string      `json:"price"`
+		Size   string      `json:"size"`
+		Filled string      `json:"filled"`
+		Expiry unit.Height `json:"expiry,string"`
+		Fills  []fillView  `json:"fills"`
+	}{viewOutcome(result), m.Name, o.Side.String(), m.FormatPrice(o.Price), m.FormatSize(o.Size), m.FormatSize(result.Filled), o.Expiry, fills}, "%s", text.String())
+}
+
+func describeOrder(m *genesis.Market, o *envelope.Order, r client.Result) string {
+	left := fmt.Sprintf("%v %s %s at %s", o.Side, m.FormatSize(o.Size-r.Filled), m.Name, m.FormatPrice(o.Price))
+	switch r.Status {
+	case block.Resting:
+		return fmt.Sprintf("is resting: %s (height %d, expires at %d).", left, r.Height, o.Expiry)
+	case block.Armed:
+		direction := "falls"
+		if o.TriggersOnRise() {
+			direction = "rises"
+		}
+		return fmt.Sprintf("is armed: %s or better, once the index %s to %s (height %d, expires at %d).", left, direction, m.FormatPrice(o.TriggerPrice), r.Height, o.Expiry)
+	case block.Filled:
+		return fmt.Sprintf("is filled (height %d).", r.Height)
+	}
+	return fmt.Sprintf("filled %s of %s, and the rest is %v (height %d)%s.", m.FormatSize(r.Filled), m.FormatSize(o.Size), r.Status, r.Height,
+		when(r.Reason != refusal.None, fmt.Sprintf(": %v: %s", r.Reason, explain(r.Reason))))
+}
+
+func cancelCommand() *cobra.Command {
+	var market, clientID string
+	var all bool
+	cmd := define(&cobra.Command{
+		Use:   "cancel ID... | --market MARKET | --client-id NAME | --all",
+		Short: "Cancel orders",
+		Long: `Cancel orders, and wait for the committed block that says so. From that block on they
+cannot fill. A cancel that loses a race with a fill removes what is left.`,
+		Example: "  halyard cancel 1798761600000000\n  halyard cancel --market BTC\n  halyard cancel --all",
+	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
+		if err := s.atMostOne("market", "client-id", "all"); err != nil {
+			return err
+		}
+		switch {
+		case (len(args) > 0) == (all || market != "" || clientID != ""):
+			return fmt.Errorf("%w: give orders' IDs, or else one of --market, --client-id and --all; `halyard orders` lists what is open", errUsage)
+		case all:
+			return s.cancelMany(ctx, client.CancelAll())
+		case market != "":
+			m, _, err := s.market(market)
+			if err != nil {
+				return err
+			}
+			return s.cancelMany(ctx, client.CancelMarket(m))
+		case clientID != "":
+			id, err := parseClientID(clientID)
+			if err != nil {
+				return err
+			}
+			return s.cancelMany(ctx, client.CancelByClientID(id))
+		}
+		return s.cancelEach(ctx, args)
+	})
+	cmd.Flags().StringVar(&market, "market", "", "cancel all your orders in this `MARKET`")
+	cmd.Flags().StringVar(&clientID, "client-id", "", "cancel your orders with this `NAME`")
+	cmd.Flags().BoolVar(&all, "all", false, "cancel all your orders")
+	return cmd
+}
+
+// cancelMany performs a cancel of many orders, and lists those that its block cancelled.
+func (s *session) cancelMany(ctx context.Context, action envelope.Action) error {
+	result, err := s.perform(ctx, action)
+	if err != nil {
+		return err
+	}
+	cancelled := []outcomeView{}
+	for b, err := range s.client.Outcomes(ctx, client.Subscription{From: client.Cursor{Height: result.Height}, Accounts: []unit.Address{result.Account}, Complete: true}) {
+		if err != nil {
+			return fmt.Errorf("%w\nThe cancel was done at height %d, but its orders could not be listed", err, result.Height)
+		}
+		for _, o := range b.Outcomes {
+			if o.Status == block.Cancelled {
+				cancelled = append(cancelled, viewOutcome(client.Result{Outcome: o}))
+			}
+		}
+		break
+	}
+	return s.report(map[string]any{"outcomes": append(cancelled, viewOutcome(result))},
+		"Cancelled %d order%s (height %d).", len(cancelled), when(len(cancelled) != 1, "s"), result.Height)
+}
+
+func (s *session) cancelEach(ctx context.Context, ids []string) error {
+	actions := make([]envelope.Action, len(ids))
+	for i, text := range ids {
+		id, err := parseNumber[unit.ID](text, "an order's ID")
+		if err != nil {
+			return err
+		}
+		actions[i] = client.Cancel(id)
+	}
+	tickets, err := s.client.Send(ctx, actions...)
+	if err != nil {
+		return err
+	}
+	var views []outcomeView
+	var lines []string
+	var failures []error
+	for _, t := range tickets {
+		result, err := await(ctx, t, t.Wait)
+		if err == nil && result.Status != block.Cancelled {
+			err = failure(result, fmt.Sprint("the cancel of order ", t.Action.Target))
+		}
+		if failures = append(failures, err); err == nil {
+			views = append(views, viewOutcome(result))
+			lines = append(lines, fmt.Sprintf("Order %d is cancelled%s (height %d).", result.ID, when(result.Filled > 0, ", after it had partly filled"), result.Height))
+		}
+	}
+	if len(views) > 0 {
+		failures = append(failures, s.report(map[string]any{"outcomes": views}, "%s", strings.Join(lines, "\n")))
+	}
+	return errors.Join(failures...)
+}
+
+func deadManCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use:     "deadman DURATION|off",
+		Short:   "Cancel all your orders after a time, unless you run this again",
+		Example: "  halyard deadman 30s\n  halyard deadman off",
+		Args:    arguments(1, 1),
+	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
+		if args[0] == "off" {
+			return s.announce(ctx, client.CancelAfter(time.Time{}), "The dead-man switch is off")
+		}
+		wait, err := time.ParseDuration(args[0])
+		if err != nil || wait <= 0 {
+			return fmt.Errorf("%w: %q is neither off nor a time such as 30s or 5m", errUsage, args[0])
+		}
+		deadline := time.Now().Add(wait)
+		return s.announce(ctx, client.CancelAfter(deadline), "All your orders will be cancelled at %s, unless you renew this", clock(unit.TimeOf(deadline)))
+	})
+}

@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func marketsCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "markets [MARKET]", Short: "List the markets, with their prices and rules", Args: arguments(0, 1),
+	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
+		response, err := s.client.Markets(ctx)
+		if err != nil {
+			return err
+		}
+		if len(args) > 0 {
+			_, wanted, err := s.market(args[0])
+			if err != nil {
+				return err
+			}
+			response.Markets = slices.DeleteFunc(response.Markets, func(m *halyardv1.Market) bool { return m.Name != wanted.Name })
+		}
+		t := newTable("MARKET", "INDEX", "OPEN INTEREST", "FUNDING", "TICK", "LOT", "LEVERAGE", "BAND", "MAKER FEE", "TAKER FEE")
+		for _, m := range response.Markets {
+			t.add(m.Name, m.IndexPrice+when(m.Stale, " (stale)"), m.OpenInterest, percent(m.FundingRate), m.Tick, m.Lot,
+				fmt.Sprint(m.MaxLeverage, "x"), percent(m.Band), percent(m.MakerFee), percent(m.TakerFee))
+		}
+		return s.report(response, "%s\n\nInsurance fund: %s USD (height %d)", t.or("No markets."), cents(response.InsuranceFund), response.Height)
+	})
+}
+
+func bookCommand() *cobra.Command {
+	var levels uint32
+	cmd := define(&cobra.Command{
+		Use: "book MARKET", Short: "Show a market's order book", Example: "  halyard book BTC --levels 5", Args: arguments(1, 1),
+	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
+		_, m, err := s.market(args[0])
+		if err != nil {
+			return err
+		}
+		depth, err := s.client.Depth(ctx, m.Name, levels)
+		if err != nil {
+			return err
+		}
+		t := newTable("", "PRICE", "SIZE")
+		for _, level := range slices.Backward(depth.Asks) {
+			t.add("ask", level.Price, level.Size)
+		}
+		if len(depth.Asks) > 0 && len(depth.Bids) > 0 {
+			t.add("", "-----", "")
+		}
+		for _, level := range depth.Bids {
+			t.add("bid", level.Price, level.Size)
+		}
+		return s.report(depth, "%s at height %d\n%s", m.Name, depth.Height, t.or("The book is empty."))
+	})
+	cmd.Flags().Uint32Var(&levels, "levels", 10, "how many prices to show on each side")
+	return cmd
+}
+
+func accountCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "account [ACCOUNT]", Short: "Show an account's money, positions and API keys",
+		Long:    "Show an account, by default your own. Give an address, a key's name, or a subaccount such as alice/1.",
+		Example: "  halyard account\n  halyard account alice/1 --json", Args: arguments(0, 1),
+	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
+		address, err := s.account(optional(args, 0))
+		if err != nil {
+			return err
+		}
+		a, err := s.client.Holdings(ctx, address)
+		if err != nil {
+			return err
+		}
+		money := newTable("EQUITY", "COLLATERAL", "MARGIN USED", "MAINTENANCE", "FREE", "WITHDRAWABLE")
+		money.add(cents(a.Equity), cents(a.Collateral), cents(a.InitialMargin), cents(a.MaintenanceMargin), cents(a.Free), cents(a.Withdrawable))
+		keys := newTable("\nAPI KEY", "UNTIL")
+		for _, key := range a.Keys {
+			keys.add(key.Address, clock(unit.Time(key.Until)))
+		}
+		return s.report(a, "Account %s%s at height %d, in USD\n\n%s\n\n%s", a.Account, when(a.Owner != a.Account, ", a subaccount of "+a.Owner+","), a.Height,
+			money.or(""), strings.TrimSpace(positionTable(a.Positions).or("No positions.")+"\n"+keys.or("")))
+	})
+}
+
+func positionTable(positions []*halyardv1.Position) *table {
+	t := newTable("MARKET", "SIZE", "ENTRY", "INDEX", "PROFIT", "FUNDING", "LIQUIDATION", "MARGIN")
+	for _, p := range positions {
+		margin := fmt.Sprint(p.Leverage, "x cross")
+		if p.Isolated {
+			margin = fmt.Sprint(p.Leverage, "x isolated, ", cents(p.Margin))
+		}
+		t.add(p.Market, p.Size, p.EntryPrice, p.IndexPrice, cents(p.UnrealizedPnl), cents(p.Funding), cmp.Or(p.LiquidationPrice, "none"), margin)
+	}
+	return t
+}
+
+func ordersCommand() *cobra.Command {
+	var request halyardv1.GetOpenOrdersRequest
+	cmd := define(&cobra.Command{
+		Use: "orders [ACCOUNT]", Short: "List an account's open orders", Example: "  halyard orders --market BTC", Args: arguments(0, 1),
+	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
+		address, err := s.account(optional(args, 0))
+		if err != nil {
+			return err
+		}
+		if request.Account = address.String(); request.Market != "" {
+			_, m, err := s.market(request.Market)
+			if err != nil {
+				return err
+			}
+			request.Market = m.Name
+		}
+		response, err := s.client.OpenOrders(ctx, &request)
+		if err != nil {
+			return err
+		}
+		t := newTable("ID", "MARKET", "SIDE", "SIZE", "FILLED", "PRICE", "EXPIRY", "TYPE", "CLIENT ID")
+		for _, o := range response.Orders {
+			kind := o.TimeInForce + when(o.ReduceOnly, ", reduce_only") + when(o.Armed, ", "+o.Trigger+" at "+o.TriggerPrice)
+			t.add(o.Id, o.Market, o.Side, o.Size, o.Filled, o.Price, o.Expiry, kind, formatClientID(o.ClientId))
+		}
+		return s.report(response, "%s%s", t.or("No open orders."), when(response.NextAfterId != 0, fmt.Sprint("\nThere are more: add --after ", response.NextAfterId)))
+	})
+	cmd.Flags().StringVar(&request.Market, "market", "", "only this `MARKET`")
+	cmd.Flags().Uint32Var(&request.Limit, "limit", 1000, "the most to list")
+	cmd.Flags().Uint64Var(&request.AfterId, "after", 0, "only orders with a greater `ID`")
+	return cmd
+}
+
+func statusCommand() *cobra.Command {
+	return define(&cobra.Command{
+		Use: "status", Short: "Show how each validator is doing", Args: arguments(0, 0),
+		Long: "Show the newest block that the validators have signed, and what each says of itself.",
+	}, needsNetwork, showStatus)
+}
+
+type statusView struct {
+	Endpoint string          `json:"endpoint"`
+	Status   json.RawMessage `json:"status,omitempty"`
+	Error    string          `json:"error,omitempty"`
+
+	status *halyardv1.GetStatusResponse
+}
+
+func showStatus(ctx context.Context, s *session, _ []string) error {
+	views := make([]statusView, len(s.directory.Endpoints))
+	var asking sync.WaitGroup
+	for i, endpoint := range s.directory.Endpoints {
+		asking.Go(func() { views[i] = s.statusOf(ctx, endpoint) })
+	}
+	head, err := s.client.Head(ctx)
+	asking.Wait()
+	if !slices.ContainsFunc(views, func(v statusView) bool { return v.status != nil }) && err != nil {
+		return err
+	}
+	summary := fmt.Sprintf("height %d, committed at %s", head.Height, clock(head.Time))
+	if err != nil {
+		summary = fmt.Sprint("no proved block: ", err)
+	}
+	t := newTable("VALIDATOR", "ENDPOINT", "STATE", "HEIGHT", "LEDGER", "BOOK HEIGHT", "ORDERS", "BOOK", "PEERS")
+	for _, view := range views {
+		if v := view.status; v != nil {
+			t.add(v.Validator, view.Endpoint, s.condition(v), v.Height, fmt.Sprintf("%.8s", v.LedgerRoot), v.BookHeight, v.BookOrders, fmt.Sprintf("%08x", v.BookDigest>>32), v.Peers)
+		} else {
+			t.add("-", view.Endpoint, "unreachable", "", "", "", "", "", "")
+		}
+	}
+	return s.report(map[string]any{"chainId": s.genesis.ChainID, "height": fmt.Sprint(head.Height), "validators": views},
+		"Network %s: %s\n\n%s", s.genesis.ChainID, summary, t.or(""))
+}
+
+func (s *session) statusOf(ctx context.Context, endpoint string) statusView {
+	view := statusView{Endpoint: endpoint}
+	c, err := client.New(client.Config{Genesis: s.genesis, Endpoints: []string{endpoint}})
+	if err == nil {
+		defer c.Close()
+		view.status, err = c.Status(ctx)
+	}
+	if err != nil {
+		view.Error = err.Error()
+	} else {
+		view.Status = asJSON(view.status)
+	}
+	return view
+}
+
+func (s *session) condition(v *halyardv1.GetStatusResponse) string {
+	switch {
+	case v.ChainId != s.genesis.ChainID:
+		return "of network " + v.ChainId
+	case v.CatchingUp:
+		return "catching up"
+	case !v.Voting:
+		return "not voting"
+	case !v.HasBook:
+		return "no book"
+	}
+	return "ok"
+}
