@@ -12,6 +12,7 @@ without a fork.
 | Block sync skips itself for a validator with `power >= total/3`, in integers: true of one in four. Found when a test that expected a validator to be syncing saw it voting. | Skip it only above two thirds. |
 | A panic on the consensus goroutine is logged, and the process lives on without voting. One in block sync ends the process. | `Engine.Failed` reports the first, and an app's error in either. |
 | A laggard whose turn it was to propose would run the whole witness round for a height long decided. | Propose nothing once a third of the power has moved on. |
+| Replaying the log asks the app again for a block that was proposed before the crash: 2 s wasted when a devnet resumed. | Propose nothing at a round already signed. |
 | A validator whose clock is a minute slow finds good blocks invalid. | No tolerance check: Halyard never uses the engine's block time. |
 
 A dead proposer is skipped by rewriting its timeouts. The plan was to let the shortened timeouts grow with the round, but then

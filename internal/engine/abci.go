@@ -26,11 +26,11 @@ func (a *abciApp) InitChain(context.Context, *abci.RequestInitChain) (*abci.Resp
 }
 
 func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	if direct := a.engine.direct; direct != nil && direct.overtaken(req.Height) {
-		return &abci.ResponsePrepareProposal{}, nil // nobody will vote on it: do not delay catching up
-	}
 	cfg := a.engine.cfg
 	round := a.engine.schedule.position().round
+	if a.engine.tooLateToPropose(position{req.Height, round}) {
+		return &abci.ResponsePrepareProposal{}, nil
+	}
 	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(round))
 	defer cancel()
 	txs := a.app.Propose(ctx, uint64(req.Height), round)
@@ -39,6 +39,14 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 		txs = nil
 	}
 	return &abci.ResponsePrepareProposal{Txs: txs}, nil
+}
+
+// tooLateToPropose spares the app a block that nobody will vote on, and so spares
+// a restart or a laggard the wait for it: we signed at p before a crash, or the
+// others have decided its height.
+func (e *Engine) tooLateToPropose(p position) bool {
+	last := e.signer.LastSignState
+	return !p.after(position{last.Height, last.Round}) || e.direct != nil && e.direct.overtaken(p.height)
 }
 
 func (a *abciApp) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {

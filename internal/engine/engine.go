@@ -69,6 +69,7 @@ type Engine struct {
 	roster   roster
 	schedule *schedule
 	stores   *stores
+	signer   *signer
 	state    *consensus.State
 	reactor  *consensus.Reactor
 	direct   *direct // nil when votes are flooded
@@ -102,8 +103,7 @@ func (e *Engine) start(app App) (err error) {
 		return err
 	}
 	e.onStop(e.stores.close)
-	signer, err := openSigner(e)
-	if err != nil {
+	if e.signer, err = openSigner(e); err != nil {
 		return err
 	}
 	conns := proxy.NewAppConns(proxy.NewLocalClientCreator(&abciApp{engine: e, app: app}), proxy.NopMetrics())
@@ -126,7 +126,7 @@ func (e *Engine) start(app App) (err error) {
 	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), executor, e.stores.blocks, &mempool.NopMempool{}, pool)
 	e.state.SetTimeoutTicker(watchTimeouts(consensus.NewTimeoutTicker(), e))
 	e.state.SetLogger(e.logger())
-	e.state.SetPrivValidator(signer)
+	e.state.SetPrivValidator(e.signer)
 	return e.join(state, executor)
 }
 
