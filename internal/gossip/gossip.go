@@ -109,7 +109,7 @@ func New(cfg Config) *Gossip {
 		store:  lane.NewStore(n),
 		peers:  newPeers(n),
 		inbox:  newInbox(n),
-		repair: newRepair(n),
+		repair: repair{requests: map[stretch]*request{}},
 	}
 	cfg.Orders.Handle(KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
 	cfg.Orders.Handle(KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })

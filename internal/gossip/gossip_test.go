@@ -221,6 +221,44 @@ func TestFalseAdvertsDoNotStopRepair(t *testing.T) {
 	})
 }
 
+// Six liars boast of every lane as fast as they can, and never answer a pull.
+func TestManyBoastersDoNotStopRepair(t *testing.T) {
+	t.Parallel()
+	const n, holder, victim, origin, firstLiar = 9, 0, 1, 2, 3
+	net := newNetwork(t, n, nil)
+	for liar := firstLiar; liar < n; liar++ {
+		net.nodes[liar].stop()
+		net.orders.Listen(liar).Start()
+	}
+	net.nodes[origin].stop()
+	boast := &advert{heads: slices.Repeat([]place{{1 << 62, 1}}, n)}
+	source := net.liar(origin)
+	for range 3 {
+		net.hand(source.Next(1), holder)
+		meshtest.Eventually(t, "the victim has the batch", func() bool {
+			for liar := firstLiar; liar < n; liar++ {
+				net.nodes[victim].onAdvert(unit.Validator(liar), boast)
+			}
+			return net.nodes[victim].Choose(net.cut(), 0)[origin] == source.Tip
+		})
+	}
+}
+
+func TestUnaskedAnswersDoNotSlowRepair(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, 2, nil)
+	g := net.nodes[0]
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	before := g.repair.latency()
+	for i := range unit.Time(100) {
+		g.answered(1, g.now()+i, g.now()+10*unit.Second)
+	}
+	if after := g.repair.latency(); after != before {
+		t.Errorf("one peer moved the latency from %v to %v", before.Duration(), after.Duration())
+	}
+}
+
 func TestOverloadShedsOrdersAndRecovers(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t, 2, nil)

@@ -23,12 +23,15 @@ type peer struct {
 	advert
 	advertised unit.Time
 
+	// A claim is ripe once what it names has had time to arrive unasked.
+	ripe, ripening []place
+	ripeningSince  unit.Time
+
 	ignoredUntil unit.Time // it sent a forged batch
 	suspectUntil unit.Time // its lane had a void batch
 	shunnedUntil unit.Time // a pull from it came to nothing
 
-	lastAnswer unit.Time     // when the last pull that it answered was sent; each counts once
-	allowance  *rate.Limiter // of bytes served to it
+	allowance *rate.Limiter // of bytes served to it
 }
 
 func newPeers(n int) []peer {
@@ -67,8 +70,11 @@ func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.peers[from].advert, g.peers[from].advertised = *a, g.now()
-	g.noteLeads(from)
+	p := &g.peers[from]
+	p.advert, p.advertised = *a, g.now()
+	if p.ripening == nil {
+		p.ripening, p.ripeningSince = a.heads, p.advertised
+	}
 }
 
 // BookHeight is the height of the book that peer last advertised, or 0.

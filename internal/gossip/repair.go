@@ -3,7 +3,6 @@ package gossip
 import (
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
@@ -18,10 +17,6 @@ const (
 	gapGrace    = 30 * unit.Millisecond  // plus that time, before pulling what a cut names
 	leadGrace   = 150 * unit.Millisecond // plus that time, before pulling what a peer advertised
 	minPatience = 300 * unit.Millisecond // plus twice that time, before asking someone else
-	maxLatency  = 4 * unit.Second
-
-	probeTicks     = 4
-	latencySamples = 9
 
 	// shunFor is how long a peer that did not deliver is the last choice.
 	shunFor = 2 * unit.Second
@@ -38,19 +33,11 @@ const (
 // something that a cut names by hash. A lead is a peer's claim to have more of
 // a lane than we do.
 type repair struct {
-	leads     []lead // by lane
-	requests  map[stretch]*request
-	latencies [latencySamples]unit.Time
-	answers   int
+	requests map[stretch]*request
+	prober
 }
 
-type lead struct {
-	peer  unit.Validator
-	to    block.Tip // with no hash; zero if there is no lead
-	since unit.Time
-}
-
-// A stretch names a gap or a lead for as long as it lasts. A lead has no start.
+// A stretch names a gap for as long as it lasts. With no tips it names a lane's leads.
 type stretch struct {
 	origin   unit.Validator
 	from, to block.Tip
@@ -65,49 +52,13 @@ type request struct {
 	needed   unit.Time // when the stretch was last found missing
 }
 
-func newRepair(lanes int) repair {
-	return repair{leads: make([]lead, lanes), requests: map[stretch]*request{}}
-}
-
-// latency is the median of recent answers, which a few liars cannot move far.
-func (r *repair) latency() unit.Time {
-	sorted := r.latencies
-	slices.Sort(sorted[:])
-	return sorted[latencySamples/2]
-}
-
-// probe keeps the latency current while nothing needs pulling.
-func (g *Gossip) probe(tick int) {
-	if tick%probeTicks == 0 {
-		g.cfg.Control.Send(rand.IntN(len(g.peers)), KindPull, (&pull{sent: g.now()}).Append(nil))
-	}
-}
-
 // answered runs once all that from sent in answer to a pull has been stored.
 func (g *Gossip) answered(from unit.Validator, sent, now unit.Time) {
-	if p := &g.peers[from]; sent > p.lastAnswer && sent <= now {
-		p.lastAnswer = sent
-		g.repair.latencies[g.repair.answers%latencySamples] = min(now-sent, maxLatency)
-		g.repair.answers++
-	}
+	g.repair.note(probe{from, sent}, now)
 	for _, r := range g.repair.requests {
-		if r.peer == from && r.sent == sent {
+		if r.peer == from && r.sent == sent && !r.answered {
 			r.answered = true
 			g.pullWake.raise()
-		}
-	}
-}
-
-// noteLeads takes up a peer's claims for the lanes that have no lead to follow.
-func (g *Gossip) noteLeads(from unit.Validator) {
-	p, now := &g.peers[from], g.now()
-	if _, _, ledger := g.store.Heights(); now < p.shunnedUntil || p.book > ledger+farAhead {
-		return
-	}
-	for i, claim := range p.heads {
-		head, room := g.store.Head(unit.Validator(i))
-		if room && head.Before(claim.tip()) && !head.Before(g.repair.leads[i].to) {
-			g.repair.leads[i] = lead{from, claim.tip(), now}
 		}
 	}
 }
@@ -131,8 +82,9 @@ func (g *Gossip) pull() {
 			r.fillGap(gap, reader.source)
 		}
 	}
-	for origin := range g.repair.leads {
-		r.followLead(unit.Validator(origin))
+	leaders := r.leaders()
+	for origin := range g.peers {
+		r.followLeads(unit.Validator(origin), leaders)
 	}
 	maps.DeleteFunc(g.repair.requests, func(_ stretch, q *request) bool { return q.needed != r.now })
 	for peer, wants := range r.wants {
@@ -143,7 +95,7 @@ func (g *Gossip) pull() {
 
 func (r *round) fillGap(gap lane.Gap, source unit.Validator) {
 	key := stretch{gap.Origin, gap.From, gap.Goal}
-	if wait, _ := r.review(key, gap.Want); wait || r.now-gap.Since < gapGrace+r.latency {
+	if r.awaits(key, gap.Want) || r.now-gap.Since < gapGrace+r.latency {
 		return
 	}
 	if peer, ok := r.bestSource(gap, source); ok {
@@ -151,39 +103,64 @@ func (r *round) fillGap(gap lane.Gap, source unit.Validator) {
 	}
 }
 
-func (r *round) followLead(origin unit.Validator) {
-	l := &r.repair.leads[origin]
+// leaders is the peers whose claims are worth following, in random order so
+// that no peer can put itself first. It also lets their claims ripen.
+func (r *round) leaders() (leaders []unit.Validator) {
+	_, _, ledger := r.store.Heights()
+	for _, i := range rand.Perm(len(r.peers)) {
+		p := &r.peers[i]
+		if p.ripening != nil && r.now-p.ripeningSince >= leadGrace+r.latency {
+			p.ripe, p.ripening = p.ripening, nil
+		}
+		if p.ripe != nil && r.now >= p.shunnedUntil && p.book <= ledger+farAhead && r.audible(unit.Validator(i)) {
+			leaders = append(leaders, unit.Validator(i))
+		}
+	}
+	return leaders
+}
+
+func (r *round) followLeads(origin unit.Validator, leaders []unit.Validator) {
+	key := stretch{origin: origin}
 	head, room := r.store.Head(origin)
-	if !room || !head.Before(l.to) {
-		*l = lead{}
+	if !room {
 		return
 	}
-	key, want := stretch{origin: origin, to: l.to}, lane.Want{Origin: origin, From: head, To: l.to}
-	switch wait, failed := r.review(key, want); {
-	case failed || !r.audible(l.peer):
-		*l = lead{}
-	case !wait && r.now-l.since >= leadGrace+r.latency:
-		r.ask(key, want, l.peer)
+	if q := r.repair.requests[key]; q != nil && head.Before(q.want.To) {
+		if r.awaits(key, lane.Want{Origin: origin, From: head, To: q.want.To}) {
+			return
+		}
+	}
+	for _, id := range leaders {
+		if claim := r.peers[id].ripe[origin].tip(); head.Before(claim) && r.now >= r.peers[id].shunnedUntil {
+			r.ask(key, lane.Want{Origin: origin, From: head, To: claim}, id)
+			return
+		}
 	}
 }
 
-// review says whether to wait for the last pull of a stretch that still lacks
-// want, and whether that pull failed. Its peer is shunned if so.
-func (r *round) review(key stretch, want lane.Want) (wait, failed bool) {
+// awaits reports whether to wait for the last pull of a stretch that still lacks
+// want. If that pull is over and brought nothing, its peer is shunned.
+func (r *round) awaits(key stretch, want lane.Want) bool {
 	q := r.repair.requests[key]
 	if q == nil {
-		return false, false
+		return false
 	}
-	q.needed = r.now
 	age := r.now - q.sent
-	if !q.answered && age < minPatience+2*r.latency {
-		return true, false
+	patience := minPatience + 2*r.latency
+	switch {
+	case q.answered && q.want != want:
+		patience = 0
+	case q.answered:
+		patience = span(tickInterval) // so that empty answers cannot spin the loop
 	}
-	if q.want != want {
-		return false, false
+	if age < patience {
+		q.needed = r.now
+		return true
 	}
-	r.peers[q.peer].shunnedUntil = r.now + shunFor
-	return age < span(tickInterval), true // so that empty answers cannot spin the loop
+	if q.want == want {
+		r.peers[q.peer].shunnedUntil = r.now + shunFor
+	}
+	return false
 }
 
 func (r *round) ask(key stretch, want lane.Want, peer unit.Validator) {

@@ -1,0 +1,58 @@
+package gossip
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	probeTicks     = 4
+	openProbes     = 32 // an answer counts only if fewer probes than this have been sent since
+	latencySamples = 9
+	maxLatency     = 4 * unit.Second
+)
+
+// A probe is a pull with no wants. Its answer takes the same road as a batch,
+// through the orders mesh and the queue for verification.
+type probe struct {
+	peer unit.Validator
+	sent unit.Time
+}
+
+// A prober measures how long answers take. Only probes count, and their peers
+// are drawn at random, so liars supply no more than their share of the samples.
+type prober struct {
+	open          [openProbes]probe
+	samples       [latencySamples]unit.Time
+	sent, sampled int
+}
+
+// latency is the lower third of recent samples: a liar can make an answer slow, but not fast.
+func (p *prober) latency() unit.Time {
+	sorted := p.samples
+	slices.Sort(sorted[:])
+	return sorted[latencySamples/3-1]
+}
+
+func (p *prober) note(answered probe, now unit.Time) {
+	if i := slices.Index(p.open[:], answered); i >= 0 && answered.sent != 0 {
+		p.open[i] = probe{}
+		p.samples[p.sampled%latencySamples] = min(now-answered.sent, maxLatency)
+		p.sampled++
+	}
+}
+
+func (g *Gossip) probe(tick int) {
+	n := len(g.peers)
+	if tick%probeTicks != 0 || n == 1 {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p, next := &g.repair.prober, probe{unit.Validator((int(g.cfg.Self) + 1 + rand.IntN(n-1)) % n), g.now()}
+	p.open[p.sent%openProbes] = next
+	p.sent++
+	g.cfg.Control.Send(int(next.peer), KindPull, (&pull{sent: next.sent}).Append(nil))
+}
