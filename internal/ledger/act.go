@@ -13,6 +13,9 @@ import (
 
 // Act carries out an account action, or refuses it and changes nothing.
 func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
+	if len(d.fills) > 0 {
+		panic("ledger: an account action after a fill, which voters would take before it")
+	}
 	if !x.Action.Kind.IsAccount() || x.Action.Account == nil {
 		return refusal.Malformed
 	}

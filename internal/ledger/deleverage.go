@@ -15,17 +15,26 @@ import (
 //
 // A bankrupt pool is made whole by the insurance fund with its first fill, even
 // if that overdraws the fund. The overdraft is then collected, as haircuts, from
-// those who take the pool's positions. So no fill leaves anyone below zero.
+// those who take the pool's positions. So no fill leaves anyone below zero. A
+// counterparty that cannot pay is closed in its turn, and so the loss follows
+// the money to those who won it.
 type deleveraging struct {
 	*Draft
-	queues   map[exit][]holder
-	advanced map[pool]wide.Int // to pools that were made whole as someone's counterparty
+	pools  []pool // waiting for their turn
+	queues map[exit]*queue
+	unpaid map[pool]wide.Int // as a counterparty
 }
 
 // An exit is a market and the side on which a position in it closes.
 type exit struct {
 	market unit.Market
 	side   unit.Side
+}
+
+// A queue is the holders of the positions that can take an exit.
+type queue struct {
+	holders []holder
+	sorted  bool
 }
 
 type holder struct {
@@ -50,13 +59,12 @@ func (d *Draft) deleverage(due []pool) {
 	if len(due) == 0 {
 		return
 	}
-	v := deleveraging{d, d.rankCounterparties(due), map[pool]wide.Int{}}
-	first := len(d.fills)
-	for _, p := range due {
+	v := deleveraging{d, due, d.scoreHolders(), map[pool]wide.Int{}}
+	for first := len(d.fills); len(v.pools) > 0; v.pools = v.pools[1:] {
+		p, room := v.pools[0], block.MaxMatches-len(d.fills)
 		if !p.health().Due() {
 			continue
 		}
-		room := block.MaxMatches - len(d.fills)
 		plan := v.plan(p, room+1)
 		if len(plan) > room && len(d.fills) > first {
 			return // it may fit whole in the next block, and share its loss more widely
@@ -65,31 +73,19 @@ func (d *Draft) deleverage(due []pool) {
 	}
 }
 
-// rankCounterparties lists, for each exit that the pools need, who holds the other side.
-func (d *Draft) rankCounterparties(pools []pool) map[exit][]holder {
-	queues := map[exit][]holder{}
-	for _, p := range pools {
-		for _, position := range p.closable() {
-			queues[exit{position.Market, position.ClosingSide()}] = nil
-		}
+func (d *Draft) scoreHolders() map[exit]*queue {
+	queues := map[exit]*queue{}
+	for m := range unit.Market(len(d.markets)) {
+		queues[exit{m, unit.Buy}], queues[exit{m, unit.Sell}] = new(queue), new(queue)
 	}
 	for address, a := range d.accounts.Range(nil) {
 		equity, notional := d.standing(a).cross.Equity, d.crossNotional(a)
 		for i := range a.positions {
-			p := &a.positions[i]
-			e := exit{p.Market, p.ClosingSide().Opposite()}
-			if queue, needed := queues[e]; needed && p.Size != 0 {
-				queues[e] = append(queue, holder{unit.Address(address), score(p, &d.markets[p.Market].mark, equity, notional)})
+			if p := &a.positions[i]; p.Size != 0 {
+				q := queues[exit{p.Market, p.ClosingSide().Opposite()}]
+				q.holders = append(q.holders, holder{unit.Address(address), score(p, &d.markets[p.Market].mark, equity, notional)})
 			}
 		}
-	}
-	for _, queue := range queues { // each is sorted alone, so the map's order is of no account
-		slices.SortFunc(queue, func(a, b holder) int {
-			if a.score != b.score {
-				return b.score.Cmp(a.score)
-			}
-			return bytes.Compare(a.address[:], b.address[:])
-		})
 	}
 	return queues
 }
@@ -134,7 +130,7 @@ func (v *deleveraging) plan(p pool, limit int) (plan []handover) {
 		// Haircuts fall on the other side of the positions that lost the money.
 		one := wide.Of[int64](1)
 		lossPerLot := wide.Max(wide.Floor(position.Unrealised(&m.mark).Neg(), one, wide.Of(position.Lots())), one)
-		for _, h := range v.queue(exit{position.Market, position.ClosingSide()}) {
+		for _, h := range v.ranked(exit{position.Market, position.ClosingSide()}) {
 			if left == 0 || len(plan) == limit {
 				break
 			}
@@ -147,14 +143,22 @@ func (v *deleveraging) plan(p pool, limit int) (plan []handover) {
 	return plan
 }
 
-// queue is the ranking for e, less the leaders who have nothing left.
-func (v *deleveraging) queue(e exit) []holder {
-	queue := v.queues[e]
-	for len(queue) > 0 && v.held(queue[0], e.market) == 0 {
-		queue = queue[1:]
+// ranked is e's queue in order, less the leaders who have nothing left.
+func (v *deleveraging) ranked(e exit) []holder {
+	q := v.queues[e]
+	if !q.sorted {
+		q.sorted = true
+		slices.SortFunc(q.holders, func(a, b holder) int {
+			if a.score != b.score {
+				return b.score.Cmp(a.score)
+			}
+			return bytes.Compare(a.address[:], b.address[:])
+		})
 	}
-	v.queues[e] = queue
-	return queue
+	for len(q.holders) > 0 && v.held(q.holders[0], e.market) == 0 {
+		q.holders = q.holders[1:]
+	}
+	return q.holders
 }
 
 func (v *deleveraging) held(h holder, m unit.Market) unit.Lots {
@@ -165,20 +169,26 @@ func (v *deleveraging) held(h holder, m unit.Market) unit.Lots {
 func (v *deleveraging) execute(p pool, plan []handover) {
 	deficit := wide.Max(p.health().Equity.Neg(), wide.Zero)
 	overdraft := wide.Max(deficit.Sub(v.insurance), wide.Zero)
-	owed := wide.Min(deficit.Add(v.advanced[p]), overdraft)
+	owed := wide.Min(deficit.Add(v.unpaid[p]), overdraft)
+	delete(v.unpaid, p)
 	var weight wide.Int
 	for _, h := range plan {
 		weight = weight.Add(h.weight)
 	}
 	for _, h := range plan {
-		// What one counterparty cannot pay falls on those after it.
-		paid := v.hand(p.trader, h, wide.Ceil(owed, h.weight, weight))
+		share := wide.Ceil(owed, h.weight, weight)
+		to, paid := v.hand(p.trader, h, share)
+		if paid != share && len(to.closable()) > 0 {
+			v.unpaid[to], v.pools = v.unpaid[to].Add(share.Sub(paid)), append(v.pools, to)
+			paid = share
+		}
+		// What is neither paid nor passed on falls on the later fills.
 		owed, weight = owed.Sub(paid), weight.Sub(h.weight)
 	}
 }
 
-// hand makes one fill, and returns how much of the haircut it collected.
-func (v *deleveraging) hand(from *Trader, h handover, haircut wide.Int) wide.Int {
+// hand makes one fill, and returns the counterparty's pool and what it paid of the haircut.
+func (v *deleveraging) hand(from *Trader, h handover, haircut wide.Int) (pool, wide.Int) {
 	taker, maker := from.stake(h.market), h.to.stake(h.market)
 	m, side := taker.market, taker.position.ClosingSide()
 	fee := taker.close(h.size, m.index, wide.Product(h.size, v.liquidationFee(m)))
@@ -194,9 +204,5 @@ func (v *deleveraging) hand(from *Trader, h handover, haircut wide.Int) wide.Int
 			Taker: block.Party{Account: from.address, Fee: fee.Micros()},
 		},
 	)
-	if haircut.Negative() {
-		v.advanced[h.to.poolOf(&maker.position)] = haircut.Neg()
-		return wide.Zero
-	}
-	return haircut
+	return h.to.poolOf(&maker.position), haircut
 }

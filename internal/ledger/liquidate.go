@@ -99,10 +99,10 @@ func (d *Draft) duePools() []pool {
 	for _, address := range suspects {
 		t := d.Trader(address)
 		pools := t.duePools()
-		if a := t.edit(); len(pools) == 0 {
-			a.overdue = 0
-		} else {
-			a.overdue = min(a.overdue, d.rules.LiquidationGrace) + 1
+		if len(pools) > 0 {
+			t.edit().overdue = min(t.account.overdue, d.rules.LiquidationGrace) + 1
+		} else if t.account.overdue > 0 {
+			t.edit().overdue = 0
 		}
 		for _, p := range pools {
 			h := p.health()
