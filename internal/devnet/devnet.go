@@ -185,7 +185,9 @@ func trading(ctx context.Context, endpoint string, since time.Time) bool {
 		return false
 	}
 	s := response.Msg
-	return s.Voting && s.HasBook && !s.CatchingUp && s.Time > since.UnixMicro() && s.BookHeight+1 >= s.Height
+	// A network that resumes resets its book, and then refuses IDs up to a floor.
+	current := s.Time > max(since.UnixMicro(), int64(s.IdFloor))
+	return s.Voting && s.HasBook && !s.CatchingUp && current && s.BookHeight+1 >= s.Height
 }
 
 // watch carries on when a validator stops: killing one is a thing to try.
