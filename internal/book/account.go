@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
-	"slices"
-	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -13,28 +11,16 @@ import (
 )
 
 // Account is one trader's part of the book. It is valid until the next commit.
-//
-// Its one sorted list of IDs finds an order, refuses a replay, measures the
-// message rate and lists the open orders. IDs are clock readings, so a new one
-// goes at or near the end, and the ones that are cancelled most are near the
-// end too, however many deep orders come before them.
 type Account struct {
-	entries    []entry      // by ID: the open orders, and the other IDs used at or above the horizon
-	lent       *atomic.Bool // if set, a checkpoint reads entries until this turns true
+	ids        idList
 	hash       uint64
 	lastChange uint64 // see journal.base
 	slot       uint32
 	open       int32
-	names      *btree.BTreeG[naming] // of the open orders that have a client ID
-	address    unit.Address
 	prefix     prefix
 	hasPrefix  bool
-}
-
-type entry struct {
-	id     unit.ID
-	order  ref // zero unless open
-	market unit.Market
+	address    unit.Address
+	names      *btree.BTreeG[naming] // of the open orders that have a client ID
 }
 
 type naming struct {
@@ -54,17 +40,15 @@ func (a *Account) OpenCount() int { return int(a.open) }
 
 // Find returns the account's open order with that ID, or zero.
 func (a *Account) Find(id unit.ID) Handle {
-	if i, ok := a.search(id); ok {
-		return Handle(a.entries[i].order)
-	}
-	return 0
+	e, _ := a.ids.get(id)
+	return Handle(e.order)
 }
 
 // Before yields the account's open orders with IDs below limit, lowest first,
 // with their markets. The caller may remove orders meanwhile, and nothing else.
 func (a *Account) Before(limit unit.ID) iter.Seq2[Handle, Listing] {
 	return func(yield func(Handle, Listing) bool) {
-		for _, e := range a.entries {
+		for e := range a.ids.all() {
 			if e.id >= limit || (e.order != 0 && !yield(Handle(e.order), Listing{e.id, e.market})) {
 				return
 			}
@@ -92,63 +76,11 @@ func (a *Account) FirstNamed(name unit.ClientID, limit unit.ID) (h Handle) {
 	return h
 }
 
-// search finds where id is or belongs, looking back from the end in growing strides.
-func (a *Account) search(id unit.ID) (int, bool) {
-	entries := a.entries
-	low, high := len(entries)-1, len(entries)
-	for stride := 4; low >= 0 && entries[low].id > id; stride *= 4 {
-		low, high = low-stride, low
-	}
-	for low = max(low, 0); low < high; {
-		if mid := (low + high) / 2; entries[mid].id < id {
-			low = mid + 1
-		} else {
-			high = mid
-		}
-	}
-	return low, low < len(entries) && entries[low].id == id
-}
-
-// own makes the entries safe to write.
-func (a *Account) own() {
-	if a.lent != nil && !a.lent.Load() {
-		a.entries = append(make([]entry, 0, cap(a.entries)), a.entries...)
-	}
-	a.lent = nil
-}
-
-// set writes an entry, making room if its ID is new.
-func (a *Account) set(e entry) {
-	a.own()
-	if i, ok := a.search(e.id); ok {
-		a.entries[i] = e
-	} else {
-		a.entries = slices.Insert(a.entries, i, e)
-	}
-}
-
-// compact forgets closed IDs below horizon, and leaves spare room in proportion
-// to what remains, so that its cost per ID used is constant.
-func (a *Account) compact(horizon unit.ID) {
-	a.own()
-	kept := a.entries[:0]
-	for _, e := range a.entries {
-		if e.order != 0 || e.id >= horizon {
-			kept = append(kept, e)
-		}
-	}
-	const least = 8
-	if n, spare := len(kept), cap(kept)-len(kept); spare <= n/8 || spare > n+2*least {
-		kept = append(make([]entry, 0, n+n/4+least), kept...)
-	}
-	a.entries = kept
-}
-
 // attach lists an order as open in its account.
 func (b *Book) attach(r ref) {
 	rec := b.orders.at(r)
 	a := b.accounts.slots[rec.account]
-	a.set(entry{id: rec.ID, order: r, market: rec.Market})
+	a.ids.set(entry{id: rec.ID, order: r, market: rec.Market})
 	a.open++
 	if rec.evidence.named {
 		if a.names == nil {
@@ -162,7 +94,7 @@ func (b *Book) attach(r ref) {
 func (b *Book) detach(r ref) {
 	rec := b.orders.at(r)
 	a := b.accounts.slots[rec.account]
-	a.set(entry{id: rec.ID})
+	a.ids.set(entry{id: rec.ID})
 	a.open--
 	if rec.evidence.named {
 		a.names.Delete(naming{rec.evidence.name(&b.evidence), rec.ID})
@@ -186,21 +118,21 @@ func (b *Book) Used(a *Account, id unit.ID) bool {
 	if id < b.horizon {
 		return true
 	}
-	_, found := a.search(id)
+	_, found := a.ids.get(id)
 	return found
 }
 
 // UsedAtLeast reports whether the account has used n IDs at or above the horizon.
 func (b *Book) UsedAtLeast(a *Account, n int) bool {
-	return n <= 0 || (n <= len(a.entries) && a.entries[len(a.entries)-n].id >= b.horizon)
+	return n <= a.ids.len && n <= a.ids.countFrom(b.horizon)
 }
 
 // Use records an ID that is not yet Used.
 func (b *Book) Use(a *Account, id unit.ID) {
-	if len(a.entries) == cap(a.entries) {
-		a.compact(b.committed.horizon)
+	if a.ids.len >= a.ids.compactAt {
+		a.ids.compact(b.committed.horizon)
 	}
-	a.set(entry{id: id})
+	a.ids.set(entry{id: id})
 	b.history += mix(a.hash, uint64(id))
 	b.journal.uses = append(b.journal.uses, use{id, a.slot})
 }
@@ -244,12 +176,12 @@ func (t *accounts) tidy(horizon unit.ID) {
 		t.cursor = (t.cursor + 1) % len(t.slots)
 		a := t.slots[t.cursor]
 		switch {
-		case a == nil || (len(a.entries) > 0 && a.entries[len(a.entries)-1].id >= horizon):
+		case a == nil || a.ids.last >= horizon:
 		case a.open == 0:
 			delete(t.byAddress, a.address)
 			t.slots[a.slot], t.vacant = nil, append(t.vacant, a.slot)
-		case len(a.entries) > 2*int(a.open):
-			a.compact(horizon)
+		case a.ids.len > 2*int(a.open):
+			a.ids.compact(horizon)
 		}
 	}
 	t.made = 0

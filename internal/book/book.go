@@ -21,7 +21,7 @@ import (
 // Book holds resting orders.
 type Book struct {
 	orders   slab[record]
-	evidence blobs
+	evidence arena
 	levels   slab[level]
 	ladders  []*ladder // by market and kind
 	expiries btree.Map[unit.Height, *queue]
@@ -176,7 +176,7 @@ func (b *Book) Reduce(h Handle, by unit.Lots) {
 func (b *Book) Remove(h Handle) {
 	rec := b.orders.at(ref(h))
 	a := b.accounts.slots[rec.account]
-	b.journal.log(a, change{kind: removed, order: ref(h), left: rec.Left, evidence: rec.evidence.head})
+	b.journal.log(a, change{kind: removed, order: ref(h), left: rec.Left, evidence: rec.evidence})
 	b.dequeue(ref(h))
 	b.detach(ref(h))
 	b.count--

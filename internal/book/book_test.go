@@ -253,11 +253,11 @@ func TestMemoryIsReused(t *testing.T) {
 	}
 	ids := 0
 	for _, a := range b.accounts.byAddress {
-		ids += cap(a.entries)
+		ids += a.ids.len
 	}
-	if b.orders.last > 500 || b.evidence.cells.last > 4000 || b.levels.last > 300 || len(b.accounts.slots) > 20 || ids > 1000 {
-		t.Errorf("for %d orders: %d records, %d cells, %d levels, %d accounts and room for %d IDs",
-			b.count, b.orders.last, b.evidence.cells.last, b.levels.last, len(b.accounts.slots), ids)
+	if b.orders.last > 500 || len(b.evidence.pages) > 1 || b.levels.last > 300 || len(b.accounts.slots) > 20 || ids > 1000 {
+		t.Errorf("for %d orders: %d records, %d pages of evidence, %d levels, %d accounts and %d IDs",
+			b.count, b.orders.last, len(b.evidence.pages), b.levels.last, len(b.accounts.slots), ids)
 	}
 }
 

@@ -22,7 +22,7 @@ type Checkpoint struct {
 	head     head
 	accounts []capturedAccount
 	orders   slab[record]
-	evidence blobs
+	evidence arena
 	released *atomic.Bool
 
 	mu   sync.Mutex        // guards left, and Left in every record
@@ -32,7 +32,7 @@ type Checkpoint struct {
 type capturedAccount struct {
 	address unit.Address
 	prefix  prefix
-	entries []entry
+	ids     idList
 }
 
 // Checkpoint captures the committed book, after undoing any outstanding changes.
@@ -41,14 +41,12 @@ func (b *Book) Checkpoint() *Checkpoint {
 	b.Undo()
 	c := &Checkpoint{
 		head: b.clone(), released: new(atomic.Bool), left: map[ref]unit.Lots{},
-		orders: slab[record]{pages: b.orders.pages}, evidence: blobs{cells: slab[cell]{pages: b.evidence.cells.pages}},
+		orders: slab[record]{pages: b.orders.pages}, evidence: arena{pages: b.evidence.pages},
 		accounts: make([]capturedAccount, 0, len(b.accounts.byAddress)),
 	}
 	for _, a := range b.accounts.slots {
 		if a != nil {
-			a.own() // an account is lent to one checkpoint at a time
-			a.lent = c.released
-			c.accounts = append(c.accounts, capturedAccount{a.address, a.prefix, a.entries})
+			c.accounts = append(c.accounts, capturedAccount{a.address, a.prefix, a.ids.lend(c.released)})
 		}
 	}
 	b.captures = append(b.captures, c)
@@ -120,7 +118,7 @@ func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
 
 func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount) {
 	previous, named := unit.ID(0), false
-	for _, e := range a.entries {
+	for e := range a.ids.all() {
 		if e.order == 0 && e.id < c.head.horizon {
 			continue // another validator may have forgotten it already
 		}

@@ -12,7 +12,7 @@ type prefix [1 + len(unit.Key{})]byte
 
 // stored locates an order's client ID, if it has one, followed by its evidence.
 type stored struct {
-	head   ref
+	at     ref
 	length uint16
 	named  bool
 	shared bool // the account's prefix is left out
@@ -27,31 +27,34 @@ func (b *Book) putEvidence(a *Account, name unit.ClientID, evidence []byte) (s s
 			evidence = evidence[len(prefix{}):]
 		}
 	}
-	if s.named = name != (unit.ClientID{}); s.named {
-		var stack [512]byte
-		evidence = append(append(stack[:0], name[:]...), evidence...)
-	}
-	s.head, s.length = b.evidence.put(evidence), uint16(len(evidence))
+	s.named = name != unit.ClientID{}
+	s.length = uint16(s.nameLen() + len(evidence))
+	s.at = b.evidence.alloc(s.length)
+	room := b.evidence.bytes(s.at, s.length)
+	copy(room, name[:s.nameLen()])
+	copy(room[s.nameLen():], evidence)
 	return s
 }
 
-func (s stored) name(from *blobs) unit.ClientID {
+func (s stored) nameLen() int {
+	if s.named {
+		return len(unit.ClientID{})
+	}
+	return 0
+}
+
+func (s stored) name(from *arena) unit.ClientID {
 	if !s.named {
 		return unit.ClientID{}
 	}
-	return unit.ClientID(from.cells.at(s.head).data[:])
+	return unit.ClientID(from.bytes(s.at, s.length))
 }
 
-func (s stored) appendTo(dst []byte, from *blobs, shared *prefix) []byte {
+func (s stored) appendTo(dst []byte, from *arena, shared *prefix) []byte {
 	if s.shared {
 		dst = append(dst, shared[:]...)
 	}
-	start := len(dst)
-	dst = from.appendTo(dst, s.head, int(s.length))
-	if s.named {
-		dst = append(dst[:start], dst[start+len(unit.ClientID{}):]...)
-	}
-	return dst
+	return append(dst, from.bytes(s.at, s.length)[s.nameLen():]...)
 }
 
 // ClientID returns the name that its owner gave an order, or zero.

@@ -19,8 +19,8 @@ type journal struct {
 type change struct {
 	left     unit.Lots // before the change
 	previous uint64    // the number of the account's last change before this
+	evidence stored
 	order    ref
-	evidence ref
 	kind     changeKind
 }
 
@@ -38,7 +38,10 @@ type use struct {
 }
 
 // garbage is the storage of an order that is gone.
-type garbage struct{ order, evidence ref }
+type garbage struct {
+	order    ref
+	evidence stored
+}
 
 func (j *journal) log(a *Account, c change) {
 	c.previous = a.lastChange
@@ -71,7 +74,7 @@ func (b *Book) Undo() {
 		case added:
 			b.dequeue(c.order)
 			b.detach(c.order)
-			b.free(garbage{c.order, b.orders.at(c.order).evidence.head})
+			b.free(garbage{c.order, b.orders.at(c.order).evidence})
 		case reduced:
 			b.setLeft(c.order, c.left)
 		case removed:
@@ -80,10 +83,7 @@ func (b *Book) Undo() {
 		}
 	}
 	for _, u := range slices.Backward(b.journal.uses) {
-		a := b.accounts.slots[u.account]
-		a.own()
-		i, _ := a.search(u.id)
-		a.entries = slices.Delete(a.entries, i, i+1)
+		b.accounts.slots[u.account].ids.delete(u.id)
 	}
 	b.head = b.committed.clone()
 	b.closeJournal()
@@ -91,7 +91,7 @@ func (b *Book) Undo() {
 
 func (b *Book) free(g garbage) {
 	b.orders.free(g.order)
-	b.evidence.free(g.evidence)
+	b.evidence.free(g.evidence.at, g.evidence.length)
 }
 
 func (b *Book) closeJournal() {
@@ -128,7 +128,7 @@ func (b *Book) OpenOrders(address unit.Address) []OpenOrder {
 // the account had then. It also lists the orders added since.
 func (b *Book) committedSizes(a *Account) map[ref]unit.Lots {
 	sizes := make(map[ref]unit.Lots, a.open)
-	for _, e := range a.entries {
+	for e := range a.ids.all() {
 		if e.order != 0 {
 			sizes[e.order] = b.orders.at(e.order).Left
 		}

@@ -129,15 +129,11 @@ func (s *restorer) readID(r *wire.Reader) unit.ID {
 		r.Fail("an ID without an account")
 		return 0
 	}
-	if n := len(a.entries); n > 0 {
-		if id += a.entries[n-1].id; id == a.entries[n-1].id || id > unit.MaxID {
-			r.Fail("IDs are out of order")
-		}
+	previous := a.ids.last
+	if id += previous; id == previous || id > unit.MaxID {
+		r.Fail("IDs are out of order")
 	}
-	if len(a.entries) == cap(a.entries) {
-		a.compact(0)
-	}
-	a.entries = append(a.entries, entry{id: id})
+	a.ids.set(entry{id: id})
 	return id
 }
 

@@ -1,0 +1,60 @@
+package book
+
+import "math/bits"
+
+const (
+	grain          = 16 // bytes to a ref
+	arenaPageBytes = 1 << 18
+	grainsPerPage  = arenaPageBytes / grain
+
+	// Lengths are rounded up to a size class: to whole grains as far as
+	// fineBytes, and then to powers of two.
+	fineBytes   = 512
+	sizeClasses = fineBytes/grain + 8
+)
+
+// An arena holds byte strings, each in one piece, in pages that never move. A
+// freed string's room goes to the next of its size class. Neither freeing nor
+// reusing it reads that memory, which is usually cold.
+//
+// Like a slab, a copy may be read from another goroutine while the original grows.
+type arena struct {
+	pages []*[arenaPageBytes]byte
+	next  ref // the first grain never handed out
+	freed [sizeClasses][]ref
+}
+
+func sizeClass(length uint16) (class int, grains ref) {
+	if length <= fineBytes {
+		class = (max(int(length), 1) + grain - 1) / grain
+		return class, ref(class)
+	}
+	doublings := bits.Len16((length - 1) / fineBytes)
+	return fineBytes/grain + doublings, fineBytes / grain << doublings
+}
+
+func (a *arena) alloc(length uint16) ref {
+	class, grains := sizeClass(length)
+	if n := len(a.freed[class]); n > 0 {
+		r := a.freed[class][n-1]
+		a.freed[class] = a.freed[class][:n-1]
+		return r
+	}
+	if end := len(a.pages) * grainsPerPage; int(a.next)+int(grains) > end {
+		if end+grainsPerPage > int(^ref(0)) {
+			panic("book: the arena is full")
+		}
+		a.pages, a.next = append(a.pages, new([arenaPageBytes]byte)), ref(end)
+	}
+	a.next += grains
+	return a.next - grains
+}
+
+func (a *arena) bytes(r ref, length uint16) []byte {
+	return a.pages[r/grainsPerPage][r%grainsPerPage*grain:][:length]
+}
+
+func (a *arena) free(r ref, length uint16) {
+	class, _ := sizeClass(length)
+	a.freed[class] = append(a.freed[class], r)
+}

@@ -1,0 +1,197 @@
+package book
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// An idList is an account's open orders and recently used IDs, sorted by ID. It
+// finds an order, refuses a replay, measures the message rate and lists the open
+// orders.
+//
+// IDs are clock readings, so a new one nearly always goes at the end, and those
+// that are cancelled most are near the end too, however many deep orders come
+// before them. The list is cut into runs so that a backdated ID moves few others.
+type idList struct {
+	last      unit.ID // no entry is above it
+	tail      []entry // the last run
+	len       int
+	compactAt int
+	lent      *atomic.Bool // if set, a checkpoint reads the runs until this turns true
+	older     []idRun      // the others
+}
+
+type entry struct {
+	id     unit.ID
+	order  ref // zero unless open
+	market unit.Market
+}
+
+// An idRun holds the IDs above the run before it, up to its bound.
+type idRun struct {
+	bound   unit.ID
+	entries []entry
+}
+
+const runLength = 256
+
+// run returns the run to which id belongs, and its place among the runs.
+func (l *idList) run(id unit.ID) (*[]entry, int) {
+	i := len(l.older)
+	if i == 0 || id > l.older[i-1].bound {
+		return &l.tail, i
+	}
+	i, _ = slices.BinarySearchFunc(l.older, id, func(r idRun, id unit.ID) int { return cmp.Compare(r.bound, id) })
+	return &l.older[i].entries, i
+}
+
+// search finds where id is or belongs. Since IDs are spread about evenly in
+// time, it guesses by interpolation and then looks around the guess, which
+// touches fewer cache lines than bisecting would.
+func search(run []entry, id unit.ID) (int, bool) {
+	n := len(run)
+	if n == 0 || id > run[n-1].id {
+		return n, false
+	}
+	i := n - 1
+	if id < run[i].id {
+		first := run[0].id
+		i = int(uint64(i) * uint64(max(id, first)-first) / uint64(max(run[i].id-first, 1)))
+	}
+	for run[i].id < id {
+		i++
+	}
+	for i > 0 && run[i-1].id >= id {
+		i--
+	}
+	return i, run[i].id == id
+}
+
+func (l *idList) get(id unit.ID) (entry, bool) {
+	if id <= l.last {
+		run, _ := l.run(id)
+		if i, ok := search(*run, id); ok {
+			return (*run)[i], true
+		}
+	}
+	return entry{}, false
+}
+
+// set writes an entry, making room if its ID is new.
+func (l *idList) set(e entry) {
+	l.own()
+	if e.id > l.last {
+		l.push(e)
+		return
+	}
+	run, place := l.run(e.id)
+	i, ok := search(*run, e.id)
+	if ok {
+		(*run)[i] = e
+		return
+	}
+	l.len++
+	if *run = slices.Insert(*run, i, e); len(*run) > runLength {
+		front := slices.Clone((*run)[:runLength/2])
+		*run = slices.Clone((*run)[runLength/2:])
+		l.older = slices.Insert(l.older, place, idRun{front[len(front)-1].id, front})
+	}
+}
+
+// push adds an entry above all others.
+func (l *idList) push(e entry) {
+	switch n := len(l.tail); {
+	case n >= runLength:
+		l.older = append(l.older, idRun{l.last, l.tail})
+		l.tail = make([]entry, 0, runLength)
+	case n == cap(l.tail):
+		l.tail = append(make([]entry, 0, min(n+n/4+8, runLength)), l.tail...)
+	}
+	l.tail, l.last = append(l.tail, e), e.id
+	l.len++
+}
+
+// delete removes an entry that is there.
+func (l *idList) delete(id unit.ID) {
+	l.own()
+	run, _ := l.run(id)
+	i, _ := search(*run, id)
+	*run = slices.Delete(*run, i, i+1)
+	l.len--
+}
+
+func (l *idList) all() iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		for i := 0; i <= len(l.older); i++ {
+			run := l.tail
+			if i < len(l.older) {
+				run = l.older[i].entries
+			}
+			for _, e := range run {
+				if !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// countFrom counts the entries at or above id.
+func (l *idList) countFrom(id unit.ID) int {
+	run, place := l.run(id)
+	i, _ := search(*run, id)
+	n := len(l.tail) - i
+	for _, r := range l.older[place:] {
+		n += len(r.entries)
+	}
+	return n
+}
+
+// compact forgets closed IDs below horizon. It is due again when the list has
+// grown by a quarter, so its cost for each ID used is constant.
+func (l *idList) compact(horizon unit.ID) {
+	l.own()
+	runs := append(l.older, idRun{l.last, l.tail})
+	packed := runs[:0]
+	l.len = 0
+	for _, r := range runs {
+		r.entries = slices.DeleteFunc(r.entries, func(e entry) bool { return e.order == 0 && e.id < horizon })
+		l.len += len(r.entries)
+		if n := len(packed); n > 0 && len(packed[n-1].entries)+len(r.entries) <= runLength {
+			r.entries, packed = append(packed[n-1].entries, r.entries...), packed[:n-1]
+		}
+		packed = append(packed, r)
+	}
+	n := len(packed) - 1
+	l.tail, l.older, l.compactAt = packed[n].entries, packed[:n], l.len+l.len/4+8
+	clear(runs[n:])
+	if cap(l.tail) > 2*l.compactAt {
+		l.tail = slices.Clone(l.tail)
+	}
+}
+
+// lend returns a copy that shares the list's memory, and stays as it is until
+// released turns true.
+func (l *idList) lend(released *atomic.Bool) idList {
+	l.own() // it is lent to one checkpoint at a time
+	l.lent = released
+	return *l
+}
+
+// own makes the runs safe to write.
+func (l *idList) own() {
+	if l.lent == nil {
+		return
+	}
+	if !l.lent.Load() {
+		l.tail, l.older = slices.Clone(l.tail), slices.Clone(l.older)
+		for i := range l.older {
+			l.older[i].entries = slices.Clone(l.older[i].entries)
+		}
+	}
+	l.lent = nil
+}

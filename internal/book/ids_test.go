@@ -1,0 +1,51 @@
+package book
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func TestIDListAgreesWithAMap(t *testing.T) {
+	var list, lent idList
+	var lentEntries []entry
+	want, random := map[unit.ID]entry{}, rand.New(rand.NewPCG(1, 2))
+	for step := range 40_000 {
+		now := unit.ID(5000 + step)
+		id := now - unit.ID(random.IntN([]int{1, 50, 5000}[step%3]))
+		e, ok := want[id]
+		if got, found := list.get(id); got != e || found != ok {
+			t.Fatalf("step %d: get(%d) = %v, %v", step, id, got, found)
+		}
+		if ok && random.IntN(4) == 0 {
+			list.delete(id)
+			delete(want, id)
+		} else {
+			want[id] = entry{id: id, order: ref(random.IntN(20) / 19)}
+			list.set(want[id])
+		}
+		if step%1000 != 999 {
+			continue
+		}
+		horizon := now - unit.ID(random.IntN(4000))
+		list.compact(horizon)
+		maps.DeleteFunc(want, func(id unit.ID, e entry) bool { return e.order == 0 && id < horizon })
+		var entries []entry
+		for _, id := range slices.Sorted(maps.Keys(want)) {
+			entries = append(entries, want[id])
+		}
+		same(t, "entries", slices.Collect(list.all()), entries)
+		same(t, "lent entries", slices.Collect(lent.all()), lentEntries)
+		if from := len(entries) / 3; list.len != len(entries) || list.countFrom(entries[from].id) != len(entries)-from {
+			t.Fatalf("step %d: the counts are wrong", step)
+		}
+		lent, lentEntries = list.lend(new(atomic.Bool)), entries
+	}
+	if len(list.older) < 4 {
+		t.Errorf("only %d runs were tested", len(list.older)+1)
+	}
+}
