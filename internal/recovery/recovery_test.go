@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // surveyOf is sixty validators, of which each group in turn gives one answer.
@@ -135,15 +135,9 @@ func FuzzMessages(f *testing.F) {
 	f.Add((&chunk{get{8, 1}, []byte("data"), make([]unit.Hash, 2)}).Append(nil))
 	f.Add((&bookless{}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		canonical[offer](t, b)
-		canonical[get](t, b)
-		canonical[chunk](t, b)
-		canonical[bookless](t, b)
+		testkit.Canonical[offer](t, b)
+		testkit.Canonical[get](t, b)
+		testkit.Canonical[chunk](t, b)
+		testkit.Canonical[bookless](t, b)
 	})
-}
-
-func canonical[T any, P wire.Item[T]](t *testing.T, b []byte) {
-	if m, err := wire.Decode[T, P](b); err == nil && !bytes.Equal(P(m).Append(nil), b) {
-		t.Errorf("%T has two encodings", m)
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/replica"
@@ -36,18 +37,18 @@ type answer struct {
 // number, so that liars cannot crowd out the honest.
 type answers struct {
 	queue chan answer
-	room  []chan struct{} // by sender; holds a token for each answer so far
+	sent  []atomic.Int32 // by sender
 }
 
 const answersEach = 3 * maxAttempts
 
+func newAnswers(validators int) *answers {
+	return &answers{make(chan answer, validators*answersEach), make([]atomic.Int32, validators)}
+}
+
 func (s *Service) answered(from unit.Validator, message any) {
-	if a := s.answers.Load(); a != nil {
-		select {
-		case a.room[from] <- struct{}{}:
-			a.queue <- answer{from, message}
-		default:
-		}
+	if a := s.answers.Load(); a != nil && a.sent[from].Add(1) <= answersEach {
+		a.queue <- answer{from, message}
 	}
 }
 
@@ -55,14 +56,11 @@ func (s *Service) answered(from unit.Validator, message any) {
 // block's transactions. It fails if it has no certificate when ctx ends. Calls
 // must not overlap.
 func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
-	head, n := s.Head.Load(), len(s.Genesis.Validators)
+	head := s.Head.Load()
 	if err := watch.Sleep(ctx, time.Until(earliest(head).Clock())); err != nil {
 		return nil, fmt.Errorf("waiting out the block interval: %w", err)
 	}
-	a := &answers{queue: make(chan answer, n*answersEach)}
-	for range n {
-		a.room = append(a.room, make(chan struct{}, answersEach))
-	}
+	a := newAnswers(len(s.Genesis.Validators))
 	s.answers.Store(a)
 	defer s.answers.Store(nil)
 

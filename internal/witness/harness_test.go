@@ -1,0 +1,150 @@
+package witness
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// network is four validators on real sockets, with the test in place of consensus.
+type network struct {
+	*testing.T
+	genesis    *genesis.Genesis
+	orders     *meshtest.Network
+	validators []*validator
+	proposer   atomic.Int64
+}
+
+type validator struct {
+	*Service
+	voter  *voter.Voter
+	gossip *gossip.Gossip
+}
+
+func (n *network) MayPropose(v int, _ uint64) bool { return int64(v) == n.proposer.Load() }
+func (n *network) Round() (uint64, int32)          { return uint64(n.height()) + 1, 0 }
+func (n *network) height() unit.Height             { return n.validators[0].Head.Load().Height }
+
+func newNetwork(t *testing.T) *network {
+	const size = 4
+	n := &network{T: t, genesis: testkit.Genesis(size, 1, "ana", "ben"), orders: meshtest.New(t, size)}
+	n.genesis.Rules.BlockInterval = 10 * unit.Millisecond
+	control := meshtest.New(t, size)
+	for i := range size {
+		n.genesis.Validators[i].Key = signature.KeyOf(control.Keys[i])
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	var meshes []*mesh.Mesh
+	for i := range size {
+		self, key, state, quiet := unit.Validator(i), control.Keys[i], ledger.New(n.genesis), slog.New(slog.DiscardHandler)
+		c, o := control.Listen(i), n.orders.Listen(i)
+		g := gossip.New(gossip.Config{Genesis: n.genesis, Self: self, Key: key, Orders: o, Control: c})
+		g.Committed(0, state.Cut())
+		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []block.Level) {}, Logger: quiet}, 0, state)
+		v := voter.New(0, state)
+		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, Logger: quiet})
+		n.validators, meshes = append(n.validators, &validator{s, v, g}), append(meshes, c, o)
+	}
+	for _, v := range n.validators {
+		running.Go(func() { v.gossip.Run(t.Context()) })
+		running.Go(func() { _ = v.Serve(t.Context(), n) })
+		running.Go(func() {
+			if err := v.Replica.Follow(t.Context()); t.Context().Err() == nil {
+				t.Errorf("validator %d: %v", v.Self, err)
+			}
+		})
+	}
+	for _, m := range meshes {
+		m.Start()
+	}
+	for i, m := range meshes {
+		for peer := range size {
+			meshtest.Eventually(t, "the meshes connect", func() bool { return peer == i/2 || m.Connected(peer) })
+		}
+	}
+	return n
+}
+
+// send publishes one action through a validator, and waits until the listed ones hold it.
+func (n *network) send(via int, trader string, action envelope.Action, holders ...int) unit.ID {
+	e := testkit.Sign(testkit.Key(trader), unit.ID(unit.TimeOf(time.Now())), action)
+	if err := n.validators[via].gossip.Publish(e); err != nil {
+		n.Fatal(err)
+	}
+	for _, i := range holders {
+		v := n.validators[i]
+		meshtest.Eventually(n, "the envelope arrives", func() bool {
+			head := v.Head.Load()
+			span, _ := v.gossip.Read(n.Context(), head.State.Cut(), v.choose(head), v.Self)
+			for _, held := range span.Envelopes {
+				if held.Nonce == e.Nonce {
+					return true
+				}
+			}
+			return false
+		})
+	}
+	return e.Nonce
+}
+
+func order(side unit.Side) envelope.Action {
+	return testkit.Place(envelope.Order{Side: side, Price: 100_000, Size: 5, Expiry: 1000})
+}
+
+// commit has a validator propose, and everyone check and commit its block.
+func (n *network) commit(proposer int) (result *ledger.Result) {
+	n.proposer.Store(int64(proposer))
+	ctx, cancel := context.WithTimeout(n.Context(), time.Minute)
+	defer cancel()
+	txs, err := n.validators[proposer].Propose(ctx)
+	if err != nil {
+		n.Fatalf("validator %d has no block: %v", proposer, err)
+	}
+	height := n.height() + 1
+	for _, v := range n.validators {
+		if result, err = v.voter.Check(height, txs); err != nil {
+			n.Fatalf("validator %d rejects the block: %v", v.Self, err)
+		}
+		v.voter.Advance(unit.Validator(proposer), result)
+		v.gossip.Committed(height, result.State.Cut())
+		v.Replica.Committed(height, unit.Validator(proposer), result, result.State)
+	}
+	return result
+}
+
+func (n *network) awaitBooks(validators ...int) {
+	for _, i := range validators {
+		meshtest.Eventually(n, "the book catches up", func() bool { return n.validators[i].Replica.Position.Load().At(n.height()) })
+	}
+}
+
+// ask sends validator 1 a request in validator 0's name, and returns its verdict, if any comes.
+func (n *network) ask(q request, wait time.Duration) *verdict {
+	proposer := n.validators[0]
+	a := newAnswers(len(n.validators))
+	proposer.answers.Store(a)
+	proposer.send(1, kindRequest, q.Append(nil))
+	select {
+	case got := <-a.queue:
+		return got.message.(*verdict)
+	case <-time.After(wait):
+		return nil
+	}
+}

@@ -1,0 +1,137 @@
+package witness
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+func TestACancelBelowTheCutBeatsAnEarlierTaker(t *testing.T) {
+	n := newNetwork(t)
+	quote := n.send(1, "ana", order(unit.Sell), 0)
+	n.commit(0)
+	n.awaitBooks(3)
+	n.send(2, "ben", order(unit.Buy), 3)
+	n.send(1, "ana", envelope.Action{Kind: envelope.Cancel, Target: quote}, 3)
+	if r := n.commit(3); len(r.Fills) != 0 || len(r.Body.Orders) != 0 || r.Header.Book.Orders != 1 {
+		t.Fatalf("%d fills, %d orders in the block, %d resting; want only the taker resting", len(r.Fills), len(r.Body.Orders), r.Header.Book.Orders)
+	}
+	n.awaitBooks(0, 1, 2, 3)
+}
+
+func TestAProposerThatHearsNoGossipStillProposesFills(t *testing.T) {
+	n := newNetwork(t)
+	n.orders.Relays[3].Blackhole(true)
+	n.send(1, "ana", order(unit.Sell), 0)
+	n.commit(0)
+	n.awaitBooks(0, 1, 2)
+	n.send(2, "ben", order(unit.Buy), 0, 1, 2)
+	if r := n.commit(3); len(r.Fills) != 1 {
+		t.Fatalf("%d fills, want 1", len(r.Fills))
+	}
+	if at := n.validators[3].Replica.Position.Load(); at.Height != 0 {
+		t.Fatalf("the deaf validator's book reached height %d", at.Height)
+	}
+	n.orders.Relays[3].Blackhole(false)
+	n.awaitBooks(3)
+}
+
+func TestWhatAWitnessRefuses(t *testing.T) {
+	for name, spoil := range map[string]func(*network, *request){
+		"a time in the future": func(_ *network, q *request) { q.Time += 3600 * unit.Second },
+		"a time long past":     func(_ *network, q *request) { q.Time -= 3600 * unit.Second },
+		"too few lanes":        func(_ *network, q *request) { q.Cut = q.Cut[1:] },
+		"an unknown source":    func(_ *network, q *request) { q.Source = 4 },
+		"a cut that hides a cancel": func(n *network, q *request) {
+			n.send(2, "ana", envelope.Action{Kind: envelope.CancelAll}, 1)
+			time.Sleep((lane.LevelTolerance + 100*unit.Millisecond).Duration())
+			n.send(0, "ben", order(unit.Buy), 1)
+			witness := n.validators[1]
+			q.Cut, q.Time = witness.choose(witness.Head.Load()), unit.TimeOf(time.Now())
+			q.Cut[2] = block.Tip{}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t)
+			fair := func() request { return request{Height: 1, Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, 4)} }
+			if v := n.ask(fair(), time.Minute); v == nil || !v.Signed {
+				t.Fatalf("a fair request got %+v", v)
+			}
+			q := fair()
+			spoil(n, &q)
+			if v := n.ask(q, time.Minute); v == nil || v.Signed {
+				t.Fatalf("got %+v, want a refusal", v)
+			}
+		})
+	}
+}
+
+func TestAWitnessWorksOnlyForTheProposer(t *testing.T) {
+	n := newNetwork(t)
+	n.proposer.Store(2)
+	if v := n.ask(request{Height: 1, Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, 4)}, 500*time.Millisecond); v != nil {
+		t.Fatalf("got %+v out of turn", v)
+	}
+}
+
+func TestNineteenLiarsCannotSteerTheTally(t *testing.T) {
+	g := testkit.Genesis(60, 1)
+	honest := &result{Header: block.Header{Height: 1, Body: unit.Sum([]byte("body"))}, Body: []byte("body")}
+	forged := &result{Header: block.Header{Height: 1, Body: unit.Sum([]byte("lies"))}, Body: []byte("lies")}
+	tl := newTally(g, 7)
+	sign := func(from, key int, request unit.Time, r *result) {
+		hash := r.Header.Hash()
+		tl.count(unit.Validator(from), &verdict{request, true, hash, signature.Sign(testkit.ValidatorKey(key), block.WitnessMessage(g.ChainID, hash))})
+	}
+	for liar := range 19 {
+		sign(liar, liar, 7, forged)
+		sign(liar, liar, 7, forged)
+	}
+	sign(58, 0, 7, forged)  // not its key
+	sign(59, 59, 6, forged) // an answer to another request
+	tl.keep(forged)
+	if tl.txs() != nil {
+		t.Fatal("19 signatures made a block")
+	}
+	for v := 38; v >= 19; v-- {
+		sign(v, v, 7, honest)
+	}
+	if tl.keep(&result{honest.Header, forged.Body}); tl.txs() != nil {
+		t.Fatal("a false body was taken for the certified header")
+	}
+	if v, ok := tl.nextToAsk(); !ok || v != 38 {
+		t.Fatalf("asks %d for the body, want the first honest signer", v)
+	}
+	tl.keep(honest)
+	txs := tl.txs()
+	if txs == nil || !bytes.Equal(txs[1], honest.Body) {
+		t.Fatalf("got %q, want the honest block", txs)
+	}
+	if err := block.Certificate(wire.List[block.Endorsement](wire.NewReader(txs[2]), 60)).Verify(g, &honest.Header); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	f.Add((&request{Height: 1, Cut: make(block.Cut, 2)}).Append(nil))
+	f.Add((&loan{Height: 1, Cut: make(block.Cut, 2)}).Append(nil))
+	f.Add((&verdict{Signed: true}).Append(nil))
+	f.Add((&result{Body: []byte("body")}).Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		testkit.Canonical[borrow](t, b)
+		testkit.Canonical[loan](t, b)
+		testkit.Canonical[request](t, b)
+		testkit.Canonical[verdict](t, b)
+		testkit.Canonical[fetch](t, b)
+		testkit.Canonical[result](t, b)
+	})
+}
