@@ -1,0 +1,246 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// inSignature is an offset inside the signature of an envelope signed for its key's own account.
+const inSignature = 60
+
+func TestBadEnvelopesAreRefusedAndChangeNothing(t *testing.T) {
+	v := start(t, nil)
+	v.commit()
+	c, ana, buy := v.client(), testkit.Key("ana"), order(unit.Buy, 1, 100_000)
+	now := unit.ID(time.Now().UnixMicro())
+	changed := func(change func(*envelope.Order)) []byte {
+		action := buy
+		change(&action.Order)
+		return v.sign("ana", action).Raw
+	}
+	good := v.sign("ana", buy).Raw
+	cases := []struct {
+		raw  []byte
+		want refusal.Code
+	}{
+		{nil, refusal.Malformed},
+		{good[:len(good)-1], refusal.Malformed},
+		{append(slices.Clone(good), 0), refusal.Malformed},
+		{make([]byte, envelope.MaxBytes+1), refusal.TooLarge},
+		{flip(good, inSignature), refusal.BadSignature},
+		{flip(good, len(good)-1), refusal.BadSignature},
+		{must(envelope.Sign("another-chain", ana, testkit.Address("ana"), now, buy)).Raw, refusal.BadSignature},
+		{testkit.Sign(ana, now-unit.ID(7200*unit.Second), buy).Raw, refusal.NonceTooOld},
+		{testkit.Sign(ana, now+unit.ID(7200*unit.Second), buy).Raw, refusal.NonceTooNew},
+		{v.sign("nobody", buy).Raw, refusal.UnknownAccount},
+		{testkit.SignFor(ana, testkit.Address("ben"), now, cancelAll).Raw, refusal.KeyNotAllowed},
+		{changed(func(o *envelope.Order) { o.Market = 3 }), refusal.UnknownMarket},
+		{changed(func(o *envelope.Order) { o.Price = 0 }), refusal.BadPrice},
+		{changed(func(o *envelope.Order) { o.Size = 0 }), refusal.BadSize},
+		{changed(func(o *envelope.Order) { o.Size = 1<<63 - 1 }), refusal.BadSize},
+		{changed(func(o *envelope.Order) { o.Price = 1 }), refusal.BelowMinimum},
+		{changed(func(o *envelope.Order) { o.Expiry = 1 }), refusal.Expired},
+		{changed(func(o *envelope.Order) { o.Expiry = 1 << 60 }), refusal.ExpiryTooFar},
+		{v.sign("poor", order(unit.Buy, 10_000, 100_000)).Raw, refusal.InsufficientMargin},
+	}
+	var all [][]byte
+	var want []string
+	for _, bad := range cases {
+		equal(t, "alone", submit(t, c, bad.raw), bad.want.String())
+		all, want = append(all, bad.raw), append(want, bad.want.String())
+	}
+	equal(t, "envelopes in the lane", len(v.takeLane()), 0)
+	equal(t, "with a good one", submit(t, c, append(all, good)...), strings.Join(append(want, "received"), " "))
+	equal(t, "envelopes in the lane", len(v.takeLane()), 1)
+}
+
+func TestAResendIsAReplayOnlyIfTheFirstWasReceived(t *testing.T) {
+	v := start(t, nil)
+	c, raw := v.client(), v.sign("ana", cancelAll).Raw
+	v.catchingUp.Store(true)
+	equal(t, "while behind", submit(t, c, raw), "catching_up")
+	v.catchingUp.Store(false)
+	v.laneFull.Store(true)
+	equal(t, "with the lane full", submit(t, c, raw, raw), "overloaded overloaded")
+	v.laneFull.Store(false)
+	equal(t, "twice in a request", submit(t, c, raw, raw), "received replayed")
+	equal(t, "again", submit(t, c, raw), "replayed")
+
+	// An order that has had its chance must not be reported as never taken.
+	short := order(unit.Buy, 1, 100_000)
+	short.Order.Expiry = 1
+	raw = v.sign("ana", short).Raw
+	equal(t, "a short-lived order", submit(t, c, raw), "received")
+	v.commit()
+	equal(t, "its resend after expiry", submit(t, c, raw), "replayed")
+}
+
+func TestConcurrentCopiesEnterTheLaneOnce(t *testing.T) {
+	v := start(t, nil)
+	const count = 2*poolSize + 7
+	var raws [][]byte
+	for range count {
+		raw := v.sign("ana", cancelAll).Raw
+		raws = append(raws, flip(raw, inSignature), raw)
+	}
+	responses := make([]*connect.Response[pb.SubmitResponse], 4)
+	var senders sync.WaitGroup
+	for i := range responses {
+		senders.Go(func() {
+			responses[i] = must(v.client().Submit(t.Context(), connect.NewRequest(&pb.SubmitRequest{Envelopes: raws})))
+		})
+	}
+	senders.Wait()
+	var all string
+	for _, response := range responses {
+		all += verdicts(response.Msg)
+	}
+	equal(t, "received", strings.Count(all, "received"), count)
+	equal(t, "replayed", strings.Count(all, "replayed"), 3*count)
+	equal(t, "bad signatures", strings.Count(all, "bad_signature"), 4*count)
+	equal(t, "envelopes in the lane", len(v.takeLane()), count)
+}
+
+func TestRecentIsBounded(t *testing.T) {
+	r := newRecent(4)
+	for i := range byte(100) {
+		r.add(fingerprint{i})
+		if !r.has(fingerprint{max(i, 3) - 3}) || len(r.newer)+len(r.older) > 8 {
+			t.Fatalf("after %d: %v and %v", i, r.older, r.newer)
+		}
+	}
+}
+
+func TestAFloodIsLimitedButItsCancelsAndOthersPass(t *testing.T) {
+	v := start(t, nil)
+	c, bids := v.client(), slices.Repeat([]envelope.Action{order(unit.Buy, 1, 100_000)}, envelope.MaxActions)
+	for range 5 { // forgeries must not spend the account's allowance
+		equal(t, "a forgery", submit(t, c, flip(v.sign("poor", bids...).Raw, inSignature)), "bad_signature")
+	}
+	got := submit(t, c, v.sign("poor", bids...).Raw, v.sign("poor", bids...).Raw, v.sign("poor", cancelAll).Raw, v.sign("ana", bids...).Raw)
+	equal(t, "the flood", got, "received rate_limited received received")
+}
+
+func TestAllowanceFollowsTimeAndEquity(t *testing.T) {
+	v := start(t, nil)
+	l, now, poor := newLimiter(), time.Now(), testkit.Address("poor")
+	drain := func(account unit.Address, cancels int) (passed int) {
+		c := candidate{Envelope: &envelope.Envelope{Actions: make([]envelope.Action, 1)}, cancels: cancels}
+		for a := l.allowance(v.state, account, now); a.check(c, now) == nil; a.spend(c, now) {
+			passed++
+		}
+		return passed
+	}
+	orders, rate, _ := v.state.Limits(poor)
+	equal(t, "the burst", drain(poor, 0), burstSeconds*rate)
+	equal(t, "cancels after that", drain(poor, 1), cancelFactor*burstSeconds*rate+orders)
+	v.commit()
+	equal(t, "in the next block", drain(poor, 0), 0)
+	now = now.Add(time.Second)
+	equal(t, "a second later", drain(poor, 0), rate)
+
+	_ = v.Publish(v.sign("poor", testkit.Deposit(1, poor, 100_000*unit.USD)))
+	v.commit()
+	_, richer, _ := v.state.Limits(poor)
+	drain(poor, 0)
+	now = now.Add(time.Second)
+	if got := drain(poor, 0); got != richer || richer <= rate {
+		t.Errorf("%d a second after a deposit; want %d, up from %d", got, richer, rate)
+	}
+	equal(t, "a stranger", drain(unit.Address{1}, 0), burstSeconds*strangersRate)
+	equal(t, "the next stranger", drain(unit.Address{2}, 0), 0)
+}
+
+func TestCancelsAreShedLastWhenSignaturesQueue(t *testing.T) {
+	v := start(t, nil)
+	x := newExchange(v, v.archive)
+	x.gate.verifier.limit = 2
+	buy := order(unit.Buy, 1, 100_000)
+	request := submission{}
+	for _, action := range []envelope.Action{buy, buy, buy, cancelAll, cancelAll, cancelAll} {
+		request.envelopes = append(request.envelopes, v.sign("ana", action).Raw)
+	}
+	equal(t, "at once", verdicts(x.answer(request)[0]), "received received overloaded received received overloaded")
+	equal(t, "again", verdicts(x.answer(request)[0]), "replayed replayed received replayed replayed received")
+}
+
+func TestSubmitStreamAnswersAndPublishesInOrder(t *testing.T) {
+	v := start(t, nil)
+	stream := v.client().SubmitStream(t.Context())
+	var want []string
+	var sent []unit.ID
+	for i := range 200 {
+		request, codes := new(pb.SubmitRequest), []string(nil)
+		for j := range i % 4 {
+			if e := v.sign("ana", cancelAll); (i+j)%7 == 0 {
+				request.Envelopes, codes = append(request.Envelopes, flip(e.Raw, inSignature)), append(codes, "bad_signature")
+			} else {
+				request.Envelopes, codes, sent = append(request.Envelopes, e.Raw), append(codes, "received"), append(sent, e.Nonce)
+			}
+		}
+		if want = append(want, strings.Join(codes, " ")); stream.Send(request) != nil {
+			t.Fatal("the stream broke")
+		}
+	}
+	_ = stream.CloseRequest()
+	for _, codes := range want {
+		equal(t, "receipts", verdicts(must(stream.Receive())), codes)
+	}
+	if _, err := stream.Receive(); !errors.Is(err, io.EOF) {
+		t.Fatalf("the stream ended with %v", err)
+	}
+	if !slices.EqualFunc(v.takeLane(), sent, func(e *envelope.Envelope, nonce unit.ID) bool { return e.Nonce == nonce }) {
+		t.Error("the lane is not what was sent, in order")
+	}
+}
+
+func TestOversizedRequestsAreRefusedWhole(t *testing.T) {
+	v := start(t, nil)
+	c, good := v.client(), v.sign("ana", cancelAll).Raw
+	for _, envelopes := range [][][]byte{
+		slices.Repeat([][]byte{good}, maxSubmitEnvelopes+1),
+		{good, make([]byte, maxSubmitBytes)},
+		{good, make([]byte, maxRequestBytes)},
+	} {
+		request := &pb.SubmitRequest{Envelopes: envelopes}
+		equal(t, "a call", connect.CodeOf(failure(t, c.Submit, request)), connect.CodeResourceExhausted)
+		stream := c.SubmitStream(t.Context())
+		_ = errors.Join(stream.Send(request), stream.CloseRequest()) // Receive says why
+		_, err := stream.Receive()
+		equal(t, "a stream", refusalIn(err).GetCode(), "too_large")
+	}
+	equal(t, "envelopes in the lane", len(v.takeLane()), 0)
+}
+
+func TestASenderThatNeverReadsItsReceiptsIsDropped(t *testing.T) {
+	ended := make(chan struct{})
+	v := start(t, func(x *exchange, server *http.Server) {
+		x.stallTimeout = 50 * time.Millisecond
+		server.Handler = then(server.Handler, func() { close(ended) })
+	})
+	stream := v.client().SubmitStream(t.Context())
+	for stream.Send(&pb.SubmitRequest{Envelopes: make([][]byte, maxSubmitEnvelopes)}) == nil {
+	}
+	<-ended
+}
+
+func then(handler http.Handler, after func()) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer after()
+		handler.ServeHTTP(w, r)
+	})
+}
