@@ -1,0 +1,44 @@
+package engine
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+)
+
+func TestSignerRemembersAcrossRestarts(t *testing.T) {
+	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}, 0)}
+	var err error
+	if e.stores, err = openStores(e.cfg.Dir); err != nil {
+		t.Fatal(err)
+	}
+	defer e.stores.close()
+	restartAndVote := func(height int64, block byte) ([]byte, error) {
+		if e.signer, err = openSigner(e); err != nil {
+			t.Fatal(err)
+		}
+		hash := bytes.Repeat([]byte{block}, 32)
+		vote := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: height, Timestamp: time.Now(),
+			BlockID: cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}}
+		err := e.signer.SignVote("test", vote)
+		return vote.Signature, err
+	}
+	first, err := restartAndVote(5, 'a')
+	if err != nil {
+		t.Fatal(err)
+	}
+	if again, err := restartAndVote(5, 'a'); err != nil || !bytes.Equal(again, first) {
+		t.Errorf("the same vote got another signature, or %v", err)
+	}
+	if _, err := restartAndVote(5, 'b'); err == nil {
+		t.Error("signed a second block at one step")
+	}
+	if _, err := restartAndVote(4, 'a'); err == nil {
+		t.Error("signed at an earlier height")
+	}
+	if !e.tooLateToPropose(position{5, 0}) || e.tooLateToPropose(position{5, 1}) {
+		t.Error("a proposal is wanted in a round already signed, or is not in the next")
+	}
+}
