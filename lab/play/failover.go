@@ -37,9 +37,13 @@ func (p *Player) watch() {
 	}
 }
 
+// mayMove is false for a flooder, and for everyone in the preload, so that the run starts
+// with each account where the workload put it.
+func (p *Player) mayMove(a *account) bool { return p.progress.Running && a.Role != workload.Flooder }
+
 func (p *Player) tend(a *account, now time.Time) {
 	down := slices.ContainsFunc(a.lines, (*line).down)
-	if !p.progress.Running || a.Role == workload.Flooder {
+	if !p.mayMove(a) {
 		if down && now.Sub(a.heard) >= retryDelay {
 			p.reconnect(a, a.Validators, now, now)
 		}

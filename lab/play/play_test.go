@@ -189,13 +189,16 @@ func TestEverythingIsSentAndHeard(t *testing.T) {
 	}
 }
 
-func TestThePreloadRetriesAndSkipsWhatIsNotKept(t *testing.T) {
+func TestThePreloadRetriesAndClientsSkipWhatNobodyKept(t *testing.T) {
 	r := newRig(t, patientClients)
 	r.validators[0].overloadedFor.Store(3)
 	r.play(func() {
 		height, _ := r.prover.head()
-		r.validators[1].outcomesKeptFrom.Store(uint64(height) + 10)
+		for _, v := range r.validators {
+			v.outcomesKeptFrom.Store(uint64(height) + 10)
+		}
 	})
+	r.checkLeft(0, record.HeightNotKept)
 	r.checkSent()
 	r.checkFills()
 	if len(entries[*record.Gap](r)) == 0 || !r.allHaveRead(unit.Height(r.validators[1].outcomesKeptFrom.Load())) {

@@ -48,7 +48,7 @@ func (p *Player) read(s *subscription, from unit.Height) {
 		p.Record.Add(&record.Forgery{At: now(), Validator: s.line.validator, Height: r.height, Detail: err.Error()})
 		s.line.fail(err)
 	case s.ctx.Err() != nil:
-	case codeOf(refused) == refusal.NotKept && r.skipTo(unit.Height(refused.GetKeptFrom())):
+	case codeOf(refused) == refusal.NotKept && r.notKept(unit.Height(refused.GetKeptFrom())):
 	case codeOf(refused).Retryable():
 		sleep(s.ctx, retryDelay)
 	default:
@@ -185,22 +185,34 @@ func (p *Player) noteOutcomes(a *account, outcomes []block.Outcome) {
 	}
 }
 
-// skipTo moves accounts past heights that the validator has not kept, and reports
-// whether there were any. keptFrom is 0 if it has kept none at all.
-func (r *reader) skipTo(keptFrom unit.Height) bool {
+// maxNotKept is how many validators an account asks for a height before it does without.
+const maxNotKept = 4
+
+// notKept deals with the accounts that need heights which the validator lacks, and
+// reports whether there are any such heights. keptFrom is 0 if it has kept none at all.
+// To an account this is a failed connection: it asks elsewhere, as a real client would.
+func (r *reader) notKept(keptFrom unit.Height) bool {
 	head, _ := r.prover.head()
 	if keptFrom == 0 || keptFrom > head {
 		keptFrom = head + 1
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	clock := time.Now()
 	for _, a := range r.subscription.accounts {
-		if place := &a.places[r.feed]; r.serves(a) && r.height <= place.next && place.next < keptFrom {
-			r.Record.Add(&record.Gap{
-				At: now(), Account: uint32(a.Number), Validator: r.line.validator, From: place.next, To: keptFrom, Fills: r.feed == fillFeed,
-			})
-			place.next = keptFrom
+		place := &a.places[r.feed]
+		if !r.serves(a) || place.next < r.height || place.next >= keptFrom || r.subscription.ctx.Err() != nil {
+			continue
 		}
+		if place.notKept++; place.notKept < maxNotKept && r.mayMove(a) {
+			r.failOver(a, record.HeightNotKept, clock, clock)
+			continue
+		}
+		r.Record.Add(&record.Gap{
+			At: unit.TimeOf(clock), Account: uint32(a.Number), Validator: r.line.validator,
+			From: place.next, To: keptFrom, Fills: r.feed == fillFeed,
+		})
+		place.next = keptFrom
 	}
 	return keptFrom > r.height
 }
