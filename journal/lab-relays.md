@@ -25,6 +25,24 @@ Wrong guesses: we expected the loop to cost one core, not two, and the goroutine
 that delivering a tick early would cancel the loop's own wait. At this load about 1 ms of lateness remains each way. The
 relay's own figure for p99 was 2.75 to 3.25 ms, about 1 ms under what the ends saw, which includes their own scheduling.
 
+## On a machine that is short of CPU
+
+The first run of 60 validators, beside other work (load average over 100), made the relays late by 42 ms at the median and 2.6 s at
+worst. A relay is one thread that wants half a core, and it was getting one thread's share among hundreds.
+
+We tried two remedies that need no root, in one run each, side by side: 13 validators at scale 0.05, confined with their lab to three
+cores, on a machine whose load average reached 200. That is far too little CPU, and no run kept up with its load.
+
+| Remedy | Relay late p50 | Worst |
+|---|---|---|
+| None | 46 ms | 9.7 s |
+| Validators at `nice 5` | 9.8 ms | 1.3 s |
+| Validators at `nice 10` | 5 ms | 2.1 s |
+| Each relay in a session of its own | 1 ms | 42 ms |
+
+The last won, and takes nothing from the validators but the relays' own work. It relies on Linux's autogroups, so it does nothing where the
+CPU is shared by cgroup instead, as in most containers. It does not help the clients either, which is why the report gives both latenesses.
+
 ## Ports
 
 A relay for each dialler, target and port would need 67,050 ports at 150 validators. Distinct loopback addresses would solve that on

@@ -131,7 +131,9 @@ func (s *shard) start(argv []string) error {
 	s.cmd = exec.Command(argv[0], argv[1:]...)
 	s.cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	s.cmd.Stderr = &s.stderr
-	s.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for the parent
+	// In a session of its own a relay is spared Ctrl-C. And where Linux shares the CPU
+	// among sessions first, it does not queue behind the threads of every validator.
+	s.cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	stdin, inErr := s.cmd.StdinPipe()
 	stdout, outErr := s.cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr); err != nil {

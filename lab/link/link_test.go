@@ -240,8 +240,8 @@ func TestLatenessQuantiles(t *testing.T) {
 	for i := range 99 {
 		l.note(time.Duration(i) * ms)
 	}
-	l.note(time.Minute)
-	if p50, p100 := l.Quantile(0.5), l.Quantile(1); p50 != 49*ms+latenessStep || p100 != time.Minute {
+	l.note(time.Hour)
+	if p50, p100 := l.Quantile(0.5), l.Quantile(1); p50 < 49*ms || p50 > 52*ms || p100 != time.Hour {
 		t.Errorf("p50 %v, p100 %v", p50, p100)
 	}
 }

@@ -1,10 +1,16 @@
 package link
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
+// Bucket i of a Lateness counts up to latenessUnit × latenessGrowth^i. The last
+// starts at about four minutes, and has no end.
 const (
-	latenessStep    = 250 * time.Microsecond
-	latenessBuckets = 2000 // the last also takes all beyond half a second
+	latenessUnit    = 100 * time.Microsecond
+	latenessGrowth  = 1.05
+	latenessBuckets = 300
 )
 
 // Stats is what relays have done since they started.
@@ -35,7 +41,8 @@ type Lateness struct {
 }
 
 func (l *Lateness) note(d time.Duration) {
-	l.Counts[min(max(0, d/latenessStep), latenessBuckets-1)]++
+	bucket := math.Log(max(1, float64(d)/float64(latenessUnit))) / math.Log(latenessGrowth)
+	l.Counts[min(int(math.Ceil(bucket)), latenessBuckets-1)]++
 	l.Max = max(l.Max, d)
 }
 
@@ -47,7 +54,7 @@ func (l *Lateness) Quantile(q float64) time.Duration {
 	}
 	for i, count := range l.Counts[:latenessBuckets-1] {
 		if below += count; float64(below) >= q*float64(total) {
-			return min(time.Duration(i+1)*latenessStep, l.Max)
+			return min(time.Duration(float64(latenessUnit)*math.Pow(latenessGrowth, float64(i))), l.Max)
 		}
 	}
 	return l.Max

@@ -203,7 +203,7 @@ func (n *Network) Progress() (p Progress) {
 		if p.Up++; p.Up == 1 || s.BookHeight < p.LowestBook {
 			p.LowestBook = s.BookHeight
 		}
-		if s.BookHeight > highestBook {
+		if s.HasBook && s.BookHeight > highestBook {
 			highestBook, p.Resting = s.BookHeight, s.Resting
 		}
 		p.Height = max(p.Height, s.Height)
