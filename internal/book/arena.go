@@ -19,7 +19,7 @@ const (
 //
 // Like a slab, a copy may be read from another goroutine while the original grows.
 type arena struct {
-	pages []*[arenaPageBytes]byte
+	pages [][]byte
 	next  ref // the first grain never handed out
 	freed [sizeClasses][]ref
 }
@@ -44,7 +44,7 @@ func (a *arena) alloc(length uint16) ref {
 		if end+grainsPerPage > int(^ref(0)) {
 			panic("book: the arena is full")
 		}
-		a.pages, a.next = append(a.pages, new([arenaPageBytes]byte)), ref(end)
+		a.pages, a.next = append(a.pages, make([]byte, arenaPageBytes)), ref(end)
 	}
 	a.next += grains
 	return a.next - grains

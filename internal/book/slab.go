@@ -12,7 +12,7 @@ const pageSize = 1 << 12
 // A copy of a slab may be read from another goroutine while the original grows,
 // as long as the records that it reads are neither freed nor written.
 type slab[T any] struct {
-	pages []*[pageSize]T
+	pages [][]T // not pointers to arrays, whose nil check would read a second cold line
 	last  ref   // the highest ref handed out so far
 	freed []ref // reused newest first, while still in the cache
 }
@@ -31,7 +31,7 @@ func (s *slab[T]) alloc() (ref, *T) {
 		panic("book: slab is full")
 	}
 	if int(s.last/pageSize) == len(s.pages) {
-		s.pages = append(s.pages, new([pageSize]T))
+		s.pages = append(s.pages, make([]T, pageSize))
 	}
 	return s.last, s.at(s.last)
 }

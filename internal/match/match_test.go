@@ -1,0 +1,215 @@
+package match
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// TestAgreesWithModel plays a million random actions (a twentieth of that under
+// the race detector). In every block the Matcher must give the model's fills in
+// the model's order, and its outcomes, ledger and book. Between blocks it is
+// given others that never commit, and is restored from checkpoints. The
+// first fifth of the traffic is really signed, and its blocks must pass a voter.
+func TestAgreesWithModel(t *testing.T) {
+	const seeds = 10
+	actions := 1_000_000
+	if raceDetector || testing.Short() {
+		actions /= 20
+	}
+	var mu sync.Mutex
+	seen := map[string]int{}
+	t.Run("seed", func(t *testing.T) {
+		for seed := range uint64(seeds) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				c := newComparison(t, seed)
+				for c.seen["actions"] < actions/seeds {
+					c.traffic.signed = c.seen["actions"] < actions/seeds/5
+					c.block()
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				for what, n := range c.seen {
+					seen[what] += n
+				}
+			})
+		}
+	})
+	t.Log(seen)
+	for _, what := range []string{
+		"trade", "liquidation", "impact", "undo", "restore", "resting", "armed", "filled", "expired", "done",
+		"cancelled", "cancelled replaced", "cancelled dead_man", "refused order_closed",
+		"dropped would_cross", "dropped no_liquidity", "dropped self_trade", "dropped nothing_to_reduce",
+		"dropped insufficient_margin", "dropped outside_band", "dropped key_not_allowed", "dropped order_closed",
+		"dropped too_many_orders", "dropped rate_limited", "dropped block_full", "dropped match_limit",
+	} {
+		if seen[what] == 0 {
+			t.Errorf("the traffic never caused %q", what)
+		}
+	}
+}
+
+type comparison struct {
+	*testing.T
+	traffic *traffic
+	model   *model
+	matcher *Matcher // is undone and restored
+	steady  *Matcher // sees only the blocks that commit
+	state   *ledger.State
+	mirror  map[block.Level]unit.Lots // the depth as a subscriber has it, by levels of no size
+	ended   map[subjectOf]bool
+	seen    map[string]int
+}
+
+type subjectOf struct {
+	account unit.Address
+	id      unit.ID
+}
+
+func newComparison(t *testing.T, seed uint64) *comparison {
+	traffic := newTraffic(seed)
+	g, bounds := traffic.genesis, blockLimits
+	if seed%2 == 1 {
+		bounds = limits{trades: 30, steps: 4, wasted: 6, expiries: 8, triggers: 5, strangers: 1}
+	}
+	c := &comparison{
+		T: t, traffic: traffic, model: &model{genesis: g, limits: bounds, people: map[unit.Address]*person{}},
+		matcher: New(g), steady: New(g), state: ledger.New(g),
+		mirror: map[block.Level]unit.Lots{}, ended: map[subjectOf]bool{}, seen: map[string]int{},
+	}
+	c.matcher.limits, c.steady.limits = bounds, bounds
+	return c
+}
+
+func (c *comparison) equal(what string, got, want any) {
+	c.Helper()
+	if !reflect.DeepEqual(got, want) {
+		c.Fatalf("height %d: %s:\n got %+v\nwant %+v", c.traffic.height, what, got, want)
+	}
+}
+
+func (c *comparison) block() {
+	c.traffic.advance()
+	for c.traffic.oneIn(4) {
+		c.matcher.Run(c.state, c.traffic.block(c.state.Cut()))
+		c.compareBooks() // queries still see the last commit
+		c.seen["undo"]++
+	}
+	in := c.traffic.block(c.state.Cut())
+	got := c.matcher.Run(c.state, in)
+	want, statements := c.model.run(c.state, in)
+	c.equal("fills", got.Fills, want.Fills)
+	c.equal("statements", len(got.Statements), len(statements))
+	for i := range statements {
+		c.equal("statement", got.Statements[i], statements[i])
+	}
+	c.equal("body and ledger", []unit.Hash{got.Header.Body, got.Header.Ledger}, []unit.Hash{want.Header.Body, want.Header.Ledger})
+	c.equal("header of the steady matcher", got.Header, c.steady.Run(c.state, in).Header)
+	if c.traffic.signed {
+		_, err := c.state.Check(in.Height, testkit.Certify(c.traffic.genesis, got.Header, got.Body))
+		c.equal("a voter's verdict", err, nil)
+	}
+	c.matcher.Commit()
+	c.steady.Commit()
+	c.state = got.State
+	c.equal("audit", c.state.Audit(), nil)
+	c.equal("summary", c.matcher.Summary(), got.Header.Book)
+	c.follow(in, got)
+	c.compareBooks()
+	if c.traffic.oneIn(10) {
+		c.restore()
+	}
+}
+
+// follow reads a block as a subscriber would.
+func (c *comparison) follow(in Input, r *Result) {
+	for _, e := range in.Envelopes {
+		c.seen["actions"] += len(e.Actions)
+	}
+	c.seen["impact"] += len(r.Body.Impacts)
+	for _, f := range r.Fills {
+		c.seen[f.Kind.String()]++
+		if c.ended[subjectOf{f.Maker.Account, f.Maker.Order}] || c.ended[subjectOf{f.Taker.Account, f.Taker.Order}] {
+			c.Fatalf("height %d: an order that had ended is in %+v", in.Height, f)
+		}
+	}
+	for _, s := range r.Statements {
+		for _, o := range s.Outcomes {
+			if c.ended[subjectOf{s.Account, o.ID}] {
+				c.Fatalf("height %d: %+v comes after its ID's end", in.Height, o)
+			}
+			c.ended[subjectOf{s.Account, o.ID}] = o.Status >= block.Filled
+			if o.Reason == refusal.None {
+				c.seen[o.Status.String()]++
+			} else {
+				c.seen[o.Status.String()+" "+o.Reason.String()]++
+			}
+		}
+	}
+	c.equal("depth changes are sorted", slices.IsSortedFunc(r.Depth, func(x, y block.Level) int {
+		return slices.Compare([]int64{int64(x.Market), int64(x.Side), int64(x.Price)}, []int64{int64(y.Market), int64(y.Side), int64(y.Price)})
+	}), true)
+	for _, l := range r.Depth {
+		c.mirror[block.Level{Market: l.Market, Side: l.Side, Price: l.Price}] = l.Size
+	}
+	maps.DeleteFunc(c.mirror, func(_ block.Level, size unit.Lots) bool { return size == 0 })
+}
+
+func (c *comparison) compareBooks() {
+	levels := map[block.Level]unit.Lots{}
+	for market := range unit.Market(randomMarkets) {
+		bids, asks := c.matcher.Depth(market, 1000)
+		c.equal("bids", bids, c.model.depth(market, unit.Buy))
+		c.equal("asks", asks, c.model.depth(market, unit.Sell))
+		if len(bids) > 0 && len(asks) > 0 && bids[0].Price >= asks[0].Price {
+			c.Fatalf("height %d: the book is crossed", c.traffic.height)
+		}
+		for _, l := range append(bids, asks...) {
+			levels[block.Level{Market: l.Market, Side: l.Side, Price: l.Price}] = l.Size
+		}
+	}
+	c.equal("depth from changes", c.mirror, levels)
+	account := addressOf(c.traffic.IntN(randomAccounts))
+	c.equal("open orders", c.matcher.OpenOrders(account), c.model.openOrders(account))
+}
+
+func (c *comparison) restore() {
+	saved := encode(c, c.matcher)
+	if !bytes.Equal(saved, encode(c, c.steady)) {
+		c.Fatalf("height %d: the checkpoints differ", c.traffic.height)
+	}
+	restored, err := Restore(c.traffic.genesis, bytes.NewReader(saved))
+	c.equal("restoring", err, nil)
+	restored.limits = c.matcher.limits
+	c.matcher = restored
+	c.seen["restore"]++
+}
+
+// FuzzRestore checks that a Matcher can match on whatever Restore accepts.
+func FuzzRestore(f *testing.F) {
+	traffic := newTraffic(0)
+	g, state := traffic.genesis, ledger.New(traffic.genesis)
+	traffic.advance()
+	in, m := traffic.block(state.Cut()), New(g)
+	m.Run(state, Input{Height: in.Height, Time: in.Time, Cut: in.Cut, Envelopes: in.Envelopes[:min(8, len(in.Envelopes))]})
+	m.Commit()
+	f.Add(encode(f, m))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := Restore(g, bytes.NewReader(data)); err == nil {
+			m.Run(state, in)
+			m.OpenOrders(addressOf(0))
+			m.Undo()
+		}
+	})
+}

@@ -1,0 +1,577 @@
+package match
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The model is the rules written the slow and obvious way. Its book is one list
+// in order of arrival, which it searches from end to end. It has no index and
+// no undo. It shares the ledger with the Matcher, and nothing else.
+type model struct {
+	genesis *genesis.Genesis
+	limits  limits
+	orders  []*modelOrder
+	people  map[unit.Address]*person
+
+	// For one block.
+	Input
+	draft    *ledger.Draft
+	horizon  unit.ID
+	room     limits
+	outcomes map[unit.Address][]block.Outcome
+	queue    []*modelOrder // waiting for the cancels to finish
+	sweeps   []wideCancel
+	poorer   map[unit.Address]bool
+}
+
+type modelOrder struct {
+	envelope.Order
+	x       envelope.Excerpt
+	filled  unit.Lots
+	armed   bool
+	claimed bool
+}
+
+type person struct {
+	used     []unit.ID
+	excess   []unit.ID // used in this block beyond the rate
+	throttle unit.ID
+	cancels  []wideCancel
+	renewal  unit.ID
+	deadline unit.Time
+}
+
+type wideCancel struct {
+	account unit.Address
+	id      unit.ID
+	action  envelope.Action
+	reason  refusal.Code
+}
+
+func (w wideCancel) reaches(o *modelOrder) bool {
+	return o.x.Account == w.account && o.x.ID() < w.id && (w.action.Kind == envelope.CancelAll ||
+		w.action.Kind == envelope.CancelMarket && w.action.Order.Market == o.Market ||
+		w.action.Kind == envelope.CancelByClientID && w.action.Order.ClientID == o.ClientID)
+}
+
+func (m *model) person(a unit.Address) *person {
+	if m.people[a] == nil {
+		m.people[a] = new(person)
+	}
+	return m.people[a]
+}
+
+func (m *model) run(state *ledger.State, in Input) (*ledger.Result, []block.Statement) {
+	m.Input, m.draft, m.room = in, state.Begin(in.Height, in.Time, in.Cut), m.limits
+	m.horizon = max(unit.ID(in.Time-m.genesis.Rules.NonceBehind), state.Floor()+1)
+	m.outcomes, m.poorer, m.queue, m.sweeps = map[unit.Address][]block.Outcome{}, map[unit.Address]bool{}, nil, nil
+	var actions []envelope.Excerpt
+	for _, e := range in.Envelopes {
+		for i := range e.Actions {
+			actions = append(actions, e.Excerpt(i))
+		}
+	}
+
+	m.draft.Open(in.Reports, m.impacts())
+	for i := range actions {
+		m.act(&actions[i])
+	}
+	m.expire()
+	for i := range actions {
+		m.cancel(&actions[i])
+	}
+	m.sweep()
+	for _, o := range m.queue {
+		m.place(o)
+	}
+	m.trigger()
+	m.draft.Liquidate(m.liquidate)
+	m.closeBlock()
+
+	var statements []block.Statement
+	var first uint32
+	for _, a := range slices.SortedFunc(maps.Keys(m.outcomes), compareAddresses) {
+		statements = append(statements, block.Statement{Account: a, First: first, Outcomes: m.outcomes[a]})
+		first += uint32(len(m.outcomes[a]))
+	}
+	return m.draft.Seal(), statements
+}
+
+func compareAddresses(x, y unit.Address) int { return bytes.Compare(x[:], y[:]) }
+
+func (m *model) tell(a unit.Address, o block.Outcome) { m.outcomes[a] = append(m.outcomes[a], o) }
+
+func (m *model) answer(x *envelope.Excerpt, code refusal.Code) {
+	status := block.Done
+	if code != refusal.None {
+		status = block.Refused
+	}
+	m.tell(x.Account, block.Outcome{ID: x.ID(), Status: status, Reason: code})
+}
+
+func (m *model) settle(o *modelOrder, status block.Status, reason refusal.Code) {
+	m.tell(o.x.Account, block.Outcome{ID: o.x.ID(), Filled: o.filled, ClientID: o.ClientID, Status: status, Reason: reason})
+	m.remove(o)
+	if !status.Ends() {
+		o.armed = status == block.Armed
+		m.orders = append(m.orders, o)
+	}
+}
+
+func (m *model) remove(o *modelOrder) {
+	if i := slices.Index(m.orders, o); i >= 0 {
+		m.orders = slices.Delete(m.orders, i, i+1)
+	}
+}
+
+// where lists the orders that pass a test, in order of arrival.
+func (m *model) where(test func(*modelOrder) bool) (found []*modelOrder) {
+	for _, o := range m.orders {
+		if test(o) {
+			found = append(found, o)
+		}
+	}
+	return found
+}
+
+func (m *model) ordersOf(a unit.Address) []*modelOrder {
+	found := m.where(func(o *modelOrder) bool { return o.x.Account == a })
+	slices.SortFunc(found, func(x, y *modelOrder) int { return cmp.Compare(x.x.ID(), y.x.ID()) })
+	return found
+}
+
+// side lists one side of a market in price-time priority.
+func (m *model) side(market unit.Market, side unit.Side) []*modelOrder {
+	found := m.where(func(o *modelOrder) bool { return o.Market == market && o.Side == side && !o.armed })
+	slices.SortStableFunc(found, func(x, y *modelOrder) int { return int(side.Signed(unit.Lots(y.Price - x.Price))) })
+	return found
+}
+
+func (m *model) impacts() (impacts []block.Impact) {
+	for i := range m.genesis.Markets {
+		market := unit.Market(i)
+		var prices [2]unit.Ticks
+		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
+			size, cost := m.draft.ImpactSize(market), unit.Lots(0)
+			left := size
+			for _, o := range m.side(market, side) {
+				taken := min(left, o.Size-o.filled)
+				left, cost = left-taken, cost+taken*unit.Lots(o.Price)
+			}
+			if left == 0 {
+				prices[side] = unit.Ticks((cost + unit.Lots(side)*(size-1)) / size)
+			}
+		}
+		impacts = append(impacts, block.Impact{Market: market, Bid: prices[unit.Buy], Ask: prices[unit.Sell]})
+	}
+	return impacts
+}
+
+func (m *model) authorised(x *envelope.Excerpt) bool {
+	t := m.draft.Trader(x.Account)
+	return t != nil && t.MayTrade(x.Signer)
+}
+
+func (m *model) claim(a unit.Address, id unit.ID) claim {
+	p, rate := m.person(a), ledger.MinMessageRate
+	if t := m.draft.Trader(a); t != nil {
+		rate = t.MessageRate()
+	}
+	p.used = slices.DeleteFunc(p.used, func(id unit.ID) bool { return id < m.horizon })
+	switch {
+	case id.Time() > m.Time+m.genesis.Rules.NonceAhead:
+		return early
+	case id < m.horizon || id <= p.throttle:
+		return stale
+	case slices.Contains(p.used, id) || slices.Contains(p.excess, id):
+		return repeated
+	case len(p.excess) > 0 || len(p.used) >= rate*int(m.genesis.Rules.NonceBehind/unit.Second):
+		p.excess = append(p.excess, id)
+		return throttled
+	}
+	p.used = append(p.used, id)
+	return granted
+}
+
+func (m *model) act(x *envelope.Excerpt) {
+	kind := x.Action.Kind
+	if !kind.IsAccount() {
+		return
+	}
+	if !m.authorised(x) {
+		if kind != envelope.Deposit || x.Signer != x.Account || m.room.strangers == 0 {
+			return
+		}
+		m.room.strangers--
+	}
+	switch m.claim(x.Account, x.ID()) {
+	case throttled:
+		m.answer(x, refusal.RateLimited)
+	case granted:
+		code := m.draft.Act(x)
+		m.answer(x, code)
+		if code == refusal.None && kind >= envelope.Withdraw && kind <= envelope.OpenSubaccount {
+			m.poorer[x.Account] = true
+		}
+	}
+}
+
+func (m *model) expire() {
+	due := m.where(func(o *modelOrder) bool { return o.Expiry < m.Height })
+	slices.SortStableFunc(due, func(x, y *modelOrder) int { return cmp.Compare(x.Expiry, y.Expiry) })
+	for _, o := range due[:min(len(due), m.room.expiries)] {
+		m.settle(o, block.Expired, refusal.None)
+	}
+}
+
+func (m *model) cancel(x *envelope.Excerpt) {
+	a, o := &x.Action, &modelOrder{Order: x.Action.Order, x: *x}
+	if a.Kind.IsAccount() || !m.authorised(x) {
+		return
+	}
+	if a.Kind == envelope.Place && o.Replaces == 0 {
+		m.queue = append(m.queue, o)
+		return
+	}
+	c := m.claim(x.Account, x.ID())
+	switch {
+	case c == early:
+	case a.Kind == envelope.Place:
+		code := m.cancelOrder(x.Account, o.Replaces, refusal.Replaced)
+		if code == refusal.None && c == throttled {
+			code = refusal.RateLimited
+		}
+		if o.claimed = true; c.fresh() && code == refusal.None {
+			m.queue = append(m.queue, o)
+		} else if c.fresh() {
+			m.settle(o, block.Dropped, code)
+		}
+	case c == repeated:
+	case a.Kind == envelope.Cancel:
+		if code := m.cancelOrder(x.Account, a.Target, refusal.None); code != refusal.None && c.fresh() {
+			m.answer(x, code)
+		}
+	case a.Kind == envelope.CancelAfter:
+		if c.fresh() {
+			m.answer(x, m.renew(x))
+		}
+	default:
+		if code := m.cancelWide(wideCancel{x.Account, x.ID(), *a, refusal.None}, c); c.fresh() {
+			m.answer(x, code)
+		}
+	}
+}
+
+func (m *model) cancelOrder(a unit.Address, id unit.ID, reason refusal.Code) refusal.Code {
+	is := func(o *modelOrder) bool { return o.claimed && o.x.Nonce+unit.ID(o.x.Index) == id && o.x.Account == a }
+	if i := slices.IndexFunc(m.orders, is); i >= 0 {
+		m.settle(m.orders[i], block.Cancelled, reason)
+		return refusal.None
+	}
+	if i := slices.IndexFunc(m.queue, is); i >= 0 {
+		m.settle(m.queue[i], block.Cancelled, reason)
+		m.queue = slices.Delete(m.queue, i, i+1)
+		return refusal.None
+	}
+	switch m.claim(a, id) {
+	case granted, throttled:
+		m.tell(a, block.Outcome{ID: id, Status: block.Cancelled, Reason: reason})
+		return refusal.None
+	case early:
+		return refusal.NonceTooNew
+	}
+	return refusal.OrderClosed
+}
+
+func (m *model) cancelWide(w wideCancel, c claim) refusal.Code {
+	switch {
+	case w.action.Kind == envelope.CancelMarket && int(w.action.Order.Market) >= len(m.genesis.Markets):
+		return refusal.UnknownMarket
+	case w.action.Kind != envelope.CancelByClientID:
+		m.sweeps = append(m.sweeps, w)
+	default:
+		for _, o := range m.ordersOf(w.account) {
+			if w.reaches(o) {
+				m.settle(o, block.Cancelled, refusal.None)
+			}
+		}
+		if c == throttled {
+			w.action.Kind = envelope.CancelAll
+		}
+	}
+	p := m.person(w.account)
+	p.cancels = append(p.cancels, w)
+	return refusal.None
+}
+
+func (m *model) renew(x *envelope.Excerpt) refusal.Code {
+	p, rules := m.person(x.Account), &m.genesis.Rules
+	switch deadline := x.Action.Deadline; {
+	case deadline < 0:
+		return refusal.BadRequest
+	case deadline > m.Time+unit.Time(rules.MaxLifetime)*rules.BlockInterval:
+		return refusal.ExpiryTooFar
+	case x.ID() < p.renewal:
+		return refusal.Replaced
+	}
+	p.renewal, p.deadline = x.ID(), x.Action.Deadline
+	return refusal.None
+}
+
+func (m *model) sweep() {
+	for a, p := range m.people {
+		if p.deadline != 0 && p.deadline <= m.Time {
+			m.cancelWide(wideCancel{a, unit.ID(p.deadline), envelope.Action{Kind: envelope.CancelAll}, refusal.DeadMan}, granted)
+			p.deadline = 0
+		}
+	}
+	// An order that several reach takes its reason from the latest cancel of everything.
+	slices.SortStableFunc(m.sweeps, func(x, y wideCancel) int {
+		return cmp.Or(cmp.Compare(y.action.Kind, x.action.Kind), cmp.Compare(y.id, x.id))
+	})
+	for _, swept := range m.sweeps {
+		for _, o := range m.ordersOf(swept.account) {
+			if i := slices.IndexFunc(m.sweeps, func(w wideCancel) bool { return w.reaches(o) }); i >= 0 {
+				m.settle(o, block.Cancelled, m.sweeps[i].reason)
+			}
+		}
+	}
+}
+
+func (m *model) place(o *modelOrder) {
+	c := granted
+	if !o.claimed {
+		c, o.claimed = m.claim(o.x.Account, o.x.ID()), true
+	}
+	switch {
+	case !c.fresh():
+	case slices.ContainsFunc(m.person(o.x.Account).cancels, func(w wideCancel) bool { return w.reaches(o) }):
+		m.settle(o, block.Cancelled, refusal.None)
+	case c == throttled:
+		m.settle(o, block.Dropped, refusal.RateLimited)
+	default:
+		m.enter(o, o.Trigger != envelope.NoTrigger)
+	}
+}
+
+func (m *model) enter(o *modelOrder, arm bool) {
+	t, code := m.draft.Trader(o.x.Account), refusal.UnknownAccount
+	if t != nil {
+		code = m.draft.CheckOrder(t, o.x.ID(), &o.Order)
+	}
+	if code == refusal.Expired {
+		m.settle(o, block.Expired, refusal.None)
+		return
+	}
+	if code == refusal.None && !arm {
+		code = m.take(o)
+	}
+	switch {
+	case o.filled == o.Size && o.filled > 0:
+		m.settle(o, block.Filled, refusal.None)
+	case code != refusal.None:
+		m.settle(o, block.Dropped, code)
+	case !arm && !o.TimeInForce.Rests():
+		m.settle(o, block.Dropped, refusal.NoLiquidity)
+	case len(m.where(func(p *modelOrder) bool { return p.x.Account == o.x.Account })) >= t.MaxOpenOrders():
+		m.settle(o, block.Dropped, refusal.TooManyOrders)
+	case arm:
+		m.settle(o, block.Armed, refusal.None)
+	default:
+		m.settle(o, block.Resting, refusal.None)
+	}
+}
+
+// tradable is what an order may trade now.
+func (m *model) tradable(o *modelOrder) unit.Lots {
+	var position unit.Lots
+	if t := m.draft.Trader(o.x.Account); t != nil {
+		position = t.Position(o.Market)
+	}
+	if o.ReduceOnly {
+		return max(0, min(o.Size-o.filled, -o.Side.Signed(position)))
+	}
+	return o.Size - o.filled
+}
+
+// crossing lists the makers within a taker's limit, in priority.
+func (m *model) crossing(market unit.Market, side unit.Side, limit unit.Ticks) []*modelOrder {
+	found := m.where(func(o *modelOrder) bool {
+		return o.Market == market && o.Side != side && !o.armed && side.Accepts(limit, o.Price)
+	})
+	slices.SortStableFunc(found, func(x, y *modelOrder) int { return int(side.Signed(unit.Lots(x.Price - y.Price))) })
+	return found
+}
+
+func (m *model) take(o *modelOrder) refusal.Code {
+	makers := m.crossing(o.Market, o.Side, o.Price)
+	switch {
+	case m.tradable(o) == 0:
+		return refusal.NothingToReduce
+	case len(makers) == 0:
+		return refusal.None
+	case o.TimeInForce == envelope.PostOnly:
+		return refusal.WouldCross
+	case o.TimeInForce != envelope.FOK:
+		_, code := m.trade(o, makers)
+		return code
+	case m.room.wasted <= 0:
+		return refusal.BlockFull
+	}
+	// Try it on a copy of everything, and then for real if it worked.
+	trial, taker, mark := *m, *o, m.draft.Mark()
+	trial.orders, trial.outcomes, trial.poorer = nil, map[unit.Address][]block.Outcome{}, map[unit.Address]bool{}
+	for _, maker := range makers {
+		trial.orders = append(trial.orders, new(*maker))
+	}
+	steps, code := trial.trade(&taker, slices.Clone(trial.orders))
+	m.draft.Rollback(mark)
+	if taker.filled < taker.Size {
+		m.room.wasted -= steps
+		return code
+	}
+	_, code = m.trade(o, makers)
+	return code
+}
+
+func (m *model) trade(o *modelOrder, makers []*modelOrder) (steps int, stop refusal.Code) {
+	for _, maker := range makers {
+		if steps == m.room.steps {
+			return steps, refusal.MatchLimit
+		}
+		if m.evict(maker, o.x.Account) {
+			steps++
+			continue
+		}
+		if m.room.trades == 0 {
+			return steps, refusal.BlockFull
+		}
+		size := min(m.tradable(o), m.tradable(maker))
+		whole := size == m.tradable(maker)
+		makerCode, takerCode := m.draft.Trade(&maker.x, &o.x, size)
+		if takerCode != refusal.None {
+			return steps, takerCode
+		}
+		if steps++; makerCode != refusal.None {
+			m.settle(maker, block.Dropped, makerCode)
+			continue
+		}
+		m.room.trades--
+		m.fill(maker, size, whole)
+		m.poorer[o.x.Account] = true
+		if o.filled += size; o.filled == o.Size {
+			break
+		} else if m.tradable(o) == 0 {
+			return steps, refusal.NothingToReduce
+		}
+	}
+	return steps, refusal.None
+}
+
+func (m *model) evict(maker *modelOrder, taker unit.Address) bool {
+	switch {
+	case maker.Expiry < m.Height:
+		m.settle(maker, block.Expired, refusal.None)
+	case maker.x.Account == taker:
+		m.settle(maker, block.Dropped, refusal.SelfTrade)
+	case m.tradable(maker) == 0:
+		m.settle(maker, block.Dropped, refusal.NothingToReduce)
+	default:
+		return false
+	}
+	return true
+}
+
+func (m *model) fill(maker *modelOrder, size unit.Lots, whole bool) {
+	m.poorer[maker.x.Account] = true
+	if maker.filled += size; maker.filled == maker.Size {
+		m.settle(maker, block.Filled, refusal.None)
+	} else if whole {
+		m.settle(maker, block.Dropped, refusal.NothingToReduce)
+	}
+}
+
+func (m *model) trigger() {
+	for idle, turn := 0, 0; idle < 2*len(m.genesis.Markets) && m.room.triggers > 0 && m.room.trades > 0; turn++ {
+		market, rising := unit.Market(turn/2%len(m.genesis.Markets)), turn%2 == 1
+		overshoot := func(o *modelOrder) unit.Ticks {
+			if rising {
+				return m.draft.Price(market) - o.TriggerPrice
+			}
+			return o.TriggerPrice - m.draft.Price(market)
+		}
+		due := m.where(func(o *modelOrder) bool {
+			return o.armed && o.Market == market && o.TriggersOnRise() == rising && overshoot(o) >= 0
+		})
+		if idle++; len(due) > 0 {
+			o := slices.MaxFunc(due, func(x, y *modelOrder) int { return cmp.Compare(overshoot(x), overshoot(y)) })
+			m.remove(o)
+			m.enter(o, false)
+			idle, m.room.triggers = 0, m.room.triggers-1
+		}
+	}
+}
+
+func (m *model) liquidate(l *ledger.Liquidation) {
+	m.poorer[l.Account] = true
+	for steps, maker := range m.crossing(l.Market, l.Side, l.Limit) {
+		if steps == m.room.steps || !l.Wants() {
+			return
+		}
+		if m.evict(maker, l.Account) {
+			continue
+		}
+		offered := m.tradable(maker)
+		size, code := l.Fill(&maker.x, offered)
+		if code != refusal.None {
+			m.settle(maker, block.Dropped, code)
+			continue
+		}
+		if size > 0 {
+			m.fill(maker, size, size == offered)
+		}
+		if size < offered {
+			return
+		}
+	}
+}
+
+func (m *model) closeBlock() {
+	for a := range m.poorer {
+		open := m.ordersOf(a)
+		for _, o := range open[min(len(open), m.draft.Trader(a).MaxOpenOrders()):] {
+			m.settle(o, block.Dropped, refusal.TooManyOrders)
+		}
+	}
+	for _, p := range m.people {
+		p.throttle, p.excess = slices.Max(append(p.excess, p.throttle)), nil
+		p.cancels = slices.DeleteFunc(p.cancels, func(w wideCancel) bool { return w.id < m.horizon })
+	}
+}
+
+func (m *model) depth(market unit.Market, side unit.Side) (depth []block.Level) {
+	for _, o := range m.side(market, side) {
+		if len(depth) == 0 || depth[len(depth)-1].Price != o.Price {
+			depth = append(depth, block.Level{Market: market, Side: side, Price: o.Price})
+		}
+		depth[len(depth)-1].Size += o.Size - o.filled
+	}
+	return depth
+}
+
+func (m *model) openOrders(a unit.Address) (open []OpenOrder) {
+	for _, o := range m.ordersOf(a) {
+		open = append(open, OpenOrder{o.x.ID(), o.Order, o.filled, o.armed})
+	}
+	return open
+}
