@@ -9,7 +9,6 @@ package api
 import (
 	"context"
 	"log/slog"
-	"math"
 	"net/http"
 	"sync"
 	"time"
@@ -64,10 +63,8 @@ type Status struct {
 	ReceivedBytes               uint64
 }
 
-// Bounds on the server as a whole. A call beyond one is refused as overloaded.
+// Bounds on all calls together, beside those in budget.go. A call beyond one is refused as overloaded.
 const (
-	// maxCalls bounds calls in progress, streams included.
-	maxCalls = 1 << 15
 	// maxFollowed bounds the accounts named by all open streams together.
 	maxFollowed = 1 << 21
 	// maxQueries bounds the reads of the book or of history that run at once.
@@ -111,7 +108,7 @@ func Handler(node Node, archive *archive.Archive, logger *slog.Logger) http.Hand
 func (x *exchange) handler(logger *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(halyardv1connect.NewExchangeHandler(x, handlerOptions(logger)))
-	return allowBrowsers(limitCalls(maxCalls, withController(mux)))
+	return allowBrowsers(metered(maxCalls, maxHeldBytes, mux))
 }
 
 // AdminHandler serves the Admin service. It asks for no credentials, and must
@@ -120,14 +117,15 @@ func AdminHandler(node Node) http.Handler {
 	const maxAudits = 16
 	mux := http.NewServeMux()
 	mux.Handle(halyardv1connect.NewAdminHandler(admin{node}, handlerOptions(slog.Default())))
-	return limitCalls(maxAudits, withController(mux))
+	return metered(maxAudits, 0, mux)
 }
 
 func handlerOptions(logger *slog.Logger) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes),
-		// Hashes and signatures do not shrink, and a validator has no CPU to spare.
-		connect.WithCompressMinBytes(math.MaxInt),
+		// No compression: hashes and signatures do not shrink, a validator has no
+		// CPU to spare, and a small request must not be able to grow.
+		connect.WithCompression("gzip", nil, nil),
 		connect.WithCodec(jsonCodec{"json"}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 		connect.WithInterceptors(translator{logger}),

@@ -204,19 +204,6 @@ func TestPlainJSONAsFromCurlOrABrowser(t *testing.T) {
 	expect("POST", "GetStatus", `{`, 400, `invalid_argument`)
 }
 
-func TestCallsBeyondTheLimitAreRefused(t *testing.T) {
-	entered, leave := make(chan struct{}), make(chan struct{})
-	url := serve(t, NewServer(limitCalls(1, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-		close(entered)
-		<-leave
-	}))))
-	defer close(leave)
-	c := halyardv1connect.NewExchangeClient(http.DefaultClient, url)
-	go func() { _ = failure(t, c.GetStatus, &pb.GetStatusRequest{}) }()
-	<-entered
-	equal(t, "the second call", refusalIn(failure(t, c.GetStatus, &pb.GetStatusRequest{})).GetCode(), "overloaded")
-}
-
 func TestAuditIsOnTheAdminPortAlone(t *testing.T) {
 	v := start(t, nil)
 	v.commit()

@@ -2,16 +2,12 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
 
 // stallTimeout is how long a stream may leave one message unread, once the
@@ -28,6 +24,7 @@ func NewServer(handler http.Handler) *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler:           handler,
+		ConnState:         limitConnections(maxConnections),
 		Protocols:         protocols,
 		MaxHeaderBytes:    64 << 10,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -63,46 +60,25 @@ func allowBrowsers(next http.Handler) http.Handler {
 	})
 }
 
-func limitCalls(limit int64, next http.Handler) http.Handler {
-	calls, errors := semaphore.NewWeighted(limit), connect.NewErrorWriter()
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !calls.TryAcquire(1) {
-			busy := &refusal.Error{Code: refusal.Overloaded, Detail: fmt.Sprintf("%d calls are in progress; try another validator", limit)}
-			_ = errors.Write(w, r, connectError(refusalMessage(busy))) // fails only if the caller has gone
-			return
-		}
-		defer calls.Release(1)
-		next.ServeHTTP(w, r)
-	})
-}
-
-type controllerKey struct{}
-
-// withController lets a call reach its own deadlines, which Connect hides.
-func withController(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), controllerKey{}, http.NewResponseController(w))))
-	})
-}
-
 // longCall is a call that is exempt from the server's timeouts. Setting a
 // deadline fails only on a dead connection, which the next write will report.
 type longCall struct {
-	controller *http.ResponseController
-	stall      time.Duration
+	*meter
+	stall time.Duration
 }
 
 func prolong(ctx context.Context, stall time.Duration) longCall {
-	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
-	_ = controller.SetReadDeadline(time.Time{})
-	_ = controller.SetWriteDeadline(time.Time{})
-	return longCall{controller, stall}
+	m := ctx.Value(meterKey{}).(*meter)
+	_ = m.controller.SetReadDeadline(time.Time{})
+	_ = m.controller.SetWriteDeadline(time.Time{})
+	return longCall{m, stall}
 }
 
 // send sends one message, and breaks the stream if the client does not take it in time.
 func send[M any](call longCall, stream interface{ Send(*M) error }, message *M) error {
 	_ = call.controller.SetWriteDeadline(time.Now().Add(call.stall))
 	if err := stream.Send(message); err != nil {
+		_ = call.controller.SetReadDeadline(time.Now()) // ends the stream's reader, if it has one
 		return connect.NewError(connect.CodeCanceled, err)
 	}
 	_ = call.controller.SetWriteDeadline(time.Time{})

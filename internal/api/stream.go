@@ -76,6 +76,7 @@ func follow[P any](
 	}
 	// The headers go now, so a client that has them knows that its start is fixed.
 	call := prolong(ctx, x.stallTimeout)
+	call.release(call.claim()) // the request is now the filter, counted above
 	if err := send[P](call, stream, nil); err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(queue)
-		return readSubmissions(ctx, stream, queue, room)
+		return readSubmissions(ctx, call, stream, queue, room)
 	})
 	group.Go(func() error {
 		for first := range queue {
@@ -56,11 +56,11 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 				lot = append(lot, <-queue)
 			}
 			for i, response := range x.answer(lot...) {
-				// A failed send breaks the stream both ways, which ends the reader.
 				if err := send(call, stream, response); err != nil {
 					return err
 				}
 				room.Release(lot[i].weight)
+				call.release(lot[i].metered)
 			}
 		}
 		return nil
@@ -68,7 +68,10 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 	return group.Wait()
 }
 
-func readSubmissions(ctx context.Context, stream *connect.BidiStream[pb.SubmitRequest, pb.SubmitResponse], queue chan<- submission, room *semaphore.Weighted) error {
+func readSubmissions(
+	ctx context.Context, call longCall, stream *connect.BidiStream[pb.SubmitRequest, pb.SubmitResponse],
+	queue chan<- submission, room *semaphore.Weighted,
+) error {
 	for {
 		request, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
@@ -80,6 +83,7 @@ func readSubmissions(ctx context.Context, stream *connect.BidiStream[pb.SubmitRe
 		if err != nil {
 			return err
 		}
+		s.metered = call.claim()
 		if err := room.Acquire(ctx, s.weight); err != nil {
 			return err
 		}
@@ -95,6 +99,7 @@ func readSubmissions(ctx context.Context, stream *connect.BidiStream[pb.SubmitRe
 type submission struct {
 	envelopes [][]byte
 	weight    int64 // toward readAheadBytes
+	metered   int64 // toward maxHeldBytes
 }
 
 func newSubmission(request *pb.SubmitRequest) (submission, error) {
@@ -106,7 +111,7 @@ func newSubmission(request *pb.SubmitRequest) (submission, error) {
 		return submission{}, refusal.Errorf(refusal.TooLarge, "%d envelopes of %d bytes in one request; send at most %d, of %d bytes in all",
 			count, size, maxSubmitEnvelopes, maxSubmitBytes)
 	}
-	return submission{request.Envelopes, int64(size + (1+count)*itemOverhead)}, nil
+	return submission{envelopes: request.Envelopes, weight: int64(size + (1+count)*itemOverhead)}, nil
 }
 
 // answer admits the submissions together, and gives a response for each.

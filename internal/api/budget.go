@@ -1,0 +1,127 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+// A bound on each message is not enough: thousands of callers who each stop
+// halfway through a large one would take the validator's memory, and with it
+// its vote. So the bytes that calls hold come out of one budget.
+const (
+	maxConnections = 1 << 14
+	maxCalls       = 1 << 15 // in progress, streams included
+	maxHeldBytes   = 256 << 20
+	// freeBytes of each call are outside the budget, so that whoever exhausts it
+	// still cannot keep out a cancel.
+	freeBytes = 32 << 10
+)
+
+var errBusy = refusal.Errorf(refusal.Overloaded, "this validator is serving too much at once; try again, or try another")
+
+// limitConnections closes new connections beyond a limit. It is a server's ConnState.
+func limitConnections(limit int64) func(net.Conn, http.ConnState) {
+	var open atomic.Int64
+	return func(conn net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			if open.Add(1) > limit {
+				_ = conn.Close() // the server notices, and reports StateClosed
+			}
+		case http.StateClosed, http.StateHijacked:
+			open.Add(-1)
+		}
+	}
+}
+
+// metered runs each call on a meter of its own, within the given bounds.
+func metered(calls, bytes int64, next http.Handler) http.Handler {
+	slots, budget, refuser := semaphore.NewWeighted(calls), semaphore.NewWeighted(bytes), connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !slots.TryAcquire(1) {
+			_ = refuser.Write(w, r, connectError(refusalMessage(errBusy))) // fails only if the caller has gone
+			return
+		}
+		defer slots.Release(1)
+		m := &meter{ResponseWriter: w, ReadCloser: r.Body, controller: http.NewResponseController(w), budget: budget}
+		defer func() { m.hold(-m.held) }()
+		r = r.WithContext(context.WithValue(r.Context(), meterKey{}, m))
+		r.Body = m
+		if next.ServeHTTP(m, r); m.cutShort {
+			panic(http.ErrAbortHandler) // how net/http is told not to end a response as if it were whole
+		}
+	})
+}
+
+type meterKey struct{}
+
+// meter is one call's request body and response writer. It holds bytes from
+// when they are read until the call releases them or ends, and while they are
+// being written. One goroutine may read while another writes.
+type meter struct {
+	http.ResponseWriter
+	io.ReadCloser
+	controller *http.ResponseController
+	budget     *semaphore.Weighted
+
+	unclaimed int64 // the reader's: read since the last claim
+	cutShort  bool  // the writer's: part of the response was left out
+
+	mu   sync.Mutex
+	held int64
+}
+
+// hold takes n more bytes, or gives them back if n is negative.
+func (m *meter) hold(n int64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	more := max(m.held+n, freeBytes) - max(m.held, freeBytes)
+	if more > 0 && !m.budget.TryAcquire(more) {
+		return false
+	}
+	if m.held += n; more < 0 {
+		m.budget.Release(-more)
+	}
+	return true
+}
+
+// claim returns how much has been read since it was last called. A stream
+// releases that once it is done with the message.
+func (m *meter) claim() (n int64) {
+	n, m.unclaimed = m.unclaimed, 0
+	return n
+}
+
+func (m *meter) release(n int64) { m.hold(-n) }
+
+func (m *meter) Read(p []byte) (int, error) {
+	n, err := m.ReadCloser.Read(p)
+	if !m.hold(int64(n)) {
+		return 0, connectError(refusalMessage(errBusy))
+	}
+	m.unclaimed += int64(n)
+	return n, err
+}
+
+func (m *meter) Write(p []byte) (int, error) {
+	size := int64(len(p))
+	if size <= freeBytes {
+		size = 0 // so that a call whose request broke the budget can be told so
+	}
+	if m.cutShort = m.cutShort || !m.hold(size); m.cutShort {
+		return 0, errBusy
+	}
+	defer m.release(size)
+	return m.ResponseWriter.Write(p)
+}
+
+func (m *meter) Flush() { _ = m.controller.Flush() } // the next Write reports a failure
