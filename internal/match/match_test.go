@@ -16,7 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// TestAgreesWithModel plays a million random actions (a twentieth of that under
+// TestAgreesWithModel plays a million random actions (a fifth of that under
 // the race detector). In every block the Matcher must give the model's fills in
 // the model's order, and its outcomes, ledger and book. Between blocks it is
 // given others that never commit, and is restored from checkpoints. The
@@ -25,7 +25,7 @@ func TestAgreesWithModel(t *testing.T) {
 	const seeds = 10
 	actions := 1_000_000
 	if raceDetector || testing.Short() {
-		actions /= 20
+		actions /= 5
 	}
 	var mu sync.Mutex
 	seen := map[string]int{}
