@@ -19,9 +19,8 @@ import (
 )
 
 const (
-	// auditLead is how far above the chain the final height is set, so that no
-	// book has passed it by the time that it is asked.
-	auditLead = 4
+	// How many blocks above the chain the final height is set, at first and at most.
+	minAuditLead, maxAuditLead = 4, 32
 
 	// callTimeout bounds one question to a validator that should know the answer.
 	callTimeout = time.Minute
@@ -41,23 +40,45 @@ func (n *Network) Collect(ctx context.Context) error {
 		}
 	}
 	accountsErr := n.collectAccounts(ctx, current)
-	final := n.tip(ctx)
-	if len(current) > 0 {
-		final += auditLead
-	}
+	final, hashes := n.audit(ctx, behind)
 	return errors.Join(accountsErr, n.each(func(v *validator) error {
-		served := &record.Served{Validator: v.index, Final: final}
-		err := behind[v.index]
+		served := &record.Served{Validator: v.index, Final: final, BookHash: hashes[v.index].hash}
+		err := errors.Join(hashes[v.index].err, v.collect(ctx, n.Dir, served))
 		if err != nil {
-			err = fmt.Errorf("did not catch up: %w", err)
-		} else {
-			err = v.audit(ctx, served, n.Patience)
-		}
-		if err = errors.Join(err, v.collect(ctx, n.Dir, served)); err != nil {
 			served.Failure = err.Error()
 		}
 		return errors.Join(err, record.WriteServed(n.Dir, served))
 	}))
+}
+
+// A bookHash is one validator's audit, or the reason that there is none.
+type bookHash struct {
+	hash string
+	err  error
+}
+
+// audit has every validator that is not behind hash its book at one height. That
+// must lie ahead of them all, so if the chain outruns the asking it aims further.
+func (n *Network) audit(ctx context.Context, behind []error) (unit.Height, []bookHash) {
+	hashes := make([]bookHash, len(n.validators))
+	passed := func(h bookHash) bool { return refusalIn(h.err).GetCode() == refusal.BadRequest.String() }
+	for lead := unit.Height(minAuditLead); ; lead *= 2 {
+		height := n.tip(ctx)
+		if slices.Contains(behind, nil) { // or else the chain may have halted
+			height += lead
+		}
+		_ = n.each(func(v *validator) error {
+			if err := behind[v.index]; err != nil {
+				hashes[v.index].err = fmt.Errorf("did not catch up: %w", err)
+			} else {
+				hashes[v.index] = v.audit(ctx, height, n.Patience)
+			}
+			return nil
+		})
+		if lead >= maxAuditLead || !slices.ContainsFunc(hashes, passed) {
+			return height, hashes
+		}
+	}
 }
 
 // tip asks the validators for the greatest height committed.
@@ -93,13 +114,12 @@ func (n *Network) collectAccounts(ctx context.Context, from []*validator) error 
 	return record.WriteAccounts(n.Dir, accounts)
 }
 
-func (v *validator) audit(ctx context.Context, served *record.Served, patience time.Duration) error {
-	audit, err := ask(ctx, patience, v.admin.AuditBook, &halyardv1.AuditBookRequest{Height: uint64(served.Final)})
+func (v *validator) audit(ctx context.Context, height unit.Height, patience time.Duration) bookHash {
+	audit, err := ask(ctx, patience, v.admin.AuditBook, &halyardv1.AuditBookRequest{Height: uint64(height)})
 	if err != nil {
-		return fmt.Errorf("audit of the book at height %d: %w", served.Final, err)
+		return bookHash{err: fmt.Errorf("audit of the book at height %d: %w", height, err)}
 	}
-	served.BookHash = audit.Hash
-	return nil
+	return bookHash{hash: audit.Hash}
 }
 
 // collect fills in served.Blocks, as far as the validator can serve them.
@@ -182,15 +202,23 @@ func (v *validator) statements(ctx context.Context, dir string, blocks []record.
 // skipNotKept returns the next height worth asking for if err says that the
 // validator lacks height at, and otherwise err.
 func skipNotKept(at unit.Height, err error) (unit.Height, error) {
+	if r := refusalIn(err); r.GetCode() == refusal.NotKept.String() {
+		return max(at+1, unit.Height(r.KeptFrom)), nil
+	}
+	return at, err
+}
+
+// refusalIn is the refusal that an API error carries, or nil.
+func refusalIn(err error) *halyardv1.Refusal {
 	if failure, ok := errors.AsType[*connect.Error](err); ok {
 		for _, detail := range failure.Details() {
 			value, _ := detail.Value()
-			if r, ok := value.(*halyardv1.Refusal); ok && r.Code == refusal.NotKept.String() {
-				return max(at+1, unit.Height(r.KeptFrom)), nil
+			if r, ok := value.(*halyardv1.Refusal); ok {
+				return r
 			}
 		}
 	}
-	return at, err
+	return nil
 }
 
 func items(leaves []*halyardv1.Leaf) (list []record.Item) {
