@@ -100,6 +100,8 @@ type delivery struct {
 	pending  []*envelope.Envelope
 	refusals map[*envelope.Envelope]int
 	refused  error // the first refusal that stood
+	// An offer got no answer. It may have got through, so "replayed" is good news.
+	unanswered bool
 }
 
 // offer tries one validator, and says why if envelopes are still pending.
@@ -109,7 +111,7 @@ func (d *delivery) offer(ctx context.Context, r *rota) (reason error) {
 	defer cancel()
 	receipts, err := r.conn().Submit(attempt, d.pending...)
 	if err != nil {
-		if ctx.Err() == nil {
+		if d.unanswered = true; ctx.Err() == nil {
 			c.demote(r.index)
 		}
 		return fmt.Errorf("%w: %s: %w", ErrUnreachable, r.conn().endpoint, err)
@@ -121,7 +123,7 @@ func (d *delivery) offer(ctx context.Context, r *rota) (reason error) {
 			d.refusals[e]++
 		}
 		switch {
-		case err == nil, refusal.CodeOf(err) == refusal.Replayed && r.failures > 0: // an earlier offer got through
+		case err == nil, refusal.CodeOf(err) == refusal.Replayed && d.unanswered:
 			c.tickets.received(e, r.index, time.Now().Add(c.config.Patience))
 		case d.refusals[e] >= min(2, len(c.conns)):
 			d.refused = cmp.Or(d.refused, err)

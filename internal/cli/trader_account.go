@@ -9,11 +9,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func transferCommand() *cobra.Command {
-	return define(&cobra.Command{
+	var open bool
+	cmd := define(&cobra.Command{
 		Use: "transfer USD ACCOUNT", Short: "Move money to another account",
 		Example: "  halyard transfer 250 bob\n  halyard transfer 100 alice --account alice/1", Args: arguments(2, 2),
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
@@ -25,8 +27,18 @@ func transferCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// An address has no checksum, and money sent to a mistyped one is gone.
+		if _, unnamed := unit.ParseAddress(args[1]); unnamed == nil && !open {
+			if _, err := s.client.Holdings(ctx, to); refusal.CodeOf(err) == refusal.UnknownAccount {
+				return fmt.Errorf("%w: there is no account %v yet: check the address, and add --open if it is right", errUsage, to)
+			} else if err != nil {
+				return err
+			}
+		}
 		return s.announce(ctx, client.Transfer(to, amount), "Transferred %v USD to %v", amount, to)
 	})
+	cmd.Flags().BoolVar(&open, "open", false, "allow an address that has no account yet")
+	return cmd
 }
 
 func subaccountCommand() *cobra.Command {
@@ -45,7 +57,7 @@ Name it as OWNER/NUMBER: halyard order buy 1 SOL --account alice/1`,
 			if err != nil {
 				return err
 			}
-			return s.announce(ctx, client.OpenSubaccount(n, amount), "Opened subaccount %d, %v, with %v USD", n, s.client.Account().Subaccount(n), amount)
+			return s.announce(ctx, client.OpenSubaccount(n, amount), "Moved %v USD into subaccount %d, %v", amount, n, s.client.Account().Subaccount(n))
 		}))
 }
 
@@ -68,6 +80,7 @@ func apiKeyCommand() *cobra.Command {
 	grant.Flags().DurationVar(&lifetime, "lifetime", 30*24*time.Hour, "how long the key may trade")
 	revoke := define(&cobra.Command{
 		Use: "revoke KEY", Short: "Stop a key from trading, and its resting orders from filling", Args: arguments(1, 1),
+		Long: "Stop a key from trading. Its resting orders cannot fill while it is revoked, but are\nlisted until something meets them; `halyard cancel --all` removes them for good.",
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 		key, err := s.account(args[0])
 		if err != nil {
@@ -94,6 +107,9 @@ account. An isolated one has margin of its own, and can lose no more than that.`
 		times, err := parseNumber[uint16](strings.TrimSuffix(args[1], "x"), "a whole number, such as 5")
 		if err != nil {
 			return err
+		}
+		if most := unit.Million / int64(m.InitialMargin); times < 1 || int64(times) > most {
+			return refusal.Errorf(refusal.BadLeverage, "%s allows from 1x to %dx", m.Name, most)
 		}
 		mode := "cross"
 		if isolated {

@@ -86,7 +86,7 @@ func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
 		}
 	}
 	if result.Filled == 0 && (result.Status == block.Dropped || result.Status == block.Refused || result.Inferred) {
-		return failure(result, fmt.Sprint("order ", ticket.ID))
+		return failure(envelope.Place, result, fmt.Sprint("order ", ticket.ID))
 	}
 	return s.reportOrder(ctx, &ticket.Action.Order, placed, result)
 }
@@ -105,6 +105,9 @@ func (f *orderFlags) order(ctx context.Context, s *session, side, size, market s
 		o.Side = unit.Sell
 	} else if side != "buy" {
 		return o, fmt.Errorf("%w: %q is neither buy nor sell; try `halyard order buy 0.01 BTC`", errUsage, side)
+	}
+	if _, _, err := s.market(size); err == nil { // "buy BTC 0.01" can only mean one thing
+		size, market = market, size
 	}
 	var m *genesis.Market
 	if o.Market, m, err = s.market(market); err != nil {
@@ -230,8 +233,8 @@ func describeOrder(m *genesis.Market, o *envelope.Order, r client.Result) string
 	case block.Filled:
 		return fmt.Sprintf("is filled (height %d).", r.Height)
 	}
-	return fmt.Sprintf("filled %s of %s, and the rest is %v (height %d)%s.", m.FormatSize(r.Filled), m.FormatSize(o.Size), r.Status, r.Height,
-		when(r.Reason != refusal.None, fmt.Sprintf(": %v: %s", r.Reason, explain(r.Reason))))
+	return fmt.Sprintf("is %v with %s of %s filled (height %d)%s.", r.Status, m.FormatSize(r.Filled), m.FormatSize(o.Size), r.Height,
+		when(r.Reason != refusal.None, fmt.Sprintf(": %v: %s", r.Reason, explain(envelope.Place, r.Reason))))
 }
 
 func cancelCommand() *cobra.Command {
@@ -314,7 +317,7 @@ func (s *session) cancelEach(ctx context.Context, ids []string) error {
 	for _, t := range tickets {
 		result, err := await(ctx, t, t.Wait)
 		if err == nil && result.Status != block.Cancelled {
-			err = failure(result, fmt.Sprint("the cancel of order ", t.Action.Target))
+			err = failure(envelope.Cancel, result, fmt.Sprint("the cancel of order ", t.Action.Target))
 		}
 		if failures = append(failures, err); err == nil {
 			views = append(views, viewOutcome(result))

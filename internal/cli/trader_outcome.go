@@ -20,7 +20,7 @@ var explanations = map[refusal.Code]string{
 	refusal.NonceTooNew:        "its ID is in the future; check it, and this machine's clock",
 	refusal.UnknownAccount:     "there is no such account",
 	refusal.KeyNotAllowed:      "this key may not do that for the account",
-	refusal.BelowMinimum:       "the amount is below the network's minimum",
+	refusal.BelowMinimum:       "it would leave the account with less than the minimum deposit; move all or less",
 	refusal.Expired:            "it had expired",
 	refusal.InsufficientMargin: "the account has too little free margin; see `halyard account`",
 	refusal.OutsideBand:        "the price is too far from the index; see `halyard markets`",
@@ -34,15 +34,23 @@ var explanations = map[refusal.Code]string{
 	refusal.OrderClosed:        "that order is not open; see `halyard orders`",
 	refusal.Replaced:           "another order replaced it",
 	refusal.DeadMan:            "the dead-man switch went off",
-	refusal.Liquidated:         "the account was liquidated",
 	refusal.StalePrices:        "index prices are stale; try again when `halyard markets` shows them fresh",
 	refusal.InsufficientFunds:  "that is more than the account can spare; see `halyard account`",
-	refusal.BadAmount:          "that amount cannot be moved there",
-	refusal.BadLeverage:        "the market does not allow that leverage, or the position's margin mode does not allow this",
+	refusal.BadAmount:          "an account cannot pay itself, and an empty one takes at least the minimum deposit",
+	refusal.BadLeverage:        "close the position before changing between cross and isolated",
 	refusal.BadDeposit:         "too few custodians attest exactly this deposit",
 	refusal.TooManyKeys:        "the account has all the keys that it may; revoke one",
 	refusal.BookReset:          "the book was reset, and every earlier order with it",
 	refusal.MatchLimit:         "it met as many resting orders as one order may; send the rest again",
+}
+
+// specialExplanations are for codes that mean something else for one kind of action.
+var specialExplanations = map[envelope.Kind]map[refusal.Code]string{
+	envelope.Place:          {refusal.BelowMinimum: "it is worth less than the smallest order"},
+	envelope.MoveMargin:     {refusal.BadAmount: "there is no isolated position in that market"},
+	envelope.RevokeKey:      {refusal.KeyNotAllowed: "the account has no such API key; see `halyard account`"},
+	envelope.OpenSubaccount: {refusal.KeyNotAllowed: "a subaccount cannot have subaccounts"},
+	envelope.CancelAfter:    {refusal.ExpiryTooFar: "the deadline is further off than any order can live"},
 }
 
 // outcomeView is a result as --json prints it.
@@ -64,17 +72,17 @@ func viewOutcome(r client.Result) outcomeView {
 	}
 }
 
-func explain(code refusal.Code) string {
-	return cmp.Or(explanations[code], "docs/protocol.md explains this code")
+func explain(kind envelope.Kind, code refusal.Code) string {
+	return cmp.Or(specialExplanations[kind][code], explanations[code], "docs/protocol.md explains this code")
 }
 
 // failure is the error that a committed no amounts to.
-func failure(r client.Result, what string) error {
+func failure(kind envelope.Kind, r client.Result, what string) error {
 	code := r.Reason
 	if r.Status == block.Expired {
 		code = refusal.Expired
 	}
-	return refusal.Errorf(code, "%s was %v at height %d: %s", what, r.Status, r.Height, explain(code))
+	return refusal.Errorf(code, "%s was %v at height %d: %s", what, r.Status, r.Height, explain(kind, code))
 }
 
 // await gives the next outcome of a ticket, and makes plain that giving up is not a no.
@@ -100,7 +108,7 @@ func (s *session) send(ctx context.Context, action envelope.Action) (*client.Tic
 func (s *session) perform(ctx context.Context, action envelope.Action) (client.Result, error) {
 	_, result, err := s.send(ctx, action)
 	if err == nil && result.Status != block.Done {
-		err = failure(result, "the action")
+		err = failure(action.Kind, result, "it")
 	}
 	return result, err
 }

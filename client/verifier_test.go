@@ -1,0 +1,161 @@
+package client
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	cmt "github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+func TestACommitNeedsOverTwoThirdsOfThePower(t *testing.T) {
+	c := newChain("test", "validator", 1, 1, 1, 2, 4) // CometBFT sorts them as 4, 2, 1, 1, 1
+	for _, test := range []struct {
+		absent []int
+		good   bool
+	}{{nil, true}, {[]int{1}, true}, {[]int{3, 4}, true}, {[]int{2, 3, 4}, false}, {[]int{1, 4}, false}, {[]int{0}, false}} {
+		b := c.build(1, contents{})
+		for _, i := range test.absent {
+			b.signed.Commit.Signatures[i] = cmt.NewCommitSigAbsent()
+		}
+		b.proof.SignedHeader = encode(b.signed)
+		if _, err := NewVerifier(c.genesis).Block(b.proof); (err == nil) != test.good {
+			t.Errorf("without validators %v: %v", test.absent, err)
+		}
+	}
+}
+
+func TestForgedBlocksAreRefused(t *testing.T) {
+	c, real := ordinaryChain(), contents{fills: []block.Fill{trade(low, trader, 1)}}
+	invented := contents{fills: []block.Fill{trade(low, trader, 1000)}}
+	impostors := newChain("test", "impostor", 1, 1, 1, 1)
+	for name, forge := range map[string]func(b *committed){
+		"of another chain with the same validators": func(b *committed) { *b = *newChain("other", "validator", 1, 1, 1, 1).build(5, real) },
+		"signed for another chain":                  func(b *committed) { b.signed.Commit = c.sign(b.signed.Header, "other") },
+		"of other validators":                       func(b *committed) { *b = *impostors.build(5, real) },
+		"signed by other validators":                func(b *committed) { b.signed.Commit = impostors.sign(b.signed.Header, "test") },
+		"with another block's commit":               func(b *committed) { b.signed.Commit = c.build(5, invented).signed.Commit },
+		"with no commit":                            func(b *committed) { b.signed.Commit = nil },
+		"with the commit cut short":                 func(b *committed) { b.signed.Commit.Signatures = b.signed.Commit.Signatures[:3] },
+		"with votes of another round":               func(b *committed) { b.signed.Commit.Round++ },
+		"with one vote four times": func(b *committed) {
+			b.signed.Commit.Signatures = slices.Repeat(b.signed.Commit.Signatures[:1], 4)
+		},
+		"with votes for nil": func(b *committed) {
+			for i := range 2 {
+				vote := &b.signed.Commit.Signatures[i]
+				vote.BlockIDFlag = cmt.BlockIDFlagNil
+				vote.Signature = ed25519.Sign(c.keys[string(vote.ValidatorAddress)], b.signed.Commit.VoteSignBytes("test", int32(i)))
+			}
+		},
+		"with other fills in its header": func(b *committed) {
+			header, _ := wire.Decode[block.Header](b.proof.Header)
+			header.Fills = block.ListOf(merkle.Of(invented.fills))
+			b.proof.Header = header.Append(nil)
+		},
+		"with another block's header": func(b *committed) { b.proof = c.build(6, real).proof },
+		"passed off as empty":         func(b *committed) { b.proof.Header = nil },
+		"empty, and given a header":   func(b *committed) { b.signed = c.build(5, contents{empty: true}).signed },
+		"with no certificate":         func(b *committed) { b.proof.CertificateHash = nil },
+	} {
+		b := c.build(5, real)
+		forge(b)
+		b.proof.SignedHeader = encode(b.signed)
+		if _, err := NewVerifier(c.genesis).Block(b.proof); !errors.Is(err, ErrBadProof) {
+			t.Errorf("a block %s: %v", name, err)
+		}
+	}
+	if _, err := NewVerifier(c.genesis).Block(nil); !errors.Is(err, ErrBadProof) {
+		t.Errorf("no proof: %v", err)
+	}
+}
+
+func TestARememberedCommitVouchesForThatBlockAlone(t *testing.T) {
+	c := ordinaryChain()
+	v, real, rival := NewVerifier(c.genesis), c.build(5, contents{}), c.build(5, contents{reset: true})
+	unsigned := func(b *committed) *pb.BlockProof {
+		commit := b.signed.Commit.Clone()
+		commit.Signatures = []cmt.CommitSig{cmt.NewCommitSigAbsent()}
+		return &pb.BlockProof{SignedHeader: encode(&cmt.SignedHeader{Header: b.signed.Header, Commit: commit}), Header: b.proof.Header, CertificateHash: b.proof.CertificateHash}
+	}
+	var readers sync.WaitGroup
+	for range 8 {
+		readers.Go(func() {
+			if _, err := v.Block(real.proof); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	readers.Wait()
+	if _, err := v.Block(unsigned(real)); err != nil {
+		t.Errorf("the commit was checked again: %v", err)
+	}
+	for name, proof := range map[string]*pb.BlockProof{
+		"a rival":                unsigned(rival),
+		"a rival's header":       {SignedHeader: real.proof.SignedHeader, Header: rival.proof.Header, CertificateHash: rival.proof.CertificateHash},
+		"a block sharing a slot": unsigned(c.build(5+rememberedHeights, contents{})),
+	} {
+		if _, err := v.Block(proof); !errors.Is(err, ErrBadProof) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if _, err := v.Block(rival.proof); !errors.Is(err, ErrFork) {
+		t.Errorf("two committed blocks at one height: %v", err)
+	}
+}
+
+func TestAWithdrawalReceiptConvincesACustodianOffline(t *testing.T) {
+	chain := ordinaryChain()
+	made := block.Withdrawal{Number: 7, Account: trader, ID: 9, Amount: 5 * unit.USD, Destination: "bank"}
+	chain.commit(contents{withdrawals: []block.Withdrawal{made, {Number: 8}}})
+	// The first validator's commit is useless to others, though the client knows the block.
+	c := connectTo(t, patient, &validator{chain: chain, tamper: stripCommit(chain)}, &validator{chain: chain})
+	if _, err := c.Head(deadline(t)); err != nil {
+		t.Fatal(err)
+	}
+	receipt, _, err := c.WithdrawalReceipt(deadline(t), trader, 9)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, _ := json.Marshal(receipt)
+	var read WithdrawalReceipt
+	if err := json.Unmarshal(file, &read); err != nil {
+		t.Fatal(err)
+	}
+	if w, err := NewVerifier(chain.genesis).Withdrawal(&read); err != nil || w.Withdrawal != made {
+		t.Errorf("got %+v, %v", w, err)
+	}
+	made.Amount *= 100
+	read.Item = made.Append(nil)
+	if _, err := NewVerifier(chain.genesis).Withdrawal(&read); !errors.Is(err, ErrBadProof) {
+		t.Errorf("a raised amount: %v", err)
+	}
+	if _, _, err := c.WithdrawalReceipt(deadline(t), trader, 10); !errors.Is(err, ErrBadProof) {
+		t.Errorf("another withdrawal's receipt: %v", err)
+	}
+}
+
+// Whatever a validator sends, the Verifier proves the one real fill or nothing.
+func FuzzVerifier(f *testing.F) {
+	c, fills := ordinaryChain(), []block.Fill{trade(low, trader, 1), trade(low, trader, 2), trade(high, low, 3)}
+	b, leaf := c.build(5, contents{fills: fills}), leafOf(fills, 1)
+	f.Add(b.proof.SignedHeader, b.proof.Header, b.proof.CertificateHash, leaf.Index, leaf.Item, leaf.Path)
+	f.Fuzz(func(t *testing.T, signed, header, certificate []byte, index uint32, item, path []byte) {
+		b, err := NewVerifier(c.genesis).Block(&pb.BlockProof{SignedHeader: signed, Header: header, CertificateHash: certificate})
+		if err != nil {
+			return
+		}
+		if fill, err := b.Fill(&pb.Leaf{Index: index, Item: item, Path: path}); err == nil && (fill.Height != 5 || fill.Fill != fills[index]) {
+			t.Fatalf("proved %+v", fill)
+		}
+	})
+}
