@@ -180,6 +180,30 @@ func TestSendTakesASecondOpinion(t *testing.T) {
 	}
 }
 
+func TestARefusalIsNotReportedIfAnEarlierOfferMayHaveArrived(t *testing.T) {
+	for _, test := range []struct {
+		arrives    bool
+		then, want refusal.Code
+		fails      bool
+	}{
+		{true, refusal.InsufficientMargin, refusal.None, true},
+		{true, refusal.Replayed, refusal.None, false},
+		{false, refusal.InsufficientMargin, refusal.InsufficientMargin, true},
+	} {
+		chain := ordinaryChain()
+		dying, other := &validator{chain: chain}, &validator{chain: chain, judge: func(*envelope.Envelope) refusal.Code { return test.then }}
+		dying.judge = func(*envelope.Envelope) refusal.Code { dying.stop(); return refusal.None }
+		c := connectTo(t, patient, dying, other)
+		if !test.arrives {
+			dying.stop()
+		}
+		e, _ := c.signer.Sign(Place(bid))
+		if err := c.deliver(deadline(t), []*envelope.Envelope{e}); refusal.CodeOf(err) != test.want || (err != nil) != test.fails {
+			t.Errorf("%+v: got %v", test, err)
+		}
+	}
+}
+
 func TestSendBatchesAndChoosesExpiries(t *testing.T) {
 	v := &validator{chain: ordinaryChain()}
 	c := connectTo(t, patient, v)

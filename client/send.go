@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -27,7 +29,7 @@ const (
 // validator, which is safe: the book takes each ID once.
 //
 // If Send fails with no tickets, nothing was sent. If it fails with tickets,
-// the error is a refusal of one of the envelopes, or a timeout. Neither proves
+// the error is a refusal of one of the envelopes, or no answer. Neither proves
 // that the actions will not happen; the tickets will tell.
 func (c *Client) Send(ctx context.Context, actions ...envelope.Action) ([]*Ticket, error) {
 	if c.signer == nil {
@@ -91,7 +93,16 @@ func (c *Client) deliver(ctx context.Context, envelopes []*envelope.Envelope) er
 			}
 		}
 	}
+	if d.refused != nil && d.unanswered { // it may be refused because it has already acted
+		return fmt.Errorf("%w: one validator may have received it, and others then said %v", ErrUnreachable, d.refused)
+	}
 	return d.refused
+}
+
+// mayHaveArrived is false if a call that failed was refused, or never left this machine.
+func mayHaveArrived(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return refusal.CodeOf(err) == refusal.None && !(ok && op.Op == "dial")
 }
 
 // delivery is the progress of one Send.
@@ -111,7 +122,8 @@ func (d *delivery) offer(ctx context.Context, r *rota) (reason error) {
 	defer cancel()
 	receipts, err := r.conn().Submit(attempt, d.pending...)
 	if err != nil {
-		if d.unanswered = true; ctx.Err() == nil {
+		d.unanswered = d.unanswered || mayHaveArrived(err)
+		if ctx.Err() == nil {
 			c.demote(r.index)
 		}
 		return fmt.Errorf("%w: %s: %w", ErrUnreachable, r.conn().endpoint, err)
