@@ -40,10 +40,14 @@ func (s *State) Check(height unit.Height, b *block.Block) (*Result, error) {
 	if err := s.CheckCut(b.Header.Time, b.Body.Cut); err != nil {
 		return nil, err
 	}
-	if err := s.checkSignatures(&b.Body); err != nil {
-		return nil, err
+	// Every vote waits on this, so the two halves run side by side.
+	signed := make(chan error)
+	go func() { signed <- s.checkSignatures(&b.Body) }()
+	r, err := s.execute(b)
+	if forged := <-signed; forged != nil {
+		return nil, forged
 	}
-	return s.execute(b)
+	return r, err
 }
 
 // CheckCut says whether a block with that time and cut may follow s.

@@ -2,12 +2,12 @@
 // they must be backed by, and what a trade does to them. docs/trading.md gives
 // the same rules to traders.
 //
-// Nothing here can overflow. Genesis bounds a lot's value below 2^44 micros, a
-// position below 2^50 lots and the markets at 2^10, so an account's notional is
-// below 2^104. A balance changes by no more than that with one fill, and only
-// by passing on what a price move or funding had already added to its equity.
-// That leaves a wide.Int room for millions of moves across the whole range of
-// prices, with every market at its limit and nobody ever liquidated.
+// Overflow is kept away by bounds, not checks. Genesis holds a lot's value below
+// 2^44 micros, a position below 2^50 lots and the markets to 2^10, so an
+// account's notional is below 2^104. A price move or a funding payment changes
+// its equity by less than that, and a fill by far less. So a wide.Int has room
+// for millions of moves across the whole range of prices, all one way, with
+// every market at its limit.
 package margin
 
 import (
