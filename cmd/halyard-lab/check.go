@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/lab/history"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/report"
 )
@@ -33,10 +34,19 @@ func judge(ctx context.Context, dir string, out io.Writer) error {
 	if network.Failure != "" {
 		failure = errors.New("the run failed: " + network.Failure)
 	}
+	verdict, err := history.Check(ctx, dir)
+	if err != nil {
+		return errors.Join(failure, fmt.Errorf("the history could not be checked: %w", err))
+	}
+	fmt.Fprintf(out, "\npromises:\n%v", verdict)
+	if n := verdict.Violations(); n > 0 {
+		failure = errors.Join(failure, fmt.Errorf("promise_broken: %d violations", n))
+	}
 	r, err := report.Build(ctx, dir)
 	if err != nil {
 		return errors.Join(failure, err)
 	}
+	r.Violations, r.FillsChecked = verdict.Violations(), verdict.Fills
 	fmt.Fprintf(out, "\n%s\n%s\n", r.Summary(), describeRelays(network.Relays))
 	return errors.Join(failure, r.Write(dir))
 }

@@ -96,6 +96,10 @@ func (n *Network) collectAccounts(ctx context.Context, from []*validator) error 
 	if len(from) == 0 {
 		return nil
 	}
+	markets, err := ask(ctx, callTimeout, from[0].api.GetMarkets, &halyardv1.GetMarketsRequest{})
+	if err != nil {
+		return fmt.Errorf("validator %d: markets: %w", from[0].index, err)
+	}
 	accounts := make([]*halyardv1.GetAccountResponse, len(n.Genesis.Accounts))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(accountReaders)
@@ -111,7 +115,7 @@ func (n *Network) collectAccounts(ctx context.Context, from []*validator) error 
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return record.WriteAccounts(n.Dir, accounts)
+	return errors.Join(record.WriteAccounts(n.Dir, accounts), record.WriteMarkets(n.Dir, markets))
 }
 
 func (v *validator) audit(ctx context.Context, height unit.Height, patience time.Duration) bookHash {

@@ -16,6 +16,7 @@ const (
 	servedDir    = "served"
 	listsDir     = "lists"
 	accountsFile = "accounts.json"
+	marketsFile  = "markets.json"
 )
 
 // Served is all that one validator's API said of the run once the load had ended
@@ -123,4 +124,15 @@ func WriteAccounts(dir string, accounts []*halyardv1.GetAccountResponse) error {
 // served it after the load. Each names its own height, which is at most Served.Final.
 func ReadAccounts(dir string) ([]*halyardv1.GetAccountResponse, error) {
 	return readJSON[[]*halyardv1.GetAccountResponse](filepath.Join(dir, servedDir, accountsFile))
+}
+
+// WriteMarkets saves what ReadMarkets returns.
+func WriteMarkets(dir string, markets *halyardv1.GetMarketsResponse) error {
+	return writeJSON(filepath.Join(dir, servedDir, marketsFile), markets)
+}
+
+// ReadMarkets reads the markets and the exchange's own funds, as some validator served
+// them after the load, at a height that is at most Served.Final.
+func ReadMarkets(dir string) (*halyardv1.GetMarketsResponse, error) {
+	return readJSON[*halyardv1.GetMarketsResponse](filepath.Join(dir, servedDir, marketsFile))
 }

@@ -1,0 +1,201 @@
+package history
+
+import (
+	"math/big"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// accounts is the model of all the money, as docs/trading.md moves it.
+type accounts struct {
+	prices
+	byAddress                    map[unit.Address]*account
+	insurance, treasury, custody unit.Micros
+	deposits                     map[uint64]bool // by number
+	withdrawals                  uint64
+
+	// What validators served at the end, by the height that each answer names.
+	servedAccounts map[unit.Height][]*halyardv1.GetAccountResponse
+	servedMarkets  *halyardv1.GetMarketsResponse
+}
+
+type account struct {
+	address   unit.Address
+	balance   unit.Micros
+	positions []position // by market
+	overdue   uint32
+}
+
+type position struct {
+	size          unit.Lots
+	cost, funding unit.Micros
+}
+
+// standing is an account's figures at the present indexes.
+type standing struct{ equity, unrealised, maintenance, initial unit.Micros }
+
+func (s standing) due() bool { return s.equity < s.maintenance }
+
+func newAccounts(c *checker) (*accounts, error) {
+	l := &accounts{
+		prices: newPrices(c), byAddress: map[unit.Address]*account{}, deposits: map[uint64]bool{},
+		insurance: c.Genesis.Insurance, custody: c.Genesis.Insurance,
+	}
+	for _, start := range c.Genesis.Accounts {
+		a := l.account(start.Address)
+		a.balance = start.Collateral
+		l.custody += start.Collateral
+		for _, p := range start.Positions {
+			m := &l.markets[p.Market]
+			a.positions[p.Market] = position{size: p.Size, cost: unit.Micros(p.Size) * m.value(m.index)}
+		}
+	}
+	return l, l.readBalances()
+}
+
+func (l *accounts) account(address unit.Address) *account {
+	a := l.byAddress[address]
+	if a == nil {
+		a = &account{address: address, positions: make([]position, len(l.markets))}
+		l.byAddress[address] = a
+	}
+	return a
+}
+
+func (l *accounts) standing(a *account) standing {
+	s := standing{equity: a.balance}
+	for i, p := range a.positions {
+		if p.size != 0 {
+			m, size := &l.markets[i], unit.Micros(p.size)
+			s.unrealised += size*m.lot - p.cost
+			s.equity -= size * (m.funding - p.funding)
+			s.maintenance += abs(size) * m.maintenance
+			s.initial += abs(size) * m.initial
+		}
+	}
+	s.equity += s.unrealised
+	return s
+}
+
+// apply takes a block that is not empty. resting is the book that it leaves.
+func (l *accounts) apply(b *contents, resting *book) {
+	if b.Header.Reset {
+		l.expect(Conserved, len(b.fills)+len(b.withdrawals) == 0, b.height, "a reset moved money")
+		return
+	}
+	l.open(b)
+	l.transfer(b)
+	trades := 0
+	for ; trades < len(b.fills) && b.fills[trades].Kind == block.Trade; trades++ {
+		l.trade(b.height, trades, &b.fills[trades])
+	}
+	l.liquidate(b, trades, resting)
+}
+
+// transfer applies a block's deposits and withdrawals.
+func (l *accounts) transfer(b *contents) {
+	var receipts []block.Withdrawal
+	for i := range b.Body.Actions {
+		x := &b.Body.Actions[i]
+		sent, action := l.trader(x.Account).transfers[x.ID()], x.Action.Account
+		if sent == nil || action == nil {
+			continue // checkBody has objected
+		}
+		again := sent.done
+		sent.done = true
+		if x.Action.Kind == envelope.Deposit {
+			again = again || l.deposits[action.Number]
+			l.deposits[action.Number] = true
+			l.account(action.Address).balance += action.Amount
+			l.custody += action.Amount
+		} else {
+			receipts = append(receipts, l.withdraw(b.height, x))
+		}
+		l.expect(Conserved, !again, b.height, "transfer %d of %v took effect twice", x.ID(), x.Account)
+	}
+	if !slices.Equal(receipts, b.withdrawals) {
+		l.broke(Conserved, b.height, "the block debits %+v, but gives the receipts %+v", receipts, b.withdrawals)
+	}
+}
+
+func (l *accounts) withdraw(h unit.Height, x *envelope.Excerpt) block.Withdrawal {
+	a, amount := l.account(x.Account), x.Action.Account.Amount
+	s, stale := l.standing(a), false
+	for i, p := range a.positions {
+		stale = stale || p.size != 0 && l.markets[i].stale
+	}
+	l.expect(Margin, amount <= s.equity-s.initial-max(0, s.unrealised) && !stale, h,
+		"%v withdrew %v with %+v; stale prices: %v", a.address, amount, s, stale)
+	a.balance -= amount
+	l.custody -= amount
+	l.withdrawals++
+	return block.Withdrawal{Number: l.withdrawals, Account: a.address, ID: x.ID(), Amount: amount, Destination: x.Action.Account.Destination}
+}
+
+// known reports whether f is in a market that exists.
+func (l *accounts) known(h unit.Height, f *block.Fill) bool {
+	if int(f.Market) >= len(l.markets) {
+		l.broke(WithinOrder, h, "a fill is in market %d", f.Market)
+		return false
+	}
+	return true
+}
+
+func (l *accounts) trade(h unit.Height, sequence int, f *block.Fill) {
+	if !l.known(h, f) {
+		return
+	}
+	m := &l.markets[f.Market]
+	if abs(f.Price-m.index) > m.reach(m.Band) {
+		l.broke(Margin, h, "fill %d, at %d, is outside the band around %d", sequence, f.Price, m.index)
+	}
+	l.tradeSide(h, sequence, f, f.Maker, f.TakerSide.Opposite(), m.MakerFee)
+	l.tradeSide(h, sequence, f, f.Taker, f.TakerSide, m.TakerFee)
+	l.shareFees(f.Maker.Fee + f.Taker.Fee)
+}
+
+func (l *accounts) shareFees(fees unit.Micros) {
+	insured := shareOf(fees, l.Genesis.Rules.InsuranceShare)
+	l.insurance += insured
+	l.treasury += fees - insured
+}
+
+// tradeSide settles the side of a fill that has an order behind it, under the margin rule.
+func (l *accounts) tradeSide(h unit.Height, sequence int, f *block.Fill, party block.Party, side unit.Side, rate unit.Decimal) {
+	if fee := shareOf(unit.Micros(f.Size)*l.markets[f.Market].value(f.Price), rate); l.fails(Fees, party.Fee == fee) {
+		l.broke(Fees, h, "fill %d charges %v a fee of %v, not %v", sequence, party.Account, party.Fee, fee)
+	}
+	before := l.standing(l.account(party.Account))
+	after, reduced := l.settle(h, sequence, f, party, side)
+	if l.fails(Margin, after.equity >= after.initial ||
+		reduced && times(after.equity, before.maintenance).Cmp(times(before.equity, after.maintenance)) >= 0) {
+		l.broke(Margin, h, "fill %d takes %v from %+v to %+v", sequence, party.Account, before, after)
+	}
+	if o := l.trader(party.Account).order(party.Order); o != nil && o.reduceOnly && !reduced {
+		l.broke(WithinOrder, h, "fill %d does not reduce, but %v may do nothing else", sequence, o)
+	}
+}
+
+// settle applies one side of any fill, and checks that it leaves the account solvent.
+func (l *accounts) settle(h unit.Height, sequence int, f *block.Fill, party block.Party, side unit.Side) (after standing, reduced bool) {
+	a, m, change := l.account(party.Account), &l.markets[f.Market], side.Signed(f.Size)
+	p := a.positions[f.Market]
+	next := position{p.size + change, p.cost + unit.Micros(change)*m.value(f.Price), m.funding}
+	paid := next.cost
+	if opposed := p.size != 0 && (p.size < 0) != (change < 0); opposed && f.Size <= abs(p.size) {
+		cost := times(p.cost, abs(next.size))
+		next.cost, reduced = unit.Micros(cost.Div(cost, big.NewInt(int64(abs(p.size)))).Int64()), true
+	} else if opposed {
+		next.cost = unit.Micros(next.size) * m.value(f.Price)
+	}
+	a.balance += next.cost - paid - unit.Micros(p.size)*(m.funding-p.funding) - party.Fee
+	a.positions[f.Market] = next
+	if after = l.standing(a); l.fails(Solvent, after.equity >= 0) {
+		l.broke(Solvent, h, "fill %d, %+v, leaves %v with equity of %v", sequence, *f, a.address, after.equity)
+	}
+	return after, reduced
+}

@@ -1,0 +1,104 @@
+package history
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The model conserves money by construction. What shows that the ledger does is that
+// the balances which validators serve are the model's, to the micro.
+
+// readBalances loads what validators served. A run that failed may have none.
+func (l *accounts) readBalances() error {
+	served, accountsErr := record.ReadAccounts(l.Dir)
+	markets, marketsErr := record.ReadMarkets(l.Dir)
+	for _, err := range []error{accountsErr, marketsErr} {
+		if errors.Is(err, fs.ErrNotExist) {
+			l.note("some balances are unchecked: %v", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	l.servedMarkets, l.servedAccounts = markets, map[unit.Height][]*halyardv1.GetAccountResponse{}
+	for _, a := range served {
+		h := unit.Height(a.GetHeight())
+		l.servedAccounts[h] = append(l.servedAccounts[h], a)
+	}
+	return nil
+}
+
+// compare holds the answers that name height h against the model, which has just reached it.
+func (l *accounts) compare(h unit.Height) {
+	for _, served := range l.servedAccounts[h] {
+		l.compareAccount(h, served)
+	}
+	delete(l.servedAccounts, h)
+	if l.servedMarkets.GetHeight() == uint64(h) {
+		l.compareMarkets(h, l.servedMarkets)
+		l.servedMarkets = nil
+	}
+}
+
+func (l *accounts) compareAccount(h unit.Height, served *halyardv1.GetAccountResponse) {
+	address, _ := unit.ParseAddress(served.Account) // a bad one has no balance in the model
+	a := l.account(address)
+	s := l.standing(a)
+	l.expect(Conserved, is(served.Equity, s.equity) && is(served.Collateral, a.balance), h,
+		"%v is served with equity %s and cash %s, but its history gives %v and %v", address, served.Equity, served.Collateral, s.equity, a.balance)
+	got, want := map[string]string{}, map[string]string{}
+	for _, p := range served.Positions {
+		got[p.Market] = p.Size
+	}
+	for i, p := range a.positions {
+		if m := &l.markets[i]; p.size != 0 {
+			want[m.Name] = m.FormatSize(p.size)
+		}
+	}
+	l.expect(Conserved, maps.Equal(got, want), h, "%v is served with positions %v, but its history gives %v", address, got, want)
+}
+
+func (l *accounts) compareMarkets(h unit.Height, served *halyardv1.GetMarketsResponse) {
+	var equity unit.Micros
+	longs, shorts := make([]unit.Lots, len(l.markets)), make([]unit.Lots, len(l.markets))
+	for _, a := range l.byAddress {
+		equity += l.standing(a).equity
+		for i, p := range a.positions {
+			longs[i] += max(0, p.size)
+			shorts[i] += max(0, -p.size)
+		}
+	}
+	l.expect(Conserved, is(served.InsuranceFund, l.insurance) && is(served.Treasury, l.treasury) && is(served.Custody, l.custody) &&
+		equity+l.insurance+l.treasury == l.custody, h,
+		"insurance %s, treasury %s and custody %s are served, but the history gives %v, %v and %v, and equity of %v",
+		served.InsuranceFund, served.Treasury, served.Custody, l.insurance, l.treasury, l.custody, equity)
+	if !l.expect(Conserved, len(served.Markets) == len(l.markets), h, "%d markets are served", len(served.Markets)) {
+		return
+	}
+	for i, s := range served.Markets {
+		m := &l.markets[i]
+		l.expect(Conserved, longs[i] == shorts[i] && s.OpenInterest == m.FormatSize(longs[i]), h,
+			"%s is served with open interest %s, and has %d lots long and %d short", m.Name, s.OpenInterest, longs[i], shorts[i])
+		l.expect(Index, s.IndexPrice == m.FormatPrice(m.index) && s.Stale == m.stale, h,
+			"%s is served with index %s (stale: %v), but the reports give %s (%v)", m.Name, s.IndexPrice, s.Stale, m.FormatPrice(m.index), m.stale)
+	}
+}
+
+// finish objects to answers of heights that the chain never reached.
+func (l *accounts) finish() {
+	for h, served := range l.servedAccounts {
+		l.broke(Conserved, h, "%d accounts are served at a height that has no block", len(served))
+	}
+	if l.servedMarkets != nil {
+		l.broke(Conserved, unit.Height(l.servedMarkets.Height), "the markets are served at a height that has no block")
+	}
+}
+
+func is(served string, amount unit.Micros) bool {
+	parsed, err := unit.ParseMicros(served)
+	return err == nil && parsed == amount
+}

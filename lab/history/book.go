@@ -1,0 +1,107 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A book is the orders that committed outcomes say are resting. It matches nothing.
+// A nil book is one that cannot be known.
+type book struct {
+	sides map[bookSide]*btree.Map[unit.Ticks, *level] // keyed so that the best price is least
+}
+
+type bookSide struct {
+	market unit.Market
+	side   unit.Side
+}
+
+// A level is the orders at one price, by the block in which they came to rest. Within
+// a block, outcomes give the true order only among those of one account.
+type level struct {
+	queue   []*order // some may have left
+	live    int
+	started *order // the last to fill, which so showed itself to be first
+}
+
+func newBook() *book { return &book{map[bookSide]*btree.Map[unit.Ticks, *level]{}} }
+
+// rank is least for the best price on a side.
+func rank(side unit.Side, price unit.Ticks) unit.Ticks {
+	if side == unit.Buy {
+		return -price
+	}
+	return price
+}
+
+func (b *book) levels(m unit.Market, side unit.Side) *btree.Map[unit.Ticks, *level] {
+	key := bookSide{m, side}
+	if b.sides[key] == nil {
+		b.sides[key] = new(btree.Map[unit.Ticks, *level])
+	}
+	return b.sides[key]
+}
+
+func (b *book) add(o *order) {
+	levels, key := b.levels(o.market, o.side), rank(o.side, o.price)
+	l, ok := levels.Get(key)
+	if !ok {
+		l = new(level)
+		levels.Set(key, l)
+	}
+	l.queue, l.live, o.booked = append(l.queue, o), l.live+1, true
+}
+
+func (b *book) remove(o *order) {
+	if b == nil || !o.booked {
+		return
+	}
+	o.booked = false
+	levels, key := b.levels(o.market, o.side), rank(o.side, o.price)
+	l, _ := levels.Get(key)
+	if l.live--; l.live == 0 {
+		levels.Delete(key)
+	} else if len(l.queue) > 2*l.live {
+		l.queue = slices.DeleteFunc(l.queue, func(o *order) bool { return !o.booked })
+	}
+}
+
+// best is an order at the best price on one side, or nil.
+func (b *book) best(m unit.Market, side unit.Side) *order {
+	_, l, ok := b.levels(m, side).Min()
+	if !ok {
+		return nil
+	}
+	for !l.queue[0].booked {
+		l.queue = l.queue[1:]
+	}
+	return l.queue[0]
+}
+
+// meet notes that maker fills, and returns an order that was surely ahead of it, or nil.
+func (b *book) meet(maker *order) *order {
+	key, l, ok := b.levels(maker.market, maker.side).Min()
+	if !ok || key > rank(maker.side, maker.price) {
+		return nil
+	}
+	if key < rank(maker.side, maker.price) {
+		return b.best(maker.market, maker.side)
+	}
+	if l.started != nil && l.started.booked && l.started != maker {
+		return l.started
+	}
+	l.started = maker
+	for _, o := range l.queue {
+		if o == maker || o.rested > maker.rested {
+			break
+		}
+		// A maker that is about to be dropped has left the queue, and with it its place.
+		if o.booked && (o.rested < maker.rested || o.owner == maker.owner && maker.booked) {
+			return o
+		}
+	}
+	return nil
+}

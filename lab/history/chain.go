@@ -1,0 +1,180 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmt "github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A chain is every block for which the record holds a good commit.
+type chain struct {
+	*Verdict
+	genesis *genesis.Genesis
+	liar    []bool
+	set     *cmt.ValidatorSet
+
+	// blocks has each height's, in the order found. The first is the one replayed.
+	blocks map[unit.Height][]*committed
+	votes  map[step][]vote
+}
+
+// A committed block is one that over two thirds signed.
+type committed struct {
+	height       unit.Height
+	hash, parent unit.Hash     // CometBFT's
+	data         unit.Hash     // the root of its transactions
+	header       *block.Header // nil if it is empty
+	source       string        // who first showed it
+	seen         unit.Time     // when a client first held its proof, or 0
+	offers       [listCount][]offer
+	agreeing     int // how many honest validators served its true outcomes
+}
+
+// A step is one validator's one precommit.
+type step struct {
+	height    int64
+	round     int32
+	validator unit.Validator
+}
+
+// A vote is a precommit whose signature is good.
+type vote struct {
+	block              string // its ID; that of no block for a nil vote
+	message, signature string
+}
+
+func newChain(g *genesis.Genesis, liar []bool, v *Verdict) *chain {
+	var members []*cmt.Validator
+	for _, member := range g.Validators {
+		members = append(members, cmt.NewValidator(cmted25519.PubKey(member.Key[:]), member.Power))
+	}
+	return &chain{v, g, liar, cmt.NewValidatorSet(members), map[unit.Height][]*committed{}, map[step][]vote{}}
+}
+
+// at is the block at a height, or nil.
+func (c *chain) at(h unit.Height) *committed {
+	if len(c.blocks[h]) == 0 {
+		return nil
+	}
+	return c.blocks[h][0]
+}
+
+func (c *chain) last() (h unit.Height) {
+	for height := range c.blocks {
+		h = max(h, height)
+	}
+	return h
+}
+
+// add verifies a proof of the block at height h, and returns that block.
+func (c *chain) add(h unit.Height, proof *halyardv1.BlockProof, source string) (*committed, error) {
+	var message cmtproto.SignedHeader
+	if err := message.Unmarshal(proof.GetSignedHeader()); err != nil {
+		return nil, err
+	}
+	signed, err := cmt.SignedHeaderFromProto(&message)
+	if err != nil {
+		return nil, err
+	}
+	if err := signed.ValidateBasic(c.genesis.ChainID); err != nil {
+		return nil, err
+	}
+	if signed.Height != int64(h) {
+		return nil, fmt.Errorf("it is of height %d", signed.Height)
+	}
+	if power, total := c.count(signed.Commit), c.genesis.Validators.Power(); 3*power <= 2*total {
+		return nil, fmt.Errorf("it has good signatures of power %d, out of %d", power, total)
+	}
+	b := &committed{height: h, source: source}
+	copy(b.hash[:], signed.Commit.BlockID.Hash)
+	copy(b.parent[:], signed.LastBlockID.Hash)
+	copy(b.data[:], signed.DataHash)
+	if b.header, err = provedHeader(proof, b); err != nil {
+		return nil, err
+	}
+	for _, known := range c.blocks[h] {
+		if known.hash == b.hash {
+			return known, nil
+		}
+	}
+	c.blocks[h] = append(c.blocks[h], b)
+	return b, nil
+}
+
+// provedHeader is the proof's Halyard header, if it is the one in b.
+func provedHeader(proof *halyardv1.BlockProof, b *committed) (header *block.Header, err error) {
+	data := unit.Sum(nil)
+	if len(proof.Header) > 0 {
+		if header, err = wire.Decode[block.Header](proof.Header); err != nil {
+			return nil, err
+		}
+		headerHash := unit.Sum(proof.Header)
+		txs := [][]byte{headerHash[:], header.Body[:], proof.CertificateHash}
+		data = merkle.Build(len(txs), func(i int) unit.Hash { return merkle.Leaf(txs[i]) }).Root()
+	}
+	if data != b.data || header != nil && header.Height != b.height {
+		return nil, errors.New("its header is not the one that was signed")
+	}
+	return header, nil
+}
+
+// count is the power of the good signatures for a commit's block.
+func (c *chain) count(commit *cmt.Commit) (power int64) {
+	if len(commit.Signatures) != c.set.Size() {
+		return 0
+	}
+	for i, s := range commit.Signatures {
+		if s.BlockIDFlag != cmt.BlockIDFlagAbsent && c.hear(commit, i) && s.BlockIDFlag == cmt.BlockIDFlagCommit {
+			power += c.set.Validators[i].VotingPower
+		}
+	}
+	return power
+}
+
+// hear reports whether a commit's i-th signature is good, and holds it against that
+// validator's other votes. Most signatures are in many commits, and are verified once.
+func (c *chain) hear(commit *cmt.Commit, i int) bool {
+	key, s := c.set.Validators[i].PubKey, commit.Signatures[i]
+	validator, _ := c.genesis.Validators.Find(unit.Key(key.Bytes()))
+	at := step{commit.Height, commit.Round, validator}
+	v := vote{s.BlockID(commit.BlockID).Key(), string(commit.VoteSignBytes(c.genesis.ChainID, int32(i))), string(s.Signature)}
+	earlier := c.votes[at]
+	if slices.Contains(earlier, v) {
+		return true
+	}
+	if !key.VerifySignature([]byte(v.message), s.Signature) {
+		return false
+	}
+	if !c.liar[validator] {
+		c.expect(NoDoubleSign, len(earlier) == 0 || earlier[0].block == v.block, unit.Height(at.height),
+			"validator %d signed two different precommits in round %d", validator, at.round)
+	}
+	c.votes[at] = append(earlier, v)
+	return true
+}
+
+// settle checks, once every proof is in, that the blocks form one chain.
+func (c *chain) settle() {
+	for _, h := range slices.Sorted(maps.Keys(c.blocks)) {
+		b, parent := c.at(h), c.at(h-1)
+		if c.fails(NoFork, len(c.blocks[h]) == 1) {
+			other := c.blocks[h][1]
+			c.broke(NoFork, h, "FORK: block %v (from %s) and block %v (from %s) both have a good commit",
+				b.hash, b.source, other.hash, other.source)
+		} else if parent != nil && b.parent != parent.hash {
+			c.broke(NoFork, h, "FORK: the block follows %v, but %v was committed before it", b.parent, parent.hash)
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package history
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A market is the model of one market's index and funding, as docs/trading.md gives them.
+type market struct {
+	*genesis.Market
+	index unit.Ticks
+	stale bool
+	// One lot at the index: its value and its margins.
+	lot, maintenance, initial unit.Micros
+
+	funding           unit.Micros // F
+	accrued           big.Int     // F before it is divided and rounded
+	premiums, samples int64       // since the last payment
+}
+
+func (m *market) moveTo(index unit.Ticks) {
+	m.index, m.lot = index, m.value(index)
+	m.maintenance, m.initial = m.perLot(m.MaintenanceMargin), m.perLot(m.InitialMargin)
+}
+
+// value is one lot's worth at a price.
+func (m *market) value(price unit.Ticks) unit.Micros { return unit.Micros(price) * m.StepValue() }
+
+// perLot is a share of one lot's worth at the index, rounded up.
+func (m *market) perLot(share unit.Decimal) unit.Micros { return shareOf(m.lot, share) }
+
+// reach is how many ticks make up a share of the index.
+func (m *market) reach(share unit.Decimal) unit.Ticks {
+	return m.index * unit.Ticks(share) / unit.Million
+}
+
+// shareOf is ceil(amount × share), for either sign.
+func shareOf(amount unit.Micros, share unit.Decimal) unit.Micros {
+	product := times(-amount, share)
+	return -unit.Micros(product.Div(product, big.NewInt(unit.Million)).Int64())
+}
+
+func times[A, B ~int64](a A, b B) *big.Int {
+	product := big.NewInt(int64(a))
+	return product.Mul(product, big.NewInt(int64(b)))
+}
+
+func abs[N ~int64](n N) N { return max(n, -n) }
+
+// sample adds the book's premium over the index to the interval's.
+func (m *market) sample(impact block.Impact, most unit.Decimal) {
+	m.samples++
+	if impact.Bid > m.index {
+		m.premiums += min(int64(most), int64(unit.Million*(impact.Bid-m.index)/m.index))
+	} else if 0 < impact.Ask && impact.Ask < m.index {
+		m.premiums -= min(int64(most), int64(unit.Million*(m.index-impact.Ask)/m.index))
+	}
+}
+
+func (m *market) payFunding(rules *genesis.Rules) {
+	if m.samples > 0 {
+		payment := times(m.value(m.index), m.premiums/m.samples)
+		m.accrued.Add(&m.accrued, payment.Mul(payment, big.NewInt(int64(rules.FundingInterval))))
+	}
+	m.funding = unit.Micros(new(big.Int).Div(&m.accrued, times(rules.FundingPeriod, int64(unit.Million))).Int64())
+	m.premiums, m.samples = 0, 0
+}
+
+// prices is the model of all markets.
+type prices struct {
+	*checker
+	markets []market
+	reports []block.Report // each validator's latest
+	time    unit.Time      // of the last cut
+}
+
+const samplesPerInterval = 60
+
+func newPrices(c *checker) prices {
+	g := c.Genesis
+	p := prices{c, make([]market, len(g.Markets)), make([]block.Report, len(g.Validators)), unit.TimeOf(g.Time)}
+	for i := range p.markets {
+		p.markets[i] = market{Market: &g.Markets[i], stale: true}
+		p.markets[i].moveTo(g.Markets[i].StartPrice())
+	}
+	return p
+}
+
+// open samples the premium, sets the indexes and pays funding, as a block does first.
+func (p *prices) open(b *contents) {
+	rules, start := &p.Genesis.Rules, unit.TimeOf(p.Genesis.Time)
+	firstIn := func(span unit.Time) bool { return (b.Header.Time-start)/span != (p.time-start)/span }
+	sample, pay := firstIn(rules.FundingInterval/samplesPerInterval), firstIn(rules.FundingInterval)
+	p.time = b.Header.Time
+	for i := range b.Body.Reports {
+		p.takeReport(b.height, &b.Body.Reports[i])
+	}
+	impacts := map[unit.Market]block.Impact{}
+	for _, impact := range b.Body.Impacts {
+		impacts[impact.Market] = impact
+	}
+	for i := range unit.Market(len(p.markets)) {
+		m := &p.markets[i]
+		if sample && !m.stale {
+			m.sample(impacts[i], rules.MaxPremium)
+		}
+		p.setIndex(b.height, i)
+		if pay {
+			m.payFunding(rules)
+		}
+	}
+}
+
+func (p *prices) takeReport(h unit.Height, r *block.Report) {
+	g := p.Genesis
+	good := int(r.Validator) < len(g.Validators) && len(r.Prices) == len(g.Markets) && r.Time > p.reports[r.Validator].Time &&
+		p.time-g.Rules.ReportLife <= r.Time && r.Time <= p.time+g.Rules.NonceAhead &&
+		signature.Verify(g.Validators[r.Validator].Key, r.Message(g.ChainID), r.Signature)
+	if p.expect(Index, good, h, "validator %d's price report of time %d is forged, malformed or out of date", r.Validator, r.Time) {
+		p.reports[r.Validator] = *r
+	}
+}
+
+// setIndex takes the median of the reports that count, and checks it against the honest ones.
+func (p *prices) setIndex(h unit.Height, number unit.Market) {
+	m, validators := &p.markets[number], p.Genesis.Validators
+	var counted []*block.Report
+	var honest []unit.Ticks
+	var power, below int64
+	for v := range p.reports {
+		if r := &p.reports[v]; r.Prices != nil && p.time-r.Time <= p.Genesis.Rules.ReportLife && r.Prices[number] > 0 {
+			counted, power = append(counted, r), power+validators[v].Power
+			if !p.liar[v] {
+				honest = append(honest, r.Prices[number])
+			}
+		}
+	}
+	if m.stale = 3*power <= 2*validators.Power(); m.stale {
+		return
+	}
+	slices.SortFunc(counted, func(a, b *block.Report) int { return cmp.Compare(a.Prices[number], b.Prices[number]) })
+	for _, r := range counted {
+		if below += validators[r.Validator].Power; 2*below >= power {
+			m.moveTo(min(r.Prices[number], m.MaxPrice()))
+			break
+		}
+	}
+	if p.fails(Index, len(honest) > 0 && slices.Min(honest) <= m.index && m.index <= slices.Max(honest)) {
+		p.broke(Index, h, "%s's index is %d, outside the honest reports %v", m.Name, m.index, honest)
+	}
+}

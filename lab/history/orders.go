@@ -1,0 +1,253 @@
+package history
+
+import (
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// orders follows the life of every order through the fills and outcomes of each block.
+type orders struct {
+	*checker
+	book     *book       // nil from a block whose outcomes are lost, until a reset
+	open     uint64      // how many rest
+	floor    unit.ID     // of the last reset
+	previous unit.Height // of the last block that was not empty
+	root     unit.Hash   // the ledger's, after that block
+	day
+}
+
+// A day is what one block's outcomes and fills leave to be checked at its end.
+type day struct {
+	height   unit.Height
+	reported []report
+	cancels  []*order // whose cancels the block read
+	traded   []*order
+}
+
+type report struct {
+	*order
+	block.Outcome
+}
+
+func newOrders(c *checker) *orders { return &orders{checker: c, book: newBook()} }
+
+// apply takes a block in three steps. First whatever it cancels, expires or drops leaves
+// the book, so that all that remains must be respected by every fill. Then come the
+// fills. Orders that it rests join last, since outcomes do not say between which fills.
+func (s *orders) apply(b *contents) {
+	s.day = day{height: b.height, reported: s.reported[:0]}
+	s.expect(SameChain, s.previous == 0 || b.Header.Parent == s.root, b.height,
+		"the block starts from ledger %v, but the last one left %v", b.Header.Parent, s.root)
+	if b.Header.Reset {
+		s.reset(unit.ID(b.Header.Time + s.Genesis.Rules.NonceAhead))
+	}
+	if b.outcomesLost && s.book != nil {
+		s.note("no validator had the outcomes of height %d, so from there to the next reset priority and the book's size are unchecked", b.height)
+		s.book = nil
+	}
+	for i := range b.statements {
+		s.readStatement(&b.statements[i])
+	}
+	for i := range b.fills {
+		s.fill(i, &b.fills[i])
+	}
+	s.checkReports()
+	if s.book != nil {
+		s.checkCancels()
+		s.checkBook(b.Header.Book.Orders)
+	}
+	s.previous, s.root = b.height, b.Header.Ledger
+}
+
+func (s *orders) reset(floor unit.ID) {
+	s.book, s.open, s.floor = newBook(), 0, floor
+	for _, t := range s.traders {
+		for i := range t.orders {
+			t.orders[i].booked = false
+		}
+	}
+}
+
+func (s *orders) readStatement(statement *block.Statement) {
+	t := s.trader(statement.Account)
+	for _, outcome := range statement.Outcomes {
+		if o := t.order(outcome.ID); o != nil {
+			s.readOutcome(t, o, outcome)
+		} else if c := t.cancelsAmong(outcome.ID, 1); len(c) == 1 {
+			c[0].answered = true
+			if outcome.Reason == refusal.OrderClosed {
+				s.commitCancel(t.order(c[0].target))
+			}
+		} else if s.fails(Outcomes, t.transfers[outcome.ID] != nil) {
+			s.broke(Outcomes, s.height, "%v never sent the action of outcome %+v", t.address, outcome)
+		}
+	}
+	// An envelope is read whole. So a block that answers a placement has read the cancels
+	// beside it, even those of which it says nothing.
+	for _, outcome := range statement.Outcomes {
+		o := t.order(outcome.ID)
+		if o == nil || outcome.Status == block.Cancelled || o.rested != 0 && o.rested != s.height {
+			continue
+		}
+		beside := t.cancelsAmong(o.id-unit.ID(o.index), o.count)
+		for i := range beside {
+			if !beside[i].answered {
+				beside[i].answered = true
+				s.commitCancel(t.order(beside[i].target))
+			}
+		}
+	}
+}
+
+func (s *orders) commitCancel(o *order) {
+	if o != nil && o.cancelled == 0 {
+		o.cancelled, s.cancels = s.height, append(s.cancels, o)
+	}
+}
+
+func (s *orders) readOutcome(t *trader, o *order, outcome block.Outcome) {
+	if problem := s.objection(o, outcome); s.fails(Outcomes, problem == "") {
+		s.broke(Outcomes, s.height, "%v of %v is %v, but %s", o, t.address, outcome.Status, problem)
+	}
+	if o.ended != 0 {
+		return
+	}
+	s.reported = append(s.reported, report{o, outcome})
+	switch {
+	case outcome.Status == block.Resting && o.rested == 0:
+		o.rested = s.height
+		s.open++
+	case outcome.Status.Ends():
+		o.ended, o.end = s.height, outcome.Status
+		if o.rested != 0 {
+			s.open--
+		}
+		if o.end != block.Filled {
+			s.book.remove(o)
+		}
+		if o.end == block.Cancelled {
+			s.commitCancel(o)
+		}
+	}
+}
+
+// objection says why o cannot have this outcome now, if it cannot.
+func (s *orders) objection(o *order, outcome block.Outcome) string {
+	switch status := outcome.Status; {
+	case o.ended != 0:
+		return fmt.Sprintf("it was %v at height %d", o.end, o.ended)
+	case status == block.Resting && (o.rested != 0 || !o.timeInForce.Rests()):
+		return "it is immediate, or rests already"
+	case status == block.Resting && (o.id <= s.floor || o.cancelled != 0):
+		return "it is from before a reset, or after its cancel"
+	case status != block.Resting && !status.Ends():
+		return "that is no outcome of a plain order"
+	case status == block.Cancelled && !o.cancelSent:
+		return "its owner sent no cancel"
+	case status == block.Expired && s.height <= o.expiry:
+		return "its time has not come"
+	case o.rested != 0 && o.expiry < s.previous && s.book != nil:
+		return "an earlier block should have expired it"
+	}
+	return ""
+}
+
+func (s *orders) fill(sequence int, f *block.Fill) {
+	if f.Kind == block.Deleverage {
+		return
+	}
+	if f.Kind == block.Trade {
+		s.fillSide(sequence, f, f.Taker, f.TakerSide)
+	}
+	maker := s.fillSide(sequence, f, f.Maker, f.TakerSide.Opposite())
+	if maker == nil || s.book == nil {
+		return
+	}
+	if ahead := s.book.meet(maker); s.fails(Priority, ahead == nil) {
+		s.broke(Priority, s.height, "fill %d took %v, passing over %v", sequence, maker, ahead)
+	} else if maker.rested == 0 || f.Price != maker.price {
+		s.broke(Priority, s.height, "fill %d, at %d, is not at the price of a resting maker: %v", sequence, f.Price, maker)
+	}
+	if maker.filled >= maker.size {
+		s.book.remove(maker)
+	}
+}
+
+// fillSide applies a fill to one party's order, and returns that order if it was ever sent.
+func (s *orders) fillSide(sequence int, f *block.Fill, party block.Party, side unit.Side) *order {
+	o := s.trader(party.Account).order(party.Order)
+	if o == nil {
+		s.broke(Signed, s.height, "fill %d is of order %d, which %v never sent", sequence, party.Order, party.Account)
+		return nil
+	}
+	o.filled += f.Size
+	s.traded = append(s.traded, o)
+	takes := side == f.TakerSide
+	if s.fails(WithinOrder, o.market == f.Market && o.side == side && o.filled <= o.size && side.Accepts(o.price, f.Price) &&
+		!(takes && o.timeInForce == envelope.PostOnly) && f.Maker.Account != f.Taker.Account) {
+		s.broke(WithinOrder, s.height, "fill %d, %+v, is not allowed by %v", sequence, *f, o)
+	}
+	if s.fails(NoDeadFill, s.height <= o.expiry && o.id > s.floor && (o.cancelled == 0 || o.cancelled == s.height) &&
+		(o.ended == 0 || o.ended == s.height)) {
+		s.broke(NoDeadFill, s.height, "fill %d is of %v; cancelled at %d, ended at %d, reset up to ID %d",
+			sequence, o, o.cancelled, o.ended, s.floor)
+	}
+	if o.cancelled == s.height {
+		s.broke(CancelsFirst, s.height, "fill %d is of %v, whose cancel is in the same block", sequence, o)
+	}
+	return o
+}
+
+// checkReports holds the block's outcomes against its fills.
+func (s *orders) checkReports() {
+	for _, r := range s.reported {
+		if r.Status.Ends() && (r.Filled != r.filled || (r.Status == block.Filled) != (r.filled == r.size)) ||
+			r.Filled > r.filled {
+			s.broke(Outcomes, s.height, "the fills of %v disagree with its outcome: %v, with %d filled", r.order, r.Status, r.Filled)
+		}
+	}
+	if s.book == nil {
+		return
+	}
+	for _, o := range s.traded {
+		if o.ended == 0 && (o.rested == 0 || o.filled == o.size) {
+			s.broke(Outcomes, s.height, "%v filled, and got no outcome to say so", o)
+		}
+	}
+}
+
+func (s *orders) checkCancels() {
+	for _, o := range s.cancels {
+		if s.fails(CancelsFirst, o.rested == 0 || o.ended != 0 || o.id <= s.floor) {
+			s.broke(CancelsFirst, s.height, "the block read a cancel of %v, which still rests", o)
+		}
+	}
+}
+
+// checkBook checks that no taker stopped short of an order that rested all through the
+// block. It then rests the new orders, and checks the book that results.
+func (s *orders) checkBook(count uint64) {
+	for _, r := range s.reported {
+		if r.Reason != refusal.NoLiquidity {
+			continue
+		}
+		if best := s.book.best(r.market, r.side.Opposite()); s.fails(Priority, best == nil || !r.side.Accepts(r.price, best.price)) {
+			s.broke(Priority, s.height, "%v found no liquidity, though %v was resting", r.order, best)
+		}
+	}
+	for _, r := range s.reported {
+		if r.Status == block.Resting && r.ended == 0 && !r.booked {
+			s.book.add(r.order)
+		}
+	}
+	for m := range unit.Market(len(s.Genesis.Markets)) {
+		if bid, ask := s.book.best(m, unit.Buy), s.book.best(m, unit.Sell); bid != nil && ask != nil {
+			s.expect(Priority, bid.price < ask.price, s.height, "the book is crossed: %v and %v", bid, ask)
+		}
+	}
+	s.expect(Outcomes, s.open == count, s.height, "the outcomes leave %d orders resting, but the header says %d", s.open, count)
+}

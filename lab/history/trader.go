@@ -1,0 +1,141 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A trader is all that one account's client sent. A peak run has 40 million actions, so
+// they are kept in slices, by rising ID and with no pointers.
+type trader struct {
+	address   unit.Address
+	number    uint32 // in the workload
+	orders    []order
+	cancels   []cancel
+	transfers map[unit.ID]*transfer
+
+	toldThrough unit.Height   // the last height of which it was told a fill
+	gaps        []*record.Gap // the heights whose fills it knows that it missed
+}
+
+// An order is a placement as it was sent, and what the chain has said of it so far.
+type order struct {
+	id           unit.ID
+	price        unit.Ticks
+	size, filled unit.Lots
+	expiry       unit.Height
+	// The heights at which it came to rest, at which a cancel of it was committed and at
+	// which it ended, or 0.
+	rested, cancelled, ended unit.Height
+
+	owner        uint32
+	market       unit.Market
+	side         unit.Side
+	timeInForce  envelope.TimeInForce
+	reduceOnly   bool
+	index, count uint8 // its place in its envelope
+	cancelSent   bool
+	booked       bool         // it is in the model of the book
+	end          block.Status // if it has ended
+}
+
+type cancel struct {
+	id, target unit.ID
+	answered   bool // a block is known to have read it
+}
+
+type transfer struct {
+	action []byte
+	done   bool
+}
+
+func (o *order) String() string {
+	return fmt.Sprintf("order %d of account %d (%v %d at %d in market %d, expiry %d; filled %d, rested at %d)",
+		o.id, o.owner, o.side, o.size, o.price, o.market, o.expiry, o.filled, o.rested)
+}
+
+func (o *order) signed() envelope.Order {
+	return envelope.Order{
+		Market: o.market, Side: o.side, TimeInForce: o.timeInForce, ReduceOnly: o.reduceOnly,
+		Price: o.price, Size: o.size, Expiry: o.expiry,
+	}
+}
+
+func (c *checker) trader(address unit.Address) *trader {
+	t := c.traders[address]
+	if t == nil {
+		t = &trader{address: address, transfers: map[unit.ID]*transfer{}}
+		c.traders[address] = t
+	}
+	return t
+}
+
+// addSent files a request's actions, and returns their trader.
+func (c *checker) addSent(s *record.Sent) (*trader, error) {
+	e, err := envelope.Decode(s.Envelope)
+	if err != nil {
+		return nil, err
+	}
+	t := c.trader(e.Account)
+	t.number = s.Account
+	for i := range e.Actions {
+		if e.Signer != e.Account || !t.add(e, i) {
+			return nil, fmt.Errorf("the checker has no model of action %+v, signed by %v", e.Actions[i], e.Signer)
+		}
+	}
+	return t, nil
+}
+
+// add files action i of e, and reports whether it is of a kind that the models cover.
+func (t *trader) add(e *envelope.Envelope, i int) bool {
+	switch a := &e.Actions[i]; a.Kind {
+	case envelope.Place:
+		o := order{
+			id: e.ID(i), owner: t.number, index: uint8(i), count: e.Count,
+			market: a.Order.Market, side: a.Order.Side, timeInForce: a.Order.TimeInForce, reduceOnly: a.Order.ReduceOnly,
+			price: a.Order.Price, size: a.Order.Size, expiry: a.Order.Expiry,
+		}
+		t.orders = append(t.orders, o)
+		return o.signed() == a.Order && o.timeInForce != envelope.FOK
+	case envelope.Cancel:
+		t.cancels = append(t.cancels, cancel{id: e.ID(i), target: a.Target})
+		if o := t.order(a.Target); o != nil {
+			o.cancelSent = true
+		}
+		return true
+	case envelope.Deposit, envelope.Withdraw:
+		t.transfers[e.ID(i)] = &transfer{action: a.Append(nil)}
+		return true
+	}
+	return false
+}
+
+// order is the one with that ID, or nil.
+func (t *trader) order(id unit.ID) *order {
+	i := sort.Search(len(t.orders), func(i int) bool { return t.orders[i].id >= id })
+	if i == len(t.orders) || t.orders[i].id != id {
+		return nil
+	}
+	return &t.orders[i]
+}
+
+// cancelsAmong is the cancels whose IDs are among the count that start at first.
+func (t *trader) cancelsAmong(first unit.ID, count uint8) []cancel {
+	from := sort.Search(len(t.cancels), func(i int) bool { return t.cancels[i].id >= first })
+	to := from
+	for to < len(t.cancels) && t.cancels[to].id < first+unit.ID(count) {
+		to++
+	}
+	return t.cancels[from:to]
+}
+
+// wasOwed reports whether t's stream of fills went past height h with no admitted gap there.
+func (t *trader) wasOwed(h unit.Height) bool {
+	return h <= t.toldThrough && !slices.ContainsFunc(t.gaps, func(g *record.Gap) bool { return g.From <= h && h < g.To })
+}
