@@ -61,7 +61,7 @@ type bookHash struct {
 // must lie ahead of them all, so if the chain outruns the asking it aims further.
 func (n *Network) audit(ctx context.Context, behind []error) (unit.Height, []bookHash) {
 	hashes := make([]bookHash, len(n.validators))
-	passed := func(h bookHash) bool { return refusalIn(h.err).GetCode() == refusal.BadRequest.String() }
+	passed := func(h bookHash) bool { return refusalIn(h.err).GetCode() == refusal.NotKept.String() }
 	for lead := unit.Height(minAuditLead); ; lead *= 2 {
 		height := n.tip(ctx)
 		if slices.Contains(behind, nil) { // or else the chain may have halted
