@@ -70,6 +70,7 @@ type Engine struct {
 	schedule *schedule
 	stores   *stores
 	signer   *signer
+	meter    *meter
 	state    *consensus.State
 	reactor  *consensus.Reactor
 	direct   *direct // nil when votes are flooded
@@ -167,7 +168,8 @@ func (e *Engine) join(state sm.State, executor *sm.BlockExecutor) error {
 	syncing := blocksync.NewReactor(!alone, false, state.Copy(), executor, e.stores.blocks, nil, 0, blocksync.NopMetrics())
 	syncing.SetLogger(e.logger())
 
-	if err := e.connect(state, map[string]p2p.Reactor{"CONSENSUS": voting, "BLOCKSYNC": syncing}); err != nil {
+	e.meter = newMeter()
+	if err := e.connect(state, map[string]p2p.Reactor{"CONSENSUS": voting, "BLOCKSYNC": syncing, "METER": e.meter}); err != nil {
 		return err
 	}
 	e.onStop(syncing.Stop) // first of all, or it could start the voting after Stop

@@ -58,7 +58,7 @@ func (s served) Status() api.Status {
 		BookHeight:    book.Height,
 		Book:          book.Book,
 		Voting:        !s.engine.Syncing(),
-		ReceivedBytes: s.control.Stats().BytesReceived + s.orders.Stats().BytesReceived,
+		ReceivedBytes: s.control.Stats().BytesReceived + s.orders.Stats().BytesReceived + s.engine.BytesReceived(),
 	}
 	// A book one block behind is in the middle of following it.
 	status.Witnessing = status.Voting && book.HasBook && book.Height+1 >= head.Height
