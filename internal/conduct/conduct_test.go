@@ -1,0 +1,84 @@
+package conduct
+
+import (
+	"log/slog"
+	"os"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+var now = testkit.Start
+
+func newStanding() *Standing { return NewStanding(testkit.Genesis(60, 1).Validators) }
+
+func TestASilentProposerIsPassedOverUntilItAsksAgain(t *testing.T) {
+	s := newStanding()
+	s.Asked(1, 10)
+	if s.PassOver(1, 10, 2*askWithin, now) || s.PassOver(2, 11, askWithin, now) {
+		t.Fatal("passed over a proposer that has asked, or still has time to")
+	}
+	if !s.PassOver(2, 11, askWithin+1, now) || !s.PassOver(2, 71, 0, now) {
+		t.Fatal("waited for a silent proposer")
+	}
+	if s.Asked(2, 71); s.PassOver(2, 131, 0, now) {
+		t.Fatal("a proposer that recovered was not let back in")
+	}
+}
+
+func TestPenaltiesEndAndAskingDoesNotLiftThem(t *testing.T) {
+	s := newStanding()
+	s.Overdue(1, now)
+	s.Lied(2, now)
+	s.Lied(2, now.Add(-time.Hour)) // met while catching up
+	for v, penalty := range map[unit.Validator]time.Duration{1: overduePenalty, 2: liePenalty} {
+		s.Asked(v, 5)
+		if !s.PassOver(v, 5, 0, now.Add(penalty-1)) || s.PassOver(v, 5, 0, now.Add(penalty)) {
+			t.Errorf("validator %d is not passed over for exactly %v", v, penalty)
+		}
+	}
+}
+
+func TestWhenTwentyAreOverdueTheFaultIsNotTheirs(t *testing.T) {
+	s := newStanding()
+	for v := range unit.Validator(19) {
+		s.Overdue(v, now)
+	}
+	if !s.PassOver(0, 1, 0, now) {
+		t.Fatal("19 overdue proposers were forgiven")
+	}
+	if s.Overdue(19, now); s.PassOver(0, 1, 0, now) {
+		t.Fatal("20 proposers are passed over")
+	}
+}
+
+func TestEvidenceIsBoundedAndSurvivesARestart(t *testing.T) {
+	dir, quiet := t.TempDir(), slog.New(slog.DiscardHandler)
+	e, err := OpenEvidence(dir, 4, quiet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go e.Run(t.Context())
+	first := Lie{Validator: 3, Kind: ForkedLane, Time: 7, Detail: "at batch 2", Proof: [][]byte{[]byte("a"), []byte("b")}}
+	e.Add(first)
+	for range 1000 {
+		e.Add(Lie{Validator: 3, Kind: ForkedLane})
+	}
+	meshtest.Eventually(t, "the proof is saved", func() bool { _, err := e.Proof(3, ForkedLane); return err == nil })
+	if got := e.Charges(); len(got) != 1 || got[0].Count != 1001 {
+		t.Fatalf("charges %+v", got)
+	}
+	if err := os.WriteFile(e.path(1, VoidBatch), []byte("torn"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if e, err = OpenEvidence(dir, 4, quiet); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := e.Proof(3, ForkedLane); err != nil || !reflect.DeepEqual(*got, first) || len(e.Charges()) != 1 {
+		t.Fatalf("after a restart: %+v, %v, and %d charges", got, err, len(e.Charges()))
+	}
+}

@@ -1,0 +1,93 @@
+// Package conduct remembers how the other validators have behaved: the evidence
+// of their lies, and whose turn to propose is not worth waiting for.
+//
+// Passing over a proposer costs one quick round of nil votes, where waiting for
+// it costs a timeout. So a wrong judgement here costs a little time and nothing
+// else. Nobody is ever removed from the validator set, or loses its vote.
+package conduct
+
+import (
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// A proposer's first act is to ask for witnesses. One that has not, this
+	// long after its block was due, is frozen, catching up or stalling.
+	askWithin = time.Second
+	// How long a validator's turns are passed over, after it let a whole timeout
+	// run out, and after a proven lie.
+	overduePenalty = 2 * time.Minute
+	liePenalty     = 10 * time.Minute
+)
+
+// Standing judges proposers. It reads no clock, and is safe for concurrent use.
+type Standing struct {
+	validators genesis.Validators
+
+	mu      sync.Mutex
+	records []record
+}
+
+type record struct {
+	asked        unit.Height // the last height for which it asked for witnesses
+	silent       bool        // it let its last turn pass without asking
+	overdueUntil time.Time
+	liarUntil    time.Time
+}
+
+// NewStanding trusts everyone.
+func NewStanding(validators genesis.Validators) *Standing {
+	return &Standing{validators: validators, records: make([]record, len(validators))}
+}
+
+// Asked notes that v has begun a witness round in its turn. A proposer does so
+// even in a turn that is passed over, which is how a silent one gets back in.
+func (s *Standing) Asked(v unit.Validator, height unit.Height) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.records[v].asked, s.records[v].silent = height, false
+}
+
+// Lied notes a proven lie.
+func (s *Standing) Lied(v unit.Validator, when time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := &s.records[v]; when.Add(liePenalty).After(r.liarUntil) {
+		r.liarUntil = when.Add(liePenalty)
+	}
+}
+
+// Overdue notes that v's block did not come in time. When a third of the power
+// would be passed over, the trouble is the network's or ours, and all is forgiven.
+func (s *Standing) Overdue(v unit.Validator, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.records[v].overdueUntil = now.Add(overduePenalty)
+	var power int64
+	for i, r := range s.records {
+		if now.Before(r.overdueUntil) {
+			power += s.validators[i].Power
+		}
+	}
+	if power >= s.validators.OneHonest() {
+		for i := range s.records {
+			s.records[i].overdueUntil = time.Time{}
+		}
+	}
+}
+
+// PassOver reports whether to stop waiting for v's block of that height, which
+// has been due for so long.
+func (s *Standing) PassOver(v unit.Validator, height unit.Height, due time.Duration, now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := &s.records[v]
+	if r.asked != height && due > askWithin {
+		r.silent = true
+	}
+	return r.silent || now.Before(r.overdueUntil) || now.Before(r.liarUntil)
+}
