@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -40,6 +41,8 @@ type Node interface {
 	Publish(...*envelope.Envelope) error
 
 	Status() Status
+	// Evidence is the lies that this validator has caught.
+	Evidence() *conduct.Evidence
 	// Txs is a committed block's transactions.
 	Txs(unit.Height) ([][]byte, error)
 	// Depth and OpenOrders read the committed book, and give its height. The

@@ -21,6 +21,7 @@ import (
 	"github.com/cometbft/cometbft/version"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -37,13 +38,14 @@ import (
 // validator is a network of one, with the real ledger, book and archive behind
 // a real socket. It makes a block when the test says so.
 type validator struct {
-	t       testing.TB
-	genesis *genesis.Genesis
-	disk    vfs.FS
-	archive *archive.Archive
-	url     string
-	stop    func()
-	tune    func(*exchange, *http.Server)
+	evidence *conduct.Evidence
+	t        testing.TB
+	genesis  *genesis.Genesis
+	disk     vfs.FS
+	archive  *archive.Archive
+	url      string
+	stop     func()
+	tune     func(*exchange, *http.Server)
 
 	catchingUp, laneFull atomic.Bool
 	nonce                atomic.Uint64
@@ -117,6 +119,8 @@ func (v *validator) Publish(envelopes ...*envelope.Envelope) error {
 	v.lane = append(v.lane, envelopes...)
 	return nil
 }
+
+func (v *validator) Evidence() *conduct.Evidence { return v.evidence }
 
 func (v *validator) Status() Status {
 	v.mu.Lock()

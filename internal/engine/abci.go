@@ -53,6 +53,7 @@ func (a *abciApp) ProcessProposal(_ context.Context, req *abci.RequestProcessPro
 	a.engine.sendOwnBlock()
 	if err := a.check(req); err != nil {
 		a.engine.cfg.Logger.Warn("rejecting a proposed block", "height", req.Height, "proposer", a.engine.roster.index(req.ProposerAddress), "err", err)
+		a.engine.reportInvalid(err)
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
@@ -69,6 +70,9 @@ func (a *abciApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBloc
 	root, err := a.apply(req)
 	if err != nil {
 		return nil, a.engine.abort(fmt.Errorf("applying block %d: %w", req.Height, err))
+	}
+	if len(req.Misbehavior) > 0 {
+		a.engine.reportDoubleVotes(req.Height)
 	}
 	results := make([]*abci.ExecTxResult, len(req.Txs))
 	for i := range results {

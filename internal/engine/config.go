@@ -68,6 +68,8 @@ type Config struct {
 	// turn to propose is not waited for. A wrong answer costs only time. It is
 	// called from several goroutines and must not block.
 	Absent func(validator int) bool
+	// Monitor, if set, has further proposers passed over.
+	Monitor Monitor
 }
 
 func (c Config) withDefaults() Config {
@@ -79,6 +81,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Monitor == nil {
+		c.Monitor = trusting{}
 	}
 	if c.Absent == nil {
 		c.Absent = func(int) bool { return false }

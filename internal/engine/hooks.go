@@ -14,6 +14,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
@@ -54,25 +55,44 @@ func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
 	w.engine.schedule.reach(at)
 	switch {
 	case step == cstypes.RoundStepPropose:
-		w.awaitProposal(at, time.Now().Add(time.Duration(duration.Int())), w.set.Add(1), fire)
-	case step == cstypes.RoundStepPrecommitWait && w.engine.skips(at):
+		w.awaitProposal(at, time.Now(), time.Duration(duration.Int()), w.set.Add(1), fire)
+	case step == cstypes.RoundStepPrecommitWait && w.engine.skips(at, 0):
 		fire()
 	default:
 		w.ticker.ScheduleTimeout(timeout)
 	}
 }
 
-// awaitProposal fires at the deadline, or as soon as the proposer is absent. To
-// fire late is harmless: CometBFT ignores a timeout for a step that it has left.
-func (w *timeoutWatcher[T]) awaitProposal(at position, deadline time.Time, number uint64, fire func()) {
-	left := time.Until(deadline)
+// awaitProposal fires at the timeout, or as soon as the proposer is not worth
+// waiting for. To fire late is harmless: CometBFT ignores a timeout for a step
+// that it has left.
+func (w *timeoutWatcher[T]) awaitProposal(at position, began time.Time, timeout time.Duration, number uint64, fire func()) {
+	e, waited := w.engine, time.Since(began)
 	switch {
-	case w.engine.ctx.Err() != nil || w.set.Load() != number:
-	case left <= 0 || w.engine.skips(at):
+	case e.ctx.Err() != nil || w.set.Load() != number || e.signer.votedAt(at):
+	case waited >= timeout:
+		if proposer := e.schedule.proposer(at); proposer >= 0 && proposer != e.self {
+			e.cfg.Monitor.Overdue(proposer)
+		}
+		fire()
+	case e.skips(at, waited):
 		fire()
 	default:
-		time.AfterFunc(min(left, absencePoll), func() { w.awaitProposal(at, deadline, number, fire) })
+		time.AfterFunc(min(timeout-waited, absencePoll), func() { w.awaitProposal(at, began, timeout, number, fire) })
 	}
+}
+
+// proposed is the round's signed proposal and its block. Like sendOwnBlock, it
+// is only for callbacks from the consensus goroutine.
+func (e *Engine) proposed() (*cmtproto.Proposal, *cmtproto.Block) {
+	if e.state.Proposal == nil || !e.state.ProposalBlock.HashesTo(e.state.Proposal.BlockID.Hash) {
+		return nil, nil
+	}
+	block, err := e.state.ProposalBlock.ToProto()
+	if err != nil {
+		return nil, nil
+	}
+	return e.state.Proposal.ToProto(), block
 }
 
 // sendOwnBlock sends this validator's proposal, if it has just made one. It

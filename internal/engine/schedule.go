@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 	"sync"
+	"time"
 
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -98,7 +99,8 @@ func (s *schedule) proposer(p position) int {
 // skips reports whether the round at p should not be waited for. A network that
 // can decide has at most a third of its validators down, so if that many rounds
 // have failed, Absent is wrong and the ordinary, growing timeouts return.
-func (e *Engine) skips(p position) bool {
+func (e *Engine) skips(p position, waited time.Duration) bool {
 	proposer := e.schedule.proposer(p)
-	return int(p.round) <= len(e.cfg.Validators)/3 && proposer >= 0 && proposer != e.self && e.cfg.Absent(proposer)
+	return int(p.round) <= len(e.cfg.Validators)/3 && proposer >= 0 && proposer != e.self &&
+		(e.cfg.Absent(proposer) || e.cfg.Monitor.PassOver(proposer, uint64(p.height), waited))
 }

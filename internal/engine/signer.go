@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
@@ -21,6 +22,7 @@ const lastSignatureFile = "last-signature.json"
 type signer struct {
 	*privval.FilePV
 	engine *Engine
+	voted  atomic.Pointer[position] // where CometBFT last asked for a vote
 }
 
 func openSigner(e *Engine) (*signer, error) {
@@ -45,6 +47,7 @@ func openSigner(e *Engine) (*signer, error) {
 // SignVote also sends the vote. CometBFT has synced its log before it asks, so
 // after a crash it will recover the lock that this vote implies.
 func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
+	s.voted.Store(&position{vote.Height, vote.Round})
 	s.engine.sendOwnBlock()
 	if err := s.durably(s.FilePV.SignVote(chainID, vote)); err != nil {
 		return err
@@ -53,6 +56,12 @@ func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 		direct.sendVote(*vote)
 	}
 	return nil
+}
+
+// votedAt reports whether consensus has stopped waiting for the proposal at p.
+func (s *signer) votedAt(p position) bool {
+	voted := s.voted.Load()
+	return voted != nil && !p.after(*voted)
 }
 
 func (s *signer) SignProposal(chainID string, proposal *cmtproto.Proposal) error {

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -54,6 +55,8 @@ type Config struct {
 	RetainBytes int
 	RetainFor   time.Duration
 	Logger      *slog.Logger // optional
+	// Caught, if set, hears of each forked lane and void batch. It must not block.
+	Caught func(conduct.Lie)
 }
 
 // Stats counts what gossip has done since it started, and what it holds now.

@@ -2,10 +2,12 @@ package gossip
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -161,8 +163,28 @@ func (g *Gossip) accept(d *delivery, now unit.Time) {
 	case lane.Void:
 		g.stats.Void++
 		g.peers[d.checked.Origin].suspectUntil = now + penalty
+		g.accuse(conduct.VoidBatch, d.checked.Batch)
+	}
+	if rival := g.store.Rival(d.checked.Batch); rival != nil {
+		g.accuse(conduct.ForkedLane, d.checked.Batch, rival)
 	}
 	if !g.store.Add(d.checked, d.route, now) {
 		g.stats.Dropped++
 	}
+}
+
+// accuse reports batches that their origin signed and should not have.
+func (g *Gossip) accuse(kind conduct.Kind, batches ...*lane.Batch) {
+	if g.cfg.Caught == nil {
+		return
+	}
+	b := batches[0]
+	lie := conduct.Lie{
+		Validator: b.Origin, Kind: kind, Time: unit.TimeOf(time.Now()),
+		Detail: fmt.Sprintf("batch %d of incarnation %d", b.Number, b.Incarnation),
+	}
+	for _, b := range batches {
+		lie.Proof = append(lie.Proof, b.Raw)
+	}
+	g.cfg.Caught(lie)
 }

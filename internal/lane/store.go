@@ -83,6 +83,14 @@ func (s *Store) Head(origin unit.Validator) (head block.Tip, room bool) {
 	return l.head, l.chainWork < s.limits.held
 }
 
+// Rival is a different batch that the store holds for b's place in its lane, or nil.
+func (s *Store) Rival(b *Batch) *Batch {
+	if e := s.lanes[b.Origin].byParent[b.Parent()]; e != nil && e.Hash != b.Hash {
+		return e.Batch
+	}
+	return nil
+}
+
 // Forked reports whether an origin has lately been seen to sign two batches for one place.
 func (s *Store) Forked(origin unit.Validator) bool { return s.height < s.lanes[origin].forkedUntil }
 

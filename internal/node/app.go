@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -37,7 +38,7 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 	}
 	began := time.Now()
 	txs, err := a.witness.Propose(ctx)
-	if err != nil {
+	if err != nil && !errors.Is(err, context.Canceled) {
 		a.Logger.Warn("proposing an empty block", "height", height, "round", round, "why", err)
 		// Empty blocks carry no time, so only their proposers keep them to the pace.
 		_ = watch.Sleep(ctx, a.Genesis.Rules.BlockInterval.Duration()-time.Since(began))
@@ -48,9 +49,6 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 
 func (a *app) Check(height uint64, txs [][]byte) error {
 	_, err := a.voter.Check(unit.Height(height), txs)
-	if err != nil {
-		a.Logger.Warn("rejected a proposal", "height", height, "why", err)
-	}
 	return err
 }
 

@@ -26,6 +26,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/feed"
@@ -64,6 +65,8 @@ type node struct {
 	replica  *replica.Replica
 	witness  *witness.Service
 	recovery *recovery.Service
+	evidence *conduct.Evidence
+	standing *conduct.Standing
 
 	opened []func() error // how to close each, in the order opened
 }
@@ -153,18 +156,23 @@ func (n *node) assemble() (err error) {
 	if err != nil {
 		return err
 	}
+	if n.evidence, err = conduct.OpenEvidence(filepath.Join(n.Dir, "evidence"), len(n.Genesis.Validators), n.Logger); err != nil {
+		return err
+	}
+	n.standing = conduct.NewStanding(n.Genesis.Validators)
 	n.voter = voter.New(height, state)
 	n.gossip = gossip.New(gossip.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Orders: n.orders, Control: n.control, Logger: n.Logger,
 		SealInterval: n.Settings.Gossip.SealInterval.Duration,
 		RetainFor:    n.Settings.Gossip.RetainFor.Duration,
 		RetainBytes:  n.Settings.Gossip.RetainMiB << 20,
+		Caught:       monitor{n}.Caught,
 	})
 	n.gossip.Committed(height, state.Cut())
 	n.replica = replica.New(replica.Config{Lanes: n.gossip, Publish: n.archive.PublishBook, Logger: n.Logger}, height, state)
 	n.witness = witness.New(witness.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control,
-		Lanes: n.gossip, Head: n.voter.Head, Replica: n.replica, Logger: n.Logger,
+		Lanes: n.gossip, Head: n.voter.Head, Replica: n.replica, Standing: n.standing, Logger: n.Logger,
 	})
 	n.recovery = recovery.New(recovery.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control, Orders: n.orders,
@@ -190,6 +198,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.replica.Follow(ctx) })
 	group.Go(func() error { return n.witness.Serve(ctx, consensus) })
 	group.Go(func() error { return n.recovery.Run(ctx) })
+	group.Go(func() error { return n.evidence.Run(ctx) })
 	group.Go(func() error {
 		prices := n.Settings.Prices
 		return feed.Run(ctx, prices.Sources, n.Genesis, prices.Interval.Duration, n.Logger, n.gossip.Report)
@@ -220,7 +229,8 @@ func (n *node) engineConfig() engine.Config {
 	cfg := engine.Config{
 		Dir: filepath.Join(n.Dir, "engine"), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
 		Key: n.Key, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
-		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes, Absent: n.absent,
+		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes,
+		Absent: monitor{n}.absent, Monitor: monitor{n},
 	}
 	for v := range n.Genesis.Validators {
 		validator := &n.Genesis.Validators[v]
@@ -234,12 +244,4 @@ func (n *node) engineConfig() engine.Config {
 		cfg.Peers = append(cfg.Peers, engine.Peer{Index: v, Address: n.Settings.Peers[v].Consensus})
 	}
 	return cfg
-}
-
-// silence is how long a peer must have said nothing to be taken for down. A
-// live one is heard from more than once a second.
-const silence = 2 * time.Second
-
-func (n *node) absent(validator int) bool {
-	return validator != int(n.self) && time.Since(n.started) > silence && time.Since(n.control.LastHeard(validator)) > silence
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
@@ -27,6 +28,8 @@ func (s served) Ledger() (*ledger.State, unit.Height) {
 func (s served) CatchingUp() bool { return s.engine.Syncing() }
 
 func (s served) Publish(envelopes ...*envelope.Envelope) error { return s.gossip.Publish(envelopes...) }
+
+func (s served) Evidence() *conduct.Evidence { return s.evidence }
 
 func (s served) Txs(height unit.Height) ([][]byte, error) {
 	d, err := s.engine.Block(uint64(height))

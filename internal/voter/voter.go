@@ -25,6 +25,9 @@ type Head struct {
 	IdlePower int64
 }
 
+// Earliest is the least time that the next cut may have.
+func (h Head) Earliest() unit.Time { return h.State.Time() + h.State.Genesis().Rules.BlockInterval }
+
 // Voter checks blocks. Check and Advance belong to one goroutine;
 // Head may be read by any.
 type Voter struct {

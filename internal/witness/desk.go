@@ -81,6 +81,7 @@ func (d *desk) ready(ctx context.Context, turns Turns, height unit.Height) (vote
 	if err != nil || !turns.MayPropose(int(d.proposer), uint64(height)) {
 		return head, false
 	}
+	d.Standing.Asked(d.proposer, height)
 	var now turn
 	if now.height, now.round = turns.Round(); now != d.turn {
 		d.turn, d.questions = now, 0
@@ -127,7 +128,7 @@ func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked uni
 	switch n := len(d.Genesis.Validators); {
 	case len(q.Cut) != n || int(q.Source) >= n:
 		return nil, errors.New("the cut is not for this validator set")
-	case q.Time < earliest(head):
+	case q.Time < head.Earliest():
 		return nil, errors.New("the cut comes too soon after the last")
 	case q.Time > asked+maxAhead || q.Time < asked-maxBehind:
 		return nil, fmt.Errorf("the cut's time is %v from this clock", (q.Time - asked).Duration())
@@ -161,9 +162,4 @@ func (d *desk) deliver(header unit.Hash) {
 	if m := d.signed.Load(); m != nil && m.Header.Hash() == header && d.signed.CompareAndSwap(m, nil) {
 		d.send(d.proposer, kindResult, (&result{m.Header, m.Body.Append(nil)}).Append(nil))
 	}
-}
-
-// earliest is the least time that the cut after head may have.
-func earliest(head voter.Head) unit.Time {
-	return head.State.Time() + head.State.Genesis().Rules.BlockInterval
 }

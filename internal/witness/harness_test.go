@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -59,7 +60,7 @@ func newNetwork(t *testing.T) *network {
 		g.Committed(0, state.Cut())
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
-		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, Logger: quiet})
+		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, Standing: conduct.NewStanding(n.genesis.Validators), Logger: quiet})
 		n.validators, meshes = append(n.validators, &validator{s, v, g}), append(meshes, c, o)
 	}
 	for _, v := range n.validators {

@@ -57,7 +57,7 @@ func (s *Service) answered(from unit.Validator, message any) {
 // must not overlap.
 func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 	head := s.Head.Load()
-	if err := watch.Sleep(ctx, time.Until(earliest(head).Clock())); err != nil {
+	if err := watch.Sleep(ctx, time.Until(head.Earliest().Clock())); err != nil {
 		return nil, fmt.Errorf("waiting out the block interval: %w", err)
 	}
 	a := newAnswers(len(s.Genesis.Validators))
@@ -120,7 +120,7 @@ func (s *Service) shun(lender unit.Validator) {
 
 // gather asks everyone to witness a cut, and collects the block.
 func (s *Service) gather(ctx context.Context, head voter.Head, source unit.Validator, cut block.Cut, answers <-chan answer) ([][]byte, error) {
-	s.lastRequest = max(unit.TimeOf(time.Now()), earliest(head), s.lastRequest+1)
+	s.lastRequest = max(unit.TimeOf(time.Now()), head.Earliest(), s.lastRequest+1)
 	msg := (&request{head.Height + 1, s.lastRequest, source, cut}).Append(nil)
 	s.Control.Broadcast(kindRequest, msg)
 	s.send(s.Self, kindRequest, msg)

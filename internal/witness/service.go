@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
@@ -48,14 +49,15 @@ type Turns interface {
 
 // Config connects a Service.
 type Config struct {
-	Genesis *genesis.Genesis
-	Self    unit.Validator
-	Key     ed25519.PrivateKey
-	Control *mesh.Mesh
-	Lanes   Lanes
-	Head    *watch.Value[voter.Head]
-	Replica *replica.Replica
-	Logger  *slog.Logger
+	Genesis  *genesis.Genesis
+	Self     unit.Validator
+	Key      ed25519.PrivateKey
+	Control  *mesh.Mesh
+	Lanes    Lanes
+	Head     *watch.Value[voter.Head]
+	Replica  *replica.Replica
+	Standing *conduct.Standing
+	Logger   *slog.Logger
 }
 
 // Service is one validator's part in witness rounds, its own and others'.

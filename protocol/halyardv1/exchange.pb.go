@@ -1788,6 +1788,266 @@ func (x *GetGenesisResponse) GetJson() string {
 	return ""
 }
 
+type ListLiesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLiesRequest) Reset() {
+	*x = ListLiesRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLiesRequest) ProtoMessage() {}
+
+func (x *ListLiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLiesRequest.ProtoReflect.Descriptor instead.
+func (*ListLiesRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{24}
+}
+
+type ListLiesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lies          []*Lie                 `protobuf:"bytes,1,rep,name=lies,proto3" json:"lies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLiesResponse) Reset() {
+	*x = ListLiesResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLiesResponse) ProtoMessage() {}
+
+func (x *ListLiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLiesResponse.ProtoReflect.Descriptor instead.
+func (*ListLiesResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListLiesResponse) GetLies() []*Lie {
+	if x != nil {
+		return x.Lies
+	}
+	return nil
+}
+
+type Lie struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The liar's index in genesis.
+	Validator uint32 `protobuf:"varint,1,opt,name=validator,proto3" json:"validator,omitempty"`
+	// invalid_proposal, double_vote, forked_lane or void_batch.
+	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Of the first such lie.
+	Time   int64  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// How many have been seen since the answering validator started.
+	Count         uint64 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lie) Reset() {
+	*x = Lie{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lie) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lie) ProtoMessage() {}
+
+func (x *Lie) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lie.ProtoReflect.Descriptor instead.
+func (*Lie) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Lie) GetValidator() uint32 {
+	if x != nil {
+		return x.Validator
+	}
+	return 0
+}
+
+func (x *Lie) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Lie) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Lie) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *Lie) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type GetEvidenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Validator     uint32                 `protobuf:"varint,1,opt,name=validator,proto3" json:"validator,omitempty"`
+	Kind          string                 `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEvidenceRequest) Reset() {
+	*x = GetEvidenceRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEvidenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEvidenceRequest) ProtoMessage() {}
+
+func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
+func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GetEvidenceRequest) GetValidator() uint32 {
+	if x != nil {
+		return x.Validator
+	}
+	return 0
+}
+
+func (x *GetEvidenceRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+type GetEvidenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// invalid_proposal: the signed tendermint.types.Proposal, then the
+	// tendermint.types.Block that it names. double_vote: a
+	// tendermint.types.DuplicateVoteEvidence. forked_lane: two signed batches for
+	// one place. void_batch: a signed batch that carries a bad signature.
+	Proof         [][]byte `protobuf:"bytes,1,rep,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEvidenceResponse) Reset() {
+	*x = GetEvidenceResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEvidenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEvidenceResponse) ProtoMessage() {}
+
+func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
+func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GetEvidenceResponse) GetProof() [][]byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1796,7 +2056,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +2068,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +2081,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{24}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{29}
 }
 
 type GetStatusResponse struct {
@@ -1856,7 +2116,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2128,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2141,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{25}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStatusResponse) GetChainId() string {
@@ -2011,7 +2271,7 @@ type GetMarketsRequest struct {
 
 func (x *GetMarketsRequest) Reset() {
 	*x = GetMarketsRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2283,7 @@ func (x *GetMarketsRequest) String() string {
 func (*GetMarketsRequest) ProtoMessage() {}
 
 func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2296,7 @@ func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsRequest.ProtoReflect.Descriptor instead.
 func (*GetMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{26}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{31}
 }
 
 type GetMarketsResponse struct {
@@ -2055,7 +2315,7 @@ type GetMarketsResponse struct {
 
 func (x *GetMarketsResponse) Reset() {
 	*x = GetMarketsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2327,7 @@ func (x *GetMarketsResponse) String() string {
 func (*GetMarketsResponse) ProtoMessage() {}
 
 func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2340,7 @@ func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsResponse.ProtoReflect.Descriptor instead.
 func (*GetMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{27}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetMarketsResponse) GetHeight() uint64 {
@@ -2151,7 +2411,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2423,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2436,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{28}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Market) GetIndex() uint32 {
@@ -2309,7 +2569,7 @@ type GetDepthRequest struct {
 
 func (x *GetDepthRequest) Reset() {
 	*x = GetDepthRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2581,7 @@ func (x *GetDepthRequest) String() string {
 func (*GetDepthRequest) ProtoMessage() {}
 
 func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2594,7 @@ func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthRequest.ProtoReflect.Descriptor instead.
 func (*GetDepthRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{29}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetDepthRequest) GetMarket() string {
@@ -2364,7 +2624,7 @@ type GetDepthResponse struct {
 
 func (x *GetDepthResponse) Reset() {
 	*x = GetDepthResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2636,7 @@ func (x *GetDepthResponse) String() string {
 func (*GetDepthResponse) ProtoMessage() {}
 
 func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2649,7 @@ func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthResponse.ProtoReflect.Descriptor instead.
 func (*GetDepthResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{30}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetDepthResponse) GetHeight() uint64 {
@@ -2423,7 +2683,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2695,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2708,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{31}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Level) GetPrice() string {
@@ -2474,7 +2734,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2746,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2759,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetAccountRequest) GetAccount() string {
@@ -2539,7 +2799,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2811,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2824,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -2698,7 +2958,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2970,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2983,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Position) GetMarket() string {
@@ -2821,7 +3081,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +3093,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +3106,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Key) GetAddress() string {
@@ -2878,7 +3138,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +3150,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3163,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -2948,7 +3208,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3220,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3233,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -3023,7 +3283,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3295,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3308,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -3157,7 +3417,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3429,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3442,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -3228,7 +3488,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3500,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3513,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -3311,7 +3571,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3583,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3596,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -3372,7 +3632,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3644,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3657,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -3431,7 +3691,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3703,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3716,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -3477,7 +3737,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3749,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3762,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -3655,7 +3915,21 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x12GetGenesisResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x12\n" +
-	"\x04json\x18\x03 \x01(\tR\x04json\"\x12\n" +
+	"\x04json\x18\x03 \x01(\tR\x04json\"\x11\n" +
+	"\x0fListLiesRequest\"7\n" +
+	"\x10ListLiesResponse\x12#\n" +
+	"\x04lies\x18\x01 \x03(\v2\x0f.halyard.v1.LieR\x04lies\"y\n" +
+	"\x03Lie\x12\x1c\n" +
+	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\x04R\x05count\"F\n" +
+	"\x12GetEvidenceRequest\x12\x1c\n" +
+	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\"+\n" +
+	"\x13GetEvidenceResponse\x12\x14\n" +
+	"\x05proof\x18\x01 \x03(\fR\x05proof\"\x12\n" +
 	"\x10GetStatusRequest\"\x92\x04\n" +
 	"\x11GetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
@@ -3818,7 +4092,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\xdd\t\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\xfe\n" +
+	"\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -3832,7 +4107,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"GetAccount\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1e.halyard.v1.GetAccountResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetOpenOrders\x12 .halyard.v1.GetOpenOrdersRequest\x1a!.halyard.v1.GetOpenOrdersResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetBlock\x12\x1b.halyard.v1.GetBlockRequest\x1a\x1c.halyard.v1.GetBlockResponse\"\x03\x90\x02\x01\x12Y\n" +
-	"\rGetWithdrawal\x12 .halyard.v1.GetWithdrawalRequest\x1a!.halyard.v1.GetWithdrawalResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\rGetWithdrawal\x12 .halyard.v1.GetWithdrawalRequest\x1a!.halyard.v1.GetWithdrawalResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\bListLies\x12\x1b.halyard.v1.ListLiesRequest\x1a\x1c.halyard.v1.ListLiesResponse\"\x03\x90\x02\x01\x12S\n" +
+	"\vGetEvidence\x12\x1e.halyard.v1.GetEvidenceRequest\x1a\x1f.halyard.v1.GetEvidenceResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\fStreamBlocks\x12\x1f.halyard.v1.StreamBlocksRequest\x1a\x11.halyard.v1.Block0\x01\x12@\n" +
 	"\vStreamFills\x12\x18.halyard.v1.FillsRequest\x1a\x15.halyard.v1.FillsPage0\x01\x12I\n" +
 	"\x0eStreamOutcomes\x12\x1b.halyard.v1.OutcomesRequest\x1a\x18.halyard.v1.OutcomesPage0\x01\x12@\n" +
@@ -3855,7 +4132,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                   // 0: halyard.v1.Format
 	(*Refusal)(nil),               // 1: halyard.v1.Refusal
@@ -3882,27 +4159,32 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*ListOutcomesResponse)(nil),  // 22: halyard.v1.ListOutcomesResponse
 	(*GetGenesisRequest)(nil),     // 23: halyard.v1.GetGenesisRequest
 	(*GetGenesisResponse)(nil),    // 24: halyard.v1.GetGenesisResponse
-	(*GetStatusRequest)(nil),      // 25: halyard.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 26: halyard.v1.GetStatusResponse
-	(*GetMarketsRequest)(nil),     // 27: halyard.v1.GetMarketsRequest
-	(*GetMarketsResponse)(nil),    // 28: halyard.v1.GetMarketsResponse
-	(*Market)(nil),                // 29: halyard.v1.Market
-	(*GetDepthRequest)(nil),       // 30: halyard.v1.GetDepthRequest
-	(*GetDepthResponse)(nil),      // 31: halyard.v1.GetDepthResponse
-	(*Level)(nil),                 // 32: halyard.v1.Level
-	(*GetAccountRequest)(nil),     // 33: halyard.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),    // 34: halyard.v1.GetAccountResponse
-	(*Position)(nil),              // 35: halyard.v1.Position
-	(*Key)(nil),                   // 36: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),  // 37: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil), // 38: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),             // 39: halyard.v1.OpenOrder
-	(*GetBlockRequest)(nil),       // 40: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),      // 41: halyard.v1.GetBlockResponse
-	(*GetWithdrawalRequest)(nil),  // 42: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil), // 43: halyard.v1.GetWithdrawalResponse
-	(*AuditBookRequest)(nil),      // 44: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),     // 45: halyard.v1.AuditBookResponse
+	(*ListLiesRequest)(nil),       // 25: halyard.v1.ListLiesRequest
+	(*ListLiesResponse)(nil),      // 26: halyard.v1.ListLiesResponse
+	(*Lie)(nil),                   // 27: halyard.v1.Lie
+	(*GetEvidenceRequest)(nil),    // 28: halyard.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),   // 29: halyard.v1.GetEvidenceResponse
+	(*GetStatusRequest)(nil),      // 30: halyard.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 31: halyard.v1.GetStatusResponse
+	(*GetMarketsRequest)(nil),     // 32: halyard.v1.GetMarketsRequest
+	(*GetMarketsResponse)(nil),    // 33: halyard.v1.GetMarketsResponse
+	(*Market)(nil),                // 34: halyard.v1.Market
+	(*GetDepthRequest)(nil),       // 35: halyard.v1.GetDepthRequest
+	(*GetDepthResponse)(nil),      // 36: halyard.v1.GetDepthResponse
+	(*Level)(nil),                 // 37: halyard.v1.Level
+	(*GetAccountRequest)(nil),     // 38: halyard.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),    // 39: halyard.v1.GetAccountResponse
+	(*Position)(nil),              // 40: halyard.v1.Position
+	(*Key)(nil),                   // 41: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),  // 42: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil), // 43: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),             // 44: halyard.v1.OpenOrder
+	(*GetBlockRequest)(nil),       // 45: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),      // 46: halyard.v1.GetBlockResponse
+	(*GetWithdrawalRequest)(nil),  // 47: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil), // 48: halyard.v1.GetWithdrawalResponse
+	(*AuditBookRequest)(nil),      // 49: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),     // 50: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,  // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -3931,60 +4213,65 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	5,  // 23: halyard.v1.ListFillsResponse.next:type_name -> halyard.v1.Cursor
 	17, // 24: halyard.v1.ListOutcomesResponse.pages:type_name -> halyard.v1.OutcomesPage
 	5,  // 25: halyard.v1.ListOutcomesResponse.next:type_name -> halyard.v1.Cursor
-	29, // 26: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
-	32, // 27: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
-	32, // 28: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	35, // 29: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	36, // 30: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	39, // 31: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	0,  // 32: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	6,  // 33: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	9,  // 34: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	8,  // 35: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	12, // 36: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	8,  // 37: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12, // 38: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	8,  // 39: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	6,  // 40: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	2,  // 41: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,  // 42: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	23, // 43: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	25, // 44: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	27, // 45: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	30, // 46: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	33, // 47: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	37, // 48: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	40, // 49: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	42, // 50: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	13, // 51: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	14, // 52: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	16, // 53: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	18, // 54: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	14, // 55: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	16, // 56: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	44, // 57: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,  // 58: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,  // 59: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	24, // 60: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	26, // 61: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	28, // 62: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	31, // 63: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	34, // 64: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	38, // 65: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	41, // 66: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	43, // 67: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	6,  // 68: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	15, // 69: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	17, // 70: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	19, // 71: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	21, // 72: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	22, // 73: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	45, // 74: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	58, // [58:75] is the sub-list for method output_type
-	41, // [41:58] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	27, // 26: halyard.v1.ListLiesResponse.lies:type_name -> halyard.v1.Lie
+	34, // 27: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
+	37, // 28: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
+	37, // 29: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
+	40, // 30: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	41, // 31: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	44, // 32: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	0,  // 33: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	6,  // 34: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	9,  // 35: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	8,  // 36: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	12, // 37: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	8,  // 38: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12, // 39: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	8,  // 40: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	6,  // 41: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	2,  // 42: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,  // 43: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	23, // 44: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	30, // 45: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	32, // 46: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	35, // 47: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	38, // 48: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	42, // 49: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	45, // 50: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	47, // 51: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	25, // 52: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	28, // 53: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	13, // 54: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	14, // 55: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	16, // 56: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	18, // 57: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	14, // 58: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	16, // 59: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	49, // 60: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,  // 61: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,  // 62: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	24, // 63: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	31, // 64: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	33, // 65: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	36, // 66: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	39, // 67: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	43, // 68: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	46, // 69: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	48, // 70: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	26, // 71: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	29, // 72: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	6,  // 73: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	15, // 74: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	17, // 75: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	19, // 76: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	21, // 77: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	22, // 78: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	50, // 79: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	61, // [61:80] is the sub-list for method output_type
+	42, // [42:61] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -3998,7 +4285,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -65,6 +65,10 @@ const (
 	ExchangeGetBlockProcedure = "/halyard.v1.Exchange/GetBlock"
 	// ExchangeGetWithdrawalProcedure is the fully-qualified name of the Exchange's GetWithdrawal RPC.
 	ExchangeGetWithdrawalProcedure = "/halyard.v1.Exchange/GetWithdrawal"
+	// ExchangeListLiesProcedure is the fully-qualified name of the Exchange's ListLies RPC.
+	ExchangeListLiesProcedure = "/halyard.v1.Exchange/ListLies"
+	// ExchangeGetEvidenceProcedure is the fully-qualified name of the Exchange's GetEvidence RPC.
+	ExchangeGetEvidenceProcedure = "/halyard.v1.Exchange/GetEvidence"
 	// ExchangeStreamBlocksProcedure is the fully-qualified name of the Exchange's StreamBlocks RPC.
 	ExchangeStreamBlocksProcedure = "/halyard.v1.Exchange/StreamBlocks"
 	// ExchangeStreamFillsProcedure is the fully-qualified name of the Exchange's StreamFills RPC.
@@ -98,6 +102,10 @@ type ExchangeClient interface {
 	GetBlock(context.Context, *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
+	// ListLies says which validators this one has caught lying, and GetEvidence
+	// gives the signed proof of the first lie of each kind.
+	ListLies(context.Context, *connect.Request[halyardv1.ListLiesRequest]) (*connect.Response[halyardv1.ListLiesResponse], error)
+	GetEvidence(context.Context, *connect.Request[halyardv1.GetEvidenceRequest]) (*connect.Response[halyardv1.GetEvidenceResponse], error)
 	// The streams send at least one message for every height, in order, even if
 	// nothing in it matches. A new stream from any message's `next` goes on with
 	// no gap or repeat, at any validator. A subscriber that stops reading is
@@ -194,6 +202,20 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listLies: connect.NewClient[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse](
+			httpClient,
+			baseURL+ExchangeListLiesProcedure,
+			connect.WithSchema(exchangeMethods.ByName("ListLies")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getEvidence: connect.NewClient[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse](
+			httpClient,
+			baseURL+ExchangeGetEvidenceProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetEvidence")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		streamBlocks: connect.NewClient[halyardv1.StreamBlocksRequest, halyardv1.Block](
 			httpClient,
 			baseURL+ExchangeStreamBlocksProcedure,
@@ -247,6 +269,8 @@ type exchangeClient struct {
 	getOpenOrders  *connect.Client[halyardv1.GetOpenOrdersRequest, halyardv1.GetOpenOrdersResponse]
 	getBlock       *connect.Client[halyardv1.GetBlockRequest, halyardv1.GetBlockResponse]
 	getWithdrawal  *connect.Client[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse]
+	listLies       *connect.Client[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse]
+	getEvidence    *connect.Client[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse]
 	streamBlocks   *connect.Client[halyardv1.StreamBlocksRequest, halyardv1.Block]
 	streamFills    *connect.Client[halyardv1.FillsRequest, halyardv1.FillsPage]
 	streamOutcomes *connect.Client[halyardv1.OutcomesRequest, halyardv1.OutcomesPage]
@@ -305,6 +329,16 @@ func (c *exchangeClient) GetWithdrawal(ctx context.Context, req *connect.Request
 	return c.getWithdrawal.CallUnary(ctx, req)
 }
 
+// ListLies calls halyard.v1.Exchange.ListLies.
+func (c *exchangeClient) ListLies(ctx context.Context, req *connect.Request[halyardv1.ListLiesRequest]) (*connect.Response[halyardv1.ListLiesResponse], error) {
+	return c.listLies.CallUnary(ctx, req)
+}
+
+// GetEvidence calls halyard.v1.Exchange.GetEvidence.
+func (c *exchangeClient) GetEvidence(ctx context.Context, req *connect.Request[halyardv1.GetEvidenceRequest]) (*connect.Response[halyardv1.GetEvidenceResponse], error) {
+	return c.getEvidence.CallUnary(ctx, req)
+}
+
 // StreamBlocks calls halyard.v1.Exchange.StreamBlocks.
 func (c *exchangeClient) StreamBlocks(ctx context.Context, req *connect.Request[halyardv1.StreamBlocksRequest]) (*connect.ServerStreamForClient[halyardv1.Block], error) {
 	return c.streamBlocks.CallServerStream(ctx, req)
@@ -352,6 +386,10 @@ type ExchangeHandler interface {
 	GetBlock(context.Context, *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
+	// ListLies says which validators this one has caught lying, and GetEvidence
+	// gives the signed proof of the first lie of each kind.
+	ListLies(context.Context, *connect.Request[halyardv1.ListLiesRequest]) (*connect.Response[halyardv1.ListLiesResponse], error)
+	GetEvidence(context.Context, *connect.Request[halyardv1.GetEvidenceRequest]) (*connect.Response[halyardv1.GetEvidenceResponse], error)
 	// The streams send at least one message for every height, in order, even if
 	// nothing in it matches. A new stream from any message's `next` goes on with
 	// no gap or repeat, at any validator. A subscriber that stops reading is
@@ -444,6 +482,20 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	exchangeListLiesHandler := connect.NewUnaryHandler(
+		ExchangeListLiesProcedure,
+		svc.ListLies,
+		connect.WithSchema(exchangeMethods.ByName("ListLies")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetEvidenceHandler := connect.NewUnaryHandler(
+		ExchangeGetEvidenceProcedure,
+		svc.GetEvidence,
+		connect.WithSchema(exchangeMethods.ByName("GetEvidence")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	exchangeStreamBlocksHandler := connect.NewServerStreamHandler(
 		ExchangeStreamBlocksProcedure,
 		svc.StreamBlocks,
@@ -504,6 +556,10 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetBlockHandler.ServeHTTP(w, r)
 		case ExchangeGetWithdrawalProcedure:
 			exchangeGetWithdrawalHandler.ServeHTTP(w, r)
+		case ExchangeListLiesProcedure:
+			exchangeListLiesHandler.ServeHTTP(w, r)
+		case ExchangeGetEvidenceProcedure:
+			exchangeGetEvidenceHandler.ServeHTTP(w, r)
 		case ExchangeStreamBlocksProcedure:
 			exchangeStreamBlocksHandler.ServeHTTP(w, r)
 		case ExchangeStreamFillsProcedure:
@@ -563,6 +619,14 @@ func (UnimplementedExchangeHandler) GetBlock(context.Context, *connect.Request[h
 
 func (UnimplementedExchangeHandler) GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetWithdrawal is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) ListLies(context.Context, *connect.Request[halyardv1.ListLiesRequest]) (*connect.Response[halyardv1.ListLiesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListLies is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetEvidence(context.Context, *connect.Request[halyardv1.GetEvidenceRequest]) (*connect.Response[halyardv1.GetEvidenceResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetEvidence is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) StreamBlocks(context.Context, *connect.Request[halyardv1.StreamBlocksRequest], *connect.ServerStream[halyardv1.Block]) error {

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/conduct"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// silence is how long a peer must have said nothing to be taken for down. A
+// live one is heard from more than once a second.
+const silence = 2 * time.Second
+
+// monitor is what the validator thinks of the others, as the engine asks it.
+type monitor struct{ *node }
+
+func (m monitor) absent(validator int) bool {
+	return validator != int(m.self) && time.Since(m.started) > silence && time.Since(m.control.LastHeard(validator)) > silence
+}
+
+func (m monitor) PassOver(proposer int, height uint64, waited time.Duration) bool {
+	now := time.Now()
+	due := min(waited, now.Sub(m.voter.Head.Load().Earliest().Clock()))
+	return m.standing.PassOver(unit.Validator(proposer), unit.Height(height), due, now)
+}
+
+func (m monitor) Overdue(proposer int) {
+	m.Logger.Info("a proposal did not come in time", "proposer", proposer)
+	m.standing.Overdue(unit.Validator(proposer), time.Now())
+}
+
+func (m monitor) Caught(lie conduct.Lie) {
+	m.evidence.Add(lie)
+	m.standing.Lied(lie.Validator, lie.Time.Clock())
+}
