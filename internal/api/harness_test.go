@@ -68,6 +68,10 @@ func start(t testing.TB, tune func(*exchange, *http.Server)) *validator {
 
 func startFrom(t testing.TB, g *genesis.Genesis, tune func(*exchange, *http.Server)) *validator {
 	v := &validator{t: t, genesis: g, disk: vfs.NewMem(), tune: tune, matcher: match.New(g), txs: map[unit.Height][][]byte{}}
+	var err error
+	if v.evidence, err = conduct.OpenEvidence(t.TempDir(), len(g.Validators), slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	}
 	v.nonce.Store(uint64(time.Now().UnixMicro()))
 	v.boot()
 	return v

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
@@ -91,6 +92,27 @@ func TestDelayedValidatorDoesNotFetchEverythingAgain(t *testing.T) {
 	net.follow(0, 1, 2, 3)
 	if s := slow.Stats(); s.Pulls > s.Received/2 {
 		t.Errorf("pulled %d times for %d batches that were all on their way", s.Pulls, s.Received)
+	}
+}
+
+func TestForksAndVoidBatchesAreEvidence(t *testing.T) {
+	t.Parallel()
+	lies := make(chan conduct.Lie, 16)
+	net := newNetwork(t, 4, func(cfg *Config) {
+		if cfg.Self == 0 {
+			cfg.Caught = func(lie conduct.Lie) { lies <- lie }
+		}
+	})
+	net.nodes[3].stop()
+	left, right := net.liar(3), net.liar(3)
+	net.hand(left.Next(1, lanetest.Orders(10, 1)), 0)
+	net.hand(right.Next(1, lanetest.Orders(20, 1)), 0)
+	if lie := <-lies; lie.Validator != 3 || lie.Kind != conduct.ForkedLane || len(lie.Proof) != 2 {
+		t.Errorf("a fork gave %v against %d, with %d batches", lie.Kind, lie.Validator, len(lie.Proof))
+	}
+	net.hand(left.Next(2, lanetest.Tampered(11)), 0)
+	if lie := <-lies; lie.Validator != 3 || lie.Kind != conduct.VoidBatch || len(lie.Proof) != 1 {
+		t.Errorf("a bad signature gave %v against %d, with %d batches", lie.Kind, lie.Validator, len(lie.Proof))
 	}
 }
 
