@@ -2,7 +2,7 @@
 // engine's own files: the ledger, and what each block did, with its proofs.
 //
 // The ledger and the blocks' fills are saved together and never dropped.
-// Outcomes and depth changes are fifty times the volume, arrive later, and are
+// Outcomes and depth changes are far more bytes, arrive later, and are
 // kept for a limited time. They have a store of their own, so that they cannot
 // delay the write on which consensus waits.
 //
@@ -28,7 +28,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// DefaultKeepOutcomes is about 7 GB at 120,000 actions a second.
+// DefaultKeepOutcomes comes to several gigabytes at 120,000 actions a second.
 const DefaultKeepOutcomes = time.Hour
 
 // Bounds on what is held in memory, in blocks.
