@@ -32,6 +32,8 @@ type Book struct {
 	journal   journal
 	captures  []*Checkpoint // not yet seen to be released
 	held      []garbage     // kept from reuse while a capture may read it
+
+	prefetched uint64 // see prefetch.go
 }
 
 // head is the part of a book that is cheap to copy, so that an undo restores it
@@ -119,8 +121,9 @@ func (b *Book) Add(a *Account, o Order, name unit.ClientID, evidence []byte) {
 
 // store makes an order's record, and gives it to its account.
 func (b *Book) store(a *Account, o Order, arrival uint64, name unit.ClientID, evidence []byte) ref {
+	stored := b.putEvidence(a, name, evidence)
 	r, rec := b.orders.alloc()
-	*rec = record{Order: o, arrival: arrival, account: a.slot, evidence: b.putEvidence(a, name, evidence)}
+	*rec = record{Order: o, arrival: arrival, account: a.slot, evidence: stored}
 	b.attach(r)
 	b.count++
 	b.digest += rec.mix(a)

@@ -29,6 +29,7 @@ func (b *Book) putEvidence(a *Account, name unit.ClientID, evidence []byte) (s s
 	}
 	s.named = name != unit.ClientID{}
 	s.length = uint16(s.nameLen() + len(evidence))
+	b.prefetchRoom(s.length)
 	s.at = b.evidence.alloc(s.length)
 	room := b.evidence.bytes(s.at, s.length)
 	copy(room, name[:s.nameLen()])

@@ -53,15 +53,13 @@ func (l *idList) run(id unit.ID) (*[]entry, int) {
 // time, it guesses by interpolation and then looks around the guess, which
 // touches fewer cache lines than bisecting would.
 func search(run []entry, id unit.ID) (int, bool) {
-	n := len(run)
-	if n == 0 || id > run[n-1].id {
+	switch n := len(run); {
+	case n == 0 || id > run[n-1].id:
 		return n, false
+	case id == run[n-1].id:
+		return n - 1, true
 	}
-	i := n - 1
-	if id < run[i].id {
-		first := run[0].id
-		i = int(uint64(i) * uint64(max(id, first)-first) / uint64(max(run[i].id-first, 1)))
-	}
+	i := guess(run, id)
 	for run[i].id < id {
 		i++
 	}
@@ -69,6 +67,12 @@ func search(run []entry, id unit.ID) (int, bool) {
 		i--
 	}
 	return i, run[i].id == id
+}
+
+// guess is a place in a run that is not empty.
+func guess(run []entry, id unit.ID) int {
+	first, last := run[0].id, run[len(run)-1].id
+	return int(uint64(len(run)-1) * uint64(min(max(id, first), last)-first) / uint64(max(last-first, 1)))
 }
 
 func (l *idList) get(id unit.ID) (entry, bool) {

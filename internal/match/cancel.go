@@ -1,6 +1,8 @@
 package match
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -23,19 +25,16 @@ func (r *run) expire() {
 // cancel carries out every cancel in the block, and lists the placements for
 // afterwards. So a cancel below the cut beats every fill of the block.
 func (r *run) cancel(envelopes []*envelope.Envelope) {
-	for _, e := range envelopes {
-		t := r.sender(e)
-		if t == nil {
-			continue
+	for envelopes := range slices.Chunk(envelopes, envelopesAhead) {
+		var senders [envelopesAhead]*trader
+		r.prefetchSenders(envelopes)
+		for i, e := range envelopes {
+			senders[i] = r.sender(e)
 		}
-		for i := range e.Actions {
-			switch a := &e.Actions[i]; {
-			case a.Kind.IsCancel():
-				r.cancelAction(t, e.ID(i), a)
-			case a.Kind == envelope.Place && a.Order.Replaces != 0:
-				r.replace(placement{trader: t, envelope: e, index: i})
-			case a.Kind == envelope.Place:
-				r.placements = append(r.placements, placement{trader: t, envelope: e, index: i})
+		r.prefetchCancels(envelopes, senders[:])
+		for i, e := range envelopes {
+			if senders[i] != nil {
+				r.cancelFrom(senders[i], e)
 			}
 		}
 	}
@@ -43,6 +42,19 @@ func (r *run) cancel(envelopes []*envelope.Envelope) {
 	for _, t := range r.roster {
 		if t.sweep != nil {
 			r.carryOut(t, t.sweep)
+		}
+	}
+}
+
+func (r *run) cancelFrom(t *trader, e *envelope.Envelope) {
+	for i := range e.Actions {
+		switch a := &e.Actions[i]; {
+		case a.Kind.IsCancel():
+			r.cancelAction(t, e.ID(i), a)
+		case a.Kind == envelope.Place && a.Order.Replaces != 0:
+			r.replace(placement{trader: t, envelope: e, index: i})
+		case a.Kind == envelope.Place:
+			r.placements = append(r.placements, placement{trader: t, envelope: e, index: i})
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package match
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -28,27 +30,32 @@ func (r *run) conclude(p *placement, status block.Status, reason refusal.Code) {
 
 // place takes the block's orders in the order they came.
 func (r *run) place() {
-	for i := range r.placements {
-		p := &r.placements[i]
-		if p.concluded {
-			continue
+	for placements := range slices.Chunk(r.placements, placementsAhead) {
+		r.prefetchPlacements(placements)
+		for i := range placements {
+			if !placements[i].concluded {
+				r.placeOne(&placements[i])
+			}
 		}
-		c := granted
-		if !p.claimed {
-			c = r.claim(p.trader, p.id())
-		}
-		switch {
-		case !c.fresh():
-		case r.overtaken(p.trader, p.id(), p.order()):
-			r.conclude(p, block.Cancelled, refusal.None)
-		case c == throttled:
-			r.conclude(p, block.Dropped, refusal.RateLimited)
-		default:
-			e := p.envelope
-			r.path = e.Tree.AppendPath(r.path[:0], p.index)
-			x := envelope.Excerpt{Seal: e.Seal, Index: uint8(p.index), Action: e.Actions[p.index], Path: r.path}
-			r.enter(p.trader, &x, x.Action.Order.Trigger != envelope.NoTrigger)
-		}
+	}
+}
+
+func (r *run) placeOne(p *placement) {
+	c := granted
+	if !p.claimed {
+		c = r.claim(p.trader, p.id())
+	}
+	switch {
+	case !c.fresh():
+	case r.overtaken(p.trader, p.id(), p.order()):
+		r.conclude(p, block.Cancelled, refusal.None)
+	case c == throttled:
+		r.conclude(p, block.Dropped, refusal.RateLimited)
+	default:
+		e := p.envelope
+		r.path = e.Tree.AppendPath(r.path[:0], p.index)
+		x := envelope.Excerpt{Seal: e.Seal, Index: uint8(p.index), Action: e.Actions[p.index], Path: r.path}
+		r.enter(p.trader, &x, x.Action.Order.Trigger != envelope.NoTrigger)
 	}
 }
 

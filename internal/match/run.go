@@ -38,6 +38,8 @@ type buffers struct {
 	steps      []step
 	evidence   []byte
 	path       []unit.Hash
+	hints      []book.Hint
+	prefetched uint32 // see prefetch.go
 }
 
 func (b buffers) emptied() buffers {
