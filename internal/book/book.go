@@ -145,7 +145,7 @@ func (b *Book) dequeue(r ref) {
 	b.unlink(&l.queue, byPrice, r)
 	if l.head == 0 {
 		d := b.ladder(rec.Market, rec.Ladder)
-		d.levels.Delete(d.rank(rec.Price))
+		d.levels.delete(d.rank(rec.Price))
 	}
 	b.unlinkExpiry(r)
 }
@@ -156,7 +156,7 @@ func (b *Book) requeue(r ref) {
 	l := b.resize(rec, rec.Left)
 	if l.head == 0 {
 		d := b.ladder(rec.Market, rec.Ladder)
-		d.levels.Set(d.rank(rec.Price), rec.level)
+		*d.levels.make(d.rank(rec.Price)) = rec.level
 	}
 	b.link(&l.queue, byPrice, r)
 	b.link(b.expiring(rec.Expiry), byExpiry, r)

@@ -37,7 +37,7 @@ type idRun struct {
 	entries []entry
 }
 
-const runLength = 256
+const runLength = 128
 
 // run returns the run to which id belongs, and its place among the runs.
 func (l *idList) run(id unit.ID) (*[]entry, int) {
@@ -45,7 +45,12 @@ func (l *idList) run(id unit.ID) (*[]entry, int) {
 	if i == 0 || id > l.older[i-1].bound {
 		return &l.tail, i
 	}
-	i, _ = slices.BinarySearchFunc(l.older, id, func(r idRun, id unit.ID) int { return cmp.Compare(r.bound, id) })
+	low := i - 1 // look back from the end in growing strides, then bisect
+	for stride := 1; low > 0 && id <= l.older[low].bound; stride *= 4 {
+		i, low = low+1, max(low-stride, 0)
+	}
+	i, _ = slices.BinarySearchFunc(l.older[low:i], id, func(r idRun, id unit.ID) int { return cmp.Compare(r.bound, id) })
+	i += low
 	return &l.older[i].entries, i
 }
 

@@ -5,8 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -42,8 +40,8 @@ type level struct {
 type ladder struct {
 	market  unit.Market
 	kind    Ladder
-	levels  btree.Map[unit.Ticks, ref] // by rank
-	touched []touch                    // in this speculation, oldest first
+	levels  shelves
+	touched []touch // in this speculation, oldest first
 }
 
 // A touch notes a level's size before a speculation first changed it. A price
@@ -78,14 +76,13 @@ func (b *Book) ladder(market unit.Market, kind Ladder) *ladder {
 // levelAt returns the level at a price, which the caller must leave with an order in it.
 func (b *Book) levelAt(market unit.Market, kind Ladder, price unit.Ticks) ref {
 	d := b.ladder(market, kind)
-	r, ok := d.levels.Get(d.rank(price))
-	if !ok {
+	slot := d.levels.make(d.rank(price))
+	if *slot == 0 {
 		var l *level
-		r, l = b.levels.alloc()
+		*slot, l = b.levels.alloc()
 		*l = level{touched: b.journal.epoch - 1}
-		d.levels.Set(d.rank(price), r)
 	}
-	return r
+	return *slot
 }
 
 // resize adds to the size of an order's level, and returns the level.
@@ -102,7 +99,7 @@ func (b *Book) resize(rec *record, by unit.Lots) *level {
 
 // Best returns the first order on a ladder, or zero if there is none.
 func (b *Book) Best(market unit.Market, kind Ladder) Handle {
-	if _, r, ok := b.ladder(market, kind).levels.Min(); ok {
+	if _, r := b.ladder(market, kind).levels.first(); r != 0 {
 		return Handle(b.levels.at(r).head)
 	}
 	return 0
@@ -111,21 +108,20 @@ func (b *Book) Best(market unit.Market, kind Ladder) Handle {
 // BestPrice returns the price of the first order on a ladder, if there is one.
 func (b *Book) BestPrice(market unit.Market, kind Ladder) (unit.Ticks, bool) {
 	d := b.ladder(market, kind)
-	rank, _, ok := d.levels.Min()
-	return d.rank(rank), ok
+	rank, r := d.levels.first()
+	return d.rank(rank), r != 0
 }
 
 // Orders yields a ladder's orders in priority. The book must not change meanwhile.
 func (b *Book) Orders(market unit.Market, kind Ladder) iter.Seq[Handle] {
 	return func(yield func(Handle) bool) {
-		b.ladder(market, kind).levels.Scan(func(_ unit.Ticks, l ref) bool {
+		for _, l := range b.ladder(market, kind).levels.all() {
 			for r := b.levels.at(l).head; r != 0; r = b.orders.at(r).links[byPrice].next {
 				if !yield(Handle(r)) {
-					return false
+					return
 				}
 			}
-			return true
-		})
+		}
 	}
 }
 
@@ -144,15 +140,17 @@ func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Leve
 	}
 	// Merge the levels that are as committed with the old sizes of the others.
 	moves := b.moves(d)
-	d.levels.Scan(func(rank unit.Ticks, r ref) bool {
+	for rank, r := range d.levels.all() {
+		if len(depth) >= limit {
+			break
+		}
 		for ; len(moves) > 0 && moves[0].rank <= rank; moves = moves[1:] {
 			add(moves[0].rank, moves[0].before)
 		}
 		if l := b.levels.at(r); l.touched != b.journal.epoch {
 			add(rank, l.size)
 		}
-		return len(depth) < limit
-	})
+	}
 	for _, m := range moves {
 		add(m.rank, m.before)
 	}

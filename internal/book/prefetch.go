@@ -21,13 +21,19 @@ type Hint struct {
 	Ladder Ladder
 	Price  unit.Ticks
 
-	run []entry
-	ref ref
+	run   []entry
+	shelf *shelf
+	ref   ref
 }
 
 // PrefetchCancels prepares for finding and removing orders. It uses hints as scratch space.
 func (b *Book) PrefetchCancels(hints []Hint) {
 	sum := prefetchAccounts(hints)
+	for i := range hints {
+		if older := hints[i].Account.ids.older; len(older) > 0 {
+			sum += uint64(older[len(older)-1].bound + older[max(len(older)-3, 0)].bound)
+		}
+	}
 	for i := range hints {
 		run, _ := hints[i].Account.ids.run(hints[i].ID)
 		hints[i].run = *run
@@ -40,7 +46,9 @@ func (b *Book) PrefetchCancels(hints []Hint) {
 	for i := range hints {
 		if run := hints[i].run; len(run) > 0 {
 			at := guess(run, hints[i].ID)
-			sum += uint64(run[max(at-3, 0)].id + run[at].id + run[min(at+3, len(run)-1)].id)
+			for _, near := range [...]int{-8, -4, 0, 4, 8} { // four entries to a line
+				sum += uint64(run[min(max(at+near, 0), len(run)-1)].id)
+			}
 		}
 	}
 	found := hints[:0]
@@ -68,10 +76,14 @@ func (b *Book) PrefetchAdds(hints []Hint) {
 	for i := range hints {
 		if h := &hints[i]; ladderIndex(h.Market, h.Ladder) < len(b.ladders) {
 			d := b.ladders[ladderIndex(h.Market, h.Ladder)]
-			if r, ok := d.levels.Get(d.rank(h.Price)); ok {
-				found = append(found, Hint{ref: r})
+			rank := d.rank(h.Price)
+			if sh, ok := d.levels.tree.Get(rank >> shelfBits); ok {
+				found = append(found, Hint{shelf: sh, ref: ref(rank & (shelfWidth - 1))})
 			}
 		}
+	}
+	for i := range found {
+		found[i].ref = found[i].shelf[found[i].ref]
 	}
 	for i := range found {
 		found[i].ref = b.levels.at(found[i].ref).tail
@@ -112,6 +124,9 @@ func dueAhead(freed []ref) []ref {
 // prefetchRoom prepares for storing orders with evidence of about that length.
 func (b *Book) prefetchRoom(length uint16) {
 	var sum uint64
+	for _, r := range dueAhead(b.levels.freed) {
+		sum += b.levels.at(r).touched
+	}
 	for _, r := range dueAhead(b.orders.freed) {
 		sum += b.orders.at(r).touch()
 	}
