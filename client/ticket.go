@@ -18,7 +18,8 @@ import (
 )
 
 // ErrNoOutcome ends a ticket whose fate cannot be proved: a cancel that no
-// block took in time, or an action whose outcome may be in a Lost block.
+// block took in time, or an action whose outcome may be in a Lost block. An
+// order that ends so can no longer fill, and its fills are still to be had.
 var ErrNoOutcome = errors.New("no_outcome")
 
 // Result is what committed blocks say of an action.

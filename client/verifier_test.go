@@ -159,3 +159,30 @@ func FuzzVerifier(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkVerifier is for 60 validators and a block of 2,400 fills.
+func BenchmarkVerifier(b *testing.B) {
+	c, fills := newChain("test", "validator", slices.Repeat([]int64{1}, 60)...), slices.Repeat([]block.Fill{trade(low, trader, 1)}, 2400)
+	v, proof, leaf := NewVerifier(c.genesis), c.build(5, contents{fills: fills}).proof, leafOf(fills, 1000)
+	verified, err := v.Block(proof)
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Logf("a block's proof has %d bytes, and a fill's %d", len(proof.SignedHeader)+len(proof.Header)+len(proof.CertificateHash), len(leaf.Item)+len(leaf.Path))
+	b.Run("new block", func(b *testing.B) {
+		for b.Loop() {
+			v.recent[5].height = 0
+			_, _ = v.Block(proof)
+		}
+	})
+	b.Run("remembered block", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = v.Block(proof)
+		}
+	})
+	b.Run("fill", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = verified.Fill(leaf)
+		}
+	})
+}

@@ -13,43 +13,92 @@ import (
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// network is four validators, as `halyard init` and `halyard node` run them,
+// with no price source and two funded accounts.
+type network struct {
+	*user
+	dir   string
+	nodes [4]*exec.Cmd
+}
+
+const portsEach = 5
+
+func newNetwork(t *testing.T) *network {
+	n := new(network)
+	n.user = newUser(t, len(n.nodes)*portsEach)
+	n.dir = filepath.Join(n.home, "net")
+	n.run("keys new alice")
+	n.run("keys new bob")
+	n.run("init --dir %s --port %d --hosts 127.0.0.1%s --prices http://127.0.0.1:1 --fund %s=10000 --fund %s=10000",
+		n.dir, n.apiPort, strings.Repeat(",127.0.0.1", len(n.nodes)-1), n.run("keys show alice"), n.run("keys show bob"))
+	t.Cleanup(n.killAll)
+	n.start()
+	return n
+}
+
+func (n *network) start() {
+	for i := range n.nodes {
+		node := n.command("node --home " + config.HomeOf(n.dir, i))
+		must(n.t, node.Start())
+		n.nodes[i] = node
+	}
+	n.await("every validator", func() bool {
+		out, _ := n.command("status --network " + n.dir).Output()
+		return strings.Count(string(out), " ok ") == len(n.nodes) && strings.Contains(string(out), "committed")
+	})
+}
+
+func (n *network) killAll() {
+	for _, node := range n.nodes {
+		if node != nil {
+			node.Process.Kill()
+			defer node.Wait()
+		}
+	}
+}
+
+// connect makes a client that prefers validator 0.
+func (n *network) connect(name string) *client.Client {
+	home, err := config.Load(config.HomeOf(n.dir, 0))
+	must(n.t, err)
+	settings := client.Config{Genesis: home.Genesis}
+	settings.Key, err = config.ReadKey(filepath.Join(n.home, "keys", name+".key"))
+	must(n.t, err)
+	for i := range n.nodes {
+		settings.Endpoints = append(settings.Endpoints, fmt.Sprint("http://127.0.0.1:", n.apiPort+i*portsEach))
+	}
+	c, err := client.New(settings)
+	must(n.t, err)
+	n.t.Cleanup(c.Close)
+	return c
+}
+
+func TestAClientLearnsThatTheBookWasLost(t *testing.T) {
+	n := newNetwork(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	tickets, err := n.connect("alice").Send(ctx, client.Place(envelope.Order{Price: 64_000, Size: 100}))
+	must(t, err)
+	if r, err := tickets[0].First(ctx); err != nil || r.Status != block.Resting {
+		t.Fatalf("before the crash: %+v, %v", r, err)
+	}
+	n.killAll()
+	n.start()
+	if r, err := tickets[0].Wait(ctx); err != nil || r.Status != block.Dropped || r.Reason != refusal.BookReset {
+		t.Errorf("after the crash: %+v, %v", r, err)
+	}
+}
 
 // A maker and a taker both use validator 0, which is killed just after it has
 // said "received". Every order must still fill, once.
 func TestClientsTradeOnWhenTheirValidatorIsKilled(t *testing.T) {
-	const validators, portsEach, rounds = 4, 5, 6
-	u := newUser(t, validators*portsEach)
-	u.run("keys new alice")
-	u.run("keys new bob")
-	dir := filepath.Join(u.home, "net")
-	u.run("init --dir %s --port %d --hosts 127.0.0.1%s --prices http://127.0.0.1:1 --fund %s=10000 --fund %s=10000",
-		dir, u.apiPort, strings.Repeat(",127.0.0.1", validators-1), u.run("keys show alice"), u.run("keys show bob"))
-	var nodes []*exec.Cmd
-	var endpoints []string
-	for i := range validators {
-		node := u.command("node --home " + config.HomeOf(dir, i))
-		must(t, node.Start())
-		t.Cleanup(func() { node.Process.Kill(); node.Wait() })
-		nodes, endpoints = append(nodes, node), append(endpoints, fmt.Sprint("http://127.0.0.1:", u.apiPort+i*portsEach))
-	}
-	u.await("every validator", func() bool {
-		out, _ := u.command("status --network " + dir).Output()
-		return strings.Count(string(out), " ok ") == validators && strings.Contains(string(out), "committed")
-	})
-
-	home, err := config.Load(config.HomeOf(dir, 0))
-	must(t, err)
-	connect := func(name string) *client.Client {
-		key, err := config.ReadKey(filepath.Join(u.home, "keys", name+".key"))
-		must(t, err)
-		c, err := client.New(client.Config{Genesis: home.Genesis, Endpoints: endpoints, Key: key})
-		must(t, err)
-		t.Cleanup(c.Close)
-		return c
-	}
-	traders := []*client.Client{unit.Buy: connect("alice"), unit.Sell: connect("bob")}
+	const rounds = 6
+	n := newNetwork(t)
+	traders := []*client.Client{unit.Buy: n.connect("alice"), unit.Sell: n.connect("bob")}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	next, stop := iter.Pull2(traders[0].Fills(ctx, client.Subscription{From: client.Cursor{Height: 1}}))
@@ -64,7 +113,7 @@ func TestClientsTradeOnWhenTheirValidatorIsKilled(t *testing.T) {
 			tickets = append(tickets, sent...)
 		}
 		if round == rounds/2 {
-			must(t, nodes[0].Process.Kill())
+			must(t, n.nodes[0].Process.Kill())
 		}
 		for _, ticket := range tickets {
 			if r, err := ticket.Wait(ctx); err != nil || r.Status != block.Filled || r.Filled != size {
@@ -72,6 +121,7 @@ func TestClientsTradeOnWhenTheirValidatorIsKilled(t *testing.T) {
 			}
 		}
 		for b := new(client.Fills); len(b.Fills) == 0; {
+			var err error
 			b, err, _ = next()
 			if must(t, err); len(b.Fills) > 1 || len(b.Fills) == 1 && b.Fills[0].Size != size {
 				t.Fatalf("round %d: the stream gave %+v", round, b.Fills)
