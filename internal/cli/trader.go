@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -138,7 +140,10 @@ func (s *session) connect(signs bool) (err error) {
 	} else if s.viaFlag != "" {
 		s.directory.Endpoints = []string{s.viaFlag}
 	}
-	config := client.Config{Genesis: s.genesis, Endpoints: s.directory.Endpoints, Lifetime: defaultLifetime}
+	// Neighbours in the list may share a region, and so an outage.
+	config := client.Config{Genesis: s.genesis, Endpoints: slices.Clone(s.directory.Endpoints), Lifetime: defaultLifetime}
+	spares := config.Endpoints[1:]
+	rand.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
 	if signs {
 		if config.Key, err = loadKey(s.keyFlag); err != nil {
 			return err
