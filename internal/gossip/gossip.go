@@ -48,7 +48,7 @@ type Config struct {
 	Genesis         *genesis.Genesis
 	Self            unit.Validator
 	Key             ed25519.PrivateKey
-	Orders, Control *mesh.Mesh    // not yet started; kinds 1 to 15 of each are gossip's
+	Orders, Control mesh.Network  // not yet started; kinds 1 to 15 of each are gossip's
 	SealInterval    time.Duration // the longest that an envelope waits for its batch
 	// The batches of committed blocks are kept for laggards within both of these.
 	// Until a quorum's books are past them they may take twice RetainBytes.

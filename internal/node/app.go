@@ -19,6 +19,8 @@ type app struct {
 	saved *ledger.State // what the archive holds durably
 }
 
+func (n *node) newApp() *app { return &app{node: n, saved: n.voter.Head.Load().State} }
+
 func (a *app) Last() (uint64, [32]byte) {
 	head := a.voter.Head.Load()
 	return uint64(head.Height), head.State.Root()

@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/api"
@@ -57,7 +58,8 @@ type node struct {
 	started time.Time
 
 	apiPort, adminPort net.Listener
-	control, orders    *mesh.Mesh
+	control, orders    mesh.Network
+	disk               vfs.FS // the archive's; nil is the real one
 
 	archive  *archive.Archive
 	voter    *voter.Voter
@@ -124,7 +126,7 @@ func (n *node) bind(name, address string) (net.Listener, error) {
 	return port, nil
 }
 
-func (n *node) newMesh(name, listen string, address func(config.Peer) string) (*mesh.Mesh, error) {
+func (n *node) newMesh(name, listen string, address func(config.Peer) string) (mesh.Network, error) {
 	port, err := n.bind(name, listen)
 	if err != nil {
 		return nil, err
@@ -146,7 +148,7 @@ func (n *node) assemble() (err error) {
 		return err
 	}
 	n.archive, err = archive.Open(filepath.Join(n.Dir, "archive"), archive.Options{
-		KeepOutcomes: n.Settings.KeepOutcomes.Duration, Logger: n.Logger,
+		KeepOutcomes: n.Settings.KeepOutcomes.Duration, Logger: n.Logger, FS: n.disk,
 	})
 	if err != nil {
 		return err
@@ -182,11 +184,11 @@ func (n *node) assemble() (err error) {
 }
 
 func (n *node) run(ctx context.Context) error {
-	for _, m := range []*mesh.Mesh{n.control, n.orders} {
+	for _, m := range []mesh.Network{n.control, n.orders} {
 		m.Start()
 		n.opened = append(n.opened, m.Close)
 	}
-	consensus, err := engine.Start(n.engineConfig(), &app{n, n.voter.Head.Load().State})
+	consensus, err := engine.Start(n.engineConfig(), n.newApp())
 	if err != nil {
 		return err
 	}
@@ -194,11 +196,7 @@ func (n *node) run(ctx context.Context) error {
 	n.Logger.Info("validator started", "validator", n.self, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { n.gossip.Run(ctx); return nil })
-	group.Go(func() error { return n.replica.Follow(ctx) })
-	group.Go(func() error { return n.witness.Serve(ctx, consensus) })
-	group.Go(func() error { return n.recovery.Run(ctx) })
-	group.Go(func() error { return n.evidence.Run(ctx) })
+	n.startParts(ctx, group, consensus)
 	group.Go(func() error {
 		prices := n.Settings.Prices
 		return feed.Run(ctx, prices.Sources, n.Genesis, prices.Interval.Duration, n.Logger, n.gossip.Report)
@@ -214,6 +212,15 @@ func (n *node) run(ctx context.Context) error {
 		}
 	})
 	return group.Wait()
+}
+
+// startParts starts all that needs no socket of its own.
+func (n *node) startParts(ctx context.Context, group *errgroup.Group, turns witness.Turns) {
+	group.Go(func() error { n.gossip.Run(ctx); return nil })
+	group.Go(func() error { return n.replica.Follow(ctx) })
+	group.Go(func() error { return n.witness.Serve(ctx, turns) })
+	group.Go(func() error { return n.recovery.Run(ctx) })
+	group.Go(func() error { return n.evidence.Run(ctx) })
 }
 
 func serve(ctx context.Context, port net.Listener, handler http.Handler) error {

@@ -34,7 +34,7 @@ type Config struct {
 	Self    unit.Validator
 	Key     ed25519.PrivateKey
 	// Chunks hold orders, so they travel with the orders. All else is control.
-	Control, Orders *mesh.Mesh
+	Control, Orders mesh.Network
 	Head            *watch.Value[voter.Head]
 	Replica         *replica.Replica
 	Dir             string // for checkpoints, which do not outlive the process
@@ -69,7 +69,7 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 // on handles one kind of message. Malformed ones are dropped.
-func on[T any, P wire.Item[T]](m *mesh.Mesh, kind mesh.Kind, handle func(unit.Validator, *T)) {
+func on[T any, P wire.Item[T]](m mesh.Network, kind mesh.Kind, handle func(unit.Validator, *T)) {
 	m.Handle(kind, func(from int, msg []byte) {
 		if decoded, err := wire.Decode[T, P](msg); err == nil {
 			handle(unit.Validator(from), decoded)

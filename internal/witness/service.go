@@ -52,7 +52,7 @@ type Config struct {
 	Genesis  *genesis.Genesis
 	Self     unit.Validator
 	Key      ed25519.PrivateKey
-	Control  *mesh.Mesh
+	Control  mesh.Network
 	Lanes    Lanes
 	Head     *watch.Value[voter.Head]
 	Replica  *replica.Replica

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/witness"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Hosted is a validator with no sockets, API, price feed or consensus engine.
+// Its host, the simulator, plays those parts. All else is wired as Run wires it.
+type Hosted struct {
+	App     engine.App
+	Monitor engine.Monitor
+	Absent  func(validator int) bool
+
+	Archive *archive.Archive
+	Gossip  *gossip.Gossip
+	Replica *replica.Replica
+	Voter   *voter.Voter
+
+	node *node
+}
+
+// Host assembles validator self on these networks and this disk.
+func Host(cfg Config, self unit.Validator, control, orders mesh.Network, disk vfs.FS) (*Hosted, error) {
+	n := &node{Config: cfg, self: self, started: time.Now(), control: control, orders: orders, disk: disk}
+	if err := n.assemble(); err != nil {
+		n.close()
+		return nil, err
+	}
+	return &Hosted{
+		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent,
+		Archive: n.archive, Gossip: n.gossip, Replica: n.replica, Voter: n.voter, node: n,
+	}, nil
+}
+
+// Run works until ctx ends, which is no error, or a part fails.
+func (h *Hosted) Run(ctx context.Context, turns witness.Turns) error {
+	group, running := errgroup.WithContext(ctx)
+	h.node.startParts(running, group, turns)
+	if err := group.Wait(); ctx.Err() == nil || !errors.Is(err, ctx.Err()) {
+		return err
+	}
+	return nil
+}
+
+// Close releases the disk, once Run and all calls of App have returned.
+func (h *Hosted) Close() { h.node.close() }
