@@ -2,10 +2,8 @@ package match
 
 import (
 	"bytes"
-	"encoding/binary"
+	"fmt"
 	"io"
-	"iter"
-	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -13,165 +11,18 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Run these with -cpu 1. They need about 4 GiB and two minutes:
+// Run these with -cpu 1. They need about 4 GiB and ten minutes:
 //
-//	go test ./internal/match -run '^$' -bench . -cpu 1 -benchtime 20x
-
-// unsigned is an envelope whose signature is only the right size. Signatures are
-// checked in gossip, so the matcher stores and passes them on but never reads them.
-func unsigned(key unit.Key, account unit.Address, nonce unit.ID, actions ...envelope.Action) *envelope.Envelope {
-	seal := envelope.Seal{Key: key, Signer: key.Address(), Account: account, Nonce: nonce, Count: uint8(len(actions))}
-	binary.LittleEndian.PutUint64(seal.Signature[:], uint64(nonce))
-	return &envelope.Envelope{Seal: seal, Actions: actions, Tree: merkle.Of(actions)}
-}
-
-func numberedKey(n int) (key unit.Key) {
-	binary.LittleEndian.PutUint64(key[:], uint64(n))
-	return key
-}
-
-// A floor plays a workload into a Matcher, a second to a block.
-type floor struct {
-	*workload.Workload
-	genesis *genesis.Genesis
-	matcher *Matcher
-	state   *ledger.State
-	height  unit.Height
-	zero    unit.Height // the last block of the preload
-	next    func() (workload.Request, bool)
-	waiting workload.Request
-	nonces  []unit.ID // the next of each account
-	ids     []unit.ID // of each placement
-}
-
-const preloadSeconds = 40
-
-// newFloor preloads peak.toml, with some of its text replaced. The preload comes in
-// envelopes of the sizes that the flow draws, unless bulk is set.
-func newFloor(b *testing.B, bulk bool, edits ...string) *floor {
-	text, err := os.ReadFile("../../workloads/peak.toml")
-	if err != nil {
-		b.Fatal(err)
-	}
-	for edit := range slices.Chunk(edits, 2) {
-		if !bytes.Contains(text, []byte(edit[0])) {
-			b.Fatalf("peak.toml has no %q", edit[0])
-		}
-		text = bytes.Replace(text, []byte(edit[0]), []byte(edit[1]), 1)
-	}
-	w, err := workload.Parse(text, workload.Overrides{})
-	if err != nil {
-		b.Fatal(err)
-	}
-	f := &floor{Workload: w, genesis: testkit.Genesis(1, w.Markets.Count), zero: preloadSeconds, nonces: make([]unit.ID, len(w.Population)+1), ids: []unit.ID{0}}
-	for _, a := range w.Population {
-		account := genesis.Account{Address: numberedKey(a.Number).Address(), Collateral: unit.Micros(a.Collateral)}
-		for _, p := range a.Positions {
-			account.Positions = append(account.Positions, genesis.Position{Market: unit.Market(p.Market - 1), Size: unit.Lots(p.Size)})
-		}
-		f.genesis.Accounts = append(f.genesis.Accounts, account)
-	}
-	f.state, f.matcher = ledger.New(f.genesis), New(f.genesis)
-
-	stream := w.Stream()
-	f.preload(stream.Preload(), bulk)
-	next, stop := iter.Pull(stream.Run())
-	b.Cleanup(stop)
-	f.next = next
-	f.waiting, _ = next()
-	return f
-}
-
-func (f *floor) preload(requests iter.Seq[workload.Request], bulk bool) {
-	var sizes []int
-	for _, batch := range f.Flow.Batch {
-		sizes = append(sizes, slices.Repeat([]int{int(batch.Value)}, int(100*batch.Weight+0.5))...)
-	}
-	var envelopes []*envelope.Envelope
-	var orders, drawn int
-	for request := range requests {
-		for rest := request.Messages; len(rest) > 0; drawn++ {
-			n := len(rest)
-			if !bulk {
-				n = min(n, sizes[drawn*37%len(sizes)])
-			}
-			envelopes, rest = append(envelopes, f.envelope(request.Account, f.timeOf(f.height), rest[:n])), rest[n:]
-		}
-		if orders += len(request.Messages); orders*preloadSeconds > f.Book.RestingOrders*int(f.height+1) {
-			f.follow(f.input(envelopes))
-			envelopes = nil
-		}
-	}
-	f.follow(f.input(envelopes))
-	f.height = f.zero
-}
-
-func (f *floor) timeOf(height unit.Height) unit.Time {
-	return unit.TimeOf(testkit.Start) + unit.Time(height)*unit.Second
-}
-
-func (f *floor) envelope(account int, at unit.Time, messages []workload.Message) *envelope.Envelope {
-	nonce := max(f.nonces[account], unit.ID(at)+1)
-	f.nonces[account] = nonce + unit.ID(len(messages))
-	actions := make([]envelope.Action, len(messages))
-	for i, m := range messages {
-		if m.Kind == workload.Cancel {
-			actions[i] = envelope.Action{Kind: envelope.Cancel, Target: f.ids[m.Order]}
-			continue
-		}
-		f.ids = append(f.ids, nonce+unit.ID(i))
-		tif := [...]envelope.TimeInForce{workload.PostOnly: envelope.PostOnly, workload.IOC: envelope.IOC, workload.ReduceOnly: envelope.IOC}[m.Kind]
-		actions[i] = testkit.Place(envelope.Order{
-			Market: unit.Market(m.Market - 1), Side: unit.Side(m.Side), TimeInForce: tif, ReduceOnly: m.Kind == workload.ReduceOnly,
-			Price: unit.Ticks(m.Price), Size: unit.Lots(m.Size), Expiry: f.zero + 1 + unit.Height(m.Expires/time.Second),
-		})
-	}
-	key := numberedKey(account)
-	return unsigned(key, key.Address(), nonce, actions...)
-}
-
-// second makes the next block of the flow.
-func (f *floor) second() Input {
-	var envelopes []*envelope.Envelope
-	for ok := true; ok && f.waiting.At < time.Duration(f.height+1-f.zero)*time.Second; f.waiting, ok = f.next() {
-		at := f.timeOf(f.zero) + unit.Time(f.waiting.At.Microseconds())
-		envelopes = append(envelopes, f.envelope(f.waiting.Account, at, f.waiting.Messages))
-	}
-	return f.input(envelopes)
-}
-
-func (f *floor) input(envelopes []*envelope.Envelope) Input {
-	f.height++
-	var prices []unit.Ticks
-	for _, price := range f.Index.At((time.Duration(f.height) - time.Duration(f.zero)) * time.Second) {
-		prices = append(prices, unit.Ticks(price/f.Markets.Tick))
-	}
-	now := f.timeOf(f.height)
-	return Input{Height: f.height, Time: now, Cut: f.state.Cut(), Reports: testkit.Reports(f.genesis, now, prices...), Envelopes: envelopes}
-}
-
-func (f *floor) follow(in Input) (*Result, time.Duration) {
-	start := time.Now()
-	result := f.matcher.Run(f.state, in)
-	f.matcher.Commit()
-	f.state = result.State
-	return result, time.Since(start)
-}
-
-// warm plays enough of the flow to fill the nonce window.
-func (f *floor) warm() *floor {
-	for range 40 {
-		f.follow(f.second())
-	}
-	return f
-}
+//	go test ./internal/match -run '^$' -bench 'Follow|Backdated' -cpu 1 -benchtime 20x
+//	go test ./internal/match -run '^$' -bench 'Checkpoint|Crash' -cpu 1 -benchtime 1x
 
 func liveHeap() float64 {
 	var stats runtime.MemStats
@@ -187,13 +38,12 @@ func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 func BenchmarkFollow(b *testing.B) {
 	// The small book has the same flow, with the deep orders' lives cut short.
 	small := []string{"resting_orders = 3_000_000", "resting_orders = 300_000", "life_s = 571", "life_s = 9"}
-	b.Run("300k", func(b *testing.B) { benchmarkFollow(b, newFloor(b, false, small...)) })
-	b.Run("3M", func(b *testing.B) { benchmarkFollow(b, newFloor(b, false)) })
-	b.Run("3M-preloaded-by-100", func(b *testing.B) { benchmarkFollow(b, newFloor(b, true)) })
+	b.Run("300k", func(b *testing.B) { benchmarkFollow(b, newFloor(b, small...).open(b, false)) })
+	b.Run("3M", func(b *testing.B) { benchmarkFollow(b, newFloor(b).open(b, false)) })
+	b.Run("3M-preloaded-by-100", func(b *testing.B) { benchmarkFollow(b, newFloor(b).open(b, true)) })
 }
 
 func benchmarkFollow(b *testing.B, f *floor) {
-	f.warm()
 	var times []time.Duration
 	var total time.Duration
 	var actions, fills int
@@ -222,7 +72,7 @@ func benchmarkFollow(b *testing.B, f *floor) {
 
 // BenchmarkCheckpoint times each step on the 3-million-order book, and an undo.
 func BenchmarkCheckpoint(b *testing.B) {
-	f := newFloor(b, false).warm()
+	f := newFloor(b).open(b, false)
 	spent, blocks := map[string]time.Duration{}, 0
 	timed := func(step string, do func()) {
 		start := time.Now()
@@ -267,7 +117,7 @@ func encode(t testing.TB, m *Matcher) []byte {
 // BenchmarkBackdatedIDs is a rich account's worst block for the list of IDs:
 // 20,000 actions, each older than the 500,000 that it has already sent.
 func BenchmarkBackdatedIDs(b *testing.B) {
-	g, key := testkit.Genesis(1, 1), numberedKey(1)
+	g, key := testkit.Genesis(1, 1), unit.Key{1}
 	g.Accounts = []genesis.Account{{Address: key.Address(), Collateral: 10_000_000 * unit.USD}}
 	f := &floor{genesis: g, matcher: New(g), state: ledger.New(g)}
 	send := func(height unit.Height, from unit.ID, count int) Input {
@@ -286,4 +136,87 @@ func BenchmarkBackdatedIDs(b *testing.B) {
 		}
 		f.matcher.Undo()
 	}
+}
+
+// BenchmarkCrash makes 11,000 of peak.toml's 20,000 accounts due for liquidation
+// at once, with 3 million orders resting, and plays on until none is due. It
+// reports the worst block's times.
+func BenchmarkCrash(b *testing.B) {
+	for _, fall := range []int{5, 20} {
+		for _, rate := range []int{12_000, 120_000} {
+			b.Run(fmt.Sprintf("fall=%d%%/rate=%d", fall, rate), func(b *testing.B) {
+				for b.Loop() {
+					benchmarkCrash(b, fall, rate)
+				}
+			})
+		}
+	}
+}
+
+func benchmarkCrash(b *testing.B, fall, rate int) {
+	jump := fmt.Sprintf("[[event]]\nkind = \"price_jump\"\nat_s = %d.5\npercent = -%d.0\n\n[[phase]]", warmSeconds, fall)
+	f := newFloor(b, "[[phase]]", jump, "rate = 120_000", fmt.Sprint("rate = ", rate))
+	victims := f.leverUp(11_000)
+	f.open(b, false)
+	keys := map[unit.Key]int{}
+	for number := 1; number < len(f.keys); number++ {
+		keys[signature.KeyOf(f.keys[number])] = number
+	}
+
+	var matching, checking time.Duration
+	var fills [block.Deleverage + 1]int
+	closed, blocks, fewestTrades := map[unit.Address]bool{}, 0, block.MaxMatches
+	for ; blocks == 0 || slices.ContainsFunc(victims, f.due); blocks++ {
+		parent, trades := f.state, fills[block.Trade]
+		r, took := f.follow(f.second())
+		for _, fill := range r.Fills {
+			if fills[fill.Kind]++; fill.Kind != block.Trade {
+				closed[fill.Taker.Account] = true
+			}
+		}
+		for i := range r.Body.Orders { // only now, to spare signing millions that never fill
+			x := &r.Body.Orders[i]
+			root, _ := merkle.Climb(merkle.Leaf(x.Action.Append(nil)), int(x.Index), int(x.Count), x.Path)
+			x.Signature = signature.Sign(f.keys[keys[x.Key]], x.Message(testkit.ChainID, root))
+		}
+		r.Header.Body = unit.Sum(r.Body.Append(nil))
+		certified, start := testkit.Certify(f.genesis, r.Header, r.Body), time.Now()
+		if _, err := parent.Check(f.height, certified); err != nil || blocks > 100 {
+			b.Fatalf("block %d of the crash: %v", blocks, err)
+		}
+		matching, checking = max(matching, took), max(checking, time.Since(start))
+		fewestTrades = min(fewestTrades, fills[block.Trade]-trades)
+	}
+	b.ReportMetric(0, "ns/op") // mostly the preload
+	b.ReportMetric(float64(len(closed)), "accounts")
+	b.ReportMetric(float64(blocks), "blocks")
+	b.ReportMetric(float64(fewestTrades), "fewest-trades")
+	b.ReportMetric(float64(fills[block.Liquidation]), "liquidations")
+	b.ReportMetric(float64(fills[block.Deleverage]), "deleverages")
+	b.ReportMetric(milliseconds(matching), "ms-match")
+	b.ReportMetric(milliseconds(checking), "ms-check")
+}
+
+// leverUp makes the n quietest traders long at 16 times their collateral, and
+// gives the other side to the rest, who are made rich enough to bear it.
+func (f *floor) leverUp(n int) (victims []unit.Address) {
+	const lots = 32_000 // $320,000
+	accounts := f.genesis.Accounts
+	first := f.Accounts.Count - n
+	for i := range accounts {
+		accounts[i].Collateral, accounts[i].Positions = accounts[i].Collateral+200_000*unit.USD, nil
+	}
+	for i := range n {
+		long, short := &accounts[first+i], &accounts[i%first]
+		market := unit.Market((i + i/first) % f.Markets.Count)
+		long.Collateral, long.Positions = 20_000*unit.USD, []genesis.Position{{Market: market, Size: lots}}
+		short.Positions = append(short.Positions, genesis.Position{Market: market, Size: -lots})
+		victims = append(victims, long.Address)
+	}
+	return victims
+}
+
+func (f *floor) due(account unit.Address) bool {
+	view, _ := f.state.View(account)
+	return view.CrossEquity < view.MaintenanceMargin
 }

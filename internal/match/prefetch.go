@@ -28,6 +28,11 @@ func (r *run) prefetchSenders(envelopes []*envelope.Envelope) {
 			sum += t.number
 		}
 	}
+	for i, t := range known {
+		if t != nil && t.funds != nil && t.funds.MayTrade(envelopes[i].Signer) {
+			sum += uint32(t.funds.Equity())
+		}
+	}
 	r.prefetched += sum
 }
 
@@ -49,12 +54,13 @@ func (r *run) prefetchPlacements(placements []placement) {
 	var sum uint32
 	for i := range placements {
 		e := placements[i].envelope
-		sum += placements[i].trader.number + uint32(e.Key[0]+e.Count+e.Signature[63]) + uint32(e.Tree.Len())
+		sum += placements[i].trader.number + uint32(e.Key[0]+e.Account[0]+e.Count+e.Signature[63]) + uint32(e.Tree.Len())
 	}
 	r.hints = r.hints[:0]
 	for i := range placements {
 		p := &placements[i]
 		o := p.order()
+		sum += uint32(p.envelope.Actions[p.index].Kind) + uint32(o.ClientID[0]) + uint32(p.trader.funds.Equity())
 		r.hints = append(r.hints, book.Hint{Account: p.trader.Account, Market: o.Market, Ladder: book.LadderOf(o.Side), Price: o.Price})
 	}
 	for i := range placements {
