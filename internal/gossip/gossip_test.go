@@ -179,7 +179,14 @@ func TestForgeryCannotEnterOrBlockALane(t *testing.T) {
 	forgery := forger.Next(1, lanetest.Orders(99, 1))
 	net.nodes[3].cfg.Orders.Send(0, KindRelay, forgery.Raw)
 	net.nodes[3].cfg.Orders.Send(2, KindRelay, forgery.Raw)
-	meshtest.Eventually(t, "the forgery is found", func() bool { return net.nodes[0].Stats().Forged == 1 })
+	for _, g := range []*Gossip{net.nodes[0].Gossip, net.nodes[2].Gossip} {
+		meshtest.Eventually(t, "the forgery is found", func() bool { return g.Stats().Forged == 1 })
+		g.mu.Lock()
+		if g.peers[3].ignoredUntil == 0 || g.peers[1].ignoredUntil != 0 {
+			t.Error("the forger must be ignored, and not the validator that it named")
+		}
+		g.mu.Unlock()
+	}
 	net.block(0, 1, 3) // the forger is ignored, but its own lane comes by way of 1
 	net.follow(0, 1, 2, 3)
 
