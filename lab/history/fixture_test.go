@@ -126,7 +126,8 @@ func (s *story) play() {
 	s.send("ana", "cancel a4", envelope.Action{Kind: envelope.Cancel, Target: s.ids["a4"]})
 	s.commit(96_000) // 5: eve is liquidated into d1
 	s.send("dee", "cancel d1", envelope.Action{Kind: envelope.Cancel, Target: s.ids["d1"]})
-	s.commit(96_000) // 6
+	s.place("cy", "c2", envelope.Order{Side: unit.Buy, Size: 100_000, Price: 90_000})
+	s.commit(96_000) // 6: c2 lacks the margin
 	s.commit(70_000) // 7: eve is deleveraged
 
 	reset := s.state.Reset(8)

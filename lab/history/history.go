@@ -101,6 +101,7 @@ func (c *checker) replay(ctx context.Context) error {
 			c.checkBody(b)
 			orders.apply(b)
 			money.apply(b, orders.book)
+			money.checkDrops(b, orders.reported)
 			c.Fills += len(b.fills)
 		}
 		money.compare(h)

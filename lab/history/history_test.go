@@ -50,6 +50,10 @@ func withoutFills(h int) func(*story) {
 	return func(s *story) { b := s.at(h); b.Fills, b.Body.Matches, b.Body.Orders = nil, nil, nil }
 }
 
+func dropped(reason refusal.Code) func(*story) {
+	return func(s *story) { o := s.outcome(5, "a4"); o.Status, o.Reason = block.Dropped, reason }
+}
+
 func fault(s *story, kind workload.FaultKind, validators ...int) {
 	s.network.Faults = append(s.network.Faults, record.Fault{Kind: kind, Validators: validators, Began: s.time(0), Ended: s.time(8)})
 }
@@ -110,6 +114,9 @@ var corruptions = []corruption{
 	{"a taker stops short", Priority, "found no liquidity", func(s *story) {
 		*s.outcome(3, "c1") = block.Outcome{ID: s.ids["c1"], Status: block.Dropped, Reason: refusal.NoLiquidity}
 	}, nil},
+	{"a false want of margin", FairDrops, "insufficient_margin", dropped(refusal.InsufficientMargin), nil},
+	{"a false self-trade", FairDrops, "self_trade", dropped(refusal.SelfTrade), nil},
+	{"a false band", FairDrops, "outside_band", dropped(refusal.OutsideBand), nil},
 	{"a book differs at the end", SameBook, "validator 3's book is", nil, func(r *telling) { r.served[3].BookHash = "other" }},
 	{"a book differs on the way", SameBook, "the block says", nil, func(r *telling) { r.samples[2].BookDigest++ }},
 	{"an overdraft", Solvent, "equity of -", func(s *story) { s.genesis.Accounts[0].Collateral = 1001 * unit.USD }, nil},

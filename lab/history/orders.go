@@ -17,18 +17,20 @@ type orders struct {
 	floor    unit.ID     // of the last reset
 	previous unit.Height // of the last block that was not empty
 	root     unit.Hash   // the ledger's, after that block
-	day
+	loose
 }
 
-// A day is what one block's outcomes and fills leave to be checked at its end.
-type day struct {
+// loose is what one block's outcomes and fills leave to be checked at its end.
+type loose struct {
 	height   unit.Height
 	reported []report
 	cancels  []*order // whose cancels the block read
 	traded   []*order
 }
 
+// A report is an outcome, with the order that it is of.
 type report struct {
+	account *trader
 	*order
 	block.Outcome
 }
@@ -39,7 +41,7 @@ func newOrders(c *checker) *orders { return &orders{checker: c, book: newBook()}
 // the book, so that all that remains must be respected by every fill. Then come the
 // fills. Orders that it rests join last, since outcomes do not say between which fills.
 func (s *orders) apply(b *contents) {
-	s.day = day{height: b.height, reported: s.reported[:0]}
+	s.loose = loose{height: b.height, reported: s.reported[:0]}
 	s.expect(SameChain, s.previous == 0 || b.Header.Parent == s.root, b.height,
 		"the block starts from ledger %v, but the last one left %v", b.Header.Parent, s.root)
 	if b.Header.Reset {
@@ -116,7 +118,7 @@ func (s *orders) readOutcome(t *trader, o *order, outcome block.Outcome) {
 	if o.ended != 0 {
 		return
 	}
-	s.reported = append(s.reported, report{o, outcome})
+	s.reported = append(s.reported, report{t, o, outcome})
 	switch {
 	case outcome.Status == block.Resting && o.rested == 0:
 		o.rested = s.height

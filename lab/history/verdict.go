@@ -24,6 +24,7 @@ const (
 	Outcomes
 	CancelsFirst
 	Priority
+	FairDrops
 	SameBook
 	Solvent
 	Margin
@@ -50,6 +51,7 @@ var promises = [promiseCount]struct{ name, unit string }{
 	Outcomes:     {"outcomes", "outcomes and book sizes"},
 	CancelsFirst: {"cancels_first", "cancels"},
 	Priority:     {"priority", "fills, misses and spreads"},
+	FairDrops:    {"fair_drops", "dropped orders"},
 	SameBook:     {"same_book", "hashes and digests"},
 	Solvent:      {"solvent", "sides of fills"},
 	Margin:       {"margin", "fills' sides and withdrawals"},

@@ -1,0 +1,57 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// checkDrops checks the reasons that a block gives for dropping orders, where the record
+// can tell. Priority excuses a dropped order, so a false reason would be a way round it.
+// The model must be as the block left it.
+func (l *accounts) checkDrops(b *contents, reported []report) {
+	traded := map[unit.Address]bool{}
+	for _, f := range b.fills {
+		traded[f.Maker.Account], traded[f.Taker.Account] = true, true
+	}
+	var own []report // the outcomes of the account at hand, which lie together
+	for i, r := range reported {
+		if i == 0 || r.account != reported[i-1].account {
+			end := i + 1
+			for end < len(reported) && reported[end].account == r.account {
+				end++
+			}
+			own = reported[i:end]
+		}
+		if r.Status != block.Dropped || int(r.market) >= len(l.markets) {
+			continue
+		}
+		var fair bool
+		switch m := &l.markets[r.market]; {
+		case r.Reason == refusal.OutsideBand:
+			fair = abs(r.price-m.index) > m.reach(m.Band) || r.rested == 0 // a taker is blamed for its maker's price
+		case r.Reason == refusal.SelfTrade:
+			// Its owner sent an order that crossed it, or was being liquidated into it.
+			fair = l.account(r.account.address).overdue > 0 || slices.ContainsFunc(own, func(taker report) bool {
+				return taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
+			})
+		case r.Reason == refusal.InsufficientMargin && !traded[r.account.address]: // so it stood all block as it does now
+			fair = !l.surelyCovers(l.account(r.account.address), r.order)
+		default:
+			continue
+		}
+		if l.fails(FairDrops, fair) {
+			l.broke(FairDrops, b.height, "%v was dropped for %v, which is not so", r.order, r.Reason)
+		}
+	}
+}
+
+// surelyCovers reports whether a could fill all of o, at its limit and the higher fee, even
+// if every lot added to its risk.
+func (l *accounts) surelyCovers(a *account, o *order) bool {
+	m, s := &l.markets[o.market], l.standing(a)
+	fee := shareOf(m.value(max(o.price, m.index+m.reach(m.Band))), max(m.MakerFee, m.TakerFee))
+	return s.equity-s.initial >= unit.Micros(o.size-o.filled)*(m.initial+m.value(abs(o.price-m.index))+fee)
+}
