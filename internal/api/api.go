@@ -104,13 +104,13 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 }
 
 // Handler serves the Exchange service. node.Ledger must already work.
-func Handler(node Node, archive *archive.Archive, logger *slog.Logger) http.Handler {
-	return newExchange(node, archive).handler(logger)
+func Handler(node Node, archive *archive.Archive, logger *slog.Logger, interceptors ...connect.Interceptor) http.Handler {
+	return newExchange(node, archive).handler(logger, interceptors...)
 }
 
-func (x *exchange) handler(logger *slog.Logger) http.Handler {
+func (x *exchange) handler(logger *slog.Logger, interceptors ...connect.Interceptor) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(halyardv1connect.NewExchangeHandler(x, handlerOptions(logger)))
+	mux.Handle(halyardv1connect.NewExchangeHandler(x, handlerOptions(logger), connect.WithInterceptors(interceptors...)))
 	return allowBrowsers(metered(maxCalls, maxHeldBytes, mux))
 }
 

@@ -11,6 +11,7 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -70,7 +71,12 @@ type Config struct {
 	Absent func(validator int) bool
 	// Monitor, if set, has further proposers passed over.
 	Monitor Monitor
+	// Tap, if set, stands between consensus and the peers.
+	Tap Tap
 }
+
+// A Tap wraps the reactor that sends and receives votes and blocks. It is for test rigs.
+type Tap func(p2p.Reactor) p2p.Reactor
 
 func (c Config) withDefaults() Config {
 	if c.ProposeTimeout == 0 {

@@ -163,6 +163,9 @@ func (e *Engine) join(state sm.State, executor *sm.BlockExecutor) error {
 		e.direct = newDirect(e)
 		voting.Reactor = e.direct
 	}
+	if e.cfg.Tap != nil {
+		voting.Reactor = e.cfg.Tap(voting.Reactor)
+	}
 	// Given our address, block sync would wrongly skip itself for one of four.
 	alone := 3*e.cfg.Validators[e.self].Power > 2*e.cfg.totalPower()
 	syncing := blocksync.NewReactor(!alone, false, state.Copy(), executor, e.stores.blocks, nil, 0, blocksync.NopMetrics())

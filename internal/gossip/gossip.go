@@ -57,6 +57,7 @@ type Config struct {
 	Logger      *slog.Logger // optional
 	// Caught, if set, hears of each forked lane and void batch. It must not block.
 	Caught func(conduct.Lie)
+	Seal   lane.Sealer // optional
 }
 
 // Stats counts what gossip has done since it started, and what it holds now.
@@ -114,6 +115,7 @@ func New(cfg Config) *Gossip {
 		inbox:  newInbox(n),
 		repair: repair{requests: map[stretch]*request{}},
 	}
+	g.writer.Sealer = cfg.Seal
 	cfg.Orders.Handle(KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
 	cfg.Orders.Handle(KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
 	cfg.Orders.Handle(KindServed, decoded(g.onServed))

@@ -33,6 +33,8 @@ func limitsFor(validators int) limits {
 
 // A Writer makes this validator's lane, and bounds how far it runs ahead of the blocks.
 type Writer struct {
+	Sealer Sealer // optional
+
 	genesis *genesis.Genesis
 	self    unit.Validator
 	key     ed25519.PrivateKey
@@ -116,13 +118,23 @@ func (w *Writer) Seal(now unit.Time) Checked {
 	w.report, w.waiting = nil, w.waiting[count:]
 
 	w.stamp = max(w.stamp, now) // a clock that steps back must not reorder the lane
-	b := Seal(w.genesis.ChainID, w.key, Header{
+	b := w.seal(Header{
 		Origin: w.self, Incarnation: w.tip.Incarnation, Number: w.tip.Number + 1, Previous: w.tip.Hash, Stamp: w.stamp,
 	}, contents)
 	w.tip = b.Tip()
-	w.uncommitted = append(w.uncommitted, b)
+	w.uncommitted = append(w.uncommitted, b.Batch)
 	w.sealedWork += b.Work()
-	return Checked{Batch: b, Verdict: Sound, Contents: contents}
+	return b
+}
+
+// A Sealer signs a Writer's batches in its stead, and gives the verdict that Verify would.
+type Sealer func(Header, *Contents) Checked
+
+func (w *Writer) seal(h Header, c *Contents) Checked {
+	if w.Sealer != nil {
+		return w.Sealer(h, c)
+	}
+	return Checked{Batch: Seal(w.genesis.ChainID, w.key, h, c), Verdict: Sound, Contents: c}
 }
 
 // Committed frees the backlog up to tip, the ledger's place in this lane.

@@ -50,6 +50,7 @@ type Config struct {
 	Settings config.Config
 	Dir      string // for all that it stores
 	Logger   *slog.Logger
+	Taps     Taps
 }
 
 type node struct {
@@ -84,6 +85,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := n.listen(); err != nil {
 		return err
 	}
+	n.control, n.orders = tapped(n.Taps.Control, n.control), tapped(n.Taps.Orders, n.orders)
 	if err := n.assemble(); err != nil {
 		return err
 	}
@@ -169,12 +171,13 @@ func (n *node) assemble() (err error) {
 		RetainFor:    n.Settings.Gossip.RetainFor.Duration,
 		RetainBytes:  n.Settings.Gossip.RetainMiB << 20,
 		Caught:       monitor{n}.Caught,
+		Seal:         n.Taps.Seal,
 	})
 	n.gossip.Committed(height, state.Cut())
 	n.replica = replica.New(replica.Config{Lanes: n.gossip, Publish: n.archive.PublishBook, Logger: n.Logger}, height, state)
 	n.witness = witness.New(witness.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control,
-		Lanes: n.gossip, Head: n.voter.Head, Replica: n.replica, Standing: n.standing, Logger: n.Logger,
+		Lanes: tapped[witness.Lanes](n.Taps.Lanes, n.gossip), Head: n.voter.Head, Replica: n.replica, Standing: n.standing, Logger: n.Logger,
 	})
 	n.recovery = recovery.New(recovery.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control, Orders: n.orders,
@@ -188,7 +191,7 @@ func (n *node) run(ctx context.Context) error {
 		m.Start()
 		n.opened = append(n.opened, m.Close)
 	}
-	consensus, err := engine.Start(n.engineConfig(), n.newApp())
+	consensus, err := engine.Start(n.engineConfig(), n.tappedApp())
 	if err != nil {
 		return err
 	}
@@ -201,8 +204,9 @@ func (n *node) run(ctx context.Context) error {
 		prices := n.Settings.Prices
 		return feed.Run(ctx, prices.Sources, n.Genesis, prices.Interval.Duration, n.Logger, n.gossip.Report)
 	})
-	group.Go(func() error { return serve(ctx, n.apiPort, api.Handler(served{n, consensus}, n.archive, n.Logger)) })
-	group.Go(func() error { return serve(ctx, n.adminPort, api.AdminHandler(served{n, consensus})) })
+	public, admin := api.Handler(served{n, consensus}, n.archive, n.Logger, n.Taps.API...), api.AdminHandler(served{n, consensus})
+	group.Go(func() error { return serve(ctx, n.apiPort, public) })
+	group.Go(func() error { return serve(ctx, n.adminPort, tapped(n.Taps.Admin, admin)) })
 	group.Go(func() error {
 		select {
 		case err := <-consensus.Failed():
@@ -237,7 +241,7 @@ func (n *node) engineConfig() engine.Config {
 		Dir: filepath.Join(n.Dir, "engine"), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
 		Key: n.Key, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
 		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes,
-		Absent: monitor{n}.absent, Monitor: monitor{n},
+		Absent: monitor{n}.absent, Monitor: monitor{n}, Tap: n.Taps.Consensus,
 	}
 	for v := range n.Genesis.Validators {
 		validator := &n.Genesis.Validators[v]

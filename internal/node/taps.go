@@ -1,0 +1,47 @@
+package node
+
+import (
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/internal/witness"
+)
+
+// Taps let a test rig stand between the parts of a validator. Each is optional,
+// and no setting of the halyard command leads to any.
+type Taps struct {
+	Control, Orders func(mesh.Network) mesh.Network
+	Consensus       engine.Tap
+	Seal            lane.Sealer
+	Lanes           func(witness.Lanes) witness.Lanes // as the witness round sees them
+	App             func(engine.App, Parts) engine.App
+	API             []connect.Interceptor
+	Admin           func(http.Handler) http.Handler
+}
+
+// Parts is the state behind an App.
+type Parts struct {
+	Head    *watch.Value[voter.Head]
+	Replica *replica.Replica
+}
+
+func tapped[T any](tap func(T) T, part T) T {
+	if tap == nil {
+		return part
+	}
+	return tap(part)
+}
+
+func (n *node) tappedApp() engine.App {
+	if n.Taps.App == nil {
+		return n.newApp()
+	}
+	return n.Taps.App(n.newApp(), Parts{n.voter.Head, n.replica})
+}
