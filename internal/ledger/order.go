@@ -39,6 +39,11 @@ func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Cod
 	return refusal.None
 }
 
+// BeyondBand reports whether trading at price would cheat that side by more than the band allows.
+func (d *Draft) BeyondBand(m unit.Market, side unit.Side, price unit.Ticks) bool {
+	return d.markets[m].slippage(side, price) > d.markets[m].band
+}
+
 // checkID says whether an action with this ID can be in force at that time. One
 // that is only now arriving must also be recent.
 func (h *head) checkID(id unit.ID, now unit.Time, arriving bool) refusal.Code {

@@ -19,10 +19,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Run these with -cpu 1. They need about 4 GiB and ten minutes:
+// These need about 4 GiB and ten minutes:
 //
 //	go test ./internal/match -run '^$' -bench 'Follow|Backdated' -cpu 1 -benchtime 20x
-//	go test ./internal/match -run '^$' -bench 'Checkpoint|Crash' -cpu 1 -benchtime 1x
+//	go test ./internal/match -run '^$' -bench 'Checkpoint|Crash' -cpu 4 -benchtime 1x
 
 func liveHeap() float64 {
 	var stats runtime.MemStats
@@ -161,6 +161,7 @@ func benchmarkCrash(b *testing.B, fall, rate int) {
 	keys := map[unit.Key]int{}
 	for number := 1; number < len(f.keys); number++ {
 		keys[signature.KeyOf(f.keys[number])] = number
+		signature.Verify(signature.KeyOf(f.keys[number]), nil, signature.Sign(f.keys[number], nil)) // as gossip would have, which caches the key
 	}
 
 	var matching, checking time.Duration

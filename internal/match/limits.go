@@ -20,6 +20,13 @@ type limits struct {
 	// expiries is how many orders are swept out. Any others go in the next
 	// blocks, or when a taker meets them; none can fill.
 	expiries int
+	// stranded is how many orders are dropped because the index has left them
+	// beyond the band. Their side of a market trades again when all are gone.
+	stranded int
+	// evictions is how many resting orders the triggers may evict before the rest
+	// wait for the next block, and likewise the liquidations. A smaller cut
+	// would not lessen that work, as it does other takers'.
+	evictions int
 	// triggers is how many armed orders fire. The others stay armed.
 	triggers int
 	// strangers is how many deposits are heard from senders that have no
@@ -32,6 +39,8 @@ var blockLimits = limits{
 	steps:     2048,
 	wasted:    block.MaxMatches,
 	expiries:  1 << 17,
+	stranded:  1 << 15,
+	evictions: 4096,
 	triggers:  4096,
 	strangers: 2 * block.MaxActions,
 }

@@ -60,6 +60,7 @@ func (m *Matcher) Run(state *ledger.State, in Input) *Result {
 	r.actOnAccounts(in.Envelopes)
 	r.expire()
 	r.cancel(in.Envelopes)
+	r.dropStranded()
 	r.place()
 	r.fireTriggers()
 	r.liquidate()

@@ -31,6 +31,7 @@ type model struct {
 	outcomes map[unit.Address][]block.Outcome
 	queue    []*modelOrder // waiting for the cancels to finish
 	sweeps   []wideCancel
+	evicted  int // in this phase
 	poorer   map[unit.Address]bool
 }
 
@@ -91,10 +92,13 @@ func (m *model) run(state *ledger.State, in Input) (*ledger.Result, []block.Stat
 		m.cancel(&actions[i])
 	}
 	m.sweep()
+	m.dropStranded()
 	for _, o := range m.queue {
 		m.place(o)
 	}
+	m.evicted = 0
 	m.trigger()
+	m.evicted = 0
 	m.draft.Liquidate(m.liquidate)
 	m.closeBlock()
 
@@ -348,6 +352,22 @@ func (m *model) sweep() {
 	}
 }
 
+func (m *model) stranded(market unit.Market, side unit.Side) bool {
+	return slices.ContainsFunc(m.orders, func(o *modelOrder) bool {
+		return o.Market == market && o.Side == side && !o.armed && m.draft.BeyondBand(market, side, o.Price)
+	})
+}
+
+func (m *model) dropStranded() {
+	for idle, turn := 0, 0; idle < 2*len(m.genesis.Markets) && m.room.stranded > 0; turn++ {
+		market, side := unit.Market(turn/2%len(m.genesis.Markets)), unit.Side(turn%2)
+		if idle++; m.stranded(market, side) {
+			m.settle(m.side(market, side)[0], block.Dropped, refusal.OutsideBand)
+			idle, m.room.stranded = 0, m.room.stranded-1
+		}
+	}
+}
+
 func (m *model) place(o *modelOrder) {
 	c := granted
 	if !o.claimed {
@@ -383,6 +403,8 @@ func (m *model) enter(o *modelOrder, arm bool) {
 		m.settle(o, block.Dropped, code)
 	case !arm && !o.TimeInForce.Rests():
 		m.settle(o, block.Dropped, refusal.NoLiquidity)
+	case !arm && m.draft.BeyondBand(o.Market, o.Side, o.Price):
+		m.settle(o, block.Dropped, refusal.OutsideBand)
 	case len(m.where(func(p *modelOrder) bool { return p.x.Account == o.x.Account })) >= t.MaxOpenOrders():
 		m.settle(o, block.Dropped, refusal.TooManyOrders)
 	case arm:
@@ -422,6 +444,8 @@ func (m *model) take(o *modelOrder) refusal.Code {
 		return refusal.None
 	case o.TimeInForce == envelope.PostOnly:
 		return refusal.WouldCross
+	case m.stranded(o.Market, o.Side.Opposite()):
+		return refusal.BlockFull
 	case o.TimeInForce != envelope.FOK:
 		_, code := m.trade(o, makers)
 		return code
@@ -464,6 +488,7 @@ func (m *model) trade(o *modelOrder, makers []*modelOrder) (steps int, stop refu
 		}
 		if steps++; makerCode != refusal.None {
 			m.settle(maker, block.Dropped, makerCode)
+			m.evicted++
 			continue
 		}
 		m.room.trades--
@@ -489,6 +514,7 @@ func (m *model) evict(maker *modelOrder, taker unit.Address) bool {
 	default:
 		return false
 	}
+	m.evicted++
 	return true
 }
 
@@ -502,7 +528,7 @@ func (m *model) fill(maker *modelOrder, size unit.Lots, whole bool) {
 }
 
 func (m *model) trigger() {
-	for idle, turn := 0, 0; idle < 2*len(m.genesis.Markets) && m.room.triggers > 0 && m.room.trades > 0; turn++ {
+	for idle, turn := 0, 0; idle < 2*len(m.genesis.Markets) && m.room.triggers > 0 && m.room.trades > 0 && m.evicted < m.room.evictions; turn++ {
 		market, rising := unit.Market(turn/2%len(m.genesis.Markets)), turn%2 == 1
 		overshoot := func(o *modelOrder) unit.Ticks {
 			if rising {
@@ -515,6 +541,9 @@ func (m *model) trigger() {
 		})
 		if idle++; len(due) > 0 {
 			o := slices.MaxFunc(due, func(x, y *modelOrder) int { return cmp.Compare(overshoot(x), overshoot(y)) })
+			if m.stranded(market, o.Side.Opposite()) {
+				continue
+			}
 			m.remove(o)
 			m.enter(o, false)
 			idle, m.room.triggers = 0, m.room.triggers-1
@@ -523,6 +552,9 @@ func (m *model) trigger() {
 }
 
 func (m *model) liquidate(l *ledger.Liquidation) {
+	if m.evicted >= m.room.evictions || m.stranded(l.Market, l.Side.Opposite()) {
+		return
+	}
 	m.poorer[l.Account] = true
 	for steps, maker := range m.crossing(l.Market, l.Side, l.Limit) {
 		if steps == m.room.steps || !l.Wants() {
@@ -535,6 +567,7 @@ func (m *model) liquidate(l *ledger.Liquidation) {
 		size, code := l.Fill(&maker.x, offered)
 		if code != refusal.None {
 			m.settle(maker, block.Dropped, code)
+			m.evicted++
 			continue
 		}
 		if size > 0 {

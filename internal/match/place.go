@@ -103,6 +103,8 @@ func (r *run) execute(t *trader, x *envelope.Excerpt) (filled unit.Lots, status 
 		return filled, block.Dropped, reason
 	case !o.TimeInForce.Rests():
 		return filled, block.Dropped, refusal.NoLiquidity
+	case r.draft.BeyondBand(o.Market, o.Side, o.Price):
+		return filled, block.Dropped, refusal.OutsideBand
 	}
 	status, reason = r.rest(t, x, book.LadderOf(o.Side), o.Price, o.Size-filled)
 	return filled, status, reason
@@ -135,11 +137,12 @@ func triggerLadder(o *envelope.Order) book.Ladder {
 // come after the placements, and so meet the refreshed quotes. The markets take
 // turns, so that none can use up the block's room.
 func (r *run) fireTriggers() {
+	end := r.evicted + r.room.evictions
 	for fired := true; fired; {
 		fired = false
 		for m := range r.genesis.Markets {
 			for _, ladder := range []book.Ladder{book.Falling, book.Rising} {
-				if r.room.triggers == 0 || r.room.trades == 0 {
+				if r.room.triggers == 0 || r.room.trades == 0 || r.evicted >= end {
 					return
 				}
 				if r.fireTrigger(unit.Market(m), ladder) {
@@ -159,6 +162,9 @@ func (r *run) fireTrigger(market unit.Market, ladder book.Ladder) bool {
 	}
 	h := r.book.Best(market, ladder)
 	x := r.excerpt(h)
+	if r.stranded(market, x.Action.Order.Side.Opposite()) {
+		return false // it would be wasted on a book that cannot trade yet
+	}
 	r.book.Remove(h)
 	r.enter(r.trader(x.Account), x, false)
 	return true

@@ -1,6 +1,9 @@
 package match
 
 import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -41,9 +44,45 @@ func (r *run) impactPrice(market unit.Market, side unit.Side) unit.Ticks {
 	return 0
 }
 
+// dropStranded drops the bids that a fall of the index has left above the band,
+// and the asks that a rise has left below it. They cannot trade, and stand in
+// front of those that can. The sides take turns, so the short ones clear first.
+func (r *run) dropStranded() {
+	type side struct {
+		market unit.Market
+		side   unit.Side
+	}
+	var sides []side
+	for m := range unit.Market(len(r.genesis.Markets)) {
+		sides = append(sides, side{m, unit.Buy}, side{m, unit.Sell})
+	}
+	for len(sides) > 0 {
+		sides = slices.DeleteFunc(sides, func(s side) bool { return !r.stranded(s.market, s.side) })
+		for _, s := range sides {
+			if r.room.stranded == 0 {
+				return
+			}
+			r.room.stranded--
+			h := r.book.Best(s.market, book.LadderOf(s.side))
+			_, owner := r.book.Order(h)
+			r.end(r.trader(owner.Address()), h, block.Dropped, refusal.OutsideBand)
+		}
+	}
+}
+
+// stranded reports whether the best order on one side of a market is beyond the band.
+func (r *run) stranded(market unit.Market, side unit.Side) bool {
+	price, ok := r.book.BestPrice(market, book.LadderOf(side))
+	return ok && r.draft.BeyondBand(market, side, price)
+}
+
 // liquidate offers the book each position that the ledger says must be closed.
 func (r *run) liquidate() {
+	end := r.evicted + r.room.evictions
 	r.draft.Liquidate(func(l *ledger.Liquidation) {
+		if r.evicted >= end || r.stranded(l.Market, l.Side.Opposite()) {
+			return
+		}
 		r.walk(liquidation{l}, l.Account, l.Market, l.Side)
 		r.applySteps()
 		r.trader(l.Account).mayBePoorer = true

@@ -16,6 +16,7 @@ type run struct {
 	height  unit.Height
 	time    unit.Time
 	newest  unit.ID // the highest ID that is not too far ahead
+	evicted int     // resting orders that takers have removed without a fill
 	room    limits  // what the block has left
 
 	overflow  map[subject]struct{} // IDs used beyond their account's message rate

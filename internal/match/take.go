@@ -91,7 +91,11 @@ func (r *run) applySteps() {
 	for _, s := range r.steps {
 		_, owner := r.book.Order(s.maker)
 		t := r.trader(owner.Address())
-		t.mayBePoorer = t.mayBePoorer || s.size > 0
+		if s.size > 0 {
+			t.mayBePoorer = true
+		} else {
+			r.evicted++
+		}
 		if s.size > 0 && s.status != block.Filled {
 			r.book.Reduce(s.maker, s.size)
 		}
@@ -139,7 +143,7 @@ func (k *arrival) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, r
 func (r *run) take(t *trader, x *envelope.Excerpt) (filled unit.Lots, reason refusal.Code) {
 	o := &x.Action.Order
 	allOrNothing := o.TimeInForce == envelope.FOK
-	if allOrNothing && r.room.wasted <= 0 {
+	if (allOrNothing && r.room.wasted <= 0) || r.stranded(o.Market, o.Side.Opposite()) {
 		return 0, refusal.BlockFull
 	}
 	k := &arrival{run: r, trader: t, excerpt: *x, left: o.Size}
