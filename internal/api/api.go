@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
@@ -120,6 +121,7 @@ func AdminHandler(node Node) http.Handler {
 	const maxAudits = 16
 	mux := http.NewServeMux()
 	mux.Handle(halyardv1connect.NewAdminHandler(admin{node}, handlerOptions(slog.Default())))
+	mux.Handle("GET /metrics", promhttp.Handler())
 	return metered(maxAudits, 0, mux)
 }
 

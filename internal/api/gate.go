@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -109,6 +110,7 @@ func (g *gate) publish(c candidate, state *ledger.State) error {
 	if err := g.node.Publish(c.Envelope); err != nil {
 		return err
 	}
+	milestone.Admitted.Passed(c.Nonce.Time())
 	allowance.spend(c, now)
 	g.recent.add(c.fingerprint)
 	return nil

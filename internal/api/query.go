@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -50,8 +51,16 @@ func (x *exchange) GetStatus(context.Context, *connect.Request[pb.GetStatusReque
 		CatchingUp: x.node.CatchingUp(), Voting: s.Voting, Witnessing: s.Witnessing,
 		HasBook: s.HasBook, BookHeight: uint64(s.BookHeight), BookOrders: s.Book.Orders, BookDigest: s.Book.Digest,
 		Peers: uint32(s.Peers), ReceivedBytes: s.ReceivedBytes, IdFloor: uint64(state.Floor()),
-		KeepOutcomesSeconds: uint64(x.archive.KeepOutcomes() / time.Second),
+		KeepOutcomesSeconds: uint64(x.archive.KeepOutcomes() / time.Second), Milestones: milestones(),
 	}), nil
+}
+
+func milestones() (all []*pb.Milestone) {
+	for _, m := range milestone.All {
+		count, total := m.Totals()
+		all = append(all, &pb.Milestone{Name: m.Name, Count: count, TotalUs: int64(total)})
+	}
+	return all
 }
 
 func (x *exchange) GetMarkets(context.Context, *connect.Request[pb.GetMarketsRequest]) (*connect.Response[pb.GetMarketsResponse], error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -164,6 +165,9 @@ func (g *Gossip) accept(d *delivery, now unit.Time) {
 		g.stats.Void++
 		g.peers[d.checked.Origin].suspectUntil = now + penalty
 		g.accuse(conduct.VoidBatch, d.checked.Batch)
+	}
+	if d.route == lane.Direct {
+		milestone.Verified.Passed(d.checked.Stamp)
 	}
 	if rival := g.store.Rival(d.checked.Batch); rival != nil {
 		g.accuse(conduct.ForkedLane, d.checked.Batch, rival)

@@ -9,8 +9,11 @@ import (
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // app is the validator as the consensus engine sees it.
@@ -45,11 +48,13 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 		// Empty blocks carry no time, so only their proposers keep them to the pace.
 		_ = watch.Sleep(ctx, a.Genesis.Rules.BlockInterval.Duration()-time.Since(began))
 	}
-	a.Logger.Debug("proposing", "height", height, "round", round, "took", time.Since(began))
+	milestone.Proposed.Passed(cutTime(txs))
 	return txs
 }
 
 func (a *app) Check(height uint64, txs [][]byte) error {
+	milestone.Received.Passed(cutTime(txs))
+	defer milestone.Checked.Passed(cutTime(txs))
 	_, err := a.voter.Check(unit.Height(height), txs)
 	return err
 }
@@ -67,6 +72,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	a.archive.PublishBlock(archive.Block{
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result,
 	})
+	milestone.Committed.Passed(cutTime(d.Txs))
 	a.gossip.Committed(height, state.Cut())
 	a.replica.Committed(height, proposer, result, state)
 	return state.Root(), nil
@@ -77,6 +83,20 @@ func (a *app) Commit() error {
 	if err := a.archive.Save(a.saved, state); err != nil {
 		return err
 	}
+	if state != a.saved {
+		milestone.Saved.Passed(state.Time())
+	}
 	a.saved = state
 	return nil
+}
+
+// cutTime is the time that a block claims, or for an empty or malformed one
+// zero, which is too long ago for any milestone to count.
+func cutTime(txs [][]byte) unit.Time {
+	if len(txs) > 0 {
+		if header, err := wire.Decode[block.Header](txs[0]); err == nil {
+			return header.Time
+		}
+	}
+	return 0
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -101,6 +102,7 @@ func (d *desk) lend(ctx context.Context, turns Turns, q *borrow) {
 
 func (d *desk) witness(ctx context.Context, turns Turns, q *request) {
 	asked := unit.TimeOf(time.Now())
+	milestone.Asked.Passed(q.Time)
 	head, ok := d.ready(ctx, turns, q.Height)
 	if !ok {
 		return
@@ -141,6 +143,7 @@ func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked uni
 	if err != nil {
 		return nil, err
 	}
+	milestone.Read.Passed(q.Time)
 	// Once an honest proposer must have been among those who failed, any cut
 	// is better than none. Liars alone cannot bring that about.
 	if head.IdlePower < d.Genesis.Validators.OneHonest() {
@@ -154,6 +157,7 @@ func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked uni
 	if err != nil {
 		return nil, errAbstain
 	}
+	milestone.Matched.Passed(q.Time)
 	return matched, nil
 }
 

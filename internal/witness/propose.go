@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -151,6 +152,7 @@ func (s *Service) gather(ctx context.Context, head voter.Head, source unit.Valid
 			askNext()
 		}
 		if txs := t.txs(); txs != nil {
+			milestone.Certified.Passed(t.request)
 			return txs, nil
 		}
 		if t.refused() && t.leader.power < s.Genesis.Validators.OneHonest() {

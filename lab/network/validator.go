@@ -135,6 +135,10 @@ func (v *validator) note(asked *process, status *halyardv1.GetStatusResponse) {
 		s.Height, s.BookHeight = unit.Height(status.Height), unit.Height(status.BookHeight)
 		s.Resting, s.BookDigest = status.BookOrders, status.BookDigest
 		s.HasBook, s.Voting = status.HasBook, status.Voting
+		s.Milestones = nil
+		for _, m := range status.Milestones {
+			s.Milestones = append(s.Milestones, record.Milestone{Name: m.Name, Count: m.Count, Total: unit.Time(m.TotalUs)})
+		}
 	}
 	v.latest, v.samples = s, append(v.samples, s)
 }

@@ -67,6 +67,15 @@ type Sample struct {
 	BookDigest uint64      `json:"book_digest"` // at BookHeight
 	HasBook    bool        `json:"has_book"`
 	Voting     bool        `json:"voting"`
+
+	Milestones []Milestone `json:"milestones,omitempty"` // since it last started
+}
+
+// Milestone is a validator's running totals for one point on an order's way.
+type Milestone struct {
+	Name  string    `json:"name"`
+	Count int64     `json:"n"`
+	Total unit.Time `json:"us"`
 }
 
 // ClearNetwork makes room in dir for the validators' side of a run, dropping an earlier run's.

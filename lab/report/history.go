@@ -20,6 +20,7 @@ import (
 // A history joins what clients sent to what they learnt, in one pass over their log.
 // Its times are from time 0.
 type history struct {
+	cuts     map[unit.Height]time.Duration // the time of each block's cut
 	workload *workload.Workload
 	zero     unit.Time
 
@@ -60,6 +61,7 @@ type action struct {
 func readHistory(ctx context.Context, run *record.Run) (*history, error) {
 	w := run.Workload
 	h := &history{
+		cuts:     map[unit.Height]time.Duration{},
 		workload: w,
 		zero:     run.Zero,
 		numbers:  map[unit.Address]int{},
@@ -105,6 +107,7 @@ func (h *history) add(entry record.Entry) error {
 		if h.commits = append(h.commits, h.since(e.At)); e.Header != nil {
 			h.tradingCommits = append(h.tradingCommits, h.since(e.At))
 			h.dust.commit(e.Header)
+			h.cuts[e.Header.Height] = h.since(e.Header.Time)
 		}
 	case *record.Delivery:
 		for i := range e.Fills {
@@ -205,6 +208,7 @@ func (h *history) addFill(d *record.Delivery, f *record.HeldFill) {
 	sent := &h.requests[taker.request]
 	if f.ByTaker && taker.isCrossing && !taker.filled {
 		taker.filled = true
+		sent.tally.crossings = append(sent.tally.crossings, crossing{d.Height, sent.scheduled, h.since(d.At)})
 		sent.tally.fillLatency.add(h.since(d.At) - sent.scheduled)
 	}
 	makers := h.actionsOf(f.Maker.Account)

@@ -75,6 +75,8 @@ type Phase struct {
 	Failovers      map[string]int `json:"failovers"` // by cause
 	// Forgeries counts what validators told clients and could not prove.
 	Forgeries int `json:"forgeries"`
+	// Stages says where a fill's time goes.
+	Stages Stages `json:"stages_ms"`
 	// SendLateMS is how far the lab itself fell behind its schedule. The latencies include it.
 	SendLateMS Latency `json:"send_late_ms"`
 }
@@ -147,6 +149,7 @@ func (h *history) figures(index int, want ideal.Phase) Phase {
 		FillsPerS:        perSecond(t.fills, phase),
 		IdealFillsPerS:   perSecond(want.Fills, phase),
 		IdealResting:     want.Resting,
+		Stages:           t.stages(h),
 		FillMS:           t.fillLatency.summary(),
 		CancelMS:         t.cancelLatency.summary(),
 		BlockMS:          h.intervals(h.commits, phase).summary(),

@@ -35,6 +35,7 @@ func (p *Phase) summarise(b *strings.Builder) {
 		p.FillMS, p.Misses.Counted, p.Misses.LackedMargin, p.Misses.AfterPriceJump)
 	line("cancel ms", "%v", p.CancelMS)
 	line("block ms", "%v; without empty blocks %v", p.BlockMS, p.TradingBlockMS)
+	line("stages ms", "%v", p.Stages)
 	line("validator", "%.2f cores, %d MiB, %.2f MB/s received", p.Validator.Cores, p.Validator.RSSMiB, p.Validator.ReceivedMB)
 	line("refusals", "%s", counts(p.Refusals))
 	line("failovers", "%s; %d forgeries caught", counts(p.Failovers), p.Forgeries)

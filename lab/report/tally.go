@@ -13,6 +13,7 @@ type tally struct {
 	offered, accepted, settled           int
 	fills, staleFills, liquidationFills  int
 	fillLatency, cancelLatency, lateness times
+	crossings                            []crossing
 	misses                               Misses
 	refusals, failovers                  map[string]int
 	forgeries                            int

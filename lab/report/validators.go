@@ -25,6 +25,7 @@ func (p *Phase) addValidators(h *history, phase workload.Phase, samples []record
 			series[s.Validator] = append(series[s.Validator], s)
 		}
 	}
+	p.Stages.addMilestones(series, touched)
 	p.RestingByValidator = map[int]int{}
 	for v, samples := range series {
 		if touched[v] {

@@ -2110,8 +2110,11 @@ type GetStatusResponse struct {
 	IdFloor uint64 `protobuf:"varint,16,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`
 	// For how many seconds this validator keeps outcomes and depth changes.
 	KeepOutcomesSeconds uint64 `protobuf:"varint,17,opt,name=keep_outcomes_seconds,json=keepOutcomesSeconds,proto3" json:"keep_outcomes_seconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Where the time goes; see docs/performance.md. The admin port's /metrics has
+	// the same as histograms.
+	Milestones    []*Milestone `protobuf:"bytes,30,rep,name=milestones,proto3" json:"milestones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2263,6 +2266,75 @@ func (x *GetStatusResponse) GetKeepOutcomesSeconds() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetMilestones() []*Milestone {
+	if x != nil {
+		return x.Milestones
+	}
+	return nil
+}
+
+// Milestone is how often a point on an order's way has been passed since the
+// validator started, and the sum of the times taken to get there.
+type Milestone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Count         int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	TotalUs       int64                  `protobuf:"varint,3,opt,name=total_us,json=totalUs,proto3" json:"total_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Milestone) Reset() {
+	*x = Milestone{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Milestone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Milestone) ProtoMessage() {}
+
+func (x *Milestone) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
+func (*Milestone) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Milestone) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Milestone) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Milestone) GetTotalUs() int64 {
+	if x != nil {
+		return x.TotalUs
+	}
+	return 0
+}
+
 type GetMarketsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2271,7 +2343,7 @@ type GetMarketsRequest struct {
 
 func (x *GetMarketsRequest) Reset() {
 	*x = GetMarketsRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2355,7 @@ func (x *GetMarketsRequest) String() string {
 func (*GetMarketsRequest) ProtoMessage() {}
 
 func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2368,7 @@ func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsRequest.ProtoReflect.Descriptor instead.
 func (*GetMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{31}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
 }
 
 type GetMarketsResponse struct {
@@ -2315,7 +2387,7 @@ type GetMarketsResponse struct {
 
 func (x *GetMarketsResponse) Reset() {
 	*x = GetMarketsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2399,7 @@ func (x *GetMarketsResponse) String() string {
 func (*GetMarketsResponse) ProtoMessage() {}
 
 func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2412,7 @@ func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsResponse.ProtoReflect.Descriptor instead.
 func (*GetMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetMarketsResponse) GetHeight() uint64 {
@@ -2411,7 +2483,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2495,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2508,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Market) GetIndex() uint32 {
@@ -2569,7 +2641,7 @@ type GetDepthRequest struct {
 
 func (x *GetDepthRequest) Reset() {
 	*x = GetDepthRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2653,7 @@ func (x *GetDepthRequest) String() string {
 func (*GetDepthRequest) ProtoMessage() {}
 
 func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2666,7 @@ func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthRequest.ProtoReflect.Descriptor instead.
 func (*GetDepthRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetDepthRequest) GetMarket() string {
@@ -2624,7 +2696,7 @@ type GetDepthResponse struct {
 
 func (x *GetDepthResponse) Reset() {
 	*x = GetDepthResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2708,7 @@ func (x *GetDepthResponse) String() string {
 func (*GetDepthResponse) ProtoMessage() {}
 
 func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2721,7 @@ func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthResponse.ProtoReflect.Descriptor instead.
 func (*GetDepthResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetDepthResponse) GetHeight() uint64 {
@@ -2683,7 +2755,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2767,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2780,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Level) GetPrice() string {
@@ -2734,7 +2806,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2818,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2831,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetAccountRequest) GetAccount() string {
@@ -2799,7 +2871,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2883,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2896,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -2958,7 +3030,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3042,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3055,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Position) GetMarket() string {
@@ -3081,7 +3153,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3165,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3178,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Key) GetAddress() string {
@@ -3138,7 +3210,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3222,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3235,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -3208,7 +3280,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3292,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3305,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -3283,7 +3355,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3367,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3380,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -3417,7 +3489,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3501,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3514,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -3488,7 +3560,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3572,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3585,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -3571,7 +3643,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3655,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3668,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -3632,7 +3704,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3716,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3729,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -3691,7 +3763,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +3775,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +3788,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -3737,7 +3809,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3821,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3834,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -3930,7 +4002,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\"+\n" +
 	"\x13GetEvidenceResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x03(\fR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\x92\x04\n" +
+	"\x10GetStatusRequest\"\xc9\x04\n" +
 	"\x11GetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x16\n" +
@@ -3956,7 +4028,14 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05peers\x18\x0e \x01(\rR\x05peers\x12%\n" +
 	"\x0ereceived_bytes\x18\x0f \x01(\x04R\rreceivedBytes\x12\x19\n" +
 	"\bid_floor\x18\x10 \x01(\x04R\aidFloor\x122\n" +
-	"\x15keep_outcomes_seconds\x18\x11 \x01(\x04R\x13keepOutcomesSeconds\"\x13\n" +
+	"\x15keep_outcomes_seconds\x18\x11 \x01(\x04R\x13keepOutcomesSeconds\x125\n" +
+	"\n" +
+	"milestones\x18\x1e \x03(\v2\x15.halyard.v1.MilestoneR\n" +
+	"milestones\"P\n" +
+	"\tMilestone\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x19\n" +
+	"\btotal_us\x18\x03 \x01(\x03R\atotalUs\"\x13\n" +
 	"\x11GetMarketsRequest\"\xb7\x01\n" +
 	"\x12GetMarketsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
@@ -4132,7 +4211,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                   // 0: halyard.v1.Format
 	(*Refusal)(nil),               // 1: halyard.v1.Refusal
@@ -4166,25 +4245,26 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*GetEvidenceResponse)(nil),   // 29: halyard.v1.GetEvidenceResponse
 	(*GetStatusRequest)(nil),      // 30: halyard.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 31: halyard.v1.GetStatusResponse
-	(*GetMarketsRequest)(nil),     // 32: halyard.v1.GetMarketsRequest
-	(*GetMarketsResponse)(nil),    // 33: halyard.v1.GetMarketsResponse
-	(*Market)(nil),                // 34: halyard.v1.Market
-	(*GetDepthRequest)(nil),       // 35: halyard.v1.GetDepthRequest
-	(*GetDepthResponse)(nil),      // 36: halyard.v1.GetDepthResponse
-	(*Level)(nil),                 // 37: halyard.v1.Level
-	(*GetAccountRequest)(nil),     // 38: halyard.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),    // 39: halyard.v1.GetAccountResponse
-	(*Position)(nil),              // 40: halyard.v1.Position
-	(*Key)(nil),                   // 41: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),  // 42: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil), // 43: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),             // 44: halyard.v1.OpenOrder
-	(*GetBlockRequest)(nil),       // 45: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),      // 46: halyard.v1.GetBlockResponse
-	(*GetWithdrawalRequest)(nil),  // 47: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil), // 48: halyard.v1.GetWithdrawalResponse
-	(*AuditBookRequest)(nil),      // 49: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),     // 50: halyard.v1.AuditBookResponse
+	(*Milestone)(nil),             // 32: halyard.v1.Milestone
+	(*GetMarketsRequest)(nil),     // 33: halyard.v1.GetMarketsRequest
+	(*GetMarketsResponse)(nil),    // 34: halyard.v1.GetMarketsResponse
+	(*Market)(nil),                // 35: halyard.v1.Market
+	(*GetDepthRequest)(nil),       // 36: halyard.v1.GetDepthRequest
+	(*GetDepthResponse)(nil),      // 37: halyard.v1.GetDepthResponse
+	(*Level)(nil),                 // 38: halyard.v1.Level
+	(*GetAccountRequest)(nil),     // 39: halyard.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),    // 40: halyard.v1.GetAccountResponse
+	(*Position)(nil),              // 41: halyard.v1.Position
+	(*Key)(nil),                   // 42: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),  // 43: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil), // 44: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),             // 45: halyard.v1.OpenOrder
+	(*GetBlockRequest)(nil),       // 46: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),      // 47: halyard.v1.GetBlockResponse
+	(*GetWithdrawalRequest)(nil),  // 48: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil), // 49: halyard.v1.GetWithdrawalResponse
+	(*AuditBookRequest)(nil),      // 50: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),     // 51: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,  // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -4214,64 +4294,65 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	17, // 24: halyard.v1.ListOutcomesResponse.pages:type_name -> halyard.v1.OutcomesPage
 	5,  // 25: halyard.v1.ListOutcomesResponse.next:type_name -> halyard.v1.Cursor
 	27, // 26: halyard.v1.ListLiesResponse.lies:type_name -> halyard.v1.Lie
-	34, // 27: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
-	37, // 28: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
-	37, // 29: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	40, // 30: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	41, // 31: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	44, // 32: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	0,  // 33: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	6,  // 34: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	9,  // 35: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	8,  // 36: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	12, // 37: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	8,  // 38: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12, // 39: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	8,  // 40: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	6,  // 41: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	2,  // 42: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,  // 43: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	23, // 44: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	30, // 45: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	32, // 46: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	35, // 47: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	38, // 48: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	42, // 49: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	45, // 50: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	47, // 51: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	25, // 52: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	28, // 53: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	13, // 54: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	14, // 55: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	16, // 56: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	18, // 57: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	14, // 58: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	16, // 59: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	49, // 60: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,  // 61: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,  // 62: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	24, // 63: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	31, // 64: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	33, // 65: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	36, // 66: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	39, // 67: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	43, // 68: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	46, // 69: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	48, // 70: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	26, // 71: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	29, // 72: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	6,  // 73: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	15, // 74: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	17, // 75: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	19, // 76: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	21, // 77: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	22, // 78: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	50, // 79: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	61, // [61:80] is the sub-list for method output_type
-	42, // [42:61] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	32, // 27: halyard.v1.GetStatusResponse.milestones:type_name -> halyard.v1.Milestone
+	35, // 28: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
+	38, // 29: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
+	38, // 30: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
+	41, // 31: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	42, // 32: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	45, // 33: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	0,  // 34: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	6,  // 35: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	9,  // 36: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	8,  // 37: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	12, // 38: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	8,  // 39: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12, // 40: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	8,  // 41: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	6,  // 42: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	2,  // 43: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,  // 44: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	23, // 45: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	30, // 46: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	33, // 47: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	36, // 48: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	39, // 49: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	43, // 50: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	46, // 51: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	48, // 52: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	25, // 53: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	28, // 54: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	13, // 55: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	14, // 56: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	16, // 57: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	18, // 58: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	14, // 59: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	16, // 60: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	50, // 61: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,  // 62: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,  // 63: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	24, // 64: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	31, // 65: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	34, // 66: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	37, // 67: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	40, // 68: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	44, // 69: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	47, // 70: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	49, // 71: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	26, // 72: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	29, // 73: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	6,  // 74: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	15, // 75: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	17, // 76: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	19, // 77: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	21, // 78: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	22, // 79: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	51, // 80: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	62, // [62:81] is the sub-list for method output_type
+	43, // [43:62] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -4285,7 +4366,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
