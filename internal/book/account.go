@@ -171,12 +171,12 @@ const tidyPerCommit = 256
 
 // tidy gives back the memory of accounts that have gone quiet. Nothing that a
 // caller can observe depends on how far it has got.
-func (t *accounts) tidy(horizon unit.ID) {
+func (t *accounts) tidy(horizon unit.ID, committedChanges uint64) {
 	for range min(len(t.slots), tidyPerCommit+2*t.made) {
 		t.cursor = (t.cursor + 1) % len(t.slots)
 		a := t.slots[t.cursor]
 		switch {
-		case a == nil || a.ids.last >= horizon:
+		case a == nil || a.ids.last >= horizon || a.lastChange > committedChanges:
 		case a.open == 0:
 			delete(t.byAddress, a.address)
 			t.slots[a.slot], t.vacant = nil, append(t.vacant, a.slot)

@@ -4,8 +4,9 @@
 //
 // A Book is a function of the calls made on it. Every change is speculative
 // until [Book.Commit], and [Book.Undo] takes back all changes since the last
-// commit. Both cost only what changed. [Book.Depth], [Book.OpenOrders] and
-// [Book.Committed] see the committed book even while changes are outstanding.
+// commit. Both cost only what changed. [Book.Stack] starts a second speculation
+// on top of the first. [Book.Depth], [Book.OpenOrders] and [Book.Committed] see
+// the committed book even while changes are outstanding.
 //
 // A Book is not safe for concurrent use, except that those three may run beside
 // each other, and that a [Checkpoint] may be written out at any time.
@@ -138,16 +139,18 @@ func (b *Book) enqueue(r ref) {
 	b.push(b.expiring(rec.Expiry), byExpiry, r)
 }
 
-// dequeue takes an order out of its two queues.
-func (b *Book) dequeue(r ref) {
+// dequeue takes an order out of its two queues, and returns its level if that is now empty.
+func (b *Book) dequeue(r ref) (emptied ref) {
 	rec := b.orders.at(r)
 	l := b.resize(rec, -rec.Left)
 	b.unlink(&l.queue, byPrice, r)
 	if l.head == 0 {
 		d := b.ladder(rec.Market, rec.Ladder)
 		d.levels.delete(d.rank(rec.Price))
+		emptied = rec.level
 	}
 	b.unlinkExpiry(r)
+	return emptied
 }
 
 // requeue reverses the latest dequeue not yet reversed.
@@ -179,8 +182,8 @@ func (b *Book) Reduce(h Handle, by unit.Lots) {
 func (b *Book) Remove(h Handle) {
 	rec := b.orders.at(ref(h))
 	a := b.accounts.slots[rec.account]
-	b.journal.log(a, change{kind: removed, order: ref(h), left: rec.Left, evidence: rec.evidence})
-	b.dequeue(ref(h))
+	emptied := b.dequeue(ref(h))
+	b.journal.log(a, change{kind: removed, order: ref(h), left: rec.Left, evidence: rec.evidence, emptied: emptied})
 	b.detach(ref(h))
 	b.count--
 	b.digest -= rec.mix(a)

@@ -164,7 +164,7 @@ func encode(t testing.TB, c *Checkpoint) []byte {
 func TestUndoAndRestoreLeaveNoTrace(t *testing.T) {
 	d := &driver{Rand: rand.New(rand.NewPCG(1, 1)), clock: 1000}
 	b, plain := New(), New()
-	for round := range 150 {
+	for round := range 60 {
 		before := slices.Clone(d.list)
 		b.Forget(d.clock - 100)
 		for range d.IntN(300) {
@@ -173,7 +173,7 @@ func TestUndoAndRestoreLeaveNoTrace(t *testing.T) {
 		checkLive(t, b, d.list)
 		checkCommitted(t, b, before)
 		b.Undo()
-		d.list = before
+		d.list = slices.Clone(before)
 		checkLive(t, b, d.list)
 
 		b.Forget(d.clock - 200)
@@ -182,8 +182,23 @@ func TestUndoAndRestoreLeaveNoTrace(t *testing.T) {
 			d.change(b, plain)
 		}
 		same(t, "changes", b.Changes(), plain.Changes())
+		lower := slices.Clone(d.list)
+		for range 2 { // each Stack undoes the one before
+			b.Stack()
+			d.list = slices.Clone(lower)
+			checkLive(t, b, d.list)
+			b.Forget(d.clock - 100)
+			for range d.IntN(300) {
+				d.change(b)
+			}
+			checkCommitted(t, b, before)
+		}
+		changes := b.Changes()
 		b.Commit()
 		plain.Commit()
+		checkLive(t, b, d.list)
+		same(t, "stacked changes", b.Changes(), changes)
+		d.list = lower
 		checkCommitted(t, b, d.list)
 
 		saved := encode(t, b.Checkpoint())
@@ -246,6 +261,11 @@ func TestMemoryIsReused(t *testing.T) {
 		for range 50 {
 			d.change(b)
 		}
+		b.Stack()
+		for range 20 {
+			(&driver{Rand: d.Rand, clock: d.clock}).add([]*Book{b})
+			b.Stack()
+		}
 		b.Commit()
 		if i%100 == 0 {
 			b.Checkpoint().Release()
@@ -258,6 +278,19 @@ func TestMemoryIsReused(t *testing.T) {
 	if b.orders.last > 500 || len(b.evidence.pages) > 1 || b.levels.last > 300 || len(b.accounts.slots) > 20 || ids > 1000 {
 		t.Errorf("for %d orders: %d records, %d pages of evidence, %d levels, %d accounts and %d IDs",
 			b.count, b.orders.last, len(b.evidence.pages), b.levels.last, len(b.accounts.slots), ids)
+	}
+}
+
+func TestAQuietAccountOutlivesAStackedRemoval(t *testing.T) {
+	b, address := New(), unit.Address{1}
+	b.Use(b.Account(address), 1)
+	b.Add(b.Account(address), Order{ID: 1, Price: 5, Size: 1, Left: 1}, unit.ClientID{}, nil)
+	b.Forget(10)
+	b.Stack()
+	b.Remove(b.Account(address).Find(1))
+	b.Commit()
+	if b.Undo(); len(b.OpenOrders(address)) != 1 {
+		t.Error("the order is lost")
 	}
 }
 

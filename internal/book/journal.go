@@ -8,12 +8,37 @@ import (
 )
 
 // The journal records what has changed since the last commit. A removed order
-// keeps its record until then, so an undo has only to link it in again.
+// keeps its record until then, and an emptied level too, so an undo has only to
+// link them in again.
 type journal struct {
-	epoch   uint64 // counts commits and undos
-	base    uint64 // changes[i] has the number base+i+1, among all changes ever
+	epoch   uint64 // numbers the newest speculation
+	base    uint64 // changes[i] has the number base+i+1, among all changes not undone
 	changes []change
 	uses    []use
+	lower   *boundary // where the first speculation ends, if there is a second
+}
+
+// A boundary is a place between two speculations.
+type boundary struct {
+	head          head
+	changes, uses int
+	touches       []int // by ladder; missing means none
+}
+
+func (e *boundary) touchesOn(ladder int) int {
+	if e == nil || ladder >= len(e.touches) {
+		return 0
+	}
+	return e.touches[ladder]
+}
+
+// boundary is the place after all changes so far.
+func (b *Book) boundary() *boundary {
+	e := &boundary{head: b.clone(), changes: len(b.journal.changes), uses: len(b.journal.uses), touches: make([]int, len(b.ladders))}
+	for i, d := range b.ladders {
+		e.touches[i] = len(d.touched)
+	}
+	return e
 }
 
 type change struct {
@@ -21,6 +46,7 @@ type change struct {
 	previous uint64    // the number of the account's last change before this
 	evidence stored
 	order    ref
+	emptied  ref // the level that a removal left empty
 	kind     changeKind
 }
 
@@ -49,11 +75,46 @@ func (j *journal) log(a *Account, c change) {
 	a.lastChange = j.base + uint64(len(j.changes))
 }
 
-// Commit makes the outstanding changes final.
+// Stack starts a second speculation on top of the outstanding changes. If there
+// is a second already, it takes that one back first.
+func (b *Book) Stack() {
+	if b.journal.lower == nil {
+		b.journal.lower = b.boundary()
+		b.journal.epoch++
+	} else {
+		b.undoTo(b.journal.lower)
+	}
+}
+
+// Commit makes the first speculation final. A second, if any, becomes the first.
 func (b *Book) Commit() {
-	for _, c := range b.journal.changes {
+	j := &b.journal
+	end := j.lower
+	if end == nil {
+		end = b.boundary()
+		j.epoch++
+	}
+	b.collect(j.changes[:end.changes])
+	for i, d := range b.ladders {
+		d.touched = dropFront(d.touched, end.touchesOn(i))
+	}
+	j.changes, j.uses = dropFront(j.changes, end.changes), dropFront(j.uses, end.uses)
+	j.base, j.lower = j.base+uint64(end.changes), nil
+	b.committed = end.head
+	b.accounts.tidy(b.committed.horizon, j.base)
+}
+
+// dropFront keeps the slice's memory for reuse.
+func dropFront[T any](s []T, n int) []T { return s[:copy(s, s[n:])] }
+
+// collect frees what committed changes have removed.
+func (b *Book) collect(changes []change) {
+	for _, c := range changes {
 		if c.kind == removed {
 			b.held = append(b.held, garbage{c.order, c.evidence})
+		}
+		if c.emptied != 0 {
+			b.levels.free(c.emptied)
 		}
 	}
 	if b.captures = slices.DeleteFunc(b.captures, (*Checkpoint).isReleased); len(b.captures) == 0 {
@@ -62,19 +123,26 @@ func (b *Book) Commit() {
 		}
 		b.held = b.held[:0]
 	}
-	b.committed = b.clone()
-	b.accounts.tidy(b.horizon)
-	b.closeJournal()
 }
 
-// Undo takes back the outstanding changes, if there are any.
+// Undo takes back all outstanding changes, if there are any.
 func (b *Book) Undo() {
-	for _, c := range slices.Backward(b.journal.changes) {
+	b.undoTo(&boundary{head: b.committed})
+	b.journal.lower = nil
+}
+
+func (b *Book) undoTo(e *boundary) {
+	j := &b.journal
+	for _, c := range slices.Backward(j.changes[e.changes:]) {
+		rec := b.orders.at(c.order)
+		b.accounts.slots[rec.account].lastChange = c.previous
 		switch c.kind {
 		case added:
-			b.dequeue(c.order)
+			if emptied := b.dequeue(c.order); emptied != 0 {
+				b.levels.free(emptied)
+			}
 			b.detach(c.order)
-			b.free(garbage{c.order, b.orders.at(c.order).evidence})
+			b.free(garbage{c.order, rec.evidence})
 		case reduced:
 			b.setLeft(c.order, c.left)
 		case removed:
@@ -82,22 +150,20 @@ func (b *Book) Undo() {
 			b.attach(c.order)
 		}
 	}
-	for _, u := range slices.Backward(b.journal.uses) {
+	for _, u := range slices.Backward(j.uses[e.uses:]) {
 		b.accounts.slots[u.account].ids.delete(u.id)
 	}
-	b.head = b.committed.clone()
-	b.closeJournal()
+	for i, d := range b.ladders {
+		d.touched = d.touched[:e.touchesOn(i)]
+	}
+	j.changes, j.uses = j.changes[:e.changes], j.uses[:e.uses]
+	j.epoch++
+	b.head = e.head.clone()
 }
 
 func (b *Book) free(g garbage) {
 	b.orders.free(g.order)
 	b.evidence.free(g.evidence.at, g.evidence.length)
-}
-
-func (b *Book) closeJournal() {
-	b.freeEmptyLevels()
-	j := &b.journal
-	*j = journal{epoch: j.epoch + 1, base: j.base + uint64(len(j.changes)), changes: j.changes[:0], uses: j.uses[:0]}
 }
 
 // OpenOrder is an order in the committed book.

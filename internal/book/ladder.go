@@ -35,13 +35,13 @@ type level struct {
 }
 
 // A ladder holds levels that have orders. An emptied level leaves it at once,
-// so finding the best price never skips anything, but is freed only when the
-// speculation ends.
+// so finding the best price never skips anything, but is freed only when that
+// is committed.
 type ladder struct {
 	market  unit.Market
 	kind    Ladder
 	levels  shelves
-	touched []touch // in this speculation, oldest first
+	touched []touch // since the last commit, oldest first
 }
 
 // A touch notes a level's size before a speculation first changed it. A price
@@ -50,6 +50,7 @@ type touch struct {
 	rank   unit.Ticks
 	before unit.Lots
 	level  ref
+	place  uint32 // for sorting
 }
 
 // rank maps a price to a key that sorts best first, and back.
@@ -125,13 +126,26 @@ func (b *Book) Orders(market unit.Market, kind Ladder) iter.Seq[Handle] {
 	}
 }
 
+// Levels yields the prices and sizes on one side, best first, with the
+// outstanding changes. The book must not change meanwhile.
+func (b *Book) Levels(market unit.Market, side unit.Side) iter.Seq[block.Level] {
+	return func(yield func(block.Level) bool) {
+		d := b.ladder(market, LadderOf(side))
+		for rank, r := range d.levels.all() {
+			if !yield(d.level(rank, b.levels.at(r).size)) {
+				return
+			}
+		}
+	}
+}
+
 // Depth returns the best levels on one side of the committed book, at most limit.
 func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Level {
-	kind := LadderOf(side)
-	if ladderIndex(market, kind) >= len(b.ladders) {
+	index := ladderIndex(market, LadderOf(side))
+	if index >= len(b.ladders) {
 		return nil
 	}
-	d := b.ladders[ladderIndex(market, kind)]
+	d := b.ladders[index]
 	var depth []block.Level
 	add := func(rank unit.Ticks, size unit.Lots) {
 		if size != 0 && len(depth) < limit {
@@ -139,16 +153,18 @@ func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Leve
 		}
 	}
 	// Merge the levels that are as committed with the old sizes of the others.
-	moves := b.moves(d)
+	moves := movesOf(d.touched)
 	for rank, r := range d.levels.all() {
 		if len(depth) >= limit {
 			break
 		}
+		moved := false
 		for ; len(moves) > 0 && moves[0].rank <= rank; moves = moves[1:] {
 			add(moves[0].rank, moves[0].before)
+			moved = moves[0].rank == rank
 		}
-		if l := b.levels.at(r); l.touched != b.journal.epoch {
-			add(rank, l.size)
+		if !moved {
+			add(rank, b.levels.at(r).size)
 		}
 	}
 	for _, m := range moves {
@@ -157,28 +173,31 @@ func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Leve
 	return depth
 }
 
-// moves returns one touch for each price that the speculation touched, best
-// first, with its committed size and its newest level.
-func (b *Book) moves(d *ladder) []touch {
-	all := slices.Clone(d.touched)
-	slices.SortFunc(all, func(x, y touch) int { return cmp.Compare(x.rank, y.rank) })
+// movesOf returns one touch for each price, best first, with the size before its
+// first touch and the level of its last.
+func movesOf(touched []touch) []touch {
+	all := slices.Clone(touched)
+	for i := range all {
+		all[i].place = uint32(i)
+	}
+	slices.SortFunc(all, func(x, y touch) int {
+		if x.rank != y.rank {
+			return cmp.Compare(x.rank, y.rank)
+		}
+		return cmp.Compare(x.place, y.place)
+	})
 	moves := all[:0]
 	for _, t := range all {
-		if len(moves) == 0 || moves[len(moves)-1].rank != t.rank {
+		if n := len(moves); n > 0 && moves[n-1].rank == t.rank {
+			moves[n-1].level = t.level
+		} else {
 			moves = append(moves, t)
-			continue
-		}
-		// Of a price's levels only the first had size before, and only the last has any now.
-		m := &moves[len(moves)-1]
-		m.before += t.before
-		if b.levels.at(t.level).head != 0 {
-			m.level = t.level
 		}
 	}
 	return moves
 }
 
-// Changes lists the bids and asks whose size differs from the committed book's,
+// Changes lists the bids and asks whose size the newest speculation has changed,
 // by market, side and rising price. A size of zero means that the level is gone.
 func (b *Book) Changes() []block.Level {
 	touches := 0
@@ -186,12 +205,12 @@ func (b *Book) Changes() []block.Level {
 		touches += len(d.touched)
 	}
 	changes := slices.Grow([]block.Level(nil), touches)
-	for _, d := range b.ladders {
+	for i, d := range b.ladders {
 		if d.kind.Waits() {
 			continue
 		}
 		first := len(changes)
-		for _, m := range b.moves(d) {
+		for _, m := range movesOf(d.touched[b.journal.lower.touchesOn(i):]) {
 			if size := b.levels.at(m.level).size; size != m.before {
 				changes = append(changes, d.level(m.rank, size))
 			}
@@ -205,16 +224,4 @@ func (b *Book) Changes() []block.Level {
 
 func (d *ladder) level(rank unit.Ticks, size unit.Lots) block.Level {
 	return block.Level{Market: d.market, Side: unit.Side(d.kind), Price: d.rank(rank), Size: size}
-}
-
-// freeEmptyLevels ends a speculation for the ladders.
-func (b *Book) freeEmptyLevels() {
-	for _, d := range b.ladders {
-		for _, t := range d.touched {
-			if b.levels.at(t.level).head == 0 {
-				b.levels.free(t.level)
-			}
-		}
-		d.touched = d.touched[:0]
-	}
 }

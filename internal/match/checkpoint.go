@@ -18,8 +18,11 @@ import (
 type Checkpoint = book.Checkpoint
 
 // Checkpoint captures the committed book, without copying its orders. It first
-// undoes a Run that was not committed.
-func (m *Matcher) Checkpoint() *Checkpoint { return m.book.Checkpoint() }
+// undoes every outstanding block.
+func (m *Matcher) Checkpoint() *Checkpoint {
+	m.Undo()
+	return m.book.Checkpoint()
+}
 
 // Restore makes a Matcher from a checkpoint. No bytes can make it panic, but it
 // checks no signatures: the caller must trust their source.

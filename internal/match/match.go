@@ -31,10 +31,10 @@ type Input struct {
 type Result struct {
 	*ledger.Result
 	Statements []block.Statement
-	Depth      []block.Level // the levels that changed
+	Depth      []block.Level // the levels that differ from the block before
 }
 
-// Matcher holds the book and matches one block at a time against it.
+// Matcher holds the book and matches blocks against it.
 //
 // It is not safe for concurrent use, except that Summary, Depth and OpenOrders
 // may run beside each other. Those three always see the committed book.
@@ -43,6 +43,8 @@ type Matcher struct {
 	book    *book.Book
 	limits  limits
 	spare   buffers
+
+	outstanding int // blocks matched and not committed: at most 2
 }
 
 // New returns a Matcher with an empty book.
@@ -51,10 +53,27 @@ func New(g *genesis.Genesis) *Matcher {
 }
 
 // Run matches a block on top of state, which must be the ledger as of the last
-// committed Run. The book's changes are speculative until Commit, and the next
-// Run undoes them otherwise. No input can make it fail.
+// committed block. The book's changes are speculative until Commit. Any earlier
+// speculation is undone first. No input can make it fail.
 func (m *Matcher) Run(state *ledger.State, in Input) *Result {
-	m.book.Undo()
+	m.Undo()
+	m.outstanding = 1
+	return m.match(state, in)
+}
+
+// Stack is Run for the block after the oldest outstanding one, whose State it
+// must be given. So a block can be witnessed while its parent is being voted on.
+// It first undoes any other block stacked there. With none outstanding, it is Run.
+func (m *Matcher) Stack(state *ledger.State, in Input) *Result {
+	if m.outstanding == 0 {
+		return m.Run(state, in)
+	}
+	m.book.Stack()
+	m.outstanding = 2
+	return m.match(state, in)
+}
+
+func (m *Matcher) match(state *ledger.State, in Input) *Result {
 	r := m.begin(state, in)
 	r.draft.Open(in.Reports, r.impacts())
 	r.actOnAccounts(in.Envelopes)
@@ -74,11 +93,17 @@ func (m *Matcher) Run(state *ledger.State, in Input) *Result {
 	return result
 }
 
-// Commit makes the last Run final.
-func (m *Matcher) Commit() { m.book.Commit() }
+// Commit makes the oldest outstanding block final. One stacked on it stays outstanding.
+func (m *Matcher) Commit() {
+	m.book.Commit()
+	m.outstanding = max(m.outstanding-1, 0)
+}
 
-// Undo takes back the last Run, unless it was committed.
-func (m *Matcher) Undo() { m.book.Undo() }
+// Undo takes back every outstanding block.
+func (m *Matcher) Undo() {
+	m.book.Undo()
+	m.outstanding = 0
+}
 
 // Summary describes the committed book.
 func (m *Matcher) Summary() block.BookSummary { return m.book.Committed() }

@@ -18,9 +18,9 @@ import (
 
 // TestAgreesWithModel plays a million random actions (a fifth of that under
 // the race detector). In every block the Matcher must give the model's fills in
-// the model's order, and its outcomes, ledger and book. Between blocks it is
-// given others that never commit, and is restored from checkpoints. The
-// first fifth of the traffic is really signed, and its blocks must pass a voter.
+// the model's order, and its outcomes, ledger and book. Meanwhile it is
+// given blocks that never commit, has blocks stacked, and is restored from
+// checkpoints. The first fifth of the traffic is really signed, and its blocks must pass a voter.
 func TestAgreesWithModel(t *testing.T) {
 	const seeds = 10
 	actions := 1_000_000
@@ -48,7 +48,7 @@ func TestAgreesWithModel(t *testing.T) {
 	})
 	t.Log(seen)
 	for _, what := range []string{
-		"trade", "liquidation", "impact", "undo", "restore", "resting", "armed", "filled", "expired", "done",
+		"trade", "liquidation", "impact", "undo", "stack", "restore", "resting", "armed", "filled", "expired", "done",
 		"cancelled", "cancelled replaced", "cancelled dead_man", "refused order_closed",
 		"dropped would_cross", "dropped no_liquidity", "dropped self_trade", "dropped nothing_to_reduce",
 		"dropped insufficient_margin", "dropped outside_band", "dropped key_not_allowed", "dropped order_closed",
@@ -70,6 +70,9 @@ type comparison struct {
 	mirror  map[block.Level]unit.Lots // the depth as a subscriber has it, by levels of no size
 	ended   map[subjectOf]bool
 	seen    map[string]int
+
+	next      *Result // outstanding, and to be committed
+	nextInput Input
 }
 
 type subjectOf struct {
@@ -99,15 +102,18 @@ func (c *comparison) equal(what string, got, want any) {
 	}
 }
 
+// block commits one block. The Matcher may have it stacked already, and may
+// have others stacked on it before it commits.
 func (c *comparison) block() {
-	c.traffic.advance()
-	for c.traffic.oneIn(4) {
-		c.matcher.Run(c.state, c.traffic.block(c.state.Cut()))
-		c.compareBooks() // queries still see the last commit
-		c.seen["undo"]++
+	if c.next == nil {
+		c.speculate(c.matcher.Run, c.state)
 	}
-	in := c.traffic.block(c.state.Cut())
-	got := c.matcher.Run(c.state, in)
+	in, got := c.nextInput, c.next
+	c.next = nil
+	if c.traffic.oneIn(2) {
+		c.speculate(c.matcher.Stack, got.State)
+		c.seen["stack"]++
+	}
 	want, statements := c.model.run(c.state, in)
 	c.equal("fills", got.Fills, want.Fills)
 	c.equal("statements", len(got.Statements), len(statements))
@@ -116,7 +122,7 @@ func (c *comparison) block() {
 	}
 	c.equal("body and ledger", []unit.Hash{got.Header.Body, got.Header.Ledger}, []unit.Hash{want.Header.Body, want.Header.Ledger})
 	c.equal("header of the steady matcher", got.Header, c.steady.Run(c.state, in).Header)
-	if c.traffic.signed {
+	if c.traffic.signed { // and so was all before it
 		_, err := c.state.Check(in.Height, testkit.Certify(c.traffic.genesis, got.Header, got.Body))
 		c.equal("a voter's verdict", err, nil)
 	}
@@ -127,8 +133,26 @@ func (c *comparison) block() {
 	c.equal("summary", c.matcher.Summary(), got.Header.Book)
 	c.follow(in, got)
 	c.compareBooks()
-	if c.traffic.oneIn(10) {
+	switch c.traffic.IntN(10) {
+	case 0:
 		c.restore()
+		c.next = nil
+	case 1:
+		c.next = nil // the stacked block, if any, loses its vote
+	}
+}
+
+// speculate matches the next block, after some others that are dropped.
+func (c *comparison) speculate(match func(*ledger.State, Input) *Result, parent *ledger.State) {
+	c.traffic.advance()
+	for {
+		c.nextInput = c.traffic.block(parent.Cut())
+		c.next = match(parent, c.nextInput)
+		c.compareBooks() // queries still see the last commit
+		if !c.traffic.oneIn(4) {
+			return
+		}
+		c.seen["undo"]++
 	}
 }
 

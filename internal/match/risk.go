@@ -15,7 +15,7 @@ import (
 // impactLevels bounds how deep an impact price looks.
 const impactLevels = 1024
 
-// impacts measures the committed book for funding, if this block samples it.
+// impacts measures the book as the last block left it, for funding, if this block samples it.
 func (r *run) impacts() []block.Impact {
 	if !r.draft.WantsImpacts() {
 		return nil
@@ -32,8 +32,11 @@ func (r *run) impacts() []block.Impact {
 // zero if there are fewer. It rounds away from the other side.
 func (r *run) impactPrice(market unit.Market, side unit.Side) unit.Ticks {
 	size := r.draft.ImpactSize(market)
-	left, cost := size, wide.Zero
-	for _, l := range r.book.Depth(market, side, impactLevels) {
+	left, cost, levels := size, wide.Zero, 0
+	for l := range r.book.Levels(market, side) {
+		if levels++; levels > impactLevels {
+			break
+		}
 		taken := min(left, l.Size)
 		cost = cost.Add(wide.Product(side.Signed(taken), l.Price))
 		if left -= taken; left == 0 {
