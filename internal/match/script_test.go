@@ -2,6 +2,8 @@ package match
 
 import (
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +25,17 @@ func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/rules", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, new(script).run)
 	})
+}
+
+func TestDocumentedExamples(t *testing.T) {
+	text, err := os.ReadFile("../../docs/trading.md")
+	examples := regexp.MustCompile("(?s)```match\n(.*?)```").FindAllSubmatch(text, -1)
+	if len(examples) == 0 {
+		t.Fatal("found no examples:", err)
+	}
+	for _, example := range examples {
+		datadriven.RunTestFromString(t, string(example[1]), new(script).run)
+	}
 }
 
 // A script is an exchange with one validator. Every block is properly signed,
