@@ -19,13 +19,19 @@ func checkCommand() *cobra.Command {
 		Use:   "check DIR",
 		Short: "Judge the record of an earlier run again, and rewrite its report.json",
 		Args:  cobra.ExactArgs(1),
-		RunE:  func(cmd *cobra.Command, args []string) error { return judge(cmd.Context(), args[0], cmd.OutOrStdout()) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return judgeRecord(cmd.Context(), args[0], cmd.OutOrStdout())
+		},
 	}
 }
 
-// judge writes and prints the report of the record in dir. It fails unless the run
-// finished and kept every promise.
-func judge(ctx context.Context, dir string, out io.Writer) error {
+func judgeRecord(ctx context.Context, dir string, out io.Writer) error {
+	return judge(ctx, dir, out, func() (*report.Report, error) { return report.Build(ctx, dir) })
+}
+
+// judge checks the record in dir, and writes and prints its report, which figures
+// makes. It fails unless the run finished and kept every promise.
+func judge(ctx context.Context, dir string, out io.Writer, figures func() (*report.Report, error)) error {
 	network, err := record.ReadNetwork(dir)
 	if err != nil {
 		return fmt.Errorf("%s holds no finished run: %w", dir, err)
@@ -42,7 +48,7 @@ func judge(ctx context.Context, dir string, out io.Writer) error {
 	if n := verdict.Violations(); n > 0 {
 		failure = errors.Join(failure, fmt.Errorf("promise_broken: %d violations", n))
 	}
-	r, err := report.Build(ctx, dir)
+	r, err := figures()
 	if err != nil {
 		return errors.Join(failure, err)
 	}

@@ -50,8 +50,7 @@ func (c *console) follow(net *network.Network) (stop func()) {
 			if player := c.player.Load(); player != nil {
 				clients = player.Progress()
 			}
-			c.say("%v | %d up, books trail by up to %d, %d resting, %.1f cores, %d MiB", clients, p.Up,
-				p.Height-min(p.LowestBook, p.Height), p.Resting, (p.CPU-before.CPU).Seconds()/time.Since(since).Seconds(), p.RSS>>20)
+			c.say("%v | %s", clients, p.Since(before, time.Since(since)))
 			before, since = p, time.Now()
 		}
 	})

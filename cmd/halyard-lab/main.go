@@ -1,5 +1,5 @@
-// Command halyard-lab plays a workload against a real network of validators on this
-// machine, and judges what happened. See docs/lab.md.
+// Command halyard-lab plays a workload against a real network of validators, on one
+// machine or many, and judges what happened. See docs/lab.md.
 package main
 
 import (
@@ -34,7 +34,7 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("bad_flag: %w (see %s --help)", err, cmd.CommandPath())
 	})
-	root.AddCommand(runCommand(), checkCommand(), relayCommand())
+	root.AddCommand(runCommand(), joinCommand(), checkCommand(), relayCommand())
 	return root
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,22 +24,22 @@ import (
 // generator gets ahead of the schedule.
 const headStart = 250 * time.Millisecond
 
-// A run is one use of the run command.
+// A run is one use of the run or join command.
 type run struct {
 	dir, node string
 	patience  time.Duration
 	keepHomes bool
+	overrides workload.Overrides
+	seed      int64
+	settings  []string
+	profileAt time.Duration
 
 	workload *workload.Workload
 	console  *console
 }
 
 func runCommand() *cobra.Command {
-	var (
-		r         run
-		overrides workload.Overrides
-		seed      int64
-	)
+	var r run
 	cmd := &cobra.Command{
 		Use:   "run FILE --out DIR",
 		Short: "Start validators, play a workload file, and judge the record",
@@ -49,37 +48,53 @@ func runCommand() *cobra.Command {
 			"only if it finished and no promise broke. The file's format is in workloads/README.md.",
 		Example: "  halyard-lab run workloads/price-jump.toml --out /tmp/jump --validators 7 --scale 0.02",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			given := cmd.Flags().Changed
-			if given("scale") && overrides.Scale <= 0 || given("validators") && overrides.Validators <= 0 || r.patience <= 0 {
-				return errors.New("bad_flag: --validators, --scale and --patience must be above 0")
-			}
-			if given("seed") {
-				overrides.Seed = &seed
-			}
-			if r.workload, err = workload.Load(args[0], overrides); err != nil {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := r.load(cmd, args[0]); err != nil {
 				return err
 			}
-			r.console = &console{out: cmd.ErrOrStderr()}
 			if err := r.record(cmd.Context()); err != nil {
 				return err
 			}
-			if err := judge(cmd.Context(), r.dir, cmd.OutOrStdout()); err != nil || r.keepHomes {
+			if err := judgeRecord(cmd.Context(), r.dir, cmd.OutOrStdout()); err != nil || r.keepHomes {
 				return err
 			}
 			return network.RemoveHomes(r.dir)
 		},
 	}
-	flags := cmd.Flags()
-	flags.StringVar(&r.dir, "out", "", "folder for the record, the validators' logs and report.json; an earlier run there is replaced")
-	flags.IntVar(&overrides.Validators, "validators", 0, "number of validators (default: the file's)")
-	flags.Float64Var(&overrides.Scale, "scale", 0, "factor on the file's accounts, rates and resting orders (default: the file's)")
-	flags.Int64Var(&seed, "seed", 0, "seed of every draw (default: the file's)")
-	flags.StringVar(&r.node, "halyard", "", "the validator's binary (default: halyard, beside this program)")
-	flags.DurationVar(&r.patience, "patience", 3*time.Minute, "how long validators may take to start, and to catch up at the end")
-	flags.BoolVar(&r.keepHomes, "keep-homes", false, "keep the validators' home folders even if the run passes")
+	r.addFlags(cmd)
+	cmd.Flags().BoolVar(&r.keepHomes, "keep-homes", false, "keep the validators' home folders even if the run passes")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
+}
+
+// addFlags adds those that run and join share.
+func (r *run) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&r.dir, "out", "", "folder for the record, the validators' logs and report.json; an earlier run there is replaced")
+	flags.IntVar(&r.overrides.Validators, "validators", 0, "number of validators (default: the file's)")
+	flags.Float64Var(&r.overrides.Scale, "scale", 0, "factor on the file's accounts, rates and resting orders (default: the file's)")
+	flags.Int64Var(&r.seed, "seed", 0, "seed of every draw (default: the file's)")
+	flags.StringVar(&r.node, "halyard", "", "the validator's binary (default: halyard, beside this program)")
+	flags.DurationVar(&r.patience, "patience", 3*time.Minute, "how long validators may take to start, and to catch up at the end")
+	flags.StringArrayVar(&r.settings, "set", nil, "a line for every validator's config.toml, such as 'gossip.seal_interval=\"10ms\"'; may be repeated")
+	flags.DurationVar(&r.profileAt, "profile-at", 0, "save CPU and heap profiles of every validator beside its log, from this time of the workload")
+}
+
+// load reads the workload file, as the flags override it.
+func (r *run) load(cmd *cobra.Command, file string) (err error) {
+	given := cmd.Flags().Changed
+	if given("scale") && r.overrides.Scale <= 0 || given("validators") && r.overrides.Validators <= 0 || r.patience <= 0 {
+		return errors.New("bad_flag: --validators, --scale and --patience must be above 0")
+	}
+	if err := network.CheckSettings(r.settings); err != nil {
+		return fmt.Errorf("bad_flag: --set: %w", err)
+	}
+	if given("seed") {
+		r.overrides.Seed = &r.seed
+	}
+	r.console = &console{out: cmd.ErrOrStderr()}
+	r.workload, err = workload.Load(file, r.overrides)
+	return err
 }
 
 // record plays the workload and leaves its record in r.dir. If it returns no error the
@@ -120,6 +135,19 @@ func (r *run) prepare(fail func(error)) (cfg network.Config, err error) {
 	if err := network.Check(w); err != nil {
 		return cfg, err
 	}
+	if cfg, err = r.networkConfig(); err != nil {
+		return cfg, err
+	}
+	cfg.Fail = fail
+	if cfg.Genesis, err = network.Genesis(w, time.Now()); err != nil {
+		return cfg, err
+	}
+	return cfg, report.Remove(r.dir)
+}
+
+// networkConfig says how to run validators, and gives the workload's warnings.
+func (r *run) networkConfig() (cfg network.Config, err error) {
+	w := r.workload
 	for _, warning := range append(w.Warnings(), play.Warnings(w)...) {
 		r.console.say("warning: %s", warning)
 	}
@@ -129,16 +157,10 @@ func (r *run) prepare(fail func(error)) (cfg network.Config, err error) {
 	}
 	cfg = network.Config{
 		Workload: w, Dir: r.dir, Relay: []string{self, relayName},
-		Patience: r.patience, Say: r.console.say, Fail: fail,
+		Patience: r.patience, Say: r.console.say, Settings: r.settings, ProfileAt: r.profileAt,
 	}
 	if cfg.Node, err = exec.LookPath(cmp.Or(r.node, filepath.Join(filepath.Dir(self), "halyard"))); err != nil {
 		return cfg, fmt.Errorf("%w: `make build` puts halyard beside halyard-lab, or give --halyard", err)
-	}
-	if cfg.Genesis, err = network.Genesis(w, time.Now()); err != nil {
-		return cfg, err
-	}
-	if err := os.Remove(filepath.Join(r.dir, report.File)); !errors.Is(err, fs.ErrNotExist) {
-		return cfg, err
 	}
 	return cfg, nil
 }
@@ -157,7 +179,7 @@ func (r *run) play(ctx context.Context, net *network.Network, clients *record.Wr
 	r.console.zero.Store(&zero)
 	r.console.say("the load begins")
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return net.Run(ctx, zero) })
+	group.Go(func() error { return net.Run(ctx, zero, net.Progress().Height) })
 	group.Go(func() error { return player.Run(ctx, zero) })
 	return group.Wait()
 }

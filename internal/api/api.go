@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"net/http/pprof"
 	"sync"
 	"time"
 
@@ -122,6 +123,9 @@ func AdminHandler(node Node) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(halyardv1connect.NewAdminHandler(admin{node}, handlerOptions(slog.Default())))
 	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return metered(maxAudits, 0, mux)
 }
 

@@ -31,7 +31,20 @@ const (
 // Collect waits for every validator to catch up, and saves in the record what
 // each one serves of the whole run. A validator that fails in this is an error,
 // but spoils nothing that the others serve.
-func (n *Network) Collect(ctx context.Context) error {
+func (n *Network) Collect(ctx context.Context) error { return n.collect(ctx, n.audit) }
+
+// CollectAt is Collect for a Part. Once its validators have caught up or are given up
+// on, it calls final for the last height, which must be ahead of the whole network.
+func (n *Network) CollectAt(ctx context.Context, final func() (unit.Height, error)) error {
+	var finalErr error
+	err := n.collect(ctx, func(ctx context.Context, behind []error) (height unit.Height, _ []bookHash) {
+		height, finalErr = final()
+		return height, n.auditAt(ctx, behind, height)
+	})
+	return cmp.Or(finalErr, err)
+}
+
+func (n *Network) collect(ctx context.Context, audit func(context.Context, []error) (unit.Height, []bookHash)) error {
 	behind := n.await(ctx, n.tip(ctx)+1)
 	var current []*validator
 	for _, v := range n.validators {
@@ -40,7 +53,7 @@ func (n *Network) Collect(ctx context.Context) error {
 		}
 	}
 	accountsErr := n.collectAccounts(ctx, current)
-	final, hashes := n.audit(ctx, behind)
+	final, hashes := audit(ctx, behind)
 	return errors.Join(accountsErr, n.each(func(v *validator) error {
 		served := &record.Served{Validator: v.index, Final: final, BookHash: hashes[v.index].hash}
 		err := errors.Join(hashes[v.index].err, v.collect(ctx, n.Dir, served))
@@ -60,30 +73,34 @@ type bookHash struct {
 // audit has every validator that is not behind hash its book at one height. That
 // must lie ahead of them all, so if the chain outruns the asking it aims further.
 func (n *Network) audit(ctx context.Context, behind []error) (unit.Height, []bookHash) {
-	hashes := make([]bookHash, len(n.validators))
 	passed := func(h bookHash) bool { return refusalIn(h.err).GetCode() == refusal.NotKept.String() }
 	for lead := unit.Height(minAuditLead); ; lead *= 2 {
 		height := n.tip(ctx)
 		if slices.Contains(behind, nil) { // or else the chain may have halted
 			height += lead
 		}
-		_ = n.each(func(v *validator) error {
-			if err := behind[v.index]; err != nil {
-				hashes[v.index].err = fmt.Errorf("did not catch up: %w", err)
-			} else {
-				hashes[v.index] = v.audit(ctx, height, n.Patience)
-			}
-			return nil
-		})
-		if lead >= maxAuditLead || !slices.ContainsFunc(hashes, passed) {
+		if hashes := n.auditAt(ctx, behind, height); lead >= maxAuditLead || !slices.ContainsFunc(hashes, passed) {
 			return height, hashes
 		}
 	}
 }
 
+func (n *Network) auditAt(ctx context.Context, behind []error, height unit.Height) []bookHash {
+	hashes := make([]bookHash, len(behind))
+	_ = n.each(func(v *validator) error {
+		if err := behind[v.index]; err != nil {
+			hashes[v.index].err = fmt.Errorf("did not catch up: %w", err)
+		} else {
+			hashes[v.index] = v.audit(ctx, height, n.Patience)
+		}
+		return nil
+	})
+	return hashes
+}
+
 // tip asks the validators for the greatest height committed.
 func (n *Network) tip(ctx context.Context) unit.Height {
-	heights := make([]unit.Height, len(n.validators))
+	heights := make([]unit.Height, len(n.Genesis.Validators))
 	_ = n.each(func(v *validator) error {
 		status, err := v.status(ctx)
 		heights[v.index] = unit.Height(status.GetHeight())

@@ -23,11 +23,12 @@ var unsupported = map[workload.FaultKind]string{
 	workload.Lie:       "it has no lying validator yet",
 }
 
-// Check names everything in w that a Network cannot honour.
-func Check(w *workload.Workload) error {
+// Check names everything in w that a Network cannot honour, but for the kinds of
+// fault that are done from outside.
+func Check(w *workload.Workload, outside ...workload.FaultKind) error {
 	var problems []error
 	for i, f := range w.Faults {
-		if why, ok := unsupported[f.Kind]; ok {
+		if why, ok := unsupported[f.Kind]; ok && !slices.Contains(outside, f.Kind) {
 			problems = append(problems, fmt.Errorf("fault %d: the lab cannot inject %q: %s", i+1, f.Kind, why))
 		}
 	}
@@ -106,14 +107,22 @@ func changes(w *workload.Workload) []time.Duration {
 	return slices.Compact(times)
 }
 
-func (n *Network) injectFaults(ctx context.Context, zero time.Time) error {
+// FaultOrder is the list that faults cut their slices from, if the chain is at height at time 0.
+func FaultOrder(w *workload.Workload, g *genesis.Genesis, height unit.Height) []int {
+	return w.FaultOrder(proposers(g.Validators, height+1))
+}
+
+func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int) error {
 	w := n.Workload
-	order := w.FaultOrder(proposers(n.Genesis.Validators, n.Progress().Height+1))
 	n.log.FaultOrder = order
 	for _, f := range w.Faults {
 		n.log.Faults = append(n.log.Faults, record.Fault{Kind: f.Kind, Validators: f.Slice(order)})
 	}
-	for _, t := range changes(w) {
+	times := changes(w)
+	for n.resumes() && len(times) > 1 && times[1] <= time.Since(zero) {
+		times = times[1:] // a fault that is over must not strike again
+	}
+	for _, t := range times {
 		if err := sleep(ctx, time.Until(zero.Add(t))); err != nil {
 			return err
 		}

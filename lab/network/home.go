@@ -1,19 +1,49 @@
 package network
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/pelletier/go-toml/v2"
+
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/lab/keyring"
+	"github.com/halyard-exchange/halyard/lab/workload"
 )
 
-// writeHome gives a validator an operator's default settings, but for where things are.
 func (n *Network) writeHome(v *validator) error {
+	c, err := n.configOf(v)
+	if err != nil {
+		return err
+	}
+	if err := config.Write(v.home.Dir, c, n.Genesis, keyring.Validator(n.Workload.Seed, v.index)); err != nil {
+		return err
+	}
+	if n.Part != nil && slices.Contains(n.Part.Outside, workload.PowerLoss) {
+		syscall.Sync() // an operator's files have long been on disk when the power fails
+	}
+	return nil
+}
+
+func (n *Network) writeConfig(v *validator) error {
+	c, err := n.configOf(v)
+	if err != nil {
+		return err
+	}
+	return config.WriteConfig(v.home.Dir, c)
+}
+
+// configOf is an operator's default settings, but for where things are and for n.Settings.
+func (n *Network) configOf(v *validator) (config.Config, error) {
 	own, c := n.wiring.listen[v.index], config.Default()
 	c.Listen = config.Listen{
 		API: own[apiPort].String(), Admin: own[adminPort].String(),
 		Consensus: own[consensusPort].String(), Control: own[controlPort].String(), Orders: own[ordersPort].String(),
 	}
-	for to := range n.validators {
+	for to := range n.Genesis.Validators {
 		c.Peers = append(c.Peers, config.Peer{
 			Consensus: n.wiring.peer(v.index, to, consensusPort),
 			Control:   n.wiring.peer(v.index, to, controlPort),
@@ -22,5 +52,18 @@ func (n *Network) writeHome(v *validator) error {
 	}
 	c.Prices.Sources = []feed.Source{{Preset: "halyard", URL: n.index.url}}
 	c.KeepOutcomes.Duration += n.Workload.Duration() // Collect reads them all
-	return config.Write(v.home.Dir, c, n.Genesis, keyring.Validator(n.Workload.Seed, v.index))
+	err := overrule(&c, n.Settings)
+	return c, err
+}
+
+// CheckSettings says what is wrong with a Config's Settings.
+func CheckSettings(settings []string) error { return overrule(new(config.Config), settings) }
+
+func overrule(c *config.Config, settings []string) error {
+	for _, line := range settings {
+		if err := toml.NewDecoder(strings.NewReader(line)).DisallowUnknownFields().Decode(c); err != nil {
+			return fmt.Errorf("%s is no line of a validator's config.toml: %w", line, err)
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@
 //
 // It plays the part of the world: it publishes the index, injects the faults, and
 // watches each validator from outside, through the operating system and the API.
+// A network spread over machines has a Network on each, for the validators there: see Part.
 // A Network's life is Start, Run, Collect and Stop, called from one goroutine.
 package network
 
@@ -16,6 +17,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,13 +34,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Folders in Config.Dir.
-const (
-	homesDir = "homes"
-	logsDir  = "logs"
-)
+// LogsDir is the folder in Config.Dir that takes the validators' logs and profiles.
+const LogsDir = "logs"
 
-// Config describes a network. Every field is required.
+const homesDir = "homes"
+
+// Config describes a network. Every field down to Fail is required.
 type Config struct {
 	Workload *workload.Workload
 	Genesis  *genesis.Genesis
@@ -52,6 +53,13 @@ type Config struct {
 	// Fail is called, from any goroutine, when a validator or relay stops by
 	// itself. It should end the context of whichever call is under way.
 	Fail func(error)
+
+	// Settings are lines of TOML that overrule every validator's config.toml.
+	Settings []string
+	// ProfileAt, unless 0, is when in the workload every validator is profiled.
+	ProfileAt time.Duration
+	// Part is set if the network is spread over several machines.
+	Part *Part
 }
 
 // Network is a running network.
@@ -63,7 +71,7 @@ type Network struct {
 	index      *index
 	leash      *leash
 	client     *http.Client
-	validators []*validator
+	validators []*validator // those on this machine
 
 	stopWatching context.CancelFunc
 	watchers     sync.WaitGroup
@@ -73,7 +81,7 @@ type Network struct {
 // Start returns once every validator is voting and has a book. If it fails,
 // nothing is left running.
 func Start(ctx context.Context, cfg Config) (*Network, error) {
-	if err := Check(cfg.Workload); err != nil {
+	if err := cfg.check(); err != nil {
 		return nil, err
 	}
 	n := &Network{Config: cfg, client: &http.Client{Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: accountReaders}}}
@@ -85,6 +93,8 @@ func Start(ctx context.Context, cfg Config) (*Network, error) {
 	}
 	if err == nil {
 		n.watch(watching)
+	}
+	if err == nil && !n.resumes() {
 		behind := n.await(ctx, 1)
 		err = n.each(func(v *validator) error { return behind[v.index] })
 	}
@@ -96,14 +106,15 @@ func Start(ctx context.Context, cfg Config) (*Network, error) {
 }
 
 func (n *Network) build() (err error) {
-	logs := filepath.Join(n.Dir, logsDir)
-	if err := errors.Join(record.ClearNetwork(n.Dir), RemoveHomes(n.Dir), removeOurs(logs), os.MkdirAll(logs, 0o755)); err != nil {
+	if err := n.clear(); err != nil {
 		return err
 	}
 	if n.leash, err = newLeash(); err != nil {
 		return err
 	}
-	if n.wiring, err = wire(n.Workload, &n.ports); err != nil {
+	if n.Part != nil {
+		n.wiring = n.Part.wire(n.Workload)
+	} else if n.wiring, err = wire(n.Workload, &n.ports); err != nil {
 		return err
 	}
 	if n.relays, err = link.Start(n.Relay, n.wiring.routes, n.Workload.Seed); err != nil {
@@ -113,14 +124,28 @@ func (n *Network) build() (err error) {
 		return err
 	}
 	for i := range n.Genesis.Validators {
-		n.validators = append(n.validators, n.newValidator(i))
+		if n.Part == nil || slices.Contains(n.Part.Local, i) {
+			n.validators = append(n.validators, n.newValidator(i))
+		}
+	}
+	if n.resumes() {
+		return n.each(n.writeConfig) // the index has a new port
 	}
 	return n.each(n.writeHome)
 }
 
+// clear removes what an earlier run left.
+func (n *Network) clear() error {
+	logs := filepath.Join(n.Dir, LogsDir)
+	if n.resumes() {
+		return errors.Join(record.ClearNetwork(n.Dir), os.MkdirAll(logs, 0o755))
+	}
+	return errors.Join(record.ClearNetwork(n.Dir), RemoveHomes(n.disk()), removeOurs(logs), os.MkdirAll(logs, 0o755))
+}
+
 func (n *Network) newValidator(i int) *validator {
-	url := func(p port) string { return "http://" + n.wiring.listen[i][p].String() }
-	home, log := filepath.Join(n.Dir, homesDir, validatorName(i)), filepath.Join(n.Dir, logsDir, validatorName(i)+".log")
+	url := func(p port) string { return "http://" + n.wiring.local(i, p).String() }
+	home, log := filepath.Join(n.disk(), homesDir, validatorName(i)), filepath.Join(n.Dir, LogsDir, validatorName(i)+".log")
 	return &validator{
 		index: i, home: config.Home{Dir: home},
 		api:   halyardv1connect.NewExchangeClient(n.client, url(apiPort)),
@@ -158,8 +183,9 @@ func (n *Network) watch(ctx context.Context) {
 func (n *Network) await(ctx context.Context, height unit.Height) []error {
 	ctx, cancel := context.WithTimeout(ctx, n.Patience)
 	defer cancel()
-	behind := make([]error, len(n.validators))
-	for i, v := range n.validators {
+	behind := make([]error, len(n.Genesis.Validators))
+	for _, v := range n.validators {
+		i := v.index
 		for behind[i] = lagging(v.sample(), height); behind[i] != nil && sleep(ctx, sampleInterval/10) == nil; {
 			behind[i] = lagging(v.sample(), height)
 		}
@@ -173,11 +199,12 @@ func (n *Network) Endpoint(region, validator int) string {
 }
 
 // Run moves the index and injects the faults, taking zero as the workload's time 0.
-// It returns at the workload's end, with every fault lifted.
-func (n *Network) Run(ctx context.Context, zero time.Time) error {
+// height is the chain's at that time. It returns at the workload's end, with every fault lifted.
+func (n *Network) Run(ctx context.Context, zero time.Time, height unit.Height) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.index.play(ctx, zero) })
-	group.Go(func() error { return n.injectFaults(ctx, zero) })
+	group.Go(func() error { return n.injectFaults(ctx, zero, FaultOrder(n.Workload, n.Genesis, height)) })
+	group.Go(func() error { return n.profile(ctx, zero) })
 	return group.Wait()
 }
 
@@ -191,11 +218,33 @@ type Progress struct {
 	RSS        uint64        // of all validators
 }
 
+// Since describes p, with the cores in use since an earlier Progress.
+func (p Progress) Since(before Progress, elapsed time.Duration) string {
+	return fmt.Sprintf("%d up, books trail by up to %d, %d resting, %.1f cores, %d MiB",
+		p.Up, p.Height-min(p.LowestBook, p.Height), p.Resting, (p.CPU-before.CPU).Seconds()/elapsed.Seconds(), p.RSS>>20)
+}
+
 // Progress may be called from any goroutine.
-func (n *Network) Progress() (p Progress) {
-	var highestBook unit.Height
+func (n *Network) Progress() Progress {
+	var latest []record.Sample
 	for _, v := range n.validators {
-		s := v.sample()
+		latest = append(latest, v.sample())
+	}
+	return Sum(latest)
+}
+
+// Samples returns those taken after a time. It may be called from any goroutine.
+func (n *Network) Samples(after unit.Time) (samples []record.Sample) {
+	for _, v := range n.validators {
+		samples = append(samples, v.samplesAfter(after)...)
+	}
+	return samples
+}
+
+// Sum sums up one sample of each validator.
+func Sum(latest []record.Sample) (p Progress) {
+	var highestBook unit.Height
+	for _, s := range latest {
 		p.CPU, p.RSS = p.CPU+s.CPU, p.RSS+s.RSS
 		if !s.Up {
 			continue
@@ -233,11 +282,7 @@ func (n *Network) Stop(failure error) error {
 	if failure = cmp.Or(failure, unclean); failure != nil {
 		n.log.Failure = failure.Error()
 	}
-	var samples []record.Sample
-	for _, v := range n.validators {
-		samples = append(samples, v.samples...)
-	}
-	return record.WriteNetwork(n.Dir, &n.log, samples)
+	return record.WriteNetwork(n.Dir, &n.log, n.Samples(0))
 }
 
 func closeRelays(fleet *link.Fleet) record.Relays {
@@ -276,7 +321,7 @@ func (n *Network) each(do func(*validator) error) error {
 	for i, v := range n.validators {
 		running.Go(func() {
 			if err := do(v); err != nil {
-				errs[i] = fmt.Errorf("validator %d: %w", i, err)
+				errs[i] = fmt.Errorf("validator %d: %w", v.index, err)
 			}
 		})
 	}

@@ -149,6 +149,16 @@ func (v *validator) sample() record.Sample {
 	return v.latest
 }
 
+func (v *validator) samplesAfter(t unit.Time) []record.Sample {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	first := len(v.samples)
+	for first > 0 && v.samples[first-1].At > t {
+		first--
+	}
+	return v.samples[first:] // they are only ever appended to
+}
+
 func usage(pid int) (cpu time.Duration, rss uint64, err error) {
 	p := psprocess.Process{Pid: int32(pid)}
 	times, err := p.Times()

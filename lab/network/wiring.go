@@ -36,6 +36,7 @@ type hop struct {
 // diallers that no delay or fault can tell apart form a class, and share relays.
 type wiring struct {
 	listen  [][portCount]netip.AddrPort // by validator
+	public  [][portCount]netip.AddrPort // by validator, across machines: where the others dial it
 	class   []int                       // by validator: the first of its class
 	hops    []hop
 	routes  []link.Route // one for each hop
@@ -86,8 +87,19 @@ func (x *wiring) assign(pool *ports.Pool) (err error) {
 	return nil
 }
 
+// local is the address at which a validator's own machine reaches its port.
+func (x *wiring) local(v int, p port) netip.AddrPort {
+	if own := x.listen[v][p]; own.Addr().IsUnspecified() {
+		return netip.AddrPortFrom(loopback, own.Port())
+	}
+	return x.listen[v][p]
+}
+
 // peer is the address at which one validator reaches another's port.
 func (x *wiring) peer(from, to int, p port) string {
+	if x.public != nil {
+		return x.public[to][p].String()
+	}
 	if from == to {
 		return x.listen[to][p].String()
 	}

@@ -33,6 +33,9 @@ type Config struct {
 	// Endpoint is the URL at which clients in a region reach a validator's API.
 	Endpoint func(region, validator int) string
 	Record   *record.Writer
+	// Plays, if set, picks the accounts to act for. Players that split the accounts among
+	// them send the same requests, under the same numbers, as one player of them all.
+	Plays func(*workload.Account) bool
 }
 
 // Warnings lists where the clients must depart from a workload.
@@ -63,11 +66,12 @@ func Warnings(w *workload.Workload) (warnings []string) {
 // one goroutine. Progress may be called from any.
 type Player struct {
 	Config
-	stream   *workload.Stream
-	accounts []*account // by number, less 1
-	composer composer
-	signers  []signer
-	prover   *prover
+	stream     *workload.Stream
+	population []*account // by number, less 1
+	accounts   []*account // those that it plays
+	composer   composer
+	signers    []signer
+	prover     *prover
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -88,6 +92,8 @@ type account struct {
 	key     ed25519.PrivateKey
 	address unit.Address
 	region  int
+	played  bool
+	signer  int // its index in Player.signers
 
 	// Guarded by Player.mu.
 	lines  []*line   // it reads from the first
@@ -113,7 +119,13 @@ func New(c Config) *Player {
 		a := &account{Account: &w.Population[i], key: keyring.Account(w.Seed, i+1)}
 		a.address, a.region = signature.KeyOf(a.key).Address(), w.Network.RegionOf[a.Validators[0]]
 		a.places = [feeds]place{{next: 1}, {next: 1}}
-		p.accounts = append(p.accounts, a)
+		if a.played = c.Plays == nil || c.Plays(a.Account); a.played {
+			p.accounts = append(p.accounts, a)
+		}
+		p.population = append(p.population, a)
+	}
+	if c.Plays != nil && len(p.accounts) > 0 {
+		p.random = rand.New(rand.NewPCG(uint64(w.Seed), uint64(p.accounts[0].Number))) // or all players would flee alike
 	}
 	p.locked(func() {
 		for _, a := range p.accounts {

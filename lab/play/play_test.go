@@ -52,7 +52,7 @@ func newRig(t *testing.T, extra string) *rig {
 	}
 	writer, err := record.Create(r.dir, w, g)
 	r.must(err)
-	r.Player = New(Config{w, r.chain.genesis, func(_, v int) string { return r.validators[v].server.URL }, writer})
+	r.Player = New(Config{Workload: w, Genesis: r.chain.genesis, Endpoint: func(_, v int) string { return r.validators[v].server.URL }, Record: writer})
 	t.Cleanup(r.Close)
 	return r
 }

@@ -30,6 +30,14 @@ func (p *Player) Progress() Progress {
 	return progress
 }
 
+// Add takes in the progress of another player of the same run, keeping the worse of each time.
+func (p *Progress) Add(other Progress) {
+	p.Running, p.Height = p.Running || other.Running, max(p.Height, other.Height)
+	p.Preloaded, p.Sent, p.Refused = p.Preloaded+other.Preloaded, p.Sent+other.Sent, p.Refused+other.Refused
+	p.Fills, p.Failovers = p.Fills+other.Fills, p.Failovers+other.Failovers
+	p.FillLatency, p.Lateness = max(p.FillLatency, other.FillLatency), max(p.Lateness, other.Lateness)
+}
+
 func (p Progress) String() string {
 	if !p.Running {
 		return fmt.Sprintf("height %d, preload: %d sent, %d answered, %d refused", p.Height, p.Sent, p.Preloaded, p.Refused)

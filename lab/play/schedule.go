@@ -42,7 +42,7 @@ func (p *Player) Preload(ctx context.Context) error {
 	if !p.await(ctx, patience, func() bool { return p.allHaveRead(1) }) {
 		return cmp.Or(ctx.Err(), fmt.Errorf("some validators proved no block to their clients in %v", patience))
 	}
-	start, sent := time.Now(), 0
+	start, drawn, sent := time.Now(), 0, 0 // of all accounts, and of those played
 	rate := max(minPreloadRate, float64(p.Workload.Book.RestingOrders)/preloadTime.Seconds())
 	awaitOutcomes := func(unanswered int) error {
 		limit := min(patience, preloadAllowed-time.Since(start))
@@ -53,13 +53,16 @@ func (p *Player) Preload(ctx context.Context) error {
 			p.Workload.Book.RestingOrders, time.Since(start).Round(time.Second), p.Progress()))
 	}
 	for r := range p.stream.Preload() {
-		sleep(ctx, time.Until(start.Add(time.Duration(float64(sent)/rate*float64(time.Second)))))
-		if err := awaitOutcomes(int(rate * preloadWindow.Seconds())); err != nil {
+		sleep(ctx, time.Until(start.Add(time.Duration(float64(drawn)/rate*float64(time.Second)))))
+		share := float64(sent+1) / float64(drawn+1)
+		if err := awaitOutcomes(int(share * rate * preloadWindow.Seconds())); err != nil {
 			return err
 		}
 		p.gather(r, time.Now(), preloadAllowed-time.Since(start))
 		p.flush()
-		sent += len(r.Messages)
+		if drawn += len(r.Messages); p.population[r.Account-1].played {
+			sent += len(r.Messages)
+		}
 	}
 	return awaitOutcomes(0)
 }

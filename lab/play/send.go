@@ -44,6 +44,9 @@ type signer struct {
 
 func (p *Player) startSigners() {
 	p.signers = make([]signer, min(runtime.GOMAXPROCS(0), maxSigners))
+	for i, a := range p.accounts {
+		a.signer = i % len(p.signers)
+	}
 	for i := range p.signers {
 		queue := make(chan []draft, signerQueue)
 		p.signers[i].queue = queue
@@ -69,9 +72,12 @@ func (p *Player) gather(r workload.Request, scheduled time.Time, extraLife time.
 		p.gather(part, scheduled, extraLife)
 	}
 	height, _ := p.prover.head()
-	d := p.composer.compose(r, p.accounts[r.Account-1], now(), height, extraLife)
+	d := p.composer.compose(r, p.population[r.Account-1], now(), height, extraLife)
+	if !d.account.played {
+		return // composed all the same, to keep count of requests, orders and deposits
+	}
 	d.scheduled = scheduled
-	s := &p.signers[r.Account%len(p.signers)]
+	s := &p.signers[d.account.signer]
 	if s.gathered = append(s.gathered, d); len(s.gathered) == maxGathered {
 		p.flush()
 	}
@@ -178,5 +184,10 @@ func (s *reservoir) offer(random *rand.Rand, raw []byte) {
 	}
 }
 
-// pick needs an earlier offer. There is one, as a preload has at least one order.
-func (s *reservoir) pick(random *rand.Rand) []byte { return s.kept[random.IntN(len(s.kept))] }
+// pick returns nil if nothing was offered, which takes a player with none of the preload.
+func (s *reservoir) pick(random *rand.Rand) []byte {
+	if len(s.kept) == 0 {
+		return nil
+	}
+	return s.kept[random.IntN(len(s.kept))]
+}

@@ -16,11 +16,12 @@ import (
 //
 // The log is in causal order. A Sent comes before anything that answers it, a Commit
 // before any Delivery of its height, and an account's Sents are in order of ID. Times
-// are from the lab's one clock. Accounts go by their numbers in the workload.
+// are from the clock of the client's machine. Accounts go by their numbers in the workload.
 type Entry interface {
 	Append(b []byte) []byte
 	Read(r *wire.Reader)
 	tag() byte
+	time() unit.Time
 }
 
 func (*Sent) tag() byte     { return 1 }
@@ -30,6 +31,14 @@ func (*Delivery) tag() byte { return 4 }
 func (*Gap) tag() byte      { return 5 }
 func (*Failover) tag() byte { return 6 }
 func (*Forgery) tag() byte  { return 7 }
+
+func (e *Sent) time() unit.Time     { return e.At }
+func (e *Receipts) time() unit.Time { return e.At }
+func (e *Commit) time() unit.Time   { return e.At }
+func (e *Delivery) time() unit.Time { return e.At }
+func (e *Gap) time() unit.Time      { return e.At }
+func (e *Failover) time() unit.Time { return e.At }
+func (e *Forgery) time() unit.Time  { return e.At }
 
 var entryOfTag = map[byte]func() Entry{
 	1: func() Entry { return new(Sent) },
@@ -108,8 +117,8 @@ func (c *Receipt) Read(r *wire.Reader) {
 	c.Request, c.Refusal = wire.Uint[uint64](r), wire.Uint[refusal.Code](r)
 }
 
-// Commit is the first proof that any client verified of a header at some height. Two
-// Commits for one height are a fork.
+// Commit is the first proof that any client of one machine verified of a header at some
+// height. Two Commits for one height with different headers are a fork.
 type Commit struct {
 	At        unit.Time
 	Validator unit.Validator

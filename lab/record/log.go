@@ -34,7 +34,7 @@ type Writer struct {
 }
 
 func newWriter(dir string, m manifest) (*Writer, error) {
-	file, err := os.Create(filepath.Join(dir, clientsFile))
+	file, err := os.Create(LogPath(dir))
 	if err != nil {
 		return nil, fmt.Errorf("create record: %w", err)
 	}
@@ -69,28 +69,68 @@ func (w *Writer) Close() error {
 // The caller may keep each entry.
 func (r *Run) Entries() iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		file, err := os.Open(filepath.Join(r.Dir, clientsFile))
+		file, err := os.Open(LogPath(r.Dir))
 		if err != nil {
 			yield(nil, err)
 			return
 		}
 		defer file.Close()
-		in := bufio.NewReaderSize(file, logBufferBytes)
+		Merge(file)(yield)
+	}
+}
+
+// Merge yields the entries of several machines' logs as one log: in order of time, as
+// far as that keeps the order of each. It stops after the first error.
+//
+// The result is causal if the machines' clocks differ by less than an order takes to commit.
+func Merge(logs ...io.Reader) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		var open []*logReader
+		for _, log := range logs {
+			open = append(open, &logReader{in: bufio.NewReaderSize(log, logBufferBytes)})
+		}
 		for {
-			if _, err := in.Peek(1); err == io.EOF {
+			var first *logReader
+			for _, r := range open {
+				if err := r.fill(); err != nil {
+					yield(nil, fmt.Errorf("%s: %w", clientsFile, err))
+					return
+				}
+				if r.next != nil && (first == nil || r.next.time() < first.next.time()) {
+					first = r
+				}
+			}
+			if first == nil || !yield(first.next, nil) {
 				return
 			}
-			e, err := readEntry(in)
-			if err != nil {
-				yield(nil, fmt.Errorf("%s: %w", clientsFile, err))
-				return
-			}
-			if !yield(e, nil) {
-				return
-			}
+			first.next = nil
 		}
 	}
 }
+
+// A logReader reads one entry ahead.
+type logReader struct {
+	in    *bufio.Reader
+	next  Entry
+	ended bool
+}
+
+func (r *logReader) fill() (err error) {
+	if r.next != nil || r.ended {
+		return nil
+	}
+	if _, err = r.in.Peek(1); err == io.EOF {
+		r.ended = true
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r.next, err = readEntry(r.in)
+	return err
+}
+
+// LogPath is the file that holds the clients' log of the record in dir.
+func LogPath(dir string) string { return filepath.Join(dir, clientsFile) }
 
 func readEntry(in io.Reader) (Entry, error) {
 	var prefix [lengthBytes]byte

@@ -51,6 +51,13 @@ type Relays struct {
 	LatenessMax time.Duration `json:"lateness_max_ns"`
 }
 
+// Add takes in another machine's relays, keeping the worse of each lateness.
+func (r *Relays) Add(other Relays) {
+	r.Processes, r.Writes, r.Bytes, r.CPU = r.Processes+other.Processes, r.Writes+other.Writes, r.Bytes+other.Bytes, r.CPU+other.CPU
+	r.LatenessP50, r.LatenessP99 = max(r.LatenessP50, other.LatenessP50), max(r.LatenessP99, other.LatenessP99)
+	r.LatenessMax = max(r.LatenessMax, other.LatenessMax)
+}
+
 // Sample is one look at one validator. Each is looked at about once a second.
 type Sample struct {
 	At        unit.Time `json:"at_us"`
@@ -80,10 +87,10 @@ type Milestone struct {
 
 // ClearNetwork makes room in dir for the validators' side of a run, dropping an earlier run's.
 func ClearNetwork(dir string) (err error) {
-	for _, name := range []string{networkFile, samplesFile, servedDir} {
+	for _, name := range []string{networkFile, samplesFile, ServedDir} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 	}
-	return errors.Join(err, os.MkdirAll(filepath.Join(dir, servedDir, listsDir), 0o755))
+	return errors.Join(err, os.MkdirAll(filepath.Join(dir, ServedDir, listsDir), 0o755))
 }
 
 // WriteNetwork saves the network's side of a run.

@@ -12,8 +12,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
+// ServedDir is the folder of a record that holds what the validators served.
+const ServedDir = "served"
+
 const (
-	servedDir    = "served"
 	listsDir     = "lists"
 	accountsFile = "accounts.json"
 	marketsFile  = "markets.json"
@@ -100,7 +102,7 @@ func ReadList(dir string, ref Ref) ([]Item, error) {
 }
 
 func listPath(dir string, ref Ref) string {
-	return filepath.Join(dir, servedDir, listsDir, string(ref))
+	return filepath.Join(dir, ServedDir, listsDir, string(ref))
 }
 
 // WriteServed saves one validator's answers.
@@ -112,27 +114,27 @@ func ReadServed(dir string, validator int) (*Served, error) {
 }
 
 func servedPath(dir string, validator int) string {
-	return filepath.Join(dir, servedDir, fmt.Sprintf("validator-%03d.json", validator))
+	return filepath.Join(dir, ServedDir, fmt.Sprintf("validator-%03d.json", validator))
 }
 
 // WriteAccounts saves what ReadAccounts returns.
 func WriteAccounts(dir string, accounts []*halyardv1.GetAccountResponse) error {
-	return writeJSON(filepath.Join(dir, servedDir, accountsFile), accounts)
+	return writeJSON(filepath.Join(dir, ServedDir, accountsFile), accounts)
 }
 
 // ReadAccounts reads every account of the genesis, in its order, as some validator
 // served it after the load. Each names its own height, which is at most Served.Final.
 func ReadAccounts(dir string) ([]*halyardv1.GetAccountResponse, error) {
-	return readJSON[[]*halyardv1.GetAccountResponse](filepath.Join(dir, servedDir, accountsFile))
+	return readJSON[[]*halyardv1.GetAccountResponse](filepath.Join(dir, ServedDir, accountsFile))
 }
 
 // WriteMarkets saves what ReadMarkets returns.
 func WriteMarkets(dir string, markets *halyardv1.GetMarketsResponse) error {
-	return writeJSON(filepath.Join(dir, servedDir, marketsFile), markets)
+	return writeJSON(filepath.Join(dir, ServedDir, marketsFile), markets)
 }
 
 // ReadMarkets reads the markets and the exchange's own funds, as some validator served
 // them after the load, at a height that is at most Served.Final.
 func ReadMarkets(dir string) (*halyardv1.GetMarketsResponse, error) {
-	return readJSON[*halyardv1.GetMarketsResponse](filepath.Join(dir, servedDir, marketsFile))
+	return readJSON[*halyardv1.GetMarketsResponse](filepath.Join(dir, ServedDir, marketsFile))
 }

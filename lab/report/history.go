@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -24,10 +25,11 @@ type history struct {
 	workload *workload.Workload
 	zero     unit.Time
 
-	numbers  map[unit.Address]int // of accounts
-	requests []request            // by number
-	actions  [][]action           // by account number, less 1; each by rising ID
-	fills    map[fillKey]bool
+	numbers   map[unit.Address]int // of accounts
+	requests  []request            // by number
+	actions   [][]action           // by account number, less 1; each by rising ID
+	fills     map[fillKey]bool
+	committed map[unit.Height]bool
 
 	tallies                 []tally // by phase
 	outside                 tally   // takes what belongs to no phase
@@ -58,17 +60,18 @@ type action struct {
 	reason               refusal.Code // why a block dropped or refused it on arrival
 }
 
-func readHistory(ctx context.Context, run *record.Run) (*history, error) {
+func readHistory(ctx context.Context, run *record.Run, entries iter.Seq2[record.Entry, error]) (*history, error) {
 	w := run.Workload
 	h := &history{
-		cuts:     map[unit.Height]time.Duration{},
-		workload: w,
-		zero:     run.Zero,
-		numbers:  map[unit.Address]int{},
-		actions:  make([][]action, len(w.Population)),
-		fills:    map[fillKey]bool{},
-		outside:  newTally(),
-		dust:     newDustCount(),
+		workload:  w,
+		zero:      run.Zero,
+		numbers:   map[unit.Address]int{},
+		actions:   make([][]action, len(w.Population)),
+		fills:     map[fillKey]bool{},
+		committed: map[unit.Height]bool{},
+		cuts:      map[unit.Height]time.Duration{},
+		outside:   newTally(),
+		dust:      newDustCount(),
 	}
 	for _, a := range w.Population {
 		h.numbers[signature.KeyOf(keyring.Account(w.Seed, a.Number)).Address()] = a.Number
@@ -76,7 +79,7 @@ func readHistory(ctx context.Context, run *record.Run) (*history, error) {
 	for range w.Phases {
 		h.tallies = append(h.tallies, newTally())
 	}
-	for entry, err := range run.Entries() {
+	for entry, err := range entries {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
@@ -104,11 +107,7 @@ func (h *history) add(entry record.Entry) error {
 	case *record.Receipts:
 		return h.addReceipts(e)
 	case *record.Commit:
-		if h.commits = append(h.commits, h.since(e.At)); e.Header != nil {
-			h.tradingCommits = append(h.tradingCommits, h.since(e.At))
-			h.dust.commit(e.Header)
-			h.cuts[e.Header.Height] = h.since(e.Header.Time)
-		}
+		h.addCommit(e)
 	case *record.Delivery:
 		for i := range e.Fills {
 			h.addFill(e, &e.Fills[i])
@@ -122,6 +121,18 @@ func (h *history) add(entry record.Entry) error {
 		h.tallyAt(e.At).forgeries++
 	}
 	return nil
+}
+
+func (h *history) addCommit(e *record.Commit) {
+	if h.committed[e.Height] {
+		return // the clients of another machine had it first
+	}
+	h.committed[e.Height] = true
+	if h.commits = append(h.commits, h.since(e.At)); e.Header != nil {
+		h.tradingCommits = append(h.tradingCommits, h.since(e.At))
+		h.dust.commit(e.Header)
+		h.cuts[e.Header.Height] = h.since(e.Header.Time)
+	}
 }
 
 func (h *history) addSent(s *record.Sent) error {

@@ -17,6 +17,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"iter"
 	"math"
 	"os"
 	"path/filepath"
@@ -116,16 +117,31 @@ func Build(ctx context.Context, dir string) (*Report, error) {
 }
 
 func build(ctx context.Context, run *record.Run, samples []record.Sample, faultOrder []int) (*Report, error) {
-	w := run.Workload
-	var ideals []ideal.Phase
-	var clients *history
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) { ideals, err = ideal.Run(ctx, w); return err })
-	group.Go(func() (err error) { clients, err = readHistory(ctx, run); return err })
-	if err := group.Wait(); err != nil {
+	clients, err := ReadClients(ctx, run, run.Entries())
+	if err != nil {
 		return nil, err
 	}
+	return clients.Report(samples, faultOrder), nil
+}
 
+// Clients is the slow half of a report: all that comes of the clients' log and of the ideal engine.
+type Clients struct {
+	history *history
+	ideals  []ideal.Phase
+}
+
+// ReadClients reads a run's log from entries, which may still be arriving.
+func ReadClients(ctx context.Context, run *record.Run, entries iter.Seq2[record.Entry, error]) (*Clients, error) {
+	c := new(Clients)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) { c.ideals, err = ideal.Run(ctx, run.Workload); return err })
+	group.Go(func() (err error) { c.history, err = readHistory(ctx, run, entries); return err })
+	return c, group.Wait()
+}
+
+// Report adds the validators' side to the clients'.
+func (c *Clients) Report(samples []record.Sample, faultOrder []int) *Report {
+	clients, ideals, w := c.history, c.ideals, c.history.workload
 	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}}
 	for i, phase := range w.Phases {
 		if phase.Measure {
@@ -135,7 +151,7 @@ func build(ctx context.Context, run *record.Run, samples []record.Sample, faultO
 			r.Phases = append(r.Phases, p)
 		}
 	}
-	return r, nil
+	return r
 }
 
 func (h *history) figures(index int, want ideal.Phase) Phase {
@@ -181,6 +197,9 @@ func perSecond(count int, p workload.Phase) float64 {
 func round(x float64, decimals int) float64 {
 	return math.Round(x*math.Pow10(decimals)) / math.Pow10(decimals)
 }
+
+// Remove deletes the report of an earlier run from dir, if there is one.
+func Remove(dir string) error { return os.RemoveAll(filepath.Join(dir, File)) }
 
 // Write saves the report as report.json in dir.
 func (r *Report) Write(dir string) error {

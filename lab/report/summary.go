@@ -9,9 +9,13 @@ import (
 
 // Summary is the report for a person, in a few lines for each phase.
 func (r *Report) Summary() string {
+	return fmt.Sprintf("%d validators, scale %v, seed %d: %d violations, %d fills checked\n",
+		r.Validators, r.Scale, r.Seed, r.Violations, r.FillsChecked) + r.Figures()
+}
+
+// Figures is the Summary without the result of the safety checks.
+func (r *Report) Figures() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%d validators, scale %v, seed %d: %d violations, %d fills checked\n",
-		r.Validators, r.Scale, r.Seed, r.Violations, r.FillsChecked)
 	for i := range r.Phases {
 		r.Phases[i].summarise(&b)
 	}
