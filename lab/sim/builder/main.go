@@ -1,0 +1,114 @@
+// Command builder compiles the simulator.
+//
+// It edits a few lines of Go's runtime for this one binary, through the go
+// command's -overlay flag, and can plant a bug in the validator the same way.
+// No file is changed on disk, and the validator has no switch for either.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// An edit replaces text that must occur exactly once in a file.
+type edit struct{ file, old, new string }
+
+func main() {
+	out := flag.String("o", "bin/halyard-sim", "where to write the simulator")
+	plant := flag.String("plant", "", "a bug to plant")
+	list := flag.Bool("list", false, "list the bugs that can be planted")
+	flag.Parse()
+	if *list {
+		fmt.Println(strings.Join(slices.Sorted(maps.Keys(plants)), "\n"))
+	} else if err := build(*out, *plant); err != nil {
+		fmt.Fprintln(os.Stderr, "building the simulator:", err)
+		os.Exit(1)
+	}
+}
+
+func build(out, plant string) error {
+	if plant != "" && plants[plant] == nil {
+		return fmt.Errorf("there is no bug %q to plant; see -list", plant)
+	}
+	dir, err := os.MkdirTemp("", "halyard-sim")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	root, err := linkToolchain(dir)
+	if err != nil {
+		return err
+	}
+	files := sources{}
+	if err := files.apply(filepath.Join(root, "src", "runtime"), runtimeEdits); err != nil {
+		return err
+	}
+	if err := files.apply(".", plants[plant]); err != nil {
+		return err
+	}
+	overlay, err := files.write(dir)
+	if err != nil {
+		return err
+	}
+	compile := exec.Command(filepath.Join(root, "bin", "go"), "build", "-trimpath", "-buildvcs=false", "-tags=seeded",
+		"-overlay", overlay, "-ldflags=-X main.planted="+plant, "-o", out, "./lab/sim")
+	compile.Env = append(os.Environ(), "GOROOT="+root, "GOTOOLCHAIN=local", "CGO_ENABLED=0")
+	compile.Stdout, compile.Stderr = os.Stdout, os.Stderr
+	return compile.Run()
+}
+
+// linkToolchain gives the toolchain a second path. One that Go fetched for
+// itself lies in the module cache, to which overlays do not apply.
+func linkToolchain(dir string) (string, error) {
+	root, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		return "", err
+	}
+	link := filepath.Join(dir, "go")
+	return link, os.Symlink(strings.TrimSpace(string(root)), link)
+}
+
+// sources is the text of the edited files, by path.
+type sources map[string]string
+
+func (s sources) apply(dir string, edits []edit) error {
+	for _, e := range edits {
+		path := filepath.Join(dir, e.file)
+		if _, read := s[path]; !read {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			s[path] = string(text)
+		}
+		if n := strings.Count(s[path], e.old); n != 1 {
+			return fmt.Errorf("%s has changed: %q occurs %d times, not once", e.file, e.old, n)
+		}
+		s[path] = strings.Replace(s[path], e.old, e.new, 1)
+	}
+	return nil
+}
+
+// write puts the files in dir, and returns the overlay that names them.
+func (s sources) write(dir string) (string, error) {
+	replace := map[string]string{}
+	for path, text := range s {
+		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
+		if err := os.WriteFile(replace[path], []byte(text), 0o600); err != nil {
+			return "", err
+		}
+	}
+	text, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		return "", err
+	}
+	overlay := filepath.Join(dir, "overlay.json")
+	return overlay, os.WriteFile(overlay, text, 0o600)
+}

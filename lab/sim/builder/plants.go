@@ -1,0 +1,4 @@
+package main
+
+// plants are bugs that the simulator must catch; see "make sim-plants".
+var plants = map[string][]edit{}

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	consensus "github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// These are as in package engine.
+const (
+	proposeDelta = 250 * time.Millisecond
+	absencePoll  = 50 * time.Millisecond
+)
+
+// An engine is one validator's part in the chain. It calls the validator's App
+// as the real engine does: one call at a time.
+type engine struct {
+	*process
+	applied int
+	round   int
+}
+
+// newEngine replays the blocks that the validator lost.
+func newEngine(p *process) *engine {
+	height, root := p.App.Last()
+	e := &engine{process: p, applied: int(height)}
+	if e.applied < p.saved || e.applied > p.stored {
+		p.fail("%v restarted at height %d, but had saved %d and stored %d", p, height, p.saved, p.stored)
+	}
+	p.judge.ledgerAt(p, unit.Height(height), root)
+	for e.applied < p.stored {
+		p.count("blocks replayed after a crash")
+		e.apply()
+	}
+	return e
+}
+
+func (e *engine) Round() (uint64, int32) { return uint64(e.applied + 1), int32(e.round) }
+
+func (e *engine) MayPropose(validator int, height uint64) bool {
+	for round := range e.round + 2 {
+		if int(e.chain.proposer(e.applied+1, round).id) == validator {
+			return height == uint64(e.applied+1)
+		}
+	}
+	return false
+}
+
+func (e *engine) run() {
+	c := e.chain
+	var played *round
+	for {
+		behind := func() bool { return c.offers(e.machine, e.applied+1) }
+		due := func() bool {
+			return c.round != played && c.round.height == e.applied+1 && (c.round.number == 0 || c.quorate(e.machine))
+		}
+		e.await(context.Background(), func() bool { return behind() || due() })
+		if behind() {
+			e.learn()
+		} else {
+			played = c.round
+			e.play(played)
+		}
+	}
+}
+
+// learn stores and applies the next block. News of the newest takes time to come.
+func (e *engine) learn() {
+	if e.applied+1 == len(e.chain.decided) {
+		time.Sleep(e.latency(oneOf(e.machines...)) + between(0, e.ailing.lateBlocks))
+		if e.chain.mishap() {
+			time.Sleep(between(0, time.Second))
+		}
+	}
+	e.yield()
+	e.stored = e.applied + 1
+	e.apply()
+}
+
+func (e *engine) apply() {
+	height, b := e.applied+1, e.chain.decided[e.applied]
+	root, err := e.App.Apply(consensus.Decided{Height: uint64(height), Proposer: int(b.author), Time: b.time, Txs: b.txs})
+	if err == nil {
+		e.judge.ledgerAt(e.process, unit.Height(height), root)
+		err = e.App.Commit()
+	}
+	if e.yield(); err != nil {
+		e.fail("%v cannot apply block %d: %v", e.process, height, err)
+	}
+	e.saved, e.applied, e.round = height, height, 0
+	e.change()
+}
+
+func (e *engine) play(r *round) {
+	c := e.chain
+	if r.number > 0 {
+		time.Sleep(e.latency(oneOf(e.machines...)))
+	}
+	e.yield()
+	e.round = r.number
+	proposer, timeout := c.proposer(r.height, r.number), e.settings.ProposeTimeout.Duration+time.Duration(r.number)*proposeDelta
+	if _, voted := r.votes[e.id]; proposer == e.machine && r.proposal == nil && !voted {
+		r.proposal = e.propose(r, timeout)
+		e.change()
+	}
+	yes := false
+	if e.awaitProposal(r, proposer, timeout) {
+		time.Sleep(e.latency(proposer))
+		e.yield()
+		err := e.App.Check(uint64(r.height), r.proposal.txs)
+		e.judge.checked(e.process, r.proposal, err)
+		yes = err == nil || e.liar != nil
+	}
+	time.Sleep(e.latency(oneOf(e.machines...)))
+	e.await(context.Background(), func() bool { return c.round != r || c.quorate(e.machine) })
+	e.yield()
+	c.vote(r, e.id, yes)
+}
+
+func (e *engine) propose(r *round, timeout time.Duration) *proposal {
+	if earlier := e.chain.earlier; earlier != nil && r == e.chain.round && chance(0.5) {
+		return earlier
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	p := &proposal{author: e.id, txs: e.App.Propose(ctx, uint64(r.height), int32(r.number)), time: now(), honest: e.liar == nil}
+	if e.yield(); !p.honest {
+		p.txs = e.liar.propose(p.txs)
+	}
+	return p
+}
+
+// awaitProposal reports whether the round's block came while it was worth waiting for.
+func (e *engine) awaitProposal(r *round, proposer *machine, timeout time.Duration) bool {
+	arrived := func() bool { return r.proposal != nil && proposer.side == e.side }
+	for began := time.Now(); e.chain.round == r && !arrived(); {
+		waited, other := time.Since(began), proposer != e.machine
+		if waited >= timeout {
+			if other {
+				e.Monitor.Overdue(int(proposer.id))
+			}
+			return false
+		}
+		if other && r.number <= len(e.machines)/3 && (e.Absent(int(proposer.id)) || e.Monitor.PassOver(int(proposer.id), uint64(r.height), waited)) {
+			return false
+		}
+		time.Sleep(absencePoll)
+	}
+	return arrived()
+}

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A judge sees everything, and ends the run at the first broken promise. This
+// file holds validators to each other; orders.go holds them to what traders signed.
+type judge struct {
+	*world
+	heights  []*committed // from genesis
+	verdicts map[*proposal]bool
+	batches  map[unit.Hash]*lane.Batch
+	orders   map[unit.ID]*order
+
+	lastCarried []unit.Time // by lane: the stamp of its newest committed batch
+	lastTraded  unit.ID     // the newest order that has rested and then traded
+}
+
+// committed is the truth at one height.
+type committed struct {
+	state      *ledger.State
+	book       block.BookSummary
+	statements block.List
+	told       bool // its outcomes have been checked
+}
+
+func newJudge(w *world) *judge {
+	return &judge{
+		world: w, heights: []*committed{{state: ledger.New(w.genesis)}},
+		verdicts: map[*proposal]bool{}, batches: map[unit.Hash]*lane.Batch{}, orders: map[unit.ID]*order{},
+		lastCarried: make([]unit.Time, len(w.genesis.Validators)),
+	}
+}
+
+// checked hears a validator's verdict on a proposal.
+func (j *judge) checked(p *process, b *proposal, err error) {
+	if valid, seen := j.verdicts[b]; seen && valid != (err == nil) {
+		j.fail("validators disagree on a block; %v says %v", p, err)
+	} else if !seen && err != nil {
+		j.count("blocks voted down")
+	}
+	if j.verdicts[b] = err == nil; b.honest && err != nil {
+		j.fail("%v rejects honest v%d's block: %v", p, b.author, err)
+	}
+}
+
+func (j *judge) decided(height unit.Height, p *proposal) {
+	before := j.heights[height-1]
+	b, err := block.Decode(p.txs)
+	if b == nil && err == nil {
+		j.note("block %d, by v%d, is empty", height, p.author)
+		j.count("blocks, empty")
+		j.heights = append(j.heights, &committed{state: before.state, book: before.book, told: true})
+		return
+	}
+	var result *ledger.Result
+	if err == nil {
+		result, err = before.state.Check(height, b)
+	}
+	if err == nil {
+		err = result.State.Audit()
+	}
+	if err != nil {
+		j.fail("committed block %d: %v", height, err)
+	}
+	j.note("block %d, by v%d: %d fills, %d orders rest, ledger %.8s", height, p.author, len(result.Fills), b.Header.Book.Orders, b.Header.Ledger)
+	j.count("blocks")
+	j.heights = append(j.heights, &committed{state: result.State, book: b.Header.Book, statements: b.Header.Statements})
+	if b.Header.Reset {
+		j.reset(height, b.Certificate)
+		return
+	}
+	j.witnessed(height, b.Certificate)
+	j.readCut(&b.Header, before.state.Cut(), b.Body.Cut)
+	for i := range result.Fills {
+		j.filled(height, &result.Fills[i])
+	}
+}
+
+func (j *judge) witnessed(height unit.Height, certificate block.Certificate) {
+	var power int64
+	for _, e := range certificate {
+		power += j.machines[e.Validator].power
+	}
+	if 3*power < j.genesis.Validators.Power() {
+		j.fail("block %d has witnesses of power %d, all of whom could be liars", height, power)
+	}
+}
+
+func (j *judge) reset(height unit.Height, _ block.Certificate) {
+	j.note("block %d resets the book", height)
+	j.count("resets")
+	if live := j.honestBooks(); live >= j.genesis.Validators.OneHonest() {
+		j.fail("block %d resets the book, but honest validators of power %d have one", height, live)
+	}
+	for _, o := range j.orders {
+		if o.arrived {
+			o.kill(height, "the reset")
+		}
+	}
+}
+
+func (j *judge) honestBooks() int64 {
+	return j.power(func(m *machine) bool { return m.liar == nil && m.hasBook() })
+}
+
+func (j *judge) ledgerAt(p *process, height unit.Height, root unit.Hash) {
+	if want := j.heights[height].state.Root(); root != want {
+		j.fail("%v's ledger at height %d is %v, not %v", p, height, root, want)
+	}
+}
+
+func (j *judge) watchBook(p *process) {
+	for last := p.Replica.Position.Load(); ; {
+		at, _ := p.Replica.Position.Await(context.Background(), func(at replica.Position) bool { return at != last })
+		switch {
+		case at.HasBook && at.Book != j.heights[at.Height].book:
+			j.fail("%v's book at height %d is %+v, not %+v", p, at.Height, at.Book, j.heights[at.Height].book)
+		case at.HasBook && !last.HasBook && at.Book.Orders > 0:
+			j.count("books recovered")
+		case last.HasBook && !at.HasBook:
+			j.count("books given up")
+		}
+		last = at
+	}
+}
+
+// watchOutcomes reads what a trader who streams from p would.
+func (j *judge) watchOutcomes(p *process) {
+	for height := p.Archive.Height() + 1; ; height++ {
+		book, err := outcomesAt(p.Archive, height)
+		if _, skipped := errors.AsType[*archive.NotKeptError](err); skipped {
+			continue
+		} else if err != nil {
+			j.fail("%v's outcomes of block %d: %v", p, height, err)
+		}
+		truth := j.heights[height]
+		if truth.statements.Count > 0 && block.ListOf(book.StatementTree()) != truth.statements {
+			j.fail("%v serves outcomes that are not block %d's", p, height)
+		}
+		if !truth.told {
+			truth.told = true
+			j.told(height, book.Statements)
+		}
+	}
+}
+
+func outcomesAt(a *archive.Archive, height unit.Height) (*archive.Book, error) {
+	if err := a.AwaitBook(context.Background(), height); err != nil {
+		return nil, err
+	}
+	record, err := a.Block(height)
+	if err != nil {
+		return nil, err
+	}
+	return a.Book(record)
+}

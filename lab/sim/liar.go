@@ -1,0 +1,189 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Kinds of message that a liar composes itself, as package recovery numbers
+// them. All others it garbles without knowing their form.
+const (
+	unhandled    mesh.Kind = 0
+	kindOffer    mesh.Kind = 33
+	kindBookless mesh.Kind = 36
+)
+
+// A liar is a real validator whose messages and proposals are altered on their way out.
+type liar struct {
+	*machine
+	key      ed25519.PrivateKey
+	reformed bool
+
+	garbles   float64            // the share of its messages that it alters
+	spared    map[mesh.Kind]bool // kinds that it leaves alone, so that its lies get further
+	victims   []bool             // by validator: those it keeps batches from, or forks its lane for
+	withholds bool
+	forks     bool
+	despairs  bool // it asks for resets, and denies having a book
+	forges    bool
+
+	said  map[mesh.Kind][][]byte
+	twins map[unit.Hash]*lane.Batch // of its batches, in the fork
+}
+
+// corrupt makes liars of as many validators as fit within f.
+func (w *world) corrupt() {
+	for _, m := range w.minority() {
+		m.liar = &liar{
+			machine: m, key: testkit.ValidatorKey(int(m.id)),
+			garbles: oneOf(0, 0.05, 0.3, 1), withholds: chance(0.3), forks: chance(0.4), despairs: chance(0.4), forges: chance(0.5),
+			spared: map[mesh.Kind]bool{}, said: map[mesh.Kind][][]byte{}, twins: map[unit.Hash]*lane.Batch{},
+		}
+		for range w.machines {
+			m.liar.victims = append(m.liar.victims, chance(0.5))
+		}
+		w.count("liars")
+	}
+}
+
+// tell is what the liar sends in place of a message.
+func (l *liar) tell(to int, kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
+	if _, drawn := l.spared[kind]; !drawn {
+		l.spared[kind] = chance(0.5)
+	}
+	l.said[kind] = append(l.said[kind], msg)
+	switch batch := kind == gossip.KindPush || kind == gossip.KindRelay; {
+	case l.reformed:
+	case batch && l.withholds && l.victims[to]:
+		l.count("lies: withheld batch")
+		return unhandled, nil
+	case kind == gossip.KindPush && l.forks && l.victims[to]:
+		l.count("lies: forked lane")
+		return kind, l.twin(msg).Raw
+	case kind == kindOffer && l.despairs:
+		l.count("lies: no book")
+		return l.despair()
+	case !l.spared[kind] && chance(l.garbles):
+		l.count("lies: false or garbled message")
+		return l.garble(kind, msg)
+	}
+	return kind, msg
+}
+
+func (l *liar) garble(kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
+	switch rand.IntN(8) {
+	case 0:
+		return unhandled, nil
+	case 1:
+		return kind, oneOf(l.said[kind]...)
+	case 2:
+		return rand.N(kindBookless + 8), msg
+	}
+	return kind, mutate(msg)
+}
+
+// mutate mostly changes one number a little, so that the result is well formed and false.
+func mutate(msg []byte) []byte {
+	if len(msg) == 0 {
+		return []byte{byte(rand.Uint32())}
+	}
+	msg = slices.Clone(msg)
+	switch i := rand.IntN(oneOf(len(msg), min(len(msg), 16))); rand.IntN(6) {
+	case 0:
+		return msg[:i]
+	case 1:
+		return slices.Insert(msg, i, 0xff, 0xff, 0xff, 0xff) // makes a number huge
+	case 2:
+		msg[i] = byte(rand.Uint32())
+	default:
+		msg[i] += byte(oneOf(-1, 1, 2))
+	}
+	return msg
+}
+
+// twin is the other batch that the liar signs for the place of this one. It
+// has a false stamp, and is empty, void or a trader's envelope replayed.
+func (l *liar) twin(raw []byte) *lane.Batch {
+	b, err := lane.Parse(raw)
+	if err != nil {
+		l.fail("%v sealed a malformed batch: %v", l.machine, err)
+	}
+	if l.twins[b.Hash] == nil {
+		header, contents := b.Header, new(lane.Contents)
+		if header.Stamp += between(-5*unit.Second, 5*unit.Second); l.twins[b.Previous] != nil {
+			header.Previous = l.twins[b.Previous].Hash
+		}
+		if chance(0.1) {
+			contents.Report = &block.Report{Validator: l.id, Time: header.Stamp, Prices: make([]unit.Ticks, markets)}
+		} else if chance(0.5) {
+			contents.Envelopes = []*envelope.Envelope{l.traders.compose(rand.IntN(len(traderNames)))}
+		}
+		l.twins[b.Hash] = lane.Seal(l.genesis.ChainID, l.key, header, contents)
+		l.judge.sealed(l.twins[b.Hash].Raw)
+	}
+	return l.twins[b.Hash]
+}
+
+// despair says that the liar has no book, or signs for a reset.
+func (l *liar) despair() (mesh.Kind, []byte) {
+	if chance(0.5) {
+		return kindOffer, wire.AppendUint(wire.AppendBool(nil, false), uint64(0))
+	}
+	root := l.process.Voter.Head.Load().State.Root()
+	signed := signature.Sign(l.key, block.ResetMessage(l.genesis.ChainID, root))
+	return kindBookless, append(root[:], signed[:]...)
+}
+
+func (l *liar) misprice(prices []unit.Ticks) {
+	if !l.reformed && l.forges {
+		prices[rand.IntN(markets)] = oneOf[unit.Ticks](0, 1, l.genesis.Markets[0].MaxPrice())
+	}
+}
+
+// propose is what the liar proposes in place of a block.
+func (l *liar) propose(txs [][]byte) [][]byte {
+	if l.reformed || !l.forges || chance(0.3) {
+		return txs
+	}
+	l.count("lies: false block")
+	head := l.process.Voter.Head.Load()
+	b, _ := block.Decode(txs)
+	switch roll := rand.IntN(5); {
+	case roll == 0 && len(l.chain.decided) > 0:
+		return oneOf(l.chain.decided...).txs
+	case roll == 1 || b == nil:
+		reset := head.State.Reset(head.Height + 1)
+		b = &block.Block{Header: reset.Header, Body: reset.Body}
+		b.Certificate = l.collude(block.ResetMessage(l.genesis.ChainID, b.Header.Parent))
+	case roll == 2: // voters cannot tell that this is false
+		b.Header.Book.Digest++
+		b.Certificate = l.collude(block.WitnessMessage(l.genesis.ChainID, b.Header.Hash()))
+	case roll == 3:
+		return nil
+	default:
+		i := rand.IntN(len(txs))
+		return slices.Replace(slices.Clone(txs), i, i+1, mutate(txs[i]))
+	}
+	return b.Txs()
+}
+
+// collude has all the liars sign.
+func (l *liar) collude(message []byte) (c block.Certificate) {
+	for _, m := range l.machines {
+		if m.liar != nil {
+			c = append(c, block.Endorsement{Validator: m.id, Signature: signature.Sign(m.liar.key, message)})
+		}
+	}
+	return c
+}

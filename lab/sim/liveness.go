@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// recoverWithin is how long after the last fault all must be well. It covers
+// clocks that drift back, checkpoints or a reset, and liars that go on lying.
+const recoverWithin = 60 * time.Second
+
+// awaitRecovery returns once trading has resumed, and all honest books are equal byte for byte.
+func (j *judge) awaitRecovery() {
+	calm := now()
+	for complaint := j.unwell(calm); complaint != ""; complaint = j.unwell(calm) {
+		if now().Sub(calm) > recoverWithin {
+			j.fail("%v after the last fault, %s", recoverWithin, complaint)
+		}
+		j.reformIfStuck()
+		time.Sleep(250 * time.Millisecond)
+	}
+	for _, limit := range []time.Duration{15 * time.Second, 30 * time.Second} {
+		if now().Sub(calm) > limit {
+			j.count(fmt.Sprint("recoveries slower than ", limit))
+		}
+	}
+	j.compareBooks()
+}
+
+func (j *judge) unwell(calm time.Time) (complaint string) {
+	for _, m := range j.machines {
+		switch {
+		case m.liar != nil:
+		case !m.hasBook():
+			return fmt.Sprint(m, " has no book")
+		case int(m.process.Replica.Position.Load().Height)+1 < len(j.chain.decided):
+			return fmt.Sprint(m, "'s book trails")
+		case j.lastCarried[m.id] < unit.TimeOf(calm):
+			return fmt.Sprint(m, "'s lane has not reached a block")
+		}
+	}
+	if j.lastTraded.Time() < unit.TimeOf(calm) {
+		return "no new order has traded"
+	}
+	return ""
+}
+
+// reformIfStuck ends the lying if crashes have left the honest fewer than f+1
+// books. That takes more than f faults, and liars can then block both a
+// checkpoint and a reset.
+func (j *judge) reformIfStuck() {
+	for _, m := range j.machines {
+		if m.liar != nil && !m.liar.reformed && j.honestBooks() < j.genesis.Validators.OneHonest() {
+			j.note("%v stops lying", m)
+			j.count("liars stopped, as fewer than f+1 honest books were left")
+			m.liar.reformed = true
+		}
+	}
+}
+
+func (j *judge) compareBooks() {
+	height := unit.Height(len(j.chain.decided) + 1)
+	books := map[string][]*machine{}
+	var writing sync.WaitGroup
+	for _, m := range j.machines {
+		if m.liar != nil {
+			continue
+		}
+		writing.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), recoverWithin)
+			defer cancel()
+			hash := sha256.New()
+			if err := m.process.Replica.WriteCheckpoint(ctx, height, hash); err != nil {
+				j.fail("%v's book of height %d: %v", m, height, err)
+			}
+			sum := fmt.Sprintf("%.8x", hash.Sum(nil))
+			books[sum] = append(books[sum], m)
+		})
+	}
+	if writing.Wait(); len(books) != 1 {
+		j.fail("books differ at height %d: %v", height, books)
+	}
+}

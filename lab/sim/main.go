@@ -1,0 +1,143 @@
+// Command sim runs whole networks of real validators on a simulated clock,
+// network and disk, under faults that a seed chooses. See docs/simulator.md.
+//
+// Each seed runs in a process of its own, on one processor, with no preemption.
+// A goroutine therefore runs until it blocks, and nothing here needs a lock.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// planted names the bug that the builder planted, if any.
+var planted string
+
+// hangAfter is the real time after which a seed is taken to spin. Most take under a second.
+const hangAfter = 10 * time.Minute
+
+var (
+	first    = flag.Uint64("first", 1, "the first seed")
+	seeds    = flag.Uint64("seeds", 100, "how many seeds to run")
+	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many to run at once")
+	twice    = flag.Bool("twice", false, "run each seed twice, and fail unless the traces are equal")
+	failures = flag.Int("failures", 20, "stop after this many")
+	verbose  = flag.Bool("v", false, "print the faults, the blocks and the validators' logs")
+	child    = flag.Bool("child", false, "run the first seed in this process")
+)
+
+// A result is what a seed that passed did.
+type result struct {
+	Trace  string // a hash of every event and message, with its time
+	Counts map[string]int
+}
+
+func main() {
+	flag.Parse()
+	switch {
+	case simulate == nil:
+		fmt.Fprintln(os.Stderr, `The simulator needs its own build: run "make sim".`)
+		os.Exit(2)
+	case *child:
+		simulate(*first, func() {
+			_ = json.NewEncoder(os.Stdout).Encode(newWorld().run()) // the parent notices a failure
+			os.Exit(0)
+		})
+	case !runAll():
+		os.Exit(1)
+	}
+}
+
+func runAll() (ok bool) {
+	var (
+		mu             sync.Mutex
+		passed, failed int
+		totals         = map[string]int{}
+		running        errgroup.Group
+	)
+	enough := func() bool { mu.Lock(); defer mu.Unlock(); return failed >= *failures }
+	running.SetLimit(*jobs)
+	for seed := *first; seed < *first+*seeds && !enough(); seed++ {
+		running.Go(func() error {
+			r, err := try(seed)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failed++
+				fmt.Printf("seed %d FAILED: %v\n  replay: %s\n", seed, err, replayCommand(seed))
+				return nil
+			}
+			if passed++; *seeds == 1 {
+				fmt.Println("trace", r.Trace)
+			}
+			for what, n := range r.Counts {
+				totals[what] += n
+			}
+			return nil
+		})
+	}
+	_ = running.Wait() // none returns an error
+	for _, what := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Printf("%12d %s\n", totals[what], what)
+	}
+	fmt.Printf("%d seeds passed, %d failed\n", passed, failed)
+	return failed == 0
+}
+
+func replayCommand(seed uint64) string {
+	if planted != "" {
+		return fmt.Sprintf("make sim SEED=%d PLANT=%s", seed, planted)
+	}
+	return fmt.Sprintf("make sim SEED=%d", seed)
+}
+
+func try(seed uint64) (result, error) {
+	r, err := spawn(seed)
+	if *twice {
+		again, errAgain := spawn(seed)
+		if again.Trace != r.Trace {
+			return r, fmt.Errorf("it did not repeat itself: trace %q (%v), then %q (%v)", r.Trace, err, again.Trace, errAgain)
+		}
+	}
+	return r, err
+}
+
+// spawn runs one seed. A panic in any validator ends that process, and so fails it.
+func spawn(seed uint64) (r result, err error) {
+	self, err := os.Executable()
+	if err != nil {
+		return r, err
+	}
+	dir, err := os.MkdirTemp("", "halyard-sim")
+	if err != nil {
+		return r, err
+	}
+	defer os.RemoveAll(dir)
+	ctx, cancel := context.WithTimeout(context.Background(), hangAfter)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, self, "-child", fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose))
+	// Collections would reorder goroutines. The limit is only for a seed that runs away.
+	cmd.Env, cmd.Dir = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=3GiB"}, dir
+	var complaint strings.Builder
+	if cmd.Stderr = &complaint; *verbose {
+		cmd.Stderr = os.Stderr
+	}
+	out, err := cmd.Output()
+	if err != nil {
+		line, _, _ := strings.Cut(complaint.String(), "\n")
+		return r, fmt.Errorf("%s (%w)", line, err)
+	}
+	return r, json.Unmarshal(out, &r)
+}
