@@ -4,10 +4,15 @@
 GO ?= go
 STATICCHECK = honnef.co/go/tools/cmd/staticcheck@v0.8.2
 
-.PHONY: help build devnet test lint clean go
+JOBS ?= $(shell getconf _NPROCESSORS_ONLN)
+SEEDS ?= 1000
+FUZZTIME ?= 10s
+BUILD_SIM = $(GO) run ./lab/sim/builder
+
+.PHONY: help build devnet test sim sim-plants fuzz lint clean go
 
 help: ## List these targets
-	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-7s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-10s %s\n", $$1, $$2 }' Makefile
 
 devnet: build ## Run a network on this machine; pass flags as in ARGS="--validators 7"
 	@exec bin/halyard devnet $(ARGS)
@@ -17,6 +22,23 @@ build: go ## Build bin/halyard and bin/halyard-lab
 
 test: lint ## Lint, then run every test under the race detector
 	$(GO) test -race -timeout 20m ./...
+
+sim: go ## Simulate SEEDS networks under faults, JOBS at a time, or replay one SEED
+	$(BUILD_SIM) -plant "$(PLANT)"
+	bin/halyard-sim -jobs $(JOBS) $(if $(SEED),-first $(SEED) -seeds 1 -v,-seeds $(SEEDS)) $(ARGS)
+
+sim-plants: go ## Plant each known bug in turn, and require the simulator to catch it
+	@for bug in $$($(BUILD_SIM) -list); do \
+		$(BUILD_SIM) -plant $$bug -o bin/halyard-sim-planted && \
+		bin/halyard-sim-planted -jobs $(JOBS) -seeds $(SEEDS) -expect-failure || exit 1; \
+	done
+
+# Each target gets one worker, so JOBS is the number of cores used.
+fuzz: go ## Run every fuzz target for FUZZTIME, JOBS at a time
+	@grep -ro --include='*_test.go' '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | sort | \
+		xargs -n 2 -P $(JOBS) sh -c 'if out=$$($(GO) test $$0 -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1x -parallel 1 2>&1); \
+			then echo "ok   $$0 $$1, $$(echo "$$out" | grep -o "execs: [0-9]*" | tail -n 1)"; \
+			else echo "FAIL $$0 $$1"; echo "$$out" | tail -n 40; exit 1; fi'
 
 lint: go ## Check formatting, and run go vet and staticcheck
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \

@@ -34,6 +34,7 @@ var (
 	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many to run at once")
 	twice    = flag.Bool("twice", false, "run each seed twice, and fail unless the traces are equal")
 	failures = flag.Int("failures", 20, "stop after this many")
+	expect   = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
 	verbose  = flag.Bool("v", false, "print the faults, the blocks and the validators' logs")
 	child    = flag.Bool("child", false, "run the first seed in this process")
 )
@@ -55,7 +56,7 @@ func main() {
 			_ = json.NewEncoder(os.Stdout).Encode(newWorld().run()) // the parent notices a failure
 			os.Exit(0)
 		})
-	case !runAll():
+	case runAll() == *expect:
 		os.Exit(1)
 	}
 }
@@ -67,7 +68,7 @@ func runAll() (ok bool) {
 		totals         = map[string]int{}
 		running        errgroup.Group
 	)
-	enough := func() bool { mu.Lock(); defer mu.Unlock(); return failed >= *failures }
+	enough := func() bool { mu.Lock(); defer mu.Unlock(); return failed >= *failures || *expect && failed > 0 }
 	running.SetLimit(*jobs)
 	for seed := *first; seed < *first+*seeds && !enough(); seed++ {
 		running.Go(func() error {
@@ -89,6 +90,9 @@ func runAll() (ok bool) {
 		})
 	}
 	_ = running.Wait() // none returns an error
+	if *expect {
+		clear(totals)
+	}
 	for _, what := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Printf("%12d %s\n", totals[what], what)
 	}
@@ -107,7 +111,7 @@ func try(seed uint64) (result, error) {
 	r, err := spawn(seed)
 	if *twice {
 		again, errAgain := spawn(seed)
-		if again.Trace != r.Trace {
+		if again.Trace != r.Trace || fmt.Sprint(err) != fmt.Sprint(errAgain) {
 			return r, fmt.Errorf("it did not repeat itself: trace %q (%v), then %q (%v)", r.Trace, err, again.Trace, errAgain)
 		}
 	}

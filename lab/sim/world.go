@@ -90,7 +90,7 @@ func (w *world) count(what string) { w.counts[what]++ }
 
 // fail ends the run.
 func (w *world) fail(format string, args ...any) {
-	fmt.Fprintf(os.Stderr, "at %.4f s: %s\n", w.age().Seconds(), fmt.Sprintf(format, args...))
+	fmt.Fprintf(os.Stderr, "at %.4f s, trace %.6x: %s\n", w.age().Seconds(), w.trace.Sum(nil), fmt.Sprintf(format, args...))
 	os.Exit(1)
 }
 
