@@ -22,6 +22,7 @@ const (
 type peer struct {
 	advert
 	advertised unit.Time
+	earlier    []place // the heads in its advert before that
 
 	// A claim is ripe once what it names has had time to arrive unasked.
 	ripe, ripening []place
@@ -71,10 +72,36 @@ func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p := &g.peers[from]
-	p.advert, p.advertised = *a, g.now()
+	p.earlier, p.advert, p.advertised = p.heads, *a, g.now()
 	if p.ripening == nil {
 		p.ripening, p.ripeningSince = a.heads, p.advertised
 	}
+}
+
+// Behind reports whether this validator still lacks batches that f+1 peers had
+// an advert ago. Its own cut would then not be level, and it cannot judge
+// another's. Liars alone cannot make it true.
+func (g *Gossip) Behind() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	validators, now := g.cfg.Genesis.Validators, g.now()
+	enough := validators.OneHonest()
+	for origin := range unit.Validator(len(g.peers)) {
+		head, room := g.store.Head(origin)
+		if !room || g.store.Forked(origin) {
+			continue
+		}
+		var ahead int64
+		for i := range g.peers {
+			if p := &g.peers[i]; p.earlier != nil && now-p.advertised <= advertLife && head.Before(p.earlier[origin].tip()) {
+				ahead += validators[i].Power
+			}
+		}
+		if ahead >= enough {
+			return true
+		}
+	}
+	return false
 }
 
 // BookHeight is the height of the book that peer last advertised, or 0.

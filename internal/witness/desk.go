@@ -95,7 +95,7 @@ func (d *desk) ready(ctx context.Context, turns Turns, height unit.Height) (vote
 }
 
 func (d *desk) lend(ctx context.Context, turns Turns, q *borrow) {
-	if head, ok := d.ready(ctx, turns, q.Height); ok {
+	if head, ok := d.ready(ctx, turns, q.Height); ok && !d.Lanes.Behind() {
 		d.send(d.proposer, kindLoan, (&loan{q.Height, d.choose(head)}).Append(nil))
 	}
 }
@@ -147,7 +147,9 @@ func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked uni
 	// Once an honest proposer must have been among those who failed, any cut
 	// is better than none. Liars alone cannot bring that about.
 	if head.IdlePower < d.Genesis.Validators.OneHonest() {
-		if err := d.Lanes.Judge(from, q.Cut); err != nil {
+		if err := d.Lanes.Judge(from, q.Cut); err != nil && d.Lanes.Behind() {
+			return nil, errAbstain
+		} else if err != nil {
 			return nil, err
 		}
 	}

@@ -25,7 +25,9 @@ const (
 	// fetchWait is how long a witness has to deliver a result before the next is asked too.
 	fetchWait = 150 * time.Millisecond
 	// loanWait is how long a borrower waits for any lender.
-	loanWait = time.Second
+	loanWait = 500 * time.Millisecond
+	// refusalWait is how long signatures are awaited once f+1 have refused.
+	refusalWait = 900 * time.Millisecond
 )
 
 // answer is a *loan, *verdict or *result, and its sender.
@@ -67,13 +69,7 @@ func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 
 	var failures error
 	for attempt := 0; attempt < maxAttempts && ctx.Err() == nil; attempt++ {
-		source, cut := s.Self, block.Cut(nil)
-		var err error
-		if attempt == 0 && s.bookIsCurrent(ctx, head) {
-			cut = s.choose(head)
-		} else if source, cut, err = s.borrow(ctx, head, a.queue); err != nil {
-			return nil, errors.Join(failures, err)
-		}
+		source, cut := s.findCut(ctx, head, attempt, a.queue)
 		txs, err := s.gather(ctx, head, source, cut, a.queue)
 		if err == nil {
 			return txs, nil
@@ -84,6 +80,17 @@ func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 	return nil, errors.Join(failures, ctx.Err())
 }
 
+// findCut prefers this validator's own cut, unless that has failed or there is
+// reason to think that it will. Its own is also the last resort.
+func (s *Service) findCut(ctx context.Context, head voter.Head, attempt int, answers <-chan answer) (unit.Validator, block.Cut) {
+	if attempt > 0 || s.Lanes.Behind() || !s.bookIsCurrent(ctx, head) {
+		if lender, cut, ok := s.borrow(ctx, head, answers); ok {
+			return lender, cut
+		}
+	}
+	return s.Self, s.choose(head)
+}
+
 func (s *Service) bookIsCurrent(ctx context.Context, head voter.Head) bool {
 	ctx, cancel := context.WithTimeout(ctx, ownBookWait)
 	defer cancel()
@@ -92,8 +99,8 @@ func (s *Service) bookIsCurrent(ctx context.Context, head voter.Head) bool {
 }
 
 // borrow asks everyone for a cut, and takes the first offered: that of the
-// nearest validator whose book is current.
-func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan answer) (unit.Validator, block.Cut, error) {
+// nearest validator whose book and gossip are current.
+func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan answer) (unit.Validator, block.Cut, bool) {
 	ctx, cancel := context.WithTimeout(ctx, loanWait)
 	defer cancel()
 	s.Control.Broadcast(kindBorrow, (&borrow{head.Height + 1}).Append(nil))
@@ -101,11 +108,11 @@ func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan an
 		select {
 		case a := <-answers:
 			if l, ok := a.message.(*loan); ok && l.Height == head.Height+1 && !slices.Contains(s.shunned, a.from) {
-				return a.from, l.Cut, nil
+				return a.from, l.Cut, true
 			}
 		case <-ctx.Done():
 			s.shunned = nil // they may be all that there is
-			return 0, nil, errors.New("this book cannot be used, and nobody lent a cut")
+			return 0, nil, false
 		}
 	}
 }
@@ -126,7 +133,7 @@ func (s *Service) gather(ctx context.Context, head voter.Head, source unit.Valid
 	s.Control.Broadcast(kindRequest, msg)
 	s.send(s.Self, kindRequest, msg)
 
-	t := newTally(s.Genesis, s.lastRequest)
+	t, began := newTally(s.Genesis, s.lastRequest), time.Now()
 	askNext := func() {
 		if witness, ok := t.nextToAsk(); ok {
 			s.send(witness, kindFetch, (&fetch{t.leader.header}).Append(nil))
@@ -155,7 +162,7 @@ func (s *Service) gather(ctx context.Context, head voter.Head, source unit.Valid
 			milestone.Certified.Passed(t.request)
 			return txs, nil
 		}
-		if t.refused() && t.leader.power < s.Genesis.Validators.OneHonest() {
+		if t.lost(time.Since(began) < refusalWait) {
 			return nil, errors.New("the witnesses refused it")
 		}
 	}

@@ -37,6 +37,7 @@ import (
 type Lanes interface {
 	Choose(from block.Cut, shrink int) block.Cut
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
+	Behind() bool
 	Judge(from, to block.Cut) error
 	Spread(from, to block.Cut)
 }

@@ -76,8 +76,16 @@ func (t *tally) nextToAsk() (unit.Validator, bool) {
 	return s.certificate[s.asked-1].Validator, true
 }
 
-// refused reports whether at least one honest witness has refused.
-func (t *tally) refused() bool { return t.refusing >= t.genesis.Validators.OneHonest() }
+// lost reports whether to give the request up: at once if too few are left to
+// sign it, and when patience has run out if an honest witness has refused it.
+// That alone is not enough, since f liars need only one mistaken witness.
+func (t *tally) lost(patient bool) bool {
+	validators := t.genesis.Validators
+	if t.leader.power >= validators.OneHonest() {
+		return false
+	}
+	return validators.Power()-t.refusing < validators.OneHonest() || (!patient && t.refusing >= validators.OneHonest())
+}
 
 // txs is the finished block, or nil.
 func (t *tally) txs() [][]byte {

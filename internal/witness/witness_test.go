@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -118,6 +119,30 @@ func TestNineteenLiarsCannotSteerTheTally(t *testing.T) {
 	}
 	if err := block.Certificate(wire.List[block.Endorsement](wire.NewReader(txs[2]), 60)).Verify(g, &honest.Header); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestLiarsAndOneMistakenWitnessCannotCutARoundShort(t *testing.T) {
+	tl := newTally(testkit.Genesis(60, 1), 7)
+	for v := range unit.Validator(41) {
+		if tl.lost(true) || tl.lost(false) != (v >= 20) {
+			t.Fatalf("after %d refusals: lost at once %v, lost in the end %v", v, tl.lost(true), tl.lost(false))
+		}
+		tl.count(v, &verdict{Request: 7})
+	}
+	if !tl.lost(true) {
+		t.Fatal("still waiting, with only 19 left to sign")
+	}
+}
+
+func TestAValidatorThatLacksGossipBorrowsThoughItsBookIsCurrent(t *testing.T) {
+	n := newNetwork(t)
+	n.orders.Relays[3].Blackhole(true)
+	n.send(1, "ana", order(unit.Sell), 0, 1, 2)
+	n.send(2, "ben", order(unit.Buy), 0, 1, 2)
+	meshtest.Eventually(t, "it knows that it is behind", n.validators[3].gossip.Behind)
+	if r := n.commit(3); len(r.Fills) != 1 {
+		t.Fatalf("%d fills, want 1", len(r.Fills))
 	}
 }
 
