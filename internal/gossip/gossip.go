@@ -96,6 +96,7 @@ type Gossip struct {
 	inbox   inbox
 	readers []*reader
 	repair  repair
+	doubt   doubt
 	stats   Stats
 }
 

@@ -114,30 +114,6 @@ func (g *Gossip) BookHeight(peer unit.Validator) unit.Height {
 	return g.peers[peer].book
 }
 
-// Forgotten reports whether, by the adverts, the batches of the block at height
-// are no longer to be had. Liars cannot keep it false by claiming to have
-// them, once books that include an honest one have moved on without them.
-func (g *Gossip) Forgotten(height unit.Height) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	var heard, keeping, past int64
-	validators, now := g.cfg.Genesis.Validators, g.now()
-	for i := range g.peers {
-		p := &g.peers[i]
-		if now-p.advertised > advertLife {
-			continue
-		}
-		heard += validators[i].Power
-		if p.oldest <= height {
-			keeping += validators[i].Power
-		} else if p.book >= height {
-			past += validators[i].Power
-		}
-	}
-	return (keeping == 0 && heard >= validators.Quorum()) ||
-		(keeping < validators.OneHonest() && past >= validators.OneHonest())
-}
-
 // quorumBookHeight is the greatest height that a quorum's books claim to have reached.
 func (g *Gossip) quorumBookHeight() unit.Height {
 	order := make([]int, len(g.peers))
