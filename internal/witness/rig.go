@@ -1,0 +1,18 @@
+package witness
+
+// The messages that a test rig must be able to read and write.
+type (
+	Borrow  = borrow
+	Loan    = loan
+	Request = request
+	Verdict = verdict
+)
+
+// Their kinds.
+const (
+	KindBorrow  = kindBorrow
+	KindLoan    = kindLoan
+	KindRequest = kindRequest
+	KindVerdict = kindVerdict
+	KindResult  = kindResult
+)

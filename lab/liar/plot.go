@@ -1,0 +1,99 @@
+package liar
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/workload"
+)
+
+// A Plot is all that the liars of a run agree on beforehand.
+type Plot struct {
+	// Seed is the workload's. It gives the liars each other's keys, and those of
+	// the two accounts that trade for them.
+	Seed   int64   `json:"seed"`
+	Spells []Spell `json:"spells"`
+}
+
+// A Spell is one lie fault.
+type Spell struct {
+	From       time.Time            `json:"from"`
+	Until      time.Time            `json:"until"`
+	Liars      []int                `json:"liars"`
+	Behaviours []workload.Behaviour `json:"behaviours"`
+	Delay      time.Duration        `json:"delay_ns"`
+}
+
+func (s *Spell) covers(now time.Time) bool { return !now.Before(s.From) && now.Before(s.Until) }
+
+// coalition is everyone who lies at that time, in rising order.
+func (p *Plot) coalition(now time.Time) (liars []int) {
+	for _, s := range p.Spells {
+		if s.covers(now) {
+			liars = append(liars, s.Liars...)
+		}
+	}
+	slices.Sort(liars)
+	return slices.Compact(liars)
+}
+
+const (
+	plotPath = "/plot"
+	plotFile = "plot.json" // in the home, and outside the data that a wipe removes
+)
+
+// Brief tells the plot to the liar whose admin port is at that URL.
+func Brief(ctx context.Context, client *http.Client, url string, p *Plot) error {
+	text, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+plotPath, bytes.NewReader(text))
+	if err != nil {
+		return err
+	}
+	answer, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusOK {
+		return fmt.Errorf("briefing a liar: %s", answer.Status)
+	}
+	return nil
+}
+
+func (l *liar) tapAdmin(admin http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", admin)
+	mux.HandleFunc("POST "+plotPath, func(w http.ResponseWriter, r *http.Request) {
+		text, err := io.ReadAll(r.Body)
+		if err = errors.Join(err, os.WriteFile(filepath.Join(l.home.Dir, plotFile), text, 0o600), l.loadPlot()); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
+	})
+	return mux
+}
+
+// loadPlot takes up the plot that was saved, if any.
+func (l *liar) loadPlot() error {
+	plot := new(Plot)
+	text, err := os.ReadFile(filepath.Join(l.home.Dir, plotFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	} else if err == nil {
+		err = json.Unmarshal(text, plot)
+	}
+	l.plot.Store(plot)
+	return err
+}

@@ -1,0 +1,107 @@
+package liar
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// A schism is a round in which the liar's proposal goes to only some validators. It
+// gathers the block as the engine tries to send it.
+type schism struct {
+	at       round
+	decoy    bool // the others get a different proposal
+	proposal *cmtproto.Proposal
+	parts    *types.PartSet
+}
+
+// split makes a schism of the round in which the liar is about to propose.
+func (c *consensus) split(height int64, number int32, decoy bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.schism = &schism{at: round{height, number}, decoy: decoy}
+}
+
+func (s *schism) is(at round) bool { return s != nil && s.at == at }
+
+func (s *schism) begin(p *cmtproto.Proposal) {
+	if header := p.BlockID.PartSetHeader; s.proposal == nil {
+		s.proposal, s.parts = p, types.NewPartSetFromHeader(types.PartSetHeader{Total: header.Total, Hash: header.Hash})
+	}
+}
+
+// add reports whether this part completed the block.
+func (s *schism) add(p *cmtproto.Part) bool {
+	part, err := types.PartFromProto(p)
+	if err != nil {
+		return false
+	}
+	added, _ := s.parts.AddPart(part) // it adds nothing to a nil set
+	return added && s.parts.IsComplete()
+}
+
+// divide sends each side its story. Accomplices vote for both too only when they are
+// enough to fork the chain. Otherwise it would get them caught for nothing.
+func (c *consensus) divide(s *schism) {
+	if !s.decoy {
+		all := slices.Sorted(maps.Keys(c.peers))
+		c.see(s.proposal)
+		c.sendTo(all[:len(all)/2], offer(s.proposal, s.parts)...)
+		return
+	}
+	decoy, parts, err := c.emptied(s)
+	if err != nil {
+		panic(err) // the block is the liar's own
+	}
+	voters := []int{c.self}
+	if c.strong() {
+		voters = c.coalition()
+	}
+	far := c.farSide()
+	near := slices.DeleteFunc(c.everyone(), func(v int) bool { return slices.Contains(far, v) })
+	c.sendTo(far, append(c.back(decoy, voters...), offer(decoy, parts)...)...)
+	c.sendTo(near, append(c.back(s.proposal, voters...), offer(s.proposal, s.parts)...)...)
+}
+
+// emptied is a second valid proposal for the same round: the block without its fills.
+func (c *consensus) emptied(s *schism) (*cmtproto.Proposal, *types.PartSet, error) {
+	encoded, err := io.ReadAll(s.parts.GetReader())
+	var message cmtproto.Block
+	if err = errors.Join(err, message.Unmarshal(encoded)); err != nil {
+		return nil, nil, err
+	}
+	b, err := types.BlockFromProto(&message)
+	if err != nil {
+		return nil, nil, err
+	}
+	other := &types.Block{Header: b.Header, Evidence: b.Evidence, LastCommit: b.LastCommit}
+	other.DataHash = other.Data.Hash()
+	parts, err := other.MakePartSet(types.BlockPartSizeBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	p := *s.proposal
+	p.BlockID = (&types.BlockID{Hash: other.Hash(), PartSetHeader: parts.Header()}).ToProto()
+	p.Signature = ed25519.Sign(c.home.Key, types.ProposalSignBytes(c.genesis.ChainID, &p))
+	return &p, parts, nil
+}
+
+// offer is the messages that carry a proposal and its block.
+func offer(p *cmtproto.Proposal, parts *types.PartSet) []p2p.Envelope {
+	messages := []p2p.Envelope{{ChannelID: cmtconsensus.DataChannel, Message: &cmtcons.Proposal{Proposal: *p}}}
+	for i := range int(parts.Total()) {
+		part, _ := parts.GetPart(i).ToProto() // fails only for a missing part
+		messages = append(messages, p2p.Envelope{
+			ChannelID: cmtconsensus.DataChannel, Message: &cmtcons.BlockPart{Height: p.Height, Round: p.Round, Part: *part},
+		})
+	}
+	return messages
+}

@@ -1,0 +1,60 @@
+package workload
+
+// Behaviour is one way to lie. workloads/README.md describes each.
+type Behaviour string
+
+// What a liar does in its turn to propose. Each turn uses one.
+const (
+	InventFill    Behaviour = "invent_fill"
+	Overfill      Behaviour = "overfill"
+	FillDead      Behaviour = "fill_dead"
+	Overdraw      Behaviour = "overdraw"
+	BreakPriority Behaviour = "break_priority"
+	IgnoreCancels Behaviour = "ignore_cancels"
+	Censor        Behaviour = "censor"
+	Empty         Behaviour = "empty"
+	Slow          Behaviour = "slow"
+	Withhold      Behaviour = "withhold"
+	Equivocate    Behaviour = "equivocate"
+
+	// These go beyond the format, to lies that only Halyard's design allows.
+	FillExpired       Behaviour = "fill_expired"
+	UnlevelCut        Behaviour = "unlevel_cut"
+	ReplayCertificate Behaviour = "replay_certificate"
+)
+
+// What a liar does all the time.
+const (
+	VoteAll     Behaviour = "vote_all"
+	VoteNone    Behaviour = "vote_none"
+	DropOrders  Behaviour = "drop_orders"
+	JunkGossip  Behaviour = "junk_gossip"
+	FalseReport Behaviour = "false_report"
+
+	// These too go beyond the format.
+	ForkLane        Behaviour = "fork_lane"
+	WithholdBatches Behaviour = "withhold_batches"
+	FalseStamps     Behaviour = "false_stamps"
+	FalsePrices     Behaviour = "false_prices"
+	FalseWitness    Behaviour = "false_witness"
+	AbsentWitness   Behaviour = "absent_witness"
+	WithholdResult  Behaviour = "withhold_result"
+	FalseLoan       Behaviour = "false_loan"
+	BadChunk        Behaviour = "bad_chunk"
+	Twin            Behaviour = "twin"
+)
+
+// Behaviours lists them all.
+var Behaviours = []Behaviour{
+	InventFill, Overfill, FillDead, Overdraw, BreakPriority, IgnoreCancels, Censor, Empty, Slow, Withhold, Equivocate,
+	FillExpired, UnlevelCut, ReplayCertificate,
+	VoteAll, VoteNone, DropOrders, JunkGossip, FalseReport,
+	ForkLane, WithholdBatches, FalseStamps, FalsePrices, FalseWitness, AbsentWitness, WithholdResult, FalseLoan, BadChunk, Twin,
+}
+
+func behaviourNames() (names []string) {
+	for _, b := range Behaviours {
+		names = append(names, string(b))
+	}
+	return names
+}
