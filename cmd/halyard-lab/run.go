@@ -156,7 +156,7 @@ func (r *run) networkConfig() (cfg network.Config, err error) {
 		return cfg, err
 	}
 	cfg = network.Config{
-		Workload: w, Dir: r.dir, Relay: []string{self, relayName},
+		Workload: w, Dir: r.dir, Relay: []string{self, relayName}, Liar: []string{self, liarName},
 		Patience: r.patience, Say: r.console.say, Settings: r.settings, ProfileAt: r.profileAt,
 	}
 	if cfg.Node, err = exec.LookPath(cmp.Or(r.node, filepath.Join(filepath.Dir(self), "halyard"))); err != nil {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/keyring"
 	"github.com/halyard-exchange/halyard/lab/record"
@@ -40,6 +41,7 @@ type liar struct {
 	log     io.Writer
 	logger  *slog.Logger
 	plot    atomic.Pointer[Plot]
+	head    atomic.Pointer[watch.Value[voter.Head]] // nil until the engine starts
 
 	origin    *origin
 	lanes     *lanes

@@ -34,7 +34,7 @@ type origin struct {
 	prices atomic.Pointer[[]unit.Ticks] // the last true ones
 
 	mu        sync.Mutex
-	siblings  map[string][]byte            // by a batch that is about to be pushed
+	siblings  map[string][]byte           // by a batch that is about to be pushed
 	backdated map[*envelope.Envelope]bool // until they are seen in a cut
 }
 

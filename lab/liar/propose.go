@@ -62,11 +62,12 @@ type proposer struct {
 	engine.App
 	*liar
 	node.Parts
-	played          int      // turns in which it has lied
-	lastCertificate []byte   // of the last committed block that had one
+	played          int    // turns in which it has lied
+	lastCertificate []byte // of the last committed block that had one
 }
 
 func (l *liar) tapApp(app engine.App, parts node.Parts) engine.App {
+	l.head.Store(parts.Head)
 	return &proposer{App: app, liar: l, Parts: parts}
 }
 
@@ -79,9 +80,10 @@ type turn struct {
 	round  int32
 	state  *ledger.State // before the block
 
-	txs   [][]byte     // of the block that an honest proposer would offer
-	block *block.Block // the same, decoded; nil if it is empty
-	gains map[string]float64
+	txs    [][]byte     // of the block that an honest proposer would offer
+	block  *block.Block // the same, decoded; nil if it is empty
+	gains  map[string]float64
+	foiled bool
 }
 
 // Propose always begins with a true witness round. That keeps the others waiting for
@@ -110,7 +112,7 @@ func (t *turn) play(m *move) [][]byte {
 	}
 	t.played++
 	t.confess(record.Attempt{
-		Behaviour: m.behaviour, Variant: m.variant, Count: 1, Height: t.height, Txs: record.TxsRef(txs), Gains: t.gains,
+		Behaviour: m.behaviour, Variant: m.variant, Count: 1, Height: t.height, Txs: record.TxsRef(txs), Gains: t.gains, Foiled: t.foiled,
 	})
 	return txs
 }

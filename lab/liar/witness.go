@@ -35,7 +35,7 @@ func (t controlTap) intercept(from int, kind mesh.Kind, msg []byte) bool {
 		if q, err := wire.Decode[witness.Request](msg); err == nil {
 			t.Network.Send(from, witness.KindVerdict, t.falseVerdict(q).Append(nil))
 		}
-	case kind == witness.KindBorrow && t.tries(workload.FalseLoan):
+	case kind == witness.KindBorrow && t.head.Load() != nil && t.tries(workload.FalseLoan):
 		if q, err := wire.Decode[witness.Borrow](msg); err == nil {
 			t.Network.Send(from, witness.KindLoan, (&witness.Loan{Height: q.Height, Cut: t.phantomCut()}).Append(nil))
 		}
@@ -56,7 +56,7 @@ func (t controlTap) falseVerdict(q *witness.Request) *witness.Verdict {
 // phantomCut is a true cut but for one batch that nobody has. Witnesses cannot refuse
 // it, since they cannot tell it from one that has yet to reach them.
 func (t controlTap) phantomCut() block.Cut {
-	cut := t.lanes.Lanes.Choose(t.parts.Head.Load().State.Cut(), 0)
+	cut := t.lanes.Lanes.Choose(t.head.Load().Load().State.Cut(), 0)
 	own := &cut[t.self]
 	own.Number, own.Hash = own.Number+1, unit.Sum(own.Hash[:])
 	return cut

@@ -20,7 +20,6 @@ import (
 // unsupported says why the lab cannot inject a kind of fault.
 var unsupported = map[workload.FaultKind]string{
 	workload.PowerLoss: "it has no way yet to drop the writes that a validator did not sync",
-	workload.Lie:       "it has no lying validator yet",
 }
 
 // Check names everything in w that a Network cannot honour, but for the kinds of
@@ -117,6 +116,9 @@ func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int)
 	n.log.FaultOrder = order
 	for _, f := range w.Faults {
 		n.log.Faults = append(n.log.Faults, record.Fault{Kind: f.Kind, Validators: f.Slice(order)})
+	}
+	if err := n.brief(ctx, order, zero); err != nil {
+		return err
 	}
 	times := changes(w)
 	for n.resumes() && len(times) > 1 && times[1] <= time.Since(zero) {

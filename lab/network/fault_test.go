@@ -125,7 +125,7 @@ func TestWhatCannotBeHonouredIsAnError(t *testing.T) {
 		[network]
 		regions = ["here", "there"]
 		rtt_ms = [[1, 20], [30, 1]]`))
-	for _, want := range []string{"power_loss", "lie", "rtt_ms"} {
+	for _, want := range []string{"power_loss", "rtt_ms"} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("no complaint about %s in: %v", want, err)
 		}

@@ -27,9 +27,16 @@ func mayLie(w *workload.Workload, v int) bool {
 	return slices.Contains(all, v) || len(all) > 0 && w.Network.FaultOrder == "proposer"
 }
 
-// overrun reports whether more validators lie than the network tolerates. An honest one
-// may then stop, as it should on finding that the chain has gone wrong.
-func overrun(w *workload.Workload) bool { return len(liars(w, w.FaultOrder(nil))) > w.Network.F() }
+// exited fails the run, unless more validators lie than the network tolerates. One may
+// then stop, as it should on finding that the chain has gone wrong. It is started again
+// when the faults next change, so that the checker gets to see its blocks.
+func (n *Network) exited(err error) {
+	if w := n.Workload; len(liars(w, w.FaultOrder(nil))) > w.Network.F() {
+		n.Say("%v", err)
+	} else {
+		n.Fail(err)
+	}
+}
 
 // brief tells each liar when it is to lie, how, and with whom.
 func (n *Network) brief(ctx context.Context, order []int, zero time.Time) error {
@@ -46,9 +53,9 @@ func (n *Network) brief(ctx context.Context, order []int, zero time.Time) error 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return n.each(func(v *validator) error {
-		if !slices.Contains(liars(w, order), v.index) {
+		if !slices.Contains(liars(w, order), v.index) || n.resumes() { // after a restart it has the plot on disk
 			return nil
 		}
-		return liar.Brief(ctx, n.client, "http://"+n.wiring.listen[v.index][adminPort].String(), plot)
+		return liar.Brief(ctx, n.client, "http://"+n.wiring.local(v.index, adminPort).String(), plot)
 	})
 }

@@ -46,6 +46,7 @@ type Config struct {
 	Dir      string   // the run's record, which also takes the validators' homes and logs
 	Node     string   // the halyard binary
 	Relay    []string // a command that calls link.Serve
+	Liar     []string // a command that takes --home and calls liar.Run
 	// Patience is how long validators may take to start, or to catch up at the end.
 	Patience time.Duration
 	// Say tells the person watching of an event.
@@ -151,10 +152,14 @@ func (n *Network) newValidator(i int) *validator {
 		api:   halyardv1connect.NewExchangeClient(n.client, url(apiPort)),
 		admin: halyardv1connect.NewAdminClient(n.client, url(adminPort)),
 		launch: func() (*process, error) {
-			cmd := exec.Command(n.Node, "node", "--home", home)
+			command := []string{n.Node, "node"}
+			if mayLie(n.Workload, i) {
+				command = n.Liar
+			}
+			cmd := exec.Command(command[0], slices.Concat(command[1:], []string{"--home", home})...)
 			// The later of two settings wins, so the lab's own environment can overrule this.
 			cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threads(runtime.GOMAXPROCS(0), len(n.validators)))}, os.Environ()...)
-			return n.leash.start(cmd, log, func(err error) { n.Fail(fmt.Errorf("validator %d %w", i, err)) })
+			return n.leash.start(cmd, log, func(err error) { n.exited(fmt.Errorf("validator %d %w", i, err)) })
 		},
 	}
 }

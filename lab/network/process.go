@@ -66,6 +66,15 @@ func (l *leash) start(cmd *exec.Cmd, log string, died func(error)) (*process, er
 	return p, nil
 }
 
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
 func (p *process) signal(s syscall.Signal) {
 	_ = p.cmd.Process.Signal(s) // if it has ended, that is reported by start
 }

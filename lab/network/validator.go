@@ -46,6 +46,9 @@ type validator struct {
 func (v *validator) suffer(a ailments) (err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if v.process != nil && v.process.hasExited() {
+		v.kill()
+	}
 	if a.down {
 		v.kill()
 		if a.wiped {

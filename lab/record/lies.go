@@ -26,6 +26,8 @@ type Attempt struct {
 	// Height is set for a lie told in a proposal, and Txs is then TxsRef of it.
 	Height unit.Height `json:"height,omitempty"`
 	Txs    Ref         `json:"txs,omitempty"`
+	// Foiled says that it got no certificate, and proposed honestly instead.
+	Foiled bool `json:"foiled,omitempty"`
 
 	// Gains are what the liar measured, by name. A proposal's count only if it commits.
 	Gains map[string]float64 `json:"gains,omitempty"`

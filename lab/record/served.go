@@ -74,8 +74,7 @@ func (i *Item) Read(r *wire.Reader) { i.Index, i.Bytes = wire.Uint[uint32](r), r
 
 // WriteList stores a list, unless it is there already. Goroutines may call it together.
 func WriteList(dir string, items []Item) (Ref, error) {
-	encoded := wire.AppendList(nil, items)
-	ref := Ref(unit.Sum(encoded).String())
+	encoded, ref := encodeList(items)
 	file, err := os.OpenFile(listPath(dir, ref), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if errors.Is(err, fs.ErrExist) {
 		return ref, nil
@@ -85,6 +84,11 @@ func WriteList(dir string, items []Item) (Ref, error) {
 	}
 	_, err = file.Write(encoded)
 	return ref, errors.Join(err, file.Close())
+}
+
+func encodeList(items []Item) ([]byte, Ref) {
+	encoded := wire.AppendList(nil, items)
+	return encoded, Ref(unit.Sum(encoded).String())
 }
 
 // ReadList reads a list, in the order in which it was served.

@@ -25,11 +25,11 @@ type history struct {
 	workload *workload.Workload
 	zero     unit.Time
 
-	numbers   map[unit.Address]int // of accounts
-	requests  []request            // by number
-	actions   [][]action           // by account number, less 1; each by rising ID
-	fills     map[fillKey]bool
-	committed map[unit.Height]bool
+	numbers  map[unit.Address]int // of accounts
+	requests []request            // by number
+	actions  [][]action           // by account number, less 1; each by rising ID
+	fills    map[fillKey]bool
+	commitAt map[unit.Height]time.Duration
 
 	tallies                 []tally // by phase
 	outside                 tally   // takes what belongs to no phase
@@ -63,15 +63,15 @@ type action struct {
 func readHistory(ctx context.Context, run *record.Run, entries iter.Seq2[record.Entry, error]) (*history, error) {
 	w := run.Workload
 	h := &history{
-		workload:  w,
-		zero:      run.Zero,
-		numbers:   map[unit.Address]int{},
-		actions:   make([][]action, len(w.Population)),
-		fills:     map[fillKey]bool{},
-		committed: map[unit.Height]bool{},
-		cuts:      map[unit.Height]time.Duration{},
-		outside:   newTally(),
-		dust:      newDustCount(),
+		workload: w,
+		zero:     run.Zero,
+		numbers:  map[unit.Address]int{},
+		actions:  make([][]action, len(w.Population)),
+		fills:    map[fillKey]bool{},
+		commitAt: map[unit.Height]time.Duration{},
+		cuts:     map[unit.Height]time.Duration{},
+		outside:  newTally(),
+		dust:     newDustCount(),
 	}
 	for _, a := range w.Population {
 		h.numbers[signature.KeyOf(keyring.Account(w.Seed, a.Number)).Address()] = a.Number
@@ -124,10 +124,10 @@ func (h *history) add(entry record.Entry) error {
 }
 
 func (h *history) addCommit(e *record.Commit) {
-	if h.committed[e.Height] {
+	if _, known := h.commitAt[e.Height]; known {
 		return // the clients of another machine had it first
 	}
-	h.committed[e.Height] = true
+	h.commitAt[e.Height] = h.since(e.At)
 	if h.commits = append(h.commits, h.since(e.At)); e.Header != nil {
 		h.tradingCommits = append(h.tradingCommits, h.since(e.At))
 		h.dust.commit(e.Header)

@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -62,8 +63,9 @@ type proposal struct {
 	txs      record.Ref
 }
 
-// judgeLies has an entry for every behaviour in the workload, attempted or not.
-func judgeLies(run *record.Run, faults []record.Fault, commitAt map[unit.Height]time.Duration) ([]Lie, error) {
+// AddLies gives r an entry for every behaviour in the workload, attempted or not. fooled
+// is how many things the clients believed that no block holds.
+func (r *Report) AddLies(dir string, faults []record.Fault, fooled int) error {
 	var liars []int
 	for _, f := range faults {
 		if f.Kind == workload.Lie {
@@ -71,25 +73,30 @@ func judgeLies(run *record.Run, faults []record.Fault, commitAt map[unit.Height]
 		}
 	}
 	if len(liars) == 0 {
-		return nil, nil
+		return nil
 	}
-	attempts, rejections, err := record.ReadLies(run.Dir, run.Workload.Network.Validators)
+	run, err := record.Open(dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	t := &trial{committed: map[proposal]bool{}, refused: map[proposal]string{}, commitAt: commitAt, lies: map[string]*Lie{}}
-	if err := t.readBlocks(run); err != nil {
-		return nil, err
+	t := &trial{committed: map[proposal]bool{}, refused: map[proposal]string{}, commitAt: r.commitAt, lies: map[string]*Lie{}}
+	attempts, rejections, err := record.ReadLies(dir, r.Validators)
+	if err = errors.Join(err, t.readBlocks(run)); err != nil {
+		return err
 	}
-	for _, r := range rejections {
-		if !slices.Contains(liars, r.Voter) {
-			t.refused[proposal{height: r.Height, proposer: r.Proposer}] = particulars.ReplaceAllString(r.Why, "")
+	for _, no := range rejections {
+		if !slices.Contains(liars, no.Voter) {
+			t.refused[proposal{height: no.Height, proposer: no.Proposer}] = particulars.ReplaceAllString(no.Why, "")
 		}
 	}
 	for i := range attempts {
 		t.add(&attempts[i])
 	}
-	return t.verdict(run.Workload), nil
+	if l := t.lies[string(workload.FalseReport)]; l != nil {
+		l.Gains["clients_fooled"] = Gain{1, float64(fooled), float64(fooled)}
+	}
+	r.Lies = t.verdict(run.Workload)
+	return nil
 }
 
 // particulars is what differs between two refusals for the same reason.
@@ -162,15 +169,6 @@ func (t *trial) verdict(w *workload.Workload) (lies []Lie) {
 		}
 	}
 	return lies
-}
-
-// SetFooled gives false_report the number of things that clients believed and no block holds.
-func (r *Report) SetFooled(n int) {
-	for _, l := range r.Lies {
-		if l.Behaviour == workload.FalseReport && l.Attempts > 0 {
-			l.Gains["clients_fooled"] = Gain{1, float64(n), float64(n)}
-		}
-	}
 }
 
 func (l *Lie) summarise(b *strings.Builder) {

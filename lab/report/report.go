@@ -21,12 +21,14 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/lab/ideal"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // File is the report's name in a run's folder.
@@ -40,7 +42,10 @@ type Report struct {
 	// Violations and FillsChecked are for the caller to set, from the safety checks.
 	Violations   int     `json:"violations"`
 	FillsChecked int     `json:"fills_checked"`
-	Phases       []Phase `json:"phases"` // the measured ones
+	Phases       []Phase `json:"phases"`         // the measured ones
+	Lies         []Lie   `json:"lies,omitempty"` // see AddLies
+
+	commitAt map[unit.Height]time.Duration
 }
 
 // Phase is the figures of one measured phase.
@@ -142,7 +147,7 @@ func ReadClients(ctx context.Context, run *record.Run, entries iter.Seq2[record.
 // Report adds the validators' side to the clients'.
 func (c *Clients) Report(samples []record.Sample, faultOrder []int) *Report {
 	clients, ideals, w := c.history, c.ideals, c.history.workload
-	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}}
+	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}, commitAt: clients.commitAt}
 	for i, phase := range w.Phases {
 		if phase.Measure {
 			p := clients.figures(i, ideals[i])

@@ -19,6 +19,12 @@ func (r *Report) Figures() string {
 	for i := range r.Phases {
 		r.Phases[i].summarise(&b)
 	}
+	if len(r.Lies) > 0 {
+		b.WriteString("\nlies:\n")
+	}
+	for i := range r.Lies {
+		r.Lies[i].summarise(&b)
+	}
 	return b.String()
 }
 

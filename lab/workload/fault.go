@@ -21,11 +21,6 @@ const (
 	Lie         FaultKind = "lie"
 )
 
-var behaviours = []string{
-	"invent_fill", "overfill", "fill_dead", "overdraw", "break_priority", "ignore_cancels", "censor", "empty",
-	"slow", "withhold", "equivocate", "vote_all", "vote_none", "drop_orders", "junk_gossip", "false_report",
-}
-
 // Fault is one [[fault]] of the file.
 type Fault struct {
 	Kind         FaultKind
@@ -33,8 +28,8 @@ type Fault struct {
 	// From and To bound the fault's positions in the fault order, To excluded.
 	// They are equal for an empty slice, which a run must skip and report.
 	From, To   int
-	Delay      time.Duration // of GossipDelay, and of a Lie that is slow
-	Behaviours []string      // of a Lie, by their names in the file
+	Delay      time.Duration // of GossipDelay, and of a Lie that is slow or hides cancels
+	Behaviours []Behaviour   // of a Lie
 }
 
 // End is the instant at which the fault is lifted. It may be after the run.
@@ -94,7 +89,7 @@ func (w *Workload) readFault(t *table) Fault {
 		f.Delay = t.duration("delay_ms", 3*time.Second, nonNegative)
 	case Lie:
 		f.Delay = t.duration("delay_ms", 800*time.Millisecond, nonNegative)
-		f.Behaviours = list(t, "behaviours", nil, func(v any) string { return t.toChoice("behaviours", v, behaviours) })
+		f.Behaviours = list(t, "behaviours", nil, func(v any) Behaviour { return Behaviour(t.toChoice("behaviours", v, behaviourNames())) })
 		if len(f.Behaviours) == 0 {
 			t.fail("behaviours", "at least one is required")
 		}
