@@ -1,0 +1,31 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"reflect"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+)
+
+// FuzzEntry checks that an entry which is read can be written and read again.
+func FuzzEntry(f *testing.F) {
+	tagged := func(e Entry) []byte { return e.Append([]byte{e.tag()}) }
+	read := func(b []byte) (Entry, error) {
+		return readEntry(bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, uint32(len(b))), b...)))
+	}
+	for _, newEntry := range entryOfTag {
+		f.Add(tagged(newEntry()))
+	}
+	f.Add(tagged(&Delivery{1, 2, 3, []HeldFill{{block.Fill{Size: 4}, 5, true, false}}, []block.Statement{{First: 6}}}))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		e, err := read(b)
+		if err != nil {
+			return
+		}
+		if again, err := read(tagged(e)); err != nil || !reflect.DeepEqual(again, e) {
+			t.Errorf("%+v came back as %+v, %v", e, again, err)
+		}
+	})
+}
