@@ -29,10 +29,10 @@ type proposal struct {
 }
 
 type round struct {
-	height, number int
-	proposal       *proposal
-	votes          map[unit.Validator]bool // for the proposal, or else for nil
-	closing        bool
+	height, number  int
+	proposal        *proposal
+	votes           map[unit.Validator]bool // for the proposal, or else for nil
+	closing, closed bool
 }
 
 // stragglerWait is how long a round that a quorum has voted in waits for more votes.
@@ -74,7 +74,7 @@ func (c *chain) offers(m *machine, height int) bool {
 }
 
 func (c *chain) vote(r *round, voter unit.Validator, yes bool) {
-	if _, voted := r.votes[voter]; voted || r != c.round {
+	if _, voted := r.votes[voter]; voted || r.closed {
 		return
 	}
 	r.votes[voter] = yes
@@ -85,8 +85,7 @@ func (c *chain) vote(r *round, voter unit.Validator, yes bool) {
 	case ayes >= quorum && !c.mishap():
 		c.close(r, r.proposal)
 	case ayes >= quorum:
-		c.close(r, nil)
-		if c.round.height == r.height {
+		if c.close(r, nil); c.round.height == r.height {
 			c.earlier = r.proposal
 		}
 	case nays >= quorum:
@@ -99,9 +98,10 @@ func (c *chain) vote(r *round, voter unit.Validator, yes bool) {
 
 // close ends a round, with a block or without. Late votes may yet decide an earlier round's.
 func (c *chain) close(r *round, winner *proposal) {
-	if r != c.round {
+	if r.closed {
 		return
 	}
+	r.closed = true
 	if c.earlier != nil && chance(0.3) {
 		winner = c.earlier
 	}
@@ -114,7 +114,7 @@ func (c *chain) close(r *round, winner *proposal) {
 	if winner == c.earlier {
 		c.count("blocks from an earlier round")
 	}
+	c.judge.decided(unit.Height(r.height), winner) // others run meanwhile, and must not see the block yet
 	c.decided, c.earlier = append(c.decided, winner), nil
-	c.judge.decided(unit.Height(r.height), winner)
 	c.open(0)
 }

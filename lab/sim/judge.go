@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/lane"
@@ -96,10 +97,16 @@ func (j *judge) witnessed(height unit.Height, certificate block.Certificate) {
 	}
 }
 
-func (j *judge) reset(height unit.Height, _ block.Certificate) {
+// reset requires that fewer than f+1 honest books live. A book that trails counts
+// unless its validator signed: that one has since been wiped, and is at genesis.
+func (j *judge) reset(height unit.Height, certificate block.Certificate) {
 	j.note("block %d resets the book", height)
 	j.count("resets")
-	if live := j.honestBooks(); live >= j.genesis.Validators.OneHonest() {
+	live := j.power(func(m *machine) bool {
+		signed := slices.ContainsFunc(certificate, func(e block.Endorsement) bool { return e.Validator == m.id })
+		return m.liar == nil && m.hasBook() && (!signed || j.heights[m.process.Replica.Position.Load().Height].state == j.heights[height-1].state)
+	})
+	if live >= j.genesis.Validators.OneHonest() {
 		j.fail("block %d resets the book, but honest validators of power %d have one", height, live)
 	}
 	for _, o := range j.orders {
