@@ -1,0 +1,218 @@
+package model
+
+import (
+	"maps"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A verdict is why the model refuses something, or allowed.
+type verdict string
+
+const allowed verdict = ""
+
+// act carries out an account action: the sections "Accounts" and "Leverage and
+// isolated margin". Every deposit that the test sends is properly attested.
+func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) (v verdict) {
+	id, kind, args := name{e.Account, e.ID()}, e.Action.Kind, e.Action.Account
+	defer func() { x.acted[id] = x.acted[id] || v == allowed }()
+	a := x.accounts[e.Account]
+	switch {
+	case x.acted[id]:
+		return "replayed"
+	case e.ID().Time() < x.time-x.g.Rules.NonceBehind || e.ID().Time() > x.time+x.g.Rules.NonceAhead:
+		return "out of date"
+	case kind == envelope.Deposit:
+		return x.deposit(args)
+	case a == nil:
+		return "no account"
+	case !x.mayTrade(a, e.Signer):
+		return "key"
+	case kind == envelope.SetLeverage:
+		return x.setLeverage(a, args)
+	case kind == envelope.MoveMargin:
+		return x.moveMargin(a, args)
+	case e.Signer != a.owner:
+		return "key"
+	case kind == envelope.Withdraw:
+		return x.withdraw(a, e, receipts)
+	case kind == envelope.Transfer:
+		return x.transfer(a, args.Address, of(args.Amount))
+	case kind == envelope.OpenSubaccount:
+		return x.openSubaccount(a, args)
+	case kind == envelope.GrantKey:
+		return x.grant(a, args)
+	}
+	return x.revoke(a, args)
+}
+
+func (x *exchange) mayTrade(a *account, signer unit.Address) bool {
+	return signer == a.owner || x.time < a.keys[signer]
+}
+
+func (x *exchange) deposit(args *envelope.AccountAction) verdict {
+	amount := of(args.Amount)
+	switch {
+	case args.Number == 0 || x.credited[args.Number]:
+		return "deposit number"
+	case of(maxCustody).less(x.custody.add(amount)):
+		return "custody is full"
+	case !x.mayReceive(args.Address, amount):
+		return "too little"
+	}
+	x.credited[args.Number], x.custody = true, x.custody.add(amount)
+	x.receive(args.Address, amount)
+	return allowed
+}
+
+func (x *exchange) mayReceive(to unit.Address, amount num) bool {
+	if a := x.accounts[to]; a == nil || x.equity(a).sign() == 0 {
+		return !amount.less(of(x.g.Rules.MinDeposit))
+	}
+	return amount.sign() > 0
+}
+
+func (x *exchange) receive(to unit.Address, amount num) {
+	if x.accounts[to] == nil {
+		x.open(to)
+	}
+	x.accounts[to].cross().credit(amount)
+}
+
+// mayLeave says whether amount may leave a pool.
+func (x *exchange) mayLeave(p pool, amount num) verdict {
+	switch s := x.standing(p); {
+	case amount.sign() <= 0:
+		return "too little"
+	case s.stale:
+		return "stale"
+	case s.withdrawable().less(amount):
+		return "not withdrawable"
+	}
+	return allowed
+}
+
+// maySpend says whether amount may leave an account.
+func (x *exchange) maySpend(a *account, amount num) verdict {
+	if v := x.mayLeave(a.cross(), amount); v != allowed {
+		return v
+	}
+	if left := x.equity(a).sub(amount); left.less(of(x.g.Rules.MinDeposit)) && (left.sign() != 0 || !a.flat()) {
+		return "leaves dust"
+	}
+	return allowed
+}
+
+func (a *account) spend(amount num) {
+	a.balance = a.balance.sub(amount)
+	a.emptied = a.emptied || a.flat() && a.balance.sign() == 0
+}
+
+func (x *exchange) withdraw(a *account, e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
+	amount, anyLive := of(e.Action.Account.Amount), false
+	for _, m := range x.markets {
+		anyLive = anyLive || !m.stale
+	}
+	switch v := x.maySpend(a, amount); {
+	case v != allowed:
+		return v
+	case !anyLive:
+		return "stale"
+	case x.custody.less(amount):
+		return "custody is short"
+	}
+	a.spend(amount)
+	x.custody = x.custody.sub(amount)
+	x.withdrawals++
+	x.seen.count(x.fund.add(x.treasury).sign() < 0, "withdrawal: while custody is short")
+	*receipts = append(*receipts, block.Withdrawal{
+		Number: x.withdrawals, Account: a.address, ID: e.ID(), Amount: amount.micros(), Destination: e.Action.Account.Destination,
+	})
+	return allowed
+}
+
+func (x *exchange) transfer(a *account, to unit.Address, amount num) verdict {
+	switch v := x.maySpend(a, amount); {
+	case v != allowed:
+		return v
+	case to == a.address:
+		return "to itself"
+	case !x.mayReceive(to, amount):
+		return "too little"
+	}
+	a.spend(amount)
+	x.receive(to, amount)
+	return allowed
+}
+
+func (x *exchange) openSubaccount(a *account, args *envelope.AccountAction) verdict {
+	if a.owner != a.address {
+		return "nested subaccount"
+	}
+	address := a.address.Subaccount(uint16(args.Number))
+	v := x.transfer(a, address, of(args.Amount))
+	if v == allowed {
+		x.accounts[address].owner = a.address
+	}
+	return v
+}
+
+func (x *exchange) grant(a *account, args *envelope.AccountAction) verdict {
+	maps.DeleteFunc(a.keys, func(_ unit.Address, until unit.Time) bool { return until <= x.time })
+	if _, held := a.keys[args.Address]; args.Until <= x.time || !held && len(a.keys) == maxKeys {
+		return "key"
+	}
+	a.keys[args.Address] = args.Until
+	return allowed
+}
+
+func (x *exchange) revoke(a *account, args *envelope.AccountAction) verdict {
+	if a.keys[args.Address] <= x.time {
+		return "key"
+	}
+	delete(a.keys, args.Address)
+	return allowed
+}
+
+func (x *exchange) setLeverage(a *account, args *envelope.AccountAction) verdict {
+	b := a.copy()
+	p := &b.positions[args.Market]
+	if one.less(of(args.Leverage).mul(rate(x.markets[args.Market].InitialMargin))) || p.size.sign() != 0 && p.isolated != args.Isolated {
+		return "leverage"
+	}
+	p.leverage, p.isolated = args.Leverage, args.Isolated
+	before, after := x.standing(a.poolOf(args.Market)), x.standing(b.poolOf(args.Market))
+	if p.size.sign() != 0 && before.initial.less(after.initial) && after.equity.less(after.initial) {
+		return "initial margin"
+	}
+	*a = *b
+	return allowed
+}
+
+func (x *exchange) moveMargin(a *account, args *envelope.AccountAction) verdict {
+	if p := a.positions[args.Market]; !p.isolated || p.size.sign() == 0 {
+		return "not isolated"
+	}
+	from, to, amount := a.cross(), a.poolOf(args.Market), of(args.Amount).abs()
+	if args.Amount < 0 {
+		from, to = to, from
+	}
+	v := x.mayLeave(from, amount)
+	if v == allowed {
+		from.credit(amount.neg())
+		to.credit(amount)
+	}
+	return v
+}
+
+// end closes the accounts that were emptied and have stayed so.
+func (x *exchange) end() {
+	for address, a := range x.accounts {
+		if x.seen.count(a.emptied && a.flat() && a.balance.sign() == 0, "account: closed") {
+			delete(x.accounts, address)
+		}
+		a.emptied = false
+	}
+}

@@ -1,0 +1,96 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// depth is one side of a market's book, best first.
+type depth func(unit.Market, unit.Side) []block.Level
+
+// begin is steps 1 to 3 of a block: the sections "Index prices" and "Funding".
+func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Report, book depth) {
+	start, before := unit.TimeOf(x.g.Time), x.time
+	firstIn := func(span unit.Time) bool { return (now-start)/span != (before-start)/span }
+	x.height, x.time = height, now
+
+	if firstIn(x.g.Rules.FundingInterval / 60) {
+		for id, m := range x.markets {
+			if !m.stale {
+				x.sample(m, x.impact(m, book(unit.Market(id), unit.Buy)).floor(), x.impact(m, book(unit.Market(id), unit.Sell)).ceil())
+			}
+		}
+	}
+	for _, r := range reports {
+		dated := now-x.g.Rules.ReportLife <= r.Time && r.Time <= now+x.g.Rules.NonceAhead
+		if dated && len(r.Prices) == len(x.markets) && r.Time > x.reports[r.Validator].Time {
+			x.reports[r.Validator] = r
+		}
+	}
+	for id, m := range x.markets {
+		x.reprice(m, id)
+		if firstIn(x.g.Rules.FundingInterval) {
+			x.payFunding(m)
+		}
+	}
+}
+
+func (x *exchange) impact(m *market, levels []block.Level) num {
+	size := of(x.g.Rules.ImpactValue).div(m.v).floor().max(one).min(of(maxOrderLots))
+	left, sum := size, zero
+	for _, level := range levels {
+		lots := left.min(of(level.Size))
+		left, sum = left.sub(lots), sum.add(lots.mul(of(level.Price)))
+	}
+	if left.sign() > 0 {
+		return zero
+	}
+	return sum.div(size)
+}
+
+func (x *exchange) sample(m *market, bid, ask num) {
+	index, sample := of(m.index), zero
+	clamp := func(gap num) num { return million.mul(gap).div(index).floor().min(of(x.g.Rules.MaxPremium)) }
+	if index.less(bid) {
+		sample = clamp(bid.sub(index))
+	} else if ask.sign() > 0 && ask.less(index) {
+		sample = clamp(index.sub(ask)).neg()
+	}
+	m.samples = append(m.samples, sample)
+}
+
+func (x *exchange) payFunding(m *market) {
+	var sum num
+	for _, sample := range m.samples {
+		sum = sum.add(sample)
+	}
+	premium := sum.abs().div(of(max(1, len(m.samples)))).floor().mul(of(sum.sign())).div(million)
+	m.funded = m.funded.add(m.v.mul(premium).mul(of(x.g.Rules.FundingInterval)).div(of(x.g.Rules.FundingPeriod)))
+	m.samples = nil
+	x.seen.count(premium.sign() > 0, "funding: longs pay")
+	x.seen.count(premium.sign() < 0, "funding: shorts pay")
+}
+
+func (x *exchange) reprice(m *market, id int) {
+	var prices []unit.Ticks // one for each unit of power
+	var total int
+	for v, validator := range x.g.Validators {
+		total += int(validator.Power)
+		if r, ok := x.reports[unit.Validator(v)]; ok && x.time-r.Time <= x.g.Rules.ReportLife && r.Prices[id] > 0 {
+			prices = append(prices, slices.Repeat(r.Prices[id:id+1], int(validator.Power))...)
+		}
+	}
+	m.stale = 3*len(prices) <= 2*total
+	if x.seen.count(m.stale, "price: stale") {
+		return
+	}
+	slices.Sort(prices)
+	index := min(prices[(len(prices)-1)/2], m.highest())
+	x.seen.count(index <= m.index/10, "price: falls 90%")
+	x.seen.count(index >= m.index*10, "price: rises tenfold")
+	x.seen.count(index == 1, "price: one tick")
+	x.seen.count(index == m.highest(), "price: the highest")
+	x.setIndex(m, index)
+}

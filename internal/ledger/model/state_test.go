@@ -1,0 +1,219 @@
+package model
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The document's fixed bounds.
+const (
+	maxLotValue     = 10_000_000 * unit.USD
+	maxOrderLots    = unit.Lots(5e11)
+	maxOrderValue   = 1e12 * unit.USD
+	maxOpenInterest = unit.Lots(1e15)
+	maxCustody      = 1e12 * unit.USD
+	maxKeys         = 16
+)
+
+// exchange is the model's whole state.
+type exchange struct {
+	g      *genesis.Genesis
+	height unit.Height
+	time   unit.Time
+	seen   tally
+
+	markets  []*market
+	reports  map[unit.Validator]block.Report
+	accounts map[unit.Address]*account
+	filled   map[name]unit.Lots
+	acted    map[name]bool
+	credited map[uint64]bool
+
+	fund, treasury, custody num
+	withdrawals             uint64
+}
+
+// name identifies an order or an account action.
+type name struct {
+	account unit.Address
+	id      unit.ID
+}
+
+type market struct {
+	genesis.Market
+	index   unit.Ticks
+	stale   bool
+	samples []num
+	funded  num // the sum of all payments, unrounded
+
+	v, m, i, f num // V, m, the default i, and f, at the index
+}
+
+type account struct {
+	address, owner unit.Address // an account that is no subaccount is its own owner
+	balance        num
+	positions      []position // by market
+	keys           map[unit.Address]unit.Time
+	overdue        uint32
+	emptied        bool // in this block, by a withdrawal or transfer
+}
+
+type position struct {
+	size, cost, f0 num
+	balance        num // of its pool, if isolated
+	leverage       uint16
+	isolated       bool
+}
+
+func newExchange(g *genesis.Genesis, seen tally) *exchange {
+	x := &exchange{
+		g: g, time: unit.TimeOf(g.Time), seen: seen, fund: of(g.Insurance), custody: of(g.Insurance),
+		reports: map[unit.Validator]block.Report{}, accounts: map[unit.Address]*account{},
+		filled: map[name]unit.Lots{}, acted: map[name]bool{}, credited: map[uint64]bool{},
+	}
+	for _, rules := range g.Markets {
+		m := &market{Market: rules, stale: true}
+		x.setIndex(m, unit.Ticks(rules.Price/rules.Tick))
+		x.markets = append(x.markets, m)
+	}
+	for _, first := range g.Accounts {
+		a := x.open(first.Address)
+		a.balance, x.custody = of(first.Collateral), x.custody.add(of(first.Collateral))
+		for _, p := range first.Positions {
+			a.positions[p.Market] = position{size: of(p.Size), cost: of(p.Size).mul(x.markets[p.Market].v)}
+		}
+	}
+	return x
+}
+
+func (x *exchange) open(address unit.Address) *account {
+	a := &account{address: address, owner: address, positions: make([]position, len(x.markets)), keys: map[unit.Address]unit.Time{}}
+	x.accounts[address] = a
+	return a
+}
+
+func (x *exchange) byAddress() []*account {
+	return slices.SortedFunc(maps.Values(x.accounts), func(a, b *account) int { return bytes.Compare(a.address[:], b.address[:]) })
+}
+
+// copy gives an account on which to try a change. It shares the keys.
+func (a *account) copy() *account {
+	b := *a
+	b.positions = slices.Clone(a.positions)
+	return &b
+}
+
+func (a *account) flat() bool {
+	return !slices.ContainsFunc(a.positions, func(p position) bool { return p.size.sign() != 0 })
+}
+
+func (x *exchange) setIndex(m *market, index unit.Ticks) {
+	m.index, m.v = index, m.value(index)
+	m.m = m.v.mul(rate(m.MaintenanceMargin)).ceil()
+	m.i = m.v.mul(rate(m.InitialMargin)).ceil()
+	m.f = m.v.mul(rate(x.g.Rules.LiquidationFee)).ceil()
+}
+
+func (m *market) value(price unit.Ticks) num { return of(price).mul(of(m.Tick)).mul(rate(m.Lot)) }
+func (m *market) highest() unit.Ticks        { return of(maxLotValue).div(m.value(1)).floor().ticks() }
+func (m *market) fundingTotal() num          { return m.funded.floor() }
+
+func (x *exchange) openInterest(id unit.Market) (longs num) {
+	for _, a := range x.accounts {
+		longs = longs.add(a.positions[id].size.max(zero))
+	}
+	return longs
+}
+
+// pool is the cross pool of an account, or the pool of one isolated position.
+type pool struct {
+	*account
+	market int
+}
+
+const cross = -1
+
+func (a *account) cross() pool { return pool{a, cross} }
+
+func (a *account) poolOf(id unit.Market) pool {
+	if a.positions[id].isolated {
+		return pool{a, int(id)}
+	}
+	return a.cross()
+}
+
+func (a *account) pools() []pool {
+	pools := []pool{a.cross()}
+	for id, p := range a.positions {
+		if p.isolated && p.size.sign() != 0 {
+			pools = append(pools, pool{a, id})
+		}
+	}
+	return pools
+}
+
+func (p pool) credit(amount num) {
+	if p.market == cross {
+		p.balance = p.balance.add(amount)
+	} else {
+		p.positions[p.market].balance = p.positions[p.market].balance.add(amount)
+	}
+}
+
+// held lists the markets of the pool's positions.
+func (p pool) held() (ids []unit.Market) {
+	for id := range unit.Market(len(p.positions)) {
+		if p.positions[id].size.sign() != 0 && p.poolOf(id) == p {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// standing is the section "Equity and margin", for one pool.
+type standing struct {
+	equity, unrealised, maintenance, initial, notional num
+	stale, live                                        bool // it has a position in such a market
+}
+
+func (x *exchange) standing(p pool) (s standing) {
+	if s.equity = p.balance; p.market != cross {
+		s.equity = p.positions[p.market].balance
+	}
+	for _, id := range p.held() {
+		m, held := x.markets[id], p.positions[id]
+		lots, i := held.size.abs(), m.i
+		if held.leverage != 0 {
+			i = m.v.div(of(held.leverage)).ceil()
+		}
+		s.unrealised = s.unrealised.add(held.unrealised(m))
+		s.equity = s.equity.add(held.unrealised(m)).sub(held.fundingOwed(m))
+		s.maintenance = s.maintenance.add(lots.mul(m.m))
+		s.initial = s.initial.add(lots.mul(i))
+		s.notional = s.notional.add(lots.mul(m.v))
+		s.stale, s.live = s.stale || m.stale, s.live || !m.stale
+	}
+	return s
+}
+
+func (p position) unrealised(m *market) num  { return p.size.mul(m.v).sub(p.cost) }
+func (p position) fundingOwed(m *market) num { return p.size.mul(m.fundingTotal().sub(p.f0)) }
+
+func (s standing) due() bool      { return s.equity.less(s.maintenance) }
+func (s standing) shortfall() num { return oneAndHalf.mul(s.maintenance).sub(s.equity) }
+
+func (s standing) withdrawable() num {
+	return s.equity.sub(s.initial).sub(s.unrealised.max(zero)).max(zero)
+}
+
+func (x *exchange) equity(a *account) (sum num) {
+	for _, p := range a.pools() {
+		sum = sum.add(x.standing(p).equity)
+	}
+	return sum
+}

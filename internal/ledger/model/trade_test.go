@@ -1,0 +1,158 @@
+package model
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// This file is the section "Orders and trades".
+
+func (p position) reducedBy(change num) bool {
+	return p.size.sign()*change.sign() < 0 && !p.size.abs().less(change.abs())
+}
+
+// move changes a position, before any fee. Call release once the fee is paid.
+func (x *exchange) move(a *account, id unit.Market, change num, price unit.Ticks) {
+	m, p := x.markets[id], &a.positions[id]
+	paid, size := p.cost.add(change.mul(m.value(price))), p.size.add(change)
+	cost := paid
+	if p.reducedBy(change) {
+		cost = p.cost.mul(size.abs()).div(p.size.abs()).floor()
+	} else if p.size.sign()*size.sign() < 0 {
+		cost = size.mul(m.value(price))
+	}
+	a.poolOf(id).credit(cost.sub(paid).sub(p.fundingOwed(m)))
+	p.size, p.cost, p.f0 = size, cost, m.fundingTotal()
+}
+
+// release returns a closed position's balance to the cross pool.
+func (a *account) release(id unit.Market) {
+	if p := &a.positions[id]; p.size.sign() == 0 {
+		a.balance, p.balance = a.balance.add(p.balance), zero
+	}
+}
+
+// margined is what a fill would make of an account, if the margin rule allows it.
+func (x *exchange) margined(a *account, id unit.Market, change num, price unit.Ticks, fee num) (*account, verdict) {
+	reduces, before := a.positions[id].reducedBy(change), x.standing(a.poolOf(id))
+	b := a.copy()
+	p := b.poolOf(id)
+	x.move(b, id, change, price)
+	p.credit(fee.neg())
+	after := x.standing(p)
+	if need := after.initial.sub(after.equity); p.market != cross && !reduces && need.sign() > 0 {
+		if x.standing(b.cross()).withdrawable().less(need) {
+			return nil, "isolated margin"
+		}
+		b.cross().credit(need.neg())
+		p.credit(need)
+		after = x.standing(p)
+	}
+	b.release(id)
+	switch {
+	case after.equity.sign() < 0:
+		return nil, "pool below zero"
+	case x.equity(b).sign() < 0:
+		return nil, "account below zero"
+	case !after.equity.less(after.initial):
+		return b, allowed
+	case !reduces:
+		return nil, "initial margin"
+	case after.equity.div(after.maintenance).less(before.equity.div(before.maintenance)):
+		return nil, "worse margin ratio"
+	}
+	return b, allowed
+}
+
+// side is what filling lots of an order would make of its account, if that is allowed.
+func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, fee num) (*account, verdict) {
+	o, a := &e.Action.Order, x.accounts[e.Account]
+	m, change := x.markets[o.Market], signed(o.Side, of(lots))
+	value, cheated := of(o.Size).mul(m.value(o.Price)), signed(o.Side, of(price).sub(of(m.index)))
+	switch {
+	case a == nil || !x.mayTrade(a, e.Signer):
+		return nil, "key"
+	case o.Price < 1 || o.Price > m.highest() || o.Size < 1 || o.Size > maxOrderLots || of(maxOrderValue).less(value):
+		return nil, "out of bounds"
+	case !o.ReduceOnly && value.less(of(x.g.Rules.MinOrderValue)):
+		return nil, "too little"
+	case o.Expiry < x.height || o.Expiry > x.height+x.g.Rules.MaxLifetime:
+		return nil, "expiry"
+	case lots < 1 || lots > x.left(e):
+		return nil, "size"
+	case signed(o.Side, of(o.Price).sub(of(price))).sign() < 0:
+		return nil, "limit price"
+	case o.ReduceOnly && !a.positions[o.Market].reducedBy(change):
+		return nil, "reduce-only"
+	case of(m.index).mul(rate(m.Band)).floor().less(cheated):
+		return nil, "band"
+	}
+	return x.margined(a, o.Market, change, price, fee)
+}
+
+func signed(side unit.Side, n num) num {
+	if side == unit.Sell {
+		return n.neg()
+	}
+	return n
+}
+
+func (x *exchange) left(e *envelope.Excerpt) unit.Lots {
+	return e.Action.Order.Size - x.filled[name{e.Account, e.ID()}]
+}
+
+func (m *market) fee(lots unit.Lots, price unit.Ticks, r unit.Decimal) num {
+	return of(lots).mul(m.value(price)).mul(rate(r)).ceil()
+}
+
+// try works out a trade between two opposite orders, and changes nothing. If it
+// is allowed, settle makes it.
+func (x *exchange) try(maker, taker *envelope.Excerpt, lots unit.Lots) (settle func() block.Fill, v verdict) {
+	id, price := maker.Action.Order.Market, maker.Action.Order.Price
+	m := x.markets[id]
+	makerFee, takerFee := m.fee(lots, price, m.MakerFee), m.fee(lots, price, m.TakerFee)
+	if maker.Account == taker.Account {
+		return nil, "self-trade"
+	}
+	a, v := x.side(maker, lots, price, makerFee)
+	if v != allowed {
+		return nil, v
+	}
+	b, v := x.side(taker, lots, price, takerFee)
+	if v != allowed {
+		return nil, v
+	}
+	longs := x.openInterest(id)
+	for _, after := range []*account{a, b} {
+		longs = longs.add(after.positions[id].size.max(zero)).sub(x.accounts[after.address].positions[id].size.max(zero))
+	}
+	if of(maxOpenInterest).less(longs) {
+		return nil, "open interest"
+	}
+	return func() block.Fill {
+		x.seen.count(true, "trade: made")
+		x.seen.count(makerFee.sign() < 0, "trade: with a rebate")
+		x.seen.count(m.stale, "trade: in a stale market")
+		x.seen.count(b.positions[id].isolated, "trade: isolated")
+		x.seen.count(b.positions[id].size.sign()*x.accounts[b.address].positions[id].size.sign() < 0, "trade: turns a position round")
+		x.seen.count(lots == maxOrderLots, "trade: of the largest size")
+		x.collect(makerFee.add(takerFee))
+		return block.Fill{
+			Kind: block.Trade, Market: id, TakerSide: taker.Action.Order.Side, Price: price, Size: lots,
+			Maker: x.keep(a, maker, lots, makerFee), Taker: x.keep(b, taker, lots, takerFee),
+		}
+	}, allowed
+}
+
+// keep makes real what side worked out.
+func (x *exchange) keep(after *account, e *envelope.Excerpt, lots unit.Lots, fee num) block.Party {
+	*x.accounts[e.Account] = *after
+	x.filled[name{e.Account, e.ID()}] += lots
+	return block.Party{Account: e.Account, Order: e.ID(), Fee: fee.micros()}
+}
+
+func (x *exchange) collect(fees num) {
+	share := fees.mul(rate(x.g.Rules.InsuranceShare)).ceil()
+	x.fund, x.treasury = x.fund.add(share), x.treasury.add(fees.sub(share))
+}

@@ -1,0 +1,270 @@
+package model
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	owners  = 8
+	markets = 3
+)
+
+// dice make a world and its traffic.
+type dice struct{ *rand.Rand }
+
+func (d dice) oneIn(n int) bool { return d.IntN(n) == 0 }
+
+func pick[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] }
+
+// upTo is from 1 to n, with each order of magnitude as likely as the next.
+func upTo[N ~int64](d dice, n N) N {
+	return max(1, min(n, N(math.Pow(float64(min(n, 1<<62)), d.Float64()))))
+}
+
+func ownerName(i int) string { return fmt.Sprint("owner ", i) }
+
+// genesis has odd rules, and money of one scale, up to all that custody can hold.
+func (d dice) genesis() *genesis.Genesis {
+	g := testkit.Genesis(pick(d, 1, 4, 6), 0)
+	for i := range g.Validators {
+		g.Validators[i].Power = pick[int64](d, 1, 1, 1, 2, 3)
+	}
+	r := &g.Rules
+	r.FundingInterval = pick[unit.Time](d, 60, 61, 120) * unit.Second
+	r.FundingPeriod = r.FundingInterval * pick[unit.Time](d, 1, 7, 8)
+	r.ImpactValue = pick(d, unit.USD, r.ImpactValue)
+	r.InsuranceShare = pick[unit.Decimal](d, 0, 333_333, 500_000, unit.Million)
+	r.LiquidationFee = pick[unit.Decimal](d, 0, 5000, 5000, 7777, 50_000)
+	r.LiquidationGrace = pick[uint32](d, 0, 2, 5)
+	for i := range markets {
+		g.Markets = append(g.Markets, d.market(fmt.Sprint("M", i)))
+	}
+	scale := pick(d, 1000*unit.USD, 1e6*unit.USD, 1e9*unit.USD, maxCustody/(owners+1))
+	g.Insurance = pick(d, 0, 0, scale/100, scale)
+	for i := range owners {
+		g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address(ownerName(i)), Collateral: scale / upTo(d, unit.Micros(30))})
+	}
+	for id := range unit.Market(markets) {
+		if m := &g.Markets[id]; d.oneIn(2) {
+			size := min(maxOpenInterest, unit.Lots(min(maxOrderValue, 8*scale)/m.StepValue())/unit.Lots(m.StartPrice()))
+			for i, size := range []unit.Lots{max(1, size), -max(1, size)} {
+				a := &g.Accounts[2*int(id)+i]
+				a.Collateral, a.Positions = scale, []genesis.Position{{Market: id, Size: size}}
+			}
+		}
+	}
+	return g
+}
+
+func (d dice) market(name string) genesis.Market {
+	m := pick(d,
+		genesis.NewMarket(name, unit.USD/100, unit.Million/100, 1000*unit.USD),
+		genesis.NewMarket(name, 7, 3*unit.Million, 7*12_347),
+		genesis.NewMarket(name, 1, unit.Million, 97),                             // a lot is worth next to nothing
+		genesis.NewMarket(name, 1, unit.Million, 1_000_003*unit.USD),             // the most ticks
+		genesis.NewMarket(name, 1000*unit.USD, 50*unit.Million, 30_000*unit.USD), // the fewest
+	)
+	m.InitialMargin = pick[unit.Decimal](d, 50_000, 50_000, 10_000, 333_333, unit.Million)
+	m.MaintenanceMargin = pick(d, m.InitialMargin/2, m.InitialMargin/2, m.InitialMargin/7, m.InitialMargin)
+	m.Band = pick[unit.Decimal](d, 100_000, 100_000, 9999, 500_000)
+	m.TakerFee = pick[unit.Decimal](d, 0, 350, 351, 10_000)
+	m.MakerFee = pick(d, 0, 100, -m.TakerFee/3, -m.TakerFee)
+	return m
+}
+
+// traffic is what validators and traders send. It looks at the model, so that it
+// can aim at the edges of what is allowed.
+type traffic struct {
+	dice
+	x        *exchange
+	now      unit.Time
+	nonce    unit.ID
+	prices   []unit.Ticks // in the world outside
+	outages  []int        // blocks for which each market's price is still unknown
+	drought  int          // blocks for which nobody will place an order
+	deposits uint64
+	last     *envelope.Envelope // account action
+}
+
+func newTraffic(d dice, x *exchange) *traffic {
+	t := &traffic{dice: d, x: x, now: x.time, outages: make([]int, markets)}
+	for _, m := range x.markets {
+		t.prices = append(t.prices, m.index)
+	}
+	return t
+}
+
+// next moves time and prices on, and gives a block's input.
+func (t *traffic) next() ([]block.Report, []*envelope.Envelope) {
+	t.now += pick(t.dice, unit.Second, unit.Second, 5*unit.Second, unit.Second+upTo(t.dice, 30*unit.Second))
+	t.nonce = unit.ID(t.now - unit.Second/2)
+	var envelopes []*envelope.Envelope
+	if t.drought--; t.oneIn(60) {
+		t.drought = 10
+		for i := range owners {
+			envelopes = append(envelopes, t.sign(ownerName(i), testkit.Address(ownerName(i)), envelope.Action{Kind: envelope.CancelAll}))
+		}
+	}
+	reports := t.reports()
+	for range t.IntN(5) {
+		envelopes = append(envelopes, t.accountAction())
+	}
+	for i := t.IntN(16); i > 0 && t.drought <= 0; i-- {
+		signer, address := t.sender()
+		envelopes = append(envelopes, t.sign(signer, address, testkit.Place(t.order(address, unit.Market(t.IntN(markets))))))
+	}
+	return reports, envelopes
+}
+
+func (t *traffic) reports() (reports []block.Report) {
+	for id := range t.prices {
+		t.prices[id] = t.movePrice(t.x.markets[id], t.prices[id])
+		if t.outages[id]--; t.oneIn(60) {
+			t.outages[id] = t.IntN(8)
+		}
+	}
+	for v := range t.x.g.Validators {
+		prices := make([]unit.Ticks, markets)
+		for id, price := range t.prices {
+			if t.outages[id] <= 0 {
+				prices[id] = price
+			}
+			if t.oneIn(100) {
+				prices[id] = pick(t.dice, 1, price+1, price*2, math.MaxInt64, -1)
+			}
+		}
+		if rules, at := &t.x.g.Rules, t.now; !t.oneIn(20) {
+			if t.oneIn(30) {
+				at += pick(t.dice, -rules.ReportLife, rules.NonceAhead) + pick[unit.Time](t.dice, -1, 0, 1)
+			}
+			reports = append(reports, testkit.Report(v, at, prices))
+		}
+	}
+	return reports
+}
+
+func (t *traffic) movePrice(m *market, price unit.Ticks) unit.Ticks {
+	switch {
+	case t.oneIn(40):
+		price = pick(t.dice, price/10, price*10, price/2, price*2)
+	case t.oneIn(100):
+		price = m.StartPrice()
+	case t.oneIn(6):
+		price = t.near(price, 2*m.InitialMargin/3)
+	default:
+		price = t.near(price, 3000)
+	}
+	return max(1, min(price, m.highest()+1))
+}
+
+// near is within a share of price, either way.
+func (t *traffic) near(price unit.Ticks, share unit.Decimal) unit.Ticks {
+	reach := of(price).mul(rate(share)).ceil().shown()
+	return price + unit.Ticks(t.Int64N(2*reach+1)-reach)
+}
+
+// address is that of an owner or a subaccount, which may not exist.
+func (t *traffic) address(owner int) unit.Address {
+	if t.oneIn(8) {
+		return testkit.Address(ownerName(owner)).Subaccount(1)
+	}
+	return testkit.Address(ownerName(owner))
+}
+
+func (t *traffic) sender() (signer string, address unit.Address) {
+	owner := t.IntN(owners)
+	if t.oneIn(12) {
+		return "trading key", t.address(owner)
+	}
+	return ownerName(owner), t.address(owner)
+}
+
+func (t *traffic) sign(signer string, address unit.Address, action envelope.Action) *envelope.Envelope {
+	t.nonce++
+	return testkit.SignFor(testkit.Key(signer), address, t.nonce, action)
+}
+
+func (t *traffic) order(address unit.Address, id unit.Market) envelope.Order {
+	m := t.x.markets[id]
+	o := envelope.Order{
+		Market: id, Side: pick(t.dice, unit.Buy, unit.Sell), ReduceOnly: t.oneIn(10),
+		TimeInForce: pick(t.dice, envelope.Limit, envelope.Limit, envelope.Limit, envelope.PostOnly, envelope.IOC, envelope.FOK),
+		Price:       max(1, t.near(t.prices[id], pick(t.dice, 1000, m.MaintenanceMargin/2, m.Band+1))),
+		Size:        1, Expiry: t.x.height + 1 + unit.Height(t.IntN(12)),
+	}
+	if a := t.x.accounts[address]; a != nil {
+		most := t.x.equity(a).div(m.value(o.Price).mul(rate(m.InitialMargin))).floor().min(of(maxOrderValue).div(m.value(o.Price)).floor())
+		size := pick(t.dice, most.lots()/upTo(t.dice, unit.Lots(4)), most.lots()/upTo(t.dice, unit.Lots(100)), a.positions[id].size.abs().lots())
+		o.Size = max(1, min(size, maxOrderLots))
+	}
+	switch t.IntN(40) {
+	case 0:
+		o.Size = pick(t.dice, 1, maxOrderLots, maxOrderLots+1, math.MaxInt64)
+	case 1:
+		o.Price = pick(t.dice, 1, m.highest(), m.highest()+1, math.MaxInt64)
+	case 2:
+		o.Trigger, o.TriggerPrice = pick(t.dice, envelope.Stop, envelope.TakeProfit), o.Price
+	}
+	return o
+}
+
+func (t *traffic) accountAction() *envelope.Envelope {
+	if t.last != nil && t.oneIn(20) {
+		return t.last
+	}
+	signer, address := t.sender()
+	kind := pick(t.dice, envelope.Deposit, envelope.Deposit, envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount,
+		envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.SetLeverage, envelope.MoveMargin)
+	id, args := unit.Market(t.IntN(markets)), new(envelope.AccountAction)
+	action := envelope.Action{Kind: kind, Account: args}
+	switch kind {
+	case envelope.Deposit:
+		action = t.deposit()
+	case envelope.Withdraw:
+		args.Amount, args.Destination = t.amount(address, cross), "home"
+	case envelope.Transfer:
+		args.Amount, args.Address = t.amount(address, cross), t.address(t.IntN(owners))
+	case envelope.OpenSubaccount:
+		args.Amount, args.Number = t.amount(address, cross), 1
+	case envelope.GrantKey:
+		args.Address, args.Until = testkit.Address("trading key"), t.now+unit.Time(t.IntN(300))*unit.Second
+	case envelope.RevokeKey:
+		args.Address = testkit.Address("trading key")
+	case envelope.SetLeverage:
+		most := uint16(unit.Million / t.x.markets[id].InitialMargin)
+		args.Market, args.Leverage, args.Isolated = id, pick(t.dice, 0, 0, 1, 3, most, most+1), t.oneIn(2)
+	case envelope.MoveMargin:
+		args.Market, args.Amount = id, pick(t.dice, t.amount(address, cross), -t.amount(address, int(id)))
+	}
+	t.last = t.sign(signer, address, action)
+	return t.last
+}
+
+func (t *traffic) deposit() envelope.Action {
+	if t.deposits == 0 || !t.oneIn(10) {
+		t.deposits++
+	}
+	amount, room := pick(t.dice, t.x.g.Accounts...).Collateral, maxCustody-t.x.custody.micros()
+	if t.oneIn(10) {
+		amount = pick(t.dice, 1, t.x.g.Rules.MinDeposit-1, t.x.g.Rules.MinDeposit, room+1, math.MaxInt64, min(max(1, room), 10*amount))
+	}
+	return testkit.Deposit(t.deposits, t.address(t.IntN(owners)), amount)
+}
+
+// amount is one to take from a pool, often just what it could spare after the last block.
+func (t *traffic) amount(address unit.Address, market int) unit.Micros {
+	a := t.x.accounts[address]
+	if a == nil || t.oneIn(20) {
+		return pick(t.dice, 1, maxCustody, math.MaxInt64)
+	}
+	most := min(t.x.standing(pool{a, market}).withdrawable().micros(), math.MaxInt64-1)
+	return max(1, pick(t.dice, most, most+1, most-1, most/2, upTo(t.dice, max(1, most))))
+}
