@@ -9,7 +9,7 @@ SEEDS ?= 1000
 FUZZTIME ?= 10s
 BUILD_SIM = $(GO) run ./lab/sim/builder
 
-.PHONY: help build devnet test sim sim-plants fuzz lint clean go
+.PHONY: help build devnet test model sim sim-plants fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-10s %s\n", $$1, $$2 }' Makefile
@@ -39,6 +39,9 @@ fuzz: go ## Run every fuzz target for FUZZTIME, JOBS at a time
 		xargs -n 2 -P $(JOBS) sh -c 'if out=$$($(GO) test $$0 -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1x -parallel 1 2>&1); \
 			then echo "ok   $$0 $$1, $$(echo "$$out" | grep -o "execs: [0-9]*" | tail -n 1)"; \
 			else echo "FAIL $$0 $$1"; echo "$$out" | tail -n 40; exit 1; fi'
+
+model: go ## Hold the ledger against its model for 100,000 random blocks, with new seeds
+	cd internal/ledger/model && $(GO) test -timeout 1h -blocks 100000 -seed $$(date +%s) $(ARGS)
 
 lint: go ## Check formatting, and run go vet and staticcheck
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \

@@ -96,7 +96,7 @@ func (d *Draft) grantKey(t *Trader, key Key) refusal.Code {
 }
 
 func (d *Draft) revokeKey(t *Trader, signer unit.Address) refusal.Code {
-	if !slices.ContainsFunc(t.account.keys, func(k Key) bool { return k.Address == signer }) {
+	if !slices.ContainsFunc(t.account.keys, func(k Key) bool { return k.Address == signer && d.time < k.Until }) {
 		return refusal.KeyNotAllowed
 	}
 	t.edit().keys = d.otherKeys(t, signer)

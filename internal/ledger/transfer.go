@@ -89,17 +89,29 @@ func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refus
 	if code := d.checkPayer(t, a.Amount); code != refusal.None {
 		return code
 	}
+	paid := d.payout(a.Amount)
 	switch {
 	case d.allStale():
 		return refusal.StalePrices
-	case a.Amount > d.custody:
+	case paid < 1 || paid > d.custody:
 		return refusal.InsufficientFunds
 	}
 	d.debit(t, a.Amount)
-	d.custody -= a.Amount
+	d.custody, d.insurance = d.custody-paid, d.insurance.Add(wide.Of(a.Amount-paid))
 	d.withdrawals++
-	d.receipts = append(d.receipts, block.Withdrawal{Number: d.withdrawals, Account: t.address, ID: id, Amount: a.Amount, Destination: a.Destination})
+	d.receipts = append(d.receipts, block.Withdrawal{Number: d.withdrawals, Account: t.address, ID: id, Amount: paid, Destination: a.Destination})
 	return refusal.None
+}
+
+// payout is what custody pays for a withdrawal of amount. While the fund owes
+// more than the treasury holds, custody is less than the accounts' equity, and
+// each withdrawal bears its share of the gap. So leaving first gains nothing.
+func (d *Draft) payout(amount unit.Micros) unit.Micros {
+	gap, custody := d.insurance.Add(d.treasury).Neg(), wide.Of(d.custody)
+	if !gap.Positive() {
+		return amount
+	}
+	return wide.Floor(wide.Of(amount), custody, custody.Add(gap)).Micros()
 }
 
 func (h *head) allStale() bool {

@@ -130,10 +130,16 @@ func (l *accounts) withdraw(h unit.Height, x *envelope.Excerpt) block.Withdrawal
 	}
 	l.expect(Margin, amount <= s.equity-s.initial-max(0, s.unrealised) && !stale, h,
 		"%v withdrew %v with %+v; stale prices: %v", a.address, amount, s, stale)
+	paid := amount
+	if gap := -l.insurance - l.treasury; gap > 0 {
+		share := times(amount, l.custody)
+		paid = unit.Micros(share.Div(share, big.NewInt(int64(l.custody+gap))).Int64())
+	}
 	a.balance -= amount
-	l.custody -= amount
+	l.insurance += amount - paid
+	l.custody -= paid
 	l.withdrawals++
-	return block.Withdrawal{Number: l.withdrawals, Account: a.address, ID: x.ID(), Amount: amount, Destination: x.Action.Account.Destination}
+	return block.Withdrawal{Number: l.withdrawals, Account: a.address, ID: x.ID(), Amount: paid, Destination: x.Action.Account.Destination}
 }
 
 // known reports whether f is in a market that exists.

@@ -15,16 +15,16 @@ const allowed verdict = ""
 
 // act carries out an account action: the sections "Accounts" and "Leverage and
 // isolated margin". Every deposit that the test sends is properly attested.
-func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) (v verdict) {
+func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
 	id, kind, args := name{e.Account, e.ID()}, e.Action.Kind, e.Action.Account
-	defer func() { x.acted[id] = x.acted[id] || v == allowed }()
-	a := x.accounts[e.Account]
+	a, used := x.accounts[e.Account], x.acted[id]
+	x.acted[id] = used || a != nil && x.mayTrade(a, e.Signer) || kind == envelope.Deposit && e.Signer == e.Account
 	switch {
-	case x.acted[id]:
+	case used:
 		return "replayed"
 	case e.ID().Time() < x.time-x.g.Rules.NonceBehind || e.ID().Time() > x.time+x.g.Rules.NonceAhead:
 		return "out of date"
-	case kind == envelope.Deposit:
+	case kind == envelope.Deposit && (e.Signer == e.Account || a != nil && e.Signer == a.owner):
 		return x.deposit(args)
 	case a == nil:
 		return "no account"
@@ -112,6 +112,10 @@ func (a *account) spend(amount num) {
 
 func (x *exchange) withdraw(a *account, e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
 	amount, anyLive := of(e.Action.Account.Amount), false
+	paid, hole := amount, x.fund.add(x.treasury).neg()
+	if hole.sign() > 0 {
+		paid = amount.mul(x.custody).div(x.custody.add(hole)).floor()
+	}
 	for _, m := range x.markets {
 		anyLive = anyLive || !m.stale
 	}
@@ -120,15 +124,15 @@ func (x *exchange) withdraw(a *account, e *envelope.Excerpt, receipts *[]block.W
 		return v
 	case !anyLive:
 		return "stale"
-	case x.custody.less(amount):
+	case x.custody.less(paid) || paid.sign() == 0:
 		return "custody is short"
 	}
 	a.spend(amount)
-	x.custody = x.custody.sub(amount)
+	x.custody, x.fund = x.custody.sub(paid), x.fund.add(amount.sub(paid))
 	x.withdrawals++
-	x.seen.count(x.fund.add(x.treasury).sign() < 0, "withdrawal: while custody is short")
+	x.seen.count(hole.sign() > 0, "withdrawal: bears its share of a loss")
 	*receipts = append(*receipts, block.Withdrawal{
-		Number: x.withdrawals, Account: a.address, ID: e.ID(), Amount: amount.micros(), Destination: e.Action.Account.Destination,
+		Number: x.withdrawals, Account: a.address, ID: e.ID(), Amount: paid.micros(), Destination: e.Action.Account.Destination,
 	})
 	return allowed
 }

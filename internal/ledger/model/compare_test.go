@@ -52,7 +52,6 @@ func (w *world) compareAccounts() {
 		earned := func(each unit.Micros) num { return equity.max(zero).div(of(each)).floor() }
 		same(w, "open orders", int64(real.MaxOpenOrders), earned(rules.EquityPerOrder).min(of(200_000)).shown())
 		same(w, "message rate", int64(real.MessageRate), earned(rules.EquityPerMessage).add(of(20)).min(of(20_000)).shown())
-		w.x.seen.count(of(equity.shown()).cmp(equity) != 0, "account: equity beyond 64 bits")
 
 		positions := make([]ledger.PositionView, markets)
 		for _, p := range real.Positions {

@@ -17,14 +17,16 @@ func (w *world) followActions(envelopes []*envelope.Envelope, made *match.Result
 	for _, sent := range envelopes {
 		e := sent.Excerpt(0)
 		if !e.Action.Kind.IsAccount() {
-			w.signers[name{e.Account, e.ID()}] = e.Signer
+			for i := range sent.Actions {
+				w.signers[name{e.Account, sent.ID(i)}] = e.Signer
+			}
 			continue
 		}
 		v := w.x.act(&e, &receipts)
 		w.x.seen.verdict("action", v)
 		succeeded := len(done) > 0 && done[0].ID() == e.ID()
 		if succeeded != (v == allowed) {
-			w.failf("action %d of %v, %+v: the ledger says %v and the model %q", e.Action.Kind, e.Account, e.Action.Account, outcomes(made, &e), v)
+			w.failf("the ledger says %v and the model %q to action %d of %v: %+v", outcomes(made, &e), v, e.Action.Kind, e.Account, e.Action.Account)
 		}
 		if succeeded {
 			done = done[1:]
@@ -71,6 +73,13 @@ func (w *world) followFills(made *match.Result) {
 	if f.next < len(made.Fills) {
 		w.failf("the model does not make %+v", made.Fills[f.next])
 	}
+	for _, a := range w.x.accounts {
+		for _, p := range a.pools() {
+			if s := w.x.standing(p); s.equity.sign() < 0 && (s.live || !s.stale) {
+				w.failf("%v is left with a pool of equity %v", a.address, s.equity)
+			}
+		}
+	}
 }
 
 func (f *fills) nextIs(kind block.FillKind) bool {
@@ -96,7 +105,7 @@ func (f *fills) expect(fill block.Fill) {
 		if f.x.standing(a.poolOf(fill.Market)).equity.sign() < 0 || fill.Kind == block.Trade && f.x.equity(a).sign() < 0 {
 			f.failf("%+v leaves %v below zero", fill, party.Account)
 		}
-		f.x.seen.count(f.x.equity(a).sign() < 0, "fill: leaves another pool's deficit")
+		f.x.seen.count(f.x.equity(a).sign() < 0, "forced fill: beside a bankrupt pool of the same account")
 	}
 }
 

@@ -224,6 +224,7 @@ func (d *deleveraging) close(p pool) {
 		}
 		d.seen.count(deficit.sign() > 0, "deleveraging: of a bankrupt pool")
 		d.seen.count(deficit.sign() == 0, "deleveraging: of a solvent pool")
+		d.seen.count(of(deficit.shown()).less(deficit), "deleveraging: of a deficit beyond 64 bits")
 		d.seen.count(haircut.sign() > 0, "deleveraging: with a haircut")
 		d.seen.count(haircut.sign() < 0, "deleveraging: against a bankrupt pool")
 		d.seen.count(d.openInterest(h.market).sign() == 0, "deleveraging: closes the whole market")

@@ -20,7 +20,7 @@ import (
 const blocksPerWorld = 100
 
 var (
-	blocks    = flag.Int("blocks", 6*blocksPerWorld, "how many random blocks to run")
+	blocks    = flag.Int("blocks", 10*blocksPerWorld, "how many random blocks to run")
 	firstSeed = flag.Uint64("seed", 1, "the first world's seed; the others count up from it")
 )
 
@@ -52,7 +52,7 @@ func TestLedgerAgreesWithModel(t *testing.T) {
 			})
 		}
 	})
-	fmt.Printf("From seed %d:\n%v", *firstSeed, total)
+	fmt.Printf("From seed %d:\n%v", *firstSeed, total) // not t.Log, which needs -v and so a line for each seed
 	for _, what := range needed {
 		if *blocks > blocksPerWorld && total[what] == 0 {
 			t.Errorf("never happened: %s", what)

@@ -29,9 +29,19 @@ func (a num) rat() *big.Rat {
 	return a.r
 }
 
-func (a num) add(b num) num { return num{new(big.Rat).Add(a.rat(), b.rat())} }
-func (a num) sub(b num) num { return num{new(big.Rat).Sub(a.rat(), b.rat())} }
-func (a num) mul(b num) num { return num{new(big.Rat).Mul(a.rat(), b.rat())} }
+// apply takes the quicker operation when both numbers are whole, as most are.
+func apply(a, b *big.Rat, whole func(z, a, b *big.Int) *big.Int, general func(z, a, b *big.Rat) *big.Rat) num {
+	z := new(big.Rat)
+	if a.IsInt() && b.IsInt() {
+		whole(z.Num(), a.Num(), b.Num())
+		return num{z}
+	}
+	return num{general(z, a, b)}
+}
+
+func (a num) add(b num) num { return apply(a.rat(), b.rat(), (*big.Int).Add, (*big.Rat).Add) }
+func (a num) sub(b num) num { return apply(a.rat(), b.rat(), (*big.Int).Sub, (*big.Rat).Sub) }
+func (a num) mul(b num) num { return apply(a.rat(), b.rat(), (*big.Int).Mul, (*big.Rat).Mul) }
 func (a num) div(b num) num { return num{new(big.Rat).Quo(a.rat(), b.rat())} }
 func (a num) neg() num      { return num{new(big.Rat).Neg(a.rat())} }
 func (a num) abs() num      { return num{new(big.Rat).Abs(a.rat())} }

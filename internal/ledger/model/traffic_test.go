@@ -1,6 +1,7 @@
 package model
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -12,9 +13,18 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-const (
-	owners  = 8
-	markets = 3
+const markets = 3
+
+type person struct {
+	key     ed25519.PrivateKey
+	address unit.Address
+}
+
+func named(name string) person { return person{testkit.Key(name), testkit.Address(name)} }
+
+var (
+	owners     = []person{named("ana"), named("ben"), named("cy"), named("di"), named("ed"), named("flo"), named("gus"), named("hal")}
+	tradingKey = named("bot")
 )
 
 // dice make a world and its traffic.
@@ -28,8 +38,6 @@ func pick[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] 
 func upTo[N ~int64](d dice, n N) N {
 	return max(1, min(n, N(math.Pow(float64(min(n, 1<<62)), d.Float64()))))
 }
-
-func ownerName(i int) string { return fmt.Sprint("owner ", i) }
 
 // genesis has odd rules, and money of one scale, up to all that custody can hold.
 func (d dice) genesis() *genesis.Genesis {
@@ -47,10 +55,10 @@ func (d dice) genesis() *genesis.Genesis {
 	for i := range markets {
 		g.Markets = append(g.Markets, d.market(fmt.Sprint("M", i)))
 	}
-	scale := pick(d, 1000*unit.USD, 1e6*unit.USD, 1e9*unit.USD, maxCustody/(owners+1))
+	scale := pick(d, 1000*unit.USD, 1e6*unit.USD, 1e9*unit.USD, maxCustody/unit.Micros(len(owners)+1))
 	g.Insurance = pick(d, 0, 0, scale/100, scale)
 	for i := range owners {
-		g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address(ownerName(i)), Collateral: scale / upTo(d, unit.Micros(30))})
+		g.Accounts = append(g.Accounts, genesis.Account{Address: owners[i].address, Collateral: scale / upTo(d, unit.Micros(30))})
 	}
 	for id := range unit.Market(markets) {
 		if m := &g.Markets[id]; d.oneIn(2) {
@@ -90,12 +98,13 @@ type traffic struct {
 	prices   []unit.Ticks // in the world outside
 	outages  []int        // blocks for which each market's price is still unknown
 	drought  int          // blocks for which nobody will place an order
+	calm     int // the mean number of blocks between gaps in a price
 	deposits uint64
 	last     *envelope.Envelope // account action
 }
 
 func newTraffic(d dice, x *exchange) *traffic {
-	t := &traffic{dice: d, x: x, now: x.time, outages: make([]int, markets)}
+	t := &traffic{dice: d, x: x, now: x.time, outages: make([]int, markets), calm: pick(d, 10, 30, 200)}
 	for _, m := range x.markets {
 		t.prices = append(t.prices, m.index)
 	}
@@ -110,18 +119,47 @@ func (t *traffic) next() ([]block.Report, []*envelope.Envelope) {
 	if t.drought--; t.oneIn(60) {
 		t.drought = 10
 		for i := range owners {
-			envelopes = append(envelopes, t.sign(ownerName(i), testkit.Address(ownerName(i)), envelope.Action{Kind: envelope.CancelAll}))
+			envelopes = append(envelopes, t.sign(owners[i], owners[i].address, envelope.Action{Kind: envelope.CancelAll}))
 		}
 	}
 	reports := t.reports()
 	for range t.IntN(5) {
 		envelopes = append(envelopes, t.accountAction())
 	}
-	for i := t.IntN(16); i > 0 && t.drought <= 0; i-- {
-		signer, address := t.sender()
-		envelopes = append(envelopes, t.sign(signer, address, testkit.Place(t.order(address, unit.Market(t.IntN(markets))))))
+	for i := t.IntN(12); i > 0 && t.drought <= 0; i-- {
+		envelopes = append(envelopes, t.orders(unit.Market(t.IntN(markets)))...)
+	}
+	for id := range unit.Market(markets) {
+		if t.drought <= 0 && t.oneIn(2) {
+			envelopes = append(envelopes, t.quotes(id))
+		}
 	}
 	return reports, envelopes
+}
+
+// quotes are a bid and an ask close to the price, which a liquidation could take.
+func (t *traffic) quotes(id unit.Market) *envelope.Envelope {
+	owner := pick(t.dice, owners...)
+	bid := t.order(owner.address, id)
+	bid.TimeInForce, bid.ReduceOnly = envelope.Limit, false
+	ask, spread := bid, t.near(t.prices[id], t.x.markets[id].MaintenanceMargin)-t.prices[id]
+	bid.Side, bid.Price = unit.Buy, max(1, t.prices[id]-max(spread, -spread))
+	ask.Side, ask.Price = unit.Sell, t.prices[id]+max(spread, -spread)
+	return t.sign(owner, owner.address, testkit.Place(bid), testkit.Place(ask))
+}
+
+// orders gives one order, or two that are meant to meet.
+func (t *traffic) orders(id unit.Market) []*envelope.Envelope {
+	signer, address := t.sender()
+	first := t.order(address, id)
+	envelopes := []*envelope.Envelope{t.sign(signer, address, testkit.Place(first))}
+	if t.oneIn(2) {
+		signer, address = t.sender()
+		second := t.order(address, id)
+		second.Side, second.Price = first.Side.Opposite(), first.Price
+		envelopes = append(envelopes, t.sign(signer, address, testkit.Place(second)))
+	}
+	return envelopes
 }
 
 func (t *traffic) reports() (reports []block.Report) {
@@ -153,11 +191,11 @@ func (t *traffic) reports() (reports []block.Report) {
 
 func (t *traffic) movePrice(m *market, price unit.Ticks) unit.Ticks {
 	switch {
-	case t.oneIn(40):
+	case t.oneIn(t.calm):
 		price = pick(t.dice, price/10, price*10, price/2, price*2)
-	case t.oneIn(100):
+	case t.oneIn(2 * t.calm):
 		price = m.StartPrice()
-	case t.oneIn(6):
+	case t.oneIn(4):
 		price = t.near(price, 2*m.InitialMargin/3)
 	default:
 		price = t.near(price, 3000)
@@ -174,22 +212,22 @@ func (t *traffic) near(price unit.Ticks, share unit.Decimal) unit.Ticks {
 // address is that of an owner or a subaccount, which may not exist.
 func (t *traffic) address(owner int) unit.Address {
 	if t.oneIn(8) {
-		return testkit.Address(ownerName(owner)).Subaccount(1)
+		return owners[owner].address.Subaccount(1)
 	}
-	return testkit.Address(ownerName(owner))
+	return owners[owner].address
 }
 
-func (t *traffic) sender() (signer string, address unit.Address) {
-	owner := t.IntN(owners)
+func (t *traffic) sender() (signer person, address unit.Address) {
+	owner := t.IntN(len(owners))
 	if t.oneIn(12) {
-		return "trading key", t.address(owner)
+		return tradingKey, t.address(owner)
 	}
-	return ownerName(owner), t.address(owner)
+	return owners[owner], t.address(owner)
 }
 
-func (t *traffic) sign(signer string, address unit.Address, action envelope.Action) *envelope.Envelope {
-	t.nonce++
-	return testkit.SignFor(testkit.Key(signer), address, t.nonce, action)
+func (t *traffic) sign(signer person, address unit.Address, actions ...envelope.Action) *envelope.Envelope {
+	t.nonce += unit.ID(len(actions))
+	return testkit.SignFor(signer.key, address, t.nonce+1-unit.ID(len(actions)), actions...)
 }
 
 func (t *traffic) order(address unit.Address, id unit.Market) envelope.Order {
@@ -201,9 +239,13 @@ func (t *traffic) order(address unit.Address, id unit.Market) envelope.Order {
 		Size:        1, Expiry: t.x.height + 1 + unit.Height(t.IntN(12)),
 	}
 	if a := t.x.accounts[address]; a != nil {
-		most := t.x.equity(a).div(m.value(o.Price).mul(rate(m.InitialMargin))).floor().min(of(maxOrderValue).div(m.value(o.Price)).floor())
-		size := pick(t.dice, most.lots()/upTo(t.dice, unit.Lots(4)), most.lots()/upTo(t.dice, unit.Lots(100)), a.positions[id].size.abs().lots())
-		o.Size = max(1, min(size, maxOrderLots))
+		s, value := t.x.standing(a.cross()), m.value(o.Price)
+		most := s.equity.sub(s.initial).div(value.mul(rate(m.InitialMargin))).min(of(maxOrderValue).div(value)).floor().lots()
+		o.Size = most * 9 / 10 / upTo(t.dice, pick[unit.Lots](t.dice, 2, 2, 50))
+		if p := a.positions[id]; p.size.sign() != 0 && (o.ReduceOnly || t.oneIn(4)) {
+			o.Side, o.Size = p.closingSide(), p.size.abs().lots()/pick[unit.Lots](t.dice, 1, 1, 3)
+		}
+		o.Size = max(1, min(o.Size, maxOrderLots))
 	}
 	switch t.IntN(40) {
 	case 0:
@@ -221,7 +263,7 @@ func (t *traffic) accountAction() *envelope.Envelope {
 		return t.last
 	}
 	signer, address := t.sender()
-	kind := pick(t.dice, envelope.Deposit, envelope.Deposit, envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount,
+	kind := pick(t.dice, envelope.Deposit, envelope.Deposit, envelope.Withdraw, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount,
 		envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.SetLeverage, envelope.MoveMargin)
 	id, args := unit.Market(t.IntN(markets)), new(envelope.AccountAction)
 	action := envelope.Action{Kind: kind, Account: args}
@@ -231,13 +273,13 @@ func (t *traffic) accountAction() *envelope.Envelope {
 	case envelope.Withdraw:
 		args.Amount, args.Destination = t.amount(address, cross), "home"
 	case envelope.Transfer:
-		args.Amount, args.Address = t.amount(address, cross), t.address(t.IntN(owners))
+		args.Amount, args.Address = t.amount(address, cross), t.address(t.IntN(len(owners)))
 	case envelope.OpenSubaccount:
 		args.Amount, args.Number = t.amount(address, cross), 1
 	case envelope.GrantKey:
-		args.Address, args.Until = testkit.Address("trading key"), t.now+unit.Time(t.IntN(300))*unit.Second
+		args.Address, args.Until = tradingKey.address, t.now+unit.Time(t.IntN(300))*unit.Second
 	case envelope.RevokeKey:
-		args.Address = testkit.Address("trading key")
+		args.Address = tradingKey.address
 	case envelope.SetLeverage:
 		most := uint16(unit.Million / t.x.markets[id].InitialMargin)
 		args.Market, args.Leverage, args.Isolated = id, pick(t.dice, 0, 0, 1, 3, most, most+1), t.oneIn(2)
@@ -252,11 +294,11 @@ func (t *traffic) deposit() envelope.Action {
 	if t.deposits == 0 || !t.oneIn(10) {
 		t.deposits++
 	}
-	amount, room := pick(t.dice, t.x.g.Accounts...).Collateral, maxCustody-t.x.custody.micros()
+	amount, room := pick(t.dice, t.x.g.Accounts...).Collateral/4+1, maxCustody-t.x.custody.micros()
 	if t.oneIn(10) {
 		amount = pick(t.dice, 1, t.x.g.Rules.MinDeposit-1, t.x.g.Rules.MinDeposit, room+1, math.MaxInt64, min(max(1, room), 10*amount))
 	}
-	return testkit.Deposit(t.deposits, t.address(t.IntN(owners)), amount)
+	return testkit.Deposit(t.deposits, t.address(t.IntN(len(owners))), amount)
 }
 
 // amount is one to take from a pool, often just what it could spare after the last block.
