@@ -106,6 +106,9 @@ func (a *Account) flat() bool {
 	return !slices.ContainsFunc(a.positions, func(p margin.Position) bool { return p.Size != 0 })
 }
 
+// empty reports whether a has neither money nor a position.
+func (a *Account) empty() bool { return a.flat() && a.balance == wide.Zero }
+
 // AppendTo encodes a.
 func (a *Account) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), a.overdue)

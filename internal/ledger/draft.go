@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/trie"
-	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
@@ -35,7 +34,7 @@ type Draft struct {
 	deposits *trie.Editor[number]
 
 	traders map[unit.Address]*Trader
-	payers  []*Trader           // accounts that money has left, which Seal closes if empty
+	emptied []*Trader           // by a withdrawal or transfer; Seal closes those that stay so
 	orders  map[orderKey]uint32 // indexes in body.Orders
 	undo    []tradeUndo         // one for each Trade
 
@@ -101,8 +100,8 @@ func prune(records trie.Trie[number], draft *trie.Editor[number], limit uint64) 
 // used. If Liquidate has not been called, Seal calls it with an empty book.
 func (d *Draft) Seal() *Result {
 	d.Liquidate(func(*Liquidation) {})
-	for _, t := range d.payers {
-		if t.account.flat() && t.account.balance == wide.Zero {
+	for _, t := range d.emptied {
+		if t.account.empty() {
 			d.accounts.Delete(t.address[:])
 		}
 	}

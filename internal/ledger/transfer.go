@@ -162,7 +162,9 @@ func (d *Draft) checkPayer(t *Trader, amount unit.Micros) refusal.Code {
 
 func (d *Draft) debit(t *Trader, amount unit.Micros) {
 	t.credit(wide.Of(-amount))
-	d.payers = append(d.payers, t)
+	if t.account.empty() {
+		d.emptied = append(d.emptied, t)
+	}
 }
 
 func (d *Draft) mayReceive(address unit.Address, amount unit.Micros) bool {

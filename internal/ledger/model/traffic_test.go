@@ -98,7 +98,7 @@ type traffic struct {
 	prices   []unit.Ticks // in the world outside
 	outages  []int        // blocks for which each market's price is still unknown
 	drought  int          // blocks for which nobody will place an order
-	calm     int // the mean number of blocks between gaps in a price
+	calm     int          // the mean number of blocks between gaps in a price
 	deposits uint64
 	last     *envelope.Envelope // account action
 }
