@@ -89,6 +89,7 @@ type Gossip struct {
 
 	writerMu sync.Mutex // apart from mu, so that traders do not wait for peers
 	writer   *lane.Writer
+	lastCut  block.Cut
 
 	mu      sync.Mutex
 	store   *lane.Store
@@ -213,6 +214,10 @@ func (g *Gossip) Committed(height unit.Height, cut block.Cut) {
 	}
 	g.writerMu.Lock()
 	g.writer.Committed(cut[g.cfg.Self])
+	if !slices.Equal(cut, g.lastCut) { // an empty block says nothing of the load
+		g.lastCut = slices.Clone(cut)
+		g.writer.Pace(unit.TimeOf(time.Now()))
+	}
 	g.writerMu.Unlock()
 
 	g.mu.Lock()

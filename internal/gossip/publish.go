@@ -23,6 +23,13 @@ func (g *Gossip) Publish(envelopes ...*envelope.Envelope) (err error) {
 	return err
 }
 
+// Admits returns the refusal that Publish would now give e, or nil.
+func (g *Gossip) Admits(e *envelope.Envelope) error {
+	g.writerMu.Lock()
+	defer g.writerMu.Unlock()
+	return g.writer.Admits(e, unit.TimeOf(time.Now()))
+}
+
 // Report signs index prices, by market, into the next batch.
 func (g *Gossip) Report(prices []unit.Ticks) {
 	g.write(func(now unit.Time) { g.writer.Report(prices, now) })

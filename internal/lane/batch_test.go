@@ -127,7 +127,7 @@ func TestWriterShedsOrdersBeforeCancels(t *testing.T) {
 	writer := lane.NewWriter(w.genesis, 0, w.origins[0].Key, 0)
 	fill := func(e *envelope.Envelope, now unit.Time) (taken int) {
 		for ; taken < 1e5; taken++ {
-			if err := writer.Add(e, now); err != nil {
+			if err := writer.Add(from(taken, e), now); err != nil {
 				if refusal.CodeOf(err) != refusal.Overloaded {
 					t.Fatal(err)
 				}

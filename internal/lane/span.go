@@ -12,6 +12,7 @@ import (
 type Span struct {
 	Reports   []block.Report       // the last of each lane that has one, by validator
 	Envelopes []*envelope.Envelope // verified, in order of (stamp, origin, position)
+	Work      Work                 // of the batches that they came in
 }
 
 // Merge makes a span of the batches that a Walk found. It touches no Store, so
@@ -25,6 +26,7 @@ func Merge(batches []Checked) Span {
 		if c.Contents == nil {
 			c.Contents = c.decode()
 		}
+		span.Work += c.Work()
 		count += len(c.Contents.Envelopes)
 		if report := c.Contents.Report; report != nil {
 			if last := len(span.Reports) - 1; last >= 0 && span.Reports[last].Validator == c.Origin {

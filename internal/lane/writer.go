@@ -12,14 +12,14 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxBacklogAge is how long a lane with more than its quota uncommitted may
-// wait for a block before it refuses orders. They would only be stale.
+// maxBacklogAge is how long a lane with more than reserveSize uncommitted may
+// wait for a block before it closes the window for orders. They would only be stale.
 const maxBacklogAge = 5 * unit.Second
 
 // limits are the bounds on one lane, which depend on how many there are.
 type limits struct {
 	quota   Work // a lane's equal share of a block
-	orders  Work // the backlog at which its origin refuses orders
+	orders  Work // the largest window for orders
 	cancels Work // the backlog at which its origin refuses everything
 	held    Work // the most that others take from it uncommitted
 }
@@ -35,10 +35,11 @@ func limitsFor(validators int) limits {
 type Writer struct {
 	Sealer Sealer // optional
 
-	genesis *genesis.Genesis
-	self    unit.Validator
-	key     ed25519.PrivateKey
-	limits  limits
+	genesis  *genesis.Genesis
+	self     unit.Validator
+	key      ed25519.PrivateKey
+	limits   limits
+	throttle *throttle
 
 	tip   block.Tip
 	stamp unit.Time
@@ -46,30 +47,65 @@ type Writer struct {
 	report      *block.Report
 	waiting     []*envelope.Envelope
 	waitingWork Work
-	uncommitted []*Batch
+	uncommitted []sealed
 	sealedWork  Work
+	charges     []charge // one for each envelope not committed, oldest first
+}
+
+// sealed is a batch of our own.
+type sealed struct {
+	*Batch
+	envelopes int
 }
 
 // NewWriter starts an incarnation numbered by the clock, so that a validator
 // needs no disk to avoid forking its lane when it restarts.
 func NewWriter(g *genesis.Genesis, self unit.Validator, key ed25519.PrivateKey, now unit.Time) *Writer {
+	limits := limitsFor(len(g.Validators))
 	return &Writer{
-		genesis: g, self: self, key: key, limits: limitsFor(len(g.Validators)),
+		genesis: g, self: self, key: key, limits: limits, throttle: newThrottle(limits),
 		tip: block.Tip{Incarnation: uint64(now / unit.Millisecond)},
 	}
 }
 
-// Add queues a verified envelope for the next batch. When the backlog is too
-// long it refuses with refusal.Overloaded: orders first, and cancels much later.
-func (w *Writer) Add(e *envelope.Envelope, now unit.Time) error {
-	backlog := w.Backlog()
-	stale := backlog > w.limits.quota && len(w.uncommitted) > 0 && now-w.uncommitted[0].Stamp > maxBacklogAge
-	if backlog >= w.limits.cancels || ((stale || backlog >= w.limits.orders) && !onlyCancels(e)) {
-		return refusal.Errorf(refusal.Overloaded, "this validator has too much waiting for a block: retry shortly, or send to another")
+var errOverloaded = refusal.Errorf(refusal.Overloaded,
+	"this validator is busy, and has no more room for the account until a block commits: retry shortly, or send to another; cancels sent alone are shed last")
+
+// Admits returns the refusal with which Add would now refuse e, or nil.
+func (w *Writer) Admits(e *envelope.Envelope, now unit.Time) error {
+	if w.room(e, now) == nil {
+		return errOverloaded
 	}
-	w.waiting = append(w.waiting, e)
-	w.waitingWork += envelopeWork(e)
 	return nil
+}
+
+// Add queues a verified envelope for the next batch, or refuses with
+// refusal.Overloaded: orders before cancels, and busy accounts before the others.
+func (w *Writer) Add(e *envelope.Envelope, now unit.Time) error {
+	c := charge{w.room(e, now), e.Account, envelopeWork(e)}
+	if c.window == nil {
+		return errOverloaded
+	}
+	c.take()
+	w.throttle.peak = max(w.throttle.peak, w.throttle.orders.held)
+	w.waiting, w.charges = append(w.waiting, e), append(w.charges, c)
+	w.waitingWork += c.work
+	return nil
+}
+
+func (w *Writer) room(e *envelope.Envelope, now unit.Time) *window {
+	if w.Backlog() >= w.limits.cancels {
+		return nil
+	}
+	return w.throttle.room(e.Account, onlyCancels(e), w.Backlog() > reserveSize && w.delay(now) > maxBacklogAge)
+}
+
+// delay is the age of the oldest batch that is not committed.
+func (w *Writer) delay(now unit.Time) unit.Time {
+	if len(w.uncommitted) == 0 {
+		return 0
+	}
+	return now - w.uncommitted[0].Stamp
 }
 
 func onlyCancels(e *envelope.Envelope) bool {
@@ -122,7 +158,7 @@ func (w *Writer) Seal(now unit.Time) Checked {
 		Origin: w.self, Incarnation: w.tip.Incarnation, Number: w.tip.Number + 1, Previous: w.tip.Hash, Stamp: w.stamp,
 	}, contents)
 	w.tip = b.Tip()
-	w.uncommitted = append(w.uncommitted, b.Batch)
+	w.uncommitted = append(w.uncommitted, sealed{b.Batch, count})
 	w.sealedWork += b.Work()
 	return b
 }
@@ -149,10 +185,27 @@ func (w *Writer) Committed(tip block.Tip) {
 		if b.Incarnation == tip.Incarnation && b.Number == tip.Number && b.Hash != tip.Hash {
 			ours = false
 		}
-		w.sealedWork -= b.Work()
-		w.uncommitted[0], w.uncommitted = nil, w.uncommitted[1:]
+		w.release()
 	}
 	if !ours {
-		w.tip, w.uncommitted, w.sealedWork = block.Tip{Incarnation: tip.Incarnation + 1}, nil, 0
+		for len(w.uncommitted) > 0 {
+			w.release()
+		}
+		w.tip = block.Tip{Incarnation: tip.Incarnation + 1}
 	}
+}
+
+// Pace follows Committed for each block that had a cut. It lets in less if the
+// blocks are falling behind this lane, and more if they are not.
+func (w *Writer) Pace(now unit.Time) { w.throttle.observe(w.delay(now)) }
+
+// release forgets the oldest uncommitted batch.
+func (w *Writer) release() {
+	count := w.uncommitted[0].envelopes
+	for _, c := range w.charges[:count] {
+		c.release()
+	}
+	w.charges = w.charges[count:]
+	w.sealedWork -= w.uncommitted[0].Work()
+	w.uncommitted[0], w.uncommitted = sealed{}, w.uncommitted[1:]
 }

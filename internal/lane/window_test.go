@@ -1,0 +1,120 @@
+package lane_test
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// from is e as if another account had sent it. A Writer checks no signature.
+func from(account int, e *envelope.Envelope) *envelope.Envelope {
+	copied := *e
+	copied.Account = unit.Address{byte(account), byte(account >> 8), byte(account >> 16)}
+	return &copied
+}
+
+// pipe is a lane whose network commits so much work every half second.
+type pipe struct {
+	*lane.Writer
+	now      unit.Time
+	capacity lane.Work
+	sealed   []*lane.Batch
+	credit   lane.Work
+}
+
+func newPipe(t *testing.T, capacity lane.Work) *pipe {
+	w := newWorld(t, 4)
+	return &pipe{Writer: lane.NewWriter(w.genesis, 0, w.origins[0].Key, 0), capacity: capacity}
+}
+
+// offer sends count envelopes, from that many accounts in turn, and returns how many were taken.
+func (p *pipe) offer(e *envelope.Envelope, count, firstAccount, accounts int) (taken int) {
+	for i := range count {
+		if p.Add(from(firstAccount+i%accounts, e), p.now) == nil {
+			taken++
+		}
+	}
+	return taken
+}
+
+// block commits what it can, and returns the work committed and the age of the oldest that is left.
+func (p *pipe) block() (committed lane.Work, delay unit.Time) {
+	for some, _ := p.Waiting(); some; some, _ = p.Waiting() {
+		p.sealed = append(p.sealed, p.Seal(p.now).Batch)
+	}
+	p.now += 500 * unit.Millisecond
+	for p.credit += p.capacity; len(p.sealed) > 0 && p.credit > 0; p.sealed = p.sealed[1:] {
+		p.Committed(p.sealed[0].Tip())
+		p.credit, committed = p.credit-p.sealed[0].Work(), committed+p.sealed[0].Work()
+	}
+	p.credit = min(p.credit, 0)
+	if p.Pace(p.now); len(p.sealed) > 0 {
+		delay = p.now - p.sealed[0].Stamp
+	}
+	return committed, delay
+}
+
+func TestAdmissionFollowsWhatBlocksCommit(t *testing.T) {
+	const capacity, blocks = 6000, 60
+	p, orders := newPipe(t, capacity), lanetest.Orders(1, 20)
+	var total lane.Work
+	for i := range 2 * blocks {
+		p.offer(orders, 3*capacity/20, 0, 1000)
+		committed, delay := p.block()
+		if i < blocks {
+			continue
+		}
+		if total += committed; delay > 4*unit.Second {
+			t.Fatalf("block %d left behind what had waited %v", i, delay.Duration())
+		}
+	}
+	if total < capacity*blocks*8/10 {
+		t.Errorf("committed %d, of %d possible", total, capacity*blocks)
+	}
+
+	for range 30 {
+		p.block()
+	}
+	if got := p.offer(orders, 5000, 0, 1000); got != 5000 {
+		t.Errorf("after 15 s of calm, took only %d of a burst", got)
+	}
+}
+
+func TestAFloodIsShedBeforeOtherAccounts(t *testing.T) {
+	orders, cancels := lanetest.Orders(1, 4), lanetest.Cancels(1, 4)
+	for name, flood := range map[string]*envelope.Envelope{"orders": lanetest.Orders(1, 20), "cancels": lanetest.Cancels(1, 20)} {
+		p, shed := newPipe(t, 6000), 0
+		for i := range 120 {
+			shed += 1000 - p.offer(flood, 1000, 0, 5)
+			taken := p.offer(orders, 10, 100+10*i, 10) + p.offer(cancels, 10, 100+10*i, 10)
+			if p.block(); taken != 20 {
+				t.Fatalf("a flood of %s: %d of 20 honest envelopes taken before block %d", name, taken, i)
+			}
+		}
+		if shed == 0 {
+			t.Errorf("a flood of %s was never shed", name)
+		}
+	}
+}
+
+func TestOneStallShedsNothing(t *testing.T) {
+	p, orders := newPipe(t, 1<<19), lanetest.Orders(1, 20)
+	for i := range 10 {
+		if i == 5 {
+			p.now += 4 * unit.Second
+		}
+		if got := p.offer(orders, 2000, 0, 1000); got != 2000 {
+			t.Fatalf("took %d before block %d", got, i)
+		}
+		if i == 4 {
+			for some, _ := p.Waiting(); some; some, _ = p.Waiting() {
+				p.sealed = append(p.sealed, p.Seal(p.now).Batch)
+			}
+			continue
+		}
+		p.block()
+	}
+}
