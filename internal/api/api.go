@@ -33,12 +33,14 @@ import (
 // Node is the validator behind the API. All methods are called concurrently.
 // Errors that are refusals reach the client; others are logged.
 type Node interface {
-	// These three are called for every submission, and must not wait for the book.
+	// These four are called for every submission, and must not wait for the book.
 
 	// Ledger is the newest committed state.
 	Ledger() (*ledger.State, unit.Height)
 	// CatchingUp reports whether that state is too old to judge envelopes by.
 	CatchingUp() bool
+	// Admits returns the refusal that Publish would now give, or nil.
+	Admits(*envelope.Envelope) error
 	// Publish puts verified envelopes into the validator's lane.
 	Publish(...*envelope.Envelope) error
 
@@ -131,12 +133,15 @@ func AdminHandler(node Node) http.Handler {
 
 func handlerOptions(logger *slog.Logger) connect.HandlerOption {
 	return connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxRequestBytes),
+		// The meter refuses first, and with a code. This stops Connect from
+		// believing a length prefix.
+		connect.WithReadMaxBytes(2*maxRequestBytes),
 		// No compression: hashes and signatures do not shrink, a validator has no
 		// CPU to spare, and a small request must not be able to grow.
 		connect.WithCompression("gzip", nil, nil),
-		connect.WithCodec(jsonCodec{"json"}),
-		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithCodec(protoCodec()),
+		connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithInterceptors(translator{logger}),
 	)
 }

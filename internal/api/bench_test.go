@@ -70,7 +70,7 @@ func BenchmarkHotValidator(b *testing.B) {
 	for _, linger := range []time.Duration{0, poolLinger, 5 * time.Millisecond, 10 * time.Millisecond} {
 		run(fmt.Sprint("gate/linger=", linger), linger, func(_ *validator, x *exchange, answered func(*pb.SubmitResponse)) func(*pb.SubmitRequest) {
 			return func(request *pb.SubmitRequest) {
-				go func() { answered(x.answer(submission{envelopes: request.Envelopes})[0]) }()
+				go func() { answered(x.answer(trusted(), submission{envelopes: request.Envelopes})[0]) }()
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -18,15 +19,31 @@ import (
 // halfway through a large one would take the validator's memory, and with it
 // its vote. So the bytes that calls hold come out of one budget.
 const (
-	maxConnections = 1 << 14
+	maxConnections = 1 << 13
 	maxCalls       = 1 << 15 // in progress, streams included
 	maxHeldBytes   = 256 << 20
 	// freeBytes of each call are outside the budget, so that whoever exhausts it
 	// still cannot keep out a cancel.
 	freeBytes = 32 << 10
+	// receiveWindow is what HTTP/2 holds of a connection before any call has read
+	// it, so outside the budget. It lets a sender 250 ms away send 2 MiB a second.
+	receiveWindow = 512 << 10
 )
 
-var errBusy = refusal.Errorf(refusal.Overloaded, "this validator is serving too much at once; try again, or try another")
+var (
+	errBusy     = refusal.Errorf(refusal.Overloaded, "this validator is serving too much at once; try again, or try another")
+	errTooLarge = refusal.Errorf(refusal.TooLarge, "the request is over %d bytes", maxRequestBytes)
+)
+
+// connectionLimit leaves half of the process's file descriptors to its disk and
+// its peers. Without them a validator stops.
+func connectionLimit() int64 {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxConnections
+	}
+	return int64(min(files.Cur/2, maxConnections))
+}
 
 // limitConnections closes new connections beyond a limit. It is a server's ConnState.
 func limitConnections(limit int64) func(net.Conn, http.ConnState) {
@@ -105,6 +122,9 @@ func (m *meter) release(n int64) { m.hold(-n) }
 
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.ReadCloser.Read(p)
+	if m.unclaimed+int64(n) > maxRequestBytes {
+		return 0, connectError(refusalMessage(errTooLarge))
+	}
 	if !m.hold(int64(n)) {
 		return 0, connectError(refusalMessage(errBusy))
 	}

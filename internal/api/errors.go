@@ -18,6 +18,9 @@ type translator struct{ logger *slog.Logger }
 
 func (t translator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if err := unreadable(request.Any()); err != nil {
+			return nil, t.translate(request.Spec(), err)
+		}
 		response, err := next(ctx, request)
 		return response, t.translate(request.Spec(), err)
 	}
@@ -25,7 +28,7 @@ func (t translator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (t translator) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return t.translate(conn.Spec(), next(ctx, conn))
+		return t.translate(conn.Spec(), next(ctx, readingConn{conn}))
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -29,6 +31,7 @@ var (
 type gate struct {
 	node     Node
 	verifier *verifier
+	doubt    *rate.Limiter // of signatures that no caller's credit covers
 
 	// mu makes remembering and publishing one step. Otherwise a resend could be
 	// called a replay of an envelope that the lane then refused.
@@ -38,23 +41,32 @@ type gate struct {
 }
 
 func newGate(node Node, chainID string) *gate {
-	return &gate{node: node, verifier: newVerifier(chainID), recent: newRecent(recentEnvelopes), limiter: newLimiter()}
+	return &gate{
+		node: node, verifier: newVerifier(chainID), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
+		recent: newRecent(recentEnvelopes), limiter: newLimiter(),
+	}
 }
 
 // candidate is an envelope on its way through the gate.
 type candidate struct {
 	*envelope.Envelope
 	fingerprint fingerprint
-	cancels     int // how many of its actions
+	cancels     int  // how many of its actions
+	late        bool // older than the nonce window, which only a cancel survives
+	doubted     bool // its caller had no credit for it
 	verdict     *error
 }
 
 func (c candidate) onlyCancels() bool { return c.cancels == len(c.Actions) }
 func (c candidate) refused() bool     { return *c.verdict != nil }
 
+func (c candidate) hasDeposit() bool {
+	return slices.ContainsFunc(c.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Deposit })
+}
+
 // admit publishes what it can, in order. For each envelope it returns nil or
 // the reason why not, and it gives the height of the ledger that it judged by.
-func (g *gate) admit(raws [][]byte) ([]error, unit.Height) {
+func (g *gate) admit(from *caller, raws [][]byte) ([]error, unit.Height) {
 	state, height := g.node.Ledger()
 	if g.node.CatchingUp() {
 		return slices.Repeat([]error{errCatchingUp}, len(raws)), height
@@ -65,16 +77,57 @@ func (g *gate) admit(raws [][]byte) ([]error, unit.Height) {
 		if e, err := envelope.Decode(raw); err != nil {
 			verdicts[i] = err
 		} else {
-			candidates = append(candidates, candidate{e, fingerprintOf(raw), countCancels(e), &verdicts[i]})
+			candidates = append(candidates, candidate{
+				Envelope: e, fingerprint: fingerprintOf(raw), cancels: countCancels(e), verdict: &verdicts[i],
+				late: e.Nonce.Time() < now-state.Genesis().Rules.NonceBehind,
+			})
 		}
 	}
 	// Replays come before the ledger's checks, which a first copy that has since
 	// filled might fail: its sender must not be told that it came to nothing.
 	candidates = g.siftLocked(candidates, g.checkNew)
-	candidates = sift(candidates, func(c candidate) error { return state.Admit(c.Envelope, height, now) })
-	candidates = g.verifier.sift(candidates)
+	ledgerCheck := func(deposits bool) func(candidate) error {
+		return func(c candidate) error {
+			if c.hasDeposit() != deposits {
+				return nil
+			}
+			return state.Admit(c.Envelope, height, now)
+		}
+	}
+	candidates = sift(candidates, ledgerCheck(false))
+	candidates = g.siftLocked(candidates, g.checkRoom)
+
+	// From here on an envelope costs signature checks, and a deposit its custodians' too.
+	staked := g.stake(from, candidates)
+	candidates = g.verifier.sift(slices.Clone(staked))
+	candidates = sift(candidates, ledgerCheck(true))
 	g.siftLocked(candidates, func(c candidate) error { return g.publish(c, state) })
+	for _, c := range staked {
+		from.settle(c)
+	}
 	return verdicts, height
+}
+
+// checkRoom refuses what publish would, were the signature good, and so spares
+// an overloaded validator the check. It changes nothing.
+func (g *gate) checkRoom(c candidate) error {
+	if allowance, known := g.limiter.accounts.Peek(c.Account); known && !c.late {
+		if err := allowance.check(c, time.Now()); err != nil {
+			return err
+		}
+	}
+	return g.node.Admits(c.Envelope)
+}
+
+// stake returns the candidates whose signatures are to be checked.
+func (g *gate) stake(from *caller, candidates []candidate) []candidate {
+	for i := range candidates {
+		c := &candidates[i]
+		if c.doubted = !from.stake(); c.doubted && !g.doubt.Allow() {
+			*c.verdict = errDoubted
+		}
+	}
+	return slices.DeleteFunc(candidates, candidate.refused)
 }
 
 // sift gives each candidate check's verdict, and returns those that pass.
@@ -103,7 +156,10 @@ func (g *gate) publish(c candidate, state *ledger.State) error {
 		return err
 	}
 	now := time.Now()
-	allowance := g.limiter.allowance(state, c.Account, now)
+	allowance := g.limiter.latecomers
+	if !c.late {
+		allowance = g.limiter.allowance(state, c.Account, now)
+	}
 	if err := allowance.check(c, now); err != nil {
 		return err
 	}

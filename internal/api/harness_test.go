@@ -114,9 +114,16 @@ func (v *validator) Ledger() (*ledger.State, unit.Height) {
 
 func (v *validator) CatchingUp() bool { return v.catchingUp.Load() }
 
-func (v *validator) Publish(envelopes ...*envelope.Envelope) error {
+func (v *validator) Admits(*envelope.Envelope) error {
 	if v.laneFull.Load() {
 		return refusal.Errorf(refusal.Overloaded, "the lane is full")
+	}
+	return nil
+}
+
+func (v *validator) Publish(envelopes ...*envelope.Envelope) error {
+	if err := v.Admits(nil); err != nil {
+		return err
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()

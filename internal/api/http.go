@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 )
 
 // stallTimeout is how long a stream may leave one message unread, once the
@@ -24,7 +22,8 @@ func NewServer(handler http.Handler) *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler:           handler,
-		ConnState:         limitConnections(maxConnections),
+		ConnState:         limitConnections(connectionLimit()),
+		ConnContext:       withCaller,
 		Protocols:         protocols,
 		MaxHeaderBytes:    64 << 10,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -32,10 +31,10 @@ func NewServer(handler http.Handler) *http.Server {
 		WriteTimeout:      60 * time.Second, // and this
 		IdleTimeout:       5 * time.Minute,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 4096,
-			// A window of 1 MiB would hold a sender 250 ms away to 4 MiB a second.
-			MaxReceiveBufferPerConnection: 4<<20 - 1,
-			MaxReceiveBufferPerStream:     4<<20 - 1,
+			MaxConcurrentStreams:          4096,
+			MaxReceiveBufferPerConnection: receiveWindow,
+			MaxReceiveBufferPerStream:     receiveWindow,
+			MaxReadFrameSize:              16 << 10, // the least allowed; each connection keeps a buffer this large
 			SendPingTimeout:               30 * time.Second,
 			WriteByteTimeout:              30 * time.Second,
 		},
@@ -83,19 +82,4 @@ func send[M any](call longCall, stream interface{ Send(*M) error }, message *M) 
 	}
 	_ = call.controller.SetWriteDeadline(time.Time{})
 	return nil
-}
-
-// jsonCodec differs from Connect's for the sake of people with curl. It writes
-// zeros, such as a first fill's sequence. And it refuses unknown fields, since
-// a misspelt filter would otherwise match everything.
-type jsonCodec struct{ name string }
-
-func (c jsonCodec) Name() string { return c.name }
-
-func (jsonCodec) Marshal(message any) ([]byte, error) {
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
-}
-
-func (jsonCodec) Unmarshal(text []byte, message any) error {
-	return protojson.Unmarshal(text, message.(proto.Message))
 }

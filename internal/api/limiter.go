@@ -20,17 +20,23 @@ const (
 	// strangersRate is shared by all senders that have no account, and so can
 	// only be bringing deposits. Keys are free, so they get none each.
 	strangersRate = 500
+	// latecomersRate is shared by all envelopes from before the nonce window. A
+	// cancel is never too old, so anyone can replay one. Were it charged to its
+	// account, that would be a way to stop a trader from cancelling.
+	latecomersRate = 100
 	// limitedAccounts bounds the accounts whose spending is remembered. The one
 	// that has been silent longest is forgotten, and starts afresh.
 	limitedAccounts = 1 << 16
 )
 
+var errLate = refusal.Errorf(refusal.RateLimited, "too many old cancels are being resent; sign it again, with the time as its nonce")
+
 // limiter holds each account to the rate of actions that its equity earns, at
 // this validator. It keeps a flood out of the lane; the book enforces the limit
 // across all validators. It belongs to the gate's lock.
 type limiter struct {
-	accounts  *simplelru.LRU[unit.Address, *allowance]
-	strangers *allowance
+	accounts              *simplelru.LRU[unit.Address, *allowance]
+	strangers, latecomers *allowance
 }
 
 type allowance struct {
@@ -40,7 +46,7 @@ type allowance struct {
 
 func newLimiter() *limiter {
 	accounts, _ := simplelru.NewLRU[unit.Address, *allowance](limitedAccounts, nil) // fails only for a size below 1
-	return &limiter{accounts, newAllowance(0, strangersRate)}
+	return &limiter{accounts, newAllowance(0, strangersRate), newAllowance(0, latecomersRate)}
 }
 
 func newAllowance(openOrders, perSecond int) *allowance {
@@ -85,10 +91,14 @@ func bursts(openOrders, perSecond int) (others, cancels int) {
 }
 
 func (a *allowance) check(c candidate, now time.Time) error {
-	if a.cancels.TokensAt(now) < float64(c.cancels) {
+	tooManyCancels, tooManyOthers := a.cancels.TokensAt(now) < float64(c.cancels), a.others.TokensAt(now) < float64(len(c.Actions)-c.cancels)
+	if c.late && (tooManyCancels || tooManyOthers) {
+		return errLate
+	}
+	if tooManyCancels {
 		return refusal.Errorf(refusal.RateLimited, "the account's equity allows %v cancels a second; one action can cancel a market, or everything", a.cancels.Limit())
 	}
-	if a.others.TokensAt(now) < float64(len(c.Actions)-c.cancels) {
+	if tooManyOthers {
 		return refusal.Errorf(refusal.RateLimited, "the account's equity allows %v actions a second, in bursts of %d: slow down or deposit more; cancels sent alone still pass",
 			a.others.Limit(), a.others.Burst())
 	}

@@ -30,12 +30,12 @@ const (
 
 var received = &pb.Receipt{Received: true}
 
-func (x *exchange) Submit(_ context.Context, request *connect.Request[pb.SubmitRequest]) (*connect.Response[pb.SubmitResponse], error) {
+func (x *exchange) Submit(ctx context.Context, request *connect.Request[pb.SubmitRequest]) (*connect.Response[pb.SubmitResponse], error) {
 	s, err := newSubmission(request.Msg)
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(x.answer(s)[0]), nil
+	return connect.NewResponse(x.answer(callerOf(ctx), s)[0]), nil
 }
 
 // SubmitStream reads on one goroutine and answers on another. Whatever arrives
@@ -55,7 +55,7 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 			for range len(queue) {
 				lot = append(lot, <-queue)
 			}
-			for i, response := range x.answer(lot...) {
+			for i, response := range x.answer(callerOf(ctx), lot...) {
 				if err := send(call, stream, response); err != nil {
 					return err
 				}
@@ -115,12 +115,12 @@ func newSubmission(request *pb.SubmitRequest) (submission, error) {
 }
 
 // answer admits the submissions together, and gives a response for each.
-func (x *exchange) answer(submissions ...submission) []*pb.SubmitResponse {
+func (x *exchange) answer(from *caller, submissions ...submission) []*pb.SubmitResponse {
 	var all [][]byte
 	for _, s := range submissions {
 		all = append(all, s.envelopes...)
 	}
-	verdicts, height := x.gate.admit(all)
+	verdicts, height := x.gate.admit(from, all)
 	receipts := make([]*pb.Receipt, len(verdicts))
 	for i, err := range verdicts {
 		receipts[i] = receipt(err)

@@ -174,8 +174,8 @@ func TestCancelsAreShedLastWhenSignaturesQueue(t *testing.T) {
 	for _, action := range []envelope.Action{buy, buy, buy, cancelAll, cancelAll, cancelAll} {
 		request.envelopes = append(request.envelopes, v.sign("ana", action).Raw)
 	}
-	equal(t, "at once", verdicts(x.answer(request)[0]), "received received overloaded received received overloaded")
-	equal(t, "again", verdicts(x.answer(request)[0]), "replayed replayed received replayed replayed received")
+	equal(t, "at once", verdicts(x.answer(trusted(), request)[0]), "received received overloaded received received overloaded")
+	equal(t, "again", verdicts(x.answer(trusted(), request)[0]), "replayed replayed received replayed replayed received")
 }
 
 func TestSubmitStreamAnswersAndPublishesInOrder(t *testing.T) {

@@ -32,19 +32,20 @@ type verifier struct {
 	batches chan *signature.Batch // those not in use; half the cores are left to consensus
 
 	mu      sync.Mutex
-	open    *pool // nil if none
-	waiting int   // envelopes in all pools not yet checked
+	open    map[bool]*pool // by whether they are doubted, since one forgery slows a whole pool
+	waiting int            // envelopes in all pools not yet checked
 }
 
 // pool is the candidates whose signatures are checked together.
 type pool struct {
 	candidates []candidate
+	doubted    bool
 	timer      *time.Timer
 	checked    chan struct{}
 }
 
 func newVerifier(chainID string) *verifier {
-	v := &verifier{chainID: chainID, linger: poolLinger, limit: maxUnverified}
+	v := &verifier{chainID: chainID, linger: poolLinger, limit: maxUnverified, open: map[bool]*pool{}}
 	v.batches = make(chan *signature.Batch, max(1, runtime.GOMAXPROCS(0)/2))
 	for range cap(v.batches) {
 		v.batches <- new(signature.Batch)
@@ -69,18 +70,18 @@ func (v *verifier) enlist(candidates []candidate) (joined []*pool) {
 			*c.verdict = errUnverified
 			continue
 		}
-		if v.open == nil {
-			p := &pool{checked: make(chan struct{})}
+		if v.open[c.doubted] == nil {
+			p := &pool{doubted: c.doubted, checked: make(chan struct{})}
 			p.timer = time.AfterFunc(v.linger, func() { v.check(p) })
-			v.open = p
+			v.open[c.doubted] = p
 		}
-		p := v.open
+		p := v.open[c.doubted]
 		if len(joined) == 0 || joined[len(joined)-1] != p {
 			joined = append(joined, p)
 		}
 		v.waiting++
 		if p.candidates = append(p.candidates, c); len(p.candidates) == poolSize {
-			if v.open = nil; p.timer.Stop() {
+			if v.open[c.doubted] = nil; p.timer.Stop() {
 				go v.check(p)
 			}
 		}
@@ -91,8 +92,8 @@ func (v *verifier) enlist(candidates []candidate) (joined []*pool) {
 func (v *verifier) check(p *pool) {
 	batch := <-v.batches // the pool stays open while it waits for a core
 	v.mu.Lock()
-	if v.open == p {
-		v.open = nil
+	if v.open[p.doubted] == p {
+		v.open[p.doubted] = nil
 	}
 	v.mu.Unlock()
 

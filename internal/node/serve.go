@@ -27,6 +27,8 @@ func (s served) Ledger() (*ledger.State, unit.Height) {
 
 func (s served) CatchingUp() bool { return s.engine.Syncing() }
 
+func (s served) Admits(e *envelope.Envelope) error { return s.gossip.Admits(e) }
+
 func (s served) Publish(envelopes ...*envelope.Envelope) error { return s.gossip.Publish(envelopes...) }
 
 func (s served) Evidence() *conduct.Evidence { return s.evidence }

@@ -1,0 +1,95 @@
+package api
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func trusted() *caller {
+	c := new(caller)
+	c.earned.Store(maxCredit)
+	return c
+}
+
+func TestForgeriesShutOutOnlyTheirOwnConnection(t *testing.T) {
+	v := start(t, nil)
+	x := newExchange(v, v.archive)
+	x.gate.doubt = rate.NewLimiter(0, 2)
+	send := func(from *caller, count int, forge bool) string {
+		var s submission
+		for range count {
+			raw := v.sign("ana", cancelAll).Raw
+			if forge {
+				raw = flip(raw, inSignature)
+			}
+			s.envelopes = append(s.envelopes, raw)
+		}
+		return verdicts(x.answer(from, s)[0])
+	}
+	forger, honest := new(caller), new(caller)
+	equal(t, "forgeries", send(forger, 4, true), "bad_signature bad_signature bad_signature overloaded")
+	equal(t, "more", send(forger, 1, true), "overloaded")
+	equal(t, "a newcomer", send(honest, 2, false), "received overloaded")
+	equal(t, "which earns credit", send(honest, 2, false), "received received")
+	equal(t, "and more", send(honest, 4, false), "received received received received")
+}
+
+func TestWhatWouldBeShedCostsNoSignatureCheck(t *testing.T) {
+	v := start(t, nil)
+	v.laneFull.Store(true)
+	equal(t, "a forgery", submit(t, v.client(), flip(v.sign("ana", cancelAll).Raw, inSignature)), "overloaded")
+
+	v.laneFull.Store(false)
+	deposit := testkit.Deposit(1, testkit.Address("nobody"), 100*unit.USD)
+	deposit.Account.Amount++
+	raw := v.sign("nobody", deposit).Raw
+	equal(t, "the custodians' signatures come last", submit(t, v.client(), flip(raw, inSignature), raw), "bad_signature bad_deposit")
+}
+
+func TestReplayedOldCancelsDoNotSpendTheirAccountsAllowance(t *testing.T) {
+	v := start(t, nil)
+	c, cancels := v.client(), slices.Repeat([]envelope.Action{cancelAll}, envelope.MaxActions)
+	var history [][]byte
+	for i := range 100 {
+		nonce := unit.ID(time.Now().Add(-2*time.Hour).UnixMicro()) + unit.ID(i*envelope.MaxActions)
+		history = append(history, testkit.Sign(testkit.Key("poor"), nonce, cancels...).Raw)
+	}
+	if got := submit(t, c, history...); !strings.HasPrefix(got, "received") || !strings.Contains(got, "rate_limited") {
+		t.Errorf("old cancels should pass, but not without limit: %s", got)
+	}
+	equal(t, "the owner's own", submit(t, c, v.sign("poor", cancels...).Raw), "received")
+}
+
+func TestARequestThatCannotBeReadHasARefusalCode(t *testing.T) {
+	v := start(t, nil)
+	for _, bad := range []struct {
+		name, contentType string
+		body              []byte
+		want              string
+	}{
+		{"not JSON", "application/json", []byte("{\xff"), "malformed: "},
+		{"an unknown field", "application/json", []byte(`{"envelope": []}`), "malformed: "},
+		{"not protobuf", "application/proto", []byte{0xff}, "malformed: "},
+		{"too long", "application/json", bytes.Repeat([]byte(" "), maxRequestBytes+1), "too_large: the request is over"},
+		{"empty items", "application/proto", bytes.Repeat([]byte{0x0a, 0}, maxRequestItems+1), "too_large: the request has over"},
+		{"empty JSON items", "application/json", []byte(`{"envelopes": [` + strings.Repeat(`"",`, maxRequestItems+1) + `""]}`), "too_large: the request has over"},
+	} {
+		response := must(http.Post(v.url+"/halyard.v1.Exchange/Submit", bad.contentType, bytes.NewReader(bad.body)))
+		answer := string(must(io.ReadAll(response.Body)))
+		response.Body.Close()
+		if !strings.Contains(answer, `"message":"`+bad.want) || !strings.Contains(answer, "halyard.v1.Refusal") {
+			t.Errorf("%s: %s", bad.name, answer)
+		}
+	}
+}

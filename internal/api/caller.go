@@ -1,0 +1,66 @@
+package api
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+const (
+	// maxCredit is more than a stream can have read ahead.
+	maxCredit = 1 << 15
+
+	// Signatures that no credit covers are checked at this rate a second, for
+	// all connections together: about a tenth of a core if all are forged.
+	doubtedRate  = 1000
+	doubtedBurst = 2 * maxSubmitEnvelopes
+)
+
+var errDoubted = refusal.Errorf(refusal.Overloaded,
+	"too many signatures are coming from new connections and forgers; send it again: each envelope received lets this connection send two more")
+
+// A caller is one connection. Nothing says whose an envelope is until its
+// signature has been checked, so that work is charged to the connection: each
+// check takes one credit, which a forgery loses and a received envelope doubles.
+// A flood of forgeries therefore shuts out only those who send it.
+type caller struct {
+	earned atomic.Int64 // its credit, less the one that it starts with
+}
+
+type callerKey struct{}
+
+// withCaller is a server's ConnContext.
+func withCaller(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, callerKey{}, new(caller))
+}
+
+func callerOf(ctx context.Context) *caller {
+	if c, ok := ctx.Value(callerKey{}).(*caller); ok {
+		return c
+	}
+	return new(caller)
+}
+
+// stake takes a credit, if there is one.
+func (c *caller) stake() bool {
+	if c.earned.Add(-1) < -1 {
+		c.earned.Add(1)
+		return false
+	}
+	return true
+}
+
+// settle follows the verdict on a candidate whose signature was to be checked.
+func (c *caller) settle(candidate candidate) {
+	var credit int64
+	code := refusal.CodeOf(*candidate.verdict)
+	if !candidate.doubted && code != refusal.BadSignature && code != refusal.BadDeposit {
+		credit++
+	}
+	if !candidate.refused() && c.earned.Load() < maxCredit {
+		credit++
+	}
+	c.earned.Add(credit)
+}
