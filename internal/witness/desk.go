@@ -153,12 +153,14 @@ func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked uni
 			return nil, err
 		}
 	}
+	began := time.Now()
 	matched, err := d.Replica.Try(match.Input{
 		Height: q.Height, Time: q.Time, Cut: q.Cut, Reports: span.Reports, Envelopes: span.Envelopes,
 	})
 	if err != nil {
 		return nil, errAbstain
 	}
+	d.pace.observe(span.Work, time.Since(began))
 	milestone.Matched.Passed(q.Time)
 	return matched, nil
 }

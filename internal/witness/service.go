@@ -67,6 +67,7 @@ type Service struct {
 	desks   []*desk                 // by proposer
 	answers atomic.Pointer[answers] // set while this validator proposes
 	handle  map[mesh.Kind]func(from unit.Validator, msg []byte)
+	pace    pace
 
 	// Only Propose uses these.
 	lastRequest unit.Time
@@ -116,12 +117,9 @@ func (s *Service) send(to unit.Validator, kind mesh.Kind, msg []byte) {
 	s.Control.Send(int(to), kind, msg)
 }
 
-// maxShrink bounds how often the size allowed to a cut is halved.
-const maxShrink = 4
-
-// choose is the cut that this validator would propose after head. Each empty
-// block makes it smaller, so that a backlog too large to witness in time
-// cannot feed itself.
+// choose is the cut that this validator would propose after head: no more than
+// it can match in time, and less after each empty block, so that a backlog too
+// large to witness cannot feed itself.
 func (s *Service) choose(head voter.Head) block.Cut {
-	return s.Lanes.Choose(head.State.Cut(), min(head.Idle, maxShrink))
+	return s.Lanes.Choose(head.State.Cut(), s.pace.shrink()+min(head.Idle, maxShrink))
 }
