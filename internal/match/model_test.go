@@ -581,6 +581,9 @@ func (m *model) liquidate(l *ledger.Liquidation) {
 
 func (m *model) closeBlock() {
 	for a := range m.poorer {
+		if m.draft.Trader(a).Equity() == 0 {
+			m.person(a).deadline = 0
+		}
 		open := m.ordersOf(a)
 		for _, o := range open[min(len(open), m.draft.Trader(a).MaxOpenOrders()):] {
 			m.settle(o, block.Dropped, refusal.TooManyOrders)

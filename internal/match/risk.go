@@ -103,11 +103,15 @@ func (l liquidation) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots
 
 // trim drops the newest orders of accounts that have paid or traded away the
 // equity behind them. Otherwise one deposit, passed from account to account,
-// could fill the book.
+// could fill the book. An emptied account loses its dead-man switch, which
+// could otherwise be left behind in the same way, for as long as an order.
 func (r *run) trim() {
 	for _, t := range r.roster {
 		if !t.mayBePoorer {
 			continue
+		}
+		if r.funds(t).Equity() == 0 {
+			r.book.SetDeadline(t.Account, 0)
 		}
 		allowed := r.funds(t).MaxOpenOrders()
 		if t.OpenCount() <= allowed {
