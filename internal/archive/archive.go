@@ -42,6 +42,9 @@ const (
 var (
 	// ErrNotYet says that a height is still to come.
 	ErrNotYet = errors.New("archive: not there yet")
+	// ErrDamaged is wrapped by an error that shows the stored bytes to be wrong,
+	// as opposed to a disk that is full, in use, or of another genesis.
+	ErrDamaged = errors.New("the archive is damaged")
 	// ErrClosed is returned by every call after Close.
 	ErrClosed = errors.New("archive: closed")
 )

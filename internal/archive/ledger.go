@@ -50,23 +50,26 @@ func (a *Archive) readLedger(g *genesis.Genesis) (state *ledger.State, err error
 		})
 	})
 	saved, getErr := a.ledgerStore.get(rootKey)
-	if err := errors.Join(scanErr, getErr, err); err != nil {
-		return nil, err
+	if readErr := errors.Join(scanErr, getErr); readErr != nil {
+		return nil, readErr
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if root := state.Root(); !bytes.Equal(root[:], saved) {
-		return nil, fmt.Errorf("its records give root %v, but it was saved with root %x", root, saved)
+		return nil, fmt.Errorf("%w: its records give root %v, but it was saved with root %x", ErrDamaged, root, saved)
 	}
 	return state, nil
 }
 
 // Save makes next, and the blocks published since the last Save, durable in
 // one step. prev is the ledger last saved or loaded, or nil to write all anew.
-// It also reports any failure to write outcomes. After an error the node must stop.
+// It also reports any failure to write outcomes, and any damage found since
+// the last call. After an error the node must stop.
 func (a *Archive) Save(prev, next *ledger.State) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.failure != nil {
-		return a.failure
+	if err := errors.Join(a.failure, a.ledgerStore.damage(), a.bookStore.damage()); err != nil {
+		return err
 	}
 	err := a.ledgerStore.write(func(b *batch) {
 		if prev != next {

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,19 +24,40 @@ const memTableBytes = 16 << 20
 type store struct {
 	mu sync.RWMutex
 	db *pebble.DB // nil once closed
+
+	found atomic.Pointer[error] // damage, perhaps by a compaction or a client's read
 }
 
-func openStore(dir string, fs vfs.FS, logger *slog.Logger) (*store, error) {
-	db, err := pebble.Open(dir, &pebble.Options{
-		FS:                 fs,
+func openStore(dir string, disk vfs.FS, logger *slog.Logger) (s *store, err error) {
+	s = new(store)
+	s.db, err = pebble.Open(dir, &pebble.Options{
+		FS:                 disk,
 		Logger:             pebbleLogger{logger},
 		MemTableSize:       memTableBytes,
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
+		// By default Pebble would end the process, and meet the same damage in the next.
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { s.found.Store(&info.Details) }},
 	})
 	if err != nil {
-		return nil, fmt.Errorf("archive: open %s: %w", dir, err)
+		return nil, fmt.Errorf("archive: open %s: %w", dir, nameDamage(err))
 	}
-	return &store{db: db}, nil
+	return s, nil
+}
+
+// nameDamage wraps ErrDamaged around an error of Pebble that shows it.
+func nameDamage(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// damage is any that Pebble has met since it was opened.
+func (s *store) damage() error {
+	if found := s.found.Load(); found != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, *found)
+	}
+	return nil
 }
 
 func (s *store) close() error {
@@ -50,7 +74,7 @@ func (s *store) use(f func(*pebble.DB) error) error {
 	if s.db == nil {
 		return ErrClosed
 	}
-	return f(s.db)
+	return nameDamage(f(s.db))
 }
 
 // get returns nil if the key is absent.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -28,11 +29,12 @@ func (a *abciApp) InitChain(context.Context, *abci.RequestInitChain) (*abci.Resp
 func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	cfg := a.engine.cfg
 	round := a.engine.schedule.position().round
-	if a.engine.tooLateToPropose(position{req.Height, round}) {
-		return &abci.ResponsePrepareProposal{}, nil
-	}
 	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(round))
 	defer cancel()
+	if at := (position{req.Height, round}); a.engine.tooLateToPropose(at) || !a.engine.roll.awaitTurn(ctx, at) {
+		a.engine.signer.declined.Store(&at)
+		return &abci.ResponsePrepareProposal{}, nil
+	}
 	txs := a.app.Propose(ctx, uint64(req.Height), round)
 	if size(txs) > cfg.MaxBlockBytes || types.ToTxs(txs).Validate(req.MaxTxBytes) != nil {
 		cfg.Logger.Error("proposing an empty block in place of an oversized one", "height", req.Height, "bytes", size(txs))
@@ -45,8 +47,7 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 // a restart or a laggard the wait for it: we signed at p before a crash, or the
 // others have decided its height.
 func (e *Engine) tooLateToPropose(p position) bool {
-	last := e.signer.LastSignState
-	return !p.after(position{last.Height, last.Round}) || e.direct != nil && e.direct.overtaken(p.height)
+	return !p.after(e.signer.last()) || e.direct != nil && e.direct.overtaken(p.height)
 }
 
 func (a *abciApp) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
@@ -91,10 +92,16 @@ func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (root [32]byte, err erro
 	if err != nil {
 		return root, err
 	}
-	if !e.replaying() {
-		e.schedule.reach(position{height: req.Height + 1})
+	if e.replaying() {
+		return a.app.Apply(d)
 	}
-	return a.app.Apply(d)
+	e.schedule.reach(position{height: req.Height + 1})
+	e.roll.reach(req.Height + 1)
+	if root, err = a.app.Apply(d); err == nil {
+		voted, _ := sm.MedianTime(e.stores.blocks.LoadSeenCommit(req.Height), e.validators) // zero is merely stale
+		e.roll.applied(req.Height, voted)
+	}
+	return root, err
 }
 
 func (a *abciApp) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {

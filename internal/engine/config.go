@@ -65,6 +65,11 @@ type Config struct {
 	MaxBlockBytes int64
 	Logger        *slog.Logger
 
+	// LostChain says that this validator once held blocks and has lost them. It
+	// then never signs at the first height, so that no number of such validators
+	// can begin the chain anew.
+	LostChain bool
+
 	// Absent, if set, reports that a validator is known to be down, so that its
 	// turn to propose is not waited for. A wrong answer costs only time. It is
 	// called from several goroutines and must not block.

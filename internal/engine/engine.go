@@ -5,8 +5,13 @@
 // unmodified. The engine adds what makes sixty validators cheap and quick:
 // votes and blocks go straight to every peer (direct.go), CometBFT's flooding
 // runs only for a validator that is stuck (repair.go), and a proposer known to
-// be down is not waited for. None of this bears on safety. All that relies on
-// CometBFT's behaviour beyond its documentation is in hooks.go.
+// be down is not waited for. None of this bears on safety.
+//
+// It also adds what lets a validator come back on any disk. A roll call of the
+// peers (rollcall.go) tells it what it may sign (fence.go) and whether it is
+// current (bearings.go), and it fetches the blocks that it lacks (fetch.go).
+//
+// All that relies on CometBFT's behaviour beyond its documentation is in hooks.go.
 //
 // Validators are numbered from 0 in genesis order.
 package engine
@@ -16,10 +21,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/consensus"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/evidence"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
@@ -64,22 +70,30 @@ type Decided struct {
 
 // An Engine is one running validator. Its methods are safe for concurrent use.
 type Engine struct {
-	cfg      Config
-	self     int
-	roster   roster
-	schedule *schedule
-	stores   *stores
-	signer   *signer
-	meter    *meter
-	state    *consensus.State
-	reactor  *consensus.Reactor
-	direct   *direct // nil when votes are flooded
+	cfg        Config
+	self       int
+	roster     roster
+	indexes    map[p2p.ID]int      // of the peers
+	addresses  []types.Address     // by validator
+	validators *types.ValidatorSet // for checking signatures, not for the rotation
+	executor   *sm.BlockExecutor
+	roll       *rollCall
+	fetcher    *fetcher
+	running    atomic.Bool // consensus has replayed its log
+	schedule   *schedule
+	stores     *stores
+	signer     *signer
+	meter      *meter
+	state      *consensus.State
+	reactor    *consensus.Reactor
+	direct     *direct // nil when votes are flooded
 
 	ctx    context.Context // ends when Stop is called
 	cancel context.CancelFunc
 	undo   []func() error // run in reverse by Stop
 
 	failed             chan error
+	dead               chan struct{} // closed on failure
 	failOnce, stopOnce sync.Once
 }
 
@@ -90,17 +104,20 @@ func Start(cfg Config, app App) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("consensus config: %w", err)
 	}
-	e := &Engine{cfg: cfg, self: self, roster: newRoster(cfg.Validators), failed: make(chan error, 1)}
+	e := &Engine{cfg: cfg, self: self, roster: newRoster(cfg.Validators), indexes: cfg.peerIndexes(), failed: make(chan error, 1), dead: make(chan struct{})}
+	for _, v := range cfg.Validators {
+		e.addresses = append(e.addresses, cmted25519.PubKey(v.PubKey).Address())
+	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	if err := catch(func() error { return e.start(app) }); err != nil {
 		e.Stop()
-		return nil, fmt.Errorf("starting consensus: %w", err)
+		return nil, fmt.Errorf("starting consensus: %w", nameDamage(err))
 	}
 	return e, nil
 }
 
 func (e *Engine) start(app App) (err error) {
-	if e.stores, err = openStores(e.cfg.Dir); err != nil {
+	if e.stores, err = openStores(e.cfg.Dir, e.fail); err != nil {
 		return err
 	}
 	e.onStop(e.stores.close)
@@ -112,32 +129,36 @@ func (e *Engine) start(app App) (err error) {
 		return err
 	}
 	e.onStop(conns.Stop)
-	state, err := e.replay(conns)
+	state, err := e.replay(conns, app)
 	if err != nil {
 		return err
 	}
-	e.schedule = newSchedule(state, e.roster)
+	e.schedule, e.validators = newSchedule(state, e.roster), sharedSet(state.Validators)
+	e.roll, e.fetcher = newRollCall(e, state.LastBlockHeight), newFetcher(e)
 
 	pool, err := evidence.NewPool(e.stores.evidence, e.stores.state, e.stores.blocks)
 	if err != nil {
 		return err
 	}
 	// The executor is given no tolerance for block time, so no vote depends on a clock.
-	executor := sm.NewBlockExecutor(e.stores.state, e.logger(), conns.Consensus(), &mempool.NopMempool{}, pool, e.stores.blocks)
-	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), executor, e.stores.blocks, &mempool.NopMempool{}, pool)
+	e.executor = sm.NewBlockExecutor(e.stores.state, e.logger(), conns.Consensus(), &mempool.NopMempool{}, evidencePool{pool, e}, e.stores.blocks)
+	e.state = consensus.NewState(e.cfg.consensus(), state.Copy(), e.executor, e.stores.blocks, &mempool.NopMempool{}, pool)
 	e.state.SetTimeoutTicker(watchTimeouts(consensus.NewTimeoutTicker(), e))
 	e.state.SetLogger(e.logger())
 	e.state.SetPrivValidator(e.signer)
-	return e.join(state, executor)
+	return e.join(state)
 }
 
 // replay loads the stored state and applies the blocks that the app lacks.
-func (e *Engine) replay(conns proxy.AppConns) (sm.State, error) {
+func (e *Engine) replay(conns proxy.AppConns, app App) (sm.State, error) {
 	genesis, err := e.cfg.genesis()
 	if err != nil {
 		return sm.State{}, err
 	}
 	state, err := e.stores.loadState(genesis)
+	if applied, _ := app.Last(); err == nil {
+		err = e.stores.agree(state, int64(applied))
+	}
 	if err != nil {
 		return sm.State{}, fmt.Errorf("%s: %w", e.cfg.Dir, err)
 	}
@@ -149,8 +170,8 @@ func (e *Engine) replay(conns proxy.AppConns) (sm.State, error) {
 	return e.stores.state.Load()
 }
 
-// join connects to the peers. Block sync starts the voting once it has caught up.
-func (e *Engine) join(state sm.State, executor *sm.BlockExecutor) error {
+// join connects to the peers and starts consensus, at whatever height the disk has.
+func (e *Engine) join(state sm.State) error {
 	events, err := silentEventBus()
 	if err != nil {
 		return err
@@ -166,25 +187,46 @@ func (e *Engine) join(state sm.State, executor *sm.BlockExecutor) error {
 	if e.cfg.Tap != nil {
 		voting.Reactor = e.cfg.Tap(voting.Reactor)
 	}
-	// Given our address, block sync would wrongly skip itself for one of four.
-	alone := 3*e.cfg.Validators[e.self].Power > 2*e.cfg.totalPower()
-	syncing := blocksync.NewReactor(!alone, false, state.Copy(), executor, e.stores.blocks, nil, 0, blocksync.NopMetrics())
-	syncing.SetLogger(e.logger())
-
 	e.meter = newMeter()
-	if err := e.connect(state, map[string]p2p.Reactor{"CONSENSUS": voting, "BLOCKSYNC": syncing, "METER": e.meter}); err != nil {
+	if err := e.connect(state, map[string]p2p.Reactor{"CONSENSUS": voting, "ROLL": e.roll, "FETCH": e.fetcher, "METER": e.meter}); err != nil {
 		return err
 	}
-	e.onStop(syncing.Stop) // first of all, or it could start the voting after Stop
 	if e.direct != nil {
 		go e.direct.releaseHeld()
 		go e.direct.repair.run()
 	}
-	if alone {
-		voting.SwitchToConsensus(state, false)
-	}
+	e.spawn(e.roll.run)
+	e.spawn(func(ctx context.Context) {
+		if voting.begin(state) {
+			e.fetcher.run(ctx)
+		}
+	})
 	return nil
 }
+
+// spawn runs something that calls into consensus, and has it end before
+// consensus stops. If consensus has died, such a call returns only afterwards.
+func (e *Engine) spawn(run func(context.Context)) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		run(e.ctx)
+	}()
+	e.onStop(func() error {
+		select {
+		case <-done:
+		case <-e.dead:
+			select {
+			case <-done:
+			case <-time.After(deadWait):
+			}
+		}
+		return nil
+	})
+}
+
+// deadWait is how long Stop waits for a call into a consensus that has failed.
+const deadWait = time.Second
 
 func (e *Engine) onStop(undo func() error) { e.undo = append(e.undo, undo) }
 
@@ -207,7 +249,10 @@ func (e *Engine) Stop() {
 func (e *Engine) Failed() <-chan error { return e.failed }
 
 func (e *Engine) fail(err error) {
-	e.failOnce.Do(func() { e.failed <- fmt.Errorf("consensus failed: %w", err) })
+	e.failOnce.Do(func() {
+		e.failed <- fmt.Errorf("consensus failed: %w", nameDamage(err))
+		close(e.dead)
+	})
 }
 
 // MayPropose reports whether height is the open one and validator is its
@@ -223,9 +268,19 @@ func (e *Engine) Round() (height uint64, round int32) {
 	return uint64(at.height), at.round
 }
 
-// Syncing reports whether the engine is still fetching the blocks that it
-// missed while it was down. It votes only afterwards.
-func (e *Engine) Syncing() bool { return e.reactor.WaitSync() }
+// Syncing reports whether the chain may be well ahead of the app: it is proven
+// to be, or nothing in the last few seconds has shown that it is not.
+func (e *Engine) Syncing() bool {
+	current, _ := e.roll.status()
+	return !current
+}
+
+// Voting reports whether this validator is current and signs at the open
+// height. After a start it sits out a few heights, unless the chain needs it.
+func (e *Engine) Voting() bool {
+	_, voting := e.roll.status()
+	return voting
+}
 
 // ErrNoBlock is returned by Block for a height that has not been decided here.
 var ErrNoBlock = errors.New("no such block")
@@ -266,8 +321,15 @@ func (e *Engine) decided(header *types.Header, txs [][]byte) (Decided, error) {
 func catch(f func() error) (err error) {
 	defer func() {
 		if r := recover(); r != nil {
-			err = fmt.Errorf("%v", r)
+			err = asError(r)
 		}
 	}()
 	return f()
+}
+
+func asError(panicked any) error {
+	if err, ok := panicked.(error); ok {
+		return err
+	}
+	return fmt.Errorf("%v", panicked)
 }

@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"runtime"
 	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
@@ -55,6 +55,7 @@ func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
 	w.engine.schedule.reach(at)
 	switch {
 	case step == cstypes.RoundStepPropose:
+		w.engine.roll.seen.open(at.height, w.engine.state.Votes) // only this step is always set under the lock
 		w.awaitProposal(at, time.Now(), time.Duration(duration.Int()), w.set.Add(1), fire)
 	case step == cstypes.RoundStepPrecommitWait && w.engine.skips(at, 0):
 		fire()
@@ -71,7 +72,7 @@ func (w *timeoutWatcher[T]) awaitProposal(at position, began time.Time, timeout 
 	switch {
 	case e.ctx.Err() != nil || w.set.Load() != number || e.signer.votedAt(at):
 	case waited >= timeout:
-		if proposer := e.schedule.proposer(at); proposer >= 0 && proposer != e.self {
+		if proposer := e.schedule.proposer(at); proposer >= 0 && proposer != e.self && e.Voting() {
 			e.cfg.Monitor.Overdue(proposer)
 		}
 		fire()
@@ -113,30 +114,59 @@ func (e *Engine) sendOwnBlock() {
 // consensus goroutine has died.
 func (e *Engine) noteFailure(msg string, keyvals []any) {
 	if msg == "CONSENSUS FAILURE!!!" && len(keyvals) >= 2 {
-		e.fail(fmt.Errorf("%v", keyvals[1]))
+		e.fail(asError(keyvals[1]))
 	}
 }
 
 // abort reports a fatal error met in a callback, and returns it for CometBFT.
-// Block sync would answer with a panic that nothing recovers, so its goroutine
-// is ended here instead.
 func (e *Engine) abort(err error) error {
 	e.fail(err)
-	if !e.replaying() && e.Syncing() {
-		runtime.Goexit()
-	}
 	return err
 }
 
-// votingReactor is what block sync finds under the name "CONSENSUS" and calls
-// when it has caught up.
-type votingReactor struct {
-	p2p.Reactor
-	engine    *Engine
-	stillborn atomic.Bool
+// ingest has consensus commit a block that was decided without it. The block's
+// commit has been checked, so if it is invalid this validator has diverged.
+func (e *Engine) ingest(b *proved) error {
+	state := e.state.GetState()
+	if b.Height <= state.LastBlockHeight {
+		return nil
+	}
+	candidate, err := consensus.NewIngestCandidate(b.Block, b.parts, b.commit, nil, e.executor.ValidateBlock)
+	if err == nil {
+		err = candidate.Verify(state)
+	}
+	if err == nil {
+		err = e.state.IngestVerifiedBlock(candidate)
+	}
+	if err == nil || errors.Is(err, consensus.ErrAlreadyIncluded) {
+		return nil
+	}
+	return fmt.Errorf("decided block %d: %w", b.Height, err)
 }
 
-func (r *votingReactor) SwitchToConsensus(state sm.State, _ bool) {
+// sharedSet copies a set, and fills the caches that would make concurrent reads race.
+func sharedSet(set *types.ValidatorSet) *types.ValidatorSet {
+	set = set.Copy()
+	set.TotalVotingPower()
+	set.GetProposer()
+	return set
+}
+
+// votingReactor is CometBFT's consensus reactor, or direct in its place.
+type votingReactor struct {
+	p2p.Reactor
+	engine *Engine
+}
+
+func (r *votingReactor) Receive(m p2p.Envelope) {
+	e := r.engine
+	from := e.indexes[m.Src.ID()]
+	e.roll.seen.note(from, e.addresses[from], m, e.schedule.proposer)
+	r.Reactor.Receive(m)
+}
+
+// begin replays the log and starts consensus, or fails the engine.
+func (r *votingReactor) begin(state sm.State) bool {
 	e := r.engine
 	err := catch(func() error {
 		if err := markWAL(e.cfg.consensus().WalFile(), state.LastBlockHeight); err != nil {
@@ -146,14 +176,15 @@ func (r *votingReactor) SwitchToConsensus(state sm.State, _ bool) {
 		return nil
 	})
 	if err != nil {
-		r.stillborn.Store(true)
 		e.fail(err)
 	}
+	e.running.Store(err == nil)
+	return err == nil
 }
 
 // Stop would wait for ever for a consensus goroutine that never started.
 func (r *votingReactor) Stop() error {
-	if r.stillborn.Load() {
+	if !r.engine.running.Load() {
 		return nil
 	}
 	return r.Reactor.Stop()

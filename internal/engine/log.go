@@ -1,6 +1,11 @@
 package engine
 
-import cmtlog "github.com/cometbft/cometbft/libs/log"
+import (
+	"errors"
+	"slices"
+
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+)
 
 // logger passes CometBFT's log to slog one level down. Its debug lines are
 // dropped, and so is the context that it attaches at every step.
@@ -15,11 +20,17 @@ func (l logger) With(...any) cmtlog.Logger       { return l }
 
 func (l logger) Error(msg string, keyvals ...any) {
 	l.engine.noteFailure(msg, keyvals)
-	if l.engine.ctx.Err() != nil { // an orderly stop is full of "already stopped"
+	// An orderly stop is full of "already stopped", and sitting out of refusals.
+	if l.engine.ctx.Err() != nil || slices.ContainsFunc(keyvals, isSittingOut) {
 		l.Info(msg, keyvals...)
 		return
 	}
 	l.engine.cfg.Logger.Warn(msg, keyvals...)
+}
+
+func isSittingOut(value any) bool {
+	err, _ := value.(error)
+	return errors.Is(err, errSittingOut)
 }
 
 // quietLogger is for the transport, to which every closed connection is an error.

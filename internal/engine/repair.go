@@ -115,14 +115,13 @@ func (r *repair) tick(now time.Time) {
 		return
 	}
 	stuck := now.Sub(r.stepped) > idlePatience || !r.firstHeard.IsZero() && now.Sub(r.firstHeard) > busyPatience
-	behind := r.direct.overtaken(r.step.Height + 1) // being one height behind is ordinary
 	r.helpers = slices.DeleteFunc(r.helpers, func(h helper) bool {
-		return now.Sub(h.since) > tenure || h.connected() == nil || h.height < r.step.Height && !stuck && !behind
+		return now.Sub(h.since) > tenure || h.connected() == nil || h.height < r.step.Height && !stuck
 	})
 	for _, h := range r.helpers {
 		h.send(p2p.Envelope{ChannelID: consensus.StateChannel, Message: r.step})
 	}
-	if stuck && len(r.helpers) < maxHelpers || behind && len(r.helpers) == 0 {
+	if stuck && len(r.helpers) < maxHelpers {
 		r.askNext(now)
 	}
 }

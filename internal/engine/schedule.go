@@ -101,6 +101,9 @@ func (s *schedule) proposer(p position) int {
 // have failed, Absent is wrong and the ordinary, growing timeouts return.
 func (e *Engine) skips(p position, waited time.Duration) bool {
 	proposer := e.schedule.proposer(p)
-	return int(p.round) <= len(e.cfg.Validators)/3 && proposer >= 0 && proposer != e.self &&
-		(e.cfg.Absent(proposer) || e.cfg.Monitor.PassOver(proposer, uint64(p.height), waited))
+	if proposer == e.self {
+		return e.signer.declinedAt(p)
+	}
+	return int(p.round) <= len(e.cfg.Validators)/3 && proposer >= 0 &&
+		(e.cfg.Absent(proposer) || e.roll.excused(proposer, p.height) || e.cfg.Monitor.PassOver(proposer, uint64(p.height), waited))
 }

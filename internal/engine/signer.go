@@ -6,23 +6,30 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 const lastSignatureFile = "last-signature.json"
 
+var errSittingOut = errors.New("this validator is sitting out")
+
 // A signer never signs two things for one step, even across a loss of power.
 // CometBFT's FilePV has the rule, but it renames its record into place without
 // syncing the folder, so the record could be lost after the signature had left.
+// If the record itself is lost or old, the fence takes its place.
 type signer struct {
 	*privval.FilePV
-	engine *Engine
-	voted  atomic.Pointer[position] // where CometBFT last asked for a vote
+	engine   *Engine
+	voted    atomic.Pointer[position] // where CometBFT last asked for a vote
+	declined atomic.Pointer[position] // the last turn to propose that we let go
+	mu       sync.Mutex               // for FilePV
 }
 
 func openSigner(e *Engine) (*signer, error) {
@@ -32,13 +39,13 @@ func openSigner(e *Engine) (*signer, error) {
 	switch {
 	case err == nil:
 		if err := cmtjson.Unmarshal(record, &s.LastSignState); err != nil {
-			return nil, fmt.Errorf("%s is damaged: %w", path, err)
+			return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 		}
 		return s, nil
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	case e.stores.blocks.Height() > 0:
-		return nil, fmt.Errorf("%s is missing: without it this validator could sign twice", path)
+		return nil, fmt.Errorf("%w: %s is missing: without it this validator could sign twice", ErrDamaged, path)
 	}
 	s.LastSignState.Save()
 	return s, errors.Join(syncDir(e.cfg.Dir), syncDir(filepath.Dir(e.cfg.Dir)))
@@ -49,13 +56,52 @@ func openSigner(e *Engine) (*signer, error) {
 func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 	s.voted.Store(&position{vote.Height, vote.Round})
 	s.engine.sendOwnBlock()
-	if err := s.durably(s.FilePV.SignVote(chainID, vote)); err != nil {
+	if !s.engine.roll.permits(vote) {
+		return errSittingOut
+	}
+	if err := s.sign(vote); err != nil {
 		return err
 	}
 	if direct := s.engine.direct; direct != nil {
 		direct.sendVote(*vote)
 	}
 	return nil
+}
+
+func (s *signer) sign(vote *cmtproto.Vote) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.durably(s.FilePV.SignVote(s.engine.cfg.ChainID, vote))
+}
+
+// cast sends a vote of ours that CometBFT did not get from SignVote, to the
+// peers and to CometBFT, which logs it as it would any of its own.
+func (s *signer) cast(signed cmtproto.Vote) {
+	e := s.engine
+	// A peer that handed the vote back could have changed what is not signed.
+	index, _ := e.validators.GetByAddress(e.addresses[e.self])
+	signed.ValidatorAddress, signed.ValidatorIndex = e.addresses[e.self], index
+	signed.Extension, signed.ExtensionSignature = nil, nil
+	vote, err := types.VoteFromProto(&signed)
+	if err != nil {
+		return
+	}
+	if e.direct != nil {
+		e.direct.sendVote(signed)
+	}
+	_, _ = e.state.AddVote(vote, "") // only queues it
+}
+
+// last is the position of the last signature on record.
+func (s *signer) last() position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return position{s.LastSignState.Height, s.LastSignState.Round}
+}
+
+func (s *signer) declinedAt(p position) bool {
+	declined := s.declined.Load()
+	return declined != nil && *declined == p
 }
 
 // votedAt reports whether consensus has stopped waiting for the proposal at p.
@@ -65,6 +111,11 @@ func (s *signer) votedAt(p position) bool {
 }
 
 func (s *signer) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	if may, _ := s.engine.roll.mayPropose(roundOf(proposal)); !may || s.declinedAt(roundOf(proposal)) {
+		return errSittingOut
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	return s.durably(s.FilePV.SignProposal(chainID, proposal))
 }
 

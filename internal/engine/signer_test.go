@@ -11,7 +11,7 @@ import (
 func TestSignerRemembersAcrossRestarts(t *testing.T) {
 	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}, 0)}
 	var err error
-	if e.stores, err = openStores(e.cfg.Dir); err != nil {
+	if e.stores, err = openStores(e.cfg.Dir, nil); err != nil {
 		t.Fatal(err)
 	}
 	defer e.stores.close()
@@ -22,7 +22,7 @@ func TestSignerRemembersAcrossRestarts(t *testing.T) {
 		hash := bytes.Repeat([]byte{block}, 32)
 		vote := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: height, Timestamp: time.Now(),
 			BlockID: cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}}
-		err := e.signer.SignVote("test", vote)
+		err := e.signer.sign(vote)
 		return vote.Signature, err
 	}
 	first, err := restartAndVote(5, 'a')

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"sync"
 
@@ -11,7 +12,13 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
+	leveldberrors "github.com/syndtr/goleveldb/leveldb/errors"
+	"github.com/syndtr/goleveldb/leveldb/storage"
 )
+
+// ErrDamaged is wrapped by an error that shows the stored bytes to be wrong, as
+// opposed to a disk that is full, in use, or of another chain.
+var ErrDamaged = errors.New("the consensus data is damaged")
 
 // stores are CometBFT's three databases, kept in one. Its file lock keeps a
 // second process out of the whole folder.
@@ -22,21 +29,47 @@ type stores struct {
 	evidence dbm.DB
 }
 
-func openStores(dir string) (*stores, error) {
+// openStores calls onDamage when a read finds any, whoever is reading.
+func openStores(dir string, onDamage func(error)) (s *stores, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	opened, err := dbm.NewGoLevelDB("chain", dir)
-	if err != nil {
+	if err = nameDamage(err); errors.Is(err, ErrDamaged) {
+		return nil, fmt.Errorf("opening %s: %w", dir, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("opening %s (is another validator using it?): %w", dir, err)
 	}
-	db := &closableDB{DB: opened}
-	return &stores{
+	db := &closableDB{DB: opened, onDamage: onDamage}
+	s = &stores{
 		db:       db,
-		blocks:   store.NewBlockStore(dbm.NewPrefixDB(db, []byte("b/"))),
 		state:    sm.NewStore(dbm.NewPrefixDB(db, []byte("s/")), sm.StoreOptions{DiscardABCIResponses: true}),
 		evidence: dbm.NewPrefixDB(db, []byte("e/")),
-	}, nil
+	}
+	if err := catch(func() error { s.blocks = store.NewBlockStore(dbm.NewPrefixDB(db, []byte("b/"))); return nil }); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return s, nil
+}
+
+// nameDamage wraps ErrDamaged around an error of LevelDB that shows it.
+func nameDamage(err error) error {
+	_, corrupted := errors.AsType[*leveldberrors.ErrCorrupted](err)
+	_, unreadable := errors.AsType[*storage.ErrCorrupted](err)
+	if (corrupted || unreadable || errors.Is(err, fs.ErrNotExist)) && !errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// agree checks the heights of the stores against one another. Each is synced
+// before the next is written, so only a disk that lost synced writes fails.
+func (s *stores) agree(state sm.State, app int64) error {
+	base, top := s.blocks.Base(), s.blocks.Height()
+	if app > top || app < base-1 || state.LastBlockHeight > top || state.LastBlockHeight < top-1 {
+		return fmt.Errorf("%w: it has blocks %d to %d and its state is at %d, but the ledger is at %d", ErrDamaged, base, top, state.LastBlockHeight, app)
+	}
+	return nil
 }
 
 func (s *stores) close() error { return s.db.Close() }
@@ -58,12 +91,33 @@ func (s *stores) loadState(genesis *types.GenesisDoc) (sm.State, error) {
 	return state, nil
 }
 
+// encodedBlock returns a block as the bytes that its commit covers.
+func (s *stores) encodedBlock(height int64) (sent *sentBlock, err error) {
+	err = catch(func() error {
+		commit := s.blocks.LoadSeenCommit(height)
+		if commit == nil {
+			return ErrNoBlock
+		}
+		sent = &sentBlock{Commit: commit.ToProto()}
+		for i := range int(commit.BlockID.PartSetHeader.Total) {
+			part := s.blocks.LoadBlockPart(height, i)
+			if part == nil {
+				return ErrNoBlock
+			}
+			sent.Block = append(sent.Block, part.Bytes...)
+		}
+		return nil
+	})
+	return sent, err
+}
+
 // closableDB reads as empty once it is closed. CometBFT does not wait for its
 // gossip goroutines when it stops, and they panic if a read fails.
 type closableDB struct {
 	dbm.DB
-	mu     sync.RWMutex
-	closed bool
+	mu       sync.RWMutex
+	closed   bool
+	onDamage func(error)
 }
 
 func (db *closableDB) Get(key []byte) ([]byte, error) {
@@ -72,7 +126,11 @@ func (db *closableDB) Get(key []byte) ([]byte, error) {
 	if db.closed {
 		return nil, nil
 	}
-	return db.DB.Get(key)
+	value, err := db.DB.Get(key)
+	if err = nameDamage(err); errors.Is(err, ErrDamaged) {
+		db.onDamage(err)
+	}
+	return value, err
 }
 
 func (db *closableDB) Close() error {

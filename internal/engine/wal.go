@@ -12,7 +12,7 @@ import (
 //
 // After a crash CometBFT recovers its lock by replaying the log from that mark,
 // and if the mark is missing it carries on with no lock. It writes no mark for
-// a block that came by block sync, nor if it crashed just after storing one. A
+// a height reached by a jump, nor if it crashed just after storing a block. A
 // log without the mark holds nothing about the next height, so it is replaced.
 func markWAL(path string, height int64) error {
 	var found bool

@@ -75,24 +75,44 @@ type node struct {
 }
 
 // Run runs a validator until ctx ends, which is no error, or a part of it fails.
+// It does not end for a damaged disk that its peers can replace.
 func Run(ctx context.Context, cfg Config) error {
 	self, ok := cfg.Genesis.Validators.Find(signature.KeyOf(cfg.Key))
 	if !ok {
 		return fmt.Errorf("%w: this key is not a validator in genesis", config.ErrInvalid)
 	}
-	n := &node{Config: cfg, self: self, started: time.Now()}
+	if err := dataFolder(cfg.Dir).reconsider(); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		err := (&node{Config: cfg, self: self, started: time.Now()}).live(ctx)
+		switch {
+		case ctx.Err() != nil && errors.Is(err, ctx.Err()):
+		case !damaged(err):
+			return err
+		case cfg.Genesis.Validators[self].Power >= cfg.Genesis.Validators.Quorum():
+			return fmt.Errorf("damaged_data: no other validator need hold this chain, so restore %s from a backup: %w", cfg.Dir, err)
+		default:
+			aside, moveErr := dataFolder(cfg.Dir).setAside(time.Now())
+			if moveErr != nil {
+				return fmt.Errorf("damaged_data: %w: %w", moveErr, err)
+			}
+			cfg.Logger.Error("the data is damaged: starting empty, to fetch the chain from peers", "kept_in", aside, "err", err)
+		}
+	}
+	return nil
+}
+
+// live runs the validator on what its disk holds now, and closes all that it opened.
+func (n *node) live(ctx context.Context) error {
 	defer n.close()
 	if err := n.listen(); err != nil {
 		return err
 	}
-	n.control, n.orders = tapped(n.Taps.Control, n.control), tapped(n.Taps.Orders, n.orders)
 	if err := n.assemble(); err != nil {
 		return err
 	}
-	if err := n.run(ctx); ctx.Err() == nil || !errors.Is(err, ctx.Err()) {
-		return err
-	}
-	return nil
+	return n.run(ctx)
 }
 
 func (n *node) close() {
@@ -149,7 +169,7 @@ func (n *node) assemble() (err error) {
 	if err := os.MkdirAll(n.Dir, 0o700); err != nil {
 		return err
 	}
-	n.archive, err = archive.Open(filepath.Join(n.Dir, "archive"), archive.Options{
+	n.archive, err = archive.Open(filepath.Join(n.Dir, archiveDir), archive.Options{
 		KeepOutcomes: n.Settings.KeepOutcomes.Duration, Logger: n.Logger, FS: n.disk,
 	})
 	if err != nil {
@@ -238,10 +258,10 @@ func serve(ctx context.Context, port net.Listener, handler http.Handler) error {
 
 func (n *node) engineConfig() engine.Config {
 	cfg := engine.Config{
-		Dir: filepath.Join(n.Dir, "engine"), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
+		Dir: filepath.Join(n.Dir, engineDir), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
 		Key: n.Key, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
 		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes,
-		Absent: monitor{n}.absent, Monitor: monitor{n}, Tap: n.Taps.Consensus,
+		Absent: monitor{n}.absent, Monitor: monitor{n}, LostChain: len(dataFolder(n.Dir).asides()) > 0, Tap: n.Taps.Consensus,
 	}
 	for v := range n.Genesis.Validators {
 		validator := &n.Genesis.Validators[v]

@@ -62,7 +62,7 @@ func (s served) Status() api.Status {
 		HasBook:       book.HasBook,
 		BookHeight:    book.Height,
 		Book:          book.Book,
-		Voting:        !s.engine.Syncing(),
+		Voting:        s.engine.Voting(),
 		ReceivedBytes: s.control.Stats().BytesReceived + s.orders.Stats().BytesReceived + s.engine.BytesReceived(),
 	}
 	// A book one block behind is in the middle of following it.

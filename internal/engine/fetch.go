@@ -1,0 +1,248 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+const (
+	// fetchWindow is how many blocks are asked for ahead of the one being applied.
+	fetchWindow = 16
+	// fetchWait is how long a peer has for a block before another is asked too.
+	fetchWait = time.Second
+	// Peers that have delivered are preferred once there are this many.
+	minTrusted = 4
+)
+
+// A fetcher gets the blocks that are proven to be decided and are missing here,
+// from many peers at once, and feeds them to the running consensus. So one
+// mechanism serves a validator that was down, paused, cut off or slow. It takes
+// no peer's word for anything, and never gives up.
+type fetcher struct {
+	p2p.BaseReactor
+	engine *Engine
+	wake   chan struct{}
+	owed   []chan int64 // by validator: the blocks that it has asked of us
+
+	mu     sync.Mutex
+	wanted map[int64]*wanted
+	record []reliability // by validator
+}
+
+type wanted struct {
+	asked []int // whom, in order
+	since time.Time
+	block *proved
+}
+
+// A proved block has come with a valid commit.
+type proved struct {
+	*types.Block
+	parts  *types.PartSet
+	commit *types.Commit
+}
+
+// reliability is how a peer met our last request. A failure counts down further.
+type reliability int
+
+const (
+	untried   reliability = 0
+	delivered reliability = 1
+)
+
+func newFetcher(e *Engine) *fetcher {
+	n := len(e.cfg.Validators)
+	f := &fetcher{engine: e, wake: make(chan struct{}, 1), owed: make([]chan int64, n), wanted: map[int64]*wanted{}, record: make([]reliability, n)}
+	for _, p := range e.cfg.Peers {
+		f.owed[p.Index] = make(chan int64, 2*fetchWindow)
+	}
+	f.BaseReactor = *p2p.NewBaseReactor("fetcher", f)
+	return f
+}
+
+func (f *fetcher) GetChannels() []*p2p.ChannelDescriptor {
+	cfg := f.engine.cfg
+	blockBytes := cfg.wireBlockBytes() + types.MaxCommitBytes(len(cfg.Validators)) + maxSignedBytes
+	return []*p2p.ChannelDescriptor{channel(getBlockChannel, 5, 2*fetchWindow, maxSignedBytes), channel(blockChannel, 1, 1, int(blockBytes))}
+}
+
+// AddPeer serves the peer's requests, one at a time.
+func (f *fetcher) AddPeer(peer p2p.Peer) {
+	go func() {
+		for {
+			select {
+			case <-peer.Quit():
+				return
+			case height := <-f.owed[f.engine.indexes[peer.ID()]]:
+				if sent, err := f.engine.stores.encodedBlock(height); err == nil {
+					peer.Send(pack(blockChannel, sent))
+				}
+			}
+		}
+	}()
+}
+
+func (f *fetcher) Receive(e p2p.Envelope) {
+	from := f.engine.indexes[e.Src.ID()]
+	if e.ChannelID == blockChannel {
+		if sent := unpack[sentBlock](e); sent != nil {
+			f.receive(from, sent)
+		}
+	} else if get := unpack[getBlock](e); get != nil {
+		select {
+		case f.owed[from] <- get.Height:
+		default:
+		}
+	}
+}
+
+func (f *fetcher) receive(from int, sent *sentBlock) {
+	f.mu.Lock()
+	w := f.wanted[sent.Commit.GetHeight()]
+	expected := w != nil && w.block == nil && slices.Contains(w.asked, from)
+	f.mu.Unlock()
+	if !expected {
+		return
+	}
+	block, err := f.engine.prove(sent)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err != nil {
+		f.engine.cfg.Logger.Warn("a peer sent a false block", "validator", from, "height", sent.Commit.Height, "err", err)
+		w.asked, w.since = slices.DeleteFunc(w.asked, func(v int) bool { return v == from }), time.Time{}
+		f.fault(from)
+	} else {
+		w.block, f.record[from] = block, delivered
+	}
+	f.poke()
+}
+
+// fault needs f.mu.
+func (f *fetcher) fault(peer int) { f.record[peer] = min(f.record[peer], untried) - 1 }
+
+// poke is called whenever there is news, and several times a second.
+func (f *fetcher) poke() {
+	select {
+	case f.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (f *fetcher) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if block := f.next(); block != nil {
+			if err := f.engine.ingest(block); err != nil {
+				f.engine.fail(err)
+				return
+			}
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-f.wake:
+		}
+	}
+}
+
+// next keeps the window full, and takes the open height's block if it is here.
+func (f *fetcher) next() *proved {
+	open := f.engine.schedule.position().height
+	proven, _ := f.engine.roll.survey(open)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.wanted, func(height int64, _ *wanted) bool { return height < open })
+	for height := open; height <= min(proven, open+fetchWindow-1); height++ {
+		f.want(height)
+	}
+	w := f.wanted[open]
+	if w == nil || w.block == nil {
+		return nil
+	}
+	delete(f.wanted, open)
+	return w.block
+}
+
+// want asks for a block, unless it is here or on its way. It needs f.mu.
+func (f *fetcher) want(height int64) *wanted {
+	w := f.wanted[height]
+	if w == nil {
+		w = new(wanted)
+		f.wanted[height] = w
+	}
+	if w.block != nil || time.Since(w.since) < fetchWait {
+		return w
+	}
+	if !w.since.IsZero() {
+		f.fault(w.asked[len(w.asked)-1])
+	}
+	w.since = time.Time{}
+	if v, peer := f.choose(height); peer != nil && peer.TrySend(pack(getBlockChannel, &getBlock{height})) {
+		w.asked, w.since = append(slices.DeleteFunc(w.asked, func(u int) bool { return u == v }), v), time.Now()
+	}
+	return w
+}
+
+// choose picks at random among the few best holders of a block, leaving out
+// those that have failed while there is any other.
+func (f *fetcher) choose(height int64) (int, p2p.Peer) {
+	_, holders := f.engine.roll.survey(height)
+	peer := func(v int) p2p.Peer { return f.Switch.Peers().Get(f.engine.cfg.peerID(v)) }
+	if holders = slices.DeleteFunc(holders, func(v int) bool { return peer(v) == nil }); len(holders) == 0 {
+		return 0, nil
+	}
+	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	slices.SortStableFunc(holders, func(a, b int) int { return int(f.record[b] - f.record[a]) })
+	best := 1
+	for best < min(len(holders), minTrusted) && f.record[holders[best]] >= untried {
+		best++
+	}
+	v := holders[rand.IntN(best)]
+	return v, peer(v)
+}
+
+// checkCommit verifies that a quorum precommitted a block. Since the validators
+// never change, it needs no other block.
+func (e *Engine) checkCommit(encoded *cmtproto.Commit) (commit *types.Commit, err error) {
+	err = catch(func() error {
+		if commit, err = types.CommitFromProto(encoded); err != nil {
+			return err
+		}
+		if err := e.validators.VerifyCommit(e.cfg.ChainID, commit.BlockID, commit.Height, commit); err != nil {
+			return err
+		}
+		for i, sig := range commit.Signatures { // the signatures do not cover these
+			if sig.BlockIDFlag != types.BlockIDFlagAbsent && !slices.Equal(sig.ValidatorAddress, e.validators.Validators[i].Address) {
+				return errors.New("a signature names the wrong validator")
+			}
+		}
+		return nil
+	})
+	return commit, err
+}
+
+func (e *Engine) prove(sent *sentBlock) (*proved, error) {
+	commit, err := e.checkCommit(sent.Commit)
+	if err != nil {
+		return nil, err
+	}
+	parts := types.NewPartSetFromData(sent.Block, types.BlockPartSizeBytes)
+	if !parts.HasHeader(commit.BlockID.PartSetHeader) {
+		return nil, errors.New("its commit is for other bytes")
+	}
+	var encoded cmtproto.Block
+	if err := encoded.Unmarshal(sent.Block); err != nil {
+		return nil, fmt.Errorf("decoding it: %w", err)
+	}
+	block, err := types.BlockFromProto(&encoded)
+	return &proved{block, parts, commit}, err
+}
