@@ -29,6 +29,9 @@ func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.Get
 	if err != nil {
 		return nil, err
 	}
+	if request.Msg.Height == 0 && x.node.CatchingUp() { // the newest block is not here
+		return nil, errCatchingUp
+	}
 	return query(ctx, x, func() (*pb.GetBlockResponse, error) {
 		height := cmp.Or(unit.Height(request.Msg.Height), x.archive.Height(), 1)
 		record, err := x.archive.Block(height)

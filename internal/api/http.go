@@ -73,11 +73,14 @@ func prolong(ctx context.Context, stall time.Duration) longCall {
 	return longCall{m, stall}
 }
 
+// stopReading ends the stream's reader, if it has one.
+func (c longCall) stopReading() { _ = c.controller.SetReadDeadline(time.Now()) }
+
 // send sends one message, and breaks the stream if the client does not take it in time.
 func send[M any](call longCall, stream interface{ Send(*M) error }, message *M) error {
 	_ = call.controller.SetWriteDeadline(time.Now().Add(call.stall))
 	if err := stream.Send(message); err != nil {
-		_ = call.controller.SetReadDeadline(time.Now()) // ends the stream's reader, if it has one
+		call.stopReading()
 		return connect.NewError(connect.CodeCanceled, err)
 	}
 	_ = call.controller.SetWriteDeadline(time.Time{})

@@ -33,6 +33,15 @@ func query[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*c
 	return connect.NewResponse(response), nil
 }
 
+// queryNow is a query about the present, which a validator that is behind cannot
+// answer. The past, being final, it can serve as far as it has it.
+func queryNow[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
+	if x.node.CatchingUp() {
+		return nil, errCatchingUp
+	}
+	return query(ctx, x, read)
+}
+
 func (x *exchange) GetGenesis(ctx context.Context, _ *connect.Request[pb.GetGenesisRequest]) (*connect.Response[pb.GetGenesisResponse], error) {
 	return query(ctx, x, x.genesisResponse)
 }
@@ -64,6 +73,9 @@ func milestones() (all []*pb.Milestone) {
 }
 
 func (x *exchange) GetMarkets(context.Context, *connect.Request[pb.GetMarketsRequest]) (*connect.Response[pb.GetMarketsResponse], error) {
+	if x.node.CatchingUp() {
+		return nil, errCatchingUp
+	}
 	state, height := x.node.Ledger()
 	funds := state.Funds()
 	response := &pb.GetMarketsResponse{
@@ -90,14 +102,10 @@ func (x *exchange) GetAccount(ctx context.Context, request *connect.Request[pb.G
 	if err != nil {
 		return nil, err
 	}
-	return query(ctx, x, func() (*pb.GetAccountResponse, error) {
+	return queryNow(ctx, x, func() (*pb.GetAccountResponse, error) {
 		state, height := x.node.Ledger()
-		view, ok := state.View(address)
-		switch {
-		case ok:
+		if view, ok := state.View(address); ok {
 			return describeAccount(state, height, &view), nil
-		case x.node.CatchingUp():
-			return nil, errCatchingUp
 		}
 		return nil, refusal.Errorf(refusal.UnknownAccount, "there is no account %v at height %d: a deposit opens one", address, height)
 	})

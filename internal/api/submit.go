@@ -51,6 +51,10 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 	})
 	group.Go(func() error {
 		for first := range queue {
+			if x.node.CatchingUp() { // the client should move, and send all that is unanswered again
+				call.stopReading()
+				return errCatchingUp
+			}
 			lot := []submission{first}
 			for range len(queue) {
 				lot = append(lot, <-queue)

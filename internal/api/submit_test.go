@@ -178,6 +178,15 @@ func TestCancelsAreShedLastWhenSignaturesQueue(t *testing.T) {
 	equal(t, "again", verdicts(x.answer(trusted(), request)[0]), "replayed replayed received replayed replayed received")
 }
 
+func TestSubmitStreamEndsWhileCatchingUp(t *testing.T) {
+	v := start(t, nil)
+	v.catchingUp.Store(true)
+	stream := v.client().SubmitStream(t.Context())
+	_ = stream.Send(&pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})
+	_, err := stream.Receive()
+	equal(t, "the stream's end", refusalIn(err).GetCode(), "catching_up")
+}
+
 func TestSubmitStreamAnswersAndPublishesInOrder(t *testing.T) {
 	v := start(t, nil)
 	stream := v.client().SubmitStream(t.Context())

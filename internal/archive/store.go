@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -46,7 +47,9 @@ func openStore(dir string, disk vfs.FS, logger *slog.Logger) (s *store, err erro
 
 // nameDamage wraps ErrDamaged around an error of Pebble that shows it.
 func nameDamage(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
+	missing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine)
+	truncated := errors.Is(err, io.ErrUnexpectedEOF) || err != nil && strings.Contains(err.Error(), "object size mismatch")
+	if pebble.IsCorruptionError(err) || missing || truncated {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err

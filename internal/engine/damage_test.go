@@ -42,7 +42,7 @@ func TestDamageIsSurvivedOrNamed(t *testing.T) {
 				return err
 			}
 			n := app.height()
-			if err := runOneBlock(t, cfg, &chainApp{roots: roots[:n:n], blocks: blocks[:n:n], durable: n}); errors.Is(err, ErrDamaged) {
+			if err := runOneBlock(t, name+" "+how, cfg, &chainApp{roots: roots[:n:n], blocks: blocks[:n:n], durable: n}); errors.Is(err, ErrDamaged) {
 				named++
 			} else if err != nil {
 				t.Errorf("%s %s: %v", name, how, err)
@@ -55,14 +55,14 @@ func TestDamageIsSurvivedOrNamed(t *testing.T) {
 	}
 }
 
-func runOneBlock(t *testing.T, cfg Config, app *chainApp) (err error) {
+func runOneBlock(t *testing.T, name string, cfg Config, app *chainApp) (err error) {
 	before := app.height()
 	e, err := Start(cfg, app)
 	if err != nil {
 		return err
 	}
 	defer e.Stop()
-	await(t, "a block or a failure", func() bool {
+	await(t, "a block or a failure with "+name, func() bool {
 		select {
 		case err = <-e.Failed():
 		default:

@@ -46,12 +46,12 @@ func TestFenceSitsOutUnlessTheChainNeedsIt(t *testing.T) {
 		doubt             int64
 		clearsAfter       time.Duration
 	}{
-		"healthy, or liars claim to vote": {59, 0, 10, false, 12, stallWait},
-		"19 down":                         {40, 0, 10, false, 12, stragglerWait},
-		"all have restarted":              {0, 59, 10, false, 12, 0},
+		"healthy, or liars claim to vote": {59, 0, 10, false, 11, stallWait},
+		"19 down":                         {40, 0, 10, false, 11, stragglerWait},
+		"all have restarted":              {0, 59, 10, false, 11, 0},
 		"no quorum answers":               {39, 0, 10, false, never, stallWait},
 		"cut off with under a third":      {18, 0, 10, false, never, never},
-		"peers are at another height":     {40, 0, 11, false, 12, never},
+		"peers are at another height":     {40, 0, 11, false, 11, never},
 		"all have lost the chain":         {0, 59, 1, true, 11, never},
 	} {
 		f := testFence(60)
@@ -61,7 +61,7 @@ func TestFenceSitsOutUnlessTheChainNeedsIt(t *testing.T) {
 		for v := 1; v <= c.signing+c.doubting; v++ {
 			a := &answer{Open: c.open}
 			if v > c.signing {
-				a.SignsFrom = 13
+				a.SignsFrom = 12
 			}
 			f.hear(v, a)
 		}

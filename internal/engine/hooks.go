@@ -175,10 +175,12 @@ func (r *votingReactor) begin(state sm.State) bool {
 		e.reactor.SwitchToConsensus(state, false)
 		return nil
 	})
+	if e.running.Store(err == nil); err == nil && len(e.cfg.Peers) == 0 && e.signer.aheadOfLog(state.LastBlockHeight+1) {
+		err = fmt.Errorf("%w: the write-ahead log has lost a vote, and there is no peer to hand it back", ErrDamaged)
+	}
 	if err != nil {
 		e.fail(err)
 	}
-	e.running.Store(err == nil)
 	return err == nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -39,11 +40,28 @@ func (s served) Txs(height unit.Height) ([][]byte, error) {
 }
 
 func (s served) Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error) {
-	return s.replica.Depth(m, levels)
+	if bids, asks, height, err = s.replica.Depth(m, levels); err == nil {
+		err = s.checkBook(height)
+	}
+	return bids, asks, height, err
 }
 
 func (s served) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
-	return s.replica.OpenOrders(account)
+	orders, height, err := s.replica.OpenOrders(account)
+	if err == nil {
+		err = s.checkBook(height)
+	}
+	return orders, height, err
+}
+
+// maxBookLag is how many blocks the book may trail the ledger and still be shown.
+const maxBookLag = 8
+
+func (s served) checkBook(height unit.Height) error {
+	if head := s.voter.Head.Load().Height; height+maxBookLag < head {
+		return refusal.Errorf(refusal.CatchingUp, "this validator's book is %d blocks behind; ask another", head-height)
+	}
+	return nil
 }
 
 func (s served) AuditBook(ctx context.Context, height unit.Height) (unit.Hash, error) {

@@ -50,8 +50,9 @@ type condition struct {
 }
 
 type ailments struct {
-	down, wiped, paused bool
-	gossip              link.Fault
+	down, paused bool
+	disk         harm
+	gossip       link.Fault
 }
 
 func conditionAt(w *workload.Workload, order []int, t time.Duration) condition {
@@ -68,7 +69,11 @@ func conditionAt(w *workload.Workload, order []int, t time.Duration) condition {
 			case workload.Crash:
 				a.down = true
 			case workload.Wipe:
-				a.down, a.wiped = true, true
+				a.down, a.disk = true, wiped
+			case workload.OldDisk:
+				a.down, a.disk = true, max(a.disk, aged)
+			case workload.DamagedDisk:
+				a.down, a.disk = true, max(a.disk, garbled)
 			case workload.Pause:
 				a.paused = true
 			case workload.GossipDelay:
@@ -124,6 +129,9 @@ func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int)
 	for n.resumes() && len(times) > 1 && times[1] <= time.Since(zero) {
 		times = times[1:] // a fault that is over must not strike again
 	}
+	if err := n.backUp(); err != nil {
+		return err
+	}
 	for _, t := range times {
 		if err := sleep(ctx, time.Until(zero.Add(t))); err != nil {
 			return err
@@ -146,6 +154,18 @@ func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int)
 		}
 	}
 	return nil
+}
+
+// backUp saves the disks that a fault will later restore.
+func (n *Network) backUp() error {
+	return n.each(func(v *validator) error {
+		for _, f := range n.log.Faults {
+			if f.Kind == workload.OldDisk && slices.Contains(f.Validators, v.index) {
+				return v.backUp()
+			}
+		}
+		return nil
+	})
 }
 
 // impose brings every link and process into condition c.

@@ -104,8 +104,8 @@ func TestAValidatorStaysDownUntilItsLastFaultEnds(t *testing.T) {
 		got = append(got, conditionAt(w, order, at).validators[order[0]])
 	}
 	want := []ailments{
-		{down: true}, {down: true, wiped: true}, {down: true, wiped: true},
-		{down: true, wiped: true, paused: true}, {paused: true}, {},
+		{down: true}, {down: true, disk: wiped}, {down: true, disk: wiped},
+		{down: true, disk: wiped, paused: true}, {paused: true}, {},
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)

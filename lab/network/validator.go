@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -36,6 +35,7 @@ type validator struct {
 	mu           sync.Mutex
 	process      *process // nil while it is down
 	paused       bool
+	harmed       harm          // since it last ran
 	pastCPU      time.Duration // of its earlier lives
 	pastReceived uint64
 	latest       record.Sample
@@ -51,12 +51,13 @@ func (v *validator) suffer(a ailments) (err error) {
 	}
 	if a.down {
 		v.kill()
-		if a.wiped {
-			return os.RemoveAll(v.home.DataDir())
+		if a.disk == v.harmed {
+			return nil
 		}
-		return nil
+		v.harmed = a.disk
+		return v.inflict(a.disk)
 	}
-	if v.process == nil {
+	if v.harmed = unharmed; v.process == nil {
 		if v.process, err = v.launch(); err != nil {
 			return err
 		}

@@ -19,6 +19,10 @@ const (
 	GossipDelay FaultKind = "gossip_delay"
 	GossipCut   FaultKind = "gossip_cut"
 	Lie         FaultKind = "lie"
+
+	// These extend the format.
+	OldDisk     FaultKind = "old_disk"
+	DamagedDisk FaultKind = "damaged_disk"
 )
 
 // Fault is one [[fault]] of the file.
@@ -79,7 +83,7 @@ func (w *Workload) readFault(t *table) Fault {
 	t.require("kind", "duration_s")
 	f := Fault{
 		Kind: FaultKind(t.choice("kind", "",
-			"crash", "power_loss", "wipe", "pause", "partition", "gossip_delay", "gossip_cut", "lie")),
+			"crash", "power_loss", "wipe", "pause", "partition", "gossip_delay", "gossip_cut", "lie", "old_disk", "damaged_disk")),
 		At:       w.readStart(t),
 		Duration: t.duration("duration_s", 0, length),
 	}
