@@ -48,6 +48,10 @@ func (e *engine) MayPropose(validator int, height uint64) bool {
 	return false
 }
 
+func (e *engine) OpensNext(validator int, height uint64) bool {
+	return height == uint64(e.applied+2) && int(e.chain.proposer(e.applied+2, 0).id) == validator
+}
+
 func (e *engine) run() {
 	c := e.chain
 	var played *round
