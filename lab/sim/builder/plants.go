@@ -1,4 +1,31 @@
 package main
 
 // plants are bugs that the simulator must catch; see "make sim-plants".
-var plants = map[string][]edit{}
+var plants = map[string][]edit{
+	// The book.
+	"cancel-forgets-a-late-order":     {{"internal/match/cancel.go", "\tswitch c := r.claim(t, target); {", "\tswitch c := granted; {"}},
+	"mass-cancel-forgets-late-orders": {{"internal/match/cancel.go", "\tif id >= t.marked {", "\tif true {"}},
+	"replay-is-a-new-order":           {{"internal/match/place.go", "\tcase !c.fresh():\n", "\tcase c == early:\n"}},
+	"undo-leaves-sizes":               {{"internal/book/journal.go", "\t\t\tb.setLeft(c.order, c.left)\n", ""}},
+	"reset-keeps-the-book":            {{"internal/replica/follow.go", "\tr.cfg.Logger.Warn(\"the book was reset", "\tif old := r.matcher; old != nil {\n\t\tdefer func() { r.matcher = old }()\n\t}\n\tr.cfg.Logger.Warn(\"the book was reset"}},
+
+	// The ledger and its disk.
+	"fees-vanish":         {{"internal/ledger/trade.go", "d.treasury.Add(fees.Sub(share))", "d.treasury"}},
+	"save-is-not-synced":  {{"internal/archive/store.go", "b.Commit(pebble.Sync)", "b.Commit(pebble.NoSync)"}},
+	"verdict-is-reused":   {{"internal/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "len(txs) == len(v.passedTxs)"}},
+	"f-witnesses-suffice": {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},
+
+	// Recovery.
+	"chunks-are-not-checked": {{"internal/recovery/download.go", "!d.checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path)", "false"}},
+	"one-voucher-suffices":   {{"internal/recovery/seeker.go", "power[c] >= s.validators.OneHonest()", "power[c] > 0"}},
+	"f+1-can-reset": {
+		{"protocol/block/certificate.go", "h.Parent), g.Validators.Quorum()", "h.Parent), g.Validators.OneHonest()"},
+		{"internal/recovery/reset.go", "validators.Quorum()", "validators.OneHonest()"},
+		{"internal/recovery/seeker.go", "without >= s.validators.Quorum()", "without >= s.validators.OneHonest()"},
+	},
+	"nobody-asks-for-a-reset": {{"internal/recovery/seeker.go", "\t\t\ts.resets.sign()\n", ""}},
+
+	// Gossip.
+	"gaps-are-not-pulled":               {{"internal/gossip/repair.go", "\t\tr.ask(key, gap.Want, peer)\n", "\t\t_ = peer\n"}},
+	"lost-batches-are-awaited-for-ever": {{"internal/gossip/forgotten.go", "return now-d.since >= doubtFor", "return false"}},
+}
