@@ -86,7 +86,7 @@ func (s *Standing) PassOver(v unit.Validator, height unit.Height, due time.Durat
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &s.records[v]
-	if r.asked != height && due > askWithin {
+	if r.asked < height && due > askWithin {
 		r.silent = true
 	}
 	return r.silent || now.Before(r.overdueUntil) || now.Before(r.liarUntil)

@@ -262,6 +262,12 @@ func (e *Engine) MayPropose(validator int, height uint64) bool {
 	return e.schedule.mayPropose(validator, int64(height))
 }
 
+// OpensNext reports whether height is the one after the open one, and validator
+// will be its first proposer. It never waits for consensus.
+func (e *Engine) OpensNext(validator int, height uint64) bool {
+	return e.schedule.opensNext(validator, int64(height))
+}
+
 // Round is the open height and the round that this validator has reached in it.
 func (e *Engine) Round() (height uint64, round int32) {
 	at := e.schedule.position()

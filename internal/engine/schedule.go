@@ -81,6 +81,10 @@ func (s *schedule) mayPropose(validator int, height int64) bool {
 	return height == s.at.height && slices.Contains(s.upcoming[:rounds], validator)
 }
 
+func (s *schedule) opensNext(validator int, height int64) bool {
+	return s.position().height+1 == height && s.proposer(position{height, 0}) == validator
+}
+
 // lookahead is how many heights and rounds beyond ours proposer will answer for.
 const lookahead = 4
 

@@ -24,11 +24,16 @@ const (
 // effect if it passes. It needs no book, gossip or clock, so all honest
 // validators give the same answer. It is safe on hostile blocks.
 func (s *State) Check(height unit.Height, b *block.Block) (*Result, error) {
-	if b.Header.Height != height || b.Header.Parent != s.root {
-		return nil, fmt.Errorf("block %d on ledger %v is not block %d on %v", b.Header.Height, b.Header.Parent, height, s.root)
-	}
 	if err := b.Certificate.Verify(s.genesis, &b.Header); err != nil {
 		return nil, err
+	}
+	return s.CheckContents(height, b)
+}
+
+// CheckContents is all of Check but the certificate, so it can be done before there is one.
+func (s *State) CheckContents(height unit.Height, b *block.Block) (*Result, error) {
+	if b.Header.Height != height || b.Header.Parent != s.root {
+		return nil, fmt.Errorf("block %d on ledger %v is not block %d on %v", b.Header.Height, b.Header.Parent, height, s.root)
 	}
 	if b.Header.Reset {
 		r := s.Reset(height)

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/milestone"
+	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -55,7 +56,10 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 func (a *app) Check(height uint64, txs [][]byte) error {
 	milestone.Received.Passed(cutTime(txs))
 	defer milestone.Checked.Passed(cutTime(txs))
-	_, err := a.voter.Check(unit.Height(height), txs)
+	result, err := a.voter.Check(unit.Height(height), txs)
+	if result != nil && !result.Header.Reset {
+		a.witness.Prepare(voter.Head{Height: unit.Height(height), State: result.State})
+	}
 	return err
 }
 

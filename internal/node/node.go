@@ -197,7 +197,8 @@ func (n *node) assemble() (err error) {
 	n.replica = replica.New(replica.Config{Lanes: n.gossip, Publish: n.archive.PublishBook, Logger: n.Logger}, height, state)
 	n.witness = witness.New(witness.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control,
-		Lanes: tapped[witness.Lanes](n.Taps.Lanes, n.gossip), Head: n.voter.Head, Replica: n.replica, Standing: n.standing, Logger: n.Logger,
+		Lanes: tapped[witness.Lanes](n.Taps.Lanes, n.gossip), Head: n.voter.Head, Replica: n.replica,
+		Standing: n.standing, Rehearse: n.voter.Rehearse, Logger: n.Logger,
 	})
 	n.recovery = recovery.New(recovery.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control, Orders: n.orders,

@@ -26,6 +26,7 @@ func (r *Replica) WriteCheckpoint(ctx context.Context, height unit.Height, w io.
 	r.captures = append(r.captures, c)
 	if at := r.Position.Load(); at.HasBook {
 		r.serveCaptures(at.Height)
+		r.announce(at.Height)
 	}
 	r.mu.Unlock()
 
@@ -57,7 +58,7 @@ func (r *Replica) serveCaptures(height unit.Height) {
 	r.captures = slices.DeleteFunc(r.captures, func(c capture) bool {
 		switch {
 		case c.height == height:
-			r.trial = nil // taking a checkpoint undoes it
+			r.trials = nil // taking a checkpoint undoes them
 			c.taken <- r.matcher.Checkpoint()
 		case c.height < height:
 			c.taken <- nil

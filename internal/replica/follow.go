@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -39,7 +40,7 @@ func (r *Replica) reset(height unit.Height, after *ledger.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.cfg.Logger.Warn("the book was reset: no resting order survived", "height", height)
-	r.matcher = match.New(after.Genesis())
+	r.matcher, r.trials = match.New(after.Genesis()), nil
 	r.cfg.Publish(height, nil, nil)
 	r.arrive(height, after)
 }
@@ -96,6 +97,7 @@ func (r *Replica) followWithoutGossip(height unit.Height, s step) (from block.Cu
 	case !r.Position.Load().At(height - 1): // a reset came first
 	case s.header == nil:
 		r.matcher.Undo()
+		r.trials = nil
 		r.cfg.Publish(height, nil, nil)
 		r.arrive(height, r.state)
 	case r.tried(s):
@@ -113,34 +115,36 @@ func (r *Replica) followWith(s step, in match.Input) error {
 		return nil
 	}
 	if !r.tried(s) {
-		r.trial = r.matcher.Run(r.state, in)
+		r.trials = []*match.Result{r.matcher.Run(r.state, in)}
 	}
 	if !r.tried(s) {
-		return fmt.Errorf("%w: block %d is %+v, but this book gives %+v", ErrDrift, in.Height, *s.header, r.trial.Header)
+		return fmt.Errorf("%w: block %d is %+v, but this book gives %+v", ErrDrift, in.Height, *s.header, r.trials[0].Header)
 	}
 	r.commit(s)
 	return nil
 }
 
 // tried reports whether the matcher holds exactly the match of s.
-func (r *Replica) tried(s step) bool { return r.trial != nil && r.trial.Header == *s.header }
+func (r *Replica) tried(s step) bool { return len(r.trials) > 0 && r.trials[0].Header == *s.header }
 
 func (r *Replica) commit(s step) {
+	trial := r.trials[0]
 	r.matcher.Commit()
-	r.cfg.Publish(s.header.Height, r.trial.Statements, r.trial.Depth)
+	r.trials = slices.Clone(r.trials[1:])
+	r.cfg.Publish(s.header.Height, trial.Statements, trial.Depth)
 	state := s.after // equal to the trial's, but shares its memory with the ledger
 	if state == nil {
-		state = r.trial.State
+		state = trial.State
 	}
 	r.arrive(s.header.Height, state)
 }
 
 // arrive records that the matcher now holds the committed book of that height.
 func (r *Replica) arrive(height unit.Height, state *ledger.State) {
-	r.state, r.trial = state, nil
+	r.state = state
 	r.serveCaptures(height)
 	r.cfg.Lanes.Followed(height, state.Cut())
-	r.Position.Store(Position{HasBook: true, Height: height, Book: r.matcher.Summary()})
+	r.announce(height)
 }
 
 // lose gives up a book that cannot follow the block of that height.
@@ -149,7 +153,7 @@ func (r *Replica) lose(height unit.Height, why string) {
 	defer r.mu.Unlock()
 	if r.Position.Load().At(height - 1) {
 		r.cfg.Logger.Warn("giving up the book: "+why, "height", height)
-		r.matcher, r.state, r.trial = nil, nil, nil
+		r.matcher, r.state, r.trials = nil, nil, nil
 		r.Position.Store(Position{Height: height - 1})
 	}
 }

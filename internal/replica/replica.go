@@ -45,6 +45,13 @@ type Position struct {
 	HasBook bool
 	Height  unit.Height
 	Book    block.BookSummary
+	// Next is the ledger after the block that is being tried at Height+1, if any.
+	Next *ledger.State
+}
+
+// Expects reports whether the block being tried has that height, and leaves the ledger with that root.
+func (p Position) Expects(height unit.Height, root unit.Hash) bool {
+	return p.Next != nil && p.Height+1 == height && p.Next.Root() == root
 }
 
 // At reports whether there is a book, and it has followed exactly that height.
@@ -58,9 +65,9 @@ type Replica struct {
 	backlog *backlog
 
 	mu       sync.RWMutex
-	matcher  *match.Matcher // nil with no book
-	state    *ledger.State  // the ledger at the book's height
-	trial    *match.Result  // the match that the matcher holds uncommitted, if any
+	matcher  *match.Matcher  // nil with no book
+	state    *ledger.State   // the ledger at the book's height
+	trials   []*match.Result // uncommitted: of the next block, and perhaps the one after
 	captures []capture
 }
 
@@ -82,19 +89,34 @@ func StartsEmpty(state *ledger.State) bool {
 	return state.Time() == unit.TimeOf(g.Time) || state.Floor().Time() == state.Time()+g.Rules.NonceAhead
 }
 
-// ErrMoved says that the book is not at the height before the one to match.
-var ErrMoved = errors.New("the book is at another height")
+// ErrMoved says that the book is not at the parent of the block to match.
+var ErrMoved = errors.New("the book is elsewhere")
 
-// Try matches the next block without committing it. If that block is then
-// committed, following it costs nothing more.
-func (r *Replica) Try(in match.Input) (*match.Result, error) {
+// Try matches a block without committing it. Its parent, named by the ledger's
+// root, is the committed book or the block being tried on top of that. If the
+// block is then committed, following it costs nothing more.
+func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.Position.Load().At(in.Height - 1) {
+	switch at := r.Position.Load(); {
+	case at.At(in.Height-1) && r.state.Root() == parent:
+		r.trials = []*match.Result{r.matcher.Run(r.state, in)}
+	case at.Expects(in.Height-1, parent):
+		r.trials = []*match.Result{r.trials[0], r.matcher.Stack(at.Next, in)}
+	default:
 		return nil, ErrMoved
 	}
-	r.trial = r.matcher.Run(r.state, in)
-	return r.trial, nil
+	r.announce(r.Position.Load().Height)
+	return r.trials[len(r.trials)-1], nil
+}
+
+// announce publishes the position of a book that is at that height.
+func (r *Replica) announce(height unit.Height) {
+	at := Position{HasBook: true, Height: height, Book: r.matcher.Summary()}
+	if len(r.trials) > 0 {
+		at.Next = r.trials[0].State
+	}
+	r.Position.Store(at)
 }
 
 var errNoBook = refusal.Errorf(refusal.CatchingUp, "this validator is recovering its book; ask another")

@@ -8,6 +8,8 @@ package voter
 import (
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -38,6 +40,9 @@ type Voter struct {
 	// the one that commits.
 	passedTxs [][]byte
 	passed    *ledger.Result
+
+	rehearsing sync.Mutex                   // held while a rehearsal runs
+	rehearsals [2]atomic.Pointer[rehearsal] // for even and odd heights
 }
 
 // New continues from the ledger at that height.
@@ -59,7 +64,7 @@ func (v *Voter) Check(height unit.Height, txs [][]byte) (*ledger.Result, error) 
 	if b == nil {
 		return nil, err
 	}
-	result, err := head.State.Check(height, b)
+	result, err := v.check(head, b)
 	if err != nil {
 		return nil, err
 	}

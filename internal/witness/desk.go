@@ -9,7 +9,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/milestone"
-	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -75,35 +74,40 @@ func (d *desk) serve(ctx context.Context, turns Turns) error {
 	}
 }
 
-// ready waits until this validator can work on the block of that height, and
-// checks that the proposer is entitled to ask.
-func (d *desk) ready(ctx context.Context, turns Turns, height unit.Height) (voter.Head, bool) {
-	head, err := d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= height })
-	if err != nil || !turns.MayPropose(int(d.proposer), uint64(height)) {
-		return head, false
+// ready waits until this validator can work on a block, checks that the
+// proposer is entitled to ask, and returns what the block would follow.
+func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool) {
+	_, err := d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+2 >= s.Height })
+	if err != nil {
+		return voter.Head{}, false
 	}
-	d.Standing.Asked(d.proposer, height)
+	if !turns.OpensNext(int(d.proposer), uint64(s.Height)) {
+		_, err = d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= s.Height })
+		if err != nil || !turns.MayPropose(int(d.proposer), uint64(s.Height)) {
+			return voter.Head{}, false
+		}
+	}
+	d.Standing.Asked(d.proposer, s.Height)
 	var now turn
 	if now.height, now.round = turns.Round(); now != d.turn {
 		d.turn, d.questions = now, 0
 	}
 	if d.questions++; d.questions > maxQuestions {
-		return head, false
+		return voter.Head{}, false
 	}
-	at, _ := d.Replica.Position.Await(ctx, func(p replica.Position) bool { return !p.HasBook || p.Height+1 >= height })
-	return head, head.Height+1 == height && at.At(head.Height)
+	return d.parentOf(ctx, s)
 }
 
 func (d *desk) lend(ctx context.Context, turns Turns, q *borrow) {
-	if head, ok := d.ready(ctx, turns, q.Height); ok && !d.Lanes.Behind() {
-		d.send(d.proposer, kindLoan, (&loan{q.Height, d.choose(head)}).Append(nil))
+	if head, ok := d.ready(ctx, turns, q.slot); ok && !d.Lanes.Behind() {
+		d.send(d.proposer, kindLoan, (&loan{q.slot, d.choose(head)}).Append(nil))
 	}
 }
 
 func (d *desk) witness(ctx context.Context, turns Turns, q *request) {
 	asked := unit.TimeOf(time.Now())
 	milestone.Asked.Passed(q.Time)
-	head, ok := d.ready(ctx, turns, q.Height)
+	head, ok := d.ready(ctx, turns, q.slot)
 	if !ok {
 		return
 	}
@@ -122,6 +126,7 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *request) {
 	hash := matched.Header.Hash()
 	sig := signature.Sign(d.Key, block.WitnessMessage(d.Genesis.ChainID, hash))
 	d.send(d.proposer, kindVerdict, (&verdict{q.Time, true, hash, sig}).Append(nil))
+	d.Rehearse(head.State, matched.Result)
 	_, _ = d.Head.Await(ctx, func(h voter.Head) bool { return h.Height >= q.Height }) // it may be fetched till then
 }
 
@@ -154,7 +159,7 @@ func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked uni
 		}
 	}
 	began := time.Now()
-	matched, err := d.Replica.Try(match.Input{
+	matched, err := d.Replica.Try(q.Parent, match.Input{
 		Height: q.Height, Time: q.Time, Cut: q.Cut, Reports: span.Reports, Envelopes: span.Envelopes,
 	})
 	if err != nil {

@@ -26,10 +26,10 @@ import (
 // network is four validators on real sockets, with the test in place of consensus.
 type network struct {
 	*testing.T
-	genesis    *genesis.Genesis
-	orders     *meshtest.Network
-	validators []*validator
-	proposer   atomic.Int64
+	genesis        *genesis.Genesis
+	orders         *meshtest.Network
+	validators     []*validator
+	proposer, next atomic.Int64
 }
 
 type validator struct {
@@ -39,8 +39,11 @@ type validator struct {
 }
 
 func (n *network) MayPropose(v int, _ uint64) bool { return int64(v) == n.proposer.Load() }
-func (n *network) Round() (uint64, int32)          { return uint64(n.height()) + 1, 0 }
-func (n *network) height() unit.Height             { return n.validators[0].Head.Load().Height }
+func (n *network) OpensNext(v int, h uint64) bool {
+	return int64(v) == n.next.Load() && h == uint64(n.height())+2
+}
+func (n *network) Round() (uint64, int32) { return uint64(n.height()) + 1, 0 }
+func (n *network) height() unit.Height    { return n.validators[0].Head.Load().Height }
 
 func newNetwork(t *testing.T) *network {
 	const size = 4
@@ -60,7 +63,7 @@ func newNetwork(t *testing.T) *network {
 		g.Committed(0, state.Cut())
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
-		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, Standing: conduct.NewStanding(n.genesis.Validators), Logger: quiet})
+		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, Rehearse: v.Rehearse, Standing: conduct.NewStanding(n.genesis.Validators), Logger: quiet})
 		n.validators, meshes = append(n.validators, &validator{s, v, g}), append(meshes, c, o)
 	}
 	for _, v := range n.validators {
@@ -110,7 +113,9 @@ func order(side unit.Side) envelope.Action {
 }
 
 // commit has a validator propose, and everyone check and commit its block.
-func (n *network) commit(proposer int) (result *ledger.Result) {
+func (n *network) commit(proposer int) *ledger.Result { return n.decide(proposer, n.propose(proposer)) }
+
+func (n *network) propose(proposer int) [][]byte {
 	n.proposer.Store(int64(proposer))
 	ctx, cancel := context.WithTimeout(n.Context(), time.Minute)
 	defer cancel()
@@ -118,14 +123,20 @@ func (n *network) commit(proposer int) (result *ledger.Result) {
 	if err != nil {
 		n.Fatalf("validator %d has no block: %v", proposer, err)
 	}
+	return txs
+}
+
+func (n *network) decide(proposer int, txs [][]byte) (result *ledger.Result) {
 	height := n.height() + 1
 	for _, v := range n.validators {
+		var err error
 		if result, err = v.voter.Check(height, txs); err != nil {
 			n.Fatalf("validator %d rejects the block: %v", v.Self, err)
 		}
 		v.voter.Advance(unit.Validator(proposer), result)
-		v.gossip.Committed(height, result.State.Cut())
-		v.Replica.Committed(height, unit.Validator(proposer), result, result.State)
+		state := v.Head.Load().State
+		v.gossip.Committed(height, state.Cut())
+		v.Replica.Committed(height, unit.Validator(proposer), result, state)
 	}
 	return result
 }
@@ -135,6 +146,26 @@ func (n *network) awaitBooks(validators ...int) {
 		meshtest.Eventually(n, "the book catches up", func() bool { return n.validators[i].Replica.Position.Load().At(n.height()) })
 	}
 }
+
+// prepare has a validator run its early round on top of a proposal, to the end.
+func (n *network) prepare(next int, txs [][]byte) [][]byte {
+	n.next.Store(int64(next))
+	v := n.validators[next]
+	result, err := v.voter.Check(n.height()+1, txs)
+	if err != nil {
+		n.Fatal(err)
+	}
+	meshtest.Eventually(n, "an early round succeeds", func() bool {
+		v.abandon()
+		v.Prepare(voter.Head{Height: result.Header.Height, State: result.State})
+		<-v.early.done
+		return v.early.txs != nil
+	})
+	v.early.ended = time.Now().Add(time.Hour) // however slow the machine
+	return v.early.txs
+}
+
+func (n *network) first() slot { return slot{1, ledger.New(n.genesis).Root()} }
 
 // ask sends validator 1 a request in validator 0's name, and returns its verdict, if any comes.
 func (n *network) ask(q request, wait time.Duration) *verdict {

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -20,41 +21,54 @@ const (
 	kindResult                        // result
 )
 
-// borrow asks for a cut on which to build the block of that height.
-type borrow struct {
+// slot names a block yet to be made: its height, and the ledger's root before
+// it. The block before may still be awaiting its votes.
+type slot struct {
 	Height unit.Height
+	Parent unit.Hash
 }
 
-func (m *borrow) Append(b []byte) []byte { return wire.AppendUint(b, m.Height) }
-func (m *borrow) Read(r *wire.Reader)    { m.Height = wire.Uint[unit.Height](r) }
+func slotAfter(head voter.Head) slot { return slot{head.Height + 1, head.State.Root()} }
+
+func (m *slot) Append(b []byte) []byte { return append(wire.AppendUint(b, m.Height), m.Parent[:]...) }
+
+func (m *slot) Read(r *wire.Reader) {
+	m.Height = wire.Uint[unit.Height](r)
+	r.Fill(m.Parent[:])
+}
+
+// borrow asks for a cut on which to build that block.
+type borrow struct{ slot }
 
 // loan is the cut that its sender would have proposed.
 type loan struct {
-	Height unit.Height
-	Cut    block.Cut
+	slot
+	Cut block.Cut
 }
 
-func (m *loan) Append(b []byte) []byte { return wire.AppendList(wire.AppendUint(b, m.Height), m.Cut) }
+func (m *loan) Append(b []byte) []byte { return wire.AppendList(m.slot.Append(b), m.Cut) }
 
 func (m *loan) Read(r *wire.Reader) {
-	m.Height, m.Cut = wire.Uint[unit.Height](r), wire.List[block.Tip](r, genesis.MaxValidators)
+	m.slot.Read(r)
+	m.Cut = wire.List[block.Tip](r, genesis.MaxValidators)
 }
 
 // request asks a witness to match a cut and sign the result. A proposer never
 // uses one Time twice, so that names the request.
 type request struct {
-	Height unit.Height
+	slot
 	Time   unit.Time
 	Source unit.Validator // who holds the cut's batches
 	Cut    block.Cut
 }
 
 func (m *request) Append(b []byte) []byte {
-	return wire.AppendList(wire.AppendUint(wire.AppendInt(wire.AppendUint(b, m.Height), m.Time), m.Source), m.Cut)
+	return wire.AppendList(wire.AppendUint(wire.AppendInt(m.slot.Append(b), m.Time), m.Source), m.Cut)
 }
 
 func (m *request) Read(r *wire.Reader) {
-	m.Height, m.Time, m.Source = wire.Uint[unit.Height](r), wire.Int[unit.Time](r), wire.Uint[unit.Validator](r)
+	m.slot.Read(r)
+	m.Time, m.Source = wire.Int[unit.Time](r), wire.Uint[unit.Validator](r)
 	m.Cut = wire.List[block.Tip](r, genesis.MaxValidators)
 }
 

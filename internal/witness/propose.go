@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/milestone"
-	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -28,6 +27,10 @@ const (
 	loanWait = 500 * time.Millisecond
 	// refusalWait is how long signatures are awaited once f+1 have refused.
 	refusalWait = 900 * time.Millisecond
+	// An early round is given up after earlyLife. Its block is used only within
+	// earlyShelfLife, after which a fresh cut serves traders better.
+	earlyLife      = 3 * time.Second
+	earlyShelfLife = 500 * time.Millisecond
 )
 
 // answer is a *loan, *verdict or *result, and its sender.
@@ -55,11 +58,61 @@ func (s *Service) answered(from unit.Validator, message any) {
 	}
 }
 
-// Propose runs the round for the block after the head, and returns that
-// block's transactions. It fails if it has no certificate when ctx ends. Calls
-// must not overlap.
+// early is a round that was begun before its block's parent had committed.
+type early struct {
+	slot
+	stop context.CancelFunc
+	done chan struct{}
+	// These are set before done is closed.
+	txs   [][]byte
+	ended time.Time
+}
+
+// Prepare begins the round for the block after expected, which has passed its
+// check and awaits its votes, if this validator is the next to propose. It
+// returns at once. Calls of Prepare and Propose must not overlap.
+func (s *Service) Prepare(expected voter.Head) {
+	live, next := s.serving.Load(), slotAfter(expected)
+	if live == nil || !live.turns.OpensNext(int(s.Self), uint64(next.Height)) || (s.early != nil && s.early.slot == next) {
+		return
+	}
+	s.abandon()
+	ctx, stop := context.WithTimeout(live.ctx, earlyLife)
+	e := &early{slot: next, stop: stop, done: make(chan struct{})}
+	s.early = e
+	go func() {
+		defer close(e.done)
+		e.txs, _ = s.round(ctx, expected) // on failure, Propose tries again and says why
+		e.ended = time.Now()
+	}()
+}
+
+func (s *Service) abandon() {
+	if s.early != nil {
+		s.early.stop()
+		<-s.early.done
+		s.early = nil
+	}
+}
+
+// Propose returns the transactions of the block after the head, from the round
+// that Prepare began if that will do. It fails if it has no certificate when
+// ctx ends.
 func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
+	defer s.abandon()
 	head := s.Head.Load()
+	if e := s.early; e != nil && e.slot == slotAfter(head) {
+		defer context.AfterFunc(ctx, e.stop)()
+		if <-e.done; e.txs != nil && time.Since(e.ended) < earlyShelfLife {
+			return e.txs, nil
+		}
+	}
+	s.abandon()
+	return s.round(ctx, head)
+}
+
+// round gets the block after head witnessed.
+func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) {
 	if err := watch.Sleep(ctx, time.Until(head.Earliest().Clock())); err != nil {
 		return nil, fmt.Errorf("waiting out the block interval: %w", err)
 	}
@@ -94,8 +147,11 @@ func (s *Service) findCut(ctx context.Context, head voter.Head, attempt int, ans
 func (s *Service) bookIsCurrent(ctx context.Context, head voter.Head) bool {
 	ctx, cancel := context.WithTimeout(ctx, ownBookWait)
 	defer cancel()
-	at, _ := s.Replica.Position.Await(ctx, func(p replica.Position) bool { return !p.At(head.Height - 1) })
-	return at.At(head.Height)
+	if at := s.Replica.Position.Load(); at.Height+2 < head.Height {
+		return false
+	}
+	_, current := s.parentOf(ctx, slotAfter(head))
+	return current
 }
 
 // borrow asks everyone for a cut, and takes the first offered: that of the
@@ -103,11 +159,11 @@ func (s *Service) bookIsCurrent(ctx context.Context, head voter.Head) bool {
 func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan answer) (unit.Validator, block.Cut, bool) {
 	ctx, cancel := context.WithTimeout(ctx, loanWait)
 	defer cancel()
-	s.Control.Broadcast(kindBorrow, (&borrow{head.Height + 1}).Append(nil))
+	s.Control.Broadcast(kindBorrow, (&borrow{slotAfter(head)}).Append(nil))
 	for {
 		select {
 		case a := <-answers:
-			if l, ok := a.message.(*loan); ok && l.Height == head.Height+1 && !slices.Contains(s.shunned, a.from) {
+			if l, ok := a.message.(*loan); ok && l.slot == slotAfter(head) && !slices.Contains(s.shunned, a.from) {
 				return a.from, l.Cut, true
 			}
 		case <-ctx.Done():
@@ -129,7 +185,7 @@ func (s *Service) shun(lender unit.Validator) {
 // gather asks everyone to witness a cut, and collects the block.
 func (s *Service) gather(ctx context.Context, head voter.Head, source unit.Validator, cut block.Cut, answers <-chan answer) ([][]byte, error) {
 	s.lastRequest = max(unit.TimeOf(time.Now()), head.Earliest(), s.lastRequest+1)
-	msg := (&request{head.Height + 1, s.lastRequest, source, cut}).Append(nil)
+	msg := (&request{slotAfter(head), s.lastRequest, source, cut}).Append(nil)
 	s.Control.Broadcast(kindRequest, msg)
 	s.send(s.Self, kindRequest, msg)
 

@@ -8,6 +8,10 @@
 // The proposer is simply one of its own witnesses. So one whose book trails
 // runs the same round: it borrows a cut, and fetches the block from a witness.
 //
+// The round for a block begins while the block before is still being voted on,
+// on the guess that it will commit. A header names its parent, so if the guess
+// is wrong the certificate is worthless, and the round is run again.
+//
 // The judgements made here (clocks, whether a cut is level, whose turn it is)
 // are local and may differ between honest validators. That can cost an empty
 // block, but no vote depends on them.
@@ -23,6 +27,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
@@ -45,6 +50,7 @@ type Lanes interface {
 // Turns knows whose turn it is to propose; see package engine.
 type Turns interface {
 	MayPropose(validator int, height uint64) bool
+	OpensNext(validator int, height uint64) bool
 	Round() (height uint64, round int32)
 }
 
@@ -58,6 +64,8 @@ type Config struct {
 	Head     *watch.Value[voter.Head]
 	Replica  *replica.Replica
 	Standing *conduct.Standing
+	// Rehearse is given each block that this validator signs; see package voter.
+	Rehearse func(parent *ledger.State, witnessed *ledger.Result)
 	Logger   *slog.Logger
 }
 
@@ -66,10 +74,13 @@ type Service struct {
 	Config
 	desks   []*desk                 // by proposer
 	answers atomic.Pointer[answers] // set while this validator proposes
+	serving atomic.Pointer[serving] // set by Serve
 	handle  map[mesh.Kind]func(from unit.Validator, msg []byte)
 	pace    pace
 
-	// Only Propose uses these.
+	early *early // only Prepare and Propose use it
+
+	// Only the round in progress uses these.
 	lastRequest unit.Time
 	shunned     []unit.Validator // lenders whose cuts failed, oldest first
 }
@@ -89,9 +100,15 @@ func New(cfg Config) *Service {
 	return s
 }
 
+type serving struct {
+	ctx   context.Context
+	turns Turns
+}
+
 // Serve works for each round's proposer until ctx ends.
 func (s *Service) Serve(ctx context.Context, turns Turns) error {
 	group, ctx := errgroup.WithContext(ctx)
+	s.serving.Store(&serving{ctx, turns})
 	for _, d := range s.desks {
 		group.Go(func() error { return d.serve(ctx, turns) })
 	}
@@ -122,4 +139,18 @@ func (s *Service) send(to unit.Validator, kind mesh.Kind, msg []byte) {
 // large to witness cannot feed itself.
 func (s *Service) choose(head voter.Head) block.Cut {
 	return s.Lanes.Choose(head.State.Cut(), s.pace.shrink()+min(head.Idle, maxShrink))
+}
+
+// parentOf waits until the book is ready to match a block, and returns what
+// that would follow: the committed head, or the block being tried on top of it.
+func (s *Service) parentOf(ctx context.Context, next slot) (voter.Head, bool) {
+	height := next.Height - 1
+	at, _ := s.Replica.Position.Await(ctx, func(p replica.Position) bool {
+		return !p.HasBook || p.Height >= height || p.Expects(height, next.Parent)
+	})
+	if at.Expects(height, next.Parent) {
+		return voter.Head{Height: height, State: at.Next}, true
+	}
+	head := s.Head.Load()
+	return head, at.At(height) && slotAfter(head) == next
 }

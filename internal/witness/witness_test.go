@@ -45,6 +45,40 @@ func TestAProposerThatHearsNoGossipStillProposesFills(t *testing.T) {
 	n.awaitBooks(3)
 }
 
+func TestTheNextBlockIsWitnessedWhileThisOneAwaitsItsVotes(t *testing.T) {
+	n := newNetwork(t)
+	n.send(1, "ana", order(unit.Sell), 0)
+	first := n.propose(0)
+	n.send(2, "ben", order(unit.Buy), 1)
+	early := n.prepare(1, first)
+	if _, asks, _, _ := n.validators[1].Replica.Depth(0, 1); len(asks) != 0 {
+		t.Fatal("an order shows in the depth before its block has committed")
+	}
+	n.decide(0, first)
+	second := n.propose(1)
+	if r := n.decide(1, second); !bytes.Equal(second[0], early[0]) || len(r.Fills) != 1 {
+		t.Fatalf("%d fills; want the early block, with one", len(r.Fills))
+	}
+	n.awaitBooks(0, 1, 2, 3)
+}
+
+func TestAnEarlyBlockDiesWithItsParent(t *testing.T) {
+	n := newNetwork(t)
+	quote := n.send(1, "ana", order(unit.Sell), 0)
+	first := n.propose(0)
+	n.send(2, "ben", order(unit.Buy), 1)
+	early := n.prepare(1, first)
+	n.decide(0, nil) // an empty block wins instead
+	n.send(1, "ana", envelope.Action{Kind: envelope.Cancel, Target: quote}, 1)
+	if _, err := n.validators[2].voter.Check(2, early); err == nil {
+		t.Fatal("a block on a parent that never committed passed")
+	}
+	if r := n.commit(1); len(r.Fills) != 0 {
+		t.Fatalf("%d fills of a cancelled quote", len(r.Fills))
+	}
+	n.awaitBooks(0, 1, 2, 3)
+}
+
 func TestWhatAWitnessRefuses(t *testing.T) {
 	for name, spoil := range map[string]func(*network, *request){
 		"a time in the future": func(_ *network, q *request) { q.Time += 3600 * unit.Second },
@@ -63,7 +97,9 @@ func TestWhatAWitnessRefuses(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t)
-			fair := func() request { return request{Height: 1, Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, 4)} }
+			fair := func() request {
+				return request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, 4)}
+			}
 			if v := n.ask(fair(), time.Minute); v == nil || !v.Signed {
 				t.Fatalf("a fair request got %+v", v)
 			}
@@ -79,7 +115,7 @@ func TestWhatAWitnessRefuses(t *testing.T) {
 func TestAWitnessWorksOnlyForTheProposer(t *testing.T) {
 	n := newNetwork(t)
 	n.proposer.Store(2)
-	if v := n.ask(request{Height: 1, Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, 4)}, 500*time.Millisecond); v != nil {
+	if v := n.ask(request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, 4)}, 500*time.Millisecond); v != nil {
 		t.Fatalf("got %+v out of turn", v)
 	}
 }
@@ -147,8 +183,8 @@ func TestAValidatorThatLacksGossipBorrowsThoughItsBookIsCurrent(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add((&request{Height: 1, Cut: make(block.Cut, 2)}).Append(nil))
-	f.Add((&loan{Height: 1, Cut: make(block.Cut, 2)}).Append(nil))
+	f.Add((&request{Cut: make(block.Cut, 2)}).Append(nil))
+	f.Add((&loan{Cut: make(block.Cut, 2)}).Append(nil))
 	f.Add((&verdict{Signed: true}).Append(nil))
 	f.Add((&result{Body: []byte("body")}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -37,7 +37,9 @@ func (t controlTap) intercept(from int, kind mesh.Kind, msg []byte) bool {
 		}
 	case kind == witness.KindBorrow && t.head.Load() != nil && t.tries(workload.FalseLoan):
 		if q, err := wire.Decode[witness.Borrow](msg); err == nil {
-			t.Network.Send(from, witness.KindLoan, (&witness.Loan{Height: q.Height, Cut: t.phantomCut()}).Append(nil))
+			loan := witness.Loan{Cut: t.phantomCut()}
+			loan.Height, loan.Parent = q.Height, q.Parent
+			t.Network.Send(from, witness.KindLoan, loan.Append(nil))
 		}
 		return true
 	}
