@@ -33,15 +33,9 @@ sim-plants: go ## Plant each known bug in turn, and require the simulator to cat
 		bin/halyard-sim-planted -jobs $(JOBS) -seeds $(SEEDS) -expect-failure || exit 1; \
 	done
 
-# Each target gets one worker, so JOBS is the number of cores used.
 fuzz: go ## Run every fuzz target for FUZZTIME, JOBS at a time
 	@grep -ro --include='*_test.go' '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | sort | \
-		xargs -n 2 -P $(JOBS) sh -c 'if out=$$($(GO) test $$0 -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1x -parallel 1 2>&1); \
-			then echo "ok   $$0 $$1, $$(echo "$$out" | grep -o "execs: [0-9]*" | tail -n 1)"; \
-			else echo "FAIL $$0 $$1"; echo "$$out" | tail -n 40; exit 1; fi'
-
-model: go ## Hold the ledger against its model for 100,000 random blocks, with new seeds
-	cd internal/ledger/model && $(GO) test -timeout 1h -blocks 100000 -seed $$(date +%s) $(ARGS)
+		GO=$(GO) xargs -n 2 -P $(JOBS) lab/fuzz.sh $(FUZZTIME)
 
 lint: go ## Check formatting, and run go vet and staticcheck
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"sync"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -9,16 +10,25 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// wordLife is how long a proposer uses a signature for a reset. A validator that
+// still has no book signs again every askEvery; one that has stopped may have found one.
+const wordLife = 4 * askEvery
+
 // resets gathers the validators' word that they have no book and can get none.
 type resets struct {
 	cfg Config
 
 	mu     sync.Mutex
-	latest []*bookless // by validator; verified
+	latest []word // by validator; verified
+}
+
+type word struct {
+	bookless
+	heard time.Time
 }
 
 func newResets(cfg Config) *resets {
-	return &resets{cfg: cfg, latest: make([]*bookless, len(cfg.Genesis.Validators))}
+	return &resets{cfg: cfg, latest: make([]word, len(cfg.Genesis.Validators))}
 }
 
 // sign gives this validator's word, for the ledger as it stands.
@@ -38,12 +48,12 @@ func (r *resets) onBookless(from unit.Validator, m *bookless) {
 	if signature.Verify(g.Validators[from].Key, block.ResetMessage(g.ChainID, m.Ledger), m.Signature) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.latest[from] = m
+		r.latest[from] = word{*m, time.Now()}
 	}
 }
 
 // ResetBlock is the block that resets the book after the head, or nil unless a
-// quorum has signed for one.
+// quorum has lately signed for one.
 func (r *resets) ResetBlock() *block.Block {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -51,7 +61,7 @@ func (r *resets) ResetBlock() *block.Block {
 	var certificate block.Certificate
 	var power int64
 	for v, m := range r.latest {
-		if m != nil && m.Ledger == head.State.Root() {
+		if time.Since(m.heard) < wordLife && m.Ledger == head.State.Root() {
 			certificate = append(certificate, block.Endorsement{Validator: unit.Validator(v), Signature: m.Signature})
 			power += validators[v].Power
 		}
