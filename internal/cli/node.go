@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/internal/collector"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/node"
 )
@@ -32,6 +33,7 @@ func nodeCommand() *cobra.Command {
 					_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error also means that it is gone
 				}()
 			}
+			go collector.Pace(ctx)
 			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: home.Config.LogLevel}))
 			return node.Run(ctx, node.Config{Genesis: home.Genesis, Key: home.Key, Settings: home.Config, Dir: home.DataDir(), Logger: logger})
 		},

@@ -86,7 +86,7 @@ func Default() Config {
 		ProposeTimeout: Duration{3 * time.Second},
 		KeepOutcomes:   Duration{time.Hour},
 		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
-		Gossip:         Gossip{SealInterval: Duration{25 * time.Millisecond}, RetainFor: Duration{2 * time.Minute}, RetainMiB: 2048},
+		Gossip:         Gossip{SealInterval: Duration{25 * time.Millisecond}, RetainFor: Duration{2 * time.Minute}, RetainMiB: 768},
 		Prices:         Prices{Interval: Duration{500 * time.Millisecond}},
 	}
 }

@@ -1,0 +1,23 @@
+package collector
+
+import "testing"
+
+func TestGarbageGrowsOnlyWithWhatIsScanned(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		name          string
+		live, scanned uint64
+		want          int
+	}{
+		{"before the first collection", 0, 0, 100},
+		{"a small heap keeps the default", 100 * mib, 10 * mib, 100},
+		{"a large book earns no more room", 3200 * mib, 100 * mib, 10},
+		{"pointers do", 3200 * mib, 1600 * mib, 50},
+		{"never more than the default", 1000 * mib, 2000 * mib, 100},
+		{"never zero, which would collect without pause", 1 << 40, 0, 1},
+	} {
+		if got := percent(c.live, c.scanned); got != c.want {
+			t.Errorf("%s: GOGC is %d, want %d", c.name, got, c.want)
+		}
+	}
+}
