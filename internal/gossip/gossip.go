@@ -87,6 +87,8 @@ type Gossip struct {
 	checkNow  signal // and it should not wait for more
 	pullWake  signal
 
+	strainedSince unit.Time // only Run uses it
+
 	writerMu sync.Mutex // apart from mu, so that traders do not wait for peers
 	writer   *lane.Writer
 	lastCut  block.Cut
@@ -141,6 +143,7 @@ func (g *Gossip) Run(ctx context.Context) {
 			tick++
 			g.advertise(tick)
 			g.probe(tick)
+			g.gauge()
 		case <-g.pullWake:
 		case <-ctx.Done():
 			return

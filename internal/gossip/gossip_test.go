@@ -335,12 +335,12 @@ func TestPrunedBlocksAreForgotten(t *testing.T) {
 func TestInboxSharesVerification(t *testing.T) {
 	in, flooder, quiet := newInbox(3), lanetest.Origin{Key: lanetest.Key("validator", 0)}, unit.Validator(2)
 	full := flooder.Next(1, slices.Repeat([]*envelope.Envelope{lanetest.Cancels(1, 128)}, 15)...)
-	for queued := 0; in.put(&delivery{from: 1, checked: lane.Checked{Batch: full}}); queued++ {
+	for queued := 0; in.put(&delivery{from: 1, checked: lane.Checked{Batch: full}}, 0); queued++ {
 		if queued > 100 {
 			t.Fatal("a peer's queue has no bound")
 		}
 	}
-	if !in.put(&delivery{from: quiet, checked: lane.Checked{Batch: flooder.Next(2)}}) ||
+	if !in.put(&delivery{from: quiet, checked: lane.Checked{Batch: flooder.Next(2)}}, 0) ||
 		!slices.ContainsFunc(in.take(3*lane.MaxBatchWork), func(d *delivery) bool { return d.from == quiet }) {
 		t.Error("a flood held up a quiet peer")
 	}

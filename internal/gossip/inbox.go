@@ -37,6 +37,7 @@ type inbox struct {
 type queue struct {
 	deliveries []*delivery
 	work       lane.Work
+	since      []unit.Time // when each delivery came that is queued or being verified
 }
 
 func newInbox(peers int) inbox {
@@ -44,18 +45,26 @@ func newInbox(peers int) inbox {
 }
 
 // put reports false if the sender's queue is full.
-func (in *inbox) put(d *delivery) bool {
+func (in *inbox) put(d *delivery, now unit.Time) bool {
 	q := &in.queues[d.from]
 	if q.work >= maxInboxWork {
 		return false
 	}
-	q.deliveries = append(q.deliveries, d)
+	q.deliveries, q.since = append(q.deliveries, d), append(q.since, now)
 	q.work += d.work()
 	in.work += d.work()
 	if d.served == nil {
 		in.pending[d.checked.Hash] = struct{}{}
 	}
 	return true
+}
+
+// done follows the verdict on a delivery that was taken, in the order taken.
+func (in *inbox) done(d *delivery) {
+	q := &in.queues[d.from]
+	if q.since = q.since[1:]; d.served == nil {
+		delete(in.pending, d.checked.Hash)
+	}
 }
 
 // take removes about limit of work, a full batch's worth from each peer in turn.

@@ -60,7 +60,7 @@ func (g *Gossip) onServed(from unit.Validator, s *served) {
 
 func (g *Gossip) deliver(d *delivery) bool {
 	idle := g.inbox.work == 0
-	if !g.inbox.put(d) {
+	if !g.inbox.put(d, g.now()) {
 		return false
 	}
 	if idle {
@@ -152,11 +152,10 @@ func (g *Gossip) pool(deliveries []*delivery, cores int) [][]*lane.Checked {
 }
 
 func (g *Gossip) accept(d *delivery, now unit.Time) {
-	if d.served != nil {
+	if g.inbox.done(d); d.served != nil {
 		g.answered(d.from, d.served.sent, now)
 		return
 	}
-	delete(g.inbox.pending, d.checked.Hash)
 	switch d.checked.Verdict {
 	case lane.Forged:
 		g.punish(d.from)

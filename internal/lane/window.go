@@ -10,11 +10,11 @@ const (
 	lateBlocks  = 3
 
 	// minWindow is the least that the window for orders shrinks to.
-	minWindow = MaxBatchWork
+	minWindow = MaxBatchWork / 4
 
 	// The reserve is open however late the blocks are, but only to accounts that
 	// hold less than lightWork outside it. It carries them while a flood's backlog drains.
-	reserveSize = 2 * MaxBatchWork
+	reserveSize = MaxBatchWork
 	lightWork   = reserveSize / 8
 
 	// shareHalvings is how often an account's share of a window is halved as
@@ -86,20 +86,25 @@ func (t *throttle) room(account unit.Address, cancel, stale bool) *window {
 
 // observe takes the age of the oldest batch that a block has left behind.
 func (t *throttle) observe(delay unit.Time) {
-	size := t.orders.size
 	if t.late++; delay <= targetDelay {
 		t.late = 0
 	}
-	switch {
+	switch size := t.orders.size; {
 	case t.late >= lateBlocks:
-		size = min(size, 2*t.peak) * 2 / 3 // a window that was never filled bounded nothing
+		t.shrink()
 	case t.late > 0:
 	case t.peak < size/4:
-		size += size / 4
+		t.resize(size + size/4)
 	default: // in use, so near the limit, which takes some blocks to show
-		size += size / 16
+		t.resize(size + size/16)
 	}
+	t.peak = t.orders.held
+}
+
+// shrink starts from what was used: a window that was never filled bounded nothing.
+func (t *throttle) shrink() { t.resize(min(t.orders.size, 3*t.peak/2) * 2 / 3) }
+
+func (t *throttle) resize(size Work) {
 	t.orders.size = min(max(size, minWindow), t.limits.orders)
 	t.cancels.size = min(4*t.orders.size, t.limits.cancels-t.limits.orders)
-	t.peak = t.orders.held
 }

@@ -199,6 +199,9 @@ func (w *Writer) Committed(tip block.Tip) {
 // blocks are falling behind this lane, and more if they are not.
 func (w *Writer) Pace(now unit.Time) { w.throttle.observe(w.delay(now)) }
 
+// Strained lets in less, because this validator cannot verify as fast as its peers send.
+func (w *Writer) Strained() { w.throttle.shrink() }
+
 // release forgets the oldest uncommitted batch.
 func (w *Writer) release() {
 	count := w.uncommitted[0].envelopes

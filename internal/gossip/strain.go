@@ -1,0 +1,35 @@
+package gossip
+
+import "github.com/halyard-exchange/halyard/protocol/unit"
+
+const (
+	// A validator is strained while batches from a third of the power wait longer
+	// than maxCheckWait for their verdicts. Liars can delay only their own. Level
+	// cuts are judged by when batches pass, so that wait must stay well within
+	// lane.LevelTolerance: it has to stop admission before blocks run late.
+	maxCheckWait = 250 * unit.Millisecond
+	// strainPatience is how long that must last. Less may be a burst or a pause.
+	strainPatience = 400 * unit.Millisecond
+)
+
+// gauge has the Writer let in less, for each strainPatience that the validator is strained.
+func (g *Gossip) gauge() {
+	g.mu.Lock()
+	now, late := g.now(), int64(0)
+	for i := range g.inbox.queues {
+		if waiting := g.inbox.queues[i].since; len(waiting) > 0 && now-waiting[0] > maxCheckWait {
+			late += g.cfg.Genesis.Validators[i].Power
+		}
+	}
+	g.mu.Unlock()
+
+	switch {
+	case late < g.cfg.Genesis.Validators.OneHonest():
+		g.strainedSince = 0
+	case g.strainedSince == 0:
+		g.strainedSince = now
+	case now-g.strainedSince >= strainPatience:
+		g.strainedSince = now
+		g.write(func(unit.Time) { g.writer.Strained() })
+	}
+}
