@@ -19,8 +19,9 @@ const (
 	// redialInterval replaces CometBFT's own redialling, which waits five
 	// seconds between attempts and in the end gives up.
 	redialInterval = 250 * time.Millisecond
-	// spareConnections is the room for inbound handshakes beyond one a peer.
-	spareConnections = 256
+	// spareConnections is the room for inbound connections beyond one a peer. The
+	// lobby keeps them to half of that.
+	spareConnections = 2 * lobbySeats
 )
 
 // peerID is the name by which CometBFT knows a validator's connections.
@@ -54,7 +55,8 @@ func (c Config) connection() conn.MConnConfig {
 // connect listens, starts the reactors, and keeps the links to the peers up.
 // Only configured peers get past the handshake.
 func (e *Engine) connect(state sm.State, reactors map[string]p2p.Reactor) error {
-	transport, err := e.listen(state, reactors)
+	strangers := new(lobby)
+	transport, err := e.listen(state, reactors, strangers)
 	if err != nil {
 		return fmt.Errorf("listening on %s: %w", e.cfg.Listen, err)
 	}
@@ -67,6 +69,7 @@ func (e *Engine) connect(state sm.State, reactors map[string]p2p.Reactor) error 
 		if _, ok := peers[p.ID()]; !ok {
 			return errors.New("not a configured peer")
 		}
+		strangers.leave(p)
 		return nil
 	}))
 	sw.SetLogger(quietLogger{e.logger()})
@@ -86,7 +89,7 @@ func (e *Engine) connect(state sm.State, reactors map[string]p2p.Reactor) error 
 	return nil
 }
 
-func (e *Engine) listen(state sm.State, reactors map[string]p2p.Reactor) (*p2p.MultiplexTransport, error) {
+func (e *Engine) listen(state sm.State, reactors map[string]p2p.Reactor, strangers *lobby) (*p2p.MultiplexTransport, error) {
 	address, err := net.ResolveTCPAddr("tcp", e.cfg.Listen)
 	if err != nil {
 		return nil, err
@@ -109,6 +112,8 @@ func (e *Engine) listen(state sm.State, reactors map[string]p2p.Reactor) (*p2p.M
 	}
 	transport := p2p.NewMultiplexTransport(info, p2p.NodeKey{PrivKey: cmted25519.PrivKey(e.cfg.Key)}, e.cfg.connection())
 	p2p.MultiplexTransportMaxIncomingConnections(len(e.cfg.Peers) + spareConnections)(transport)
+	strangers.port = address.Port
+	p2p.MultiplexTransportConnFilters(strangers.enter)(transport)
 	return transport, transport.Listen(*p2p.NewNetAddress(info.DefaultNodeID, address))
 }
 
