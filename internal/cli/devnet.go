@@ -23,7 +23,7 @@ func devnetCommand() *cobra.Command {
 		Long: `Run validator processes on loopback, with a simulated price feed, a faucet and a few
 trading bots, until Ctrl-C. A folder that holds a devnet already is resumed; remove
 it to start afresh.`,
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if cmd.Flags().Changed("validators") && o.Validators == 0 {
 				return fmt.Errorf("%w: --validators must be from 1 to %d", errUsage, devnet.MaxValidators)

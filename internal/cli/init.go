@@ -38,7 +38,7 @@ Each validator takes five ports, from --port up: the traders' API, the admin API
 the next five. To change markets or rules, edit genesis.json and copy it into
 every home folder before the first start.`,
 		Example: "  halyard init --dir net --hosts a.example,b.example,c.example,d.example",
-		Args:    cobra.NoArgs,
+		Args:    arguments(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.OutOrStdout()) },
 	}
 	flags := cmd.Flags()

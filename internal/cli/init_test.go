@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -54,4 +55,39 @@ func TestBadInitChangesNothing(t *testing.T) {
 			t.Errorf("init %s printed %q and wrote %v; want %q", args, out, written, want)
 		}
 	}
+}
+
+func TestAPortInUseOrAStrayWordHasACodeAndChangesNothing(t *testing.T) {
+	dir := t.TempDir()
+	if out, ok := operate(t, "init", "--dir", dir, "--hosts", "127.0.0.1"); !ok {
+		t.Fatal(out)
+	}
+	home, err := config.Load(config.HomeOf(dir, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer taken.Close()
+	refused := func(code string, args ...string) {
+		t.Helper()
+		out, ok := operate(t, args...)
+		if _, err := os.Stat(home.DataDir()); ok || !strings.HasPrefix(out, "error: "+code+": ") || err == nil {
+			t.Errorf("%v: want %s and no data folder; got %q and %v", args, code, out, err)
+		}
+	}
+	at := &home.Config.Listen
+	for _, port := range []*string{&at.API, &at.Admin, &at.Consensus, &at.Control, &at.Orders} {
+		const free = "127.0.0.1:0"
+		*at = config.Listen{API: free, Admin: free, Consensus: free, Control: free, Orders: free}
+		*port = taken.Addr().String()
+		if err := config.WriteConfig(home.Dir, home.Config); err != nil {
+			t.Fatal(err)
+		}
+		refused("port_in_use", "node", "--home", home.Dir)
+	}
+	refused("bad_flag", "node", home.Dir)
+	refused("bad_flag", "nod")
 }

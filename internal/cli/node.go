@@ -19,7 +19,7 @@ func nodeCommand() *cobra.Command {
 		Use:   "node --home DIR",
 		Short: "Run a validator",
 		Long:  "Run the validator of a home folder made by `halyard init`, until SIGINT or SIGTERM.\nThe log goes to standard error.",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			home, err := config.Load(dir)
 			if err != nil {

@@ -121,14 +121,17 @@ func arguments(least, most int) cobra.PositionalArgs {
 
 // family is a command that only holds others.
 func family(use, short, long string, members ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{Use: use, Short: short, Long: long, RunE: func(cmd *cobra.Command, args []string) error {
-		if len(args) > 0 {
-			return fmt.Errorf("%w: there is no `%s %s` (see --help)", errUsage, cmd.CommandPath(), args[0])
-		}
-		return cmd.Help()
-	}}
+	cmd := &cobra.Command{Use: use, Short: short, Long: long, RunE: helpOrComplain}
 	cmd.AddCommand(members...)
 	return cmd
+}
+
+// helpOrComplain runs for a command that was given none of its members.
+func helpOrComplain(cmd *cobra.Command, args []string) error {
+	if len(args) > 0 {
+		return fmt.Errorf("%w: there is no `%s %s` (see --help)", errUsage, cmd.CommandPath(), args[0])
+	}
+	return cmd.Help()
 }
 
 func (s *session) connect(signs bool) (err error) {

@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -126,6 +127,11 @@ func (n *node) close() {
 // listen binds the ports before anything is written, so that one in use changes nothing.
 func (n *node) listen() (err error) {
 	at := n.Settings.Listen
+	trial, err := n.bind("consensus", at.Consensus) // the engine binds it again, much later
+	if err != nil {
+		return err
+	}
+	defer trial.Close()
 	if n.apiPort, err = n.bind("api", at.API); err != nil {
 		return err
 	}
@@ -142,7 +148,11 @@ func (n *node) listen() (err error) {
 func (n *node) bind(name, address string) (net.Listener, error) {
 	port, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("port_unavailable: listen.%s: %w", name, err)
+		code := config.ErrInvalid.Error() // such as an address that is not this machine's
+		if errors.Is(err, syscall.EADDRINUSE) {
+			code = "port_in_use"
+		}
+		return nil, fmt.Errorf("%s: listen.%s: %w", code, name, err)
 	}
 	n.opened = append(n.opened, port.Close)
 	return port, nil
