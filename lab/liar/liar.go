@@ -66,6 +66,7 @@ func Run(ctx context.Context, home *config.Home, log io.Writer) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	running.Go(func() { l.logCounts(ctx) })
+	running.Go(func() { l.runTwins(ctx) })
 
 	return node.Run(ctx, node.Config{
 		Genesis: home.Genesis, Key: home.Key, Settings: home.Config, Dir: home.DataDir(), Logger: l.logger,
