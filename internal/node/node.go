@@ -141,8 +141,11 @@ func (n *node) listen() (err error) {
 	if n.control, err = n.newMesh("control", at.Control, func(p config.Peer) string { return p.Control }); err != nil {
 		return err
 	}
-	n.orders, err = n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders })
-	return err
+	if n.orders, err = n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders }); err != nil {
+		return err
+	}
+	n.control, n.orders = tapped(n.Taps.Control, n.control), tapped(n.Taps.Orders, n.orders)
+	return nil
 }
 
 func (n *node) bind(name, address string) (net.Listener, error) {
