@@ -102,6 +102,9 @@ func (j *judge) witnessed(height unit.Height, certificate block.Certificate) {
 func (j *judge) reset(height unit.Height, certificate block.Certificate) {
 	j.note("block %d resets the book", height)
 	j.count("resets")
+	if j.withinF {
+		j.fail("block %d resets the book, though no more than f have failed", height)
+	}
 	live := j.power(func(m *machine) bool {
 		signed := slices.ContainsFunc(certificate, func(e block.Endorsement) bool { return e.Validator == m.id })
 		return m.liar == nil && m.hasBook() && (!signed || j.heights[m.process.Replica.Position.Load().Height].state == j.heights[height-1].state)
@@ -114,10 +117,6 @@ func (j *judge) reset(height unit.Height, certificate block.Certificate) {
 			o.kill(height, "the reset")
 		}
 	}
-}
-
-func (j *judge) honestBooks() int64 {
-	return j.power(func(m *machine) bool { return m.liar == nil && m.hasBook() })
 }
 
 func (j *judge) ledgerAt(p *process, height unit.Height, root unit.Hash) {

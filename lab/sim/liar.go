@@ -1,16 +1,20 @@
 package main
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/witness"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -21,6 +25,7 @@ import (
 const (
 	unhandled    mesh.Kind = 0
 	kindOffer    mesh.Kind = 33
+	kindChunk    mesh.Kind = 35
 	kindBookless mesh.Kind = 36
 )
 
@@ -30,24 +35,29 @@ type liar struct {
 	key      ed25519.PrivateKey
 	reformed bool
 
-	garbles   float64            // the share of its messages that it alters
-	spared    map[mesh.Kind]bool // kinds that it leaves alone, so that its lies get further
-	victims   []bool             // by validator: those it keeps batches from, or forks its lane for
-	withholds bool
-	forks     bool
-	despairs  bool // it asks for resets, and denies having a book
-	forges    bool
+	garbles      float64            // the share of its messages that it alters
+	spared       map[mesh.Kind]bool // kinds that it leaves alone, so that its lies get further
+	victims      []bool             // by validator: those it keeps batches from, or forks its lane for
+	withholds    bool
+	forks        bool
+	despairs     bool // it asks for resets, and denies having a book
+	forges       bool // blocks and prices
+	counterfeits bool // it passes off an empty book as every checkpoint
+	bluffs       bool // it claims a book, offers none and signs for no reset
+	perjures     bool // in the witness round
 
 	said  map[mesh.Kind][][]byte
 	twins map[unit.Hash]*lane.Batch // of its batches, in the fork
 }
 
-// corrupt makes liars of as many validators as fit within f.
+// corrupt makes liars of up to f validators.
 func (w *world) corrupt() {
-	for _, m := range w.minority() {
+	liars := w.minority()
+	for _, m := range liars[:oneOf(len(liars), (len(liars)+1)/2)] {
 		m.liar = &liar{
 			machine: m, key: testkit.ValidatorKey(int(m.id)),
 			garbles: oneOf(0, 0.05, 0.3, 1), withholds: chance(0.3), forks: chance(0.4), despairs: chance(0.4), forges: chance(0.5),
+			counterfeits: chance(0.3), bluffs: chance(0.15), perjures: chance(0.4),
 			spared: map[mesh.Kind]bool{}, said: map[mesh.Kind][][]byte{}, twins: map[unit.Hash]*lane.Batch{},
 		}
 		for range w.machines {
@@ -71,6 +81,19 @@ func (l *liar) tell(to int, kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
 	case kind == gossip.KindPush && l.forks && l.victims[to]:
 		l.count("lies: forked lane")
 		return kind, l.twin(msg).Raw
+	case (kind == kindOffer || kind == kindBookless) && l.bluffs:
+		l.count("lies: bluffed a book")
+		return kindOffer, wire.AppendUint(wire.AppendBool(nil, true), uint64(0))
+	case kind >= witness.KindLoan && kind <= witness.KindVerdict && l.perjures && l.victims[to]:
+		l.count("lies: false cut or verdict")
+		return kind, l.perjure(kind, msg)
+	case kind == kindOffer && l.counterfeits:
+		return kind, l.falseOffer(msg)
+	case kind == kindChunk && l.counterfeits:
+		l.count("lies: false checkpoint")
+		r := wire.NewReader(msg)
+		place := wire.AppendUint(wire.AppendUint(nil, wire.Uint[unit.Height](r)), wire.Uint[uint32](r))
+		return kind, wire.AppendUint(wire.AppendBytes(place, l.emptyBook()), uint64(0))
 	case kind == kindOffer && l.despairs:
 		l.count("lies: no book")
 		return l.despair()
@@ -133,6 +156,57 @@ func (l *liar) twin(raw []byte) *lane.Batch {
 		l.judge.sealed(l.twins[b.Hash].Raw)
 	}
 	return l.twins[b.Hash]
+}
+
+// perjure alters a message of the witness round, and keeps it well formed and signed.
+func (l *liar) perjure(kind mesh.Kind, msg []byte) []byte {
+	switch r := wire.NewReader(msg); kind {
+	case witness.KindLoan:
+		var loan witness.Loan
+		loan.Read(r)
+		l.bend(loan.Cut)
+		return loan.Append(nil)
+	case witness.KindRequest:
+		var request witness.Request
+		request.Read(r)
+		l.bend(request.Cut)
+		return request.Append(nil)
+	default:
+		var verdict witness.Verdict
+		verdict.Read(r)
+		verdict.Signed, verdict.Header = chance(0.7), unit.Hash{} // on which all liars agree
+		verdict.Signature = signature.Sign(l.key, block.WitnessMessage(l.genesis.ChainID, verdict.Header))
+		return verdict.Append(nil)
+	}
+}
+
+// bend turns a cut onto the liar's fork, or has it leave out a lane.
+func (l *liar) bend(cut block.Cut) {
+	if twin := l.twins[cut[l.id].Hash]; twin != nil {
+		cut[l.id] = twin.Tip()
+	} else {
+		origin := rand.IntN(len(cut))
+		cut[origin] = l.process.Voter.Head.Load().State.Cut()[origin]
+	}
+}
+
+func (l *liar) emptyBook() []byte {
+	var book bytes.Buffer
+	checkpoint := match.New(l.genesis).Checkpoint()
+	defer checkpoint.Release()
+	_, _ = checkpoint.WriteTo(&book) // a Buffer takes all
+	return book.Bytes()
+}
+
+// falseOffer either names the empty book, or is true so that the liar is asked for chunks.
+func (l *liar) falseOffer(offer []byte) []byte {
+	r := wire.NewReader(offer)
+	if !r.Bool() || r.Count(len(offer)) == 0 || chance(0.5) {
+		return offer
+	}
+	root := merkle.Build(1, func(int) unit.Hash { return merkle.Leaf(l.emptyBook()) }).Root()
+	offer = wire.AppendUint(wire.AppendUint(wire.AppendBool(nil, true), uint64(1)), wire.Uint[unit.Height](r))
+	return wire.AppendUint(append(offer, root[:]...), uint32(1))
 }
 
 // despair says that the liar has no book, or signs for a reset.

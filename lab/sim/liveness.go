@@ -10,9 +10,31 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// recoverWithin is how long after the last fault all must be well. It covers
-// clocks that drift back, checkpoints or a reset, and liars that go on lying.
-const recoverWithin = 60 * time.Second
+const (
+	// recoverWithin is how long after the last fault all must be well. It covers
+	// clocks that drift back, checkpoints or a reset, and liars that go on lying.
+	recoverWithin = 60 * time.Second
+	// maxStall is the longest gap between blocks that are not empty, while at most f fail.
+	maxStall = 15 * time.Second
+	// reformAfter is when liars who can block recovery for ever are made to stop.
+	reformAfter = 30 * time.Second
+)
+
+func (j *judge) watchProgress() {
+	j.count("networks with at most f faulty")
+	for {
+		last, since := j.heights[len(j.heights)-1].state, now()
+		ctx, cancel := context.WithTimeout(context.Background(), maxStall)
+		if !j.await(ctx, func() bool { return j.heights[len(j.heights)-1].state != last }) {
+			j.fail("trading has stopped for %v, though no more than f have failed", maxStall)
+		}
+		cancel()
+		if stall := now().Sub(since); stall > maxStall/2 {
+			j.note("a stall of %v", stall)
+			j.count(fmt.Sprint("stalls over ", maxStall/2, " with at most f faulty"))
+		}
+	}
+}
 
 // awaitRecovery returns once trading has resumed, and all honest books are equal byte for byte.
 func (j *judge) awaitRecovery() {
@@ -21,11 +43,14 @@ func (j *judge) awaitRecovery() {
 		if now().Sub(calm) > recoverWithin {
 			j.fail("%v after the last fault, %s", recoverWithin, complaint)
 		}
-		j.reformIfStuck()
+		if now().Sub(calm) > reformAfter {
+			j.reformIfStuck()
+		}
 		time.Sleep(250 * time.Millisecond)
 	}
 	for _, limit := range []time.Duration{15 * time.Second, 30 * time.Second} {
 		if now().Sub(calm) > limit {
+			j.note("recovery took over %v", limit)
 			j.count(fmt.Sprint("recoveries slower than ", limit))
 		}
 	}
@@ -51,13 +76,18 @@ func (j *judge) unwell(calm time.Time) (complaint string) {
 }
 
 // reformIfStuck ends the lying if crashes have left the honest fewer than f+1
-// books. That takes more than f faults, and liars can then block both a
-// checkpoint and a reset.
+// books, and fewer than a quorum without one. That takes more than f faults, and
+// liars can then block both a checkpoint and a reset.
 func (j *judge) reformIfStuck() {
+	with := j.power(func(m *machine) bool { return m.liar == nil && m.hasBook() })
+	without := j.power(func(m *machine) bool { return m.liar == nil && !m.hasBook() })
+	if with >= j.genesis.Validators.OneHonest() || without >= j.genesis.Validators.Quorum() {
+		return
+	}
 	for _, m := range j.machines {
-		if m.liar != nil && !m.liar.reformed && j.honestBooks() < j.genesis.Validators.OneHonest() {
+		if m.liar != nil && !m.liar.reformed {
 			j.note("%v stops lying", m)
-			j.count("liars stopped, as fewer than f+1 honest books were left")
+			j.count("liars stopped, as they could block both checkpoint and reset")
 			m.liar.reformed = true
 		}
 	}

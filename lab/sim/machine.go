@@ -32,7 +32,8 @@ type machine struct {
 	clock   clock
 
 	paused bool
-	side   int // of a partition
+	doomed bool // it will crash in its next sync
+	side   int  // of a partition
 	ailing ailments
 }
 
@@ -138,7 +139,10 @@ func (p *process) run() {
 func (p *process) diskDelay(op errorfs.Op) error {
 	if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 		time.Sleep(between(time.Millisecond, 4*time.Millisecond+p.ailing.slowSync))
-		p.yield()
+		if p.yield(); p.doomed {
+			p.crash()
+			p.yield()
+		}
 	}
 	return nil
 }

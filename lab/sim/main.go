@@ -76,8 +76,9 @@ func runAll() (ok bool) {
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				failed++
-				fmt.Printf("seed %d FAILED: %v\n  replay: %s\n", seed, err, replayCommand(seed))
+				if failed++; failed == 1 || !*expect {
+					fmt.Printf("seed %d FAILED: %v\n  replay: %s\n", seed, err, replayCommand(seed))
+				}
 				return nil
 			}
 			if passed++; *seeds == 1 {

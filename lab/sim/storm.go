@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// A fault is done to some machines and later undone. Faults overlap, and may
-// strike more than f: that may halt the chain, but must break nothing.
+// A fault is done to some machines and later undone. Faults overlap. In most
+// seeds they may strike more than f: that may halt the chain, but must break nothing.
 type fault struct {
 	name     string
 	do, undo func(*machine)
@@ -34,6 +34,7 @@ func (w *world) faults() []fault {
 		{"partition", func(m *machine) { m.side++ }, func(m *machine) { m.side-- }},
 		{"pause", func(m *machine) { m.paused = true }, func(m *machine) { m.paused = false }},
 		{"crash", (*machine).crash, (*machine).start},
+		{"crash in a write", func(m *machine) { m.doomed = true }, func(m *machine) { m.doomed = false; m.start() }},
 		{"wipe", (*machine).wipe, (*machine).start},
 		{"clock skew", func(m *machine) { m.clock.steer(between(-4*time.Second, 4*time.Second)) }, func(m *machine) { m.clock.steer(ordinarySkew()) }},
 	}
@@ -46,6 +47,9 @@ func (w *world) storm() {
 	always := oneOf(faults...)
 	faults = append(slices.DeleteFunc(faults, func(f fault) bool { return f.name != "crash" && chance(0.5) }), always)
 	gap, end := oneOf(time.Second, 3*time.Second, 6*time.Second), between(8*time.Second, 20*time.Second)
+	if w.withinF {
+		end += maxStall
+	}
 	var raging sync.WaitGroup
 	for time.Sleep(between(0, 3*time.Second)); w.age() < end; time.Sleep(between(0, 2*gap)) {
 		raging.Go(func() { w.inflict(oneOf(faults...)) })
@@ -80,6 +84,9 @@ func (w *world) inflict(f fault) {
 }
 
 func (w *world) victims() []*machine {
+	if w.withinF {
+		return slices.DeleteFunc(slices.Clone(w.faulty), func(*machine) bool { return chance(0.3) })
+	}
 	switch rand.IntN(10) {
 	case 0:
 		return w.machines

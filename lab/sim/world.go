@@ -26,6 +26,10 @@ type world struct {
 	traders  *traders
 	judge    *judge
 
+	// If withinF, only the faulty and the liars ever fail, and trading must not stop.
+	withinF bool
+	faulty  []*machine
+
 	calm    bool
 	changed *watch.Value[struct{}] // stored whenever a machine, the network or the chain changes
 	trace   hash.Hash
@@ -43,6 +47,9 @@ func newWorld() *world {
 	}
 	if chance(0.5) {
 		w.corrupt()
+	}
+	if w.withinF = chance(0.25); w.withinF {
+		w.faulty, w.chain.mishaps = w.minority(), min(w.chain.mishaps, 0.05)
 	}
 	return w
 }
@@ -70,6 +77,9 @@ func (w *world) run() result {
 	}
 	go w.traders.trade()
 	go w.traders.movePrices()
+	if w.withinF {
+		go w.judge.watchProgress()
+	}
 	w.storm()
 	w.judge.awaitRecovery()
 	w.counts["simulated seconds"] = int(w.age().Seconds())
