@@ -9,7 +9,6 @@ import (
 	"crypto/ed25519"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -33,48 +32,10 @@ func Sign(key ed25519.PrivateKey, message []byte) Signature {
 // KeyOf is the public half of key.
 func KeyOf(key ed25519.PrivateKey) unit.Key { return unit.Key(key[ed25519.SeedSize:]) }
 
-// cachedKeys bounds the expanded keys kept, at about 1.5 KiB each. Expanding
-// a key costs as much as checking a signature in a batch. The cache changes
-// no answer.
-const cachedKeys = 1 << 15
-
-var (
-	zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
-	keys   = cache.NewVerifier(cache.NewLRUCache(cachedKeys))
-)
-
 // Verify checks one signature.
 func Verify(key unit.Key, message []byte, sig Signature) bool {
-	return keys.VerifyWithOptions(key[:], message, sig[:], zip215)
-}
-
-// Batch checks many signatures at a third of the cost of checking each. The
-// zero Batch is empty. It belongs to one goroutine.
-type Batch struct {
-	verifier *voi.BatchVerifier
-	count    int
-}
-
-// Add queues a signature.
-func (b *Batch) Add(key unit.Key, message []byte, sig Signature) {
-	if b.verifier == nil {
-		b.verifier = voi.NewBatchVerifier()
-	}
-	keys.AddWithOptions(b.verifier, key[:], message, sig[:], zip215)
-	b.count++
-}
-
-// Len is the number of signatures queued.
-func (b *Batch) Len() int { return b.count }
-
-// Verify reports whether all are good, and which are, in the order added.
-// It leaves the batch empty.
-func (b *Batch) Verify() (all bool, each []bool) {
-	if b.count == 0 {
-		return true, nil
-	}
-	all, each = b.verifier.Verify(nil)
-	b.verifier.Reset()
-	b.count = 0
-	return all, each
+	var batch Batch
+	batch.Add(key, message, sig)
+	good, _ := batch.Verify()
+	return good
 }

@@ -3,11 +3,16 @@ package signature
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
 	"math/big"
 	"slices"
 	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -105,7 +110,7 @@ func TestABatchAndASingleCheckAgree(t *testing.T) {
 	var batch Batch // reused throughout, so that a verdict left over would show
 	edges := slices.Concat(zip215Claims(), invalidClaims())
 	for _, c := range edges {
-		if Verify(c.key, c.message, c.sig) != c.valid {
+		if Verify(c.key, c.message, c.sig) != c.valid || libraryAccepts(c) != c.valid {
 			t.Errorf("%s: %v alone", c.name, !c.valid)
 		}
 		checkBatch(t, &batch, []claim{c})
@@ -115,6 +120,66 @@ func TestABatchAndASingleCheckAgree(t *testing.T) {
 	checkBatch(t, &batch, zip215Claims())
 	checkBatch(t, &batch, edges)
 	checkBatch(t, &batch, nil)
+}
+
+// libraryAccepts is the curve library's own verdict, to which a Batch is held.
+func libraryAccepts(c claim) bool {
+	return voi.VerifyWithOptions(c.key[:], c.message, c.sig[:], &voi.Options{Verify: voi.VerifyOptionsZIP_215})
+}
+
+// twisted signs with a point of small order added to the key and another to R.
+// Only a check that clears the cofactor accepts that.
+func twisted(n int, onKey, onR *curve.EdwardsPoint) claim {
+	commit := func(secret *scalar.Scalar, twist *curve.EdwardsPoint) []byte {
+		point := new(curve.EdwardsPoint).Mul(curve.ED25519_BASEPOINT_POINT, secret)
+		return new(curve.CompressedEdwardsY).SetEdwardsPoint(point.Add(point, twist))[:]
+	}
+	secret, nonce := scalar.NewFromUint64(7), scalar.NewFromUint64(uint64(n))
+	c := claim{name: "twisted", key: unit.Key(commit(secret, onKey)), message: []byte{byte(n)}, valid: true}
+	copy(c.sig[:], commit(nonce, onR))
+	hash := sha512.Sum512(slices.Concat(c.sig[:32], c.key[:], c.message))
+	s, _ := scalar.NewFromBytesModOrderWide(hash[:])
+	_ = s.Add(s.Mul(s, secret), nonce).ToBytes(c.sig[32:])
+	return c
+}
+
+// Verify would hide a sum that wrongly fails, by checking each signature alone.
+func TestGoodSignaturesSumToZeroWhenKeysRepeat(t *testing.T) {
+	claims := zip215Claims()
+	for n := range 64 {
+		claims = append(claims, honest(n%5), twisted(n, curve.EIGHT_TORSION[n/8], curve.EIGHT_TORSION[n%8]))
+	}
+	for _, count := range []int{2, 40, len(claims)} {
+		var batch Batch
+		for _, c := range claims[len(claims)-count:] {
+			if batch.Add(c.key, c.message, c.sig); !libraryAccepts(c) {
+				t.Fatalf("the library refuses %s", c.name)
+			}
+		}
+		if !batch.isZero() {
+			t.Errorf("%d good signatures fail as a batch", count)
+		}
+	}
+}
+
+func TestEveryFlippedBitIsCaughtAmongTheSameKeysSignatures(t *testing.T) {
+	good := honest(1)
+	for bit := range 8 * (len(good.sig) + len(good.key)) {
+		c := good
+		if at := bit / 8; at < len(c.sig) {
+			c.sig[at] ^= 1 << (bit % 8)
+		} else {
+			c.key[at-len(c.sig)] ^= 1 << (bit % 8)
+		}
+		c.name, c.valid = fmt.Sprint("bit ", bit), false
+		checkBatch(t, new(Batch), []claim{good, c, good})
+	}
+}
+
+func TestAKeyNeverGetsThePointOfAnotherInItsSlot(t *testing.T) {
+	owner, intruder := honest(1), honest(2)
+	slotOf(owner.key).Store(&knownKey{intruder.key, *pointOf(intruder.key)})
+	checkBatch(t, new(Batch), []claim{owner, intruder})
 }
 
 func TestErrorsThatCancelOutAreCaught(t *testing.T) {
@@ -149,7 +214,8 @@ func FuzzABatchAndASingleCheckAgree(f *testing.F) {
 		c := claim{name: "fuzzed", message: message}
 		copy(c.key[:], key)
 		copy(c.sig[:], sig)
-		c.valid = Verify(c.key, message, c.sig)
+		c.valid = libraryAccepts(c)
+		checkBatch(t, new(Batch), []claim{c})
 		checkBatch(t, new(Batch), []claim{honest(1), c})
 	})
 }
