@@ -15,12 +15,14 @@ import (
 
 const (
 	// Batches wait up to gatherTime for a pool of poolWork to form, unless a
-	// Read is waiting. A signature costs less than half as much in a pool.
-	gatherTime           = 10 * time.Millisecond
-	poolWork   lane.Work = 512
+	// Read is waiting: the larger the pool, the less each signature costs. For a
+	// Read, time matters more, so pools of hurriedWork are spread over the cores.
+	gatherTime            = 10 * time.Millisecond
+	poolWork    lane.Work = 2048
+	hurriedWork lane.Work = 512
 
 	// roundWork is the most that one core verifies before the results are stored.
-	roundWork lane.Work = 2048
+	roundWork lane.Work = 4096
 
 	maxVerifyCores = 8
 
@@ -129,7 +131,7 @@ func (g *Gossip) pool(deliveries []*delivery, cores int) [][]*lane.Checked {
 	for _, d := range deliveries {
 		total += d.work()
 	}
-	size, now := max(total/lane.Work(cores), poolWork), g.now()
+	size, now := poolSize(total, cores, len(g.readers) > 0), g.now()
 	pools, filled := make([][]*lane.Checked, 1), lane.Work(0)
 	var suspects []*lane.Checked
 	for _, d := range deliveries {
@@ -149,6 +151,16 @@ func (g *Gossip) pool(deliveries []*delivery, cores int) [][]*lane.Checked {
 		pools = append(pools, suspects)
 	}
 	return pools
+}
+
+// poolSize divides work evenly into pools of about the size wanted, but no more than there are cores.
+func poolSize(total lane.Work, cores int, hurried bool) lane.Work {
+	wanted := poolWork
+	if hurried {
+		wanted = hurriedWork
+	}
+	pools := min(max((total+wanted/2)/wanted, 1), lane.Work(cores))
+	return total/pools + 1
 }
 
 func (g *Gossip) accept(d *delivery, now unit.Time) {
