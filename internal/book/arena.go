@@ -11,11 +11,15 @@ const (
 	// fineBytes, and then to powers of two.
 	fineBytes   = 512
 	sizeClasses = fineBytes/grain + 8
+
+	// A class with more than glut free rooms has more than a block will reuse.
+	glut = 1 << 14
 )
 
 // An arena holds byte strings, each in one piece, in pages that never move. A
 // freed string's room goes to the next of its size class. Neither freeing nor
-// reusing it reads that memory, which is usually cold.
+// reusing it reads that memory, which is usually cold. When traders turn to
+// shorter strings, the rooms of the longer ones are split before the arena grows.
 //
 // Like a slab, a copy may be read from another goroutine while the original grows.
 type arena struct {
@@ -35,10 +39,15 @@ func sizeClass(length uint16) (class int, grains ref) {
 
 func (a *arena) alloc(length uint16) ref {
 	class, grains := sizeClass(length)
-	if n := len(a.freed[class]); n > 0 {
-		r := a.freed[class][n-1]
-		a.freed[class] = a.freed[class][:n-1]
-		return r
+	if len(a.freed[class]) > 0 {
+		return a.reuse(class)
+	}
+	for larger := class + 1; larger <= fineBytes/grain; larger++ {
+		if len(a.freed[larger]) > glut {
+			r := a.reuse(larger)
+			a.freed[larger-class] = append(a.freed[larger-class], r+grains) // a fine class is its count of grains
+			return r
+		}
 	}
 	if end := len(a.pages) * grainsPerPage; int(a.next)+int(grains) > end {
 		if end+grainsPerPage > int(^ref(0)) {
@@ -48,6 +57,13 @@ func (a *arena) alloc(length uint16) ref {
 	}
 	a.next += grains
 	return a.next - grains
+}
+
+func (a *arena) reuse(class int) ref {
+	last := len(a.freed[class]) - 1
+	r := a.freed[class][last]
+	a.freed[class] = a.freed[class][:last]
+	return r
 }
 
 func (a *arena) bytes(r ref, length uint16) []byte {
