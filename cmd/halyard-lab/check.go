@@ -59,6 +59,9 @@ func judge(ctx context.Context, dir string, out io.Writer, figures func() (*repo
 }
 
 func describeRelays(r record.Relays) string {
+	if r.Processes == 0 {
+		return "relays: none"
+	}
 	const precision = 100 * time.Microsecond
 	return fmt.Sprintf("relays: %d writes, %d MB, %.0f core-seconds; late by at most p50 %v, p99 %v, max %v",
 		r.Writes, r.Bytes/1e6, r.CPU.Seconds(),

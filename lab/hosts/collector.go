@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -40,7 +38,7 @@ func (me *member) collect(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	defer log.Close() // for the early returns; merge checks its own Close
-	if err := errors.Join(record.ClearNetwork(me.Dir), report.Remove(me.Dir)); err != nil {
+	if err := errors.Join(network.ClearRecord(me.Dir), report.Remove(me.Dir)); err != nil {
 		return nil, err
 	}
 	watch := me.watch(ctx, abort)
@@ -158,9 +156,6 @@ func (me *member) end(ctx context.Context, watch *watcher, blockInterval unit.Ti
 	}
 	for i := range lists {
 		lists[i] = append(lists[i], ends[i].Logs...)
-	}
-	if err := os.MkdirAll(filepath.Join(me.Dir, network.LogsDir), 0o755); err != nil {
-		return nil, err
 	}
 	return ends, me.fetch(ctx, lists)
 }

@@ -62,6 +62,9 @@ func Start(argv []string, routes []Route, seed int64) (*Fleet, error) {
 
 // share deals the routes out evenly, over enough shards for perShard connections each.
 func share(routes []Route, perShard int) []*shard {
+	if len(routes) == 0 {
+		return nil
+	}
 	total := 0
 	for _, r := range routes {
 		total += r.Connections

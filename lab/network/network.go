@@ -137,11 +137,16 @@ func (n *Network) build() (err error) {
 
 // clear removes what an earlier run left.
 func (n *Network) clear() error {
-	logs := filepath.Join(n.Dir, LogsDir)
 	if n.resumes() {
-		return errors.Join(record.ClearNetwork(n.Dir), os.MkdirAll(logs, 0o755))
+		return errors.Join(record.ClearNetwork(n.Dir), os.MkdirAll(filepath.Join(n.Dir, LogsDir), 0o755))
 	}
-	return errors.Join(record.ClearNetwork(n.Dir), RemoveHomes(n.disk()), removeOurs(logs), os.MkdirAll(logs, 0o755))
+	return errors.Join(ClearRecord(n.Dir), RemoveHomes(n.disk()))
+}
+
+// ClearRecord makes room in dir for the validators' side of a run and their logs.
+func ClearRecord(dir string) error {
+	logs := filepath.Join(dir, LogsDir)
+	return errors.Join(record.ClearNetwork(dir), removeOurs(logs), os.MkdirAll(logs, 0o755))
 }
 
 func (n *Network) newValidator(i int) *validator {

@@ -35,6 +35,7 @@ type history struct {
 	outside                 tally   // takes what belongs to no phase
 	commits, tradingCommits []time.Duration
 	dust                    dustCount
+	timeline                timeline
 }
 
 type fillKey struct {
@@ -72,6 +73,7 @@ func readHistory(ctx context.Context, run *record.Run, entries iter.Seq2[record.
 		cuts:     map[unit.Height]time.Duration{},
 		outside:  newTally(),
 		dust:     newDustCount(),
+		timeline: newTimeline(w.Duration()),
 	}
 	for _, a := range w.Population {
 		h.numbers[signature.KeyOf(keyring.Account(w.Seed, a.Number)).Address()] = a.Number
@@ -88,6 +90,7 @@ func readHistory(ctx context.Context, run *record.Run, entries iter.Seq2[record.
 		}
 	}
 	h.countActions()
+	h.timeline.addCommits(h.commits, w.Duration())
 	return h, nil
 }
 
@@ -149,6 +152,7 @@ func (h *history) addSent(s *record.Sent) error {
 	t := h.tallyAt(s.Scheduled)
 	h.requests[s.Request] = request{scheduled: h.since(s.Scheduled), tally: t}
 	t.lateness.add((s.At - s.Scheduled).Duration())
+	h.timeline.at(h.since(s.Scheduled)).lateness.add((s.At - s.Scheduled).Duration())
 	if s.Source == workload.FromTransfer {
 		return nil // not a message
 	}
@@ -221,10 +225,12 @@ func (h *history) addFill(d *record.Delivery, f *record.HeldFill) {
 		taker.filled = true
 		sent.tally.crossings = append(sent.tally.crossings, crossing{d.Height, sent.scheduled, h.since(d.At)})
 		sent.tally.fillLatency.add(h.since(d.At) - sent.scheduled)
+		h.timeline.at(sent.scheduled).fillLatency.add(h.since(d.At) - sent.scheduled)
 	}
 	makers := h.actionsOf(f.Maker.Account)
 	if maker := find(makers, f.Maker.Order); first && maker != nil {
 		sent.tally.fills++
+		h.timeline.at(h.since(d.At)).fills++
 		if maker.cancel != 0 && h.requests[makers[maker.cancel].request].scheduled < sent.scheduled-staleAfter {
 			sent.tally.staleFills++
 		}
@@ -256,8 +262,10 @@ func (h *history) settle(a *action, at unit.Time, reason refusal.Code) {
 		return
 	}
 	a.settled, a.reason = true, reason
+	h.timeline.at(h.since(at)).settled++
 	if sent := &h.requests[a.request]; a.isCancel {
 		sent.tally.cancelLatency.add(h.since(at) - sent.scheduled)
+		h.timeline.at(sent.scheduled).cancelLatency.add(h.since(at) - sent.scheduled)
 	}
 }
 

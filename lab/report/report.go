@@ -46,6 +46,8 @@ type Report struct {
 	Lies         []Lie   `json:"lies,omitempty"` // see AddLies
 
 	commitAt map[unit.Height]time.Duration
+	workload *workload.Workload
+	timeline timeline
 }
 
 // Phase is the figures of one measured phase.
@@ -147,7 +149,9 @@ func ReadClients(ctx context.Context, run *record.Run, entries iter.Seq2[record.
 // Report adds the validators' side to the clients'.
 func (c *Clients) Report(samples []record.Sample, faultOrder []int) *Report {
 	clients, ideals, w := c.history, c.ideals, c.history.workload
-	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}, commitAt: clients.commitAt}
+	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}}
+	r.commitAt, r.workload, r.timeline = clients.commitAt, w, clients.timeline
+	r.timeline.addSamples(samples, clients.zero)
 	for i, phase := range w.Phases {
 		if phase.Measure {
 			p := clients.figures(i, ideals[i])
@@ -204,13 +208,15 @@ func round(x float64, decimals int) float64 {
 }
 
 // Remove deletes the report of an earlier run from dir, if there is one.
-func Remove(dir string) error { return os.RemoveAll(filepath.Join(dir, File)) }
+func Remove(dir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dir, File)), os.RemoveAll(filepath.Join(dir, PageFile)))
+}
 
-// Write saves the report as report.json in dir.
+// Write saves the report as report.json and report.html in dir.
 func (r *Report) Write(dir string) error {
 	text, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, File), append(text, '\n'), 0o644)
+	return errors.Join(os.WriteFile(filepath.Join(dir, File), append(text, '\n'), 0o644), r.writePage(dir))
 }

@@ -37,11 +37,12 @@ func (h *history) countActions() {
 
 func (h *history) count(a *action) {
 	sent := &h.requests[a.request]
-	t, reason := sent.tally, a.reason
+	t, then, reason := sent.tally, h.timeline.at(sent.scheduled), a.reason
 	if !a.settled && !sent.received {
 		reason = sent.refusal
 	}
 	t.offered++
+	then.offered++
 	if (a.settled || sent.received) && !slices.Contains(noRoom, reason) {
 		t.accepted++
 	}
@@ -49,6 +50,7 @@ func (h *history) count(a *action) {
 		t.settled++
 	} else if a.isCancel {
 		t.cancelLatency.addNever()
+		then.cancelLatency.addNever()
 	}
 	if reason != refusal.None {
 		t.refusals[reason.String()]++
@@ -62,6 +64,7 @@ func (h *history) count(a *action) {
 	default:
 		t.misses.Counted++
 		t.fillLatency.addNever()
+		then.fillLatency.addNever()
 	}
 }
 
