@@ -19,7 +19,7 @@ func TestMain(m *testing.M) {
 	switch os.Args[min(1, len(os.Args)-1)] {
 	case "node":
 		cli.Main()
-	case relayName, liarName:
+	case "join", relayName, liarName:
 		main()
 	default:
 		m.Run()
