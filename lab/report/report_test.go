@@ -177,10 +177,11 @@ func TestCancelLatencyAndAcceptance(t *testing.T) {
 
 func TestAHaltCountsInEveryPhaseThatItTouches(t *testing.T) {
 	s := newScript(t)
-	for _, ms := range []int{1000, 9500, 10_500, 11_000, 11_500, 12_000, 23_000} {
-		s.Add(&record.Commit{At: at(ms), Header: new(block.Header)})
+	for i, ms := range []int{1000, 9500, 10_500, 11_000, 11_500, 12_000, 23_000} {
+		s.Add(&record.Commit{At: at(ms), Height: unit.Height(i + 1), Header: new(block.Header)})
+		s.Add(&record.Commit{At: at(ms + 90), Height: unit.Height(i + 1), Header: new(block.Header)}) // on another machine
 	}
-	s.Add(&record.Commit{At: at(24_000)})
+	s.Add(&record.Commit{At: at(24_000), Height: 8})
 	phases := s.phases()
 	s.equal("the first phase", phases[0].BlockMS, Latency{P50: 500, P99: 11_000, Max: 11_000, Count: 5})
 	s.equal("the second", phases[1].BlockMS, Latency{P50: 6000, P99: 11_000, Max: 11_000, Count: 3})
