@@ -77,6 +77,22 @@ func TestValidatorsAgreeAfterEveryFault(t *testing.T) {
 	}
 }
 
+// The run fails unless each validator ends with every fill and the same book.
+func TestValidatorsReturnOnAnyDisk(t *testing.T) {
+	dir := t.TempDir()
+	err := lab(t, "run", "testdata/disks.toml", "--out", dir, "--halyard", must(os.Executable()))
+	var logs string
+	for _, log := range must(filepath.Glob(filepath.Join(dir, "logs", "*"))) {
+		logs += filepath.Base(log) + ":\n" + string(must(os.ReadFile(log)))
+	}
+	if err != nil {
+		t.Fatalf("%v\n%s", err, logs)
+	}
+	if !strings.Contains(logs, "the data is damaged") {
+		t.Errorf("no damage was noticed:\n%s", logs)
+	}
+}
+
 func agree(a, b record.ServedBlock) bool {
 	return a.Txs == b.Txs && a.Fills == b.Fills && a.Block.LedgerRoot == b.Block.LedgerRoot &&
 		(a.Statements == b.Statements || a.Statements == record.NotKept || b.Statements == record.NotKept)

@@ -1,7 +1,7 @@
 // Package archive is what a validator keeps on disk beside the consensus
 // engine's own files: the ledger, and what each block did, with its proofs.
 //
-// The ledger and the blocks' fills are saved together and never dropped.
+// The ledger and the blocks' fills are saved together, and by default all are kept.
 // Outcomes and depth changes are far more bytes, arrive later, and are
 // kept for a limited time. They have a store of their own, so that they cannot
 // delay the write on which consensus waits.
@@ -62,6 +62,7 @@ func (e *NotKeptError) Error() string {
 // Options tune an Archive. The zero value is usable.
 type Options struct {
 	KeepOutcomes time.Duration // and depth changes; 0 means DefaultKeepOutcomes
+	KeepBlocks   uint64        // how many of the newest to keep; 0 means all
 	Logger       *slog.Logger
 	FS           vfs.FS // nil means the real disk
 }
@@ -69,6 +70,7 @@ type Options struct {
 // Archive is one validator's records.
 type Archive struct {
 	keepOutcomes time.Duration
+	keepBlocks   unit.Height
 	logger       *slog.Logger
 
 	ledgerStore, bookStore *store
@@ -89,6 +91,7 @@ type Archive struct {
 func Open(dir string, options Options) (*Archive, error) {
 	a := &Archive{
 		keepOutcomes: cmp.Or(options.KeepOutcomes, DefaultKeepOutcomes),
+		keepBlocks:   unit.Height(options.KeepBlocks),
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		unwritten:    make(chan *Book, unwrittenBooks),
 		closing:      make(chan struct{}),
@@ -106,7 +109,7 @@ func Open(dir string, options Options) (*Archive, error) {
 		return errors.Join(a.failure, a.ledgerStore.close(), a.bookStore.close())
 	})
 
-	lastBlock, blockErr := a.ledgerStore.lastHeight(blockSpace)
+	lastBlock, blockErr := a.savedHeight()
 	lastBook, bookErr := a.bookStore.lastHeight(bookSpace)
 	if err := errors.Join(blockErr, bookErr); err != nil {
 		return nil, errors.Join(err, a.close())
@@ -126,9 +129,10 @@ func (a *Archive) KeepOutcomes() time.Duration { return a.keepOutcomes }
 // A key's first byte says what it holds.
 const (
 	// In the ledger's store.
-	metaSpace         = 'm' // the genesis hash and the ledger's root
+	metaSpace         = 'm' // the genesis hash, the ledger's root and the last jump
 	stateSpace        = 's' // + the ledger's own key
 	blockSpace        = 'b' // + height
+	gapSpace          = 'g' // + first height: the last
 	withdrawalSpace   = 'w' // + number: a height
 	withdrawalIDSpace = 'i' // + account + ID: a number
 

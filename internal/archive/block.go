@@ -78,7 +78,12 @@ func (a *Archive) readBlock(h unit.Height) (*Record, error) {
 	} else if value == nil {
 		return nil, a.blocks.notKept(h, a.ledgerStore, blockSpace)
 	}
-	record, r := &Record{Height: h}, wire.NewReader(value)
+	return DecodeRecord(h, value)
+}
+
+// DecodeRecord reads what Encoded gave. It is safe on hostile bytes, and verifies nothing.
+func DecodeRecord(h unit.Height, encoded []byte) (*Record, error) {
+	record, r := &Record{Height: h}, wire.NewReader(encoded)
 	record.Proposer, record.Time, record.Commit = wire.Uint[unit.Validator](r), wire.Int[unit.Time](r), r.Bytes(math.MaxInt32)
 	if r.Bool() {
 		record.Header.Read(r)
@@ -88,7 +93,7 @@ func (a *Archive) readBlock(h unit.Height) (*Record, error) {
 		record.Withdrawals = wire.List[block.Withdrawal](r, block.MaxActions)
 	}
 	if err := r.Close(); err != nil {
-		return nil, fmt.Errorf("archive: block %d on disk: %w", h, err)
+		return nil, fmt.Errorf("archive: the record of block %d: %w", h, err)
 	}
 	return record, nil
 }

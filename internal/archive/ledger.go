@@ -12,6 +12,9 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// pruneEvery is how many blocks are dropped at a time.
+const pruneEvery = 16
+
 // ErrOtherGenesis says that the disk belongs to another network.
 var ErrOtherGenesis = errors.New("wrong_genesis")
 
@@ -77,6 +80,9 @@ func (a *Archive) Save(prev, next *ledger.State) error {
 		}
 		for _, record := range a.unsaved {
 			record.put(b)
+			if a.keepBlocks > 0 && record.Height%pruneEvery == 0 {
+				b.deleteRange([]byte{blockSpace}, numbered(blockSpace, a.keptFrom(record.Height)))
+			}
 		}
 	})
 	if err != nil {

@@ -8,9 +8,11 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"strconv"
 	"strings"
@@ -32,6 +34,8 @@ type Config struct {
 	ProposeTimeout  Duration   `toml:"propose_timeout" comment:"How long to wait for a block from a proposer that is not known to be down."`
 	ConsensusDegree int        `toml:"consensus_degree" comment:"0 sends votes and blocks straight to every validator, which is quickest and cheapest.\nAny other number floods them through that many neighbours instead. Use one value throughout a network."`
 	KeepOutcomes    Duration   `toml:"keep_outcomes" comment:"How long the outcomes of orders, and their proofs, can be fetched."`
+	KeepBlocks      uint64     `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills and withdrawals. 0 keeps all."`
+	StateSyncAfter  uint64     `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
 	Listen          Listen     `toml:"listen" comment:"Where this validator listens, each as host:port."`
 	Gossip          Gossip     `toml:"gossip"`
 	Prices          Prices     `toml:"prices"`
@@ -85,6 +89,7 @@ func Default() Config {
 		LogLevel:       slog.LevelInfo,
 		ProposeTimeout: Duration{3 * time.Second},
 		KeepOutcomes:   Duration{time.Hour},
+		StateSyncAfter: 256,
 		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
 		Gossip:         Gossip{SealInterval: Duration{25 * time.Millisecond}, RetainFor: Duration{2 * time.Minute}, RetainMiB: 768},
 		Prices:         Prices{Interval: Duration{500 * time.Millisecond}},
@@ -106,12 +111,17 @@ func Parse(text []byte) (Config, error) {
 	return c, err
 }
 
+// minKeepBlocks leaves a peer the blocks that follow any ledger on offer.
+const minKeepBlocks = 64
+
 // Validate reports all that is wrong with c on the network of g.
 func (c *Config) Validate(g *genesis.Genesis) error {
 	problems := []error{
 		within("propose_timeout", c.ProposeTimeout.Duration, 2*g.Rules.BlockInterval.Duration(), time.Minute),
 		within("consensus_degree", c.ConsensusDegree, 0, genesis.MaxValidators),
 		within("keep_outcomes", c.KeepOutcomes.Duration, time.Second, 366*24*time.Hour),
+		within("keep_blocks", cmp.Or(c.KeepBlocks, minKeepBlocks), minKeepBlocks, math.MaxInt32),
+		within("state_sync_after", c.StateSyncAfter, 1, math.MaxInt32),
 		within("gossip.seal_interval", c.Gossip.SealInterval.Duration, time.Millisecond, time.Second),
 		within("gossip.retain_for", c.Gossip.RetainFor.Duration, time.Second, 24*time.Hour),
 		within("gossip.retain_mib", c.Gossip.RetainMiB, 1, 1<<20),
@@ -146,7 +156,7 @@ func address(name, value string) error {
 	return nil
 }
 
-func within[N int | time.Duration](name string, n, low, high N) error {
+func within[N int | uint64 | time.Duration](name string, n, low, high N) error {
 	if n < low || n > high {
 		return fmt.Errorf("%s is %v; it must be from %v to %v", name, n, low, high)
 	}

@@ -75,11 +75,7 @@ func (a *abciApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBloc
 	if len(req.Misbehavior) > 0 {
 		a.engine.reportDoubleVotes(req.Height)
 	}
-	results := make([]*abci.ExecTxResult, len(req.Txs))
-	for i := range results {
-		results[i] = &abci.ExecTxResult{}
-	}
-	return &abci.ResponseFinalizeBlock{TxResults: results, AppHash: root[:]}, nil
+	return &abci.ResponseFinalizeBlock{TxResults: blankResults(len(req.Txs)), AppHash: root[:]}, nil
 }
 
 func (a *abciApp) apply(req *abci.RequestFinalizeBlock) (root [32]byte, err error) {
@@ -108,7 +104,22 @@ func (a *abciApp) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCo
 	if err := a.app.Commit(); err != nil {
 		return nil, a.engine.abort(fmt.Errorf("committing: %w", err))
 	}
-	return &abci.ResponseCommit{}, nil
+	return &abci.ResponseCommit{RetainHeight: a.engine.retainHeight()}, nil
+}
+
+const (
+	pruneEvery = 16
+	// maxPruned bounds one pruning, for which consensus waits.
+	maxPruned = 256
+)
+
+// retainHeight is the block below which CometBFT is to prune now, or 0.
+func (e *Engine) retainHeight() int64 {
+	base, top := e.stores.blocks.Base(), e.stores.blocks.Height()
+	if e.cfg.KeepBlocks == 0 || e.replaying() || top%pruneEvery != 0 {
+		return 0
+	}
+	return max(min(top-int64(e.cfg.KeepBlocks)+1, base+maxPruned), 0)
 }
 
 // replaying reports whether Start is still feeding stored blocks to the app.

@@ -63,7 +63,9 @@ type Config struct {
 	ProposeTimeout time.Duration
 	// MaxBlockBytes bounds the total size of a block's txs.
 	MaxBlockBytes int64
-	Logger        *slog.Logger
+	// KeepBlocks is how many of the newest blocks to keep; 0 keeps all.
+	KeepBlocks uint64
+	Logger     *slog.Logger
 
 	// LostChain says that this validator once held blocks and has lost them. It
 	// then never signs at the first height, so that no number of such validators

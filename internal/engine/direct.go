@@ -54,6 +54,9 @@ func (l *link) connected() p2p.Peer {
 	return nil
 }
 
+// broken reports whether the link was up and has closed, as at once in a crash.
+func (l *link) broken() bool { return l.peer.Load() != nil && l.connected() == nil }
+
 // send drops the message if the peer is down or its queue is full.
 func (l *link) send(e p2p.Envelope) {
 	if peer := l.connected(); peer != nil {

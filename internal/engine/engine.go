@@ -9,7 +9,8 @@
 //
 // It also adds what lets a validator come back on any disk. A roll call of the
 // peers (rollcall.go) tells it what it may sign (fence.go) and whether it is
-// current (bearings.go), and it fetches the blocks that it lacks (fetch.go).
+// current (bearings.go), and it fetches the blocks that it lacks (fetch.go)
+// or jumps over them (jump.go).
 //
 // All that relies on CometBFT's behaviour beyond its documentation is in hooks.go.
 //
@@ -133,7 +134,7 @@ func (e *Engine) start(app App) (err error) {
 	if err != nil {
 		return err
 	}
-	e.schedule, e.validators = newSchedule(state, e.roster), sharedSet(state.Validators)
+	e.schedule = newSchedule(state, e.roster)
 	e.roll, e.fetcher = newRollCall(e, state.LastBlockHeight), newFetcher(e)
 
 	pool, err := evidence.NewPool(e.stores.evidence, e.stores.state, e.stores.blocks)
@@ -155,10 +156,7 @@ func (e *Engine) replay(conns proxy.AppConns, app App) (sm.State, error) {
 	if err != nil {
 		return sm.State{}, err
 	}
-	state, err := e.stores.loadState(genesis)
-	if applied, _ := app.Last(); err == nil {
-		err = e.stores.agree(state, int64(applied))
-	}
+	state, err := e.loadState(genesis, app)
 	if err != nil {
 		return sm.State{}, fmt.Errorf("%s: %w", e.cfg.Dir, err)
 	}
@@ -168,6 +166,23 @@ func (e *Engine) replay(conns proxy.AppConns, app App) (sm.State, error) {
 		return sm.State{}, err
 	}
 	return e.stores.state.Load()
+}
+
+// loadState checks the stores against genesis and the app, completing any jump.
+func (e *Engine) loadState(genesis *types.GenesisDoc, app App) (sm.State, error) {
+	state, err := e.stores.loadState(genesis)
+	if err != nil {
+		return state, err
+	}
+	e.validators = sharedSet(state.Validators)
+	if err := e.land(genesis, app); err != nil {
+		return state, err
+	}
+	if state, err = e.stores.loadState(genesis); err != nil {
+		return state, err
+	}
+	applied, _ := app.Last()
+	return state, e.stores.agree(state, int64(applied))
 }
 
 // join connects to the peers and starts consensus, at whatever height the disk has.
@@ -288,7 +303,8 @@ func (e *Engine) Voting() bool {
 	return voting
 }
 
-// ErrNoBlock is returned by Block for a height that has not been decided here.
+// ErrNoBlock is returned by Block for a height that is still to come, was jumped
+// over, or has been pruned.
 var ErrNoBlock = errors.New("no such block")
 
 // Block returns a stored block.
@@ -312,7 +328,11 @@ func (e *Engine) decided(header *types.Header, txs [][]byte) (Decided, error) {
 	if commit == nil {
 		return Decided{}, errors.New("its commit is missing from the store")
 	}
-	signed, err := (&types.SignedHeader{Header: header, Commit: commit}).ToProto().Marshal()
+	return e.decidedBy(types.SignedHeader{Header: header, Commit: commit}, txs)
+}
+
+func (e *Engine) decidedBy(header types.SignedHeader, txs [][]byte) (Decided, error) {
+	signed, err := header.ToProto().Marshal()
 	return Decided{
 		Height:   uint64(header.Height),
 		Proposer: e.roster.index(header.ProposerAddress),

@@ -53,6 +53,8 @@ type fence struct {
 	signedTo  int64   // the highest height in anything handed back
 	doubt     int64   // the last doubtful height; math.MaxInt64 until it is known
 
+	everCleared bool // so stragglers have had their time to connect
+
 	// These concern the open height.
 	open     int64
 	opened   time.Time
@@ -139,7 +141,7 @@ func (f *fence) decide(proven int64, now time.Time) bool {
 	if f.doubt == math.MaxInt64 && (clears || f.council.quorum(func(v int) bool { return f.answered[v] })) {
 		f.doubt = max(max(proven, f.open-1)+doubtfulHeights, f.signedTo)
 	}
-	f.cleared = f.cleared || clears
+	f.cleared, f.everCleared = f.cleared || clears, f.everCleared || clears
 	return clears
 }
 
@@ -151,7 +153,8 @@ func (f *fence) mayClear(waited time.Duration) bool {
 	case waited >= stallWait: // liars claim to vote and do not, or links are broken
 		return f.council.third(vouched)
 	}
-	return f.needed() && (f.council.all(vouched) || waited >= stragglerWait && f.council.quorum(vouched))
+	complete := f.council.all(func(v int) bool { return f.vouched[v] || f.everCleared && !f.answered[v] })
+	return f.needed() && f.council.quorum(vouched) && (complete || waited >= stragglerWait)
 }
 
 // needed reports whether too few say that they sign at this height to decide it.

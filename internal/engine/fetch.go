@@ -20,6 +20,8 @@ const (
 	fetchWindow = 16
 	// fetchWait is how long a peer has for a block before another is asked too.
 	fetchWait = time.Second
+	// starvedAfter is how long a block may stay missing before a jump is sought.
+	starvedAfter = 5 * time.Second
 	// Peers that have delivered are preferred once there are this many.
 	minTrusted = 4
 )
@@ -40,8 +42,9 @@ type fetcher struct {
 }
 
 type wanted struct {
-	asked []int // whom, in order
-	since time.Time
+	asked []int     // whom, in order
+	first time.Time // when it was first wanted
+	since time.Time // when it was last asked for, or zero if that came to nothing
 	block *proved
 }
 
@@ -50,6 +53,7 @@ type proved struct {
 	*types.Block
 	parts  *types.PartSet
 	commit *types.Commit
+	sent   *sentBlock
 }
 
 // reliability is how a peer met our last request. A failure counts down further.
@@ -168,15 +172,30 @@ func (f *fetcher) next() *proved {
 	if w == nil || w.block == nil {
 		return nil
 	}
-	delete(f.wanted, open)
 	return w.block
+}
+
+// fetchAhead asks for a block outside the window, and returns it once it is here.
+func (f *fetcher) fetchAhead(height int64) *proved {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.want(height).block
+}
+
+// starved reports whether a block has long been wanted in vain: perhaps all
+// the honest peers have pruned it.
+func (f *fetcher) starved(height int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	w := f.wanted[height]
+	return w != nil && w.block == nil && time.Since(w.first) > starvedAfter
 }
 
 // want asks for a block, unless it is here or on its way. It needs f.mu.
 func (f *fetcher) want(height int64) *wanted {
 	w := f.wanted[height]
 	if w == nil {
-		w = new(wanted)
+		w = &wanted{first: time.Now()}
 		f.wanted[height] = w
 	}
 	if w.block != nil || time.Since(w.since) < fetchWait {
@@ -244,5 +263,5 @@ func (e *Engine) prove(sent *sentBlock) (*proved, error) {
 		return nil, fmt.Errorf("decoding it: %w", err)
 	}
 	block, err := types.BlockFromProto(&encoded)
-	return &proved{block, parts, commit}, err
+	return &proved{block, parts, commit, sent}, err
 }

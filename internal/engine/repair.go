@@ -103,18 +103,18 @@ func (r *repair) run() {
 		case <-r.direct.engine.ctx.Done():
 			return
 		case <-ticker.C:
-			r.tick(time.Now())
+			r.tick(time.Now(), r.direct.engine.roll.awaited())
 		}
 	}
 }
 
-func (r *repair) tick(now time.Time) {
+func (r *repair) tick(now time.Time, awaited bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.step == nil {
 		return
 	}
-	stuck := now.Sub(r.stepped) > idlePatience || !r.firstHeard.IsZero() && now.Sub(r.firstHeard) > busyPatience
+	stuck := awaited || now.Sub(r.stepped) > idlePatience || !r.firstHeard.IsZero() && now.Sub(r.firstHeard) > busyPatience
 	r.helpers = slices.DeleteFunc(r.helpers, func(h helper) bool {
 		return now.Sub(h.since) > tenure || h.connected() == nil || h.height < r.step.Height && !stuck
 	})

@@ -245,6 +245,14 @@ func (r *rollCall) excused(validator int, height int64) bool {
 	return time.Since(c.asked) < excuseLife && height < c.signsFrom
 }
 
+// awaited reports whether the chain is probably waiting for this validator,
+// which then lacks the votes that were cast before it started.
+func (r *rollCall) awaited() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.fence.doubts(r.fence.open) && r.fence.needed() && r.bearings.proven < r.fence.open
+}
+
 // status reports whether this validator is current, and whether it also signs.
 func (r *rollCall) status() (current, voting bool) {
 	r.mu.Lock()

@@ -109,5 +109,5 @@ func (e *Engine) skips(p position, waited time.Duration) bool {
 		return e.signer.declinedAt(p)
 	}
 	return int(p.round) <= len(e.cfg.Validators)/3 && proposer >= 0 &&
-		(e.cfg.Absent(proposer) || e.roll.excused(proposer, p.height) || e.cfg.Monitor.PassOver(proposer, uint64(p.height), waited))
+		(e.cfg.Absent(proposer) || e.direct != nil && e.direct.links[proposer].broken() || e.roll.excused(proposer, p.height) || e.cfg.Monitor.PassOver(proposer, uint64(p.height), waited))
 }

@@ -24,6 +24,7 @@ var ErrDamaged = errors.New("the consensus data is damaged")
 // second process out of the whole folder.
 type stores struct {
 	db       dbm.DB
+	blockDB  dbm.DB
 	blocks   *store.BlockStore
 	state    sm.Store
 	evidence dbm.DB
@@ -43,10 +44,11 @@ func openStores(dir string, onDamage func(error)) (s *stores, err error) {
 	db := &closableDB{DB: opened, onDamage: onDamage}
 	s = &stores{
 		db:       db,
+		blockDB:  dbm.NewPrefixDB(db, []byte("b/")),
 		state:    sm.NewStore(dbm.NewPrefixDB(db, []byte("s/")), sm.StoreOptions{DiscardABCIResponses: true}),
 		evidence: dbm.NewPrefixDB(db, []byte("e/")),
 	}
-	if err := catch(func() error { s.blocks = store.NewBlockStore(dbm.NewPrefixDB(db, []byte("b/"))); return nil }); err != nil {
+	if err := catch(func() error { s.blocks = store.NewBlockStore(s.blockDB); return nil }); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return s, nil

@@ -11,6 +11,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -69,6 +70,9 @@ type node struct {
 	replica  *replica.Replica
 	witness  *witness.Service
 	recovery *recovery.Service
+	ledgers  *recovery.Ledgers
+	history  *recovery.History
+	jump     *recovery.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
 	standing *conduct.Standing
 
@@ -88,7 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for ctx.Err() == nil {
 		err := (&node{Config: cfg, self: self, started: time.Now()}).live(ctx)
 		switch {
-		case ctx.Err() != nil && errors.Is(err, ctx.Err()):
+		case ctx.Err() != nil && errors.Is(err, ctx.Err()), errors.Is(err, errJump):
 		case !damaged(err):
 			return err
 		case cfg.Genesis.Validators[self].Power >= cfg.Genesis.Validators.Quorum():
@@ -113,7 +117,22 @@ func (n *node) live(ctx context.Context) error {
 	if err := n.assemble(); err != nil {
 		return err
 	}
-	return n.run(ctx)
+	err := n.run(ctx)
+	if errors.Is(err, errJump) && n.jump.Height > n.archive.Height() { // or else the blocks came first
+		return cmp.Or(n.archive.Jump(n.jump.State, n.jump.Height), err)
+	}
+	return err
+}
+
+// errJump ends a life of the validator, so that the next begins from a fetched
+// ledger. Every part is then built on it as after any restart.
+var errJump = errors.New("jumping to a later ledger")
+
+// seekJump returns errJump when the validator is far behind and can skip ahead.
+func (n *node) seekJump(ctx context.Context, consensus *engine.Engine) error {
+	snapshot, err := n.ledgers.Seek(ctx, consensus, n.Settings.StateSyncAfter)
+	n.jump = &snapshot
+	return cmp.Or(err, errJump)
 }
 
 func (n *node) close() {
@@ -183,7 +202,7 @@ func (n *node) assemble() (err error) {
 		return err
 	}
 	n.archive, err = archive.Open(filepath.Join(n.Dir, archiveDir), archive.Options{
-		KeepOutcomes: n.Settings.KeepOutcomes.Duration, Logger: n.Logger, FS: n.disk,
+		KeepOutcomes: n.Settings.KeepOutcomes.Duration, KeepBlocks: n.Settings.KeepBlocks, Logger: n.Logger, FS: n.disk,
 	})
 	if err != nil {
 		return err
@@ -213,10 +232,11 @@ func (n *node) assemble() (err error) {
 		Lanes: tapped[witness.Lanes](n.Taps.Lanes, n.gossip), Head: n.voter.Head, Replica: n.replica,
 		Standing: n.standing, Rehearse: n.voter.Rehearse, Logger: n.Logger,
 	})
-	n.recovery = recovery.New(recovery.Config{
+	recovering := recovery.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control, Orders: n.orders,
 		Head: n.voter.Head, Replica: n.replica, Dir: n.Dir, Logger: n.Logger,
-	})
+	}
+	n.recovery, n.ledgers, n.history = recovery.New(recovering), recovery.NewLedgers(recovering), recovery.NewHistory(recovering, n.archive)
 	return nil
 }
 
@@ -234,6 +254,9 @@ func (n *node) run(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	n.startParts(ctx, group, consensus)
+	group.Go(func() error { return n.ledgers.Serve(ctx) })
+	group.Go(func() error { return n.seekJump(ctx, consensus) })
+	group.Go(func() error { return n.history.Fill(ctx, consensus.Verify) })
 	group.Go(func() error {
 		prices := n.Settings.Prices
 		return feed.Run(ctx, prices.Sources, n.Genesis, prices.Interval.Duration, n.Logger, n.gossip.Report)
@@ -274,7 +297,7 @@ func (n *node) engineConfig() engine.Config {
 	cfg := engine.Config{
 		Dir: filepath.Join(n.Dir, engineDir), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
 		Key: n.Key, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
-		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes,
+		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes, KeepBlocks: n.Settings.KeepBlocks,
 		Absent: monitor{n}.absent, Monitor: monitor{n}, LostChain: len(dataFolder(n.Dir).asides()) > 0, Tap: n.Taps.Consensus,
 	}
 	for v := range n.Genesis.Validators {

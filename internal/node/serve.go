@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 
 	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/conduct"
@@ -36,6 +37,9 @@ func (s served) Evidence() *conduct.Evidence { return s.evidence }
 
 func (s served) Txs(height unit.Height) ([][]byte, error) {
 	d, err := s.engine.Block(uint64(height))
+	if errors.Is(err, engine.ErrNoBlock) {
+		return nil, refusal.Errorf(refusal.NotKept, "this validator has the fills of block %d, but not the block itself; ask another", height)
+	}
 	return d.Txs, err
 }
 

@@ -14,6 +14,15 @@ const (
 	kindGet
 	kindChunk
 	kindBookless
+
+	// The ledger is sought with the same messages as the book.
+	kindLedgerWant
+	kindLedgerOffer
+	kindLedgerGet
+	kindLedgerChunk
+
+	kindGetPage
+	kindPage
 )
 
 // Bounds on a checkpoint.
@@ -106,4 +115,33 @@ func (m *bookless) Append(b []byte) []byte {
 func (m *bookless) Read(r *wire.Reader) {
 	r.Fill(m.Ledger[:])
 	r.Fill(m.Signature[:])
+}
+
+// getPage asks for the records of blocks, from To downwards.
+type getPage struct{ From, To unit.Height }
+
+func (m *getPage) Append(b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, m.From), m.To) }
+func (m *getPage) Read(r *wire.Reader) {
+	m.From, m.To = wire.Uint[unit.Height](r), wire.Uint[unit.Height](r)
+}
+
+// page answers a getPage with as many records as its sender cares to, if any.
+type page struct {
+	Top     unit.Height
+	Records [][]byte
+}
+
+func (m *page) Append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(b, m.Top), uint64(len(m.Records)))
+	for _, record := range m.Records {
+		b = wire.AppendBytes(b, record)
+	}
+	return b
+}
+
+func (m *page) Read(r *wire.Reader) {
+	m.Top = wire.Uint[unit.Height](r)
+	for range r.Count(pageRecords) {
+		m.Records = append(m.Records, r.Bytes(mesh.MaxMessage))
+	}
 }

@@ -2,10 +2,9 @@ package recovery
 
 import (
 	"context"
+	"io"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/replica"
@@ -17,8 +16,6 @@ import (
 const (
 	// askEvery is how often a validator with no book asks its peers.
 	askEvery = 500 * time.Millisecond
-	// offerLife is how long a peer's answer is believed.
-	offerLife = 5 * time.Second
 	// despairAfter is how long recovery must look hopeless, without a break,
 	// before this validator signs for a reset. It lets slow holders be heard.
 	despairAfter = 3 * time.Second
@@ -26,34 +23,11 @@ const (
 
 // seeker finds a book whenever the replica has none.
 type seeker struct {
-	Config
-	resets   *resets
-	download atomic.Pointer[download]
-
-	mu     sync.Mutex
-	offers map[unit.Validator]heard
+	*finder
+	resets *resets
 }
 
-type heard struct {
-	*offer
-	at time.Time
-}
-
-func newSeeker(cfg Config, resets *resets) *seeker {
-	return &seeker{Config: cfg, resets: resets, offers: map[unit.Validator]heard{}}
-}
-
-func (s *seeker) onOffer(from unit.Validator, o *offer) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.offers[from] = heard{o, time.Now()}
-}
-
-func (s *seeker) onChunk(from unit.Validator, c *chunk) {
-	if d := s.download.Load(); d != nil {
-		d.receive(from, c)
-	}
-}
+func newSeeker(cfg Config, resets *resets) *seeker { return &seeker{newFinder(cfg, kindGet), resets} }
 
 func (s *seeker) run(ctx context.Context) error {
 	for {
@@ -89,27 +63,11 @@ func (s *seeker) seek(ctx context.Context) error {
 
 func (s *seeker) adopt(ctx context.Context, c checkpoint, donors []unit.Validator) {
 	began := time.Now()
-	d := newDownload(ctx, c, donors, func(from unit.Validator, g get) { s.Control.Send(int(from), kindGet, g.Append(nil)) })
-	s.download.Store(d)
-	defer s.download.Store(nil)
-	if err := s.Replica.Adopt(c.Height, d); err != nil {
+	if err := s.fetch(ctx, c, donors, func(r io.Reader) error { return s.Replica.Adopt(c.Height, r) }); err != nil {
 		s.Logger.Warn("could not fetch a checkpoint", "height", c.Height, "err", err)
 		return
 	}
 	s.Logger.Info("recovered the book", "height", c.Height, "chunks", c.Chunks.Count, "took", time.Since(began))
-}
-
-// survey is the peers' recent answers, and this validator's own.
-func (s *seeker) survey() survey {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	offers := map[unit.Validator]*offer{s.Self: {}}
-	for v, h := range s.offers {
-		if time.Since(h.at) < offerLife {
-			offers[v] = h.offer
-		}
-	}
-	return survey{s.Genesis.Validators, offers}
 }
 
 // survey is what each validator that answered says that it has.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -67,11 +68,14 @@ func (r *Replica) serveCaptures(height unit.Height) {
 	})
 }
 
-// CanAdopt reports whether Adopt could begin with a checkpoint of that height.
-func (r *Replica) CanAdopt(height unit.Height) bool {
+// LedgerAt is the ledger after one of the last few blocks, and nil for any other.
+func (r *Replica) LedgerAt(height unit.Height) *ledger.State {
 	s, _ := r.backlog.get(height)
-	return s.after != nil
+	return s.after
 }
+
+// CanAdopt reports whether Adopt could begin with a checkpoint of that height.
+func (r *Replica) CanAdopt(height unit.Height) bool { return r.LedgerAt(height) != nil }
 
 // Adopt reads a checkpoint, for which the caller vouches, and makes it the
 // book. It leaves alone a book that a reset has supplied in the meantime.

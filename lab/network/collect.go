@@ -56,7 +56,7 @@ func (n *Network) collect(ctx context.Context, audit func(context.Context, []err
 	final, hashes := audit(ctx, behind)
 	return errors.Join(accountsErr, n.each(func(v *validator) error {
 		served := &record.Served{Validator: v.index, Final: final, BookHash: hashes[v.index].hash}
-		err := errors.Join(hashes[v.index].err, v.collect(ctx, n.Dir, served))
+		err := errors.Join(hashes[v.index].err, v.collect(ctx, n.Dir, served, n.Patience))
 		if err != nil {
 			served.Failure = err.Error()
 		}
@@ -144,10 +144,17 @@ func (v *validator) audit(ctx context.Context, height unit.Height, patience time
 }
 
 // collect fills in served.Blocks, as far as the validator can serve them.
-func (v *validator) collect(ctx context.Context, dir string, served *record.Served) error {
+func (v *validator) collect(ctx context.Context, dir string, served *record.Served, patience time.Duration) error {
 	var blocksErr error
+	deadline := time.Now().Add(patience)
 	for height := unit.Height(1); height <= served.Final; height++ {
-		b, err := v.block(ctx, dir, height)
+		b, err := v.block(ctx, dir, height, true)
+		for notKept(err) && time.Now().Before(deadline) {
+			// After a state sync it lacks the txs for good, and the fills until it has fetched them.
+			if b, err = v.block(ctx, dir, height, false); notKept(err) && sleep(ctx, sampleInterval) != nil {
+				break
+			}
+		}
 		if err != nil {
 			blocksErr = fmt.Errorf("block %d: %w", height, err)
 			break
@@ -167,9 +174,9 @@ func (v *validator) collect(ctx context.Context, dir string, served *record.Serv
 	return blocksErr
 }
 
-func (v *validator) block(ctx context.Context, dir string, height unit.Height) (record.ServedBlock, error) {
+func (v *validator) block(ctx context.Context, dir string, height unit.Height, withTxs bool) (record.ServedBlock, error) {
 	answer, err := ask(ctx, callTimeout, v.api.GetBlock, &halyardv1.GetBlockRequest{
-		Height: uint64(height), Format: halyardv1.Format_FORMAT_PROVED, WithTxs: true,
+		Height: uint64(height), Format: halyardv1.Format_FORMAT_PROVED, WithTxs: withTxs,
 	})
 	if err != nil {
 		return record.ServedBlock{}, err
@@ -179,7 +186,9 @@ func (v *validator) block(ctx context.Context, dir string, height unit.Height) (
 		txs = append(txs, record.Item{Index: uint32(i), Bytes: tx})
 	}
 	b, errs := record.ServedBlock{Block: answer.Block}, [3]error{}
-	b.Txs, errs[0] = record.WriteList(dir, txs)
+	if withTxs {
+		b.Txs, errs[0] = record.WriteList(dir, txs)
+	}
 	b.Fills, errs[1] = record.WriteList(dir, items(answer.FillLeaves))
 	b.Withdrawals, errs[2] = record.WriteList(dir, items(answer.WithdrawalLeaves))
 	return b, errors.Join(errs[:]...)
@@ -223,11 +232,13 @@ func (v *validator) statements(ctx context.Context, dir string, blocks []record.
 // skipNotKept returns the next height worth asking for if err says that the
 // validator lacks height at, and otherwise err.
 func skipNotKept(at unit.Height, err error) (unit.Height, error) {
-	if r := refusalIn(err); r.GetCode() == refusal.NotKept.String() {
-		return max(at+1, unit.Height(r.KeptFrom)), nil
+	if notKept(err) {
+		return max(at+1, unit.Height(refusalIn(err).KeptFrom)), nil
 	}
 	return at, err
 }
+
+func notKept(err error) bool { return refusalIn(err).GetCode() == refusal.NotKept.String() }
 
 // refusalIn is the refusal that an API error carries, or nil.
 func refusalIn(err error) *halyardv1.Refusal {

@@ -44,7 +44,7 @@ type ServedBlock struct {
 	// commit. Honest validators may hold different signatures for one block.
 	Block *halyardv1.Block `json:"block"`
 
-	Txs         Ref `json:"txs"`         // for block.Decode; none if the block is empty
+	Txs         Ref `json:"txs"`         // for block.Decode; none if the block is empty; NotKept if a state sync passed over it
 	Fills       Ref `json:"fills"`       // each a block.Fill, whose Index is its sequence
 	Withdrawals Ref `json:"withdrawals"` // each a block.Withdrawal
 	// Statements are every account's block.Statement, as this validator's own book

@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// jumpKey holds the height of the last Jump, which may have no record.
+var jumpKey = []byte{metaSpace, 'j'}
+
+// A Gap is the heights From to To, both included, that a Jump passed over. They
+// are not kept until they are filled.
+type Gap struct{ From, To unit.Height }
+
+// Jump durably replaces the ledger by that of a later height. Afterwards the
+// archive is fit only to be closed and opened again.
+func (a *Archive) Jump(state *ledger.State, to unit.Height) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	gap := Gap{a.Height() + 1, to}
+	if gap.To < gap.From {
+		return fmt.Errorf("archive: cannot jump back from height %d to %d", a.Height(), to)
+	}
+	return a.ledgerStore.write(func(b *batch) {
+		for _, record := range a.unsaved {
+			record.put(b)
+		}
+		putLedger(b, nil, state)
+		b.put(jumpKey, binary.AppendUvarint(nil, uint64(to)))
+		gap.put(b)
+	})
+}
+
+// put deletes a gap that has closed.
+func (g Gap) put(b *batch) {
+	var to []byte
+	if g.From <= g.To {
+		to = binary.AppendUvarint(nil, uint64(g.To))
+	}
+	b.put(numbered(gapSpace, g.From), to)
+}
+
+// savedHeight is that of the saved ledger.
+func (a *Archive) savedHeight() (unit.Height, error) {
+	last, err := a.ledgerStore.lastHeight(blockSpace)
+	value, jumpErr := a.ledgerStore.get(jumpKey)
+	jumped, _ := binary.Uvarint(value)
+	return max(last, unit.Height(jumped)), errors.Join(err, jumpErr)
+}
+
+// Gap returns the newest gap, unless there is none among the blocks to be kept.
+func (a *Archive) Gap() (gap Gap, found bool, err error) {
+	err = a.ledgerStore.scan(gapSpace, func(it *pebble.Iterator) {
+		if it.Last() {
+			to, _ := binary.Uvarint(it.Value())
+			gap = Gap{heightOf(it.Key()), unit.Height(to)}
+		}
+	})
+	return gap, gap.To >= a.keptFrom(a.Height()), err
+}
+
+// Fill stores records for the top of a gap, from its To downwards. The caller
+// must have verified them.
+func (a *Archive) Fill(gap Gap, records []*Record) error {
+	return a.ledgerStore.write(func(b *batch) {
+		for _, record := range records {
+			record.put(b)
+			gap.To--
+		}
+		gap.put(b)
+	})
+}
+
+// Encoded is a saved record in the form that DecodeRecord reads, or nil.
+func (a *Archive) Encoded(h unit.Height) ([]byte, error) {
+	return a.ledgerStore.get(numbered(blockSpace, h))
+}
+
+// Matches reports whether r holds exactly what was done by the block of its
+// height whose txs have that root.
+func (r *Record) Matches(txsRoot []byte) bool {
+	root := unit.Sum(nil)
+	if !r.Empty() {
+		if r.Header.Height != r.Height || block.ListOf(merkle.Of(r.Fills)) != r.Header.Fills || block.ListOf(merkle.Of(r.Withdrawals)) != r.Header.Withdrawals {
+			return false
+		}
+		txs := [block.TxCount]unit.Hash{unit.Sum(r.RawHeader), r.Header.Body, r.CertificateHash}
+		root = merkle.Build(len(txs), func(i int) unit.Hash { return merkle.Leaf(txs[i][:]) }).Root()
+	}
+	return bytes.Equal(root[:], txsRoot)
+}
+
+// keptFrom is the lowest height to keep when the chain is at head.
+func (a *Archive) keptFrom(head unit.Height) unit.Height {
+	if a.keepBlocks == 0 || head < a.keepBlocks {
+		return 1
+	}
+	return head - a.keepBlocks + 1
+}

@@ -1,0 +1,151 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtstore "github.com/cometbft/cometbft/proto/tendermint/store"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A jump takes a validator past blocks that it has not applied, in three steps:
+//
+//  1. PrepareJump stores the block to land on, while the engine runs.
+//  2. With the engine stopped, the app durably adopts its state after that block.
+//  3. Start finds the two in agreement, and moves the engine's own stores.
+//
+// The second step is the one that counts, so a crash anywhere leaves the
+// validator wholly before the jump or wholly after it.
+
+// jumpKey holds the block to land on, in the database beside CometBFT's stores.
+var jumpKey = []byte("jump")
+
+// Behind is how many decided blocks are known to be missing here. stranded says
+// that no peer has lately been of use for the first of them.
+func (e *Engine) Behind() (blocks uint64, stranded bool) {
+	open := e.schedule.position().height
+	proven, _ := e.roll.survey(open)
+	return uint64(max(proven-open+1, 0)), proven >= open && e.fetcher.starved(open)
+}
+
+// PrepareJump fetches and stores the decided block of a height that is ahead.
+func (e *Engine) PrepareJump(ctx context.Context, height uint64) error {
+	for {
+		if e.schedule.position().height > int64(height) {
+			return fmt.Errorf("block %d has been applied meanwhile", height)
+		}
+		if b := e.fetcher.fetchAhead(int64(height)); b != nil {
+			return e.stores.db.SetSync(jumpKey, b.sent.Append(nil))
+		}
+		if err := watch.Sleep(ctx, minAskGap); err != nil {
+			return err
+		}
+	}
+}
+
+// land completes a jump if the app has made it, and otherwise forgets it.
+func (e *Engine) land(genesis *types.GenesisDoc, app App) error {
+	stored, err := e.stores.db.Get(jumpKey)
+	if err != nil || stored == nil {
+		return err
+	}
+	sent, err := wire.Decode[sentBlock](stored)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	b, err := e.prove(sent)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if height, root := app.Last(); int64(height) == b.Height {
+		state, err := stateAfter(genesis, b, root)
+		if err != nil {
+			return err
+		}
+		if err := e.stores.restartFrom(b, state); err != nil {
+			return err
+		}
+	}
+	return e.stores.db.DeleteSync(jumpKey)
+}
+
+// restartFrom makes b the first block of the store, which must be contiguous.
+// The older blocks are no longer offered to peers, but can still be read.
+func (s *stores) restartFrom(b *proved, state sm.State) error {
+	batch := s.blockDB.NewBatch()
+	store.SaveBlockStoreStateBatch(&cmtstore.BlockStoreState{}, batch)
+	if err := errors.Join(batch.WriteSync(), batch.Close()); err != nil {
+		return err
+	}
+	s.blocks = store.NewBlockStore(s.blockDB)
+	s.blocks.SaveBlock(b.Block, b.parts, b.commit)
+	return s.state.Bootstrap(state)
+}
+
+// stateAfter is CometBFT's state after a block. With fixed validators and
+// parameters, all of it follows from genesis, that block and the app's root.
+// The next block's header repeats that root, so a wrong one stops the engine.
+func stateAfter(genesis *types.GenesisDoc, b *proved, root [32]byte) (sm.State, error) {
+	state, err := sm.MakeGenesisState(genesis)
+	if err != nil {
+		return state, err
+	}
+	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = b.Height, b.commit.BlockID, b.Time
+	state.LastValidators = rotated(state.Validators, b.Height-1)
+	state.Validators = state.LastValidators.CopyIncrementProposerPriority(1)
+	state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
+	state.LastHeightValidatorsChanged, state.LastHeightConsensusParamsChanged = b.Height+2, b.Height+1
+	state.LastResultsHash, state.AppHash = sm.TxResultsHash(blankResults(len(b.Txs))), root[:]
+	return state, nil
+}
+
+func blankResults(txs int) []*abci.ExecTxResult {
+	results := make([]*abci.ExecTxResult, txs)
+	for i := range results {
+		results[i] = &abci.ExecTxResult{}
+	}
+	return results
+}
+
+// rotated is a set after that many turns. The rotation repeats, with equal
+// powers after one turn each, so the cost does not grow with the chain.
+func rotated(first *types.ValidatorSet, turns int64) *types.ValidatorSet {
+	set := first.Copy()
+	for done := int64(1); done <= turns; done++ {
+		set.IncrementProposerPriority(1)
+		if slices.EqualFunc(set.Validators, first.Validators, func(a, b *types.Validator) bool { return a.ProposerPriority == b.ProposerPriority }) {
+			turns = done + turns%done
+		}
+	}
+	return set
+}
+
+// Verify checks the Commit of a Decided that a peer supplied. It returns the
+// block without its txs, and their Merkle root.
+func (e *Engine) Verify(commit []byte) (d Decided, txsRoot []byte, err error) {
+	var encoded cmtproto.SignedHeader
+	if err := encoded.Unmarshal(commit); err != nil || encoded.Header == nil {
+		return d, nil, errors.New("a malformed signed header")
+	}
+	signed := types.SignedHeader{Header: new(types.Header)}
+	if *signed.Header, err = types.HeaderFromProto(encoded.Header); err != nil {
+		return d, nil, err
+	}
+	if signed.Commit, err = e.checkCommit(encoded.Commit); err != nil {
+		return d, nil, err
+	}
+	if err := signed.ValidateBasic(e.cfg.ChainID); err != nil {
+		return d, nil, err
+	}
+	d, err = e.decidedBy(signed, nil)
+	return d, signed.DataHash, err
+}

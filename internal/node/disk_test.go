@@ -1,0 +1,78 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+)
+
+// grow adds empty blocks to the folder's archive, and returns its height.
+func grow(t *testing.T, d dataFolder, blocks int) int {
+	t.Helper()
+	a, err := archive.Open(d.path(archiveDir), archive.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.Close()
+	state, _, err := a.LoadLedger(testkit.Genesis(4, 1))
+	for range blocks {
+		a.PublishBlock(archive.Block{Height: a.Height() + 1})
+	}
+	if err := errors.Join(err, a.Save(state, state)); err != nil {
+		t.Fatal(err)
+	}
+	return int(a.Height())
+}
+
+func TestWhatIsSetAsideComesBackUnlessPeersReplacedIt(t *testing.T) {
+	d, now := dataFolder(t.TempDir()), time.Now()
+	setAside := func() error {
+		now = now.Add(time.Second)
+		_, err := d.setAside(now)
+		return err
+	}
+	grow(t, d, 5)
+	if err := setAside(); err != nil || grow(t, d, 0) != 0 {
+		t.Fatalf("the folder is not empty: %v", err)
+	}
+	if err := d.reconsider(); err != nil || grow(t, d, 0) != 5 || len(d.asides()) != 0 {
+		t.Fatalf("with no block from peers, the old data did not come back: %v", err)
+	}
+	for i := range maxSetAside {
+		if err := setAside(); err != nil {
+			t.Fatal(err)
+		}
+		grow(t, d, 1)
+		if err := d.reconsider(); err != nil || grow(t, d, 0) != 1 || len(d.asides()) != i+1 {
+			t.Fatalf("the old data displaced the new: %v", err)
+		}
+	}
+	if setAside() == nil || grow(t, d, 0) != 1 {
+		t.Error("a disk that keeps failing was set aside again")
+	}
+	if grow(t, dataFolder(d.path(d.asides()[0])), 0) != 5 {
+		t.Error("the first data set aside is gone")
+	}
+}
+
+func TestOnlyWrongBytesCountAsDamage(t *testing.T) {
+	d := dataFolder(t.TempDir())
+	grow(t, d, 1)
+	a, err := archive.Open(d.path(archiveDir), archive.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.Close()
+	_, _, otherGenesis := a.LoadLedger(testkit.Genesis(7, 1))
+	for _, err := range []error{otherGenesis, fmt.Errorf("saving: %w", syscall.ENOSPC), os.ErrPermission} {
+		if err == nil || damaged(err) {
+			t.Errorf("would be set aside, or started, after: %v", err)
+		}
+	}
+}

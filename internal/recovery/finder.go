@@ -1,0 +1,67 @@
+package recovery
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// offerLife is how long a peer's answer is believed.
+const offerLife = 5 * time.Second
+
+// A finder gathers the peers' offers of checkpoints, and downloads one.
+type finder struct {
+	Config
+	getKind  mesh.Kind
+	download atomic.Pointer[download]
+
+	mu     sync.Mutex
+	offers map[unit.Validator]heard
+}
+
+type heard struct {
+	*offer
+	at time.Time
+}
+
+func newFinder(cfg Config, getKind mesh.Kind) *finder {
+	return &finder{Config: cfg, getKind: getKind, offers: map[unit.Validator]heard{}}
+}
+
+func (f *finder) onOffer(from unit.Validator, o *offer) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.offers[from] = heard{o, time.Now()}
+}
+
+func (f *finder) onChunk(from unit.Validator, c *chunk) {
+	if d := f.download.Load(); d != nil {
+		d.receive(from, c)
+	}
+}
+
+// survey is the peers' recent answers, and this validator's own.
+func (f *finder) survey() survey {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	offers := map[unit.Validator]*offer{f.Self: {}}
+	for v, h := range f.offers {
+		if time.Since(h.at) < offerLife {
+			offers[v] = h.offer
+		}
+	}
+	return survey{f.Genesis.Validators, offers}
+}
+
+// fetch has read consume a checkpoint as it arrives.
+func (f *finder) fetch(ctx context.Context, c checkpoint, donors []unit.Validator, read func(io.Reader) error) error {
+	d := newDownload(ctx, c, donors, func(from unit.Validator, g get) { f.Control.Send(int(from), f.getKind, g.Append(nil)) })
+	f.download.Store(d)
+	defer f.download.Store(nil)
+	return read(d)
+}

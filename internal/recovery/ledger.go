@@ -1,0 +1,156 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// ledgerPeriod is the distance between the heights at which the ledger is offered.
+	ledgerPeriod = 16
+	// haltedAfter is how long a head must stand for the chain to count as halted.
+	// The head itself is then offered: those who restarted have no earlier ledger.
+	haltedAfter = 3 * time.Second
+	// landingWait bounds the wait for the block that goes with a ledger.
+	landingWait = 30 * time.Second
+)
+
+// Chain is the consensus engine; see package engine.
+type Chain interface {
+	Behind() (blocks uint64, stranded bool)
+	PrepareJump(ctx context.Context, height uint64) error
+}
+
+// A Snapshot is the ledger after the block of a height.
+type Snapshot struct {
+	Height unit.Height
+	State  *ledger.State
+}
+
+// Ledgers is both sides of state sync. It works as the recovery of a book does,
+// but a ledger is an immutable value, so its donors write out one that they
+// already hold and nobody waits for a height to come.
+type Ledgers struct {
+	Config
+	shelf  *shelf
+	finder *finder
+	wanted *watch.Value[time.Time] // when a peer last asked
+}
+
+// NewLedgers registers its messages with the meshes, which must not have started.
+func NewLedgers(cfg Config) *Ledgers {
+	l := &Ledgers{cfg, &shelf{Config: cfg, chunkKind: kindLedgerChunk}, newFinder(cfg, kindLedgerGet), watch.New(time.Time{})}
+	on(cfg.Control, kindLedgerWant, func(from unit.Validator, _ *want) {
+		l.wanted.Store(time.Now())
+		cfg.Control.Send(int(from), kindLedgerOffer, (&offer{Checkpoints: l.shelf.checkpoints()}).Append(nil))
+	})
+	on(cfg.Control, kindLedgerOffer, l.finder.onOffer)
+	on(cfg.Control, kindLedgerGet, l.shelf.onGet)
+	on(cfg.Orders, kindLedgerChunk, l.finder.onChunk)
+	return l
+}
+
+// Serve writes out the ledger while peers want it, until ctx ends.
+func (l *Ledgers) Serve(ctx context.Context) error {
+	defer l.shelf.close()
+	head, since := l.Head.Load(), time.Now()
+	for watch.Sleep(ctx, askEvery/2) == nil {
+		if now := l.Head.Load(); now.Height != head.Height {
+			head, since = now, time.Now()
+		}
+		s := Snapshot{head.Height, head.State}
+		if time.Since(since) < haltedAfter {
+			s.Height -= s.Height % ledgerPeriod
+			s.State = l.Replica.LedgerAt(s.Height)
+		}
+		l.shelf.restock(l.prepare(s))
+	}
+	return ctx.Err()
+}
+
+func (l *Ledgers) prepare(s Snapshot) *shelved {
+	if s.State == nil || time.Since(l.wanted.Load()) > 2*askEvery || l.shelf.has(s.Height) {
+		return nil
+	}
+	item, err := l.shelf.write(s.Height, func(w io.Writer) error { return writeLedger(w, s.State) })
+	if err != nil {
+		l.Logger.Warn("could not write out the ledger", "height", s.Height, "err", err)
+	}
+	return item
+}
+
+// Seek waits until the chain is more than farBehind blocks ahead, or the next
+// block cannot be had. It then returns a ledger to jump to, for which chain has
+// been prepared. Blocks go on being applied meanwhile, and may win the race.
+func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snapshot, error) {
+	for watch.Sleep(ctx, askEvery/2) == nil {
+		behind, stranded := chain.Behind()
+		if behind <= farBehind && !stranded {
+			continue
+		}
+		worthwhile := l.Head.Load().Height
+		if !stranded {
+			worthwhile += unit.Height(farBehind / 2)
+		}
+		l.Control.Broadcast(kindLedgerWant, nil)
+		best, donors := l.finder.survey().best(func(h unit.Height) bool { return h > worthwhile })
+		if donors == nil {
+			continue
+		}
+		began := time.Now()
+		state, err := l.fetch(ctx, chain, best, donors)
+		if err == nil {
+			l.Logger.Info("fetched the ledger", "height", best.Height, "chunks", best.Chunks.Count, "took", time.Since(began))
+			return Snapshot{best.Height, state}, nil
+		}
+		l.Logger.Warn("could not fetch the ledger", "height", best.Height, "err", err)
+	}
+	return Snapshot{}, ctx.Err()
+}
+
+func (l *Ledgers) fetch(ctx context.Context, chain Chain, c checkpoint, donors []unit.Validator) (state *ledger.State, err error) {
+	err = l.finder.fetch(ctx, c, donors, func(r io.Reader) (err error) {
+		state, err = readLedger(r, l.Genesis)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, landingWait)
+	defer cancel()
+	return state, chain.PrepareJump(ctx, uint64(c.Height))
+}
+
+// writeLedger writes the same bytes on every validator: its records, in key order.
+func writeLedger(w io.Writer, state *ledger.State) (err error) {
+	var record []byte
+	state.Changes(nil, func(key, value []byte) {
+		if err == nil {
+			record = wire.AppendBytes(wire.AppendBytes(record[:0], key), value)
+			_, err = w.Write(record)
+		}
+	})
+	return err
+}
+
+func readLedger(from io.Reader, g *genesis.Genesis) (*ledger.State, error) {
+	encoded, err := io.ReadAll(from)
+	if err != nil {
+		return nil, err
+	}
+	r := wire.NewReader(encoded)
+	state, err := ledger.Load(g, func(yield func(key, value []byte) bool) {
+		for len(r.Rest()) > 0 && r.Err() == nil && yield(r.Bytes(math.MaxInt32), r.Bytes(math.MaxInt32)) {
+		}
+	})
+	return state, errors.Join(err, r.Err())
+}

@@ -1,0 +1,138 @@
+package recovery
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// keptCheckpoints lets a slow download finish while newer ones are written.
+	keptCheckpoints = 3
+	// keepUnused is how long checkpoints stay on disk after the last want or get.
+	keepUnused = time.Minute
+	// maxQueued is the backlog to a peer above which its gets are ignored.
+	maxQueued = 2 * window * chunkBytes
+)
+
+// A shelf holds checkpoints, of the book or of the ledger, and serves their chunks.
+type shelf struct {
+	Config
+	chunkKind mesh.Kind
+
+	mu      sync.Mutex
+	items   []*shelved // oldest first
+	lastUse time.Time
+}
+
+// shelved is a checkpoint on disk.
+type shelved struct {
+	height unit.Height
+	file   *os.File
+	tree   merkle.Tree
+}
+
+func (s *shelf) checkpoints() (all []checkpoint) {
+	for _, item := range s.use() {
+		all = append(all, checkpoint{item.height, block.ListOf(item.tree)})
+	}
+	return all
+}
+
+func (s *shelf) has(height unit.Height) bool {
+	return slices.ContainsFunc(s.use(), func(item *shelved) bool { return item.height == height })
+}
+
+func (s *shelf) onGet(from unit.Validator, g *get) {
+	if s.Orders.Queued(int(from)) > maxQueued {
+		return
+	}
+	for _, item := range s.use() {
+		if item.height != g.Height || int(g.Index) >= item.tree.Len() {
+			continue
+		}
+		data := make([]byte, chunkBytes)
+		n, err := item.file.ReadAt(data, int64(g.Index)*chunkBytes)
+		if err == nil || err == io.EOF { // else it was just discarded; the peer will ask another
+			c := chunk{*g, data[:n], item.tree.AppendPath(nil, int(g.Index))}
+			s.Orders.Send(int(from), s.chunkKind, c.Append(nil))
+		}
+	}
+}
+
+func (s *shelf) use() []*shelved {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastUse = time.Now()
+	return s.items
+}
+
+// restock adds item, if any, and discards what is no longer to be kept.
+func (s *shelf) restock(item *shelved) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if item != nil {
+		s.items = append(s.items, item)
+	}
+	for len(s.items) > keptCheckpoints || (len(s.items) > 0 && time.Since(s.lastUse) > keepUnused) {
+		s.items[0].file.Close()
+		s.items = s.items[1:]
+	}
+}
+
+func (s *shelf) close() {
+	for _, item := range s.use() {
+		item.file.Close()
+	}
+}
+
+func (s *shelf) write(height unit.Height, contents func(io.Writer) error) (*shelved, error) {
+	file, err := os.CreateTemp(s.Dir, "checkpoint")
+	if err != nil {
+		return nil, err
+	}
+	// With no name, the file goes when it is closed, even by a crash.
+	w := &chunker{file: file}
+	err = errors.Join(os.Remove(file.Name()), contents(w), w.flush())
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &shelved{height, file, merkle.Build(len(w.leaves), func(i int) unit.Hash { return w.leaves[i] })}, nil
+}
+
+// chunker writes to a file, hashing a chunk at a time.
+type chunker struct {
+	file   *os.File
+	chunk  []byte
+	leaves []unit.Hash
+}
+
+func (c *chunker) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		n := min(len(p)-written, chunkBytes-len(c.chunk))
+		c.chunk, written = append(c.chunk, p[written:written+n]...), written+n
+		if len(c.chunk) == chunkBytes {
+			err = c.flush()
+		}
+	}
+	return written, err
+}
+
+func (c *chunker) flush() error {
+	if len(c.chunk) == 0 {
+		return nil
+	}
+	c.leaves = append(c.leaves, merkle.Leaf(c.chunk))
+	_, err := c.file.Write(c.chunk)
+	c.chunk = c.chunk[:0]
+	return err
+}
