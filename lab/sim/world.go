@@ -137,8 +137,10 @@ func (w *world) minority() (some []*machine) {
 
 // now is the true time, whichever machine asks.
 func now() time.Time {
-	defer swapClock(swapClock(nil))
-	return time.Now()
+	own := swapClock(nil)
+	t := time.Now()
+	swapClock(own)
+	return t
 }
 
 func chance(p float64) bool { return rand.Float64() < p }

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+)
+
+// The edits name lines of other files, and must change when those do.
+func TestEveryEditStillApplies(t *testing.T) {
+	root, err := linkToolchain(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := (sources{}).apply(filepath.Join(root, "src", "runtime"), runtimeEdits); err != nil {
+		t.Error("Go's runtime:", err)
+	}
+	for name, edits := range plants {
+		if err := (sources{}).apply(filepath.Join("..", "..", ".."), edits); err != nil {
+			t.Errorf("planting %s: %v", name, err)
+		}
+	}
+}
