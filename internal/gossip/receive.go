@@ -113,6 +113,7 @@ func (g *Gossip) verifyRound() (more bool) {
 	}
 	lane.Verify(g.cfg.Genesis, pools[0])
 	verifying.Wait()
+	g.tellWriter(deliveries)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -122,6 +123,17 @@ func (g *Gossip) verifyRound() (more bool) {
 	}
 	g.wakeReaders()
 	return more
+}
+
+// tellWriter lets the Writer know a copy of what other lanes carry.
+func (g *Gossip) tellWriter(deliveries []*delivery) {
+	g.writerMu.Lock()
+	defer g.writerMu.Unlock()
+	for _, d := range deliveries {
+		if contents := d.checked.Contents; d.checked.Verdict == lane.Sound && contents != nil {
+			g.writer.Heard(contents.Envelopes)
+		}
+	}
 }
 
 // pool divides the batches into at least one pool: as many as there is work for

@@ -61,13 +61,19 @@ func (c charge) release() {
 type throttle struct {
 	limits                   limits
 	orders, cancels, reserve *window
+	// copies is for envelopes that another lane already carries. They are needed
+	// only if its origin lies, so they get little room however much there is.
+	copies *window
 
 	late int  // blocks in a row
 	peak Work // the most that orders has held since the last block
 }
 
 func newThrottle(l limits) *throttle {
-	return &throttle{limits: l, orders: newWindow(l.orders), cancels: newWindow(l.cancels - l.orders), reserve: newWindow(reserveSize)}
+	return &throttle{
+		limits: l, orders: newWindow(l.orders), cancels: newWindow(l.cancels - l.orders),
+		reserve: newWindow(reserveSize), copies: newWindow(min(l.quota/8, reserveSize/2)),
+	}
 }
 
 // room returns a window that has room for an account, or nil. A cancel may use

@@ -118,3 +118,19 @@ func TestOneStallShedsNothing(t *testing.T) {
 		p.block()
 	}
 }
+
+func TestCopiesOfWhatOtherLanesCarryGetLittleRoom(t *testing.T) {
+	p, taken := newPipe(t, 1<<19), 0
+	for i := range 1000 {
+		e := from(i, lanetest.Orders(unit.ID(i), 10))
+		if p.Heard([]*envelope.Envelope{e}); p.Add(e, 0) == nil {
+			taken++
+		}
+	}
+	if taken == 0 || taken > 100 {
+		t.Errorf("took %d of 1000 copies; want some, for the sake of failover, and few", taken)
+	}
+	if got := p.offer(lanetest.Orders(5000, 10), 1000, 0, 1000); got != 1000 {
+		t.Errorf("the same accounts then had %d of 1000 new envelopes taken", got)
+	}
+}

@@ -40,6 +40,7 @@ type Writer struct {
 	key      ed25519.PrivateKey
 	limits   limits
 	throttle *throttle
+	echoes   echoes
 
 	tip   block.Tip
 	stamp unit.Time
@@ -94,10 +95,21 @@ func (w *Writer) Add(e *envelope.Envelope, now unit.Time) error {
 }
 
 func (w *Writer) room(e *envelope.Envelope, now unit.Time) *window {
-	if w.Backlog() >= w.limits.cancels {
-		return nil
+	switch {
+	case w.Backlog() >= w.limits.cancels:
+	case !w.echoes.has(e):
+		return w.throttle.room(e.Account, onlyCancels(e), w.Backlog() > reserveSize && w.delay(now) > maxBacklogAge)
+	case w.throttle.copies.admits(e.Account):
+		return w.throttle.copies
 	}
-	return w.throttle.room(e.Account, onlyCancels(e), w.Backlog() > reserveSize && w.delay(now) > maxBacklogAge)
+	return nil
+}
+
+// Heard tells the Writer of the envelopes in another lane's sound batch.
+func (w *Writer) Heard(envelopes []*envelope.Envelope) {
+	for _, e := range envelopes {
+		w.echoes.add(e)
+	}
 }
 
 // delay is the age of the oldest batch that is not committed.
