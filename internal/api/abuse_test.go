@@ -13,6 +13,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -92,4 +93,24 @@ func TestARequestThatCannotBeReadHasARefusalCode(t *testing.T) {
 			t.Errorf("%s: %s", bad.name, answer)
 		}
 	}
+}
+
+func TestAStreamOfNothingButRefusalsIsSlowed(t *testing.T) {
+	v := start(t, nil)
+	stream, junk := v.client().SubmitStream(t.Context()), &pb.SubmitRequest{Envelopes: make([][]byte, maxStreak+1)}
+	began := time.Now()
+	for _, request := range []*pb.SubmitRequest{junk, {Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}}} {
+		if err := stream.Send(request); err != nil {
+			t.Fatal(err)
+		}
+		must(stream.Receive())
+	}
+	if took := time.Since(began); took < maxStreak*refusalPause {
+		t.Errorf("the message after the junk was answered in %v", took)
+	}
+	equal(t, "envelopes in the lane", len(v.takeLane()), 1)
+
+	var s streak
+	s.count(append(slices.Repeat([]*pb.Receipt{{}}, 10*maxStreak), received, new(pb.Receipt)))
+	equal(t, "the pause once one is received", s.pause(), 0)
 }

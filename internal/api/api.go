@@ -92,8 +92,8 @@ type exchange struct {
 	// genesisResponse is built once: with its accounts, a genesis is megabytes.
 	genesisResponse func() (*pb.GetGenesisResponse, error)
 
-	followed, queries *semaphore.Weighted
-	stallTimeout      time.Duration
+	followed, queries      *semaphore.Weighted
+	stallTimeout, maxPause time.Duration
 }
 
 func newExchange(node Node, archive *archive.Archive) *exchange {
@@ -103,7 +103,7 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 		node: node, archive: archive, genesis: g, gate: newGate(node, g.ChainID),
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
 		followed:        semaphore.NewWeighted(maxFollowed), queries: semaphore.NewWeighted(maxQueries),
-		stallTimeout: stallTimeout,
+		stallTimeout: stallTimeout, maxPause: maxPause,
 	}
 }
 

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
@@ -50,13 +52,14 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 		return readSubmissions(ctx, call, stream, queue, room)
 	})
 	group.Go(func() error {
+		var refused streak
 		for first := range queue {
 			if x.node.CatchingUp() { // the client should move, and send all that is unanswered again
 				call.stopReading()
 				return errCatchingUp
 			}
 			lot := []submission{first}
-			for range len(queue) {
+			for more := len(queue); more > 0 && refused.pause() == 0; more-- {
 				lot = append(lot, <-queue)
 			}
 			for i, response := range x.answer(callerOf(ctx), lot...) {
@@ -65,11 +68,43 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 				}
 				room.Release(lot[i].weight)
 				call.release(lot[i].metered)
+				refused.count(response.Receipts)
+			}
+			if pause := min(refused.pause(), x.maxPause); pause > 0 {
+				_ = watch.Sleep(ctx, pause) // if the reader has failed, what it read is still answered
 			}
 		}
 		return nil
 	})
 	return group.Wait()
+}
+
+// Even a refusal costs CPU. So after maxStreak in a row a stream is answered one
+// message at a time, with a pause for each refusal, and flow control holds the
+// rest at the sender. One envelope received ends that.
+const (
+	maxStreak    = 64
+	refusalPause = 5 * time.Millisecond
+	maxPause     = time.Second
+)
+
+// streak is a stream's refusals in a row: all of them, and those of its last message.
+type streak struct{ all, last int }
+
+func (s *streak) count(receipts []*pb.Receipt) {
+	s.last = 0
+	for _, r := range receipts {
+		if s.all, s.last = s.all+1, s.last+1; r.Received {
+			*s = streak{}
+		}
+	}
+}
+
+func (s streak) pause() time.Duration {
+	if s.all <= maxStreak {
+		return 0
+	}
+	return time.Duration(s.last) * refusalPause
 }
 
 func readSubmissions(
