@@ -1,6 +1,10 @@
 package book
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/halyard-exchange/halyard/internal/offheap"
+)
 
 const (
 	grain          = 16 // bytes to a ref
@@ -21,12 +25,15 @@ const (
 // reusing it reads that memory, which is usually cold. When traders turn to
 // shorter strings, the rooms of the longer ones are split before the arena grows.
 //
-// Like a slab, a copy may be read from another goroutine while the original grows.
+// Like a slab, it has a view that another goroutine may read while it grows.
 type arena struct {
 	pages [][]byte
 	next  ref // the first grain never handed out
 	freed [sizeClasses][]ref
+	pool  offheap.Pool
 }
+
+func (a *arena) view() arena { return arena{pages: a.pages, pool: a.pool} }
 
 func sizeClass(length uint16) (class int, grains ref) {
 	if length <= fineBytes {
@@ -53,7 +60,7 @@ func (a *arena) alloc(length uint16) ref {
 		if end+grainsPerPage > int(^ref(0)) {
 			panic("book: the arena is full")
 		}
-		a.pages, a.next = append(a.pages, make([]byte, arenaPageBytes)), ref(end)
+		a.pages, a.next = append(a.pages, offheap.Make[byte](&a.pool, arenaPageBytes)), ref(end)
 	}
 	a.next += grains
 	return a.next - grains

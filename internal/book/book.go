@@ -10,6 +10,10 @@
 //
 // A Book is not safe for concurrent use, except that those three may run beside
 // each other, and that a [Checkpoint] may be written out at any time.
+//
+// A large Book keeps its orders outside the heap, and that memory goes when the
+// Book and its checkpoints are unreachable. So a caller whose last use of a Book
+// is a call on it must follow that with [runtime.KeepAlive].
 package book
 
 import (
@@ -72,6 +76,11 @@ func (b *Book) Summary() block.BookSummary { return b.summary() }
 
 // Committed describes the committed book.
 func (b *Book) Committed() block.BookSummary { return b.committed.summary() }
+
+// Mapped is how many bytes the book occupies outside the heap.
+func (b *Book) Mapped() int {
+	return b.orders.pool.Mapped() + b.evidence.pool.Mapped() + b.levels.pool.Mapped()
+}
 
 // Order is an order as it rests.
 type Order struct {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,7 +42,7 @@ func (b *Book) Checkpoint() *Checkpoint {
 	b.Undo()
 	c := &Checkpoint{
 		head: b.clone(), released: new(atomic.Bool), left: map[ref]unit.Lots{},
-		orders: slab[record]{pages: b.orders.pages}, evidence: arena{pages: b.evidence.pages},
+		orders: b.orders.view(), evidence: b.evidence.view(),
 		accounts: make([]capturedAccount, 0, len(b.accounts.byAddress)),
 	}
 	for _, a := range b.accounts.slots {
@@ -99,6 +100,7 @@ const (
 // WriteTo writes the checkpoint. One goroutine at a time may call it, whatever
 // the book is doing meanwhile.
 func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
+	defer runtime.KeepAlive(c) // and so its memory, even if the book has been dropped
 	out := &frameWriter{w: bufio.NewWriterSize(w, 1<<16)}
 	f := wire.AppendUint(out.begin(headFrame), uint8(checkpointVersion))
 	for _, n := range []uint64{c.head.arrivals, uint64(c.head.horizon), c.head.digest, c.head.history} {

@@ -34,7 +34,7 @@ func liveHeap() float64 {
 func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 
 // BenchmarkFollow times Run and Commit on one second of peak.toml. Its bytes per
-// order count all that the Matcher holds, used IDs and spare buffers included.
+// order count all that the Matcher holds, on the heap or off, used IDs and spare buffers included.
 func BenchmarkFollow(b *testing.B) {
 	// The small book has the same flow, with the deep orders' lives cut short.
 	small := []string{"resting_orders = 3_000_000", "resting_orders = 300_000", "life_s = 571", "life_s = 9"}
@@ -58,7 +58,7 @@ func benchmarkFollow(b *testing.B, f *floor) {
 		times, total, fills = append(times, took), total+took, fills+len(result.Fills)
 	}
 	slices.Sort(times)
-	resting, with := float64(f.matcher.Summary().Orders), liveHeap()
+	resting, with := float64(f.matcher.Summary().Orders), liveHeap()+float64(f.matcher.book.Mapped())
 	f.matcher = nil
 	b.ReportMetric((with-liveHeap())/resting, "B/order")
 	b.ReportMetric(resting, "resting")

@@ -8,6 +8,8 @@
 package match
 
 import (
+	"runtime"
+
 	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -110,6 +112,7 @@ func (m *Matcher) Summary() block.BookSummary { return m.book.Committed() }
 
 // Depth returns up to levels prices on each side of a market, best first.
 func (m *Matcher) Depth(market unit.Market, levels int) (bids, asks []block.Level) {
+	defer runtime.KeepAlive(m) // see package book
 	return m.book.Depth(market, unit.Buy, levels), m.book.Depth(market, unit.Sell, levels)
 }
 
@@ -123,6 +126,7 @@ type OpenOrder struct {
 
 // OpenOrders returns an account's orders, by ID.
 func (m *Matcher) OpenOrders(account unit.Address) []OpenOrder {
+	defer runtime.KeepAlive(m)
 	var open []OpenOrder
 	for _, o := range m.book.OpenOrders(account) {
 		open = append(open, OpenOrder{o.ID, mustDecode(o.Evidence).Action.Order, o.Filled(), o.Ladder.Waits()})

@@ -1,0 +1,77 @@
+// Package offheap supplies memory that the garbage collector does not count.
+//
+// The collector lets the heap grow in proportion to what is live, so a gigabyte
+// of resting orders on the heap would license as much garbage again. Memory
+// mapped here does not, and can be given huge pages, which make random reads
+// cheaper. Where the system offers no mapping, it comes from the heap after all.
+package offheap
+
+import (
+	"runtime"
+	"unsafe"
+)
+
+const (
+	// heapBytes is how much a Pool takes from the heap before it maps any. So a
+	// small book costs no huge page, and the race detector sees all of it.
+	heapBytes = 4 << 20
+	// regionBytes is how much is mapped at once. Only what is touched is resident.
+	regionBytes = 64 << 20
+	// hugePageBytes is the usual size of a huge page, and a Pool's unit of accounting.
+	hugePageBytes = 2 << 20
+	cacheLine     = 64
+)
+
+// A Pool hands out memory, and takes all of it back some time after the Pool and
+// its copies have become unreachable. A slice of that memory does not keep it:
+// whoever reads or writes one must keep the Pool reachable meanwhile.
+//
+// The zero Pool is ready for use. A copy serves only to keep the memory.
+type Pool struct {
+	onHeap  int
+	regions []*region
+}
+
+type region struct {
+	memory []byte
+	used   int
+}
+
+// Make returns n zero values of T, which must hold no pointers.
+func Make[T any](p *Pool, n int) []T {
+	size := n * int(unsafe.Sizeof(*new(T)))
+	if p.onHeap >= heapBytes && size > 0 && size <= regionBytes {
+		if b := p.take(size); b != nil {
+			return unsafe.Slice((*T)(unsafe.Pointer(&b[0])), n)
+		}
+	}
+	p.onHeap += size
+	return make([]T, n)
+}
+
+// take returns mapped memory, or nil if there is none to be had.
+func (p *Pool) take(size int) []byte {
+	if n := len(p.regions); n == 0 || p.regions[n-1].used+size > regionBytes {
+		memory, err := mapMemory(regionBytes)
+		if err != nil {
+			return nil
+		}
+		r := &region{memory: memory}
+		runtime.AddCleanup(r, unmapMemory, memory)
+		p.regions = append(p.regions, r)
+	}
+	r := p.regions[len(p.regions)-1]
+	b := r.memory[r.used:][:size]
+	r.used += roundUp(size, cacheLine)
+	return b
+}
+
+// Mapped is how many bytes the Pool occupies outside the heap.
+func (p *Pool) Mapped() (bytes int) {
+	for _, r := range p.regions {
+		bytes += roundUp(r.used, hugePageBytes)
+	}
+	return bytes
+}
+
+func roundUp(n, step int) int { return (n + step - 1) / step * step }
