@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,7 +23,7 @@ const (
 	// ownBookWait is how long a proposer waits for its book to follow the last
 	// block, before it borrows a cut instead.
 	ownBookWait = 150 * time.Millisecond
-	// fetchWait is how long a witness has to deliver a result before the next is asked too.
+	// fetchWait is how long a witness has to deliver a result before others are asked too.
 	fetchWait = 150 * time.Millisecond
 	// loanWait is how long a borrower waits for any lender.
 	loanWait = 500 * time.Millisecond
@@ -123,12 +125,19 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	var failures error
 	for attempt := 0; attempt < maxAttempts && ctx.Err() == nil; attempt++ {
 		source, cut := s.findCut(ctx, head, attempt, a.queue)
+		began := time.Now()
 		txs, err := s.gather(ctx, head, source, cut, a.queue)
+		switch {
+		case source == s.Self, ctx.Err() != nil && time.Since(began) < refusalWait: // the cut had no fair trial
+		case err == nil:
+			s.lenders.served(source)
+		default:
+			s.lenders.failed(source, len(s.Genesis.Validators)/3)
+		}
 		if err == nil {
 			return txs, nil
 		}
 		failures = errors.Join(failures, fmt.Errorf("validator %d's cut: %w", source, err))
-		s.shun(source)
 	}
 	return nil, errors.Join(failures, ctx.Err())
 }
@@ -154,31 +163,28 @@ func (s *Service) bookIsCurrent(ctx context.Context, head voter.Head) bool {
 	return current
 }
 
-// borrow asks everyone for a cut, and takes the first offered: that of the
-// nearest validator whose book and gossip are current.
+// borrow asks everyone for a cut. Only those whose book and gossip are current offer one.
 func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan answer) (unit.Validator, block.Cut, bool) {
 	ctx, cancel := context.WithTimeout(ctx, loanWait)
 	defer cancel()
 	s.Control.Broadcast(kindBorrow, (&borrow{slotAfter(head)}).Append(nil))
+	offers := map[unit.Validator]block.Cut{}
 	for {
 		select {
 		case a := <-answers:
-			if l, ok := a.message.(*loan); ok && l.slot == slotAfter(head) && !slices.Contains(s.shunned, a.from) {
-				return a.from, l.Cut, true
+			if l, ok := a.message.(*loan); ok && l.slot == slotAfter(head) && !s.lenders.shuns(a.from) {
+				if offers[a.from] = l.Cut; s.lenders.takeAtOnce(a.from) {
+					return a.from, l.Cut, true
+				}
 			}
 		case <-ctx.Done():
-			s.shunned = nil // they may be all that there is
-			return 0, nil, false
+			if len(offers) == 0 {
+				s.lenders = lenders{} // the shunned may be all that there is
+				return 0, nil, false
+			}
+			lender := slices.Sorted(maps.Keys(offers))[rand.IntN(len(offers))]
+			return lender, offers[lender], true
 		}
-	}
-}
-
-// shun stops borrowing from a lender whose cut failed. A liar would otherwise
-// only have to be the nearest. At most f are shunned at a time.
-func (s *Service) shun(lender unit.Validator) {
-	if lender != s.Self {
-		s.shunned = append(s.shunned, lender)
-		s.shunned = s.shunned[max(0, len(s.shunned)-len(s.Genesis.Validators)/3):]
 	}
 }
 
@@ -207,7 +213,9 @@ func (s *Service) gather(ctx context.Context, head voter.Head, source unit.Valid
 				t.keep(m)
 			}
 		case <-impatience.C:
-			askNext()
+			for range max(1, t.leader.asked) { // doubling, so that f who sign and do not deliver cost log f waits
+				askNext()
+			}
 		case <-ctx.Done():
 			return nil, fmt.Errorf("in the time allowed, power %d signed and %d refused", t.leader.power, t.refusing)
 		}

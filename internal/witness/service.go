@@ -82,7 +82,7 @@ type Service struct {
 
 	// Only the round in progress uses these.
 	lastRequest unit.Time
-	shunned     []unit.Validator // lenders whose cuts failed, oldest first
+	lenders     lenders
 }
 
 // New registers the round's messages with the mesh, which must not have started.

@@ -196,3 +196,19 @@ func FuzzMessages(f *testing.F) {
 		testkit.Canonical[result](t, b)
 	})
 }
+
+func TestABorrowerThatWasCheatedNoLongerTakesTheFirstOffer(t *testing.T) {
+	var l lenders
+	if !l.takeAtOnce(1) {
+		t.Fatal("waits for more offers with no reason to")
+	}
+	if l.failed(1, 19); !l.shuns(1) || l.takeAtOnce(2) {
+		t.Fatal("the next liar need only be quickest")
+	}
+	if l.served(3); !l.takeAtOnce(3) || l.takeAtOnce(2) {
+		t.Fatal("does not keep to the lender that served it")
+	}
+	if l.failed(3, 19); l.takeAtOnce(3) {
+		t.Fatal("still trusts a lender that betrayed it")
+	}
+}
