@@ -82,3 +82,29 @@ func TestEvidenceIsBoundedAndSurvivesARestart(t *testing.T) {
 		t.Fatalf("after a restart: %+v, %v, and %d charges", got, err, len(e.Charges()))
 	}
 }
+
+func TestAWastedTurnIsAsBadAsAMissedOne(t *testing.T) {
+	const quick, slow = 300 * time.Millisecond, 2 * time.Second
+	for name, c := range map[string]struct {
+		others, own   time.Duration
+		empty, passed bool
+	}{
+		"on time":           {quick, quick, false, false},
+		"empty":             {quick, quick, true, true},
+		"late":              {quick, slow, false, true},
+		"as slow as others": {slow, slow, false, false},
+	} {
+		s := newStanding()
+		for v := range unit.Validator(60) {
+			s.Asked(v, 9)
+			s.PassOver(v, 9, c.others, now)
+		}
+		s.Asked(1, 10)
+		s.PassOver(1, 10, c.own, now)
+		s.Decided(10, c.empty, now)
+		s.Asked(1, 70)
+		if got := s.PassOver(1, 70, 0, now); got != c.passed || s.PassOver(2, 71, 0, now) {
+			t.Errorf("%s: passed over is %v", name, got)
+		}
+	}
+}

@@ -7,6 +7,7 @@
 package conduct
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +19,12 @@ const (
 	// A proposer's first act is to ask for witnesses. One that has not, this
 	// long after its block was due, is frozen, catching up or stalling.
 	askWithin = time.Second
-	// How long a validator's turns are passed over, after it let a whole timeout
-	// run out, and after a proven lie.
+	// A block is late if it was due for this long, and for lateFactor times as
+	// long as the median proposer's. So a slow network makes nobody late.
+	lateAfter  = 1500 * time.Millisecond
+	lateFactor = 3
+	// How long a validator's turns are passed over, after it wasted one, and
+	// after a proven lie.
 	overduePenalty = 2 * time.Minute
 	liePenalty     = 10 * time.Minute
 )
@@ -30,11 +35,18 @@ type Standing struct {
 
 	mu      sync.Mutex
 	records []record
+	awaited turn // the last that PassOver was asked about
+}
+
+type turn struct {
+	proposer unit.Validator
+	height   unit.Height
 }
 
 type record struct {
-	asked        unit.Height // the last height for which it asked for witnesses
-	silent       bool        // it let its last turn pass without asking
+	took         time.Duration // how long its last block was due before it came
+	asked        unit.Height   // the last height for which it asked for witnesses
+	silent       bool          // it let its last turn pass without asking
 	overdueUntil time.Time
 	liarUntil    time.Time
 }
@@ -66,6 +78,30 @@ func (s *Standing) Lied(v unit.Validator, when time.Time) {
 func (s *Standing) Overdue(v unit.Validator, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.overdue(v, now)
+}
+
+// Decided notes a committed block. If it was empty or late, its proposer is treated as
+// overdue, or a liar could waste every turn by stopping just short of the timeout. That
+// proposer is the one that was awaited, since a header may name anyone.
+func (s *Standing) Decided(height unit.Height, empty bool, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if v := s.awaited.proposer; s.awaited.height == height && (empty || s.late(s.records[v].took)) {
+		s.overdue(v, now)
+	}
+}
+
+func (s *Standing) late(took time.Duration) bool {
+	var all []time.Duration
+	for _, r := range s.records {
+		all = append(all, r.took)
+	}
+	slices.Sort(all)
+	return took > max(lateAfter, lateFactor*all[len(all)/2])
+}
+
+func (s *Standing) overdue(v unit.Validator, now time.Time) {
 	s.records[v].overdueUntil = now.Add(overduePenalty)
 	var power int64
 	for i, r := range s.records {
@@ -86,6 +122,9 @@ func (s *Standing) PassOver(v unit.Validator, height unit.Height, due time.Durat
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &s.records[v]
+	if this := (turn{v, height}); s.awaited != this || due > r.took {
+		s.awaited, r.took = this, due
+	}
 	if r.asked < height && due > askWithin {
 		r.silent = true
 	}

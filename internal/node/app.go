@@ -77,6 +77,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result,
 	})
 	milestone.Committed.Passed(cutTime(d.Txs))
+	a.standing.Decided(height, result == nil, time.Now())
 	a.gossip.Committed(height, state.Cut())
 	a.replica.Committed(height, proposer, result, state)
 	return state.Root(), nil
