@@ -37,6 +37,7 @@ var moves = []move{
 	{workload.ReplayCertificate, "", (*turn).replayCertificate},
 	{workload.UnlevelCut, "", (*turn).unlevelCut},
 	{workload.Empty, "", func(*turn) ([][]byte, bool) { return nil, true }},
+	{workload.Stall, "", (*turn).stall},
 	{workload.Slow, "", (*turn).slow},
 	{workload.Withhold, "", func(t *turn) ([][]byte, bool) { return t.split(false) }},
 	{workload.Equivocate, "", func(t *turn) ([][]byte, bool) { return t.split(true) }},
@@ -130,6 +131,12 @@ func (p *proposer) Apply(d engine.Decided) ([32]byte, error) {
 func (t *turn) slow() ([][]byte, bool) {
 	_ = watch.Sleep(t.ctx, t.spell.Delay) // it ends early only once everyone has stopped waiting
 	return t.txs, true
+}
+
+// stall is the turn that costs most: a wait, and then an empty block.
+func (t *turn) stall() ([][]byte, bool) {
+	_, ok := t.slow()
+	return nil, ok
 }
 
 // split keeps the block from half of the validators, and may send them another.

@@ -45,7 +45,7 @@ func (n *Network) CollectAt(ctx context.Context, final func() (unit.Height, erro
 }
 
 func (n *Network) collect(ctx context.Context, audit func(context.Context, []error) (unit.Height, []bookHash)) error {
-	behind := n.await(ctx, n.tip(ctx)+1)
+	behind := n.await(ctx, n.tip(ctx)+1, n.patienceAfterLoad())
 	var current []*validator
 	for _, v := range n.validators {
 		if behind[v.index] == nil {
@@ -91,7 +91,7 @@ func (n *Network) auditAt(ctx context.Context, behind []error, height unit.Heigh
 		if err := behind[v.index]; err != nil {
 			hashes[v.index].err = fmt.Errorf("did not catch up: %w", err)
 		} else {
-			hashes[v.index] = v.audit(ctx, height, n.Patience)
+			hashes[v.index] = v.audit(ctx, height, n.patienceAfterLoad())
 		}
 		return nil
 	})

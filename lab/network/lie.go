@@ -27,11 +27,21 @@ func mayLie(w *workload.Workload, v int) bool {
 	return slices.Contains(all, v) || len(all) > 0 && w.Network.FaultOrder == "proposer"
 }
 
+func overrun(w *workload.Workload) bool { return len(liars(w, w.FaultOrder(nil))) > w.Network.F() }
+
+// patienceAfterLoad is short if liars may have left validators on a branch that never grows.
+func (n *Network) patienceAfterLoad() time.Duration {
+	if overrun(n.Workload) {
+		return min(n.Patience, 10*time.Second)
+	}
+	return n.Patience
+}
+
 // exited fails the run, unless more validators lie than the network tolerates. One may
 // then stop, as it should on finding that the chain has gone wrong. It is started again
 // when the faults next change, so that the checker gets to see its blocks.
 func (n *Network) exited(err error) {
-	if w := n.Workload; len(liars(w, w.FaultOrder(nil))) > w.Network.F() {
+	if overrun(n.Workload) {
 		n.Say("%v", err)
 	} else {
 		n.Fail(err)

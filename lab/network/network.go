@@ -96,7 +96,7 @@ func Start(ctx context.Context, cfg Config) (*Network, error) {
 		n.watch(watching)
 	}
 	if err == nil && !n.resumes() {
-		behind := n.await(ctx, 1)
+		behind := n.await(ctx, 1, n.Patience)
 		err = n.each(func(v *validator) error { return behind[v.index] })
 	}
 	if err != nil {
@@ -188,10 +188,10 @@ func (n *Network) watch(ctx context.Context) {
 	})
 }
 
-// await waits, within Patience, for each validator to be at work with its book at
+// await waits, within patience, for each validator to be at work with its book at
 // height. It returns, by validator, what is wrong with those that never were.
-func (n *Network) await(ctx context.Context, height unit.Height) []error {
-	ctx, cancel := context.WithTimeout(ctx, n.Patience)
+func (n *Network) await(ctx context.Context, height unit.Height, patience time.Duration) []error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	behind := make([]error, len(n.Genesis.Validators))
 	for _, v := range n.validators {

@@ -19,6 +19,7 @@ const (
 
 	// These go beyond the format, to lies that only Halyard's design allows.
 	FillExpired       Behaviour = "fill_expired"
+	Stall             Behaviour = "stall"
 	UnlevelCut        Behaviour = "unlevel_cut"
 	ReplayCertificate Behaviour = "replay_certificate"
 )
@@ -47,7 +48,7 @@ const (
 // Behaviours lists them all.
 var Behaviours = []Behaviour{
 	InventFill, Overfill, FillDead, Overdraw, BreakPriority, IgnoreCancels, Censor, Empty, Slow, Withhold, Equivocate,
-	FillExpired, UnlevelCut, ReplayCertificate,
+	FillExpired, Stall, UnlevelCut, ReplayCertificate,
 	VoteAll, VoteNone, DropOrders, JunkGossip, FalseReport,
 	ForkLane, WithholdBatches, FalseStamps, FalsePrices, FalseWitness, AbsentWitness, WithholdResult, FalseLoan, BadChunk, Twin,
 }

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/lab/history"
+	"github.com/halyard-exchange/halyard/lab/report"
+	"github.com/halyard-exchange/halyard/lab/workload"
+)
+
+func TestOneLiarInFourAchievesNothing(t *testing.T) {
+	dir := t.TempDir()
+	if err := lab(t, "run", "testdata/one-liar.toml", "--out", dir, "--halyard", must(os.Executable())); err != nil {
+		t.Fatal(err)
+	}
+	var r struct {
+		Fills int `json:"fills_checked"`
+		Lies  []struct {
+			report.Lie
+			Proposals struct{ Committed int }
+		}
+	}
+	if err := json.Unmarshal(must(os.ReadFile(filepath.Join(dir, report.File))), &r); err != nil {
+		t.Fatal(err)
+	}
+	if r.Fills == 0 || len(r.Lies) != len(must(workload.Load("testdata/one-liar.toml", workload.Overrides{})).Faults[0].Behaviours) {
+		t.Errorf("%d fills, and %d lies in the report", r.Fills, len(r.Lies))
+	}
+	for _, lie := range r.Lies {
+		if lie.Attempts == 0 || lie.Proposals.Committed > 0 {
+			t.Errorf("%s: %d attempts, of which %d committed", lie.Name(), lie.Attempts, lie.Proposals.Committed)
+		}
+	}
+}
+
+func TestTheCheckerReportsAForkByTooManyLiars(t *testing.T) {
+	dir := t.TempDir()
+	if err := lab(t, "run", "testdata/two-liars.toml", "--out", dir, "--halyard", must(os.Executable())); err == nil {
+		t.Error("the run passed")
+	}
+	if verdict := must(history.Check(t.Context(), dir)); verdict.Findings[history.NoFork].Violations == 0 {
+		t.Errorf("no fork was found:\n%v", verdict)
+	}
+}

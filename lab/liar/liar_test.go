@@ -1,0 +1,113 @@
+package liar
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/keyring"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// turnOf is the turn of a coalition of so many among 60, with a true block that has no fills.
+func turnOf(liars int) *turn {
+	const seed, height = 1, 5
+	g := testkit.Genesis(60, 1, "maker", "taker")
+	spell := Spell{Until: time.Now().Add(time.Hour)}
+	for v := range g.Validators {
+		g.Validators[v].Key = signature.KeyOf(keyring.Validator(seed, v))
+	}
+	for v := range liars {
+		spell.Liars = append(spell.Liars, v)
+	}
+	for i := range g.Accounts {
+		g.Accounts[i].Address = signature.KeyOf(keyring.Account(seed, i+1)).Address()
+	}
+	l := &liar{genesis: g}
+	l.plot.Store(&Plot{Seed: seed, Spells: []Spell{spell}})
+	state := ledger.New(g)
+	draft := state.Begin(height, state.Time()+unit.Second, state.Cut())
+	draft.Open(nil, nil)
+	r := draft.Seal()
+	sig := signature.Sign(keyring.Validator(seed, 59), block.WitnessMessage(g.ChainID, r.Header.Hash()))
+	honest := &block.Block{Header: r.Header, Body: r.Body, Certificate: block.Certificate{{Validator: 59, Signature: sig}}}
+	return &turn{proposer: &proposer{liar: l}, height: height, state: state, block: honest}
+}
+
+func (t *turn) vote(txs [][]byte) error {
+	b, err := block.Decode(txs)
+	if err == nil {
+		_, err = t.state.Check(t.height, b)
+	}
+	return err
+}
+
+// A forgery that failed for some slip of the liar's would show nothing of the voters.
+func TestEachFalseFillFailsOnlyTheCheckThatIsMeantForIt(t *testing.T) {
+	for want, forge := range map[refusal.Code]func(*turn) ([][]byte, bool){
+		refusal.BadSignature:       (*turn).inventFill,
+		refusal.BadSize:            (*turn).fillBeyondSize,
+		refusal.BadPrice:           (*turn).fillBeyondLimit,
+		refusal.Expired:            (*turn).fillExpired,
+		refusal.InsufficientMargin: (*turn).overdraw,
+	} {
+		weak, strong := turnOf(19), turnOf(20)
+		txs, _ := forge(weak)
+		if err := weak.vote(txs); err == nil || !strings.Contains(err.Error(), "certificate") {
+			t.Errorf("%v by 19 liars: got %v, want a bad certificate", want, err)
+		}
+		txs, _ = forge(strong)
+		if got, ok := errors.AsType[*refusal.Error](strong.vote(txs)); !ok || got.Code != want {
+			t.Errorf("%v by 20 liars: got %v", want, strong.vote(txs))
+		}
+	}
+}
+
+func TestTwentyLiarsCanAddAFillThatTheLedgerAllows(t *testing.T) {
+	turn := turnOf(20)
+	maker := turn.sign(makerAccount, turn.order(unit.Sell, 10))
+	if err := turn.vote(turn.withFill(maker, turn.take(&maker, 10), 10)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFirstTurnsCoverEveryMove(t *testing.T) {
+	spell := Spell{Liars: turnOf(len(moves)).coalition(), Behaviours: workload.Behaviours}
+	dealt := map[string]bool{}
+	for _, v := range spell.Liars {
+		m := deal(7, spell, v, 0)
+		dealt[string(m.behaviour)+m.variant] = true
+	}
+	if len(dealt) != len(moves) {
+		t.Fatalf("%d liars were dealt only %v", len(moves), dealt)
+	}
+}
+
+func TestEveryBehaviourIsInAWorkload(t *testing.T) {
+	files, _ := filepath.Glob("../../workloads/lies/*.toml")
+	used := map[workload.Behaviour]bool{}
+	for _, file := range files {
+		w, err := workload.Load(file, workload.Overrides{Scale: 0.001})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, f := range w.Faults {
+			for _, b := range f.Behaviours {
+				used[b] = true
+			}
+		}
+	}
+	for _, b := range workload.Behaviours {
+		if !used[b] {
+			t.Errorf("no file in workloads/lies has %s", b)
+		}
+	}
+}
