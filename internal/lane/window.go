@@ -13,9 +13,9 @@ const (
 	minWindow = MaxBatchWork / 4
 
 	// The reserve is open however late the blocks are, but only to accounts that
-	// hold less than lightWork outside it. It carries them while a flood's backlog drains.
-	reserveSize = MaxBatchWork
-	lightWork   = reserveSize / 8
+	// hold less than lightWork in all. It carries them while a flood's backlog drains.
+	reserveSize = 2 * MaxBatchWork
+	lightWork   = reserveSize / 32
 
 	// shareHalvings is how often an account's share of a window is halved as
 	// the window goes from empty to full.
@@ -72,19 +72,21 @@ type throttle struct {
 func newThrottle(l limits) *throttle {
 	return &throttle{
 		limits: l, orders: newWindow(l.orders), cancels: newWindow(l.cancels - l.orders),
-		reserve: newWindow(reserveSize), copies: newWindow(min(l.quota/8, reserveSize/2)),
+		reserve: newWindow(reserveSize), copies: newWindow(min(l.quota/8, reserveSize/4)),
 	}
 }
 
 // room returns a window that has room for an account, or nil. A cancel may use
-// any that an order could. With stale set, orders have only the reserve.
+// any that an order could, and the second half of the reserve is for cancels
+// alone. With stale set, orders have only the reserve.
 func (t *throttle) room(account unit.Address, cancel, stale bool) *window {
 	switch {
 	case cancel && t.cancels.admits(account):
 		return t.cancels
 	case (cancel || !stale) && t.orders.admits(account):
 		return t.orders
-	case t.orders.accounts[account]+t.cancels.accounts[account] < lightWork && t.reserve.admits(account):
+	case !cancel && t.reserve.held >= reserveSize/2:
+	case t.orders.accounts[account]+t.cancels.accounts[account]+t.reserve.accounts[account] < lightWork && t.reserve.admits(account):
 		return t.reserve
 	}
 	return nil

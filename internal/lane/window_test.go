@@ -134,3 +134,20 @@ func TestCopiesOfWhatOtherLanesCarryGetLittleRoom(t *testing.T) {
 		t.Errorf("the same accounts then had %d of 1000 new envelopes taken", got)
 	}
 }
+
+func TestWhenCancelsAloneAreTooManyFewOrdersPass(t *testing.T) {
+	p, order, cancel := newPipe(t, 3000), lanetest.Orders(1, 1), lanetest.Cancels(1, 1)
+	var orders, cancels int
+	for i := range 100 {
+		if i == 50 { // the windows have settled
+			orders, cancels = 0, 0
+		}
+		for account := range 3000 {
+			orders, cancels = orders+p.offer(order, 1, account, 1), cancels+p.offer(cancel, 1, account, 1)
+		}
+		p.block()
+	}
+	if cancels < 3*orders {
+		t.Errorf("took %d orders and %d cancels, of as many each", orders, cancels)
+	}
+}
