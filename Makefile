@@ -9,7 +9,7 @@ SEEDS ?= 1000
 FUZZTIME ?= 10s
 BUILD_SIM = $(GO) run ./lab/sim/builder
 
-.PHONY: help build devnet test model sim sim-plants fuzz lint clean go
+.PHONY: help build devnet test model planted sim sim-plants fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-10s %s\n", $$1, $$2 }' Makefile
@@ -37,6 +37,9 @@ sim-plants: go ## Plant each known bug in turn, and require the simulator to cat
 fuzz: go ## Run every fuzz target for FUZZTIME, JOBS at a time
 	@grep -ro --include='*_test.go' '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | sort | \
 		GO=$(GO) xargs -n 2 -P $(JOBS) lab/fuzz.sh $(FUZZTIME)
+
+planted: go ## Plant each bug (or one BUG) in real validators, and require the history checker to catch it
+	$(GO) test ./lab/planted -count 1 -timeout 1h -parallel 2 -v -bugs '$(BUG)' $(ARGS)
 
 lint: go ## Check formatting, and run go vet and staticcheck
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \
