@@ -136,6 +136,8 @@ var corruptions = []corruption{
 	{"a forged report", Index, "forged", func(s *story) { s.at(1).Body.Reports[0].Signature[0]++ }, nil},
 	{"an index that is not the median", Index, "the reports give", nil, func(r *telling) { r.markets.Markets[0].IndexPrice = "701" }},
 	{"a sound account is liquidated", OnlyDue, "no grounds", func(s *story) { s.genesis.Accounts[1].Collateral *= 2 }, nil},
+	{"a liquidation goes too far", OnlyDue, "more than it must", func(s *story) { s.at(5).Fills[0].Size++ }, nil},
+	{"a haircut is too large", Fees, "haircut", func(s *story) { s.at(7).Fills[0].Maker.Fee += 1e6 * unit.USD }, nil},
 	{"a due account is not offered to the book", AllDue, "would take", withoutFills(5), nil},
 	{"a bankrupt is not deleveraged", AllDue, "not deleveraged", withoutFills(7), nil},
 	{"a stall with f down", Live, "none followed", func(s *story) { fault(s, workload.Crash, 0) }, func(r *telling) { r.stall(3) }},

@@ -16,6 +16,10 @@ type closing struct {
 	// The accounts whose positions were taken by force, and those that took them.
 	closed, took map[*account]bool
 	liquidations int
+
+	// Whom the last deleveraging was of, and twice the shortfall that its turn has yet to make up.
+	turn      *account
+	shortfall unit.Micros
 }
 
 // liquidate applies and checks the fills that follow a block's trades.
@@ -64,10 +68,12 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 	m, a, maker := &c.markets[f.Market], c.account(f.Taker.Account), c.account(f.Maker.Account)
 	before := c.standing(a)
 	grounds := c.grounds(f, a, before)
+	c.checkSize(sequence, f, a, before)
 	if f.Kind == block.Deleverage {
-		_, reduced := c.settle(c.height, sequence, f, f.Maker, f.TakerSide.Opposite())
+		left, reduced := c.settle(c.height, sequence, f, f.Maker, f.TakerSide.Opposite())
 		grounds = grounds && reduced
 		c.insurance += f.Maker.Fee
+		c.checkHaircut(sequence, f, before, left)
 	} else {
 		c.tradeSide(c.height, sequence, f, f.Maker, f.TakerSide.Opposite(), max(0, m.MakerFee))
 		c.shareFees(f.Maker.Fee)
@@ -80,6 +86,30 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 	charge := min(unit.Micros(f.Size)*m.perLot(c.Genesis.Rules.LiquidationFee), after.equity+f.Taker.Fee)
 	c.expect(Fees, f.Taker.Fee == charge, c.height, "fill %d charges %v %v, not %v", sequence, a.address, f.Taker.Fee, charge)
 	c.closed[a], c.took[maker] = true, true
+}
+
+// checkSize checks that f closes no lot more than is needed to restore a, which stands as s.
+func (c *closing) checkSize(sequence int, f *block.Fill, a *account, s standing) {
+	m, shortfall := &c.markets[f.Market], 3*s.maintenance-2*s.equity
+	loss := m.value(f.Price-m.index) * unit.Micros(f.TakerSide.Signed(1))
+	gain := 3*m.maintenance - 2*(m.perLot(c.Genesis.Rules.LiquidationFee)+loss)
+	if f.Kind == block.Deleverage {
+		if c.turn != a {
+			c.turn, c.shortfall = a, 3*s.maintenance-2*max(0, s.equity)
+		}
+		shortfall = c.shortfall
+		c.shortfall -= unit.Micros(f.Size) * gain
+	}
+	c.expect(OnlyDue, gain <= 0 || unit.Micros(f.Size-1)*gain < shortfall, c.height,
+		"fill %d, %+v, closes more than it must: each lot makes up %v of %v", sequence, *f, gain/2, shortfall/2)
+}
+
+// checkHaircut checks that the counterparty of a deleveraging pays only for a bankrupt, and only
+// what the fund cannot; and that it is paid only what makes it whole.
+func (c *closing) checkHaircut(sequence int, f *block.Fill, takerBefore, makerAfter standing) {
+	haircut, fund := f.Maker.Fee, c.insurance+f.Taker.Fee
+	c.expect(Fees, haircut == 0 || haircut > 0 && takerBefore.equity <= 0 && fund <= 0 || haircut < 0 && makerAfter.equity == 0, c.height,
+		"fill %d takes a haircut of %v for an account with %v, and leaves the fund with %v", sequence, haircut, takerBefore.equity, fund)
 }
 
 // grounds reports whether f may take a's position, a standing as s.
