@@ -38,6 +38,9 @@ fuzz: go ## Run every fuzz target for FUZZTIME, JOBS at a time
 	@grep -ro --include='*_test.go' '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | sort | \
 		GO=$(GO) xargs -n 2 -P $(JOBS) lab/fuzz.sh $(FUZZTIME)
 
+model: go ## Hold the ledger against its model for 100,000 random blocks, with new seeds
+	cd internal/ledger/model && $(GO) test -timeout 1h -blocks 100000 -seed $$(date +%s)000 $(ARGS)
+
 planted: go ## Plant each bug (or one BUG) in real validators, and require the history checker to catch it
 	$(GO) test ./lab/planted -count 1 -timeout 1h -parallel 2 -v -bugs '$(BUG)' $(ARGS)
 

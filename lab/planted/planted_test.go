@@ -45,7 +45,7 @@ func TestTheCheckerCatches(t *testing.T) {
 			case b.breaks != "" && (err == nil || broken[b.breaks] == ""):
 				t.Errorf("the bug should have broken %q:\n%s", b.breaks, output)
 			default:
-				t.Log("broken:", broken)
+				t.Log(b.name, "broke", broken)
 			}
 		})
 	}
