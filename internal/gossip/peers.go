@@ -28,9 +28,10 @@ type peer struct {
 	ripe, ripening []place
 	ripeningSince  unit.Time
 
-	ignoredUntil unit.Time // it sent a forged batch
-	suspectUntil unit.Time // its lane had a void batch
-	shunnedUntil unit.Time // a pull from it came to nothing
+	ignoredUntil    unit.Time // it sent a forged batch
+	suspectUntil    unit.Time // its lane had a void batch
+	shunnedUntil    unit.Time // a pull from it came to nothing
+	mistrustedUntil unit.Time // the same, for longer
 
 	allowance *rate.Limiter // of bytes served to it
 }
@@ -79,13 +80,14 @@ func (g *Gossip) onAdvert(from unit.Validator, a *advert) {
 }
 
 // Behind reports whether this validator still lacks batches that f+1 peers had
-// an advert ago. Its own cut would then not be level, and it cannot judge
-// another's. Liars alone cannot make it true.
+// an advert ago, in the lanes of f+1 origins. Its own cut would then not be level,
+// and it cannot judge another's. One lane would not do: liars could give theirs
+// to a single honest peer, and so have all the others stand aside.
 func (g *Gossip) Behind() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	validators, now := g.cfg.Genesis.Validators, g.now()
-	enough := validators.OneHonest()
+	enough, lacking := validators.OneHonest(), int64(0)
 	for origin := range unit.Validator(len(g.peers)) {
 		head, room := g.store.Head(origin)
 		if !room || g.store.Forked(origin) {
@@ -98,10 +100,10 @@ func (g *Gossip) Behind() bool {
 			}
 		}
 		if ahead >= enough {
-			return true
+			lacking += validators[origin].Power
 		}
 	}
-	return false
+	return lacking >= enough
 }
 
 // BookHeight is the height of the book that peer last advertised, or 0.

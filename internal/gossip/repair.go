@@ -20,6 +20,9 @@ const (
 
 	// shunFor is how long a peer that did not deliver is the last choice.
 	shunFor = 2 * unit.Second
+	// For mistrustFor its claims are followed only if nobody else makes them. Otherwise
+	// f liars that advertise and never serve would hide the one peer that does.
+	mistrustFor = 30 * unit.Second
 
 	// silentAfter is when a peer's answers are taken not to be getting through.
 	silentAfter = 2 * time.Second
@@ -104,19 +107,25 @@ func (r *round) fillGap(gap lane.Gap, source unit.Validator) {
 }
 
 // leaders is the peers whose claims are worth following, in random order so
-// that no peer can put itself first. It also lets their claims ripen.
+// that no peer can put itself first, but with the mistrusted last. It also lets their
+// claims ripen.
 func (r *round) leaders() (leaders []unit.Validator) {
+	var mistrusted []unit.Validator
 	_, _, ledger := r.store.Heights()
 	for _, i := range rand.Perm(len(r.peers)) {
 		p := &r.peers[i]
 		if p.ripening != nil && r.now-p.ripeningSince >= leadGrace+r.latency {
 			p.ripe, p.ripening = p.ripening, nil
 		}
-		if p.ripe != nil && r.now >= p.shunnedUntil && p.book <= ledger+farAhead && r.audible(unit.Validator(i)) {
+		switch {
+		case p.ripe == nil || r.now < p.shunnedUntil || p.book > ledger+farAhead || !r.audible(unit.Validator(i)):
+		case r.now < p.mistrustedUntil:
+			mistrusted = append(mistrusted, unit.Validator(i))
+		default:
 			leaders = append(leaders, unit.Validator(i))
 		}
 	}
-	return leaders
+	return append(leaders, mistrusted...)
 }
 
 func (r *round) followLeads(origin unit.Validator, leaders []unit.Validator) {
@@ -158,7 +167,8 @@ func (r *round) awaits(key stretch, want lane.Want) bool {
 		return true
 	}
 	if q.want == want {
-		r.peers[q.peer].shunnedUntil = r.now + shunFor
+		p := &r.peers[q.peer]
+		p.shunnedUntil, p.mistrustedUntil = r.now+shunFor, r.now+mistrustFor
 	}
 	return false
 }
