@@ -105,6 +105,11 @@ func (s *Store) Judge(from, to block.Cut) error {
 		if left == nil || read[i]+left.Work() >= share || s.Forked(unit.Validator(i)) {
 			continue
 		}
+		// Adverts tell only of a lane's latest incarnation. An origin that went on
+		// writing an earlier one could so have any proposer refused for ever.
+		if left.Incarnation < l.head.Incarnation {
+			continue
+		}
 		if lead := freshest - left.arrived; lead > LevelTolerance {
 			return fmt.Errorf("%w: it leaves out batch %d of lane %d, which came %v before its freshest",
 				ErrNotLevel, left.Number, i, lead.Duration())

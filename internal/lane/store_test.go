@@ -360,3 +360,21 @@ func TestBookFromACheckpointDisownsItsGaps(t *testing.T) {
 		t.Errorf("claims blocks from %d on, though it never had block 2", oldest)
 	}
 }
+
+func TestAnOriginCannotSpoilCutsFromAnIncarnationThatNobodyAdvertises(t *testing.T) {
+	w := newWorld(t, 4)
+	liar, twin := &w.origins[0], w.origins[0]
+	twin.Tip = block.Tip{Incarnation: 2}
+	w.add(0, liar.Next(0, order(1)))
+	cut := w.tips()
+	w.add(0, liar.Next(0, order(2))) // which the proposer never got
+	w.add(2*lane.LevelTolerance, w.origins[1].Next(0, order(3)))
+	cut[1] = w.origins[1].Tip
+	if err := w.store.Judge(w.cut, cut); !errors.Is(err, lane.ErrNotLevel) {
+		t.Fatalf("with one incarnation: %v", err)
+	}
+	w.add(0, twin.Next(0, order(4)))
+	if err := w.store.Judge(w.cut, cut); err != nil {
+		t.Fatalf("with two: %v", err)
+	}
+}
