@@ -89,10 +89,11 @@ func TestAWastedTurnIsAsBadAsAMissedOne(t *testing.T) {
 		others, own   time.Duration
 		empty, passed bool
 	}{
-		"on time":           {quick, quick, false, false},
-		"empty":             {quick, quick, true, true},
-		"late":              {quick, slow, false, true},
-		"as slow as others": {slow, slow, false, false},
+		"on time":                {quick, quick, false, false},
+		"empty":                  {quick, quick, true, false},
+		"empty, and not at once": {quick, 3 * quick, true, true},
+		"late":                   {quick, slow, false, true},
+		"as slow as others":      {slow, slow, false, false},
 	} {
 		s := newStanding()
 		for v := range unit.Validator(60) {

@@ -23,6 +23,8 @@ const (
 	// long as the median proposer's. So a slow network makes nobody late.
 	lateAfter  = 1500 * time.Millisecond
 	lateFactor = 3
+	// An empty block is late much sooner. A prompt one costs no more than passing over.
+	emptyLateAfter = 500 * time.Millisecond
 	// How long a validator's turns are passed over, after it wasted one, and
 	// after a proven lie.
 	overduePenalty = 2 * time.Minute
@@ -81,18 +83,21 @@ func (s *Standing) Overdue(v unit.Validator, now time.Time) {
 	s.overdue(v, now)
 }
 
-// Decided notes a committed block. If it was empty or late, its proposer is treated as
+// Decided notes a committed block. If it was late, its proposer is treated as
 // overdue, or a liar could waste every turn by stopping just short of the timeout. That
 // proposer is the one that was awaited, since a header may name anyone.
 func (s *Standing) Decided(height unit.Height, empty bool, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if v := s.awaited.proposer; s.awaited.height == height && (empty || s.late(s.records[v].took)) {
+	if v := s.awaited.proposer; s.awaited.height == height && s.late(s.records[v].took, empty) {
 		s.overdue(v, now)
 	}
 }
 
-func (s *Standing) late(took time.Duration) bool {
+func (s *Standing) late(took time.Duration, empty bool) bool {
+	if empty {
+		return took > emptyLateAfter
+	}
 	var all []time.Duration
 	for _, r := range s.records {
 		all = append(all, r.took)
