@@ -16,26 +16,35 @@ const (
 	// out for each block.
 	minPeriod      = 8
 	ordersPerBlock = 100_000
+	// firstPeriod stands in for the period when a whole one has passed without a
+	// checkpoint. Donors whose ledgers are within two blocks of each other then
+	// choose between two heights, so one has half of them: f+1 of any quorum.
+	firstPeriod = 2
 )
 
-// nextCheckpoint is the first height after at where one may be taken. Periods
-// are powers of two, so validators that see slightly different sizes still meet.
-func nextCheckpoint(at replica.Position) unit.Height {
+// nextCheckpoint is the height at which to take one, given the ledger's height and
+// that of the last one taken, or 0. Periods are powers of two, so validators that
+// see slightly different sizes, or that first chose differently, still meet.
+func nextCheckpoint(head, last unit.Height, orders uint64) unit.Height {
 	period := unit.Height(minPeriod)
-	for uint64(period)*ordersPerBlock < at.Book.Orders {
+	for uint64(period)*ordersPerBlock < orders {
 		period *= 2
 	}
-	return (at.Height/period + 1) * period
+	if last == 0 || head > last+period {
+		period = firstPeriod
+	}
+	return (head/period + 1) * period
 }
 
 // donor writes checkpoints for the peers that want one, and serves them.
 type donor struct {
 	*shelf
 	wanted *watch.Value[time.Time] // when a peer last asked
+	last   unit.Height             // of the last checkpoint written; belongs to run
 }
 
 func newDonor(cfg Config) *donor {
-	return &donor{&shelf{Config: cfg, chunkKind: kindChunk}, watch.New(time.Time{})}
+	return &donor{shelf: &shelf{Config: cfg, chunkKind: kindChunk}, wanted: watch.New(time.Time{})}
 }
 
 func (d *donor) onWant(from unit.Validator) {
@@ -65,11 +74,12 @@ func (d *donor) prepare(ctx context.Context) *shelved {
 	if err != nil {
 		return nil
 	}
-	height := nextCheckpoint(at)
+	height := nextCheckpoint(d.Head.Load().Height, d.last, at.Book.Orders)
 	at, err = d.Replica.Position.Await(ctx, func(p replica.Position) bool { return p.Height+1 >= height })
 	if err != nil || at.Height > height || time.Since(d.wanted.Load()) > 2*askEvery {
 		return nil
 	}
+	d.last = height
 	s, err := d.write(height, func(w io.Writer) error { return d.Replica.WriteCheckpoint(ctx, height, w) })
 	if err != nil && ctx.Err() == nil {
 		d.Logger.Warn("could not write a checkpoint of the book", "height", height, "err", err)

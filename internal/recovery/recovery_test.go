@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -65,11 +64,62 @@ func TestSilenceIsNoGroundForAReset(t *testing.T) {
 
 func TestValidatorsThatSeeDifferentSizesStillMeet(t *testing.T) {
 	next := func(height unit.Height, orders uint64) unit.Height {
-		return nextCheckpoint(replica.Position{Height: height, Book: block.BookSummary{Orders: orders}})
+		return nextCheckpoint(height, height-2, orders)
 	}
 	if small, peak, larger := next(32, 10), next(32, 3_000_000), next(32, 3_300_000); small != 40 || peak != 64 || larger != 64 {
 		t.Errorf("got heights %d, %d and %d; want 40, 64 and 64", small, peak, larger)
 	}
+}
+
+func TestTheFirstCheckpointComesAtOnceButAskingForEverGainsNothing(t *testing.T) {
+	const peak, period = 3_000_000, 32
+	if first, afterQuiet := nextCheckpoint(70, 0, peak), nextCheckpoint(71, 34, peak); first != 72 || afterQuiet != 72 {
+		t.Errorf("got heights %d and %d, want 72", first, afterQuiet)
+	}
+	for pause := range unit.Height(3 * period) {
+		taken := 0
+		for last := unit.Height(0); last < 100*period; taken++ {
+			last = nextCheckpoint(last+pause, last, peak)
+		}
+		if taken > 101 {
+			t.Errorf("asking %d blocks after each checkpoint got %d of them in 100 periods", pause, taken)
+		}
+	}
+}
+
+// Each donor sends 40 MB/s, and the reader takes no time.
+func TestDownloadIsSpreadOverTheNearDonors(t *testing.T) {
+	const chunks, near, far, silent = 2000, 8, 14, 19
+	const perChunk = 13 * time.Millisecond
+	tree := merkle.Build(chunks, func(int) unit.Hash { return merkle.Leaf([]byte{1}) })
+	var donors []unit.Validator
+	for v := range near + far + silent {
+		donors = append(donors, unit.Validator(v))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var d *download
+		free, sent := make([]time.Time, len(donors)), make([]int, len(donors))
+		d = newDownload(t.Context(), checkpoint{8, block.ListOf(tree)}, donors, func(v unit.Validator, g get) {
+			roundTrip := 2 * time.Millisecond
+			if sent[v]++; v >= near+far {
+				return
+			} else if v >= near {
+				roundTrip = 150 * time.Millisecond
+			}
+			free[v] = time.Now().Add(max(time.Until(free[v]), 0) + perChunk)
+			time.AfterFunc(time.Until(free[v])+roundTrip, func() { d.receive(v, &chunk{g, []byte{1}, tree.AppendPath(nil, int(g.Index))}) })
+		})
+		began := time.Now()
+		if n, err := io.Copy(io.Discard, d); n != chunks || err != nil {
+			t.Fatalf("read %d chunks: %v", n, err)
+		}
+		took := time.Since(began)
+		t.Logf("took %v; chunks by donor: %v", took, sent)
+		if took > 5*time.Second || slices.Max(sent) > chunks/near || slices.Max(sent[near+far:]) > 2 {
+			t.Error("too slow, too much from one donor, or too much faith in the silent")
+		}
+		time.Sleep(time.Second)
+	})
 }
 
 // Two of three donors are faulty: one is silent and one alters its chunks.
@@ -95,7 +145,7 @@ func TestDownloadOutlastsBadDonors(t *testing.T) {
 		if err != nil || !bytes.Equal(got, book) {
 			t.Fatalf("read %d bytes of %d, or the wrong ones: %v", len(got), len(book), err)
 		}
-		if took := time.Since(began); took > 5*chunkWait {
+		if took := time.Since(began); took > 5*time.Second {
 			t.Errorf("bad donors cost %v of simulated time", took)
 		}
 		time.Sleep(time.Second)

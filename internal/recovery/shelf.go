@@ -20,7 +20,7 @@ const (
 	// keepUnused is how long checkpoints stay on disk after the last want or get.
 	keepUnused = time.Minute
 	// maxQueued is the backlog to a peer above which its gets are ignored.
-	maxQueued = 2 * window * chunkBytes
+	maxQueued = maxAsked * chunkBytes
 )
 
 // A shelf holds checkpoints, of the book or of the ledger, and serves their chunks.
