@@ -49,6 +49,9 @@ type Node interface {
 	Evidence() *conduct.Evidence
 	// Txs is a committed block's transactions.
 	Txs(unit.Height) ([][]byte, error)
+	// BookLag is how long a committed block has been waiting for the book. It
+	// must not wait for the book either.
+	BookLag() time.Duration
 	// Depth and OpenOrders read the committed book, and give its height. The
 	// caller owns the slices. Without a book they refuse with CatchingUp.
 	Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error)

@@ -48,6 +48,7 @@ type validator struct {
 	tune     func(*exchange, *http.Server)
 
 	catchingUp, laneFull atomic.Bool
+	bookLag              atomic.Int64
 	nonce                atomic.Uint64
 
 	mu      sync.Mutex
@@ -113,6 +114,8 @@ func (v *validator) Ledger() (*ledger.State, unit.Height) {
 }
 
 func (v *validator) CatchingUp() bool { return v.catchingUp.Load() }
+
+func (v *validator) BookLag() time.Duration { return time.Duration(v.bookLag.Load()) }
 
 func (v *validator) Admits(*envelope.Envelope) error {
 	if v.laneFull.Load() {

@@ -2,10 +2,13 @@ package api
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/internal/archive"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -32,7 +35,7 @@ func (x *exchange) StreamOutcomes(ctx context.Context, request *connect.Request[
 	if err != nil {
 		return err
 	}
-	return follow(ctx, x, stream, s, request.Msg.From, x.archive.AwaitBook, s.outcomePages)
+	return follow(ctx, x, stream, s, request.Msg.From, x.awaitBook, s.outcomePages)
 }
 
 func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.DepthRequest], stream *connect.ServerStream[pb.DepthPage]) error {
@@ -40,7 +43,36 @@ func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.
 	if err != nil {
 		return err
 	}
-	return follow(ctx, x, stream, s, request.Msg.From, x.archive.AwaitBook, s.depthPages)
+	return follow(ctx, x, stream, s, request.Msg.From, x.awaitBook, s.depthPages)
+}
+
+// maxBookLag is how long after a commit a subscriber is kept waiting for the book.
+const maxBookLag = 2 * time.Second
+
+var errBookBehind = refusal.Errorf(refusal.CatchingUp, "this validator's book is missing or behind its blocks; resume at another")
+
+// awaitBook waits for what a block did to the book, but refuses once the book
+// lags: the block's witnesses have that already, so the subscriber should move.
+func (x *exchange) awaitBook(ctx context.Context, height unit.Height) error {
+	if err := x.archive.AwaitBlock(ctx, height); err != nil {
+		return err
+	}
+	for lag := x.node.BookLag(); lag < maxBookLag; lag = x.node.BookLag() {
+		patience, cancel := context.WithTimeout(ctx, maxBookLag-lag)
+		err := x.archive.AwaitBook(patience, height)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+	}
+	record, err := x.archive.Block(height)
+	if err == nil {
+		_, err = x.archive.Book(record) // what it already has, it still serves
+	}
+	if errors.Is(err, archive.ErrNotYet) {
+		return errBookBehind
+	}
+	return err
 }
 
 func (x *exchange) subscribe(accounts, markets []string, format pb.Format) (s subscription, err error) {

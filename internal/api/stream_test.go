@@ -295,8 +295,31 @@ func TestAGapInOutcomesIsReportedAndNeverSkipped(t *testing.T) {
 	}
 }
 
+func TestASubscriberIsNotKeptWaitingForTheBook(t *testing.T) {
+	h := newHistory(start(t, nil))
+	h.add(2, 2)
+	h.decide(h.state.Begin(2, h.state.Time()+unit.Second, h.state.Cut()).Seal()) // which the book has yet to follow
+	h.bookLag.Store(int64(maxBookLag - time.Millisecond))
+	open := func() *connect.ServerStreamForClient[pb.OutcomesPage] {
+		stream := must(h.client().StreamOutcomes(t.Context(), connect.NewRequest(&pb.OutcomesRequest{From: &pb.Cursor{Height: 1}})))
+		read(t, stream, cursor{height: 1}, 1)
+		return stream
+	}
+	waiting := open()
+	h.bookLag.Store(math.MaxInt64)
+	for _, stream := range []*connect.ServerStreamForClient[pb.OutcomesPage]{waiting, open()} {
+		if stream.Receive() {
+			t.Fatalf("the stream went on with %v", stream.Msg())
+		}
+		if r := refusalIn(stream.Err()); r.GetCode() != refusal.CatchingUp.String() || !r.Retryable {
+			t.Errorf("the stream ended with %v", stream.Err())
+		}
+	}
+}
+
 func TestAStreamRunsThroughAResetWithNoBook(t *testing.T) {
 	v := start(t, nil)
+	v.bookLag.Store(math.MaxInt64)
 	v.decide(nil)
 	v.decide(v.state.Reset(2))
 	from := cursor{height: 1}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/conduct"
@@ -28,6 +29,8 @@ func (s served) Ledger() (*ledger.State, unit.Height) {
 }
 
 func (s served) CatchingUp() bool { return s.engine.Syncing() }
+
+func (s served) BookLag() time.Duration { return s.replica.Lag() }
 
 func (s served) Admits(e *envelope.Envelope) error { return s.gossip.Admits(e) }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -19,10 +20,11 @@ const (
 
 // step is what the book needs of one committed block.
 type step struct {
-	proposer unit.Validator
-	header   *block.Header // nil for an empty block
-	cut      block.Cut
-	after    *ledger.State // nil once older than keptStates
+	committed time.Time
+	proposer  unit.Validator
+	header    *block.Header // nil for an empty block
+	cut       block.Cut
+	after     *ledger.State // nil once older than keptStates
 }
 
 // backlog is the most recent committed blocks. It has its own lock so that

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ var ErrDrift = errors.New("the book has drifted")
 // Committed hands over the next committed block: what it did, which is nil if
 // it was empty, and the ledger after it. It waits for no gossip.
 func (r *Replica) Committed(height unit.Height, proposer unit.Validator, result *ledger.Result, after *ledger.State) {
-	s := step{proposer: proposer, cut: after.Cut(), after: after}
+	s := step{committed: time.Now(), proposer: proposer, cut: after.Cut(), after: after}
 	if result != nil {
 		header := result.Header // a copy, so that the backlog does not keep the body
 		s.header = &header
@@ -33,6 +34,19 @@ func (r *Replica) Committed(height unit.Height, proposer unit.Validator, result 
 		}
 	}
 	r.backlog.add(height, s)
+}
+
+// Lag is how long ago the oldest block that the book has yet to follow was
+// committed, or 0 if there is none. It is for ever if there is no book.
+func (r *Replica) Lag() time.Duration {
+	at := r.Position.Load()
+	if !at.HasBook {
+		return math.MaxInt64
+	}
+	if s, ok := r.backlog.get(at.Height + 1); ok {
+		return time.Since(s.committed)
+	}
+	return 0
 }
 
 // reset replaces whatever book there is, however far behind, with an empty one.

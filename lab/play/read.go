@@ -37,8 +37,8 @@ type reader struct {
 	leaves []*halyardv1.Leaf
 }
 
-// read runs a subscription until it ends. A validator that is only behind is asked
-// again; any other failure takes the line down.
+// read runs a subscription until it ends. After a retryable refusal, the accounts
+// that stay ask again; any other failure takes the line down.
 func (p *Player) read(s *subscription, from unit.Height) {
 	defer s.end()
 	r := &reader{Player: p, subscription: s, height: from}
@@ -49,6 +49,9 @@ func (p *Player) read(s *subscription, from unit.Height) {
 		s.line.fail(err)
 	case s.ctx.Err() != nil:
 	case codeOf(refused) == refusal.NotKept && r.notKept(unit.Height(refused.GetKeptFrom())):
+	case codeOf(refused) == refusal.CatchingUp && s.feed == outcomeFeed:
+		r.bookBehind()
+		sleep(s.ctx, retryDelay)
 	case codeOf(refused).Retryable():
 		sleep(s.ctx, retryDelay)
 	default:
@@ -182,6 +185,30 @@ func (p *Player) noteOutcomes(a *account, outcomes []block.Outcome) {
 	}
 	for i := 0; i < len(outcomes) && len(a.takers) > 0; i++ {
 		a.answer(outcomes[i].ID)
+	}
+}
+
+// An account leaves eagerMoves validators in a row at once for having no outcomes.
+// After that perhaps nobody has them, and it moves only at every patientAsks-th refusal.
+const (
+	eagerMoves  = 6
+	patientAsks = 8
+)
+
+// bookBehind moves the accounts whose validator has told them to resume elsewhere.
+// To an account this is a failed connection, as it is to package client.
+func (r *reader) bookBehind() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	clock := time.Now()
+	for _, a := range r.subscription.accounts {
+		if !r.serves(a) || !r.mayMove(a) || r.subscription.ctx.Err() != nil {
+			continue
+		}
+		place := &a.places[r.feed]
+		if place.behind++; place.behind <= eagerMoves || place.behind%patientAsks == 0 {
+			r.failOver(a, record.BookBehind, clock, clock)
+		}
 	}
 }
 

@@ -26,6 +26,7 @@ type place struct {
 	next         unit.Height
 	subscription *subscription // the newest that has served it; nil if it needs one
 	notKept      int           // how often it has been refused as not kept since it last read a height
+	behind       int           // and as catching up
 }
 
 // A subscription reads one feed over one line, for a fixed set of accounts.
@@ -138,7 +139,7 @@ func (s *subscription) advance(height unit.Height) map[unit.Address]*account {
 		}
 		place := &a.places[s.feed]
 		if place.next == height {
-			place.next, place.notKept = height+1, 0
+			place.next, place.notKept, place.behind = height+1, 0, 0
 			told[address] = a
 		}
 		if place.next == height+1 {
