@@ -27,6 +27,7 @@ import (
 type Book struct {
 	orders   slab[record]
 	evidence arena
+	common   span // the latest string that orders may share, unless it is freed
 	levels   slab[level]
 	ladders  []*ladder // by market and kind
 	expiries btree.Map[unit.Height, *queue]
@@ -119,19 +120,19 @@ func (b *Book) Order(h Handle) (Order, *Account) {
 // Add rests an order behind all others at its price. The account must have
 // used its ID, and have no other order under it. The evidence is opaque, but
 // costs less if it starts with the signer's key.
-func (b *Book) Add(a *Account, o Order, name unit.ClientID, evidence []byte) {
+func (b *Book) Add(a *Account, o Order, name unit.ClientID, evidence []byte, ends Ends) {
 	if o.Left <= 0 || len(evidence) > MaxEvidence {
 		panic("book: an order has no size or too much evidence")
 	}
 	b.arrivals++
-	r := b.store(a, o, b.arrivals, name, evidence)
+	r := b.store(a, o, b.arrivals, name, evidence, ends)
 	b.enqueue(r)
 	b.journal.log(a, change{kind: added, order: r})
 }
 
 // store makes an order's record, and gives it to its account.
-func (b *Book) store(a *Account, o Order, arrival uint64, name unit.ClientID, evidence []byte) ref {
-	stored := b.putEvidence(a, name, evidence)
+func (b *Book) store(a *Account, o Order, arrival uint64, name unit.ClientID, evidence []byte, ends Ends) ref {
+	stored := b.putEvidence(a, name, evidence, ends)
 	r, rec := b.orders.alloc()
 	*rec = record{Order: o, arrival: arrival, account: a.slot, evidence: stored}
 	b.attach(r)

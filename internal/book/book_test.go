@@ -72,7 +72,7 @@ func (d *driver) add(books []*Book) {
 			return
 		}
 		b.Use(a, o.ID)
-		b.Add(a, o.Order, o.name, o.Evidence)
+		b.Add(a, o.Order, o.name, o.Evidence, Ends{Front: int(o.ID % 3), Back: int(o.ID % 5 / 4 * 9)})
 		b.Mark(a, Named(o.name), o.ID)
 		b.SetDeadline(a, unit.Time(o.Expiry))
 	}
@@ -148,7 +148,7 @@ func checkCommitted(t *testing.T, b *Book, list []listed) {
 	}
 }
 
-func acceptAll(unit.Address, OpenOrder) error { return nil }
+func acceptAll(unit.Address, OpenOrder) (Ends, error) { return Ends{Front: 2}, nil }
 
 func encode(t testing.TB, c *Checkpoint) []byte {
 	defer c.Release()
@@ -284,7 +284,7 @@ func TestMemoryIsReused(t *testing.T) {
 func TestAQuietAccountOutlivesAStackedRemoval(t *testing.T) {
 	b, address := New(), unit.Address{1}
 	b.Use(b.Account(address), 1)
-	b.Add(b.Account(address), Order{ID: 1, Price: 5, Size: 1, Left: 1}, unit.ClientID{}, nil)
+	b.Add(b.Account(address), Order{ID: 1, Price: 5, Size: 1, Left: 1}, unit.ClientID{}, nil, Ends{})
 	b.Forget(10)
 	b.Stack()
 	b.Remove(b.Account(address).Find(1))
@@ -300,7 +300,7 @@ func TestDigestCoversQueuePosition(t *testing.T) {
 		for _, id := range ids {
 			a := b.Account(unit.Address{1})
 			b.Use(a, id)
-			b.Add(a, Order{ID: id, Price: 5, Size: 1, Left: 1}, unit.ClientID{}, nil)
+			b.Add(a, Order{ID: id, Price: 5, Size: 1, Left: 1}, unit.ClientID{}, nil, Ends{})
 		}
 		return b.Summary()
 	}

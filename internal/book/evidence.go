@@ -1,6 +1,11 @@
 package book
 
-import "github.com/halyard-exchange/halyard/protocol/unit"
+import (
+	"bytes"
+	"math"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
 
 // MaxEvidence is the most evidence that an order may carry, in bytes.
 const MaxEvidence = 1<<16 - 1 - len(unit.ClientID{})
@@ -10,31 +15,85 @@ const MaxEvidence = 1<<16 - 1 - len(unit.ClientID{})
 // sees and orders leave it out.
 type prefix [1 + len(unit.Key{})]byte
 
-// stored locates an order's client ID, if it has one, followed by its evidence.
+// Ends says how many bytes at each end of an order's evidence are likely to be
+// the same in the orders added just before or after it. Those that are the same
+// are kept once. It affects nothing but memory, and the zero value shares nothing.
+type Ends struct{ Front, Back int }
+
+// stored locates an order's evidence, which is in up to four parts: the account's
+// prefix, the front of a common string, its own bytes, and the rest of the common string.
 type stored struct {
-	at     ref
-	length uint16
-	named  bool
-	shared bool // the account's prefix is left out
+	own      span // its client ID, if it has one, and then its own bytes
+	common   span // a count of its users, and then both ends; or empty
+	front    uint16
+	named    bool
+	prefixed bool
 }
 
-func (b *Book) putEvidence(a *Account, name unit.ClientID, evidence []byte) (s stored) {
+// A span is a string in the arena. Its ref is in halves so that it packs into six bytes.
+type span struct{ high, low, length uint16 }
+
+func (s span) at() ref { return ref(s.high)<<16 | ref(s.low) }
+
+func (s span) in(a *arena) []byte { return a.bytes(s.at(), s.length) }
+
+func (b *Book) newSpan(length int) span {
+	at := b.evidence.alloc(uint16(length))
+	return span{uint16(at >> 16), uint16(at), uint16(length)}
+}
+
+func (b *Book) putEvidence(a *Account, name unit.ClientID, evidence []byte, ends Ends) (s stored) {
 	if len(evidence) >= len(prefix{}) {
 		if !a.hasPrefix {
 			a.prefix, a.hasPrefix = prefix(evidence), true
 		}
-		if s.shared = a.prefix == prefix(evidence); s.shared {
-			evidence = evidence[len(prefix{}):]
+		if s.prefixed = a.prefix == prefix(evidence); s.prefixed {
+			evidence, ends.Front = evidence[len(prefix{}):], max(ends.Front-len(prefix{}), 0)
 		}
 	}
+	if back := len(evidence) - ends.Back; ends != (Ends{}) && ends.Front <= back {
+		s.common, s.front = b.share(evidence[:ends.Front], evidence[back:]), uint16(ends.Front)
+		evidence = evidence[ends.Front:back]
+	}
 	s.named = name != unit.ClientID{}
-	s.length = uint16(s.nameLen() + len(evidence))
-	b.prefetchRoom(s.length)
-	s.at = b.evidence.alloc(s.length)
-	room := b.evidence.bytes(s.at, s.length)
+	b.prefetchRoom(uint16(s.nameLen() + len(evidence)))
+	s.own = b.newSpan(s.nameLen() + len(evidence))
+	room := s.own.in(&b.evidence)
 	copy(room, name[:s.nameLen()])
 	copy(room[s.nameLen():], evidence)
 	return s
+}
+
+// share returns a common string with those ends: the latest, if it has them.
+func (b *Book) share(front, back []byte) span {
+	length := 1 + len(front) + len(back)
+	if int(b.common.length) == length {
+		room := b.common.in(&b.evidence)
+		if room[0] < math.MaxUint8 && bytes.HasPrefix(room[1:], front) && bytes.HasSuffix(room, back) {
+			room[0]++ // a checkpoint may be reading the other bytes, but never this one
+			return b.common
+		}
+	}
+	b.common = b.newSpan(length)
+	room := b.common.in(&b.evidence)
+	room[0] = 1
+	copy(room[1:], front)
+	copy(room[1+len(front):], back)
+	return b.common
+}
+
+func (b *Book) freeEvidence(s stored) {
+	b.evidence.free(s.own.at(), s.own.length)
+	if s.common.length == 0 {
+		return
+	}
+	users := &s.common.in(&b.evidence)[0]
+	if *users--; *users == 0 {
+		b.evidence.free(s.common.at(), s.common.length)
+		if b.common == s.common {
+			b.common = span{}
+		}
+	}
 }
 
 func (s stored) nameLen() int {
@@ -48,14 +107,18 @@ func (s stored) name(from *arena) unit.ClientID {
 	if !s.named {
 		return unit.ClientID{}
 	}
-	return unit.ClientID(from.bytes(s.at, s.length))
+	return unit.ClientID(s.own.in(from))
 }
 
-func (s stored) appendTo(dst []byte, from *arena, shared *prefix) []byte {
-	if s.shared {
-		dst = append(dst, shared[:]...)
+func (s stored) appendTo(dst []byte, from *arena, p *prefix) []byte {
+	if s.prefixed {
+		dst = append(dst, p[:]...)
 	}
-	return append(dst, from.bytes(s.at, s.length)[s.nameLen():]...)
+	var ends []byte
+	if s.common.length > 0 {
+		ends = s.common.in(from)[1:]
+	}
+	return append(append(append(dst, ends[:s.front]...), s.own.in(from)[s.nameLen():]...), ends[s.front:]...)
 }
 
 // ClientID returns the name that its owner gave an order, or zero.

@@ -163,7 +163,7 @@ func (b *Book) undoTo(e *boundary) {
 
 func (b *Book) free(g garbage) {
 	b.orders.free(g.order)
-	b.evidence.free(g.evidence.at, g.evidence.length)
+	b.freeEvidence(g.evidence)
 }
 
 // OpenOrder is an order in the committed book.

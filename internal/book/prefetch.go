@@ -107,7 +107,7 @@ func prefetchAccounts(hints []Hint) (sum uint64) {
 	return sum
 }
 
-func (r *record) touch() uint64 { return uint64(r.ID) + r.arrival + uint64(r.evidence.length) }
+func (r *record) touch() uint64 { return uint64(r.ID) + r.arrival + uint64(r.evidence.front) }
 
 // reuseAhead is how many freed records or strings are fetched together, before
 // they are reused.

@@ -14,8 +14,9 @@ import (
 )
 
 // Restore reads a checkpoint to its end. It is safe on hostile bytes, but only
-// their source can vouch that they are true. It asks check about every order.
-func Restore(r io.Reader, check func(unit.Address, OpenOrder) error) (*Book, error) {
+// their source can vouch that they are true. It asks check about every order,
+// which also says what Add would have been told of its evidence.
+func Restore(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) (*Book, error) {
 	s := restorer{book: New(), in: bufio.NewReaderSize(r, 1<<16), check: check}
 	if err := s.readFrames(); err != nil {
 		return nil, fmt.Errorf("book checkpoint: %w", err)
@@ -38,7 +39,7 @@ func Restore(r io.Reader, check func(unit.Address, OpenOrder) error) (*Book, err
 type restorer struct {
 	book     *Book
 	in       *bufio.Reader
-	check    func(unit.Address, OpenOrder) error
+	check    func(unit.Address, OpenOrder) (Ends, error)
 	digest   uint64
 	account  *Account // being read
 	arrivals []arrival
@@ -153,11 +154,12 @@ func (s *restorer) readOrder(id unit.ID, r *wire.Reader) {
 	if r.Err() != nil {
 		return
 	}
-	if err := s.check(s.account.address, OpenOrder{o, evidence}); err != nil {
+	ends, err := s.check(s.account.address, OpenOrder{o, evidence})
+	if err != nil {
 		r.Fail("order %d: %v", id, err)
 		return
 	}
-	s.arrivals = append(s.arrivals, arrival{number, s.book.store(s.account, o, number, name, evidence)})
+	s.arrivals = append(s.arrivals, arrival{number, s.book.store(s.account, o, number, name, evidence, ends)})
 }
 
 func readNote(r *wire.Reader) (n note) {

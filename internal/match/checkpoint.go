@@ -2,7 +2,6 @@ package match
 
 import (
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/halyard-exchange/halyard/internal/book"
@@ -27,17 +26,17 @@ func (m *Matcher) Checkpoint() *Checkpoint {
 // Restore makes a Matcher from a checkpoint. No bytes can make it panic, but it
 // checks no signatures: the caller must trust their source.
 func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
-	b, err := book.Restore(r, func(account unit.Address, o book.OpenOrder) error {
+	b, err := book.Restore(r, func(account unit.Address, o book.OpenOrder) (book.Ends, error) {
 		x, err := wire.Decode[envelope.Excerpt](o.Evidence)
 		switch {
 		case err != nil:
-			return err
+			return book.Ends{}, err
 		case int(o.Market) >= len(g.Markets):
-			return errors.New("its market is unknown")
+			return book.Ends{}, errors.New("its market is unknown")
 		case x.Account != account || !describes(x, o.Order):
-			return errors.New("it is not the order that was signed")
+			return book.Ends{}, errors.New("it is not the order that was signed")
 		}
-		return nil
+		return commonEnds(x, len(o.Evidence)), nil
 	})
 	if err != nil {
 		return nil, err
@@ -56,19 +55,4 @@ func describes(x *envelope.Excerpt, o book.Order) bool {
 	return x.Action.Kind == envelope.Place && o == book.Order{
 		ID: x.ID(), Market: signed.Market, Ladder: ladder, Price: price, Size: signed.Size, Left: o.Left, Expiry: signed.Expiry,
 	}
-}
-
-// excerpt returns a resting order with its proof, in memory of its own.
-func (r *run) excerpt(h book.Handle) *envelope.Excerpt {
-	r.evidence = r.book.AppendEvidence(r.evidence[:0], h)
-	return mustDecode(r.evidence)
-}
-
-// mustDecode reads evidence that this package encoded, or that Restore checked.
-func mustDecode(evidence []byte) *envelope.Excerpt {
-	x, err := wire.Decode[envelope.Excerpt](evidence)
-	if err != nil {
-		panic(fmt.Sprintf("match: a resting order's evidence is damaged: %v", err))
-	}
-	return x
 }
