@@ -20,8 +20,9 @@ devnet: build ## Run a network on this machine; pass flags as in ARGS="--validat
 build: go ## Build bin/halyard and bin/halyard-lab
 	$(GO) build -o bin/ ./cmd/...
 
-test: lint ## Lint, run every test under the race detector, and a short simulation
+test: lint ## Lint, run every test under the race detector, the book's model at full length, and a short simulation
 	$(GO) test -race -timeout 20m ./...
+	$(GO) test ./internal/match
 	$(MAKE) sim SEEDS=40 ARGS=-twice
 
 sim: go ## Simulate SEEDS networks under faults, JOBS at a time, or replay one SEED
