@@ -29,7 +29,10 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if len(d.body.Actions) == block.MaxActions {
 		return refusal.BlockFull
 	}
-	account, _ := d.accounts.Get(x.Account[:])
+	var account *Account
+	if t := d.Trader(x.Account); t != nil {
+		account = t.account
+	}
 	if code := authorize(account, &x.Seal, x.Action.Kind, d.time); code != refusal.None {
 		return code
 	}

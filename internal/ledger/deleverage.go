@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/margin"
@@ -78,12 +77,12 @@ func (d *Draft) scoreHolders() map[exit]*queue {
 	for m := range unit.Market(len(d.markets)) {
 		queues[exit{m, unit.Buy}], queues[exit{m, unit.Sell}] = new(queue), new(queue)
 	}
-	for address, a := range d.accounts.Range(nil) {
+	for address, a := range d.everyAccount() {
 		equity, notional := d.standing(a).cross.Equity, d.crossNotional(a)
 		for i := range a.positions {
 			if p := &a.positions[i]; p.Size != 0 {
 				q := queues[exit{p.Market, p.ClosingSide().Opposite()}]
-				q.holders = append(q.holders, holder{unit.Address(address), score(p, &d.markets[p.Market].mark, equity, notional)})
+				q.holders = append(q.holders, holder{address, score(p, &d.markets[p.Market].mark, equity, notional)})
 			}
 		}
 	}
@@ -152,7 +151,7 @@ func (v *deleveraging) ranked(e exit) []holder {
 			if a.score != b.score {
 				return b.score.Cmp(a.score)
 			}
-			return bytes.Compare(a.address[:], b.address[:])
+			return compareAddresses(a.address, b.address)
 		})
 	}
 	for len(q.holders) > 0 && v.held(q.holders[0], e.market) == 0 {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/trie"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -27,16 +28,17 @@ type Draft struct {
 	rules  *genesis.Rules
 	height unit.Height
 
-	accounts *trie.Editor[*Account]
 	reports  *trie.Editor[*report]
 	filled   *trie.Editor[number]
 	acted    *trie.Editor[number]
 	deposits *trie.Editor[number]
 
-	traders map[unit.Address]*Trader
-	emptied []*Trader           // by a withdrawal or transfer; Seal closes those that stay so
-	orders  map[orderKey]uint32 // indexes in body.Orders
-	undo    []tradeUndo         // one for each Trade
+	traders  map[unit.Address]*Trader
+	edited   []*Trader             // Seal puts their accounts in the trie
+	suspects func() []unit.Address // see survey
+	emptied  []*Trader             // by a withdrawal or transfer; Seal closes those that stay so
+	orders   map[orderKey]uint32   // indexes in body.Orders
+	undo     []tradeUndo           // one for each Trade
 
 	depositsTried int
 	liquidated    bool
@@ -60,12 +62,12 @@ type Result struct {
 func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft {
 	d := &Draft{
 		head: s.head, parent: s, rules: &s.genesis.Rules, height: height,
-		accounts: s.accounts.Edit(), reports: s.reports.Edit(),
-		filled: s.filled.Edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
+		reports: s.reports.Edit(),
+		filled:  s.filled.Edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		traders: map[unit.Address]*Trader{}, orders: map[orderKey]uint32{},
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
-	d.body.Cut = d.cut
+	d.body.Cut, d.suspects = d.cut, sync.OnceValue(d.survey)
 	return d
 }
 
@@ -81,6 +83,7 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 	if d.enters(d.rules.FundingInterval) {
 		d.payFunding()
 	}
+	go d.suspects() // prices are set, so it can run beside the trading
 	prune(d.parent.filled, d.filled, uint64(d.height))
 	prune(d.parent.acted, d.acted, uint64(max(d.time-d.rules.NonceBehind, 0)))
 }
@@ -100,17 +103,32 @@ func prune(records trie.Trie[number], draft *trie.Editor[number], limit uint64) 
 // used. If Liquidate has not been called, Seal calls it with an empty book.
 func (d *Draft) Seal() *Result {
 	d.Liquidate(func(*Liquidation) {})
+	next := &State{head: d.head}
+	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts}
+	var hashing sync.WaitGroup
+	hashing.Go(r.hashContents)
+	hashing.Go(func() {
+		next.reports, next.filled = d.reports.Freeze(), d.filled.Freeze()
+		next.acted, next.deposits = d.acted.Freeze(), d.deposits.Freeze()
+	})
+	next.setAccounts(d.editAccounts(), d.parent)
+	hashing.Wait()
+	next.seal()
+	return r.after(d.height, d.parent)
+}
+
+// editAccounts puts the block's changes into the parent's accounts.
+func (d *Draft) editAccounts() *trie.Editor[*Account] {
+	accounts := d.parent.accounts.Edit()
+	for _, t := range d.edited {
+		accounts.Set(t.address[:], t.account)
+	}
 	for _, t := range d.emptied {
 		if t.account.empty() {
-			d.accounts.Delete(t.address[:])
+			accounts.Delete(t.address[:])
 		}
 	}
-	next := &State{
-		head: d.head, accounts: d.accounts.Freeze(), reports: d.reports.Freeze(),
-		filled: d.filled.Freeze(), acted: d.acted.Freeze(), deposits: d.deposits.Freeze(),
-	}
-	r := &Result{State: next.seal(), Body: d.body, Fills: d.fills, Withdrawals: d.receipts}
-	return r.withHeader(d.height, d.parent)
+	return accounts
 }
 
 // Reset is the block that declares the book lost. It voids every ID that could
@@ -119,17 +137,21 @@ func (s *State) Reset(height unit.Height) *Result {
 	next := *s
 	next.floor = unit.ID(s.time + s.genesis.Rules.NonceAhead)
 	next.resets++ // changes the root, so that a reset's certificate works once
-	r := (&Result{State: next.seal()}).withHeader(height, s)
-	r.Header.Reset = true
-	return r
+	r := &Result{State: next.seal(), Header: block.Header{Reset: true}}
+	r.hashContents()
+	return r.after(height, s)
 }
 
-func (r *Result) withHeader(height unit.Height, parent *State) *Result {
-	r.Header = block.Header{
-		Height: height, Time: r.State.time, Parent: parent.root, Ledger: r.State.root,
-		Body:        unit.Sum(r.Body.Append(nil)),
-		Fills:       block.ListOf(merkle.Of(r.Fills)),
-		Withdrawals: block.ListOf(merkle.Of(r.Withdrawals)),
-	}
+// hashContents fills in the part of the header that does not depend on the state.
+func (r *Result) hashContents() {
+	r.Header.Body = unit.Sum(r.Body.Append(nil))
+	r.Header.Fills = block.ListOf(merkle.Of(r.Fills))
+	r.Header.Withdrawals = block.ListOf(merkle.Of(r.Withdrawals))
+}
+
+// after fills in the rest.
+func (r *Result) after(height unit.Height, parent *State) *Result {
+	h := &r.Header
+	h.Height, h.Time, h.Parent, h.Ledger = height, r.State.time, parent.root, r.State.root
 	return r
 }

@@ -84,19 +84,20 @@ func (p pool) closable() []margin.Position {
 
 // duePools finds the pools to liquidate, in order, and counts each account's wait.
 func (d *Draft) duePools() []pool {
-	var suspects []unit.Address
-	for address, a := range d.accounts.Range(nil) {
-		if a.overdue > 0 || d.anyDue(a) {
-			suspects = append(suspects, unit.Address(address))
+	suspects := d.suspects()
+	for _, t := range d.edited {
+		if d.anyDue(t.account) {
+			suspects = append(suspects, t.address)
 		}
 	}
+	slices.SortFunc(suspects, compareAddresses)
 	type ranked struct {
 		pool
 		ratio wide.Int
 		place int
 	}
 	var found []ranked
-	for _, address := range suspects {
+	for _, address := range slices.Compact(suspects) {
 		t := d.Trader(address)
 		pools := t.duePools()
 		if len(pools) > 0 {
@@ -115,6 +116,19 @@ func (d *Draft) duePools() []pool {
 		due[i] = found[i].pool
 	}
 	return due
+}
+
+// survey lists the accounts that were due in the last block, or would be in this
+// one if it left them alone. It reads only the parent and the marks, neither of
+// which changes after Open, so any goroutine may run it.
+func (d *Draft) survey() (suspects []unit.Address) {
+	before := d.parent.directory
+	for i, a := range before.accounts {
+		if a.overdue > 0 || d.anyDue(a) {
+			suspects = append(suspects, before.addresses[i])
+		}
+	}
+	return suspects
 }
 
 // anyDue reports whether any of a's pools is below maintenance. It runs for

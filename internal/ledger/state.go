@@ -33,6 +33,8 @@ type State struct {
 	acted    trie.Trie[number]   // account actions, by actedKey, until they are too old to replay
 	deposits trie.Trie[number]   // runs of credited numbers: the first, by the last
 	root     unit.Hash
+
+	directory directory // of accounts
 }
 
 // head is the small part of a State, which every block rewrites.
@@ -80,7 +82,7 @@ func New(g *genesis.Genesis) *State {
 		accounts.Set(opening.Address[:], a)
 		s.custody += opening.Collateral
 	}
-	s.accounts = accounts.Freeze()
+	s.setAccounts(accounts, new(State))
 	return s.seal()
 }
 
@@ -116,7 +118,7 @@ func (h *head) Price(m unit.Market) unit.Ticks { return h.markets[m].index }
 func (h *head) Stale(m unit.Market) bool { return h.markets[m].stale }
 
 // Account finds an account.
-func (s *State) Account(address unit.Address) (*Account, bool) { return s.accounts.Get(address[:]) }
+func (s *State) Account(address unit.Address) (*Account, bool) { return s.directory.find(address) }
 
 // Filled is how much of an order has filled. It is 0 again some time after the expiry.
 func (s *State) Filled(account unit.Address, id unit.ID, expiry unit.Height) unit.Lots {

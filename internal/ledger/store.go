@@ -91,7 +91,8 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	if s.genesis == nil {
 		return nil, errors.New("the ledger's head record is missing")
 	}
-	s.accounts, s.reports = accounts.Freeze(), reports.Freeze()
+	s.setAccounts(accounts, new(State))
+	s.reports = reports.Freeze()
 	s.filled, s.acted, s.deposits = numbers[filledTable].Freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
 	return s.seal(), nil
 }

@@ -30,10 +30,14 @@ func (d *Draft) Trader(address unit.Address) *Trader {
 	if t, ok := d.traders[address]; ok {
 		return t
 	}
-	a, ok := d.accounts.Get(address[:])
+	a, ok := d.parent.Account(address)
 	if !ok {
 		return nil
 	}
+	return d.newTrader(address, a)
+}
+
+func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
 	t := &Trader{draft: d, address: address, account: a, standing: d.standing(a)}
 	d.traders[address] = t
 	return t
@@ -68,7 +72,7 @@ func messageRate(equity unit.Micros, rules *genesis.Rules) int {
 func (t *Trader) edit() *Account {
 	if !t.owned {
 		t.account, t.owned = t.account.clone(), true
-		t.draft.accounts.Set(t.address[:], t.account)
+		t.draft.edited = append(t.draft.edited, t)
 	}
 	return t.account
 }

@@ -9,6 +9,7 @@ package match
 
 import (
 	"runtime"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -88,11 +89,25 @@ func (m *Matcher) match(state *ledger.State, in Input) *Result {
 	r.trim()
 	r.closeThrottles()
 
-	result := &Result{Result: r.draft.Seal(), Statements: r.statements(), Depth: m.book.Changes()}
-	result.Header.Statements = block.ListOf(merkle.Of(result.Statements))
-	result.Header.Book = m.book.Summary()
+	result := r.finish()
 	m.spare = r.buffers.emptied()
 	return result
+}
+
+// finish sums up the block. Its three parts write nothing that another reads.
+func (r *run) finish() *Result {
+	var result Result
+	var statements block.List
+	var parts sync.WaitGroup
+	parts.Go(func() {
+		result.Statements = r.statements()
+		statements = block.ListOf(merkle.Of(result.Statements))
+	})
+	parts.Go(func() { result.Depth = r.book.Changes() })
+	result.Result = r.draft.Seal()
+	parts.Wait()
+	result.Header.Statements, result.Header.Book = statements, r.book.Summary()
+	return &result
 }
 
 // Commit makes the oldest outstanding block final. One stacked on it stays outstanding.
