@@ -1,9 +1,6 @@
 package trie
 
-import (
-	"bytes"
-	"iter"
-)
+import "iter"
 
 const (
 	// editsPerWorker is the least hashing that pays for a goroutine.
@@ -41,7 +38,7 @@ func (e *Editor[V]) Range(from []byte) iter.Seq2[[]byte, V] {
 func (e *Editor[V]) Set(key []byte, value V) {
 	e.edits++
 	if e.draft.root == nil {
-		e.draft = Trie[V]{root: newLeaf(bytes.Clone(key), value), size: 1}
+		e.draft = Trie[V]{root: newLeaf(key, value), size: 1}
 		return
 	}
 	near := e.draft.root.nearest(key)
@@ -51,11 +48,11 @@ func (e *Editor[V]) Set(key []byte, value V) {
 		link = ownAndFollow(link, key)
 	}
 	if fork == nowhere {
-		*link = newLeaf(near.key, value)
+		*link = newLeaf(key, value)
 		return
 	}
 	branch, side := &node[V]{position: fork}, fork.side(key)
-	branch.child[side], branch.child[1-side] = newLeaf(bytes.Clone(key), value), *link
+	branch.child[side], branch.child[1-side] = newLeaf(key, value), *link
 	*link = branch
 	e.draft.size++
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 )
 
@@ -46,15 +47,18 @@ type node[V Value] struct {
 	hash     [32]byte
 }
 
-// A leaf holds its own node, so that the two are one allocation.
+// A leaf holds its own node, and its key unless that is long, so that all are one
+// allocation and a lookup ends without another cache miss.
 type leaf[V Value] struct {
 	node  node[V]
 	key   []byte
 	value V
+	room  [48]byte // for key
 }
 
 func newLeaf[V Value](key []byte, value V) *node[V] {
-	l := &leaf[V]{key: key, value: value}
+	l := &leaf[V]{value: value}
+	l.key = slices.Clip(append(l.room[:0], key...))
 	l.node.leaf, l.node.position = l, nowhere
 	return &l.node
 }
