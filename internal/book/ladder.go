@@ -1,8 +1,8 @@
 package book
 
 import (
-	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -50,7 +50,6 @@ type touch struct {
 	rank   unit.Ticks
 	before unit.Lots
 	level  ref
-	place  uint32 // for sorting
 }
 
 // rank maps a price to a key that sorts best first, and back.
@@ -176,16 +175,7 @@ func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Leve
 // movesOf returns one touch for each price, best first, with the size before its
 // first touch and the level of its last.
 func movesOf(touched []touch) []touch {
-	all := slices.Clone(touched)
-	for i := range all {
-		all[i].place = uint32(i)
-	}
-	slices.SortFunc(all, func(x, y touch) int {
-		if x.rank != y.rank {
-			return cmp.Compare(x.rank, y.rank)
-		}
-		return cmp.Compare(x.place, y.place)
-	})
+	all := byRank(touched)
 	moves := all[:0]
 	for _, t := range all {
 		if n := len(moves); n > 0 && moves[n-1].rank == t.rank {
@@ -195,6 +185,33 @@ func movesOf(touched []touch) []touch {
 		}
 	}
 	return moves
+}
+
+// byRank returns the touches sorted by rank, and otherwise in the order they had.
+// It is a radix sort, since a block's prices differ in only two or three bytes.
+func byRank(touched []touch) []touch {
+	lowest, highest := unit.Ticks(math.MaxInt64), unit.Ticks(math.MinInt64)
+	for _, t := range touched {
+		lowest, highest = min(lowest, t.rank), max(highest, t.rank)
+	}
+	from, to := slices.Clone(touched), make([]touch, len(touched))
+	for shift := 0; len(from) > 1 && uint64(highest-lowest)>>shift != 0; shift += 8 {
+		var next [256]int // where the next touch with each digit goes
+		for _, t := range from {
+			next[byte((t.rank-lowest)>>shift)]++
+		}
+		place := 0
+		for digit, count := range next {
+			next[digit], place = place, place+count
+		}
+		for _, t := range from {
+			digit := byte((t.rank - lowest) >> shift)
+			to[next[digit]] = t
+			next[digit]++
+		}
+		from, to = to, from
+	}
+	return from
 }
 
 // Changes lists the bids and asks whose size the newest speculation has changed,

@@ -77,7 +77,7 @@ func (b *Book) PrefetchAdds(hints []Hint) {
 		if h := &hints[i]; ladderIndex(h.Market, h.Ladder) < len(b.ladders) {
 			d := b.ladders[ladderIndex(h.Market, h.Ladder)]
 			rank := d.rank(h.Price)
-			if sh, ok := d.levels.tree.Get(rank >> shelfBits); ok {
+			if sh, ok := d.levels.byKey[rank>>shelfBits]; ok {
 				found = append(found, Hint{shelf: sh, ref: ref(rank & (shelfWidth - 1))})
 			}
 		}

@@ -17,15 +17,18 @@ const (
 type shelf [shelfWidth]ref
 
 // shelves maps ranks to levels, in order. Quotes crowd into neighbouring prices,
-// so most levels come and go without changing the tree, and the part of the
-// tree that is busy is small enough to stay in the cache.
+// so most levels come and go without changing which shelves there are, and the
+// shelves that are busy are few enough to stay in the cache.
 type shelves struct {
-	tree btree.Map[unit.Ticks, *shelf] // by rank>>shelfBits; none is empty
+	tree      btree.Map[unit.Ticks, *shelf] // by rank>>shelfBits; none is empty
+	byKey     map[unit.Ticks]*shelf         // the same, and quicker to search
+	lowest    *shelf                        // the same as the tree's first, or nil
+	lowestKey unit.Ticks
 }
 
 // slot is where the level of that rank is kept, or nil if it has no shelf.
 func (s *shelves) slot(rank unit.Ticks) *ref {
-	if sh, ok := s.tree.Get(rank >> shelfBits); ok {
+	if sh, ok := s.byKey[rank>>shelfBits]; ok {
 		return &sh[rank&(shelfWidth-1)]
 	}
 	return nil
@@ -37,24 +40,31 @@ func (s *shelves) make(rank unit.Ticks) *ref {
 		return slot
 	}
 	sh := new(shelf)
+	if s.byKey == nil {
+		s.byKey = map[unit.Ticks]*shelf{}
+	}
+	s.byKey[rank>>shelfBits] = sh
 	s.tree.Set(rank>>shelfBits, sh)
+	s.lowestKey, s.lowest, _ = s.tree.Min()
 	return &sh[rank&(shelfWidth-1)]
 }
 
 // delete removes a level that is there.
 func (s *shelves) delete(rank unit.Ticks) {
-	sh, _ := s.tree.Get(rank >> shelfBits)
+	sh := s.byKey[rank>>shelfBits]
 	if sh[rank&(shelfWidth-1)] = 0; *sh == (shelf{}) {
+		delete(s.byKey, rank>>shelfBits)
 		s.tree.Delete(rank >> shelfBits)
+		s.lowestKey, s.lowest, _ = s.tree.Min()
 	}
 }
 
 // first returns the lowest rank, if there is one.
 func (s *shelves) first() (unit.Ticks, ref) {
-	if key, sh, ok := s.tree.Min(); ok {
-		for i, r := range sh {
+	if s.lowest != nil {
+		for i, r := range s.lowest {
 			if r != 0 {
-				return key<<shelfBits + unit.Ticks(i), r
+				return s.lowestKey<<shelfBits + unit.Ticks(i), r
 			}
 		}
 	}

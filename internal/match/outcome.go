@@ -2,6 +2,8 @@ package match
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/book"
@@ -44,16 +46,23 @@ func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.
 // statements groups the outcomes by account, in one allocation.
 func (r *run) statements() []block.Statement {
 	type listing struct {
+		lead             uint64 // the account's first bytes, which nearly always decide its place
 		account          unit.Address
 		number, outcomes uint32
 	}
 	listed := make([]listing, 0, len(r.roster))
 	for _, t := range r.roster {
 		if t.outcomes > 0 {
-			listed = append(listed, listing{t.Address(), t.number, t.outcomes})
+			account := t.Address()
+			listed = append(listed, listing{binary.BigEndian.Uint64(account[:]), account, t.number, t.outcomes})
 		}
 	}
-	slices.SortFunc(listed, func(x, y listing) int { return bytes.Compare(x.account[:], y.account[:]) })
+	slices.SortFunc(listed, func(x, y listing) int {
+		if x.lead != y.lead {
+			return cmp.Compare(x.lead, y.lead)
+		}
+		return bytes.Compare(x.account[:], y.account[:])
+	})
 
 	statements := slices.Grow([]block.Statement(nil), len(listed))
 	outcomes := make([]block.Outcome, len(r.reports))
