@@ -212,10 +212,10 @@ func TestSendBatchesAndChoosesExpiries(t *testing.T) {
 	if err != nil || len(tickets) != 300 || len(v.received) != 3 {
 		t.Fatalf("%d tickets in %d envelopes: %v", len(tickets), len(v.received), err)
 	}
-	if resting, immediate := tickets[0].Action.Order.Expiry, tickets[299].Action.Order.Expiry; resting != 1+7200 || immediate != 1+20 || actions[0].Order != bid {
+	if resting, immediate := tickets[0].Action.Order.Expiry, tickets[299].Action.Order.Expiry; resting != 1+14400 || immediate != 1+40 || actions[0].Order != bid {
 		t.Errorf("expiries %d and %d; the caller's order is now %+v", resting, immediate, actions[0].Order)
 	}
-	if expiry, err := c.Expiry(deadline(t), 1100*time.Millisecond); expiry != 1+3 || err != nil {
+	if expiry, err := c.Expiry(deadline(t), 1100*time.Millisecond); expiry != 1+5 || err != nil {
 		t.Errorf("1.1 s from height 1 is height %d, %v", expiry, err)
 	}
 	if _, err := c.Expiry(deadline(t), 10_000*time.Hour); refusal.CodeOf(err) != refusal.ExpiryTooFar {

@@ -47,10 +47,10 @@ type Rules struct {
 // DefaultRules suit a public network.
 func DefaultRules() Rules {
 	return Rules{
-		BlockInterval: 500 * unit.Millisecond,
+		BlockInterval: 250 * unit.Millisecond,
 		NonceBehind:   30 * unit.Second,
 		NonceAhead:    5 * unit.Second,
-		MaxLifetime:   30 * 24 * 3600 * 2,
+		MaxLifetime:   30 * 24 * 3600 * 4,
 		MinOrderValue: 1 * unit.USD,
 		MinDeposit:    10 * unit.USD,
 		ReportLife:    10 * unit.Second,
