@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -113,4 +114,16 @@ func TestAStreamOfNothingButRefusalsIsSlowed(t *testing.T) {
 	var s streak
 	s.count(append(slices.Repeat([]*pb.Receipt{{}}, 10*maxStreak), received, new(pb.Receipt)))
 	equal(t, "the pause once one is received", s.pause(), 0)
+}
+
+func TestConnectionsLeaveHalfOfTheOpenFiles(t *testing.T) {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		t.Fatal(err)
+	}
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 256, Max: files.Max}); err != nil {
+		t.Fatal(err)
+	}
+	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &files)
+	equal(t, "connections", connectionLimit(), 128)
 }
