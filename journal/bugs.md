@@ -12,3 +12,23 @@
   empty voided such a signature, so f+1 living books were thrown away. An honest proposer now uses one for 2 s, and signers repeat
   theirs. A signer may still recover while the reset is voted on, and a lying proposer may keep signatures until the next block
   that is not empty. `TestAValidatorThatStopsSigningNoLongerCountsForAReset`.
+- **Overload stopped trading, and it did not come back.** Lanes admitted by a constant, verification fell behind, and honest cuts
+  were refused as not level ([figures](overload.md)). `TestAdmissionFollowsWhatBlocksCommit`, `TestOnlyAThirdOfThePowerCanStrainAValidator`.
+- **A few funded accounts could fill a lane** with orders or cancels, and everyone was then refused alike.
+  `TestAFloodIsShedBeforeOtherAccounts`, `TestWhenCancelsAloneAreTooManyFewOrdersPass`.
+- **A cut went back to full size after every success**, however slow matching was. Found by reading. `TestCutsFollowHowFastMatchingReallyIs`.
+- **Replays multiplied the load by n, for free.** A validator remembered only what it had itself received.
+  `TestCopiesOfWhatOtherLanesCarryGetLittleRoom`.
+- **Replaying a trader's old cancels spent its allowance for new ones.** Found by reading.
+  `TestReplayedOldCancelsDoNotSpendTheirAccountsAllowance`.
+- **Forgeries took the cores and the queue that honest signatures needed**, and envelopes were verified only to be shed.
+  `TestForgeriesShutOutOnlyTheirOwnConnection`, `TestWhatWouldBeShedCostsNoSignatureCheck`, `TestAStreamOfNothingButRefusalsIsSlowed`.
+- **Sixteen requests took 3.4 GiB.** Each was 6 MB of empty list items, counted only after decoding; now 221 MiB. Undecodable and
+  oversized requests also had no refusal code. `TestARequestThatCannotBeReadHasARefusalCode`.
+- **Idle API connections killed a validator.** With a limit of 256 open files, 400 sockets left none for the write-ahead log.
+  `TestConnectionsLeaveHalfOfTheOpenFiles`. HTTP/2's buffers could also have held 64 GiB outside the byte budget; now 4 GiB (no test).
+- **Strangers sitting on the consensus port kept a returning peer out.** `TestStrangersCannotKeepAPeerOut`.
+- **One $10 deposit could leave a dead-man switch in the book every block**, each for 30 days, by moving from account to account.
+  Found by reading. The last case of `internal/match/testdata/rules/dead-man`.
+- **A consensus port in use had no code and left a data folder behind**; the other ports had two different codes, and a mistyped
+  command none. `TestAPortInUseOrAStrayWordHasACodeAndChangesNothing`.

@@ -1,0 +1,74 @@
+# Past the limit
+
+## The problem
+
+Every queue had a bound, and the network still collapsed. A lane's bound was a constant sized for the brief's peak, so small
+validators took far more than they could verify. Then:
+
+1. Peers' batches waited seconds for their signatures, while a validator's own counted at once.
+2. Level cuts are judged by when batches passed, so honest witnesses refused honest cuts. Blocks came, but most were empty.
+3. Clients failed over and resent, which added load. The backlog outlasted the overload.
+
+I had expected the trouble to be cuts too large to match. It was verification: the logs were full of "not level".
+
+## Conditions
+
+Four validators on **one core** of a shared 32-core machine, and the lab on three others ([how](../docs/lab.md#overload)). Other work
+used the same cores, with a load average of 25 to 400. Blocks were 500 ms apart. Each figure is one run, so trust only large
+differences. "Before" is 60700dd and "after" is 0d38fc9. No run broke a promise. A ramp (at 0946617) put the limit at
+12,000 to 14,000 messages a second: 12,300 gave a fill p99 of 1.3 s, and at 14,900 shedding began.
+
+## `overload.toml`: 45,000 a second for 30 s, and 3,000 around it
+
+| | Before | After |
+|---|---|---|
+| Longest wait for a block that trades, first 10 s | 11.8 s | 3.0 s |
+| The same in the next 20 s (median) | 11.8 s (10.7 s) | 1.5 s (0.7 s) |
+| Fills a second in those 20 s | 0 | 92 |
+| Messages accepted a second in those 20 s | 14,800 | 15,200 |
+| Envelopes received in those 20 s: cancels alone, others | not counted | 39%, 9% |
+| Fill p99, 10 to 20 s after the load fell | no fills | 1.1 s |
+| The same, 20 to 30 s after | no fills | 1.1 s |
+| Most memory | 795 MiB, rising | 350 MiB |
+| Empty blocks proposed | 21 | 0 |
+
+Cancels alone came to 10,800 signatures a second, twice what these validators can check, so most of them were shed too.
+
+## `floods.toml`: 40,000 requests a second from 20 accounts, against 3,000 honest messages
+
+| Flood | Honest fill p50, before | After: p50, p99 | Honest envelopes received: orders, cancels | Flood received |
+|---|---|---|---|---|
+| none | 0.6 s | 0.6 s, 0.9 s | 100%, 100% | |
+| `replay` | 11.8 s | 1.1 s, 2.2 s | 99.9%, 99.9% | 1.4% |
+| `unfunded` | 4.1 s | 0.7 s, 1.4 s | 100%, 100% | 0 |
+| `bad_signature` | 8.1 s | 0.7 s, 1.8 s | 100%, 100% | 0 |
+| `dust` | 17.8 s | 2.9 s, never | 90%, 100% | 12% |
+| `churn` | never | 3.7 s, never | 72%, 93% | 6.5% |
+| none again | never | 0.8 s, never | 96%, 99.7% | |
+
+The floods follow each other with no gap, so each row inherits the backlog of the one above; before, that was most of it.
+
+**A miss: funded floods still hurt.** They are shed first, but shares are by account, and a flooder that is held to 130 requests a
+second looks like the busiest honest maker. Latency rises to what the throttle aims at, which is above the 2 s target. Charging for
+messages, or weighting shares by volume traded, is what I would try next.
+
+## What was tried, in order
+
+| Step | Result |
+|---|---|
+| Windows that shrink when three blocks in a row leave old batches behind, and cuts sized by matching speed (0ea88a0, 331dae2) | **Not enough.** At 60,000 a second, still no fills: by the time blocks are late the lanes are uneven. It recovered 20 s after the load fell. |
+| Also shrink when batches from a third of the power wait 250 ms to be verified (c5bcd28) | 168 fills a second at 60,000, and normal 10 s after. Kept, with the first, which covers a validator that is faster than the rest. |
+| A small window for copies of what other lanes carry (85f15bf) | Honest messages accepted under `replay`: 66% to 100%. |
+| Slow a stream that gets only refusals (cee16d2) | Fill p50 under `bad_signature`: 4.7 s to 0.8 s. Refusing had been cheap, but not free. |
+| A larger reserve, open to all light accounts | Better under `churn` (87% of honest orders, from 81%). Not kept as it was: with one shared reserve, cancels had passed only twice as often as orders. |
+| Half of that reserve for cancels alone (0d38fc9) | Four times as often. It may be why `churn` is now at 72%; the runs are too noisy to say. |
+
+Sizing cuts by matching speed is tested alone, but no run here shows that it helps.
+
+## Choices made by reasoning
+
+- **A window, not a rate.** It stops by itself when blocks stop, and needs no estimate of capacity.
+- **The delay left after a block**, as in CoDel. After a stall the first block takes everything, so a crashed proposer sheds nothing.
+- **A share that halves as the window fills** needs no count of active accounts, and lets one account use a quarter of an idle lane.
+- **A copy is not refused outright.** The lane that has it may be a liar's, shown to this validator alone to defeat failover.
+- **Forgeries are charged to the connection**, not the account, which anyone can name, nor the address, which a proxy shares.
