@@ -132,9 +132,9 @@ type toyValidator struct {
 	chain  *toyChain
 	server *httptest.Server
 
-	dropsOrders, silent, forges atomic.Bool
-	overloadedFor               atomic.Int64 // so many more envelopes
-	outcomesKeptFrom            atomic.Uint64
+	dropsOrders, silent, forges, bookless atomic.Bool
+	overloadedFor                         atomic.Int64 // so many more envelopes
+	outcomesKeptFrom                      atomic.Uint64
 }
 
 func newToyValidator(t *testing.T, chain *toyChain) *toyValidator {
@@ -240,12 +240,19 @@ func (v *toyValidator) StreamFills(ctx context.Context, r *connect.Request[halya
 func (v *toyValidator) StreamOutcomes(ctx context.Context, r *connect.Request[halyardv1.OutcomesRequest], s *connect.ServerStream[halyardv1.OutcomesPage]) error {
 	return v.follow(ctx, r.Msg.From.Height, func(height uint64, b toyBlock) error {
 		if from := v.outcomesKeptFrom.Load(); height < from {
-			failure := connect.NewError(connect.CodeOutOfRange, errors.New("not_kept"))
-			detail, err := connect.NewErrorDetail(&halyardv1.Refusal{Code: "not_kept", KeptFrom: from})
-			failure.AddDetail(detail)
-			return errors.Join(failure, err)
+			return refuseStream(&halyardv1.Refusal{Code: "not_kept", KeptFrom: from})
+		}
+		if v.bookless.Load() {
+			return refuseStream(&halyardv1.Refusal{Code: "catching_up"})
 		}
 		leaves := leavesOf(b.statements, func(s block.Statement) bool { return slices.Contains(r.Msg.Accounts, s.Account.String()) })
 		return s.Send(&halyardv1.OutcomesPage{Height: height, Next: &halyardv1.Cursor{Height: height + 1}, Block: &halyardv1.Block{Proof: b.proof}, Leaves: leaves})
 	})
+}
+
+func refuseStream(refused *halyardv1.Refusal) error {
+	failure := connect.NewError(connect.CodeUnavailable, errors.New(refused.Code))
+	detail, err := connect.NewErrorDetail(refused)
+	failure.AddDetail(detail)
+	return errors.Join(failure, err)
 }

@@ -233,6 +233,17 @@ func TestClientsLeaveASilentValidator(t *testing.T) {
 	r.checkFills()
 }
 
+func TestClientsLeaveAValidatorWithNoBook(t *testing.T) {
+	r := newRig(t, patientClients)
+	r.play(func() { r.validators[0].bookless.Store(true) })
+	r.checkLeft(0, record.BookBehind)
+	r.checkSent()
+	r.checkFills()
+	if gaps := entries[*record.Gap](r); len(gaps) > 0 {
+		t.Errorf("clients went without outcomes: %+v", gaps[0])
+	}
+}
+
 func TestAnUnansweredTakerIsSentAgain(t *testing.T) {
 	a := &account{Account: &workload.Account{Number: 1}}
 	r := newRig(t, hastyClients)
