@@ -93,7 +93,7 @@ const (
 	deadlineFrame            // after all marks
 	endFrame
 
-	checkpointVersion = 1
+	checkpointVersion = 2
 	maxFrameBytes     = MaxEvidence + 256
 )
 
@@ -131,13 +131,13 @@ func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount) {
 		if e.order == 0 {
 			out.end(wire.AppendUint(out.begin(usedFrame), e.id-previous))
 		} else {
-			out.end(c.appendOrder(wire.AppendUint(out.begin(orderFrame), e.id-previous), a, e.order))
+			out.end(c.appendOrder(wire.AppendUint(out.begin(orderFrame), e.id-previous), &out.evidence, a, e.order))
 		}
 		previous = e.id
 	}
 }
 
-func (c *Checkpoint) appendOrder(f []byte, a *capturedAccount, r ref) []byte {
+func (c *Checkpoint) appendOrder(f []byte, evidence *splicer, a *capturedAccount, r ref) []byte {
 	rec := c.orders.at(r)
 	f = wire.AppendUint(wire.AppendUint(wire.AppendUint(f, rec.arrival), rec.Market), rec.Ladder)
 	f = wire.AppendInt(wire.AppendInt(wire.AppendInt(f, rec.Price), rec.Size), c.leftOf(r))
@@ -147,14 +147,15 @@ func (c *Checkpoint) appendOrder(f []byte, a *capturedAccount, r ref) []byte {
 		f = append(f, name[:]...)
 	}
 	var stack [512]byte
-	return wire.AppendBytes(f, rec.evidence.appendTo(stack[:0], &c.evidence, &a.prefix))
+	return evidence.append(f, rec.evidence.appendTo(stack[:0], &c.evidence, &a.prefix))
 }
 
 type frameWriter struct {
-	w       *bufio.Writer // keeps its first error
-	frame   []byte
-	written int64
-	err     error
+	w        *bufio.Writer // keeps its first error
+	frame    []byte
+	evidence splicer
+	written  int64
+	err      error
 }
 
 func (w *frameWriter) begin(kind byte) []byte { return append(w.frame[:0], kind) }

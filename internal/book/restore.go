@@ -43,6 +43,7 @@ type restorer struct {
 	digest   uint64
 	account  *Account // being read
 	arrivals []arrival
+	evidence splicer
 }
 
 type arrival struct {
@@ -147,7 +148,7 @@ func (s *restorer) readOrder(id unit.ID, r *wire.Reader) {
 	if r.Bool() {
 		r.Fill(name[:])
 	}
-	evidence := r.Bytes(MaxEvidence)
+	evidence := s.evidence.read(r)
 	if o.Price < 0 || o.Left <= 0 || o.Left > o.Size {
 		r.Fail("order %d is out of range", id)
 	}

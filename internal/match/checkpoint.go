@@ -26,9 +26,11 @@ func (m *Matcher) Checkpoint() *Checkpoint {
 // Restore makes a Matcher from a checkpoint. No bytes can make it panic, but it
 // checks no signatures: the caller must trust their source.
 func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
+	x, evidence := new(envelope.Excerpt), new(wire.Reader) // reused, for millions of orders
 	b, err := book.Restore(r, func(account unit.Address, o book.OpenOrder) (book.Ends, error) {
-		x, err := wire.Decode[envelope.Excerpt](o.Evidence)
-		switch {
+		*x, *evidence = envelope.Excerpt{Path: x.Path[:0]}, *wire.NewReader(o.Evidence)
+		x.Read(evidence)
+		switch err := evidence.Close(); {
 		case err != nil:
 			return book.Ends{}, err
 		case int(o.Market) >= len(g.Markets):
