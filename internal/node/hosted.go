@@ -49,7 +49,7 @@ func Host(cfg Config, self unit.Validator, control, orders mesh.Network, disk vf
 // Run works until ctx ends, which is no error, or a part fails.
 func (h *Hosted) Run(ctx context.Context, turns witness.Turns) error {
 	group, running := errgroup.WithContext(ctx)
-	h.node.startParts(running, group, turns)
+	h.node.startParts(running, group, turns, func() bool { return false })
 	if err := group.Wait(); ctx.Err() == nil || !errors.Is(err, ctx.Err()) {
 		return err
 	}

@@ -253,7 +253,7 @@ func (n *node) run(ctx context.Context) error {
 	n.Logger.Info("validator started", "validator", n.self, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
 
 	group, ctx := errgroup.WithContext(ctx)
-	n.startParts(ctx, group, consensus)
+	n.startParts(ctx, group, consensus, consensus.Syncing)
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.history.Fill(ctx, consensus.Verify) })
@@ -276,11 +276,11 @@ func (n *node) run(ctx context.Context) error {
 }
 
 // startParts starts all that needs no socket of its own.
-func (n *node) startParts(ctx context.Context, group *errgroup.Group, turns witness.Turns) {
+func (n *node) startParts(ctx context.Context, group *errgroup.Group, turns witness.Turns, syncing func() bool) {
 	group.Go(func() error { n.gossip.Run(ctx); return nil })
 	group.Go(func() error { return n.replica.Follow(ctx) })
 	group.Go(func() error { return n.witness.Serve(ctx, turns) })
-	group.Go(func() error { return n.recovery.Run(ctx) })
+	group.Go(func() error { return n.recovery.Run(ctx, syncing) })
 	group.Go(func() error { return n.evidence.Run(ctx) })
 }
 

@@ -61,11 +61,11 @@ func New(cfg Config) *Service {
 	return s
 }
 
-// Run works until ctx ends.
-func (s *Service) Run(ctx context.Context) error {
+// Run works until ctx ends. syncing reports whether the ledger may be well behind the chain.
+func (s *Service) Run(ctx context.Context, syncing func() bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.donor.run(ctx) })
-	group.Go(func() error { return s.seeker.run(ctx) })
+	group.Go(func() error { return s.seeker.run(ctx, syncing) })
 	return group.Wait()
 }
 

@@ -29,22 +29,25 @@ type seeker struct {
 
 func newSeeker(cfg Config, resets *resets) *seeker { return &seeker{newFinder(cfg, kindGet), resets} }
 
-func (s *seeker) run(ctx context.Context) error {
+func (s *seeker) run(ctx context.Context, syncing func() bool) error {
 	for {
 		if _, err := s.Replica.Position.Await(ctx, func(p replica.Position) bool { return !p.HasBook }); err != nil {
 			return err
 		}
 		s.Logger.Info("no book: asking peers for a checkpoint")
-		if err := s.seek(ctx); err != nil {
+		if err := s.seek(ctx, syncing); err != nil {
 			return err
 		}
 	}
 }
 
-// seek returns once there is a book, from a checkpoint or from a reset.
-func (s *seeker) seek(ctx context.Context) error {
+// seek returns once there is a book, from a checkpoint or from a reset. The
+// ledger goes first: votes need it, and a checkpoint would only age meanwhile.
+func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 	for lastHope := time.Now(); !s.Replica.Position.Load().HasBook; {
-		s.Control.Broadcast(kindWant, nil)
+		if !syncing() {
+			s.ask()
+		}
 		if err := watch.Sleep(ctx, askEvery); err != nil {
 			return err
 		}
@@ -59,6 +62,15 @@ func (s *seeker) seek(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// ask leaves out the peers whose chunks could not arrive, so that they write none.
+func (s *seeker) ask() {
+	for v := range s.Genesis.Validators {
+		if time.Since(s.Orders.LastHeard(v)) < offerLife {
+			s.Control.Send(v, kindWant, nil)
+		}
+	}
 }
 
 func (s *seeker) adopt(ctx context.Context, c checkpoint, donors []unit.Validator) {
