@@ -52,6 +52,11 @@ The floods follow each other with no gap, so each row inherits the backlog of th
 second looks like the busiest honest maker. Latency rises to what the throttle aims at, which is above the 2 s target. Charging for
 messages, or weighting shares by volume traded, is what I would try next.
 
+A second run of `overload.toml`, at ee5d844, gave a longest wait of 1.4 s, 95 fills a second, and the same recovery.
+
+**Faults are not mistaken for overload.** Seven validators on four cores, at 6,000 messages a second, went through gossip delay,
+a gossip cut, crashes, a partition and a pause (ee5d844). The report counts one message in a million refused as `overloaded`.
+
 ## What was tried, in order
 
 | Step | Result |
