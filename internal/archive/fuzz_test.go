@@ -34,6 +34,9 @@ func FuzzRecords(f *testing.F) {
 		if r, err := a.readBlock(record.Height); err == nil && r.FillTree().Len() != len(r.Fills) {
 			t.Errorf("cannot prove the fills of %x", value)
 		}
+		if r, err := DecodeRecord(record.Height, value); err == nil && r.Matches(make([]byte, 32)) {
+			t.Errorf("%x passes for a block that it is not", value)
+		}
 		if b, err := a.readBook(record.Height); err == nil && b.StatementTree().Len() != len(b.Statements) {
 			t.Errorf("cannot prove the statements of %x", value)
 		}

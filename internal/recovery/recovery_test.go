@@ -184,10 +184,13 @@ func FuzzMessages(f *testing.F) {
 	f.Add((&offer{true, []checkpoint{{Height: 8}}}).Append(nil))
 	f.Add((&chunk{get{8, 1}, []byte("data"), make([]unit.Hash, 2)}).Append(nil))
 	f.Add((&bookless{}).Append(nil))
+	f.Add((&page{8, [][]byte{[]byte("record")}}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		testkit.Canonical[offer](t, b)
 		testkit.Canonical[get](t, b)
 		testkit.Canonical[chunk](t, b)
 		testkit.Canonical[bookless](t, b)
+		testkit.Canonical[getPage](t, b)
+		testkit.Canonical[page](t, b)
 	})
 }
