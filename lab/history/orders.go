@@ -23,6 +23,7 @@ type orders struct {
 // loose is what one block's outcomes and fills leave to be checked at its end.
 type loose struct {
 	height   unit.Height
+	seen     unit.Time // when a client first held its proof, or 0
 	reported []report
 	cancels  []*order // whose cancels the block read
 	traded   []*order
@@ -41,7 +42,7 @@ func newOrders(c *checker) *orders { return &orders{checker: c, book: newBook()}
 // the book, so that all that remains must be respected by every fill. Then come the
 // fills. Orders that it rests join last, since outcomes do not say between which fills.
 func (s *orders) apply(b *contents) {
-	s.loose = loose{height: b.height, reported: s.reported[:0]}
+	s.loose = loose{height: b.height, seen: s.chain.at(b.height).seen, reported: s.reported[:0]}
 	s.expect(SameChain, s.previous == 0 || b.Header.Parent == s.root, b.height,
 		"the block starts from ledger %v, but the last one left %v", b.Header.Parent, s.root)
 	if b.Header.Reset {
@@ -148,8 +149,10 @@ func (s *orders) objection(o *order, outcome block.Outcome) string {
 		return "it is from before a reset, or after its cancel"
 	case status != block.Resting && !status.Ends():
 		return "that is no outcome of a plain order"
-	case status == block.Cancelled && !o.cancelSent:
+	case status == block.Cancelled && o.cancelSent == 0:
 		return "its owner sent no cancel"
+	case status == block.Cancelled && s.seen != 0 && o.cancelSent > s.seen:
+		return "its owner sent no cancel until after the block had committed"
 	case status == block.Expired && s.height <= o.expiry:
 		return "its time has not come"
 	case o.rested != 0 && o.expiry < s.previous && s.book != nil:

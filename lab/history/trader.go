@@ -30,6 +30,7 @@ type order struct {
 	price        unit.Ticks
 	size, filled unit.Lots
 	expiry       unit.Height
+	cancelSent   unit.Time // when its first cancel was signed, or 0
 	// The heights at which it came to rest, at which a cancel of it was committed and at
 	// which it ended, or 0.
 	rested, cancelled, ended unit.Height
@@ -39,8 +40,7 @@ type order struct {
 	side         unit.Side
 	timeInForce  envelope.TimeInForce
 	reduceOnly   bool
-	index, count uint8 // its place in its envelope
-	cancelSent   bool
+	index, count uint8        // its place in its envelope
 	booked       bool         // it is in the model of the book
 	end          block.Status // if it has ended
 }
@@ -105,8 +105,8 @@ func (t *trader) add(e *envelope.Envelope, i int) bool {
 		return o.signed() == a.Order && o.timeInForce != envelope.FOK
 	case envelope.Cancel:
 		t.cancels = append(t.cancels, cancel{id: e.ID(i), target: a.Target})
-		if o := t.order(a.Target); o != nil {
-			o.cancelSent = true
+		if o := t.order(a.Target); o != nil && o.cancelSent == 0 {
+			o.cancelSent = e.Nonce.Time()
 		}
 		return true
 	case envelope.Deposit, envelope.Withdraw:

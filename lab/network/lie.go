@@ -37,12 +37,13 @@ func (n *Network) patienceAfterLoad() time.Duration {
 	return n.Patience
 }
 
-// exited fails the run, unless more validators lie than the network tolerates. One may
-// then stop, as it should on finding that the chain has gone wrong. It is started again
-// when the faults next change, so that the checker gets to see its blocks.
+// exited fails the run. With more liars than the network tolerates it does so only at the
+// end: a validator should stop on finding that the chain has gone wrong, and it is started
+// again when the faults next change, so that the checker gets to see its blocks.
 func (n *Network) exited(err error) {
 	if overrun(n.Workload) {
 		n.Say("%v", err)
+		n.firstExit.CompareAndSwap(nil, &err)
 	} else {
 		n.Fail(err)
 	}

@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -76,6 +77,7 @@ type Network struct {
 
 	stopWatching context.CancelFunc
 	watchers     sync.WaitGroup
+	firstExit    atomic.Pointer[error] // of a validator, in a run that went on
 	log          record.Network
 }
 
@@ -289,6 +291,9 @@ func (n *Network) Stop(failure error) error {
 	n.client.CloseIdleConnections()
 	n.ports.Release()
 
+	if exit := n.firstExit.Load(); exit != nil {
+		failure = *exit
+	}
 	if failure = cmp.Or(failure, unclean); failure != nil {
 		n.log.Failure = failure.Error()
 	}
