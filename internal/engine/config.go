@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -78,6 +79,9 @@ type Config struct {
 	Absent func(validator int) bool
 	// Monitor, if set, has further proposers passed over.
 	Monitor Monitor
+	// Recall, if set, returns the transaction with that SHA-256 hash if the app has
+	// it or comes to have it before ctx ends, and else nil. See sketch.
+	Recall func(ctx context.Context, hash [32]byte) []byte
 	// Tap, if set, stands between consensus and the peers.
 	Tap Tap
 }

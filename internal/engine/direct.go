@@ -41,9 +41,7 @@ type link struct {
 	inbox   inbox
 	session atomic.Pointer[session] // our latest spell of helping this peer
 
-	relayMu sync.Mutex
-	relayAt position // its latest proposal that we relayed
-	relayed int      // how many messages of that
+	relayed, sketches ration
 }
 
 // connected returns the link's connection, or nil.
@@ -88,7 +86,7 @@ func (d *direct) GetChannels() []*conn.ChannelDescriptor {
 		}
 	}
 	relay.ID = relayChannel
-	return append(channels, &relay)
+	return append(channels, &relay, channel(SketchChannel, relay.Priority, 4, maxSketchBytes))
 }
 
 func (d *direct) SetSwitch(sw p2p.Switcher) {
@@ -100,6 +98,10 @@ func (d *direct) AddPeer(peer p2p.Peer) { d.links[d.indexes[peer.ID()]].peer.Sto
 
 func (d *direct) Receive(e p2p.Envelope) {
 	from := d.indexes[e.Src.ID()]
+	if e.ChannelID == SketchChannel {
+		d.onSketch(from, e)
+		return
+	}
 	if _, ok := e.Message.(*cmtcons.NewRoundStep); ok && e.ChannelID == consensus.StateChannel {
 		d.repair.help(&d.links[from], e)
 		return
@@ -174,18 +176,16 @@ func (d *direct) sendVote(vote cmtproto.Vote) {
 }
 
 // sendBlock sends our proposal, unless it has been sent already.
-func (d *direct) sendBlock(proposal *types.Proposal, set *types.PartSet) {
+func (d *direct) sendBlock(proposal *types.Proposal, txs types.Txs, set *types.PartSet) {
 	at := position{proposal.Height, proposal.Round}
 	if !at.after(d.sent) {
 		return
 	}
 	d.sent = at
-	head := p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.Proposal{Proposal: *proposal.ToProto()}}
-	parts := make([]p2p.Envelope, set.Total())
-	for i := range parts {
-		part, _ := set.GetPart(i).ToProto() // fails only for a missing part
-		parts[i] = p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: at.height, Round: at.round, Part: *part}}
+	if s := newSketch(proposal.ToProto(), txs, set); s != nil {
+		d.sendToAll(pack(SketchChannel, s))
 	}
+	head, parts := messagesOf(proposal.ToProto(), set)
 	if set.ByteSize()*int64(len(d.indexes)) > maxDirectBytes {
 		d.sendThroughRelays(head, parts)
 		return
@@ -194,6 +194,14 @@ func (d *direct) sendBlock(proposal *types.Proposal, set *types.PartSet) {
 	for _, part := range parts {
 		d.sendToAll(part)
 	}
+}
+
+func messagesOf(proposal *cmtproto.Proposal, set *types.PartSet) (head p2p.Envelope, parts []p2p.Envelope) {
+	for i := range int(set.Total()) {
+		part, _ := set.GetPart(i).ToProto() // fails only for a missing part
+		parts = append(parts, p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: proposal.Height, Round: proposal.Round, Part: *part}})
+	}
+	return p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.Proposal{Proposal: *proposal}}, parts
 }
 
 // group returns the range of validators that share relays with v: about √n of them.
@@ -229,7 +237,7 @@ func (d *direct) sendThroughRelays(head p2p.Envelope, parts []p2p.Envelope) {
 // relay passes a proposer's message on to our group. It must be well formed, or
 // the group would disconnect us for it, and a proposer gets one block a round.
 func (d *direct) relay(from int, m message) {
-	if m.vote || d.engine.schedule.proposer(m.at) != from || !d.wellFormed(m.Envelope) || !d.links[from].mayRelay(m.at, d.maxParts()+1) {
+	if m.vote || d.engine.schedule.proposer(m.at) != from || !d.wellFormed(m.Envelope) || !d.links[from].relayed.allow(m.at, d.maxParts()+1) {
 		return
 	}
 	for v, end := d.group(d.engine.self); v < end; v++ {
@@ -248,12 +256,19 @@ func (d *direct) wellFormed(e p2p.Envelope) bool {
 	return !ok || p.Proposal.ValidateBlockSize(d.engine.cfg.wireBlockBytes()) == nil
 }
 
-func (l *link) mayRelay(at position, limit int) bool {
-	l.relayMu.Lock()
-	defer l.relayMu.Unlock()
-	if at.after(l.relayAt) {
-		l.relayAt, l.relayed = at, 0
+// A ration counts a proposer's messages in its latest round.
+type ration struct {
+	mu   sync.Mutex
+	at   position
+	used int
+}
+
+func (r *ration) allow(at position, limit int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if at.after(r.at) {
+		r.at, r.used = at, 0
 	}
-	l.relayed++
-	return at == l.relayAt && l.relayed <= limit
+	r.used++
+	return at == r.at && r.used <= limit
 }

@@ -115,11 +115,11 @@ func fakeMesh(t *testing.T, n int, down ...int) (mesh []*direct, received [][]me
 	return mesh, received
 }
 
-func fakeBlock(parts int) (*types.Proposal, *types.PartSet) {
+func fakeBlock(parts int) (*types.Proposal, types.Txs, *types.PartSet) {
 	set := types.NewPartSetFromData(make([]byte, parts*int(types.BlockPartSizeBytes)), types.BlockPartSizeBytes)
 	proposal := types.NewProposal(1, 0, -1, types.BlockID{Hash: set.Hash(), PartSetHeader: set.Header()})
 	proposal.Signature = []byte{1}
-	return proposal, set
+	return proposal, nil, set
 }
 
 func TestRelaysBringEachLiveValidatorEachPartOnce(t *testing.T) {
@@ -156,7 +156,7 @@ func TestRelayServesOnlyTheProposerAndOnlyOneBlock(t *testing.T) {
 	mesh, received := fakeMesh(t, 9)
 	proposer := mesh[0].engine.schedule.proposer(position{height: 1})
 	relay := (proposer/3 + 1) % 3 * 3 // the first of another group
-	_, set := fakeBlock(1)
+	_, _, set := fakeBlock(1)
 	part, _ := set.GetPart(0).ToProto()
 	good, _ := newMessage(p2p.Envelope{Message: &cmtcons.BlockPart{Height: 1, Part: *part}})
 	malformed, _ := newMessage(p2p.Envelope{Message: &cmtcons.BlockPart{Height: 1}})

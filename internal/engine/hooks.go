@@ -104,9 +104,9 @@ func (e *Engine) sendOwnBlock() {
 		return
 	}
 	proposal, parts := e.state.Proposal, e.state.ProposalBlockParts
-	if proposal != nil && parts.HasHeader(proposal.BlockID.PartSetHeader) && parts.IsComplete() &&
+	if proposal != nil && parts.HasHeader(proposal.BlockID.PartSetHeader) && parts.IsComplete() && e.state.ProposalBlock != nil &&
 		e.schedule.proposer(position{proposal.Height, proposal.Round}) == e.self {
-		e.direct.sendBlock(proposal, parts)
+		e.direct.sendBlock(proposal, e.state.ProposalBlock.Txs, parts)
 	}
 }
 

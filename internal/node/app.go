@@ -49,13 +49,17 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 		// Empty blocks carry no time, so only their proposers keep them to the pace.
 		_ = watch.Sleep(ctx, a.Genesis.Rules.BlockInterval.Duration()-time.Since(began))
 	}
-	milestone.Proposed.Passed(cutTime(txs))
+	milestone.Proposed.Passed(headerOf(txs).Time)
 	return txs
 }
 
 func (a *app) Check(height uint64, txs [][]byte) error {
-	milestone.Received.Passed(cutTime(txs))
-	defer milestone.Checked.Passed(cutTime(txs))
+	claim := headerOf(txs)
+	milestone.Received.Passed(claim.Time)
+	defer milestone.Checked.Passed(claim.Time)
+	if book := a.replica.Position.Load(); book.Expects(unit.Height(height), claim.Ledger) {
+		a.witness.Prepare(voter.Head{Height: unit.Height(height), State: book.Next}) // it is all but sure to pass
+	}
 	result, err := a.voter.Check(unit.Height(height), txs)
 	if result != nil && !result.Header.Reset {
 		a.witness.Prepare(voter.Head{Height: unit.Height(height), State: result.State})
@@ -76,7 +80,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	a.archive.PublishBlock(archive.Block{
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result,
 	})
-	milestone.Committed.Passed(cutTime(d.Txs))
+	milestone.Committed.Passed(headerOf(d.Txs).Time)
 	a.standing.Decided(height, result == nil, time.Now())
 	a.gossip.Committed(height, state.Cut())
 	a.replica.Committed(height, proposer, result, state)
@@ -95,13 +99,13 @@ func (a *app) Commit() error {
 	return nil
 }
 
-// cutTime is the time that a block claims, or for an empty or malformed one
-// zero, which is too long ago for any milestone to count.
-func cutTime(txs [][]byte) unit.Time {
+// headerOf is the header that a block claims. For an empty or malformed one it
+// is zero, whose time is too long ago for any milestone to count.
+func headerOf(txs [][]byte) block.Header {
 	if len(txs) > 0 {
 		if header, err := wire.Decode[block.Header](txs[0]); err == nil {
-			return header.Time
+			return *header
 		}
 	}
-	return 0
+	return block.Header{}
 }

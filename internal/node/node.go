@@ -298,6 +298,7 @@ func (n *node) engineConfig() engine.Config {
 		Dir: filepath.Join(n.Dir, engineDir), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
 		Key: n.Key, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
 		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes, KeepBlocks: n.Settings.KeepBlocks,
+		Recall: n.voter.Recall,
 		Absent: monitor{n}.absent, Monitor: monitor{n}, LostChain: len(dataFolder(n.Dir).asides()) > 0, Tap: n.Taps.Consensus,
 	}
 	for v := range n.Genesis.Validators {

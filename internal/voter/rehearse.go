@@ -1,8 +1,11 @@
 package voter
 
 import (
+	"context"
+
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A rehearsal is the check of a block's contents, begun before it was proposed.
@@ -17,6 +20,7 @@ type rehearsal struct {
 // It is the same check, only earlier. It returns at once, and any goroutine may
 // call it. While one rehearsal runs, further ones are declined.
 func (v *Voter) Rehearse(parent *ledger.State, witnessed *ledger.Result) {
+	v.bodies.Store([2]body{{witnessed.Header.Body, &witnessed.Body}, v.bodies.Load()[0]})
 	if !v.rehearsing.TryLock() {
 		return
 	}
@@ -27,6 +31,27 @@ func (v *Voter) Rehearse(parent *ledger.State, witnessed *ledger.Result) {
 		defer close(r.done)
 		_, r.failed = parent.CheckContents(witnessed.Header.Height, &block.Block{Header: witnessed.Header, Body: witnessed.Body})
 	}()
+}
+
+type body struct {
+	hash unit.Hash
+	*block.Body
+}
+
+// Recall waits until this validator has witnessed the block whose body has that
+// hash, and returns the body, which so need not be downloaded. It returns nil
+// if ctx ends first.
+func (v *Voter) Recall(ctx context.Context, hash [32]byte) (encoded []byte) {
+	_, _ = v.bodies.Await(ctx, func(bodies [2]body) bool {
+		for _, b := range bodies {
+			if b.Body != nil && b.hash == hash {
+				encoded = b.Append(nil)
+				break
+			}
+		}
+		return encoded != nil
+	})
+	return encoded
 }
 
 // check is the ledger's verdict on b. The header names the parent and the body

@@ -43,11 +43,12 @@ type Voter struct {
 
 	rehearsing sync.Mutex                   // held while a rehearsal runs
 	rehearsals [2]atomic.Pointer[rehearsal] // for even and odd heights
+	bodies     *watch.Value[[2]body]        // of the last two blocks witnessed
 }
 
 // New continues from the ledger at that height.
 func New(height unit.Height, state *ledger.State) *Voter {
-	return &Voter{Head: watch.New(Head{Height: height, State: state})}
+	return &Voter{Head: watch.New(Head{Height: height, State: state}), bodies: watch.New([2]body{})}
 }
 
 // Check returns what a block would do, which is nil for an empty one, or why

@@ -70,8 +70,8 @@ type early struct {
 	ended time.Time
 }
 
-// Prepare begins the round for the block after expected, which has passed its
-// check and awaits its votes, if this validator is the next to propose. It
+// Prepare begins the round for the block after expected, which has been
+// proposed and awaits its votes, if this validator is the next to propose. It
 // returns at once. Calls of Prepare and Propose must not overlap.
 func (s *Service) Prepare(expected voter.Head) {
 	live, next := s.serving.Load(), slotAfter(expected)

@@ -15,6 +15,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
 
@@ -89,6 +90,9 @@ func (c *consensus) Receive(e p2p.Envelope) {
 func (c *consensus) swallows(e p2p.Envelope) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if e.ChannelID == engine.SketchChannel {
+		return c.schism != nil // or it would tell everyone the same story
+	}
 	switch m := e.Message.(type) {
 	case *cmtcons.Proposal:
 		if c.schism.is(round{m.Proposal.Height, m.Proposal.Round}) {

@@ -1,0 +1,99 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+	"slices"
+
+	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// SketchChannel carries sketches. It is exported for a Tap's sake.
+const SketchChannel = byte(0x2f)
+
+const (
+	// minOmitted is the size below which a transaction is not worth leaving out.
+	minOmitted = 16 << 10
+	// maxSketchBytes has room for the commit of a thousand validators.
+	maxSketchBytes = 256 << 10
+)
+
+// A sketch is a proposal whose block lacks its largest transaction.
+//
+// Most validators have worked that transaction out for themselves, and can
+// vote after one small message instead of megabytes through relays. The whole
+// block is sent as well, so nobody depends on a sketch.
+type sketch struct {
+	Proposal      *cmtproto.Proposal
+	Before, After []byte // the block's encoding, on either side of the transaction
+	Omitted       [sha256.Size]byte
+}
+
+func (s *sketch) Append(b []byte) []byte {
+	return append(wire.AppendBytes(wire.AppendBytes(appendProto(b, s.Proposal), s.Before), s.After), s.Omitted[:]...)
+}
+
+func (s *sketch) Read(r *wire.Reader) {
+	if s.Proposal = readProto[cmtproto.Proposal](r, maxSignedBytes); s.Proposal == nil {
+		r.Fail("a sketch of no proposal")
+	}
+	s.Before, s.After = r.Bytes(maxSketchBytes), r.Bytes(maxSketchBytes)
+	r.Fill(s.Omitted[:])
+}
+
+// newSketch returns nil if a sketch would save little.
+func newSketch(proposal *cmtproto.Proposal, txs types.Txs, set *types.PartSet) *sketch {
+	if len(txs) == 0 {
+		return nil
+	}
+	largest := slices.MaxFunc(txs, func(a, b types.Tx) int { return len(a) - len(b) })
+	if len(largest) < minOmitted || set.ByteSize()-int64(len(largest)) > maxSketchBytes/2 {
+		return nil
+	}
+	encoded, _ := io.ReadAll(set.GetReader()) // from memory
+	before, after, _ := bytes.Cut(encoded, largest)
+	return &sketch{proposal, before, after, sha256.Sum256(largest)}
+}
+
+// complete returns the block's parts, or nil if they are not the ones proposed.
+func (s *sketch) complete(omitted []byte) *types.PartSet {
+	set := types.NewPartSetFromData(slices.Concat(s.Before, omitted, s.After), types.BlockPartSizeBytes)
+	if want := s.Proposal.BlockID.PartSetHeader; !set.HasHeader(types.PartSetHeader{Total: want.Total, Hash: want.Hash}) {
+		return nil
+	}
+	return set
+}
+
+// onSketch takes one sketch from each round's proposer. If the app can supply
+// what it lacks, the block is received as if the proposer had sent it whole.
+func (d *direct) onSketch(from int, e p2p.Envelope) {
+	s := unpack[sketch](e)
+	if s == nil || d.engine.cfg.Recall == nil {
+		return
+	}
+	at := position{s.Proposal.Height, s.Proposal.Round}
+	if d.engine.schedule.proposer(at) != from || !d.links[from].sketches.allow(at, 1) {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(d.engine.ctx, d.engine.cfg.ProposeTimeout)
+		defer cancel()
+		omitted := d.engine.cfg.Recall(ctx, s.Omitted)
+		if omitted == nil || d.engine.signer.votedAt(at) {
+			return
+		}
+		if set := s.complete(omitted); set != nil {
+			head, parts := messagesOf(s.Proposal, set)
+			for _, m := range slices.Insert(parts, 0, head) {
+				m.Src = e.Src
+				d.Receive(m)
+			}
+		}
+	}()
+}
