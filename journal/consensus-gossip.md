@@ -53,7 +53,7 @@ reads. The database did not show, so other backends were not tried. No `fsync` w
 - A liar that withholds parts as a relay, or sends its proposal to only some, delays the others by about half a second
   (the 400 ms of patience, then a round trip). That is reasoned, not measured.
 - A running validator that falls more than about 30 heights behind catches up through one helper, at about two round trips
-  a height. CometBFT's block sync, which is pipelined, runs only at start-up.
+  a height. CometBFT's block sync, which is pipelined, runs only at start-up. (Since fixed: [lost-disks.md](lost-disks.md).)
 - Since votes are not forwarded, a validator that signs two different votes for different peers is seldom caught. Nothing
   in Halyard acts on such evidence yet.
 - A full mesh of 1,000 is 999 connections each. Nothing beyond the sizes above has been measured here.

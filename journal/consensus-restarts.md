@@ -19,9 +19,8 @@ A dead proposer is skipped by rewriting its timeouts. The plan was to let the sh
 19 dead proposers in a row pay the sum of 19 growing waits. Instead they are zero for the first n/3 + 1 rounds of a height,
 and ordinary after that, when `Absent` must be wrong.
 
+Block sync has since been replaced, and lost disks dealt with: see [lost-disks.md](lost-disks.md).
+
 ## Not done
 
-- A validator whose disk is wholly lost, or restored from a backup, is believed, and could sign twice at the open height.
-- Blocks are never pruned and there is no state sync: a new disk replays the chain from its first block.
-- Block sync waits a fixed second before it lets a validator vote, and three before it fetches anything.
 - The syncs have been tested against `kill -9`, not against a real loss of power.
