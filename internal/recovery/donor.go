@@ -80,8 +80,11 @@ func (d *donor) prepare(ctx context.Context) *shelved {
 		return nil
 	}
 	d.last = height
+	began := time.Now()
 	s, err := d.write(height, func(w io.Writer) error { return d.Replica.WriteCheckpoint(ctx, height, w) })
-	if err != nil && ctx.Err() == nil {
+	if err == nil {
+		d.Logger.Info("wrote a checkpoint of the book for a peer", "height", height, "chunks", s.tree.Len(), "took", time.Since(began))
+	} else if ctx.Err() == nil {
 		d.Logger.Warn("could not write a checkpoint of the book", "height", height, "err", err)
 	}
 	return s

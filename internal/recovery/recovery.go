@@ -1,7 +1,7 @@
 // Package recovery gets from peers what a validator has lost: its book (Service),
 // a recent ledger (Ledgers), and the fills of the blocks before that (History).
 //
-// A validator with no book keeps asking its peers. Those with a book then write a
+// A validator with no book, or one far behind, keeps asking its peers. They write a
 // checkpoint at the next of the heights that all of them agree to use, and
 // offer its Merkle root. A root that f+1 offer is an honest one, and each chunk
 // is checked against it on arrival, so liars cost only time. While nobody

@@ -19,9 +19,12 @@ const (
 	// despairAfter is how long recovery must look hopeless, without a break,
 	// before this validator signs for a reset. It lets slow holders be heard.
 	despairAfter = 3 * time.Second
+	// leapAfter is the lag beyond which a checkpoint is quicker than verifying and
+	// matching all that was missed. The old book is kept until the new one is whole.
+	leapAfter = 20 * time.Second
 )
 
-// seeker finds a book whenever the replica has none.
+// seeker finds a book whenever the replica has none, or one that is far behind.
 type seeker struct {
 	*finder
 	resets *resets
@@ -30,21 +33,31 @@ type seeker struct {
 func newSeeker(cfg Config, resets *resets) *seeker { return &seeker{newFinder(cfg, kindGet), resets} }
 
 func (s *seeker) run(ctx context.Context, syncing func() bool) error {
-	for {
-		if _, err := s.Replica.Position.Await(ctx, func(p replica.Position) bool { return !p.HasBook }); err != nil {
-			return err
+	for ctx.Err() == nil {
+		if !s.needed() {
+			awhile, cancel := context.WithTimeout(ctx, askEvery)
+			_, _ = s.Replica.Position.Await(awhile, func(p replica.Position) bool { return !p.HasBook })
+			cancel()
+			continue
 		}
-		s.Logger.Info("no book: asking peers for a checkpoint")
+		if s.Replica.Position.Load().HasBook {
+			s.Logger.Info("the book is far behind: asking peers for a checkpoint")
+		} else {
+			s.Logger.Info("no book: asking peers for a checkpoint")
+		}
 		if err := s.seek(ctx, syncing); err != nil {
 			return err
 		}
 	}
+	return ctx.Err()
 }
 
-// seek returns once there is a book, from a checkpoint or from a reset. The
+func (s *seeker) needed() bool { return s.Replica.Lag() > leapAfter }
+
+// seek returns once there is a recent book, however that came about. The
 // ledger goes first: votes need it, and a checkpoint would only age meanwhile.
 func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
-	for lastHope := time.Now(); !s.Replica.Position.Load().HasBook; {
+	for lastHope := time.Now(); s.needed(); {
 		if !syncing() {
 			s.ask()
 		}

@@ -75,10 +75,13 @@ func (r *Replica) LedgerAt(height unit.Height) *ledger.State {
 }
 
 // CanAdopt reports whether Adopt could begin with a checkpoint of that height.
-func (r *Replica) CanAdopt(height unit.Height) bool { return r.LedgerAt(height) != nil }
+func (r *Replica) CanAdopt(height unit.Height) bool {
+	at := r.Position.Load()
+	return r.LedgerAt(height) != nil && (!at.HasBook || at.Height < height)
+}
 
 // Adopt reads a checkpoint, for which the caller vouches, and makes it the
-// book. It leaves alone a book that a reset has supplied in the meantime.
+// book. It leaves alone a book that has got as far in the meantime.
 func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
 	s, _ := r.backlog.get(height)
 	if s.after == nil {
@@ -90,8 +93,8 @@ func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.matcher == nil {
-		r.matcher = matcher
+	if r.matcher == nil || r.Position.Load().Height < height {
+		r.matcher, r.trials = matcher, nil
 		r.arrive(height, s.after)
 	}
 	return nil
