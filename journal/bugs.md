@@ -42,3 +42,7 @@
   model, which now holds the ledger to them. It also lacked the rounding of impact prices.
 - **The history checker passed a liquidation that sold too much, and a haircut that the fund could have paid.** Found by planted bugs.
   Two new cases in `TestEveryCorruptionIsCaught`, and the patches `liquidates-everything` and `haircut-without-cause`.
+- **A power cut while Pebble opened could leave a store that never opens again.** Simulator: 1 seed in 20,000. Pebble creates a
+  manifest and then a marker that names it, and syncs their folder only after both. On a disk that kept the marker alone, the validator
+  would have set its data aside as damaged. The archive now syncs the folder first; CometBFT's stores were not examined.
+  `TestAManifestIsDurableBeforeAMarkerNamesIt`.

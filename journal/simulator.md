@@ -10,7 +10,7 @@ changing by the minute, so a simulator that needed its own version of that code 
 2. **`testing/synctest` alone**, with a seeded generator and a clock passed to every package. It gives simulated time, but the
    runtime's source shows that it shuffles timers that fall due together, ready `select` cases and maps, and still preempts by the
    real clock. It also has one clock for all, so no skew and no pause. Not built, so how often it diverges was not measured.
-3. **The same bubble, on a runtime with ten edits** applied by `go build -overlay`. Chosen. Each goroutine inherits a seeded stream,
+3. **The same bubble, on a runtime with eleven edits** applied by `go build -overlay`. Chosen. Each goroutine inherits a seeded stream,
    which all those choices and `math/rand` draw from, and a clock, which may be wrong or may block. Nothing is preempted, and the
    collector is off, which is why each seed has a process of its own. The validator needed two seams: `mesh.Network` and `node.Host`.
 
@@ -39,4 +39,4 @@ On a shared machine of 32 cores with a load average of 60 to 190, eight seeds at
 - The reset check first counted the genesis book of a validator that had signed and was then wiped. It now counts a signer's book only
   if that is current, and every other book however far it trails.
 
-The two bugs that it found in the validator are in [bugs.md](bugs.md).
+The three bugs that it found in the validator are in [bugs.md](bugs.md).

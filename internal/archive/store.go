@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,7 +33,7 @@ type store struct {
 func openStore(dir string, disk vfs.FS, logger *slog.Logger) (s *store, err error) {
 	s = new(store)
 	s.db, err = pebble.Open(dir, &pebble.Options{
-		FS:                 disk,
+		FS:                 orderedFS{cmp.Or(disk, vfs.Default)},
 		Logger:             pebbleLogger{logger},
 		MemTableSize:       memTableBytes,
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
