@@ -145,6 +145,7 @@ func (b *Book) store(a *Account, o Order, arrival uint64, name unit.ClientID, ev
 func (b *Book) enqueue(r ref) {
 	rec := b.orders.at(r)
 	rec.level = b.levelAt(rec.Market, rec.Ladder, rec.Price)
+	b.ladder(rec.Market, rec.Ladder).orders++
 	b.push(&b.resize(rec, rec.Left).queue, byPrice, r)
 	b.push(b.expiring(rec.Expiry), byExpiry, r)
 }
@@ -154,8 +155,8 @@ func (b *Book) dequeue(r ref) (emptied ref) {
 	rec := b.orders.at(r)
 	l := b.resize(rec, -rec.Left)
 	b.unlink(&l.queue, byPrice, r)
-	if l.head == 0 {
-		d := b.ladder(rec.Market, rec.Ladder)
+	d := b.ladder(rec.Market, rec.Ladder)
+	if d.orders--; l.head == 0 {
 		d.levels.delete(d.rank(rec.Price))
 		emptied = rec.level
 	}
@@ -167,8 +168,8 @@ func (b *Book) dequeue(r ref) (emptied ref) {
 func (b *Book) requeue(r ref) {
 	rec := b.orders.at(r)
 	l := b.resize(rec, rec.Left)
-	if l.head == 0 {
-		d := b.ladder(rec.Market, rec.Ladder)
+	d := b.ladder(rec.Market, rec.Ladder)
+	if d.orders++; l.head == 0 {
 		*d.levels.make(d.rank(rec.Price)) = rec.level
 	}
 	b.link(&l.queue, byPrice, r)

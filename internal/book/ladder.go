@@ -40,6 +40,7 @@ type level struct {
 type ladder struct {
 	market  unit.Market
 	kind    Ladder
+	orders  int
 	levels  shelves
 	touched []touch // since the last commit, oldest first
 }
@@ -96,6 +97,9 @@ func (b *Book) resize(rec *record, by unit.Lots) *level {
 	l.size += by
 	return l
 }
+
+// Count is the number of orders on a ladder.
+func (b *Book) Count(market unit.Market, kind Ladder) int { return b.ladder(market, kind).orders }
 
 // Best returns the first order on a ladder, or zero if there is none.
 func (b *Book) Best(market unit.Market, kind Ladder) Handle {

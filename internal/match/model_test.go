@@ -359,11 +359,16 @@ func (m *model) stranded(market unit.Market, side unit.Side) bool {
 }
 
 func (m *model) dropStranded() {
-	for idle, turn := 0, 0; idle < 2*len(m.genesis.Markets) && m.room.stranded > 0; turn++ {
-		market, side := unit.Market(turn/2%len(m.genesis.Markets)), unit.Side(turn%2)
-		if idle++; m.stranded(market, side) {
+	turns := make([]int, 2*len(m.genesis.Markets))
+	for i := range turns {
+		turns[i] = i
+	}
+	orders := func(turn int) int { return len(m.side(unit.Market(turn/2), unit.Side(turn%2))) }
+	slices.SortStableFunc(turns, func(x, y int) int { return orders(x) - orders(y) })
+	for _, turn := range turns {
+		market, side := unit.Market(turn/2), unit.Side(turn%2)
+		for ; m.room.stranded > 0 && m.stranded(market, side); m.room.stranded-- {
 			m.settle(m.side(market, side)[0], block.Dropped, refusal.OutsideBand)
-			idle, m.room.stranded = 0, m.room.stranded-1
 		}
 	}
 }

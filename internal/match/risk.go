@@ -49,23 +49,25 @@ func (r *run) impactPrice(market unit.Market, side unit.Side) unit.Ticks {
 
 // dropStranded drops the bids that a fall of the index has left above the band,
 // and the asks that a rise has left below it. They cannot trade, and stand in
-// front of those that can. The sides take turns, so the short ones clear first.
+// front of those that can. The side with the fewest orders is cleared before the
+// next is begun: if they took turns, none would reopen for several blocks.
 func (r *run) dropStranded() {
 	type side struct {
 		market unit.Market
 		side   unit.Side
+		orders int
 	}
 	var sides []side
 	for m := range unit.Market(len(r.genesis.Markets)) {
-		sides = append(sides, side{m, unit.Buy}, side{m, unit.Sell})
-	}
-	for len(sides) > 0 {
-		sides = slices.DeleteFunc(sides, func(s side) bool { return !r.stranded(s.market, s.side) })
-		for _, s := range sides {
-			if r.room.stranded == 0 {
-				return
+		for _, s := range []unit.Side{unit.Buy, unit.Sell} {
+			if r.stranded(m, s) {
+				sides = append(sides, side{m, s, r.book.Count(m, book.LadderOf(s))})
 			}
-			r.room.stranded--
+		}
+	}
+	slices.SortStableFunc(sides, func(x, y side) int { return x.orders - y.orders })
+	for _, s := range sides {
+		for ; r.room.stranded > 0 && r.stranded(s.market, s.side); r.room.stranded-- {
 			h := r.book.Best(s.market, book.LadderOf(s.side))
 			_, owner := r.book.Order(h)
 			r.end(r.trader(owner.Address()), h, block.Dropped, refusal.OutsideBand)
