@@ -144,6 +144,19 @@ func (c *chain) checkNotKept(h, keptFrom unit.Height) {
 	}
 }
 
+// A trader hears of a withdrawal when its block is published, and asks for the receipt at once.
+func TestAWithdrawalIsFoundBeforeItsBlockIsSaved(t *testing.T) {
+	c := newChain(t, Options{FS: vfs.NewMem()})
+	c.trade(1, true)
+	w := c.publish().Withdrawals[0]
+	if number, err := c.WithdrawalNumber(w.Account, w.ID); err != nil || number != w.Number {
+		t.Fatalf("its number is %d, %v; want %d", number, err, w.Number)
+	}
+	if record, i, err := c.Withdrawal(w.Number); err != nil || record.Height != 2 || record.Withdrawals[i] != w {
+		t.Fatalf("its block is %+v, %v", record, err)
+	}
+}
+
 func TestEverythingSurvivesARestart(t *testing.T) {
 	options := Options{FS: vfs.NewMem()}
 	c := newChain(t, options)

@@ -10,11 +10,15 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// ErrNoWithdrawal says that no saved block has such a withdrawal.
+// ErrNoWithdrawal says that no published block has such a withdrawal.
 var ErrNoWithdrawal = errors.New("archive: no such withdrawal")
 
 // Withdrawal finds a withdrawal's block, and its index there.
 func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
+	wanted := func(w block.Withdrawal) bool { return w.Number == number }
+	if record, index := a.unsavedWithdrawal(wanted); record != nil {
+		return record, index, nil
+	}
 	height, err := a.lookUp(numbered(withdrawalSpace, number))
 	if err != nil {
 		return nil, 0, err
@@ -23,7 +27,7 @@ func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	index := slices.IndexFunc(record.Withdrawals, func(w block.Withdrawal) bool { return w.Number == number })
+	index := slices.IndexFunc(record.Withdrawals, wanted)
 	if index < 0 {
 		return nil, 0, fmt.Errorf("archive: withdrawal %d is not in block %d, where the index puts it", number, height)
 	}
@@ -32,7 +36,24 @@ func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 
 // WithdrawalNumber is the number given to the withdrawal that an action asked for.
 func (a *Archive) WithdrawalNumber(account unit.Address, id unit.ID) (uint64, error) {
+	wanted := func(w block.Withdrawal) bool { return w.Account == account && w.ID == id }
+	if record, index := a.unsavedWithdrawal(wanted); record != nil {
+		return record.Withdrawals[index].Number, nil
+	}
 	return a.lookUp(withdrawalIDKey(account, id))
+}
+
+// unsavedWithdrawal searches the blocks that readers can see but that are not
+// yet indexed. Look here before the index, into which Save moves them.
+func (a *Archive) unsavedWithdrawal(wanted func(block.Withdrawal) bool) (*Record, int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, record := range a.unsaved {
+		if index := slices.IndexFunc(record.Withdrawals, wanted); index >= 0 {
+			return record, index
+		}
+	}
+	return nil, 0
 }
 
 func (r *Record) indexWithdrawals(b *batch) {
