@@ -220,13 +220,13 @@ func TestTwoAccountsTradeAndTheDevnetResumes(t *testing.T) {
 
 func TestBotsTradeOnADevnetOfOne(t *testing.T) {
 	u := newUser(t, 1)
-	taken, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", u.apiPort))
+	taken, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	u.fails(fmt.Sprint("devnet --api-port ", u.apiPort), "port_in_use")
+	defer taken.Close()
+	u.fails(fmt.Sprint("devnet --validators 1 --api-port ", taken.Addr().(*net.TCPAddr).Port), "port_in_use")
 	u.fails("devnet --validators 151", "bad_flag")
-	taken.Close()
 
 	u.devnet("--validators 1")
 	u.fills("--all", 0, 1)

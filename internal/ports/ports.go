@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"syscall"
+	"time"
 )
 
 // Ports come from below the range that Linux and macOS use for outgoing
@@ -16,6 +18,9 @@ const (
 	blockPorts = 64
 	blocks     = (lastPort + 1 - firstPort) / blockPorts
 )
+
+// knockTimeout bounds the wait on a listener whose queue is full.
+const knockTimeout = time.Second
 
 // A Pool hands out free loopback ports. It takes them a block at a time, and
 // holds each block's first port open so that other pools on the machine keep
@@ -34,10 +39,20 @@ func (p *Pool) Take() (netip.AddrPort, error) {
 		}
 		address := loopback(p.next)
 		p.next++
-		if probe, err := net.Listen("tcp", address.String()); err == nil {
-			return address, probe.Close()
+		if free(address) {
+			return address, nil
 		}
 	}
+}
+
+// free knocks instead of listening. A process that another goroutine starts
+// shares every socket until it execs, and would keep a trial listener open.
+func free(address netip.AddrPort) bool {
+	conn, err := net.DialTimeout("tcp", address.String(), knockTimeout)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 func (p *Pool) claim() bool {
