@@ -38,6 +38,7 @@ func (s span) at() ref { return ref(s.high)<<16 | ref(s.low) }
 func (s span) in(a *arena) []byte { return a.bytes(s.at(), s.length) }
 
 func (b *Book) newSpan(length int) span {
+	b.prefetchRoom(uint16(length))
 	at := b.evidence.alloc(uint16(length))
 	return span{uint16(at >> 16), uint16(at), uint16(length)}
 }
@@ -56,7 +57,6 @@ func (b *Book) putEvidence(a *Account, name unit.ClientID, evidence []byte, ends
 		evidence = evidence[ends.Front:back]
 	}
 	s.named = name != unit.ClientID{}
-	b.prefetchRoom(uint16(s.nameLen() + len(evidence)))
 	s.own = b.newSpan(s.nameLen() + len(evidence))
 	room := s.own.in(&b.evidence)
 	copy(room, name[:s.nameLen()])

@@ -156,7 +156,7 @@ func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Leve
 		}
 	}
 	// Merge the levels that are as committed with the old sizes of the others.
-	moves := movesOf(d.touched)
+	moves := new(sorter).movesOf(d.touched)
 	for rank, r := range d.levels.all() {
 		if len(depth) >= limit {
 			break
@@ -176,10 +176,13 @@ func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Leve
 	return depth
 }
 
+// A sorter is room in which to sort touches. What it returns lasts until its next use.
+type sorter struct{ from, to []touch }
+
 // movesOf returns one touch for each price, best first, with the size before its
 // first touch and the level of its last.
-func movesOf(touched []touch) []touch {
-	all := byRank(touched)
+func (s *sorter) movesOf(touched []touch) []touch {
+	all := s.byRank(touched)
 	moves := all[:0]
 	for _, t := range all {
 		if n := len(moves); n > 0 && moves[n-1].rank == t.rank {
@@ -193,12 +196,13 @@ func movesOf(touched []touch) []touch {
 
 // byRank returns the touches sorted by rank, and otherwise in the order they had.
 // It is a radix sort, since a block's prices differ in only two or three bytes.
-func byRank(touched []touch) []touch {
+func (s *sorter) byRank(touched []touch) []touch {
 	lowest, highest := unit.Ticks(math.MaxInt64), unit.Ticks(math.MinInt64)
 	for _, t := range touched {
 		lowest, highest = min(lowest, t.rank), max(highest, t.rank)
 	}
-	from, to := slices.Clone(touched), make([]touch, len(touched))
+	s.from, s.to = append(s.from[:0], touched...), slices.Grow(s.to[:0], len(touched))
+	from, to := s.from, s.to[:len(touched)]
 	for shift := 0; len(from) > 1 && uint64(highest-lowest)>>shift != 0; shift += 8 {
 		var next [256]int // where the next touch with each digit goes
 		for _, t := range from {
@@ -225,13 +229,14 @@ func (b *Book) Changes() []block.Level {
 	for _, d := range b.ladders {
 		touches += len(d.touched)
 	}
+	var room sorter
 	changes := slices.Grow([]block.Level(nil), touches)
 	for i, d := range b.ladders {
 		if d.kind.Waits() {
 			continue
 		}
 		first := len(changes)
-		for _, m := range movesOf(d.touched[b.journal.lower.touchesOn(i):]) {
+		for _, m := range room.movesOf(d.touched[b.journal.lower.touchesOn(i):]) {
 			if size := b.levels.at(m.level).size; size != m.before {
 				changes = append(changes, d.level(m.rank, size))
 			}

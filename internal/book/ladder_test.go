@@ -16,7 +16,7 @@ func TestByRankIsAStableSort(t *testing.T) {
 		for i := range touched {
 			touched[i] = touch{rank: unit.Ticks(random.Uint64()) >> shift, level: ref(i)}
 		}
-		got := byRank(touched)
+		got := new(sorter).byRank(touched)
 		slices.SortStableFunc(touched, func(x, y touch) int { return cmp.Compare(x.rank, y.rank) })
 		if !slices.Equal(got, touched) {
 			t.Fatalf("ranks of %d bits came out as %v", 64-shift, got)

@@ -38,7 +38,7 @@ func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
 		case x.Account != account || !describes(x, o.Order):
 			return book.Ends{}, errors.New("it is not the order that was signed")
 		}
-		return commonEnds(x, len(o.Evidence)), nil
+		return commonEnds(x, o.Evidence), nil
 	})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package match
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/halyard-exchange/halyard/internal/book"
@@ -18,18 +19,16 @@ const (
 	leastToShare = 8 // actions
 )
 
-// commonEnds is what x's encoding, of that length, has in common with its neighbours'.
-func commonEnds(x *envelope.Excerpt, length int) book.Ends {
+// commonEnds is what x's encoding has in common with its neighbours'.
+func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
 	if x.Count < leastToShare {
 		return book.Ends{}
 	}
-	const hashBytes, indexBytes = len(unit.Hash{}), 1
-	var stack [128]byte
 	place := int(x.Index) % neighbours
 	below := merkle.PathLen(place, min(neighbours, int(x.Count-x.Index)+place))
 	return book.Ends{
-		Front: length - indexBytes - len(x.Action.Append(stack[:0])) - len(x.Path)*hashBytes,
-		Back:  (len(x.Path) - below) * hashBytes,
+		Front: bytes.Index(encoding, x.Signature[:]) + len(x.Signature), // which ends the seal
+		Back:  (len(x.Path) - below) * len(unit.Hash{}),
 	}
 }
 

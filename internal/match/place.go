@@ -119,7 +119,7 @@ func (r *run) rest(t *trader, x *envelope.Excerpt, ladder book.Ladder, price uni
 	r.evidence = x.Append(r.evidence[:0])
 	r.book.Add(t.Account, book.Order{
 		ID: x.ID(), Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry,
-	}, o.ClientID, r.evidence, commonEnds(x, len(r.evidence)))
+	}, o.ClientID, r.evidence, commonEnds(x, r.evidence))
 	if ladder.Waits() {
 		return block.Armed, refusal.None
 	}
