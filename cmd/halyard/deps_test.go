@@ -6,13 +6,14 @@ import (
 	"testing"
 )
 
+const module = "github.com/halyard-exchange/halyard/"
+
 // The lab's liars, and the keys that anyone can derive, must never ship in a validator.
 func TestNoTestRigIsLinkedIn(t *testing.T) {
 	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	const module = "github.com/halyard-exchange/halyard/"
 	if !strings.Contains(string(out), module+"internal/node\n") {
 		t.Fatalf("these are not the validator's packages:\n%s", out)
 	}
