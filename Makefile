@@ -4,12 +4,18 @@
 GO ?= go
 STATICCHECK = honnef.co/go/tools/cmd/staticcheck@v0.8.2
 
-JOBS ?= $(shell getconf _NPROCESSORS_ONLN)
+JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 SEEDS ?= 1000
 FUZZTIME ?= 10s
 BUILD_SIM = $(GO) run ./lab/sim/builder
+VALIDATORS ?= 60
 
-.PHONY: help build devnet test model planted sim sim-plants fuzz lint clean go
+# The tests of these packages run whole networks in real time. They come after
+# the others, and a package gets eight cores, or else the machine to itself.
+NETWORK_TESTS = ./cmd/... ./lab/planted ./internal/engine ./internal/node
+OTHER_TESTS = $(filter-out $(shell $(GO) list $(NETWORK_TESTS)),$(shell $(GO) list ./...))
+
+.PHONY: help build devnet test faults model planted sim sim-plants fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-10s %s\n", $$1, $$2 }' Makefile
@@ -21,9 +27,14 @@ build: go ## Build bin/halyard and bin/halyard-lab
 	$(GO) build -o bin/ ./cmd/...
 
 test: lint ## Lint, run every test under the race detector, the book's model at full length, and a short simulation
-	$(GO) test -race -timeout 20m ./...
+	@echo $(GO) test -race ...
+	@$(GO) test -race -timeout 20m $(OTHER_TESTS)
+	$(GO) test -race -timeout 20m -count 1 -p $$((($(JOBS) + 7) / 8)) $(NETWORK_TESTS)
 	$(GO) test ./internal/match
 	$(MAKE) sim SEEDS=40 ARGS=-twice
+
+faults: build ## Run VALIDATORS processes through lag, crashes and lies, and check every promise; 60 need about 24 cores
+	bin/halyard-lab run workloads/faults-in-brief.toml --validators $(VALIDATORS) --out out/faults
 
 sim: go ## Simulate SEEDS networks under faults, JOBS at a time, or replay one SEED
 	$(BUILD_SIM) -plant "$(PLANT)"
