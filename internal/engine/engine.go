@@ -58,6 +58,7 @@ type App interface {
 // Decided is a final block.
 type Decided struct {
 	Height uint64
+	Round  int32
 	// Proposer is the validator that the header names. A liar may name another.
 	Proposer int
 	// Time is the median time of the votes for the block before.
@@ -335,6 +336,7 @@ func (e *Engine) decidedBy(header types.SignedHeader, txs [][]byte) (Decided, er
 	signed, err := header.ToProto().Marshal()
 	return Decided{
 		Height:   uint64(header.Height),
+		Round:    header.Commit.Round,
 		Proposer: e.roster.index(header.ProposerAddress),
 		Time:     header.Time,
 		Txs:      txs,

@@ -20,7 +20,8 @@ import (
 // app is the validator as the consensus engine sees it.
 type app struct {
 	*node
-	saved *ledger.State // what the archive holds durably
+	saved   *ledger.State // what the archive holds durably
+	applied time.Time     // when the last block was
 }
 
 func (n *node) newApp() *app { return &app{node: n, saved: n.voter.Head.Load().State} }
@@ -81,10 +82,20 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result,
 	})
 	milestone.Committed.Passed(headerOf(d.Txs).Time)
+	a.noteIfSlow(d)
 	a.standing.Decided(height, result == nil, time.Now())
 	a.gossip.Committed(height, state.Cut())
 	a.replica.Committed(height, proposer, result, state)
 	return state.Root(), nil
+}
+
+// noteIfSlow logs a block that missed the pace of one a second.
+func (a *app) noteIfSlow(d engine.Decided) {
+	last, header := a.applied, headerOf(d.Txs)
+	if a.applied = time.Now(); !last.IsZero() && a.applied.Sub(last) > time.Second {
+		a.Logger.Info("a slow block", "height", d.Height, "after", a.applied.Sub(last).Round(time.Millisecond), "round", d.Round,
+			"proposer", d.Proposer, "empty", len(d.Txs) == 0, "fills", header.Fills.Count, "cut", header.Time.Clock())
+	}
 }
 
 func (a *app) Commit() error {
