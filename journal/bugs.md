@@ -46,3 +46,6 @@
   manifest and then a marker that names it, and syncs their folder only after both. On a disk that kept the marker alone, the validator
   would have set its data aside as damaged. The archive now syncs the folder first; CometBFT's stores were not examined.
   `TestAManifestIsDurableBeforeAMarkerNamesIt`.
+- **A validator on an old disk could end its doubt too early.** If for five seconds it heard only from a third that stood at its own old
+  height, it never doubted the later heights at which it had really signed. Found by [review](fault-audit.md), not seen in a run. Now the
+  first quorum to answer sets the doubt again. `TestFenceDoubtsAgainWhenAQuorumAnswersLate`.

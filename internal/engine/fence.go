@@ -52,6 +52,7 @@ type fence struct {
 	signsFrom []int64 // by validator, as each last said
 	signedTo  int64   // the highest height in anything handed back
 	doubt     int64   // the last doubtful height; math.MaxInt64 until it is known
+	settled   bool    // doubt rests on a quorum's answers, and so is final
 
 	everCleared bool // so stragglers have had their time to connect
 
@@ -138,8 +139,10 @@ func (f *fence) signed(message func() []byte, signature []byte) (valid bool) {
 // block proven to be decided. It reports whether it has just cleared the height.
 func (f *fence) decide(proven int64, now time.Time) bool {
 	clears := !f.cleared && f.doubts(f.open) && f.mayClear(now.Sub(f.opened))
-	if f.doubt == math.MaxInt64 && (clears || f.council.quorum(func(v int) bool { return f.answered[v] })) {
-		f.doubt = max(max(proven, f.open-1)+doubtfulHeights, f.signedTo)
+	// A third may all be as far behind as this disk is, so their word stands only until a quorum's.
+	heard := f.council.quorum(func(v int) bool { return f.answered[v] })
+	if !f.settled && (heard || clears && f.doubt == math.MaxInt64) {
+		f.doubt, f.settled = max(max(proven, f.open-1)+doubtfulHeights, f.signedTo), heard
 	}
 	f.cleared, f.everCleared = f.cleared || clears, f.everCleared || clears
 	return clears

@@ -80,6 +80,25 @@ func TestFenceSitsOutUnlessTheChainNeedsIt(t *testing.T) {
 	}
 }
 
+// On an old disk, it first meets only 18 liars and one laggard, who all say that height 10 is open.
+func TestFenceDoubtsAgainWhenAQuorumAnswersLate(t *testing.T) {
+	f := testFence(60)
+	for v := 1; v <= 19; v++ {
+		f.hear(v, &answer{Open: 10})
+	}
+	if !f.decide(9, epoch.Add(stallWait)) {
+		t.Fatal("not cleared")
+	}
+	for v := 20; v <= 40; v++ {
+		f.hear(v, &answer{Open: 501})
+	}
+	f.decide(500, epoch.Add(2*stallWait))
+	f.decide(600, epoch.Add(3*stallWait))
+	if f.doubt != 502 {
+		t.Errorf("in doubt up to height %d, though it may have signed up to 502", f.doubt)
+	}
+}
+
 func TestFenceGoesOnFromWhatIsHandedBack(t *testing.T) {
 	const prevote, precommit = cmtproto.PrevoteType, cmtproto.PrecommitType
 	f := testFence(4)
