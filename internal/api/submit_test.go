@@ -238,7 +238,7 @@ func TestOversizedRequestsAreRefusedWhole(t *testing.T) {
 func TestASenderThatNeverReadsItsReceiptsIsDropped(t *testing.T) {
 	ended := make(chan struct{})
 	v := start(t, func(x *exchange, server *http.Server) {
-		x.stallTimeout, x.maxPause = 50*time.Millisecond, 0
+		x.stallTimeout, x.maxPause = 50*time.Millisecond, time.Millisecond
 		server.Handler = then(server.Handler, func() { close(ended) })
 	})
 	stream := v.client().SubmitStream(t.Context())
