@@ -43,6 +43,11 @@ every window had a far donor's chunk in it, so it moved 16 chunks in each far ro
 Restoring runs as the chunks arrive, and is now the longest step: 6 s for 3 million orders on a busy shared machine. Nearly a third
 of that is queueing the orders by arrival, which cannot begin before the last chunk.
 
+With four validators at scale 0.3 on that machine, a restarted one had its book 4.4 s after it started (1.9 s to fetch and restore
+190 chunks; donors took 0.5-0.8 s to write them), and was level within 9 s. After a cut of 35 s it was level within 14 s. Both
+times the three donors split two to one between neighbouring heights. Had one of the two been faulty, the next regular height would
+have had to serve.
+
 Set aside by reasoning:
 
 - **A general compressor.** Its output need not be the same on every processor, so the root would still be over the full bytes.

@@ -28,7 +28,8 @@ sustained, and the p99 was 3.1 s for cancels and 2.8 s for fills. In the 30 s af
 
 A second run, with a cut of 35 s, met a load average of 150 on 32 cores, and the lab's own clients ran up to 1.8 s late. It broke
 no promise, but three of its four phases were not sustained. Every move resends 2 s of requests, so moving adds to an overload.
-How much it added there is not known.
+How much it added there is not known. The same faults at scale 0.3, with a load average of 65-80, were sustained in every phase,
+with a p99 in the cut of 2.3 s for cancels and 1.8 s for fills.
 
 ## What it gives up
 
