@@ -14,18 +14,42 @@ import (
 
 var now = testkit.Start
 
+// Suspects is the validator's own opinion, once v's block has been due for so long.
+func (s *Standing) Suspects(v unit.Validator, height unit.Height, due time.Duration, now time.Time) bool {
+	s.Awaiting(v, height, due)
+	return s.suspects(now)[v/8]>>(v%8)&1 == 1
+}
+
+func TestOnlyAMajorityPassesAProposerOver(t *testing.T) {
+	own := newStanding()
+	own.Lied(59, now)
+	j := &Jury{standing: own, opinions: make([]opinion, 60)}
+	for juror := range unit.Validator(30) { // this validator, 19 liars and ten more
+		j.hear(juror, own.suspects(now), now)
+	}
+	if j.hear(30, []byte{0xff}, now); j.PassOver(59, now) {
+		t.Fatal("half the validators, and a malformed opinion, were enough")
+	}
+	if j.hear(30, own.suspects(now), now); !j.PassOver(59, now) || j.PassOver(58, now) {
+		t.Fatal("31 validators were not heard, or were heard about another")
+	}
+	if j.PassOver(59, now.Add(opinionLife)) {
+		t.Fatal("the opinions of the departed still count")
+	}
+}
+
 func newStanding() *Standing { return NewStanding(testkit.Genesis(60, 1).Validators) }
 
 func TestASilentProposerIsPassedOverUntilItAsksAgain(t *testing.T) {
 	s := newStanding()
 	s.Asked(1, 10)
-	if s.PassOver(1, 10, 2*askWithin, now) || s.PassOver(2, 11, askWithin, now) {
+	if s.Suspects(1, 10, 2*askWithin, now) || s.Suspects(2, 11, askWithin, now) {
 		t.Fatal("passed over a proposer that has asked, or still has time to")
 	}
-	if !s.PassOver(2, 11, askWithin+1, now) || !s.PassOver(2, 71, 0, now) {
+	if !s.Suspects(2, 11, askWithin+1, now) || !s.Suspects(2, 71, 0, now) {
 		t.Fatal("waited for a silent proposer")
 	}
-	if s.Asked(2, 71); s.PassOver(2, 131, 0, now) {
+	if s.Asked(2, 71); s.Suspects(2, 131, 0, now) {
 		t.Fatal("a proposer that recovered was not let back in")
 	}
 }
@@ -37,7 +61,7 @@ func TestPenaltiesEndAndAskingDoesNotLiftThem(t *testing.T) {
 	s.Lied(2, now.Add(-time.Hour)) // met while catching up
 	for v, penalty := range map[unit.Validator]time.Duration{1: overduePenalty, 2: liePenalty} {
 		s.Asked(v, 5)
-		if !s.PassOver(v, 5, 0, now.Add(penalty-1)) || s.PassOver(v, 5, 0, now.Add(penalty)) {
+		if !s.Suspects(v, 5, 0, now.Add(penalty-1)) || s.Suspects(v, 5, 0, now.Add(penalty)) {
 			t.Errorf("validator %d is not passed over for exactly %v", v, penalty)
 		}
 	}
@@ -48,10 +72,10 @@ func TestWhenTwentyAreOverdueTheFaultIsNotTheirs(t *testing.T) {
 	for v := range unit.Validator(19) {
 		s.Overdue(v, now)
 	}
-	if !s.PassOver(0, 1, 0, now) {
+	if !s.Suspects(0, 1, 0, now) {
 		t.Fatal("19 overdue proposers were forgiven")
 	}
-	if s.Overdue(19, now); s.PassOver(0, 1, 0, now) {
+	if s.Overdue(19, now); s.Suspects(0, 1, 0, now) {
 		t.Fatal("20 proposers are passed over")
 	}
 }
@@ -98,13 +122,13 @@ func TestAWastedTurnIsAsBadAsAMissedOne(t *testing.T) {
 		s := newStanding()
 		for v := range unit.Validator(60) {
 			s.Asked(v, 9)
-			s.PassOver(v, 9, c.others, now)
+			s.Suspects(v, 9, c.others, now)
 		}
 		s.Asked(1, 10)
-		s.PassOver(1, 10, c.own, now)
+		s.Suspects(1, 10, c.own, now)
 		s.Decided(10, c.empty, now)
 		s.Asked(1, 70)
-		if got := s.PassOver(1, 70, 0, now); got != c.passed || s.PassOver(2, 71, 0, now) {
+		if got := s.Suspects(1, 70, 0, now); got != c.passed || s.Suspects(2, 71, 0, now) {
 			t.Errorf("%s: passed over is %v", name, got)
 		}
 	}

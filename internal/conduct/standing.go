@@ -31,13 +31,13 @@ const (
 	liePenalty     = 10 * time.Minute
 )
 
-// Standing judges proposers. It reads no clock, and is safe for concurrent use.
+// Standing is this validator's own opinion of proposers. It reads no clock, and is safe for concurrent use.
 type Standing struct {
 	validators genesis.Validators
 
 	mu      sync.Mutex
 	records []record
-	awaited turn // the last that PassOver was asked about
+	awaited turn // the last that Awaiting was told of
 }
 
 type turn struct {
@@ -121,9 +121,8 @@ func (s *Standing) overdue(v unit.Validator, now time.Time) {
 	}
 }
 
-// PassOver reports whether to stop waiting for v's block of that height, which
-// has been due for so long.
-func (s *Standing) PassOver(v unit.Validator, height unit.Height, due time.Duration, now time.Time) bool {
+// Awaiting notes that v's block of that height has been due for so long.
+func (s *Standing) Awaiting(v unit.Validator, height unit.Height, due time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &s.records[v]
@@ -133,5 +132,17 @@ func (s *Standing) PassOver(v unit.Validator, height unit.Height, due time.Durat
 	if r.asked < height && due > askWithin {
 		r.silent = true
 	}
-	return r.silent || now.Before(r.overdueUntil) || now.Before(r.liarUntil)
+}
+
+// suspects has a bit set for each validator that this one would pass over.
+func (s *Standing) suspects(now time.Time) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	bits := make([]byte, (len(s.records)+7)/8)
+	for v, r := range s.records {
+		if r.silent || now.Before(r.overdueUntil) || now.Before(r.liarUntil) {
+			bits[v/8] |= 1 << (v % 8)
+		}
+	}
+	return bits
 }

@@ -21,7 +21,8 @@ func (m monitor) absent(validator int) bool {
 func (m monitor) PassOver(proposer int, height uint64, waited time.Duration) bool {
 	now := time.Now()
 	due := min(waited, now.Sub(m.voter.Head.Load().Earliest().Clock()))
-	return m.standing.PassOver(unit.Validator(proposer), unit.Height(height), due, now)
+	m.standing.Awaiting(unit.Validator(proposer), unit.Height(height), due)
+	return m.jury.PassOver(unit.Validator(proposer), now)
 }
 
 func (m monitor) Overdue(proposer int) {

@@ -75,6 +75,7 @@ type node struct {
 	jump     *recovery.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
 	standing *conduct.Standing
+	jury     *conduct.Jury
 
 	opened []func() error // how to close each, in the order opened
 }
@@ -216,6 +217,7 @@ func (n *node) assemble() (err error) {
 		return err
 	}
 	n.standing = conduct.NewStanding(n.Genesis.Validators)
+	n.jury = conduct.NewJury(n.standing, n.self, n.control)
 	n.voter = voter.New(height, state)
 	n.gossip = gossip.New(gossip.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Orders: n.orders, Control: n.control, Logger: n.Logger,
@@ -282,6 +284,7 @@ func (n *node) startParts(ctx context.Context, group *errgroup.Group, turns witn
 	group.Go(func() error { return n.witness.Serve(ctx, turns) })
 	group.Go(func() error { return n.recovery.Run(ctx, syncing) })
 	group.Go(func() error { return n.evidence.Run(ctx) })
+	group.Go(func() error { return n.jury.Run(ctx) })
 }
 
 func serve(ctx context.Context, port net.Listener, handler http.Handler) error {
