@@ -17,7 +17,9 @@ which is gossip's work. The machine was a shared 32-core Xeon VM at a load avera
 | 275 ms | 343 | 32ad7c3 | 32 neighbouring prices to a tree key |
 | 260 to 265 ms | 344 | 25da9a9 | Read ahead into the ledger's accounts too (three runs) |
 
-## Where it stands
+## Where it stood
+
+`matching-speed.md` has what was done next, and later figures.
 
 | Target | Measured at 25da9a9 | |
 |---|---|---|

@@ -28,7 +28,7 @@ average of about 20. Three million orders rest, and a block holds one second of 
 | 20% | 120,000 | 4 | **534 ms** | 126 ms | **0** | 0 and 56,734 |
 
 The target is 300 ms and 10 blocks, with trading going on. It is met in the first row. At the full peak the match misses it, since the
-ordinary flow already takes 260 ms (`book-layout.md`). After a gap of twice the band, trading pauses.
+ordinary flow already takes 260 ms (`book-layout.md`). After a gap of twice the band, trading paused. `matching-speed.md` has what was done about both.
 
 ## A rate limit that cannot bring an order back
 

@@ -1,0 +1,65 @@
+# A second pass at the matcher's speed
+
+**Problem.** `book-layout.md` and `matching-bounds.md` ended with four misses: 262 ms for a peak block against 250, 498 bytes for an order
+from a large envelope against 400, 456 to 534 ms for a block of mass liquidation against 300, and no trades for some blocks after a 20% gap.
+Matching is also on the path of every fill: on 60 real machines it took 105 of a fill's 772 ms, and an eighth of that went in walking all accounts.
+
+## What was changed
+
+| Commit | Change | Why |
+|---|---|---|
+| 932382c | Records, levels and evidence are mapped outside the heap, in huge pages | They counted double under the collector, and random reads missed the TLB |
+| 577ea60 | Four neighbours in an envelope of eight or more share their seal and upper path | 498 bytes an order |
+| c205811 | A flat directory of accounts beside the trie. The search for liquidations starts on another goroutine as soon as prices are set. Statements, depth and the ledger's hashes are made side by side | 35 ms a block in the trie; three idle cores |
+| 3be7221, ee5d844 | Keys inside trie leaves; shelves of prices found by hash; a radix sort for depth changes | The next lines of the profile |
+| 7bf2ef9 | After a gap, the side with the fewest orders is cleared first | See below. The only change of a rule, so the model changed with it |
+| 5f1636a | Less garbage | 577ea60 had let a buffer escape to the heap, once an order |
+
+The commits were not timed one by one on a quiet machine, so no gain below can be given to any one of them.
+
+## Results
+
+`go test ./internal/match -run none -bench Follow -cpu 1 -benchtime 20x` and `-bench Crash -cpu 4 -benchtime 1x`, on an otherwise idle 32-core
+AMD EPYC VM. Old and new ran alternately, three times each, and every run is shown. The rows of one run ran at the same time, as separate
+processes. The 50,000-action row is `Follow/3M` with `-cpu 4 -benchtime 30x` and `rate = 50_000` in `peak.toml`.
+
+| | Before, 472f551 | After ee5d844, at f669cfc |
+|---|---|---|
+| Peak block on one core, median ms | 216, 247, 224 | 234, 251, 246 |
+| Its worst block, ms | 232, 361, 244 | 341, 398, 347 |
+| Thousand actions a second | 548, 477, 532 | 502, 455, 468 |
+| The same with 380,000 resting, median ms | 227, 227, 235 | 204, 227, 243 |
+| Bytes an order; preloaded by 100 | 344; 498 | 312; 332 |
+| 50,000 actions on four cores, median ms | 125, 125, 130 | 101, 116, 96 |
+| 5% fall at peak: worst match, ms | 461, 398, 425 | 300, 401, 393 |
+| 20% fall at peak: worst match, ms | 539, 598, 543 | 508, 534, 610 |
+| Worst check of either, ms | 155, 173, 165 | 115, 154, 181 |
+
+In an earlier session on that kind of machine, 472f551 took 263, 266 and 250 ms on one core, so the noise is as large as the changes.
+On the busy Xeon, side by side and twice each, it took 329 and 347 ms, and 5f1636a took 273 and 289.
+
+## Choices and mistakes
+
+**Off the heap did not come free.** The benchmark runs with Go's default pacing, so a heap a third the size is collected three times as
+often: about 65 ms of marking every seven blocks, which on one core falls inside the timed blocks and raises the worst of them. A validator
+has its own pacing and spare cores. The benchmark was left as it is, except that its bytes now include the mapped ones.
+
+**Mapped memory is released by the collector**, through a cleanup, and not by a `Close`. A book is dropped in several places, and a
+checkpoint may still be reading it, so a `Close` would need a count of users, and a mistake would be a crash or a gigabyte leaked. The cost is
+three calls of `runtime.KeepAlive`, and a delay until the next collection. The first 4 MiB of each pool stay on the heap, so small books map
+nothing and the race detector sees them. Heap profiles no longer show the book.
+
+**Sharing in fours**, not by whole envelope: most siblings are cancelled within seconds, and a survivor would hold the whole tree. In fours it
+holds its own proof and one byte more. The book compares bytes with the last string that it stored, so sharing needs no index and cannot
+change what an order's evidence is.
+
+**The directory copies 8 bytes an account for each block.** That is 160 KB at 20,000 accounts. Like the search for liquidations, it would need
+rethinking at a million.
+
+**Reading ahead into new senders' accounts gave nothing**, and was not committed: on alternate blocks of 40,000 actions in one process, on
+the busy machine, the medians were 98.9 ms without and 99.5 ms with. What is left of the profile is flat, and nearly all of it is the one serial loop.
+
+**The pause after a gap.** A 20% fall strands about a third of the book, and a block drops 32,768 of those. With the markets taking turns,
+three blocks had no trade, and all 40 markets traded again in the eleventh. Clearing them in market order still left a block with none, since
+the first market is the largest. With the smallest side first, the worst block has 66 trades. The largest markets still wait, and bankrupt
+accounts are still deleveraged meanwhile. These counts do not depend on the machine.
