@@ -10,22 +10,23 @@ import (
 )
 
 func TestTheFilesGiveTheirStatedFigures(t *testing.T) {
-	const scale = 0.01
 	for _, c := range []struct {
 		file           string
+		scale          float64
 		phase          int
 		fills, resting float64
 		within         float64
 	}{
-		{"peak.toml", 1, 2400, 3e6, 0.1},
-		{"peak-unbatched.toml", 1, 2300, 3e6, 0.1},
-		// The stated figure depends on a rule of liquidation that the format leaves open.
-		// Without liquidations' own fills, this engine gives about 8,100 at full scale.
-		{"price-jump.toml", 2, 9000, 0, 0.2},
+		{"peak.toml", 0.01, 1, 2400, 3e6, 0.1},
+		{"peak-unbatched.toml", 0.01, 1, 2300, 3e6, 0.1},
+		// The stated 9,000 depends on a rule of liquidation that the format leaves open. Between
+		// traders, its formula gives 7,350 and 333 for the sweep, plus 5 to 20%: 8,070 to 9,220.
+		// A smaller scale has too few accounts for so narrow a range.
+		{"price-jump.toml", 0.05, 2, 8645, 0, 575.0 / 8645},
 	} {
 		t.Run(c.file, func(t *testing.T) {
 			t.Parallel()
-			w, err := workload.Load(filepath.Join("..", "..", "workloads", c.file), workload.Overrides{Scale: scale})
+			w, err := workload.Load(filepath.Join("..", "..", "workloads", c.file), workload.Overrides{Scale: c.scale})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -34,11 +35,11 @@ func TestTheFilesGiveTheirStatedFigures(t *testing.T) {
 				t.Fatalf("%d phases, error %v", len(phases), err)
 			}
 			got := phases[c.phase]
-			if rate := float64(got.Fills) / w.Phases[c.phase].Duration.Seconds() / scale; math.Abs(rate/c.fills-1) > c.within {
+			if rate := float64(got.Fills) / w.Phases[c.phase].Duration.Seconds() / c.scale; math.Abs(rate/c.fills-1) > c.within {
 				t.Errorf("%.0f fills/s at full scale, want about %v", rate, c.fills)
 			}
-			if c.resting > 0 && math.Abs(float64(got.Resting)/scale/c.resting-1) > 0.05 {
-				t.Errorf("%d resting, want about %v", got.Resting, c.resting*scale)
+			if c.resting > 0 && math.Abs(float64(got.Resting)/c.scale/c.resting-1) > 0.05 {
+				t.Errorf("%d resting, want about %v", got.Resting, c.resting*c.scale)
 			}
 			if jumps := len(w.Events) > 0; jumps != (got.Liquidated > 0) {
 				t.Errorf("%d accounts liquidated", got.Liquidated)
