@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -72,12 +73,18 @@ var corruptions = []corruption{
 		r.log = append(r.log, r.commitEntry(r.serve(3, nil, 1, 3)))
 	}},
 	{"two votes in a round", NoDoubleSign, "validator 0", nil, fork(0)},
+	{"evidence against the honest", NoDoubleSign, "against honest validator 1", nil, func(r *telling) {
+		r.served[2].Lies = []*halyardv1.Lie{{Validator: 1, Kind: "double_vote"}}
+	}},
 	{"fills in another order", SameChain, "validator 2 served fills", nil, func(r *telling) {
 		r.served[2].Blocks[2].Fills = r.list(encodeAll([]block.Fill{r.at(3).Fills[1], r.at(3).Fills[0]}))
 	}},
 	{"other outcomes", SameChain, "validator 2 served outcomes", nil, func(r *telling) { r.served[2].Blocks[2].Statements = r.list(nil) }},
 	{"another ledger root", SameChain, "summary", nil, func(r *telling) { r.served[2].Blocks[2].Block.LedgerRoot = "00" }},
 	{"lost blocks", SameChain, "this much", nil, func(r *telling) { r.served[2].Blocks = r.served[2].Blocks[:4] }},
+	{"lost transactions", SameChain, "never away", func(s *story) { fault(s, workload.GossipCut, 2) }, func(r *telling) {
+		r.served[2].Blocks[2].Txs = record.NotKept
+	}},
 	{"a ledger that jumps", SameChain, "starts from", func(s *story) { s.at(5).Header.Parent[0]++ }, nil},
 	{"a client holds an invented fill", Told, "fill 1", nil, func(r *telling) { r.delivery(3, true).Fills[1].Size++ }},
 	{"a client misses a fill", Told, "0 times", nil, func(r *telling) { r.delivery(5, true).Fills[0].ByTaker = false }},

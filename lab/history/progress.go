@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -94,13 +95,10 @@ func (c *checker) faultsAt(t unit.Time) (faulty, lagging int) {
 			continue
 		}
 		for v := range n {
-			switch in := slices.Contains(f.Validators, v); f.Kind {
-			case workload.GossipCut, workload.GossipDelay:
-				lags[v] = lags[v] || in
-			case workload.Partition: // it is the smaller side that is cut off
-				isFaulty[v] = isFaulty[v] || in == (2*len(f.Validators) <= n)
-			default:
-				isFaulty[v] = isFaulty[v] || in
+			if f.Kind == workload.GossipCut || f.Kind == workload.GossipDelay {
+				lags[v] = lags[v] || strikes(f, v, n)
+			} else {
+				isFaulty[v] = isFaulty[v] || strikes(f, v, n)
 			}
 		}
 	}
@@ -112,4 +110,9 @@ func (c *checker) faultsAt(t unit.Time) (faulty, lagging int) {
 		}
 	}
 	return faulty, lagging
+}
+
+// strikes reports whether validator v of n suffers f. In a partition it is the smaller side that does.
+func strikes(f record.Fault, v, n int) bool {
+	return slices.Contains(f.Validators, v) == (f.Kind != workload.Partition || 2*len(f.Validators) <= n)
 }

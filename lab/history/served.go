@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
@@ -55,6 +56,7 @@ func (c *checker) readServed(ctx context.Context) error {
 			if lying {
 				continue
 			}
+			c.checkCharges(s)
 			c.expect(SameChain, s.Failure == "" && len(s.Blocks) == int(s.Final), unit.Height(len(s.Blocks)),
 				"validator %d served this much of %d blocks: %s", v, s.Final, s.Failure)
 			if c.expect(SameBook, s.BookHash != "", s.Final, "validator %d gave no hash of its book", v) {
@@ -67,10 +69,20 @@ func (c *checker) readServed(ctx context.Context) error {
 	return nil
 }
 
+// checkCharges checks that an honest validator holds evidence only against liars. Validators
+// see the prevotes, failed rounds and lanes that the record lacks.
+func (c *checker) checkCharges(s *record.Served) {
+	for _, lie := range s.Lies {
+		c.expect(NoDoubleSign, int(lie.Validator) < len(c.liar) && c.liar[lie.Validator], s.Final,
+			"validator %d holds evidence of %s against honest validator %d: %s", s.Validator, lie.Kind, lie.Validator, lie.Detail)
+	}
+}
+
 func (c *checker) addServed(v int, h unit.Height, served *record.ServedBlock) {
 	b, err := c.chain.add(h, served.Block.GetProof(), fmt.Sprintf("validator %d", v))
 	if !c.liar[v] && c.expect(Committed, err == nil, h, "validator %d served a block with a bad proof: %v", v, err) {
 		c.expect(SameChain, summarises(served.Block, b), h, "validator %d's summary is not of the block that it proves", v)
+		c.expect(SameChain, served.Txs != record.NotKept || c.mayHaveJumped(v), h, "validator %d lacks the transactions, though it was never away", v)
 	}
 	if err != nil {
 		return
@@ -87,6 +99,14 @@ func (c *checker) addServed(v int, h unit.Height, served *record.ServedBlock) {
 			b.offers[l][i].honest = append(b.offers[l][i].honest, v)
 		}
 	}
+}
+
+// mayHaveJumped reports whether a fault kept v from the blocks, which alone excuses a state sync.
+func (c *checker) mayHaveJumped(v int) bool {
+	return slices.ContainsFunc(c.network.Faults, func(f record.Fault) bool {
+		onlyOrders := f.Kind == workload.GossipCut || f.Kind == workload.GossipDelay
+		return !onlyOrders && strikes(f, v, len(c.liar))
+	})
 }
 
 // summarises reports whether the readable fields of s, which a client may take on trust, are b's.

@@ -56,7 +56,7 @@ func (n *Network) collect(ctx context.Context, audit func(context.Context, []err
 	final, hashes := audit(ctx, behind)
 	return errors.Join(accountsErr, n.each(func(v *validator) error {
 		served := &record.Served{Validator: v.index, Final: final, BookHash: hashes[v.index].hash}
-		err := errors.Join(hashes[v.index].err, v.collect(ctx, n.Dir, served, n.Patience))
+		err := errors.Join(hashes[v.index].err, v.collect(ctx, n.Dir, served, n.Patience), v.collectLies(ctx, served))
 		if err != nil {
 			served.Failure = err.Error()
 		}
@@ -172,6 +172,12 @@ func (v *validator) collect(ctx context.Context, dir string, served *record.Serv
 		}
 	}
 	return blocksErr
+}
+
+func (v *validator) collectLies(ctx context.Context, served *record.Served) error {
+	answer, err := ask(ctx, callTimeout, v.api.ListLies, &halyardv1.ListLiesRequest{})
+	served.Lies = answer.GetLies()
+	return err
 }
 
 func (v *validator) block(ctx context.Context, dir string, height unit.Height, withTxs bool) (record.ServedBlock, error) {

@@ -33,6 +33,8 @@ type Served struct {
 	BookHash string `json:"book_hash"`
 	// Blocks[i] is its answer for height i+1.
 	Blocks []ServedBlock `json:"blocks"`
+	// Lies are those of which it holds evidence.
+	Lies []*halyardv1.Lie `json:"lies,omitempty"`
 	// Failure says what it would not serve, or that it never caught up. Only
 	// then may BookHash be empty or Blocks stop short of Final.
 	Failure string `json:"failure,omitempty"`
