@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -40,23 +41,13 @@ func Run(ctx context.Context, sources []Source, g *genesis.Genesis, interval tim
 	for _, r := range readers {
 		running.Go(func() { r.run(ctx) })
 	}
-	for begun := false; sleep(ctx, interval); {
+	for begun := false; watch.Sleep(ctx, interval) == nil; {
 		prices := board.medians(time.Now())
 		if begun = begun || slices.Max(prices) > 0; begun {
 			report(prices)
 		}
 	}
 	return nil
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }
 
 type quote struct {

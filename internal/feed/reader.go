@@ -12,6 +12,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -47,7 +48,7 @@ func (r *reader) run(ctx context.Context) {
 			wait = max(wait, min(wait<<min(r.failures, 10), maxRetryWait))
 			r.noteFailure(err)
 		}
-		if !sleep(ctx, wait) {
+		if watch.Sleep(ctx, wait) != nil {
 			return
 		}
 	}

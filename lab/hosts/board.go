@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/watch"
 )
 
 const (
@@ -92,8 +94,8 @@ func (n notice[T]) await(ctx context.Context, me *member, from *machine) (value 
 		if time.Now().After(deadline) {
 			return value, fmt.Errorf("%s cannot be reached: %w", from.name, err)
 		}
-		if err := sleep(ctx, retryInterval); err != nil {
-			return value, err
+		if watch.Sleep(ctx, retryInterval) != nil {
+			return value, context.Cause(ctx)
 		}
 	}
 }

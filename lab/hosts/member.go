@@ -178,11 +178,3 @@ func forEach(ctx context.Context, machines []*machine, do func(context.Context, 
 	err := group.Wait()
 	return cmp.Or(context.Cause(ctx), err)
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
-}

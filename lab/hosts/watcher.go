@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/network"
 	"github.com/halyard-exchange/halyard/lab/play"
 	"github.com/halyard-exchange/halyard/lab/record"
@@ -51,7 +52,7 @@ func (me *member) watch(ctx context.Context, abort func(error)) *watcher {
 	}
 	for _, m := range me.machines {
 		running.Go(func() {
-			for sleep(ctx, pollInterval) == nil {
+			for watch.Sleep(ctx, pollInterval) == nil {
 				w.pollOne(ctx, m)
 			}
 		})
@@ -169,7 +170,7 @@ func (w *watcher) clients() (all play.Progress) {
 }
 
 func (w *watcher) narrate(ctx context.Context) {
-	for before := w.progress(); sleep(ctx, progressInterval) == nil; {
+	for before := w.progress(); watch.Sleep(ctx, progressInterval) == nil; {
 		now := w.progress()
 		w.me.Say("%v | %s", w.clients(), now.Since(before, progressInterval))
 		before = now

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -151,7 +152,7 @@ func (v *validator) collect(ctx context.Context, dir string, served *record.Serv
 		b, err := v.block(ctx, dir, height, true)
 		for notKept(err) && time.Now().Before(deadline) {
 			// After a state sync it lacks the txs for good, and the fills until it has fetched them.
-			if b, err = v.block(ctx, dir, height, false); notKept(err) && sleep(ctx, sampleInterval) != nil {
+			if b, err = v.block(ctx, dir, height, false); notKept(err) && watch.Sleep(ctx, sampleInterval) != nil {
 				break
 			}
 		}

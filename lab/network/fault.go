@@ -10,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/link"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -133,8 +134,8 @@ func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int)
 		return err
 	}
 	for _, t := range times {
-		if err := sleep(ctx, time.Until(zero.Add(t))); err != nil {
-			return err
+		if watch.Sleep(ctx, time.Until(zero.Add(t))) != nil {
+			return context.Cause(ctx)
 		}
 		before := unit.TimeOf(time.Now())
 		if err := n.impose(conditionAt(w, order, t)); err != nil {

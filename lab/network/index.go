@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/feed"
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -45,7 +46,7 @@ func serveIndex(w *workload.Workload, g *genesis.Genesis) (*index, error) {
 
 // keepFresh repeats the prices, so that an index that stands still is not taken for a dead one.
 func (x *index) keepFresh(ctx context.Context) {
-	for sleep(ctx, feed.MaxAge/5) == nil {
+	for watch.Sleep(ctx, feed.MaxAge/5) == nil {
 		x.mu.Lock()
 		x.feed.Set(x.prices)
 		x.mu.Unlock()
@@ -54,8 +55,8 @@ func (x *index) keepFresh(ctx context.Context) {
 
 func (x *index) play(ctx context.Context, zero time.Time) error {
 	for _, step := range x.workload.Index {
-		if err := sleep(ctx, time.Until(zero.Add(step.At))); err != nil {
-			return err
+		if watch.Sleep(ctx, time.Until(zero.Add(step.At))) != nil {
+			return context.Cause(ctx)
 		}
 		x.move(step)
 	}

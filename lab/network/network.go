@@ -27,6 +27,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/ports"
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/link"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -181,7 +182,7 @@ func (n *Network) watch(ctx context.Context) {
 		n.watchers.Go(func() { v.watch(ctx) })
 	}
 	n.watchers.Go(func() {
-		for sleep(ctx, sampleInterval) == nil {
+		for watch.Sleep(ctx, sampleInterval) == nil {
 			if _, err := n.relays.Stats(); err != nil {
 				n.Fail(err)
 				return
@@ -198,7 +199,7 @@ func (n *Network) await(ctx context.Context, height unit.Height, patience time.D
 	behind := make([]error, len(n.Genesis.Validators))
 	for _, v := range n.validators {
 		i := v.index
-		for behind[i] = lagging(v.sample(), height); behind[i] != nil && sleep(ctx, sampleInterval/10) == nil; {
+		for behind[i] = lagging(v.sample(), height); behind[i] != nil && watch.Sleep(ctx, sampleInterval/10) == nil; {
 			behind[i] = lagging(v.sample(), height)
 		}
 	}
@@ -342,12 +343,4 @@ func (n *Network) each(do func(*validator) error) error {
 	}
 	running.Wait()
 	return errors.Join(errs...)
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
 }

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/watch"
 )
 
 const profileTime = 15 * time.Second
@@ -20,8 +22,8 @@ func (n *Network) profile(ctx context.Context, zero time.Time) error {
 	if n.ProfileAt == 0 || n.ProfileAt >= n.Workload.Duration() || time.Now().After(at) {
 		return nil
 	}
-	if err := sleep(ctx, time.Until(at)); err != nil {
-		return err
+	if watch.Sleep(ctx, time.Until(at)) != nil {
+		return context.Cause(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*profileTime)
 	defer cancel()

@@ -12,6 +12,7 @@ import (
 	psprocess "github.com/shirou/gopsutil/v4/process"
 
 	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
@@ -110,7 +111,7 @@ func ask[Q, A any](ctx context.Context, timeout time.Duration,
 
 // watch samples the validator until ctx ends.
 func (v *validator) watch(ctx context.Context) {
-	for next := time.Now(); sleep(ctx, time.Until(next)) == nil; {
+	for next := time.Now(); watch.Sleep(ctx, time.Until(next)) == nil; {
 		next = time.Now().Add(sampleInterval)
 		v.mu.Lock()
 		asked := v.process

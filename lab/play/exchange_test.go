@@ -20,6 +20,7 @@ import (
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/keyring"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -57,7 +58,7 @@ func newToyChain(t *testing.T, seed int64, g genesis.Genesis) *toyChain {
 	c := &toyChain{t: t, genesis: &g, key: cmted25519.PrivKey(keyring.Validator(seed, 0)), taken: map[block.Party]envelope.Action{}}
 	var running sync.WaitGroup
 	running.Go(func() {
-		for sleep(t.Context(), 50*time.Millisecond) {
+		for watch.Sleep(t.Context(), 50*time.Millisecond) == nil {
 			c.commit()
 		}
 	})
@@ -194,7 +195,7 @@ func (v *toyValidator) follow(ctx context.Context, height uint64, send func(uint
 	for ctx.Err() == nil {
 		b, ok := v.chain.block(height)
 		if !ok || v.silent.Load() {
-			sleep(ctx, 10*time.Millisecond)
+			_ = watch.Sleep(ctx, 10*time.Millisecond)
 			continue
 		}
 		if err := send(height, b); err != nil {

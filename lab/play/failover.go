@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -22,7 +23,7 @@ type waitingTaker struct {
 }
 
 func (p *Player) watch() {
-	for sleep(p.ctx, watchInterval) {
+	for watch.Sleep(p.ctx, watchInterval) == nil {
 		p.locked(func() {
 			if p.ctx.Err() != nil {
 				return // lines that Close took down are nobody's failure

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/keyring"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -153,19 +154,9 @@ func (p *Player) locked(f func()) {
 func (p *Player) await(ctx context.Context, limit time.Duration, condition func() bool) (met bool) {
 	for deadline := time.Now().Add(limit); ; {
 		p.locked(func() { met = condition() })
-		if met || time.Now().After(deadline) || !sleep(ctx, watchInterval) {
+		if met || time.Now().After(deadline) || watch.Sleep(ctx, watchInterval) != nil {
 			return met
 		}
-	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -51,9 +52,9 @@ func (p *Player) read(s *subscription, from unit.Height) {
 	case codeOf(refused) == refusal.NotKept && r.notKept(unit.Height(refused.GetKeptFrom())):
 	case codeOf(refused) == refusal.CatchingUp && s.feed == outcomeFeed:
 		r.bookBehind()
-		sleep(s.ctx, retryDelay)
+		_ = watch.Sleep(s.ctx, retryDelay)
 	case codeOf(refused).Retryable():
-		sleep(s.ctx, retryDelay)
+		_ = watch.Sleep(s.ctx, retryDelay)
 	default:
 		s.line.fail(fmt.Errorf("subscription: %w", cmp.Or(err, io.EOF)))
 	}

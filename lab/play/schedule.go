@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -53,7 +54,7 @@ func (p *Player) Preload(ctx context.Context) error {
 			p.Workload.Book.RestingOrders, time.Since(start).Round(time.Second), p.Progress()))
 	}
 	for r := range p.stream.Preload() {
-		sleep(ctx, time.Until(start.Add(time.Duration(float64(drawn)/rate*float64(time.Second)))))
+		_ = watch.Sleep(ctx, time.Until(start.Add(time.Duration(float64(drawn)/rate*float64(time.Second)))))
 		share := float64(sent+1) / float64(drawn+1)
 		if err := awaitOutcomes(int(share * rate * preloadWindow.Seconds())); err != nil {
 			return err
@@ -78,7 +79,7 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 		scheduled := zero.Add(r.At)
 		if wait := time.Until(scheduled); wait > 0 {
 			p.flush()
-			sleep(ctx, max(wait, pace))
+			_ = watch.Sleep(ctx, max(wait, pace))
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -87,7 +88,7 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 	}
 	p.flush()
 
-	sleep(ctx, time.Until(zero.Add(p.Workload.Duration())))
+	_ = watch.Sleep(ctx, time.Until(zero.Add(p.Workload.Duration())))
 	p.drain(ctx, now())
 	return ctx.Err()
 }
