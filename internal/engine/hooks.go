@@ -77,6 +77,9 @@ func (w *timeoutWatcher[T]) awaitProposal(at position, began time.Time, timeout 
 		}
 		fire()
 	case e.skips(at, waited):
+		if e.schedule.proposer(position{at.height, at.round + 1}) == e.self {
+			e.cfg.Monitor.NextUp()
+		}
 		fire()
 	default:
 		time.AfterFunc(min(timeout-waited, absencePoll), func() { w.awaitProposal(at, began, timeout, number, fire) })

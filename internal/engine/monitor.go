@@ -16,6 +16,8 @@ import (
 type Monitor interface {
 	// PassOver is asked repeatedly while a proposer's block is awaited.
 	PassOver(proposer int, height uint64, waited time.Duration) bool
+	// NextUp says that the round before this validator's own is being passed over.
+	NextUp()
 	// Overdue says that the whole wait ran out.
 	Overdue(proposer int)
 	// Caught delivers a proven lie.
@@ -26,6 +28,7 @@ type Monitor interface {
 type trusting struct{}
 
 func (trusting) PassOver(int, uint64, time.Duration) bool { return false }
+func (trusting) NextUp()                                  {}
 func (trusting) Overdue(int)                              {}
 func (trusting) Caught(conduct.Lie)                       {}
 

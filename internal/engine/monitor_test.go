@@ -22,6 +22,7 @@ type grudging struct {
 func (g *grudging) PassOver(v int, _ uint64, _ time.Duration) bool {
 	return v == 3 && g.overdue[v].Load() > 0
 }
+func (g *grudging) NextUp()                {}
 func (g *grudging) Overdue(v int)          { g.overdue[v].Add(1) }
 func (g *grudging) Caught(lie conduct.Lie) { g.lie.CompareAndSwap(nil, &lie) }
 

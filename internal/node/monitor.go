@@ -25,6 +25,8 @@ func (m monitor) PassOver(proposer int, height uint64, waited time.Duration) boo
 	return m.jury.PassOver(unit.Validator(proposer), now)
 }
 
+func (m monitor) NextUp() { m.witness.Prepare(m.voter.Head.Load()) }
+
 func (m monitor) Overdue(proposer int) {
 	m.Logger.Info("a proposal did not come in time", "proposer", proposer)
 	m.standing.Overdue(unit.Validator(proposer), time.Now())

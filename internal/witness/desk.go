@@ -25,6 +25,8 @@ const (
 	maxQuestions = 2 * maxAttempts
 	// maxWork is how long a witness tries to answer one question.
 	maxWork = 5 * time.Second
+	// A question from a round not yet reached here is held for so many polls.
+	turnPoll, turnPolls = 20 * time.Millisecond, 25
 )
 
 // errAbstain is a witness's silence: it cannot tell, or it was not asked properly.
@@ -77,15 +79,8 @@ func (d *desk) serve(ctx context.Context, turns Turns) error {
 // ready waits until this validator can work on a block, checks that the
 // proposer is entitled to ask, and returns what the block would follow.
 func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool) {
-	_, err := d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+2 >= s.Height })
-	if err != nil {
+	if !d.awaitTurn(ctx, turns, s.Height) {
 		return voter.Head{}, false
-	}
-	if !turns.OpensNext(int(d.proposer), uint64(s.Height)) {
-		_, err = d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= s.Height })
-		if err != nil || !turns.MayPropose(int(d.proposer), uint64(s.Height)) {
-			return voter.Head{}, false
-		}
 	}
 	d.Standing.Asked(d.proposer, s.Height)
 	var now turn
@@ -96,6 +91,26 @@ func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool
 		return voter.Head{}, false
 	}
 	return d.parentOf(ctx, s)
+}
+
+// awaitTurn reports whether it is the proposer's turn at that height, or about
+// to be. The proposer may be a block or a round ahead of this validator.
+func (d *desk) awaitTurn(ctx context.Context, turns Turns, height unit.Height) bool {
+	proposer := int(d.proposer)
+	if _, err := d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+2 >= height }); err != nil {
+		return false
+	}
+	if turns.OpensNext(proposer, uint64(height)) {
+		return true
+	}
+	_, err := d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= height })
+	for polls := 0; err == nil && polls < turnPolls && d.Head.Load().Height < height; polls++ {
+		if turns.MayPropose(proposer, uint64(height)) {
+			return true
+		}
+		err = watch.Sleep(ctx, turnPoll)
+	}
+	return false
 }
 
 func (d *desk) lend(ctx context.Context, turns Turns, q *borrow) {

@@ -70,12 +70,19 @@ type early struct {
 	ended time.Time
 }
 
-// Prepare begins the round for the block after expected, which has been
-// proposed and awaits its votes, if this validator is the next to propose. It
-// returns at once. Calls of Prepare and Propose must not overlap.
+// Prepare begins the round for the block after expected, if this validator is
+// the next to propose. That is either a proposal that awaits its votes, or the
+// head while another's turn is being passed over. It returns at once.
 func (s *Service) Prepare(expected voter.Head) {
+	if !s.proposing.TryLock() {
+		return
+	}
+	defer s.proposing.Unlock()
 	live, next := s.serving.Load(), slotAfter(expected)
-	if live == nil || !live.turns.OpensNext(int(s.Self), uint64(next.Height)) || (s.early != nil && s.early.slot == next) {
+	if live == nil || (s.early != nil && s.early.slot == next) {
+		return
+	}
+	if self, height := int(s.Self), uint64(next.Height); !live.turns.OpensNext(self, height) && !live.turns.MayPropose(self, height) {
 		return
 	}
 	s.abandon()
@@ -101,6 +108,8 @@ func (s *Service) abandon() {
 // that Prepare began if that will do. It fails if it has no certificate when
 // ctx ends.
 func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
+	s.proposing.Lock()
+	defer s.proposing.Unlock()
 	defer s.abandon()
 	head := s.Head.Load()
 	if e := s.early; e != nil && e.slot == slotAfter(head) {

@@ -21,6 +21,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -78,7 +79,8 @@ type Service struct {
 	handle  map[mesh.Kind]func(from unit.Validator, msg []byte)
 	pace    pace
 
-	early *early // only Prepare and Propose use it
+	proposing sync.Mutex // held by Prepare and Propose
+	early     *early
 
 	// Only the round in progress uses these.
 	lastRequest unit.Time

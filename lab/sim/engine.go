@@ -148,6 +148,9 @@ func (e *engine) awaitProposal(r *round, proposer *machine, timeout time.Duratio
 			return false
 		}
 		if other && r.number <= len(e.machines)/3 && (e.Absent(int(proposer.id)) || e.Monitor.PassOver(int(proposer.id), uint64(r.height), waited)) {
+			if e.chain.proposer(r.height, r.number+1) == e.machine {
+				e.Monitor.NextUp()
+			}
 			return false
 		}
 		time.Sleep(absencePoll)
