@@ -32,7 +32,7 @@ const (
 	// An early round is given up after earlyLife. Its block is used only within
 	// earlyShelfLife, after which a fresh cut serves traders better.
 	earlyLife      = 3 * time.Second
-	earlyShelfLife = 500 * time.Millisecond
+	earlyShelfLife = 1500 * time.Millisecond
 )
 
 // answer is a *loan, *verdict or *result, and its sender.
