@@ -38,7 +38,8 @@ proofs, and then trades in small ones, so the old rooms would have lain empty wh
 this by reading, and only its unit test shows the effect.
 
 **Over time.** Two validators at the full rate on a very busy machine (f669cfc, by when the book had left the Go heap): 2,740 MiB
-each at 4 minutes and 2,880 at 9. That is still a slow rise. Half an hour was not run.
+each at 4 minutes, 2,903 at 7 and 2,914 at 12.75, where I stopped it. While the machine was starved, 7% of the messages were
+refused. Half an hour was not run.
 
 ## Signatures
 
@@ -78,6 +79,18 @@ there, so their histories were not checked and they give no p99.
 
 The last two rows overlap, so I claim only that the larger pools and more frequent collections did not slow them.
 
+The same for `peak-unbatched.toml`, over seconds 6 to 16:
+
+| | Before | After |
+|---|---|---|
+| Cores | 3.58, 3.63, 3.59 | 2.87, 2.86, 2.81 |
+| MiB at 16 s | 3,709, 3,606, 3,529 | 2,150, 2,160, 2,174 |
+| Cut to read, ms | 549, 184, 214 | 66, 68, 67 |
+| Failovers by 14 s | 42,502, 675, 675 | 0, 0, 0 |
+
+**That misses 2.5 cores**, though one of 60 admits far fewer than these 30,000 envelopes a second. The load generator ran up to
+2.8 s late before and 0.8 s after, so neither side had quite the full rate.
+
 ## Not done
 
 - **2 GiB is missed.** The book, the retained gossip and the headroom come to more. Retention would have to leave memory.
@@ -85,5 +98,5 @@ The last two rows overlap, so I claim only that the larger pools and more freque
   arithmetic, for which I would not write assembly that guards money, or that not every validator checks every signature.
 - **Huge pages for the whole heap.** Forcing them on one of two running validators saved it 5 to 11% of CPU against the other, on
   a starved machine, but took 20 s. Dropped.
-- **Disk** needed no change for runs of half an hour. After 33 million messages a validator held 362 MB of outcomes, 115 of blocks, 115
-  of consensus log and 75 of ledger. At that rate the default hour of outcomes is about 5 GB: lower `keep_outcomes` on a small disk.
+- **Disk** is unchanged. After 13 minutes a validator held 1,093 MiB of outcomes, 431 of blocks, 614 of
+  consensus log and 133 of ledger. At that rate the default hour of outcomes is 5 GiB: lower `keep_outcomes` on a small disk.
