@@ -49,3 +49,8 @@
 - **A validator on an old disk could end its doubt too early.** If for five seconds it heard only from a third that stood at its own old
   height, it never doubted the later heights at which it had really signed. Found by [review](fault-audit.md), not seen in a run. Now the
   first quorum to answer sets the doubt again. `TestFenceDoubtsAgainWhenAQuorumAnswersLate`.
+- **A trader could be told of a withdrawal, and then be refused its receipt.** A block is shown before it is saved, and only saving
+  indexed its withdrawals. Found by `TestMoneyComesAndGoes` on a busy machine. `TestAWithdrawalIsFoundBeforeItsBlockIsSaved`.
+- **A port just found free was in use.** The first guess was two test processes racing for it. In fact the trial listener lived on in a
+  child that another goroutine had forked but not yet exec'd. Ports are now tried by dialling.
+  `TestAPortIsFreeEvenWhileProcessesStart` failed at least 9 times in 10 before, and never in 10 after.
