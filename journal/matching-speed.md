@@ -23,19 +23,26 @@ The commits were not timed one by one on a quiet machine, so no gain below can b
 AMD EPYC VM. Old and new ran alternately, three times each, and every run is shown. The rows of one run ran at the same time, as separate
 processes. The 50,000-action row is `Follow/3M` with `-cpu 4 -benchtime 30x` and `rate = 50_000` in `peak.toml`.
 
-| | Before, 472f551 | After ee5d844, at f669cfc |
-|---|---|---|
-| Peak block on one core, median ms | 216, 247, 224 | 234, 251, 246 |
-| Its worst block, ms | 232, 361, 244 | 341, 398, 347 |
-| Thousand actions a second | 548, 477, 532 | 502, 455, 468 |
-| The same with 380,000 resting, median ms | 227, 227, 235 | 204, 227, 243 |
-| Bytes an order; preloaded by 100 | 344; 498 | 312; 332 |
-| 50,000 actions on four cores, median ms | 125, 125, 130 | 101, 116, 96 |
-| 5% fall at peak: worst match, ms | 461, 398, 425 | 300, 401, 393 |
-| 20% fall at peak: worst match, ms | 539, 598, 543 | 508, 534, 610 |
-| Worst check of either, ms | 155, 173, 165 | 115, 154, 181 |
+| | Before, 472f551 | After, 25b4562 | Target |
+|---|---|---|---|
+| Peak block on one core, median ms | 235, 243, 242 | 253, 239, 213 | 250: **borderline** |
+| Its worst block, ms | 310, 281, 408 | 346, 367, 297 | |
+| Thousand actions a second | 497, 483, 477 | 469, 478, 540 | 500: **missed** in two of three |
+| The same with 380,000 resting, median ms | 216, 230, 234 | 248, 233, 256 | at least half: met |
+| Bytes an order; preloaded by 100 | 344; 498 | 312; 332 | 400: met |
+| 50,000 actions on four cores, median ms | 118, 114, 134 | 107, 110, 129 | |
+| 5% fall at peak: worst match, ms | 479, 379, 457 | 364, 376, 351 | 300: **missed** |
+| 20% fall at peak: worst match, ms | 544, 590, 490 | 577, 577, 588 | 300: **missed** |
+| 20% fall: fewest trades in a block | 0 | 66 | some: met |
+| Worst check of either, ms | 189, 166, 176 | 133, 146, 127 | 300: met |
 
-In an earlier session on that kind of machine, 472f551 took 263, 266 and 250 ms on one core, so the noise is as large as the changes.
+**On one core there is no gain**, although the book did get its huge pages, and the small book is somewhat slower. The guess that huge pages
+would give the 17% of the earlier experiment was wrong here; that one covered the whole heap, on another processor. More frequent collection
+(below) explains about 8 ms a block, and the rest was not found. What is clear is the memory, the end of the pause, and a faster match and check after a 5% fall.
+
+The same comparison before the last two commits, at f669cfc, gave 216, 247, 224 ms before and 234, 251, 246 after on one core; 125, 125, 130 and
+101, 116, 96 for 50,000 actions; 461, 398, 425 and 300, 401, 393 for the 5% fall; and 539, 598, 543 and 508, 534, 610 for the 20% fall.
+In a third series on that kind of machine, 472f551 took 263, 266 and 250 ms on one core, so the noise is as large as the changes.
 On the busy Xeon, side by side and twice each, it took 329 and 347 ms, and 5f1636a took 273 and 289.
 
 ## Choices and mistakes
