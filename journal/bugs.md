@@ -54,3 +54,6 @@
 - **A port just found free was in use.** The first guess was two test processes racing for it. In fact the trial listener lived on in a
   child that another goroutine had forked but not yet exec'd. Ports are now tried by dialling.
   `TestAPortIsFreeEvenWhileProcessesStart` failed at least 9 times in 10 before, and never in 10 after.
+- **19 forked lanes and 20 validators without gossip stopped trading for 27 s, and for 30 s more after the faults ended.** Found by
+  `workloads/audit/lying-and-lagging.toml`; [the causes](fault-audit.md#the-failure). `TestABacklogIsLevelForAWitnessOnTheOtherBranch`,
+  `TestAForkThatOneHasSeenIsShownToTheOthers`.

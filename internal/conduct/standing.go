@@ -75,6 +75,13 @@ func (s *Standing) Lied(v unit.Validator, when time.Time) {
 	}
 }
 
+// IsLiar reports whether v has lately been caught in a lie.
+func (s *Standing) IsLiar(v unit.Validator, now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now.Before(s.records[v].liarUntil)
+}
+
 // Overdue notes that v's block did not come in time. When a third of the power
 // would be passed over, the trouble is the network's or ours, and all is forgiven.
 func (s *Standing) Overdue(v unit.Validator, now time.Time) {

@@ -116,6 +116,23 @@ func TestForksAndVoidBatchesAreEvidence(t *testing.T) {
 	}
 }
 
+func TestAForkThatOneHasSeenIsShownToTheOthers(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, 4, nil)
+	net.nodes[3].stop()
+	left, right := net.liar(3), net.liar(3)
+	net.hand(left.Next(1, lanetest.Orders(10, 1)), 0, 1, 2)
+	net.choose(0, 10)
+	net.hand(right.Next(1, lanetest.Orders(20, 1)), 0)
+	for _, g := range []*Gossip{net.nodes[1].Gossip, net.nodes[2].Gossip} {
+		meshtest.Eventually(t, "the fork is known", func() bool {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			return g.store.Forked(3)
+		})
+	}
+}
+
 func TestForkedLaneFollowsTheCommittedCut(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t, 4, nil)

@@ -32,6 +32,8 @@ type peer struct {
 	suspectUntil    unit.Time // its lane had a void batch
 	shunnedUntil    unit.Time // a pull from it came to nothing
 	mistrustedUntil unit.Time // the same, for longer
+	emptyUntil      unit.Time // it failed to fill a gap, which unlike a lead is no matter of branches
+	exposedUntil    unit.Time // a fork of its lane was passed on
 
 	allowance *rate.Limiter // of bytes served to it
 }

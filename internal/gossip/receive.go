@@ -3,6 +3,7 @@ package gossip
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
@@ -29,6 +30,10 @@ const (
 	// penalty is how long a peer that sent a forged batch is ignored, and how
 	// long a lane that had a void one is verified apart from the others.
 	penalty = 10 * unit.Second
+
+	// Each validator that learns of a fork tells so many others, so often at most.
+	exposeFanout = 12
+	exposeEvery  = 2 * unit.Second
 )
 
 func (g *Gossip) onBatch(from unit.Validator, route lane.Route, raw []byte) {
@@ -194,9 +199,28 @@ func (g *Gossip) accept(d *delivery, now unit.Time) {
 	}
 	if rival := g.store.Rival(d.checked.Batch); rival != nil {
 		g.accuse(conduct.ForkedLane, d.checked.Batch, rival)
+		g.expose(d.checked.Batch, rival, now)
 	}
 	if !g.store.Add(d.checked, d.route, now) {
 		g.stats.Dropped++
+	}
+}
+
+// expose passes on both branches of a fork. A proposer may leave a forked lane out,
+// and the witnesses that were given only one branch must know why.
+func (g *Gossip) expose(b, rival *lane.Batch, now unit.Time) {
+	g.store.NoteFork(b.Origin)
+	origin := &g.peers[b.Origin]
+	if now < origin.exposedUntil {
+		return
+	}
+	origin.exposedUntil = now + exposeEvery
+	for _, i := range rand.Perm(len(g.peers))[:min(exposeFanout, len(g.peers))] {
+		if to := unit.Validator(i); to != g.cfg.Self && to != b.Origin && g.canServe(to) {
+			g.cfg.Orders.Send(i, KindRelay, rival.Raw)
+			g.cfg.Orders.Send(i, KindRelay, b.Raw)
+			g.stats.ServedBytes += uint64(len(rival.Raw) + len(b.Raw))
+		}
 	}
 }
 

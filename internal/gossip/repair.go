@@ -169,6 +169,9 @@ func (r *round) awaits(key stretch, want lane.Want) bool {
 	if q.want == want {
 		p := &r.peers[q.peer]
 		p.shunnedUntil, p.mistrustedUntil = r.now+shunFor, r.now+mistrustFor
+		if want.To.Hash != (unit.Hash{}) {
+			p.emptyUntil = p.shunnedUntil
+		}
 	}
 	return false
 }
@@ -199,7 +202,7 @@ func (r *round) bestSource(gap lane.Gap, source unit.Validator) (best unit.Valid
 		rank := advertisedPlace*one(p.reaches(gap.Origin, gap.To)) +
 			advertisedBlock*one(p.oldest <= gap.Height && gap.Height <= p.book && gap.Height > 0) +
 			namedTheCut*one(id == source) +
-			notShunned*one(r.now >= p.shunnedUntil)
+			notShunned*one(r.now >= p.emptyUntil)
 		if rank > bestRank && r.audible(id) {
 			best, bestRank = id, rank
 		}

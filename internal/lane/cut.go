@@ -34,26 +34,37 @@ type candidate struct {
 //
 // When not everything fits, batches are taken oldest first until each lane has
 // its quota, and the room that is left is shared max-min fairly.
+//
+// Forked lanes come last. A witness that holds the other branch gets their batches
+// only now, and so would find any cut that has them and leaves out others not level.
 func (s *Store) Choose(from block.Cut, shrink int) block.Cut {
 	cut := slices.Clone(from)
 	if len(cut) != len(s.lanes) {
 		return cut
 	}
 	room := max(MaxBlockWork>>max(shrink, 0), MaxBatchWork)
-	var candidates []candidate
+	var sound, forked []candidate
 	for i, l := range s.lanes {
-		candidates = l.appendCandidates(candidates, from[i], s.limits.quota, room)
+		if s.Forked(unit.Validator(i)) {
+			forked = l.appendCandidates(forked, from[i], s.limits.quota, room)
+		} else {
+			sound = l.appendCandidates(sound, from[i], s.limits.quota, room)
+		}
 	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.excess, b.excess), cmp.Compare(a.due, b.due))
-	})
-	for _, c := range candidates {
+	for _, c := range append(inTurn(sound), inTurn(forked)...) {
 		if room -= c.Work(); room < 0 {
 			break
 		}
 		cut[c.Origin] = c.Tip()
 	}
 	return cut
+}
+
+func inTurn(candidates []candidate) []candidate {
+	slices.SortStableFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.excess, b.excess), cmp.Compare(a.due, b.due))
+	})
+	return candidates
 }
 
 func (l *lane) appendCandidates(candidates []candidate, from block.Tip, quota, room Work) []candidate {

@@ -91,6 +91,9 @@ func (s *Store) Rival(b *Batch) *Batch {
 	return nil
 }
 
+// NoteFork records that a Rival was found, even for a batch that is of no more use.
+func (s *Store) NoteFork(origin unit.Validator) { s.lanes[origin].forkedUntil = s.height + strayLife }
+
 // Forked reports whether an origin has lately been seen to sign two batches for one place.
 func (s *Store) Forked(origin unit.Validator) bool { return s.height < s.lanes[origin].forkedUntil }
 

@@ -273,6 +273,25 @@ func TestBlockSpaceIsSharedFairlyAndStaysLevel(t *testing.T) {
 	}
 }
 
+// The witness has had the honest lane for seconds, and gets the proposer's branch of the other only when asked.
+func TestABacklogIsLevelForAWitnessOnTheOtherBranch(t *testing.T) {
+	proposer, witness := newWorld(t, 2), newWorld(t, 2)
+	other := proposer.origins[0]
+	left, right := proposer.origins[0].Next(0, order(1)), other.Next(0, order(2))
+	proposer.add(0, left, right)
+	witness.add(0, right)
+	for range 3 {
+		proposer.addFull(&proposer.origins[1], unit.Second)
+		witness.addFull(&witness.origins[1], unit.Second)
+	}
+	const leastRoom = 8
+	cut := proposer.store.Choose(proposer.cut, leastRoom)
+	witness.add(10*unit.Second, left)
+	if err := witness.store.Judge(witness.cut, cut); err != nil || cut[1].Number != 1 {
+		t.Errorf("cut %v: %v", cut, err)
+	}
+}
+
 func TestLitterIsBoundedAndCannotBlockTheChain(t *testing.T) {
 	w := newWorld(t, 60)
 	litter := w.origins[0]

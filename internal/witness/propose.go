@@ -181,7 +181,7 @@ func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan an
 	for {
 		select {
 		case a := <-answers:
-			if l, ok := a.message.(*loan); ok && l.slot == slotAfter(head) && !s.lenders.shuns(a.from) {
+			if l, ok := a.message.(*loan); ok && l.slot == slotAfter(head) && !s.lenders.shuns(a.from) && !s.Standing.IsLiar(a.from, time.Now()) {
 				if offers[a.from] = l.Cut; s.lenders.takeAtOnce(a.from) {
 					return a.from, l.Cut, true
 				}
