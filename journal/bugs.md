@@ -57,3 +57,8 @@
 - **19 forked lanes and 20 validators without gossip stopped trading for 27 s, and for 30 s more after the faults ended.** Found by
   `workloads/audit/lying-and-lagging.toml`; [the causes](fault-audit.md#the-failure). `TestABacklogIsLevelForAWitnessOnTheOtherBranch`,
   `TestAForkThatOneHasSeenIsShownToTheOthers`.
+- **Slow votes passed for overload.** With 19 of 60 down at the peak, a block committed 1.3 s after its cut, so whatever was sealed
+  just after the cut looked left behind, lanes shrank their windows, and 5% of messages were refused though cores were to spare.
+  Lateness is now measured at the cut's time. `TestSlowVotesAreNotOverload`.
+- **One validator's suspicion failed the round for all.** With exactly 41 up, a proposer that anyone passed over got no block, and
+  blocks came 6.5 s apart. Now a majority must suspect it. `TestOnlyAMajorityPassesAProposerOver`.

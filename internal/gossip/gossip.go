@@ -210,8 +210,8 @@ func (g *Gossip) Judge(from, to block.Cut) error {
 	return g.store.Judge(from, to)
 }
 
-// Committed gives the ledger's newest cut: first at start-up, then after each block.
-func (g *Gossip) Committed(height unit.Height, cut block.Cut) {
+// Committed gives the ledger's newest cut and its time: first at start-up, then after each block.
+func (g *Gossip) Committed(height unit.Height, cut block.Cut, cutTime unit.Time) {
 	if len(cut) != len(g.peers) {
 		return
 	}
@@ -219,7 +219,7 @@ func (g *Gossip) Committed(height unit.Height, cut block.Cut) {
 	g.writer.Committed(cut[g.cfg.Self])
 	if !slices.Equal(cut, g.lastCut) { // an empty block says nothing of the load
 		g.lastCut = slices.Clone(cut)
-		g.writer.Pace(unit.TimeOf(time.Now()))
+		g.writer.Pace(cutTime) // not the clock, or slow votes would pass for overload
 	}
 	g.writerMu.Unlock()
 

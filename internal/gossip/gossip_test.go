@@ -305,6 +305,29 @@ func TestUnaskedAnswersDoNotSlowRepair(t *testing.T) {
 	}
 }
 
+// A batch sealed after a block's cut was not left behind by it, however long the votes took.
+func TestSlowVotesAreNotOverload(t *testing.T) {
+	t.Parallel()
+	roomAfterBlocksCut := func(sinceTheBatch time.Duration) (taken int) {
+		net := newNetwork(t, 2, nil)
+		origin, flood, sealed := net.nodes[0], lanetest.Orders(1, envelope.MaxActions), time.Now()
+		if err := origin.Publish(flood); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * time.Second)
+		for height := range unit.Height(4) {
+			origin.Committed(height+1, block.Cut{{}, {Incarnation: 1, Number: uint64(height + 1)}}, unit.TimeOf(sealed.Add(sinceTheBatch)))
+		}
+		for origin.Publish(flood) == nil {
+			taken++
+		}
+		return taken
+	}
+	if slowVotes, overload := roomAfterBlocksCut(0), roomAfterBlocksCut(time.Minute); slowVotes < 10*overload {
+		t.Errorf("room for %d envelopes after slow votes, and %d after real overload", slowVotes, overload)
+	}
+}
+
 func TestOverloadShedsOrdersAndRecovers(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t, 2, nil)

@@ -63,7 +63,7 @@ func (net *network) start(i int) {
 		net.configure(&cfg)
 	}
 	g := New(cfg)
-	g.Committed(net.height(), net.cut())
+	g.Committed(net.height(), net.cut(), unit.TimeOf(time.Now()))
 	cfg.Orders.Start()
 	cfg.Control.Start()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -118,7 +118,7 @@ func (net *network) commit(proposer int, cut block.Cut) {
 	net.spans = append(net.spans, net.read(proposer, net.cut(), cut, proposer))
 	net.cuts = append(net.cuts, cut)
 	for _, node := range net.nodes {
-		node.Committed(net.height(), cut)
+		node.Committed(net.height(), cut, unit.TimeOf(time.Now()))
 	}
 }
 

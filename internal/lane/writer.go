@@ -208,8 +208,8 @@ func (w *Writer) Committed(tip block.Tip) {
 }
 
 // Pace follows Committed for each block that had a cut. It lets in less if the
-// blocks are falling behind this lane, and more if they are not.
-func (w *Writer) Pace(now unit.Time) { w.throttle.observe(w.delay(now)) }
+// cuts are falling behind this lane, and more if they are not.
+func (w *Writer) Pace(cutTime unit.Time) { w.throttle.observe(w.delay(cutTime)) }
 
 // Strained lets in less, because this validator cannot verify as fast as its peers send.
 func (w *Writer) Strained() { w.throttle.shrink() }

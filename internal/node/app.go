@@ -84,7 +84,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	milestone.Committed.Passed(headerOf(d.Txs).Time)
 	a.noteIfSlow(d)
 	a.standing.Decided(height, result == nil, time.Now())
-	a.gossip.Committed(height, state.Cut())
+	a.gossip.Committed(height, state.Cut(), state.Time())
 	a.replica.Committed(height, proposer, result, state)
 	return state.Root(), nil
 }

@@ -227,7 +227,7 @@ func (n *node) assemble() (err error) {
 		Caught:       monitor{n}.Caught,
 		Seal:         n.Taps.Seal,
 	})
-	n.gossip.Committed(height, state.Cut())
+	n.gossip.Committed(height, state.Cut(), state.Time())
 	n.replica = replica.New(replica.Config{Lanes: n.gossip, Publish: n.archive.PublishBook, Logger: n.Logger}, height, state)
 	n.witness = witness.New(witness.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control,

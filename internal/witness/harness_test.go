@@ -60,7 +60,7 @@ func newNetwork(t *testing.T) *network {
 		self, key, state, quiet := unit.Validator(i), control.Keys[i], ledger.New(n.genesis), slog.New(slog.DiscardHandler)
 		c, o := control.Listen(i), n.orders.Listen(i)
 		g := gossip.New(gossip.Config{Genesis: n.genesis, Self: self, Key: key, Orders: o, Control: c})
-		g.Committed(0, state.Cut())
+		g.Committed(0, state.Cut(), state.Time())
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
 		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, Rehearse: v.Rehearse, Standing: conduct.NewStanding(n.genesis.Validators), Logger: quiet})
@@ -135,7 +135,7 @@ func (n *network) decide(proposer int, txs [][]byte) (result *ledger.Result) {
 		}
 		v.voter.Advance(unit.Validator(proposer), result)
 		state := v.Head.Load().State
-		v.gossip.Committed(height, state.Cut())
+		v.gossip.Committed(height, state.Cut(), state.Time())
 		v.Replica.Committed(height, unit.Validator(proposer), result, state)
 	}
 	return result
