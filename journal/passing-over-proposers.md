@@ -17,9 +17,19 @@ when it was told who was down. Halyard has to find that out for itself.
 
 All three are kept, in `internal/conduct`. A validator that is catching up also says so to its peers, which spares the 1 s.
 
-## Why a wrong judgement is harmless
+## The wrong guess: that a wrong judgement is harmless
 
-Passing over is only an early nil prevote. It costs one round of two vote exchanges, and after n/3 rounds at one height nobody is
+At first each validator acted on its own judgement, since that is only an early nil prevote. On 60 machines at the peak with 19
+killed, blocks then came up to 6.5 s apart and half of the crossing orders never filled. With 41 up, a block needs all 41 prevotes,
+so one validator that suspects the proposer fails the round for everyone, and slow blocks breed more suspicion. (The logs of that
+run had no rounds in them, so this is inferred: no proposal was late or empty, and the gaps were those of 20 quick rounds.)
+
+Now validators tell each other whom they suspect, a bit each, and act only on a majority. The longest gap in the same phase fell to
+2.8 s. Being down, which everyone sees alike, still needs no majority.
+
+## What passing over costs
+
+It costs one round of two vote exchanges, and after n/3 rounds at one height nobody is
 passed over. A silent proposer gets back in by asking in a turn that was passed over. If a third of the power is under the overdue
 penalty, the trouble cannot be theirs alone, and it is lifted from all.
 
