@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/margin"
 	"github.com/halyard-exchange/halyard/internal/wide"
@@ -59,6 +60,7 @@ func (d *Draft) deleverage(due []pool) {
 		return
 	}
 	v := deleveraging{d, due, d.scoreHolders(), map[pool]wide.Int{}}
+	v.sortAhead()
 	for first := len(d.fills); len(v.pools) > 0; v.pools = v.pools[1:] {
 		p, room := v.pools[0], block.MaxMatches-len(d.fills)
 		if !p.health().Due() {
@@ -147,17 +149,36 @@ func (v *deleveraging) ranked(e exit) []holder {
 	q := v.queues[e]
 	if !q.sorted {
 		q.sorted = true
-		slices.SortFunc(q.holders, func(a, b holder) int {
-			if a.score != b.score {
-				return b.score.Cmp(a.score)
-			}
-			return compareAddresses(a.address, b.address)
-		})
+		q.sort()
 	}
 	for len(q.holders) > 0 && v.held(q.holders[0], e.market) == 0 {
 		q.holders = q.holders[1:]
 	}
 	return q.holders
+}
+
+// sortAhead sorts, side by side, the queues that the waiting pools are likely to need.
+func (v *deleveraging) sortAhead() {
+	var sorting sync.WaitGroup
+	for _, p := range v.pools {
+		positions := p.trader.account.positions
+		for i := range positions {
+			if q := v.queues[exit{positions[i].Market, positions[i].ClosingSide()}]; !q.sorted {
+				q.sorted = true
+				sorting.Go(q.sort)
+			}
+		}
+	}
+	sorting.Wait()
+}
+
+func (q *queue) sort() {
+	slices.SortFunc(q.holders, func(a, b holder) int {
+		if a.score != b.score {
+			return b.score.Cmp(a.score)
+		}
+		return compareAddresses(a.address, b.address)
+	})
 }
 
 func (v *deleveraging) held(h holder, m unit.Market) unit.Lots {

@@ -38,9 +38,10 @@ type Draft struct {
 	suspects func() []unit.Address // see survey
 	emptied  []*Trader             // by a withdrawal or transfer; Seal closes those that stay so
 	orders   map[orderKey]uint32   // indexes in body.Orders
-	undo     []tradeUndo           // one for each Trade
+	undo     []tradeUndo           // one for each Trade since the first Mark
 
 	depositsTried int
+	marked        bool
 	liquidated    bool
 
 	body     block.Body

@@ -67,6 +67,9 @@ func (d *Draft) Trade(maker, taker *envelope.Excerpt, size unit.Lots) (makerCode
 		block.Fill{Market: t.Market, TakerSide: t.Side, Price: price, Maker: resting.party(), Taker: arriving.party()},
 	)
 	d.collect(resting.fee.Add(arriving.fee))
+	if !d.marked {
+		d.undo = d.undo[:0] // nobody can roll back to before the first Mark
+	}
 	return refusal.None, refusal.None
 }
 
@@ -205,12 +208,16 @@ type tradeUndo struct {
 }
 
 // Mark returns the present point, for a fill-or-kill order to roll back to.
-func (d *Draft) Mark() Mark { return Mark(len(d.undo)) }
+func (d *Draft) Mark() Mark {
+	d.marked = true
+	return Mark(len(d.undo))
+}
 
 // Rollback undoes the trades since mark. There must have been no other step since.
 func (d *Draft) Rollback(mark Mark) {
 	for i := len(d.undo) - 1; i >= int(mark); i-- {
-		u, match := &d.undo[i], d.body.Matches[i]
+		last := len(d.fills) - 1
+		u, match := &d.undo[i], d.body.Matches[last]
 		u.stakes[0].store()
 		u.stakes[1].store()
 		d.unfill(&d.body.Orders[match.Maker], match.Size)
@@ -219,7 +226,7 @@ func (d *Draft) Rollback(mark Mark) {
 			delete(d.orders, orderKey{x.Account, x.ID()})
 		}
 		d.funds, d.body.Orders = u.funds, d.body.Orders[:u.orders]
-		d.undo, d.body.Matches, d.fills = d.undo[:i], d.body.Matches[:i], d.fills[:i]
+		d.undo, d.body.Matches, d.fills = d.undo[:i], d.body.Matches[:last], d.fills[:last]
 	}
 }
 

@@ -2,6 +2,7 @@ package match
 
 import (
 	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -147,7 +148,11 @@ func (r *run) take(t *trader, x *envelope.Excerpt) (filled unit.Lots, reason ref
 		return 0, refusal.BlockFull
 	}
 	k := &arrival{run: r, trader: t, excerpt: *x, left: o.Size}
-	trades, mark := r.room.trades, r.draft.Mark()
+	trades := r.room.trades
+	var mark ledger.Mark
+	if allOrNothing {
+		mark = r.draft.Mark()
+	}
 	if !r.walk(k, x.Account, o.Market, o.Side) {
 		k.stopped = refusal.MatchLimit
 	}
