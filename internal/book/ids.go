@@ -103,24 +103,33 @@ func (l *idList) set(e entry) {
 		(*run)[i] = e
 		return
 	}
-	l.len++
-	if *run = slices.Insert(*run, i, e); len(*run) > runLength {
+	if len(*run) >= runLength {
+		// The later half keeps the room, since that is where the next IDs will go.
 		front := slices.Clone((*run)[:runLength/2])
-		*run = slices.Clone((*run)[runLength/2:])
+		*run = dropFront(*run, runLength/2)
 		l.older = slices.Insert(l.older, place, idRun{front[len(front)-1].id, front})
+		l.set(e)
+		return
 	}
+	*run = slices.Insert(withRoom(*run), i, e)
+	l.len++
+}
+
+// withRoom makes room for one more entry in a run that is not at its full length.
+func withRoom(run []entry) []entry {
+	if n := len(run); n == cap(run) {
+		return append(make([]entry, 0, min(n+n/2+8, runLength)), run...)
+	}
+	return run
 }
 
 // push adds an entry above all others.
 func (l *idList) push(e entry) {
-	switch n := len(l.tail); {
-	case n >= runLength:
+	if len(l.tail) >= runLength {
 		l.older = append(l.older, idRun{l.last, l.tail})
 		l.tail = make([]entry, 0, runLength)
-	case n == cap(l.tail):
-		l.tail = append(make([]entry, 0, min(n+n/4+8, runLength)), l.tail...)
 	}
-	l.tail, l.last = append(l.tail, e), e.id
+	l.tail, l.last = append(withRoom(l.tail), e), e.id
 	l.len++
 }
 
@@ -161,7 +170,7 @@ func (l *idList) countFrom(id unit.ID) int {
 }
 
 // compact forgets closed IDs below horizon. It is due again when the list has
-// grown by a quarter, so its cost for each ID used is constant.
+// grown by half, so its cost for each ID used is constant.
 func (l *idList) compact(horizon unit.ID) {
 	l.own()
 	runs := append(l.older, idRun{l.last, l.tail})
@@ -176,7 +185,7 @@ func (l *idList) compact(horizon unit.ID) {
 		packed = append(packed, r)
 	}
 	n := len(packed) - 1
-	l.tail, l.older, l.compactAt = packed[n].entries, packed[:n], l.len+l.len/4+8
+	l.tail, l.older, l.compactAt = packed[n].entries, packed[:n], l.len+l.len/2+8
 	clear(runs[n:])
 	if cap(l.tail) > 2*l.compactAt {
 		l.tail = slices.Clone(l.tail)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -71,7 +72,7 @@ type garbage struct {
 
 func (j *journal) log(a *Account, c change) {
 	c.previous = a.lastChange
-	j.changes = append(j.changes, c)
+	j.changes = grow.Append(j.changes, c)
 	a.lastChange = j.base + uint64(len(j.changes))
 }
 
@@ -109,19 +110,28 @@ func dropFront[T any](s []T, n int) []T { return s[:copy(s, s[n:])] }
 
 // collect frees what committed changes have removed.
 func (b *Book) collect(changes []change) {
-	for _, c := range changes {
-		if c.kind == removed {
-			b.held = append(b.held, garbage{c.order, c.evidence})
-		}
-		if c.emptied != 0 {
-			b.levels.free(c.emptied)
-		}
-	}
 	if b.captures = slices.DeleteFunc(b.captures, (*Checkpoint).isReleased); len(b.captures) == 0 {
 		for _, g := range b.held {
 			b.free(g)
 		}
 		b.held = b.held[:0]
+	}
+	for _, c := range changes {
+		if c.kind == removed {
+			b.discard(garbage{c.order, c.evidence})
+		}
+		if c.emptied != 0 {
+			b.levels.free(c.emptied)
+		}
+	}
+}
+
+// discard frees storage, or holds it if a checkpoint may be reading it.
+func (b *Book) discard(g garbage) {
+	if len(b.captures) > 0 {
+		b.held = append(b.held, g)
+	} else {
+		b.free(g)
 	}
 }
 

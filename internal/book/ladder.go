@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -92,7 +93,7 @@ func (b *Book) resize(rec *record, by unit.Lots) *level {
 	if l.touched != b.journal.epoch {
 		l.touched = b.journal.epoch
 		d := b.ladder(rec.Market, rec.Ladder)
-		d.touched = append(d.touched, touch{rank: d.rank(rec.Price), before: l.size, level: rec.level})
+		d.touched = grow.Append(d.touched, touch{rank: d.rank(rec.Price), before: l.size, level: rec.level})
 	}
 	l.size += by
 	return l

@@ -63,11 +63,27 @@ func (b *Book) PrefetchCancels(hints []Hint) {
 	for i := range found {
 		rec := b.orders.at(found[i].ref)
 		sum += b.levels.at(rec.level).touched
-		for _, l := range rec.links {
-			sum += uint64(b.orders.at(l.prev).links[byExpiry].next + b.orders.at(l.next).links[byPrice].prev)
+		for kind, l := range rec.links { // in half of all records, the two kinds are on different lines
+			sum += uint64(b.orders.at(l.prev).links[kind].next + b.orders.at(l.next).links[kind].prev)
 		}
 	}
-	b.prefetched += sum
+	b.prefetched += sum + b.prefetchShelves(found)
+}
+
+// prefetchShelves prepares for removing the levels of orders that are alone at their price.
+func (b *Book) prefetchShelves(orders []Hint) (sum uint64) {
+	for i := range orders {
+		if rec := b.orders.at(orders[i].ref); rec.links[byPrice] == (links{}) {
+			d := b.ladders[ladderIndex(rec.Market, rec.Ladder)]
+			orders[i].shelf = d.levels.byKey[d.rank(rec.Price)>>shelfBits]
+		}
+	}
+	for i := range orders {
+		if sh := orders[i].shelf; sh != nil {
+			sum += uint64(sh[0] + sh[shelfWidth-1])
+		}
+	}
+	return sum
 }
 
 // PrefetchAdds prepares for using IDs and adding orders. It uses hints as scratch space.

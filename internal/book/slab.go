@@ -1,6 +1,9 @@
 package book
 
-import "github.com/halyard-exchange/halyard/internal/offheap"
+import (
+	"github.com/halyard-exchange/halyard/internal/grow"
+	"github.com/halyard-exchange/halyard/internal/offheap"
+)
 
 // A ref names a record in a slab. The zero ref names nothing.
 type ref uint32
@@ -41,4 +44,4 @@ func (s *slab[T]) alloc() (ref, *T) {
 	return s.last, s.at(s.last)
 }
 
-func (s *slab[T]) free(r ref) { s.freed = append(s.freed, r) }
+func (s *slab[T]) free(r ref) { s.freed = grow.Append(s.freed, r) }

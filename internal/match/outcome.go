@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -20,7 +21,7 @@ type report struct {
 
 func (r *run) report(t *trader, o block.Outcome) {
 	t.outcomes++
-	r.reports = append(r.reports, report{o, t.number})
+	r.reports = grow.Append(r.reports, report{o, t.number})
 }
 
 // answer reports on an action that is not an order.
@@ -41,6 +42,23 @@ func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.
 	}
 	r.report(t, block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason})
 	r.book.Remove(h)
+}
+
+// A drop is a resting order that is about to be dropped.
+type drop struct {
+	trader *trader
+	order  book.Handle
+	id     unit.ID
+}
+
+// dropAll ends orders in turn. After a gap they are many, so it reads ahead.
+func (r *run) dropAll(drops []drop, reason refusal.Code) {
+	for drops := range slices.Chunk(drops, dropsAhead) {
+		r.prefetchDrops(drops)
+		for _, d := range drops {
+			r.end(d.trader, d.order, block.Dropped, reason)
+		}
+	}
 }
 
 // statements groups the outcomes by account, in one allocation.

@@ -5,11 +5,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 )
 
-// The matcher reads ahead by so many envelopes or placements, so that their
-// cache misses overlap; see book.Hint. Nothing here changes a result.
+// The matcher reads ahead by so many envelopes, placements or drops, so that
+// their cache misses overlap; see book.Hint. Nothing here changes a result.
 const (
 	envelopesAhead  = 32
 	placementsAhead = 48
+	dropsAhead      = 64
 )
 
 // prefetchSenders looks over envelopes whose senders are about to be found.
@@ -45,6 +46,15 @@ func (r *run) prefetchCancels(envelopes []*envelope.Envelope, senders []*trader)
 				r.hints = append(r.hints, book.Hint{Account: senders[i].Account, ID: a.Target + a.Order.Replaces})
 			}
 		}
+	}
+	r.book.PrefetchCancels(r.hints)
+}
+
+// prefetchDrops looks over orders that are about to be dropped.
+func (r *run) prefetchDrops(drops []drop) {
+	r.hints = r.hints[:0]
+	for _, d := range drops {
+		r.hints = append(r.hints, book.Hint{Account: d.trader.Account, ID: d.id})
 	}
 	r.book.PrefetchCancels(r.hints)
 }

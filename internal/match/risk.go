@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -66,13 +67,17 @@ func (r *run) dropStranded() {
 		}
 	}
 	slices.SortStableFunc(sides, func(x, y side) int { return x.orders - y.orders })
+	var drops []drop
 	for _, s := range sides {
-		for ; r.room.stranded > 0 && r.stranded(s.market, s.side); r.room.stranded-- {
-			h := r.book.Best(s.market, book.LadderOf(s.side))
-			_, owner := r.book.Order(h)
-			r.end(r.trader(owner.Address()), h, block.Dropped, refusal.OutsideBand)
+		for h := range r.book.Orders(s.market, book.LadderOf(s.side)) {
+			o, owner := r.book.Order(h)
+			if len(drops) >= r.room.stranded || !r.draft.BeyondBand(s.market, s.side, o.Price) {
+				break
+			}
+			drops = grow.Append(drops, drop{r.trader(owner.Address()), h, o.ID})
 		}
 	}
+	r.dropAll(drops, refusal.OutsideBand)
 }
 
 // stranded reports whether the best order on one side of a market is beyond the band.
@@ -108,6 +113,7 @@ func (l liquidation) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots
 // could fill the book. An emptied account loses its dead-man switch, which
 // could otherwise be left behind in the same way, for as long as an order.
 func (r *run) trim() {
+	var drops []drop
 	for _, t := range r.roster {
 		if !t.mayBePoorer {
 			continue
@@ -119,10 +125,15 @@ func (r *run) trim() {
 		if t.OpenCount() <= allowed {
 			continue
 		}
-		for h := range t.Before(unit.MaxID + 1) {
+		for h, o := range t.Before(unit.MaxID + 1) {
 			if allowed--; allowed < 0 {
-				r.end(t, h, block.Dropped, refusal.TooManyOrders)
+				drops = append(drops, drop{t, h, o.ID})
 			}
 		}
+		if len(drops) >= dropsAhead { // most accounts have too few to read ahead in
+			r.dropAll(drops, refusal.TooManyOrders)
+			drops = drops[:0]
+		}
 	}
+	r.dropAll(drops, refusal.TooManyOrders)
 }
