@@ -70,3 +70,34 @@ the busy machine, the medians were 98.9 ms without and 99.5 ms with. What is lef
 three blocks had no trade, and all 40 markets traded again in the eleventh. Clearing them in market order still left a block with none, since
 the first market is the largest. With the smallest side first, the worst block has 66 trades. The largest markets still wait, and bankrupt
 accounts are still deleveraged meanwhile. These counts do not depend on the machine.
+
+## A third pass: less garbage, and the misses remain
+
+**Profile** (busy Xeon). On one core a peak block allocated 31 MB in 62,000 pieces, but marking was only about 13 ms of a mean 284: the
+collector makes the worst blocks, not the median. After a 20% fall, over a third of the worst block went in dropping the orders of emptied
+accounts and stranded ones, one cache miss after another, and about a sixth in regrowing lists by a quarter at a time.
+
+**Changes** (87cadc5, and eca94e9, whose subject is wrong: it holds the code for `book` and `match`). Those drops now read ahead, and the
+lists double. A full run of IDs is split without being copied twice, and IDs are compacted half as often. Trades keep no undo until a block
+has a fill-or-kill. The deleveraging queues are sorted side by side. Reading ahead for a cancel had fetched the wrong line of some
+neighbours. No block changes: old and new gave the same header and depth for all 174 blocks of the two crashes at peak, preload included.
+
+Same commands and kind of idle machine as above, 277f304 against these changes, alternately, with every run shown. In series 1 the three
+benchmarks ran at the same time. Series 2 was run because that was so noisy; in it `Follow` ran alone, and then the two crashes together.
+
+| | Before, 1 | After, 1 | Before, 2 | After, 2 | Target |
+|---|---|---|---|---|---|
+| Peak block on one core, median ms | 237, 226, 259 | 275, 212, 256 | 214, 202, 226 | 210, 200, 213 | 250: **borderline** |
+| Its worst block, ms | 332, 363, 354 | 454, 291, 349 | 287, 319, 316 | 307, 295, 328 | over 250 in every run |
+| Thousand actions a second | 499, 501, 444 | 425, 557, 450 | 549, 554, 512 | 548, 573, 546 | 500: **borderline** |
+| 5% fall at peak: worst match, ms | 416, 499, 401 | 417, 371, 456 | 305, 319, 323 | 322, 320, 389 | 300: **missed** |
+| 20% fall at peak: worst match, ms | 848, 541, 565 | 591, 432, 594 | 834, 522, 523 | 432, 451, 457 | 300: **missed** |
+| Bytes an order | 312 | 318 | 312 | 318 | 400: met |
+
+**Only the 20% fall is faster by more than the noise**, by about 70 ms, and only series 2 shows that clearly. A peak block allocated 24 MB
+with most of these changes in, but neither it nor the 5% fall is measurably faster. One core met its targets in every run of series 2, old
+code and new alike, and the new code missed them in two of three in series 1. The series ran on different VMs, so running alone may not be
+the whole reason. A first pair of runs on the busy Xeon, 272 ms and then 217, promised a gain that was not there.
+
+An ordinary peak block already takes about 200 of a crash's 300 ms, nearly all in one serial loop. Meeting that target probably needs the
+loop spread over cores, or a bound on the orders that a block trims, which would change a rule. Neither was tried.
