@@ -1,0 +1,122 @@
+# An independent audit of the promises
+
+An independent reviewer, who wrote none of the code, listed the promises from the brief, the README and `docs/`, reviewed the judge and the
+safety-critical code, and ran new fault schedules with new seeds. It had one hour. All runs were of real processes on one shared 32-core
+machine, most beside a fuzzer that took ten cores, so the times are rough. Each was judged by `halyard-lab check`.
+
+**No run broke a promise of safety. One stopped trading for 27 s; that is fixed. A related stall of 10 s remains.**
+
+## The runs
+
+| File | Validators, scale, seed | Commit | Violations | Fills checked | Longest wait for a fill | Worst phase's fill p99 |
+|---|---|---|---|---|---|---|
+| `faults-at-peak.toml`, unchanged | 60, 0.05, 7104 | `83670b0` | 0 | 53,726 | 1.6 s | 2.4 s |
+| `audit/lying-and-lagging.toml` | 60, 0.02, 7101 | `cf3bd6f` | **1** (`trading`) | 2,485 | 26.9 s | never |
+| The same | | `c251bac` | 0 | 4,124 | 4.8 s | 6.5 s |
+| `audit/phantom-loans.toml` | 60, 0.02, 7106 | `c251bac` | 0 | 3,065 | 10.4 s | never: over 1% did not fill |
+| `audit/halts.toml` | 60, 0.02, 7102 | `cf3bd6f` | 0 | 4,584 | the halts | |
+| The same | | `c251bac` | 0 | 4,654 | the halts | |
+| `audit/disks-and-liars.toml` | 13, 0.02, 7001 | `0ce8ec6` | 0 | 5,684 | | 2.4 s |
+| The same | 13, 0.05, 7103 | `25b4562` | 0 | 14,223 | | 2.1 s |
+| The same, `--set state_sync_after=64` | | `c251bac` | 0 | 14,185 | 2.4 s | 2.9 s |
+| `price-jump.toml`, unchanged | 13, 0.05, 7105 | `c251bac` | 0 | 47,209 | | 1.0 s |
+
+One more price jump was stopped in its first seconds, because it was of an outdated build.
+
+Repeat one with `bin/halyard-lab run FILE --validators N --scale S --seed K --out DIR`. The reviewer's files are in
+[workloads/audit](../workloads/audit), and hold their seeds.
+
+## Must show
+
+| Line | Verdict | Evidence |
+|---|---|---|
+| `faults-at-peak.toml` on 60: no violation, and trading in every phase | Shown, at a twentieth of the rate | All seven phases sustained, with 118 to 123 fills/s and no empty block. Fill p99 by phase: 1.1, 1.1, 1.8, 1.8, 2.4, 1.9, 1.3 s. The validators took up to about 26 cores, so no larger scale was tried |
+| With gossip cut to 20, they vote, trading goes on and their books catch up | Shown | The same run: over 200 blocks behind, and within 3 after 9 s. All 60 books had one hash at the end |
+| 19 lying and 20 others lagging at once | Failed, then shown, with a weakness | [Below](#the-failure) |
+| No false block commits | Shown for the file's six lies | In `faults-at-peak.toml`, 110 proposals and none committed. Voters read 35, and refused each for its certificate, so their checks of fills were not what stopped them |
+| 20 of 60 down: a halt, no fork, and trading within 15 s | Shown | No block for the 17 s. Clients held a fill 1.2 s and 1.3 s after the restarts began, from the block that had been in flight. The next came at 6.1 s in the first run, and within 4 s more in the second |
+| A 30/30 partition: the same | Shown | No block for the 21 s. A fill came 4.5 s and 4.1 s after it healed |
+| A wiped validator rejoins under load and never signs twice | Shown, on one machine | Three wipes, two old disks, a damaged disk, a pause and a crash, beside two liars. The last run had four state syncs. Evidence was held only against the liars |
+| `price-jump.toml` liquidates the accounts that it should | Shown | 14,206 fills by liquidation in the 30 s; `only_due` and `all_due` kept; every phase sustained |
+
+## The promises
+
+"Kept" means no violation in any run above.
+
+| Promise | Checked from the record by | Verdict |
+|---|---|---|
+| A fill is saved only with 2/3+ signatures, and a client can prove it | `committed`, `told` | Kept. No false report fooled a client |
+| The same fills at the same height and sequence; none reverted; no fork | `same_chain`, `no_fork` | Kept |
+| No fill is invented or beyond its size or price | `signed`, `within_order` | Kept |
+| None after a committed cancel or the expiry; a cancel beats its block's fills | `no_dead_fill`, `cancels_first` | Kept. An ignored cancel shows only if its envelope left a trace |
+| No collateral below zero; money adds up | `solvent`, `margin`, `fees`, `conserved` | Kept, for cross margin |
+| Price-time priority | `priority` | Kept between blocks. Two accounts' order within a block is not checked |
+| Books do not drift | `same_book` | Kept |
+| Orders and cancels stay out of the ledger | `only_fills` | Kept |
+| One outcome for each order, learnt only from blocks | `outcomes`, `fair_drops`, `told` | Kept. That a client gets all its outcomes is a figure (`settled`), not a check |
+| Liars cannot move the index out of the honest range | `index` | Kept. With 19 reporting double it was off by at most 3.7 bp |
+| All that are due are liquidated, and no others | `only_due`, `all_due` | Kept, in the price jump |
+| An honest validator never signs twice | `no_double_sign` | Kept. The check was weak, and is now stronger (below) |
+| Blocks keep committing | `live` | Kept |
+| Trading goes on | `trading` | **Broken once**, and fixed. It counts blocks with a cut, not fills, so the waits for a fill above were measured apart |
+
+## The failure
+
+In the second half of `lying-and-lagging.toml`, 19 liars fork their lanes and lend false cuts while 20 others get no orders. A cut then needs
+20 of the other 21. On `cf3bd6f` no fill committed from 40.9 s to 67.7 s, and hardly any for 30 s after every fault had ended.
+The logs show the first two causes. The third was found by reading.
+
+1. Laggards took their cuts from liars that they had already caught. Each such turn made an empty block, after which cuts are smaller.
+2. A cut that could not hold the whole backlog still took the proposer's branch of each forked lane. The half of the witnesses with the other
+   branch fetched it only then, took it for the cut's freshest batch, and refused the cut as not level. So the backlog never cleared.
+3. Asking an honest peer for more of a branch that it does not hold brought nothing, and had that peer shunned. Pulls for a cut then went to
+   laggards, in place of the validator that had named it.
+
+`c251bac` puts forked lanes last in a cut, shows a fork to other validators, shuns a peer for cuts only when it failed one, and takes no loan
+from a proven liar. The witnesses' rule is unchanged: ignoring forked lanes there would have let a liar hide cancels for longer. The four
+changes were measured only together, with the same file and seed.
+
+**What remains.** `phantom-loans.toml` tells only lies that leave no evidence. Each laggard loses a turn to a false loan, and batches that liars
+gave to one witness still get honest cuts refused. Twice there was no fill for 10.4 s, and fill p50 was 4.1 s. That is within the judge's
+15 s, but a longer run of such turns could pass it. With forked lanes, 8% of fills were stale, and 24% in the next 20 s: cancels
+on a losing branch are lost, and the lab's clients do not repeat them.
+
+## Changes that authors made to tests and to the judge
+
+| Change | As strict? | What was done |
+|---|---|---|
+| `01ec1d4`: liquidation sizes and haircuts | Stricter. It only adds checks, and its planted haircut bug became subtler | |
+| Collection waits for back-fill, and accepts missing transactions | **No.** Any validator could lack them | Only one that was down or cut off may (`dcb0304`). Fills were always required of all |
+| Clients move on `book_behind` and `not_kept` (`0150dcf`) | A fair reading of "its connection fails", and documented, but not the letter of the format | Left. It touches no safety check. It does improve cancel latency and stale fills under lag and restarts, so compare those only with runs that had it |
+| `TestWriterShedsOrdersBeforeCancels` uses many accounts | Yes. The assertions are the same, and one account's flood has its own test | |
+| `TestASenderThatNeverReadsItsReceiptsIsDropped` had no pause after refusals | **No.** It skipped a path that production takes | The pause is on, at 1 ms (`afcd239`) |
+| Gossip's forgery test | Stricter | |
+| The ideal engine's price jump, widened from 10% to 20% | **No.** It allowed 7,200 to 10,800 fills/s | The format's own formula, 8,070 to 9,220 (`44b5894`). It needs scale 0.05, which gives 8,125; full scale gives 8,079, and 0.01 and 0.02 give 7,747 and 7,475. The stated 9,000 is still missed by 10.2% |
+| The report's halt test | Stricter: the same figures from harder input | |
+
+The judge saw a double signature only if both precommits reached a commit, which all but takes a fork. It now also fails a run in which an
+honest validator holds evidence against an honest one (`dcb0304`). That covers prevotes, failed rounds and lanes.
+
+## The code, read as an attacker
+
+Read: `witness`, `replica`, `voter`, `recovery`, the engine's fence, fetch, jump and sketch, the batch equation, and the client's verifier and
+streams. No way was found for f liars or a client to get a wrong answer committed or told, to panic a validator, or to stop the chain for good.
+A round that overlaps the vote is safe because its header names a ledger root that covers the parent's cut and time. A rehearsal is used only for an equal header on
+the committed root, and the certificate is still checked.
+
+- **Fixed** (`6733ff3`): a validator on an old disk that heard only from a third at its own old height stopped doubting, and could later have
+  signed twice. Not seen in a run.
+- One validator can keep asking for checkpoints, and so have all others write out their books every 8 to 32 blocks. The cost is not measured.
+- CometBFT does not check that a block's named proposer is the one that signed the proposal. So a liar's block can name anyone, in the API
+  and in the count of failed proposers.
+- While every honest validator fails a client for two rounds, one liar's `not_kept` makes it give up outcomes as lost. It says so, and
+  is told nothing false.
+
+## Not checked
+
+- Power loss, separate machines, and faults at the full rate. The cancel race at 5,000 quotes: in the price jump here none of 250 filled.
+- Isolated margin, triggers, replacement, trading keys and subaccounts under faults: no workload sends them.
+- That a cut was level; that a validator which is behind says so; the reset of the book; overload; fills after the last that a client was told of.
+- Liars whose turns are in a row, which `docs/guarantees.md` expects to stop trading for about 50 s.
+- The judge shares `protocol/` with the validator, signatures included. The lab's clients are not package `client`.
+- Each result is one run. The reviewer's own fixes and changes to the judge have had no second reviewer.
