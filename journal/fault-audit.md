@@ -13,6 +13,7 @@ machine, most beside a fuzzer that took ten cores, so the times are rough. Each 
 | `faults-at-peak.toml`, unchanged | 60, 0.05, 7104 | `83670b0` | 0 | 53,726 | 1.6 s | 2.4 s |
 | `audit/lying-and-lagging.toml` | 60, 0.02, 7101 | `cf3bd6f` | **1** (`trading`) | 2,485 | 26.9 s | never |
 | The same | | `c251bac` | 0 | 4,124 | 4.8 s | 6.5 s |
+| The same | | `83670b0` | 0 | 4,091 | 3.0 s | never: over 1% did not fill |
 | `audit/phantom-loans.toml` | 60, 0.02, 7106 | `c251bac` | 0 | 3,065 | 10.4 s | never: over 1% did not fill |
 | `audit/halts.toml` | 60, 0.02, 7102 | `cf3bd6f` | 0 | 4,584 | the halts | |
 | The same | | `c251bac` | 0 | 4,654 | the halts | |
@@ -78,7 +79,7 @@ changes were measured only together, with the same file and seed.
 
 **What remains.** `phantom-loans.toml` tells only lies that leave no evidence. Each laggard loses a turn to a false loan, and batches that liars
 gave to one witness still get honest cuts refused. Twice there was no fill for 10.4 s, and fill p50 was 4.1 s. That is within the judge's
-15 s, but a longer run of such turns could pass it. With forked lanes, 8% of fills were stale, and 24% in the next 20 s: cancels
+15 s, but a longer run of such turns could pass it. With forked lanes, 8 to 13% of fills were stale, and 24 to 34% in the next 20 s: cancels
 on a losing branch are lost, and the lab's clients do not repeat them.
 
 ## Changes that authors made to tests and to the judge
@@ -119,4 +120,5 @@ the committed root, and the certificate is still checked.
 - That a cut was level; that a validator which is behind says so; the reset of the book; overload; fills after the last that a client was told of.
 - Liars whose turns are in a row, which `docs/guarantees.md` expects to stop trading for about 50 s.
 - The judge shares `protocol/` with the validator, signatures included. The lab's clients are not package `client`.
+- The matcher and ledger were made faster after these runs (`87cadc5`, `eca94e9`), and no fault run was repeated on that code.
 - Each result is one run. The reviewer's own fixes and changes to the judge have had no second reviewer.
