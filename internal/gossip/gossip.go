@@ -1,6 +1,7 @@
 // Package gossip moves lanes between validators.
 //
-// An origin pushes each batch once to every peer on the orders mesh. Adverts of
+// An origin pushes each batch on the orders mesh to its own region, and to one
+// relay in each other region, which forwards it to the rest. Adverts of
 // how far each lane has got, and pulls for what is missing, go on the control
 // mesh, so that order traffic cannot delay its own repair. All the rules are
 // in package lane; this one adds the clock, the goroutines and the sockets.
@@ -72,6 +73,7 @@ type Stats struct {
 	Forged         uint64 // also those that could not be parsed
 	Pulls          uint64 // stretches of a lane asked for
 	ServedBytes    uint64 // in answer to pulls, or spread
+	ForwardedBytes uint64 // as a relay, counting every copy
 
 	Backlog       lane.Work // ours, not yet committed
 	Loose         lane.Work // everyone's, not known to be committed
@@ -81,6 +83,7 @@ type Stats struct {
 // Gossip is one validator's end of all lanes. Any goroutine may call its methods.
 type Gossip struct {
 	cfg       Config
+	tree      tree
 	started   time.Time
 	sealWake  signal
 	checkWake signal // there is something to verify
@@ -111,7 +114,7 @@ func New(cfg Config) *Gossip {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	n, now := len(cfg.Genesis.Validators), time.Now()
 	g := &Gossip{
-		cfg: cfg, started: now,
+		cfg: cfg, started: now, tree: newTree(cfg.Genesis.Validators, cfg.Self),
 		sealWake: newSignal(), checkWake: newSignal(), checkNow: newSignal(), pullWake: newSignal(),
 		writer: lane.NewWriter(cfg.Genesis, cfg.Self, cfg.Key, unit.TimeOf(now)),
 		store:  lane.NewStore(n),
@@ -122,6 +125,8 @@ func New(cfg Config) *Gossip {
 	g.writer.Sealer = cfg.Seal
 	cfg.Orders.Handle(KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
 	cfg.Orders.Handle(KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
+	cfg.Orders.Handle(KindEntrust, func(from int, msg []byte) { g.onEntrusted(unit.Validator(from), msg) })
+	cfg.Orders.Handle(KindForward, func(from int, msg []byte) { g.onForwarded(unit.Validator(from), msg) })
 	cfg.Orders.Handle(KindServed, decoded(g.onServed))
 	cfg.Control.Handle(KindAdvert, decoded(g.onAdvert))
 	cfg.Control.Handle(KindPull, decoded(g.onPull))

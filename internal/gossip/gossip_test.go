@@ -364,6 +364,8 @@ func FuzzMessages(f *testing.F) {
 		decoded(g.onServed)(1, msg)
 		g.onBatch(1, lane.Direct, msg)
 		g.onBatch(1, lane.Relayed, msg)
+		g.onEntrusted(1, msg)
+		g.onForwarded(1, msg)
 		g.pull()
 		g.Forgotten(1)
 		cut := block.Cut(wire.List[block.Tip](wire.NewReader(msg), 3))

@@ -39,6 +39,9 @@ func newNetwork(tb testing.TB, n int, configure func(*Config)) *network {
 		nodes: make([]*node, n), cuts: []block.Cut{make(block.Cut, n)}, spans: make([][]unit.ID, 1),
 	}
 	net.genesis = lanetest.Genesis(net.orders.Keys)
+	for i := range n { // two regions, so that every test has relays
+		net.genesis.Validators[i].Region = []string{"east", "west"}[2*i/n]
+	}
 	for i := range n {
 		net.start(i)
 		net.nodes[i].Followed(0, net.cuts[0])

@@ -12,10 +12,11 @@ const maxInboxWork lane.Work = 1 << 16
 // A delivery is a batch that awaits its verdict, or else the end of an answer,
 // which must not overtake the batches before it.
 type delivery struct {
-	from    unit.Validator
-	route   lane.Route
-	checked lane.Checked
-	served  *served
+	from      unit.Validator
+	route     lane.Route
+	forwarded bool // by a relay, which had not verified it
+	checked   lane.Checked
+	served    *served
 }
 
 func (d *delivery) work() lane.Work {

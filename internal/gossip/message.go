@@ -14,6 +14,9 @@ const (
 	KindPush   mesh.Kind = 1 // a batch, from its origin as it is sealed
 	KindRelay  mesh.Kind = 2 // a batch that was pulled, or that a witness passes on
 	KindServed mesh.Kind = 3 // the end of the answer to a pull
+
+	KindEntrust mesh.Kind = 6 // a batch, from its origin, for the receiver to forward in its region
+	KindForward mesh.Kind = 7 // a batch, from the relay to which it was entrusted, not yet verified
 )
 
 // Messages on the control mesh.

@@ -34,12 +34,14 @@ type peer struct {
 	mistrustedUntil unit.Time // the same, for longer
 
 	allowance *rate.Limiter // of bytes served to it
+	relaying
 }
 
 func newPeers(n int) []peer {
 	peers := make([]peer, n)
 	for i := range peers {
 		peers[i].allowance = rate.NewLimiter(maxServeRate, 2*maxAnswerBytes)
+		peers[i].relaying = newRelaying(n)
 	}
 	return peers
 }

@@ -76,7 +76,7 @@ func (g *Gossip) seal(flush bool) {
 	g.writerMu.Unlock()
 
 	for _, b := range batches {
-		g.cfg.Orders.Broadcast(KindPush, b.Raw)
+		g.push(b.Batch)
 		g.mu.Lock()
 		g.stats.Sealed++
 		g.store.Add(b, lane.Own, g.now())

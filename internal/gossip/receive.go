@@ -32,24 +32,29 @@ const (
 )
 
 func (g *Gossip) onBatch(from unit.Validator, route lane.Route, raw []byte) {
-	b, err := lane.Parse(raw)
+	b, _ := lane.Parse(raw)
+	g.receive(&delivery{from: from, route: route, checked: lane.Checked{Batch: b}}, len(raw))
+}
 
+// receive queues a batch of size bytes for its verdict. It is nil if it could not be parsed.
+func (g *Gossip) receive(d *delivery, size int) {
+	b := d.checked.Batch
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stats.Received++
-	g.stats.ReceivedBytes += uint64(len(raw))
-	if err != nil || int(b.Origin) >= len(g.peers) || (route == lane.Direct && b.Origin != from) {
-		g.punish(from)
+	g.stats.ReceivedBytes += uint64(size)
+	if !g.plausible(d) {
+		g.punish(d.from)
 		return
 	}
 	if _, pending := g.inbox.pending[b.Hash]; pending || g.store.Holds(b) {
 		g.stats.Duplicates++
-		g.stats.DuplicateBytes += uint64(len(raw))
+		g.stats.DuplicateBytes += uint64(size)
 		return
 	}
 	// Whether a relayed batch has a place may depend on those queued before it.
-	useless := route == lane.Direct && !g.store.Admits(b)
-	if useless || g.now() < g.peers[from].ignoredUntil || !g.deliver(&delivery{from: from, route: route, checked: lane.Checked{Batch: b}}) {
+	useless := d.route == lane.Direct && !g.store.Admits(b)
+	if useless || g.ignores(d) || !g.deliver(d) {
 		g.stats.Dropped++
 	}
 }
@@ -182,7 +187,7 @@ func (g *Gossip) accept(d *delivery, now unit.Time) {
 	}
 	switch d.checked.Verdict {
 	case lane.Forged:
-		g.punish(d.from)
+		g.blame(d, now)
 		return
 	case lane.Void:
 		g.stats.Void++

@@ -33,9 +33,10 @@ type origin struct {
 	orders mesh.Network
 	prices atomic.Pointer[[]unit.Ticks] // the last true ones
 
-	mu        sync.Mutex
-	siblings  map[string][]byte           // by a batch that is about to be pushed
-	backdated map[*envelope.Envelope]bool // until they are seen in a cut
+	mu                      sync.Mutex
+	siblings                map[string][]byte // by a batch that is about to be pushed
+	pushing, pushingSibling []byte
+	backdated               map[*envelope.Envelope]bool // until they are seen in a cut
 }
 
 func newOrigin(l *liar) *origin {
@@ -151,30 +152,36 @@ type ordersTap struct {
 	*origin
 }
 
-// Broadcast gives the far side the other branch of a fork.
 func (t ordersTap) Broadcast(kind mesh.Kind, msg []byte) {
-	sibling := t.takeSibling(msg)
-	far := t.farSide()
 	for to := range t.genesis.Validators {
-		if sibling != nil && slices.Contains(far, to) {
-			t.Send(to, kind, sibling)
-		} else {
-			t.Send(to, kind, msg)
-		}
+		t.Send(to, kind, msg)
 	}
 }
 
-func (o *origin) takeSibling(batch []byte) []byte {
+// siblingOf is the other branch of a fork, or nil. Batches are pushed one after
+// another, so only the latest's sibling is kept once its push has begun.
+func (o *origin) siblingOf(batch []byte) []byte {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	sibling := o.siblings[string(batch)]
-	delete(o.siblings, string(batch))
-	return sibling
+	if sibling := o.siblings[string(batch)]; sibling != nil {
+		delete(o.siblings, string(batch))
+		o.pushing, o.pushingSibling = batch, sibling
+	}
+	if !bytes.Equal(batch, o.pushing) {
+		return nil
+	}
+	return o.pushingSibling
 }
 
+// Send gives the far side the other branch of a fork.
 func (t ordersTap) Send(to int, kind mesh.Kind, msg []byte) bool {
+	if kind == gossip.KindPush || kind == gossip.KindEntrust {
+		if sibling := t.siblingOf(msg); sibling != nil && slices.Contains(t.farSide(), to) {
+			msg = sibling
+		}
+	}
 	switch kind {
-	case gossip.KindPush, gossip.KindRelay:
+	case gossip.KindPush, gossip.KindRelay, gossip.KindEntrust, gossip.KindForward:
 		if t.does(workload.WithholdBatches) && !t.confides(to) {
 			t.count(workload.WithholdBatches, 1)
 			return true

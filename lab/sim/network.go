@@ -82,6 +82,9 @@ func (p *port) listenForHeartbeats() {
 }
 
 func (p *port) Send(to int, kind mesh.Kind, msg []byte) bool {
+	if p.mesh == orders && kind == gossip.KindPush {
+		p.owner.judge.sealed(msg)
+	}
 	from := p.owner
 	from.yield()
 	if to < 0 || to >= len(from.machines) || to == int(from.id) {
@@ -106,9 +109,6 @@ func (p *port) Send(to int, kind mesh.Kind, msg []byte) bool {
 }
 
 func (p *port) Broadcast(kind mesh.Kind, msg []byte) {
-	if p.mesh == orders && kind == gossip.KindPush {
-		p.owner.judge.sealed(msg)
-	}
 	for to := range p.heard {
 		p.Send(to, kind, msg)
 	}
