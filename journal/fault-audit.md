@@ -21,6 +21,7 @@ machine, most beside a fuzzer that took ten cores, so the times are rough. Each 
 | The same | 13, 0.05, 7103 | `25b4562` | 0 | 14,223 | | 2.1 s |
 | The same, `--set state_sync_after=64` | | `c251bac` | 0 | 14,185 | 2.4 s | 2.9 s |
 | `price-jump.toml`, unchanged | 13, 0.05, 7105 | `c251bac` | 0 | 47,209 | | 1.0 s |
+| The same | 13, 0.05, 7107 | `809f5fc` | 0 | 42,377 | | 0.8 s |
 
 One more price jump was stopped in its first seconds, because it was of an outdated build.
 
@@ -120,5 +121,5 @@ the committed root, and the certificate is still checked.
 - That a cut was level; that a validator which is behind says so; the reset of the book; overload; fills after the last that a client was told of.
 - Liars whose turns are in a row, which `docs/guarantees.md` expects to stop trading for about 50 s.
 - The judge shares `protocol/` with the validator, signatures included. The lab's clients are not package `client`.
-- The matcher and ledger were made faster after these runs (`87cadc5`, `eca94e9`), and no fault run was repeated on that code.
+- The matcher and ledger were made faster late (`87cadc5`, `eca94e9`). Only the price jump was repeated on that code.
 - Each result is one run. The reviewer's own fixes and changes to the judge have had no second reviewer.
