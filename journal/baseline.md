@@ -31,6 +31,8 @@ the ledger's checks and all hashing.
 
 [matching-speed.md](matching-speed.md) follows these up.
 
+On 60 real machines at the full peak it later gave a fill p50 of 1,085 ms and p99 of 1,779 ms, in one short run.
+
 ## Also known to be wrong with it
 
 A validator with a wiped or restored disk could sign twice. Memory at the full peak passed 4 GiB within a minute.
