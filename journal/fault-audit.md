@@ -123,3 +123,16 @@ the committed root, and the certificate is still checked.
 - The judge shares `protocol/` with the validator, signatures included. The lab's clients are not package `client`.
 - The matcher and ledger were made faster late (`87cadc5`, `eca94e9`). Only the price jump was repeated on that code.
 - Each result is one run. The reviewer's own fixes and changes to the judge have had no second reviewer.
+
+## Repeated on the last code
+
+These were run by the authors, not the reviewer, after `87cadc5` and `eca94e9`, on a quiet machine and with the same judge.
+
+| File | Validators, scale, seed | Violations | Fills checked | Longest wait for a block with a cut | Worst phase's fill p99 |
+|---|---|---|---|---|---|
+| `make faults` | 60, 0.01, 4 | 0 | 2,777 | | 2.0 s |
+| `lag-race-restart.toml` | 60, 0.05, 905 | 0 | 18,063 | 0.9 s | 1.6 s |
+| `audit/lying-and-lagging.toml` | 60, 0.02, 7101 | 0 | 4,165 | 3.1 s | never: 12 crossing orders, over 1%, did not fill |
+
+In the cancel race, of 5,000 quotes 1,415 filled, 1 filled in part and 3,584 were cancelled, and all 60 validators said the same of each.
+The last file was first started without its `--scale`; that run gave up in the preload, before any fault. 10,000 simulator seeds also passed.
