@@ -1,5 +1,6 @@
 # Needs Go (which fetches the version in go.mod, and every library) and, for the
-# race detector in "make test", a C compiler.
+# race detector in "make test", a C compiler. All that is in TypeScript needs
+# Node 20.19 or later and npm, and its browser tests need Chromium.
 
 GO ?= go
 STATICCHECK = honnef.co/go/tools/cmd/staticcheck@v0.8.2
@@ -15,10 +16,16 @@ VALIDATORS ?= 60
 NETWORK_TESTS = ./cmd/... ./lab/planted ./internal/engine ./internal/node
 OTHER_TESTS = $(filter-out $(shell $(GO) list $(NETWORK_TESTS)),$(shell $(GO) list ./...))
 
-.PHONY: help build devnet test faults model planted sim sim-plants fuzz lint clean go
+# A folder with a lockfile is a Node package. Its "lint" and "test" scripts, if it has them, are part of ours.
+SOURCES = find . \( -name node_modules -o -name .git -o -path ./out \) -prune -o
+NODE_PACKAGES := $(patsubst ./%/package-lock.json,%,$(shell $(SOURCES) -name package-lock.json -print | sort))
+TS_CLIENT = client/typescript/dist/index.js
+NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
+
+.PHONY: node-packages test-node generate help build devnet test faults model planted sim sim-plants fuzz lint clean go
 
 help: ## List these targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-10s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
 
 devnet: build ## Run a network on this machine; pass flags as in ARGS="--validators 7"
 	@exec bin/halyard devnet $(ARGS)
@@ -31,7 +38,11 @@ test: lint ## Lint, run every test under the race detector, the book's model at 
 	@$(GO) test -race -timeout 20m $(OTHER_TESTS)
 	$(GO) test -race -timeout 20m -count 1 -p $$((($(JOBS) + 7) / 8)) $(NETWORK_TESTS)
 	$(GO) test ./internal/match
+	$(MAKE) test-node
 	$(MAKE) sim SEEDS=40 ARGS=-twice
+
+test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard
+	$(call NPM_RUN,test)
 
 faults: build ## Run VALIDATORS processes through lag, crashes and lies, and check every promise; 60 need about 24 cores
 	bin/halyard-lab run workloads/faults-in-brief.toml --validators $(VALIDATORS) --out out/faults
@@ -47,7 +58,7 @@ sim-plants: go ## Plant each known bug in turn, and require the simulator to cat
 	done
 
 fuzz: go ## Run every fuzz target for FUZZTIME, JOBS at a time
-	@grep -ro --include='*_test.go' '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | sort | \
+	@grep -ro --exclude-dir=node_modules --include='*_test.go' '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | sort | \
 		GO=$(GO) xargs -n 2 -P $(JOBS) lab/fuzz.sh $(FUZZTIME)
 
 model: go ## Hold the ledger against its model for 100,000 random blocks, with new seeds
@@ -56,14 +67,29 @@ model: go ## Hold the ledger against its model for 100,000 random blocks, with n
 planted: go ## Plant each bug (or one BUG) in real validators, and require the history checker to catch it
 	$(GO) test ./lab/planted -count 1 -timeout 1h -parallel 2 -v -bugs '$(BUG)' $(ARGS)
 
-lint: go ## Check formatting, and run go vet and staticcheck
-	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \
+lint: go node-packages ## Check formatting and types, and run go vet and staticcheck
+	@unformatted=$$($(SOURCES) -name '*.go' -exec "$$($(GO) env GOROOT)/bin/gofmt" -l {} +) && test -z "$$unformatted" || \
 		{ echo "These need gofmt: $$unformatted"; exit 1; }
 	$(GO) vet ./...
 	$(GO) run $(STATICCHECK) ./...
+	$(call NPM_RUN,lint)
+
+generate: client/typescript/node_modules/.installed ## After a change in proto/, rewrite the Go and TypeScript made from it; needs buf (see buf.gen.yaml)
+	buf generate
+	buf generate --template client/typescript/buf.gen.yaml
+
+node-packages: $(NODE_PACKAGES:%=%/node_modules/.installed) $(TS_CLIENT)
+
+%/node_modules/.installed: %/package-lock.json
+	@command -v npm >/dev/null || { echo "This needs Node 20.19 or later, and npm: https://nodejs.org/"; exit 1; }
+	cd $* && npm ci --no-audit --no-fund
+	@touch $@
+
+$(TS_CLIENT): client/typescript/node_modules/.installed $(shell find client/typescript/src -name '*.ts')
+	cd client/typescript && npm run build
 
 clean: ## Remove the binaries
-	rm -rf bin
+	rm -rf bin client/typescript/dist
 
 go:
 	@command -v $(GO) >/dev/null || { echo "Halyard needs Go 1.21 or later: https://go.dev/dl/"; exit 1; }

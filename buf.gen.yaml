@@ -1,4 +1,4 @@
-# `buf generate` rewrites protocol/halyardv1. It needs protoc-gen-go and
+# `make generate` rewrites protocol/halyardv1. It needs buf, and protoc-gen-go and
 # protoc-gen-connect-go on the PATH, at the versions in go.mod.
 version: v2
 plugins:
