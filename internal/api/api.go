@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
@@ -45,6 +46,8 @@ type Node interface {
 	Publish(...*envelope.Envelope) error
 
 	Status() Status
+	// Network is how this validator sees all of them.
+	Network() census.View
 	// Evidence is the lies that this validator has caught.
 	Evidence() *conduct.Evidence
 	// Txs is a committed block's transactions.

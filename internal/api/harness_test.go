@@ -21,6 +21,7 @@ import (
 	"github.com/cometbft/cometbft/version"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
@@ -133,6 +134,8 @@ func (v *validator) Publish(envelopes ...*envelope.Envelope) error {
 	v.lane = append(v.lane, envelopes...)
 	return nil
 }
+
+func (v *validator) Network() census.View { return census.View{} }
 
 func (v *validator) Evidence() *conduct.Evidence { return v.evidence }
 

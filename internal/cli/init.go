@@ -130,7 +130,8 @@ func (f *initFlags) configs() (configs []config.Config, apis []string, err error
 		c := config.Default()
 		c.Listen = config.Listen{API: at(bind, 0), Admin: at("127.0.0.1", 1), Consensus: at(bind, 2), Control: at(bind, 3), Orders: at(bind, 4)}
 		c.Prices.Sources = priceSources(f.prices)
-		configs, apis = append(configs, c), append(apis, "http://"+at(host, 0))
+		c.API.PublicURL = "http://" + at(host, 0)
+		configs, apis = append(configs, c), append(apis, c.API.PublicURL)
 		peers = append(peers, config.Peer{Consensus: at(host, 2), Control: at(host, 3), Orders: at(host, 4)})
 	}
 	for i := range configs {

@@ -35,7 +35,7 @@ func nodeCommand() *cobra.Command {
 			}
 			go collector.Pace(ctx)
 			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: home.Config.LogLevel}))
-			return node.Run(ctx, node.Config{Genesis: home.Genesis, Key: home.Key, Settings: home.Config, Dir: home.DataDir(), Logger: logger})
+			return node.Run(ctx, node.Config{Genesis: home.Genesis, Key: home.Key, Settings: home.Config, Dir: home.DataDir(), Version: version(), Logger: logger})
 		},
 	}
 	cmd.Flags().StringVar(&dir, "home", ".", "the folder with config.toml, genesis.json and validator.key")

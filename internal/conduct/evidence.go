@@ -99,6 +99,18 @@ func (e *Evidence) Charges() []Charge {
 	return charges
 }
 
+// Holds reports whether v has been caught in any lie.
+func (e *Evidence) Holds(v unit.Validator) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for kind := range kinds {
+		if e.charges[heading{v, kind}] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // Proof reads one lie with its proof. The error is fs.ErrNotExist if none is saved.
 func (e *Evidence) Proof(v unit.Validator, kind Kind) (*Lie, error) {
 	saved, err := os.ReadFile(e.path(v, kind))

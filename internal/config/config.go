@@ -20,6 +20,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
@@ -37,6 +38,7 @@ type Config struct {
 	KeepBlocks      uint64     `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills and withdrawals. 0 keeps all."`
 	StateSyncAfter  uint64     `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
 	Listen          Listen     `toml:"listen" comment:"Where this validator listens, each as host:port."`
+	API             API        `toml:"api"`
 	Gossip          Gossip     `toml:"gossip"`
 	Prices          Prices     `toml:"prices"`
 	Peers           []Peer     `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
@@ -49,6 +51,11 @@ type Listen struct {
 	Consensus string `toml:"consensus" comment:"For other validators: votes and blocks,"`
 	Control   string `toml:"control" comment:"the witness round and repairs,"`
 	Orders    string `toml:"orders" comment:"and order gossip."`
+}
+
+// API is how this validator serves traders.
+type API struct {
+	PublicURL string `toml:"public_url" comment:"Where traders reach this validator, as in 'https://a.example:8080'. Every validator's network page lists it.\nEmpty keeps it unlisted."`
 }
 
 // Peer is the addresses at which to dial another validator.
@@ -129,6 +136,9 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		address("listen.api", c.Listen.API),
 		address("listen.admin", c.Listen.Admin),
 		Peer{c.Listen.Consensus, c.Listen.Control, c.Listen.Orders}.validate("listen"),
+	}
+	if url := c.API.PublicURL; url != "" && !census.ValidAPI(url) {
+		problems = append(problems, fmt.Errorf("api.public_url is %q; it must be an http or https URL", url))
 	}
 	for i, source := range c.Prices.Sources {
 		if err := source.Validate(g); err != nil {

@@ -62,6 +62,7 @@ func (s *sites) release() {
 // place returns c with the addresses of a validator.
 func (s *sites) place(c config.Config, validator int) config.Config {
 	c.Listen, c.Peers = s.listens[validator], s.peers
+	c.API.PublicURL = "http://" + c.Listen.API
 	c.Prices.Sources = []feed.Source{{Preset: "halyard", URL: "ws://" + s.services.Addr().String() + "/prices"}}
 	return c
 }

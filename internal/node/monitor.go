@@ -36,3 +36,8 @@ func (m monitor) Caught(lie conduct.Lie) {
 	m.evidence.Add(lie)
 	m.standing.Lied(lie.Validator, lie.Time.Clock())
 }
+
+// judge is the census's Judge.
+func (m monitor) judge(v unit.Validator) (lied, passedOver bool) {
+	return m.evidence.Holds(v), m.jury.PassOver(v, time.Now())
+}

@@ -29,6 +29,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/engine"
@@ -51,6 +52,7 @@ type Config struct {
 	Key      ed25519.PrivateKey
 	Settings config.Config
 	Dir      string // for all that it stores
+	Version  string // of the binary, as other operators are told it
 	Logger   *slog.Logger
 	Taps     Taps
 }
@@ -76,6 +78,7 @@ type node struct {
 	evidence *conduct.Evidence
 	standing *conduct.Standing
 	jury     *conduct.Jury
+	census   *census.Census
 
 	opened []func() error // how to close each, in the order opened
 }
@@ -218,6 +221,9 @@ func (n *node) assemble() (err error) {
 	}
 	n.standing = conduct.NewStanding(n.Genesis.Validators)
 	n.jury = conduct.NewJury(n.standing, n.self, n.control)
+	n.census = census.New(census.Config{
+		Self: n.self, Validators: len(n.Genesis.Validators), Control: n.control, Blocks: n.archive, Judge: monitor{n}.judge,
+	})
 	n.voter = voter.New(height, state)
 	n.gossip = gossip.New(gossip.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Orders: n.orders, Control: n.control, Logger: n.Logger,
@@ -228,7 +234,7 @@ func (n *node) assemble() (err error) {
 		Seal:         n.Taps.Seal,
 	})
 	n.gossip.Committed(height, state.Cut(), state.Time())
-	n.replica = replica.New(replica.Config{Lanes: n.gossip, Publish: n.archive.PublishBook, Logger: n.Logger}, height, state)
+	n.replica = replica.New(replica.Config{Lanes: n.gossip, Publish: n.publishBook, Logger: n.Logger}, height, state)
 	n.witness = witness.New(witness.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control,
 		Lanes: tapped[witness.Lanes](n.Taps.Lanes, n.gossip), Head: n.voter.Head, Replica: n.replica,
@@ -240,6 +246,11 @@ func (n *node) assemble() (err error) {
 	}
 	n.recovery, n.ledgers, n.history = recovery.New(recovering), recovery.NewLedgers(recovering), recovery.NewHistory(recovering, n.archive)
 	return nil
+}
+
+func (n *node) publishBook(height unit.Height, statements []block.Statement, depth []block.Level) {
+	n.census.Followed(statements)
+	n.archive.PublishBook(height, statements, depth)
 }
 
 func (n *node) run(ctx context.Context) error {
@@ -256,6 +267,7 @@ func (n *node) run(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	n.startParts(ctx, group, consensus, consensus.Syncing)
+	group.Go(func() error { return n.census.Run(ctx, served{n, consensus}.bulletin) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.history.Fill(ctx, consensus.Verify) })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -98,4 +99,15 @@ func (s served) Status() api.Status {
 		}
 	}
 	return status
+}
+
+func (s served) Network() census.View { return s.census.View(time.Now()) }
+
+func (s served) bulletin() census.Bulletin {
+	status := s.Status()
+	return census.Bulletin{
+		Height: status.Height, BookHeight: status.BookHeight, Book: status.Book,
+		HasBook: status.HasBook, Voting: status.Voting, Witnessing: status.Witnessing,
+		Version: s.Version, API: s.Settings.API.PublicURL,
+	}
 }

@@ -2335,6 +2335,340 @@ func (x *Milestone) GetTotalUs() int64 {
 	return 0
 }
 
+type GetNetworkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNetworkRequest) Reset() {
+	*x = GetNetworkRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNetworkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNetworkRequest) ProtoMessage() {}
+
+func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
+func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
+}
+
+// GetNetworkResponse is one validator's opinion. None of it is proven.
+type GetNetworkResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answering validator's index in genesis, its ledger's height and its clock.
+	Validator uint32 `protobuf:"varint,1,opt,name=validator,proto3" json:"validator,omitempty"`
+	Height    uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Clock     int64  `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	// In the order of genesis.
+	Validators []*NetworkValidator `protobuf:"bytes,4,rep,name=validators,proto3" json:"validators,omitempty"`
+	// Of the newest block.
+	Proposer uint32 `protobuf:"varint,5,opt,name=proposer,proto3" json:"proposer,omitempty"`
+	// Up to 60 of the newest, oldest first, without proofs.
+	Blocks []*Block `protobuf:"bytes,6,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// Means over those blocks.
+	BlockIntervalUs int64   `protobuf:"varint,7,opt,name=block_interval_us,json=blockIntervalUs,proto3" json:"block_interval_us,omitempty"`
+	FillsPerSecond  float64 `protobuf:"fixed64,8,opt,name=fills_per_second,json=fillsPerSecond,proto3" json:"fills_per_second,omitempty"`
+	// Outcomes of orders and other actions in the last five seconds; 0 without a book.
+	OutcomesPerSecond float64 `protobuf:"fixed64,9,opt,name=outcomes_per_second,json=outcomesPerSecond,proto3" json:"outcomes_per_second,omitempty"`
+	// The power that a block needs, and the power of those that say they vote.
+	QuorumPower   int64 `protobuf:"varint,10,opt,name=quorum_power,json=quorumPower,proto3" json:"quorum_power,omitempty"`
+	VotingPower   int64 `protobuf:"varint,11,opt,name=voting_power,json=votingPower,proto3" json:"voting_power,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNetworkResponse) Reset() {
+	*x = GetNetworkResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNetworkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNetworkResponse) ProtoMessage() {}
+
+func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
+func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GetNetworkResponse) GetValidator() uint32 {
+	if x != nil {
+		return x.Validator
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetValidators() []*NetworkValidator {
+	if x != nil {
+		return x.Validators
+	}
+	return nil
+}
+
+func (x *GetNetworkResponse) GetProposer() uint32 {
+	if x != nil {
+		return x.Proposer
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetBlocks() []*Block {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *GetNetworkResponse) GetBlockIntervalUs() int64 {
+	if x != nil {
+		return x.BlockIntervalUs
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetFillsPerSecond() float64 {
+	if x != nil {
+		return x.FillsPerSecond
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetOutcomesPerSecond() float64 {
+	if x != nil {
+		return x.OutcomesPerSecond
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetQuorumPower() int64 {
+	if x != nil {
+		return x.QuorumPower
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetVotingPower() int64 {
+	if x != nil {
+		return x.VotingPower
+	}
+	return 0
+}
+
+type NetworkValidator struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These four are from genesis.
+	Index  uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Region string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	Power  int64  `protobuf:"varint,4,opt,name=power,proto3" json:"power,omitempty"`
+	// "up"; "lagging" (it votes, but its book is missing or over 8 blocks behind);
+	// "catching_up" (it does not vote yet); or "down" (silent for 3 seconds).
+	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// The answering validator holds proof of a lie; see ListLies.
+	CaughtLying bool `protobuf:"varint,6,opt,name=caught_lying,json=caughtLying,proto3" json:"caught_lying,omitempty"`
+	// Most validators do not wait for its turns to propose.
+	PassedOver bool `protobuf:"varint,7,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	// Whether the book that it reports is the one committed at that height:
+	// "agrees", "differs" or "unknown".
+	Book string `protobuf:"bytes,8,opt,name=book,proto3" json:"book,omitempty"`
+	// When it last reported, or 0. The rest is what it then said of itself.
+	LastHeard int64  `protobuf:"varint,9,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
+	Height    uint64 `protobuf:"varint,10,opt,name=height,proto3" json:"height,omitempty"`
+	// 0 without a book.
+	BookHeight uint64 `protobuf:"varint,11,opt,name=book_height,json=bookHeight,proto3" json:"book_height,omitempty"`
+	Voting     bool   `protobuf:"varint,12,opt,name=voting,proto3" json:"voting,omitempty"`
+	Witnessing bool   `protobuf:"varint,13,opt,name=witnessing,proto3" json:"witnessing,omitempty"`
+	// Its public API as an http or https URL, or empty.
+	Api           string `protobuf:"bytes,14,opt,name=api,proto3" json:"api,omitempty"`
+	Version       string `protobuf:"bytes,15,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkValidator) Reset() {
+	*x = NetworkValidator{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkValidator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkValidator) ProtoMessage() {}
+
+func (x *NetworkValidator) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkValidator.ProtoReflect.Descriptor instead.
+func (*NetworkValidator) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *NetworkValidator) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *NetworkValidator) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NetworkValidator) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *NetworkValidator) GetPower() int64 {
+	if x != nil {
+		return x.Power
+	}
+	return 0
+}
+
+func (x *NetworkValidator) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *NetworkValidator) GetCaughtLying() bool {
+	if x != nil {
+		return x.CaughtLying
+	}
+	return false
+}
+
+func (x *NetworkValidator) GetPassedOver() bool {
+	if x != nil {
+		return x.PassedOver
+	}
+	return false
+}
+
+func (x *NetworkValidator) GetBook() string {
+	if x != nil {
+		return x.Book
+	}
+	return ""
+}
+
+func (x *NetworkValidator) GetLastHeard() int64 {
+	if x != nil {
+		return x.LastHeard
+	}
+	return 0
+}
+
+func (x *NetworkValidator) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *NetworkValidator) GetBookHeight() uint64 {
+	if x != nil {
+		return x.BookHeight
+	}
+	return 0
+}
+
+func (x *NetworkValidator) GetVoting() bool {
+	if x != nil {
+		return x.Voting
+	}
+	return false
+}
+
+func (x *NetworkValidator) GetWitnessing() bool {
+	if x != nil {
+		return x.Witnessing
+	}
+	return false
+}
+
+func (x *NetworkValidator) GetApi() string {
+	if x != nil {
+		return x.Api
+	}
+	return ""
+}
+
+func (x *NetworkValidator) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type GetMarketsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2343,7 +2677,7 @@ type GetMarketsRequest struct {
 
 func (x *GetMarketsRequest) Reset() {
 	*x = GetMarketsRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2689,7 @@ func (x *GetMarketsRequest) String() string {
 func (*GetMarketsRequest) ProtoMessage() {}
 
 func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2702,7 @@ func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsRequest.ProtoReflect.Descriptor instead.
 func (*GetMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
 }
 
 type GetMarketsResponse struct {
@@ -2387,7 +2721,7 @@ type GetMarketsResponse struct {
 
 func (x *GetMarketsResponse) Reset() {
 	*x = GetMarketsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2733,7 @@ func (x *GetMarketsResponse) String() string {
 func (*GetMarketsResponse) ProtoMessage() {}
 
 func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2746,7 @@ func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsResponse.ProtoReflect.Descriptor instead.
 func (*GetMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetMarketsResponse) GetHeight() uint64 {
@@ -2483,7 +2817,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2829,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2842,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Market) GetIndex() uint32 {
@@ -2641,7 +2975,7 @@ type GetDepthRequest struct {
 
 func (x *GetDepthRequest) Reset() {
 	*x = GetDepthRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2987,7 @@ func (x *GetDepthRequest) String() string {
 func (*GetDepthRequest) ProtoMessage() {}
 
 func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +3000,7 @@ func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthRequest.ProtoReflect.Descriptor instead.
 func (*GetDepthRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetDepthRequest) GetMarket() string {
@@ -2696,7 +3030,7 @@ type GetDepthResponse struct {
 
 func (x *GetDepthResponse) Reset() {
 	*x = GetDepthResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +3042,7 @@ func (x *GetDepthResponse) String() string {
 func (*GetDepthResponse) ProtoMessage() {}
 
 func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +3055,7 @@ func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthResponse.ProtoReflect.Descriptor instead.
 func (*GetDepthResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetDepthResponse) GetHeight() uint64 {
@@ -2755,7 +3089,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +3101,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +3114,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Level) GetPrice() string {
@@ -2806,7 +3140,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +3152,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +3165,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetAccountRequest) GetAccount() string {
@@ -2871,7 +3205,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3217,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3230,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -3030,7 +3364,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3376,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3389,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Position) GetMarket() string {
@@ -3153,7 +3487,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3499,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3512,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Key) GetAddress() string {
@@ -3210,7 +3544,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3556,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3569,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -3280,7 +3614,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3626,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3639,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -3355,7 +3689,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3701,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3714,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -3489,7 +3823,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3835,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3848,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -3560,7 +3894,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3906,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3919,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -3643,7 +3977,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3989,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +4002,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -3704,7 +4038,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +4050,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +4063,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -3763,7 +4097,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +4109,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +4122,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -3809,7 +4143,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +4155,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +4168,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -4036,6 +4370,44 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x19\n" +
 	"\btotal_us\x18\x03 \x01(\x03R\atotalUs\"\x13\n" +
+	"\x11GetNetworkRequest\"\xb1\x03\n" +
+	"\x12GetNetworkResponse\x12\x1c\n" +
+	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12<\n" +
+	"\n" +
+	"validators\x18\x04 \x03(\v2\x1c.halyard.v1.NetworkValidatorR\n" +
+	"validators\x12\x1a\n" +
+	"\bproposer\x18\x05 \x01(\rR\bproposer\x12)\n" +
+	"\x06blocks\x18\x06 \x03(\v2\x11.halyard.v1.BlockR\x06blocks\x12*\n" +
+	"\x11block_interval_us\x18\a \x01(\x03R\x0fblockIntervalUs\x12(\n" +
+	"\x10fills_per_second\x18\b \x01(\x01R\x0efillsPerSecond\x12.\n" +
+	"\x13outcomes_per_second\x18\t \x01(\x01R\x11outcomesPerSecond\x12!\n" +
+	"\fquorum_power\x18\n" +
+	" \x01(\x03R\vquorumPower\x12!\n" +
+	"\fvoting_power\x18\v \x01(\x03R\vvotingPower\"\x94\x03\n" +
+	"\x10NetworkValidator\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\x12\x14\n" +
+	"\x05power\x18\x04 \x01(\x03R\x05power\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\x12!\n" +
+	"\fcaught_lying\x18\x06 \x01(\bR\vcaughtLying\x12\x1f\n" +
+	"\vpassed_over\x18\a \x01(\bR\n" +
+	"passedOver\x12\x12\n" +
+	"\x04book\x18\b \x01(\tR\x04book\x12\x1d\n" +
+	"\n" +
+	"last_heard\x18\t \x01(\x03R\tlastHeard\x12\x16\n" +
+	"\x06height\x18\n" +
+	" \x01(\x04R\x06height\x12\x1f\n" +
+	"\vbook_height\x18\v \x01(\x04R\n" +
+	"bookHeight\x12\x16\n" +
+	"\x06voting\x18\f \x01(\bR\x06voting\x12\x1e\n" +
+	"\n" +
+	"witnessing\x18\r \x01(\bR\n" +
+	"witnessing\x12\x10\n" +
+	"\x03api\x18\x0e \x01(\tR\x03api\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\tR\aversion\"\x13\n" +
 	"\x11GetMarketsRequest\"\xb7\x01\n" +
 	"\x12GetMarketsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
@@ -4171,14 +4543,15 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\xfe\n" +
-	"\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\xd0\v\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
 	"\n" +
 	"GetGenesis\x12\x1d.halyard.v1.GetGenesisRequest\x1a\x1e.halyard.v1.GetGenesisResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\tGetStatus\x12\x1c.halyard.v1.GetStatusRequest\x1a\x1d.halyard.v1.GetStatusResponse\"\x03\x90\x02\x01\x12P\n" +
+	"\n" +
+	"GetNetwork\x12\x1d.halyard.v1.GetNetworkRequest\x1a\x1e.halyard.v1.GetNetworkResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\n" +
 	"GetMarkets\x12\x1d.halyard.v1.GetMarketsRequest\x1a\x1e.halyard.v1.GetMarketsResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetDepth\x12\x1b.halyard.v1.GetDepthRequest\x1a\x1c.halyard.v1.GetDepthResponse\"\x03\x90\x02\x01\x12P\n" +
@@ -4211,7 +4584,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                   // 0: halyard.v1.Format
 	(*Refusal)(nil),               // 1: halyard.v1.Refusal
@@ -4246,25 +4619,28 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),      // 30: halyard.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 31: halyard.v1.GetStatusResponse
 	(*Milestone)(nil),             // 32: halyard.v1.Milestone
-	(*GetMarketsRequest)(nil),     // 33: halyard.v1.GetMarketsRequest
-	(*GetMarketsResponse)(nil),    // 34: halyard.v1.GetMarketsResponse
-	(*Market)(nil),                // 35: halyard.v1.Market
-	(*GetDepthRequest)(nil),       // 36: halyard.v1.GetDepthRequest
-	(*GetDepthResponse)(nil),      // 37: halyard.v1.GetDepthResponse
-	(*Level)(nil),                 // 38: halyard.v1.Level
-	(*GetAccountRequest)(nil),     // 39: halyard.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),    // 40: halyard.v1.GetAccountResponse
-	(*Position)(nil),              // 41: halyard.v1.Position
-	(*Key)(nil),                   // 42: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),  // 43: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil), // 44: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),             // 45: halyard.v1.OpenOrder
-	(*GetBlockRequest)(nil),       // 46: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),      // 47: halyard.v1.GetBlockResponse
-	(*GetWithdrawalRequest)(nil),  // 48: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil), // 49: halyard.v1.GetWithdrawalResponse
-	(*AuditBookRequest)(nil),      // 50: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),     // 51: halyard.v1.AuditBookResponse
+	(*GetNetworkRequest)(nil),     // 33: halyard.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),    // 34: halyard.v1.GetNetworkResponse
+	(*NetworkValidator)(nil),      // 35: halyard.v1.NetworkValidator
+	(*GetMarketsRequest)(nil),     // 36: halyard.v1.GetMarketsRequest
+	(*GetMarketsResponse)(nil),    // 37: halyard.v1.GetMarketsResponse
+	(*Market)(nil),                // 38: halyard.v1.Market
+	(*GetDepthRequest)(nil),       // 39: halyard.v1.GetDepthRequest
+	(*GetDepthResponse)(nil),      // 40: halyard.v1.GetDepthResponse
+	(*Level)(nil),                 // 41: halyard.v1.Level
+	(*GetAccountRequest)(nil),     // 42: halyard.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),    // 43: halyard.v1.GetAccountResponse
+	(*Position)(nil),              // 44: halyard.v1.Position
+	(*Key)(nil),                   // 45: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),  // 46: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil), // 47: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),             // 48: halyard.v1.OpenOrder
+	(*GetBlockRequest)(nil),       // 49: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),      // 50: halyard.v1.GetBlockResponse
+	(*GetWithdrawalRequest)(nil),  // 51: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil), // 52: halyard.v1.GetWithdrawalResponse
+	(*AuditBookRequest)(nil),      // 53: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),     // 54: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,  // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -4295,64 +4671,68 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	5,  // 25: halyard.v1.ListOutcomesResponse.next:type_name -> halyard.v1.Cursor
 	27, // 26: halyard.v1.ListLiesResponse.lies:type_name -> halyard.v1.Lie
 	32, // 27: halyard.v1.GetStatusResponse.milestones:type_name -> halyard.v1.Milestone
-	35, // 28: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
-	38, // 29: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
-	38, // 30: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	41, // 31: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	42, // 32: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	45, // 33: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	0,  // 34: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	6,  // 35: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	9,  // 36: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	8,  // 37: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	12, // 38: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	8,  // 39: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12, // 40: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	8,  // 41: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	6,  // 42: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	2,  // 43: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,  // 44: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	23, // 45: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	30, // 46: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	33, // 47: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	36, // 48: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	39, // 49: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	43, // 50: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	46, // 51: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	48, // 52: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	25, // 53: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	28, // 54: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	13, // 55: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	14, // 56: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	16, // 57: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	18, // 58: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	14, // 59: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	16, // 60: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	50, // 61: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,  // 62: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,  // 63: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	24, // 64: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	31, // 65: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	34, // 66: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	37, // 67: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	40, // 68: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	44, // 69: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	47, // 70: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	49, // 71: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	26, // 72: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	29, // 73: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	6,  // 74: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	15, // 75: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	17, // 76: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	19, // 77: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	21, // 78: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	22, // 79: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	51, // 80: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	62, // [62:81] is the sub-list for method output_type
-	43, // [43:62] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	35, // 28: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
+	6,  // 29: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
+	38, // 30: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
+	41, // 31: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
+	41, // 32: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
+	44, // 33: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	45, // 34: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	48, // 35: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	0,  // 36: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	6,  // 37: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	9,  // 38: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	8,  // 39: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	12, // 40: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	8,  // 41: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12, // 42: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	8,  // 43: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	6,  // 44: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	2,  // 45: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,  // 46: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	23, // 47: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	30, // 48: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	33, // 49: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	36, // 50: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	39, // 51: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	42, // 52: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	46, // 53: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	49, // 54: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	51, // 55: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	25, // 56: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	28, // 57: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	13, // 58: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	14, // 59: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	16, // 60: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	18, // 61: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	14, // 62: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	16, // 63: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	53, // 64: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,  // 65: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,  // 66: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	24, // 67: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	31, // 68: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	34, // 69: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	37, // 70: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	40, // 71: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	43, // 72: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	47, // 73: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	50, // 74: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	52, // 75: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	26, // 76: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	29, // 77: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	6,  // 78: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	15, // 79: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	17, // 80: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	19, // 81: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	21, // 82: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	22, // 83: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	54, // 84: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	65, // [65:85] is the sub-list for method output_type
+	45, // [45:65] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -4366,7 +4746,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -53,6 +53,8 @@ const (
 	ExchangeGetGenesisProcedure = "/halyard.v1.Exchange/GetGenesis"
 	// ExchangeGetStatusProcedure is the fully-qualified name of the Exchange's GetStatus RPC.
 	ExchangeGetStatusProcedure = "/halyard.v1.Exchange/GetStatus"
+	// ExchangeGetNetworkProcedure is the fully-qualified name of the Exchange's GetNetwork RPC.
+	ExchangeGetNetworkProcedure = "/halyard.v1.Exchange/GetNetwork"
 	// ExchangeGetMarketsProcedure is the fully-qualified name of the Exchange's GetMarkets RPC.
 	ExchangeGetMarketsProcedure = "/halyard.v1.Exchange/GetMarkets"
 	// ExchangeGetDepthProcedure is the fully-qualified name of the Exchange's GetDepth RPC.
@@ -95,6 +97,8 @@ type ExchangeClient interface {
 	SubmitStream(context.Context) *connect.BidiStreamForClient[halyardv1.SubmitRequest, halyardv1.SubmitResponse]
 	GetGenesis(context.Context, *connect.Request[halyardv1.GetGenesisRequest]) (*connect.Response[halyardv1.GetGenesisResponse], error)
 	GetStatus(context.Context, *connect.Request[halyardv1.GetStatusRequest]) (*connect.Response[halyardv1.GetStatusResponse], error)
+	// GetNetwork is how this validator sees all of them, and the newest blocks.
+	GetNetwork(context.Context, *connect.Request[halyardv1.GetNetworkRequest]) (*connect.Response[halyardv1.GetNetworkResponse], error)
 	GetMarkets(context.Context, *connect.Request[halyardv1.GetMarketsRequest]) (*connect.Response[halyardv1.GetMarketsResponse], error)
 	GetDepth(context.Context, *connect.Request[halyardv1.GetDepthRequest]) (*connect.Response[halyardv1.GetDepthResponse], error)
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
@@ -157,6 +161,13 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			httpClient,
 			baseURL+ExchangeGetStatusProcedure,
 			connect.WithSchema(exchangeMethods.ByName("GetStatus")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getNetwork: connect.NewClient[halyardv1.GetNetworkRequest, halyardv1.GetNetworkResponse](
+			httpClient,
+			baseURL+ExchangeGetNetworkProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetNetwork")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -263,6 +274,7 @@ type exchangeClient struct {
 	submitStream   *connect.Client[halyardv1.SubmitRequest, halyardv1.SubmitResponse]
 	getGenesis     *connect.Client[halyardv1.GetGenesisRequest, halyardv1.GetGenesisResponse]
 	getStatus      *connect.Client[halyardv1.GetStatusRequest, halyardv1.GetStatusResponse]
+	getNetwork     *connect.Client[halyardv1.GetNetworkRequest, halyardv1.GetNetworkResponse]
 	getMarkets     *connect.Client[halyardv1.GetMarketsRequest, halyardv1.GetMarketsResponse]
 	getDepth       *connect.Client[halyardv1.GetDepthRequest, halyardv1.GetDepthResponse]
 	getAccount     *connect.Client[halyardv1.GetAccountRequest, halyardv1.GetAccountResponse]
@@ -297,6 +309,11 @@ func (c *exchangeClient) GetGenesis(ctx context.Context, req *connect.Request[ha
 // GetStatus calls halyard.v1.Exchange.GetStatus.
 func (c *exchangeClient) GetStatus(ctx context.Context, req *connect.Request[halyardv1.GetStatusRequest]) (*connect.Response[halyardv1.GetStatusResponse], error) {
 	return c.getStatus.CallUnary(ctx, req)
+}
+
+// GetNetwork calls halyard.v1.Exchange.GetNetwork.
+func (c *exchangeClient) GetNetwork(ctx context.Context, req *connect.Request[halyardv1.GetNetworkRequest]) (*connect.Response[halyardv1.GetNetworkResponse], error) {
+	return c.getNetwork.CallUnary(ctx, req)
 }
 
 // GetMarkets calls halyard.v1.Exchange.GetMarkets.
@@ -379,6 +396,8 @@ type ExchangeHandler interface {
 	SubmitStream(context.Context, *connect.BidiStream[halyardv1.SubmitRequest, halyardv1.SubmitResponse]) error
 	GetGenesis(context.Context, *connect.Request[halyardv1.GetGenesisRequest]) (*connect.Response[halyardv1.GetGenesisResponse], error)
 	GetStatus(context.Context, *connect.Request[halyardv1.GetStatusRequest]) (*connect.Response[halyardv1.GetStatusResponse], error)
+	// GetNetwork is how this validator sees all of them, and the newest blocks.
+	GetNetwork(context.Context, *connect.Request[halyardv1.GetNetworkRequest]) (*connect.Response[halyardv1.GetNetworkResponse], error)
 	GetMarkets(context.Context, *connect.Request[halyardv1.GetMarketsRequest]) (*connect.Response[halyardv1.GetMarketsResponse], error)
 	GetDepth(context.Context, *connect.Request[halyardv1.GetDepthRequest]) (*connect.Response[halyardv1.GetDepthResponse], error)
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
@@ -437,6 +456,13 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		ExchangeGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(exchangeMethods.ByName("GetStatus")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetNetworkHandler := connect.NewUnaryHandler(
+		ExchangeGetNetworkProcedure,
+		svc.GetNetwork,
+		connect.WithSchema(exchangeMethods.ByName("GetNetwork")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -544,6 +570,8 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetGenesisHandler.ServeHTTP(w, r)
 		case ExchangeGetStatusProcedure:
 			exchangeGetStatusHandler.ServeHTTP(w, r)
+		case ExchangeGetNetworkProcedure:
+			exchangeGetNetworkHandler.ServeHTTP(w, r)
 		case ExchangeGetMarketsProcedure:
 			exchangeGetMarketsHandler.ServeHTTP(w, r)
 		case ExchangeGetDepthProcedure:
@@ -595,6 +623,10 @@ func (UnimplementedExchangeHandler) GetGenesis(context.Context, *connect.Request
 
 func (UnimplementedExchangeHandler) GetStatus(context.Context, *connect.Request[halyardv1.GetStatusRequest]) (*connect.Response[halyardv1.GetStatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetStatus is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetNetwork(context.Context, *connect.Request[halyardv1.GetNetworkRequest]) (*connect.Response[halyardv1.GetNetworkResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetNetwork is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) GetMarkets(context.Context, *connect.Request[halyardv1.GetMarketsRequest]) (*connect.Response[halyardv1.GetMarketsResponse], error) {
