@@ -114,14 +114,16 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 }
 
 // Handler serves the Exchange service. node.Ledger must already work.
-func Handler(node Node, archive *archive.Archive, logger *slog.Logger, interceptors ...connect.Interceptor) http.Handler {
+func Handler(node Node, archive *archive.Archive, logger *slog.Logger, interceptors ...connect.Interceptor) *Port {
 	return newExchange(node, archive).handler(logger, interceptors...)
 }
 
-func (x *exchange) handler(logger *slog.Logger, interceptors ...connect.Interceptor) http.Handler {
+func (x *exchange) handler(logger *slog.Logger, interceptors ...connect.Interceptor) *Port {
 	mux := http.NewServeMux()
 	mux.Handle(halyardv1connect.NewExchangeHandler(x, handlerOptions(logger), connect.WithInterceptors(interceptors...)))
-	return allowBrowsers(metered(maxCalls, maxHeldBytes, mux))
+	port := &Port{exchange: x, calls: mux, all: http.NewServeMux()}
+	port.all.Handle("/", allowBrowsers(metered(maxCalls, maxHeldBytes, mux)))
+	return port
 }
 
 // AdminHandler serves the Admin service. It asks for no credentials, and must

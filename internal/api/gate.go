@@ -33,6 +33,8 @@ type gate struct {
 	verifier *verifier
 	doubt    *rate.Limiter // of signatures that no caller's credit covers
 
+	recoveries recoveryCores
+
 	// mu makes remembering and publishing one step. Otherwise a resend could be
 	// called a replay of an envelope that the lane then refused.
 	mu      sync.Mutex
@@ -43,7 +45,7 @@ type gate struct {
 func newGate(node Node, chainID string) *gate {
 	return &gate{
 		node: node, verifier: newVerifier(chainID), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
-		recent: newRecent(recentEnvelopes), limiter: newLimiter(),
+		recent: newRecent(recentEnvelopes), limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}
 }
 

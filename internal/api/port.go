@@ -1,0 +1,43 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+)
+
+// Port is all that a validator serves to strangers: the Exchange service, and
+// any other API that is added to it. They share one gate and one set of
+// budgets, so a second API is no way round the limits of the first.
+type Port struct {
+	exchange *exchange
+	calls    *http.ServeMux // metered
+	all      *http.ServeMux
+}
+
+func (p *Port) ServeHTTP(w http.ResponseWriter, r *http.Request) { p.all.ServeHTTP(w, r) }
+
+// Handle serves calls within the port's bounds on calls and on bytes.
+func (p *Port) Handle(pattern string, handler http.Handler) { p.calls.Handle(pattern, handler) }
+
+// HandleUpgrade serves requests that take over their connection. The port then
+// no longer counts it: the handler must hold at most UpgradeLimit, and bound their bytes.
+func (p *Port) HandleUpgrade(pattern string, handler http.Handler) { p.all.Handle(pattern, handler) }
+
+// UpgradeLimit is how many connections may be taken over, beside the port's own.
+func UpgradeLimit() int64 { return connectionLimit() / 2 }
+
+// Query runs a costly read when its turn comes, or refuses as overloaded.
+func (p *Port) Query(ctx context.Context, read func() error) error {
+	_, err := query(ctx, p.exchange, func() (*struct{}, error) { return nil, read() })
+	return err
+}
+
+// Admit passes through the gate an envelope whose signer is learnt only by
+// recovering it from the signature. That is the costly step, and the first, so
+// open, which takes it, runs only on the credit of ctx's connection and on a
+// bounded share of the cores. The envelope that open returns must be verified.
+func (p *Port) Admit(ctx context.Context, open func() (*envelope.Envelope, error)) error {
+	return p.exchange.gate.admitRecovered(ctx, callerOf(ctx), open)
+}

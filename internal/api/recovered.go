@@ -1,0 +1,63 @@
+package api
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// recoveryDoubt is what a recovery that no credit covers takes from the
+	// gate's doubt. A forgery is recovered once for each signing domain.
+	recoveryDoubt = 4
+	// recoveryWait is how long a recovery waits for a core.
+	recoveryWait = time.Second
+)
+
+// recoveryCores holds a token for each recovery under way. Half the cores are left to consensus.
+type recoveryCores chan struct{}
+
+func newRecoveryCores() recoveryCores { return make(recoveryCores, max(1, runtime.GOMAXPROCS(0)/2)) }
+
+func (cores recoveryCores) run(ctx context.Context, open func() (*envelope.Envelope, error)) (*envelope.Envelope, error) {
+	select {
+	case cores <- struct{}{}:
+	case <-time.After(recoveryWait):
+		return nil, errUnverified
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	defer func() { <-cores }()
+	return open()
+}
+
+// admitRecovered is admit with the signature first. No cheap check can come
+// before it, so a replay or any other refusal loses its credit as a forgery does.
+func (g *gate) admitRecovered(ctx context.Context, from *caller, open func() (*envelope.Envelope, error)) error {
+	if g.node.CatchingUp() {
+		return errCatchingUp
+	}
+	doubted := !from.stake()
+	if doubted && !g.doubt.AllowN(time.Now(), recoveryDoubt) {
+		return errDoubted
+	}
+	e, err := g.recoveries.run(ctx, open)
+	if err != nil {
+		return err
+	}
+	state, height := g.node.Ledger()
+	now := unit.TimeOf(time.Now())
+	c := candidate{
+		Envelope: e, fingerprint: fingerprintOf(e.Raw), cancels: countCancels(e), verdict: &err,
+		late: e.Nonce.Time() < now-state.Genesis().Rules.NonceBehind, doubted: doubted,
+	}
+	passed := g.siftLocked([]candidate{c}, g.checkNew)
+	passed = sift(passed, func(c candidate) error { return state.Admit(c.Envelope, height, now) })
+	if passed = g.siftLocked(passed, func(c candidate) error { return g.publish(c, state) }); len(passed) > 0 {
+		from.settle(c)
+	}
+	return err
+}
