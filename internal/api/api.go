@@ -74,6 +74,7 @@ type Status struct {
 	HasBook, Voting, Witnessing bool
 	Peers                       int
 	ReceivedBytes               uint64
+	Gossip                      *pb.GossipTotals
 }
 
 // Bounds on all calls together, beside those in budget.go. A call beyond one is refused as overloaded.

@@ -61,6 +61,7 @@ func (x *exchange) GetStatus(context.Context, *connect.Request[pb.GetStatusReque
 		HasBook: s.HasBook, BookHeight: uint64(s.BookHeight), BookOrders: s.Book.Orders, BookDigest: s.Book.Digest,
 		Peers: uint32(s.Peers), ReceivedBytes: s.ReceivedBytes, IdFloor: uint64(state.Floor()),
 		KeepOutcomesSeconds: uint64(x.archive.KeepOutcomes() / time.Second), Milestones: milestones(),
+		LedgerRecords: uint64(state.Records()), Gossip: s.Gossip,
 	}), nil
 }
 

@@ -67,6 +67,8 @@ type Stats struct {
 	ReceivedBytes  uint64
 	Duplicates     uint64
 	DuplicateBytes uint64
+	Kept           uint64 // each is distinct from all that were held when it came
+	KeptBytes      uint64
 	Dropped        uint64 // for want of room, or because no block can use them
 	Void           uint64
 	Forged         uint64 // also those that could not be parsed

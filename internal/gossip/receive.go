@@ -203,7 +203,10 @@ func (g *Gossip) accept(d *delivery, now unit.Time) {
 	}
 	if !g.store.Add(d.checked, d.route, now) {
 		g.stats.Dropped++
+		return
 	}
+	g.stats.Kept++
+	g.stats.KeptBytes += uint64(len(d.checked.Raw))
 }
 
 // expose passes on both branches of a fork. A proposer may leave a forked lane out,

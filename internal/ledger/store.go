@@ -32,6 +32,11 @@ type number uint64
 
 func (n number) AppendTo(b []byte) []byte { return wire.AppendUint(b, n) }
 
+// Records is how many the state holds: as many as Changes gives since nil.
+func (s *State) Records() int {
+	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.Len() + s.acted.Len() + s.deposits.Len()
+}
+
 // Changes calls put, in key order, with each record that differs from since's.
 // A nil value is a deletion, and a nil since gives every record. Its cost
 // follows the number of changes, and put may keep its arguments.

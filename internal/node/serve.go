@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -90,6 +91,10 @@ func (s served) Status() api.Status {
 		Book:          book.Book,
 		Voting:        s.engine.Voting(),
 		ReceivedBytes: s.control.Stats().BytesReceived + s.orders.Stats().BytesReceived + s.engine.BytesReceived(),
+	}
+	heard := s.gossip.Stats()
+	status.Gossip = &halyardv1.GossipTotals{
+		Batches: heard.Received, Bytes: s.orders.Stats().BytesReceived, DistinctBatches: heard.Kept, DistinctBytes: heard.KeptBytes,
 	}
 	// A book one block behind is in the middle of following it.
 	status.Witnessing = status.Voting && book.HasBook && book.Height+1 >= head.Height

@@ -140,7 +140,11 @@ func (v *validator) note(asked *process, status *halyardv1.GetStatusResponse) {
 		s.Height, s.BookHeight = unit.Height(status.Height), unit.Height(status.BookHeight)
 		s.Resting, s.BookDigest = status.BookOrders, status.BookDigest
 		s.HasBook, s.Voting = status.HasBook, status.Voting
-		s.Milestones = nil
+		heard := status.GetGossip()
+		s.Gossip = record.Gossip{
+			Batches: heard.GetBatches(), Bytes: heard.GetBytes(), DistinctBatches: heard.GetDistinctBatches(), DistinctBytes: heard.GetDistinctBytes(),
+		}
+		s.LedgerRecords, s.Milestones = status.LedgerRecords, nil
 		for _, m := range status.Milestones {
 			s.Milestones = append(s.Milestones, record.Milestone{Name: m.Name, Count: m.Count, Total: unit.Time(m.TotalUs)})
 		}

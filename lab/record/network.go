@@ -75,7 +75,19 @@ type Sample struct {
 	HasBook    bool        `json:"has_book"`
 	Voting     bool        `json:"voting"`
 
-	Milestones []Milestone `json:"milestones,omitempty"` // since it last started
+	LedgerRecords uint64 `json:"ledger_records"`
+
+	// Since it last started.
+	Gossip     Gossip      `json:"gossip"`
+	Milestones []Milestone `json:"milestones,omitempty"`
+}
+
+// Gossip is what came on a validator's orders connections, and how much of it was new.
+type Gossip struct {
+	Batches         uint64 `json:"batches"`
+	Bytes           uint64 `json:"bytes"`
+	DistinctBatches uint64 `json:"distinct_batches"`
+	DistinctBytes   uint64 `json:"distinct_bytes"`
 }
 
 // Milestone is a validator's running totals for one point on an order's way.

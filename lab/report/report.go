@@ -44,6 +44,8 @@ type Report struct {
 	FillsChecked int     `json:"fills_checked"`
 	Phases       []Phase `json:"phases"`         // the measured ones
 	Lies         []Lie   `json:"lies,omitempty"` // see AddLies
+	// Sizes follows memory and the live state through the whole run.
+	Sizes []Size `json:"sizes"`
 
 	commitAt map[unit.Height]time.Duration
 	workload *workload.Workload
@@ -83,6 +85,8 @@ type Phase struct {
 	Failovers      map[string]int `json:"failovers"` // by cause
 	// Forgeries counts what validators told clients and could not prove.
 	Forgeries int `json:"forgeries"`
+	// Gossip says how many times over validators received the order gossip.
+	Gossip Gossip `json:"gossip_times_over"`
 	// Stages says where a fill's time goes.
 	Stages Stages `json:"stages_ms"`
 	// SendLateMS is how far the lab itself fell behind its schedule. The latencies include it.
@@ -152,6 +156,7 @@ func (c *Clients) Report(samples []record.Sample, faultOrder []int) *Report {
 	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}}
 	r.commitAt, r.workload, r.timeline = clients.commitAt, w, clients.timeline
 	r.timeline.addSamples(samples, clients.zero)
+	r.Sizes = r.timeline.sizes()
 	for i, phase := range w.Phases {
 		if phase.Measure {
 			p := clients.figures(i, ideals[i])

@@ -48,6 +48,7 @@ type script struct {
 	dir      string
 	requests uint64
 	samples  []record.Sample
+	report   Report // as phases read it
 }
 
 func at(ms int) unit.Time { return zero + unit.Time(ms)*unit.Millisecond }
@@ -121,8 +122,8 @@ func (s *script) phases() []Phase {
 	s.must(built.Write(s.dir))
 	text, err := os.ReadFile(filepath.Join(s.dir, "report.json"))
 	s.must(err)
-	var read Report
-	s.must(json.Unmarshal(text, &read))
+	read := &s.report
+	s.must(json.Unmarshal(text, read))
 	if len(read.Phases) != 2 || !strings.Contains(read.Summary(), "10 to 20 s") {
 		s.Fatalf("the report is %s", text)
 	}
@@ -194,13 +195,19 @@ func TestTheWorstUntouchedValidator(t *testing.T) {
 	for v, resting := range []uint64{101, 109, 96, 1} {
 		for second := range 31 {
 			s.samples = append(s.samples, record.Sample{
-				At: at(1000 * second), Validator: v, BookHeight: 10, Resting: resting,
+				At: at(1000 * second), Validator: v, Up: true, BookHeight: 10, Resting: resting,
 				CPU: time.Duration(second*v) * time.Second / 10, RSS: uint64(100-v) << 20, Received: uint64(second * v * 1e6),
+				LedgerRecords: uint64(second + v),
+				Gossip:        record.Gossip{Batches: uint64(second * (10 + v)), Bytes: uint64(second * (120 + v)), DistinctBatches: uint64(second * 10), DistinctBytes: uint64(second * 100)},
 			})
 		}
 	}
 	phases := s.phases()
 	s.equal("validator", phases[0].Validator, Resources{Cores: 0.2, RSSMiB: 100, ReceivedMB: 2})
+	s.equal("gossip", phases[0].Gossip, Gossip{
+		Bytes: Ratio{1.21, 1.22, map[int]float64{0: 1.2, 1: 1.21, 2: 1.22}}, Batches: Ratio{1.1, 1.2, map[int]float64{0: 1, 1: 1.1, 2: 1.2}},
+	})
+	s.equal("sizes", s.report.Sizes, []Size{{0, 100, 12, 109}, {10, 100, 22, 109}, {20, 100, 32, 109}})
 	s.equal("resting, less the dust", []int{phases[0].Resting, phases[1].Resting}, []int{108, 0})
 	s.equal("sustained", []bool{phases[0].Sustained, phases[1].Sustained}, []bool{true, false})
 }

@@ -19,6 +19,7 @@ func (r *Report) Figures() string {
 	for i := range r.Phases {
 		r.Phases[i].summarise(&b)
 	}
+	summariseSizes(&b, r.Sizes)
 	if len(r.Lies) > 0 {
 		b.WriteString("\nlies:\n")
 	}
@@ -47,6 +48,7 @@ func (p *Phase) summarise(b *strings.Builder) {
 	line("block ms", "%v; without empty blocks %v", p.BlockMS, p.TradingBlockMS)
 	line("stages ms", "%v", p.Stages)
 	line("validator", "%.2f cores, %d MiB, %.2f MB/s received", p.Validator.Cores, p.Validator.RSSMiB, p.Validator.ReceivedMB)
+	line("gossip", "%v", p.Gossip)
 	line("refusals", "%s", counts(p.Refusals))
 	line("failovers", "%s; %d forgeries caught", counts(p.Failovers), p.Forgeries)
 	line("lab late", "%v ms", p.SendLateMS)

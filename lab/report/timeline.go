@@ -20,7 +20,8 @@ type second struct {
 
 	// From the samples: how many validators were at work, and the worst of each figure.
 	voting, withBook map[int]bool
-	cores, rssMiB    float64
+	cores            float64
+	size             Size
 	bookTrail        unit.Height
 }
 
@@ -66,7 +67,7 @@ func (t timeline) addSamples(samples []record.Sample, zero unit.Time) {
 			continue
 		}
 		now := t.at((s.At - zero).Duration())
-		now.rssMiB = max(now.rssMiB, float64(s.RSS>>20))
+		now.size.takeWorse(s)
 		if s.HasBook {
 			now.bookTrail = max(now.bookTrail, s.Height-min(s.Height, s.BookHeight))
 		}
@@ -129,7 +130,9 @@ func (t timeline) plots() []plot {
 		}},
 		{"Book behind its ledger", "blocks, worst validator", one(func(s *second) float64 { return float64(s.bookTrail) })},
 		{"CPU", "cores, busiest validator", one(func(s *second) float64 { return s.cores })},
-		{"Memory", "MiB resident, largest validator", one(func(s *second) float64 { return s.rssMiB })},
+		{"Memory", "MiB resident, largest validator", []curve{count("", func(s *second) int { return s.size.RSSMiB })}},
+		{"Live ledger", "records, largest validator", []curve{count("", func(s *second) int { return s.size.LedgerRecords })}},
+		{"Book", "resting orders, largest validator", []curve{count("", func(s *second) int { return s.size.BookOrders })}},
 		{"The lab's own lateness", "ms; the latencies include it", t.quantiles(func(s *second) times { return s.lateness })},
 	}
 }

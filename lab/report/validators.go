@@ -26,6 +26,7 @@ func (p *Phase) addValidators(h *history, phase workload.Phase, samples []record
 		}
 	}
 	p.Stages.addMilestones(series, touched)
+	p.Gossip = gossipOf(series, touched)
 	p.RestingByValidator = map[int]int{}
 	for v, samples := range series {
 		if touched[v] {

@@ -2112,7 +2112,11 @@ type GetStatusResponse struct {
 	KeepOutcomesSeconds uint64 `protobuf:"varint,17,opt,name=keep_outcomes_seconds,json=keepOutcomesSeconds,proto3" json:"keep_outcomes_seconds,omitempty"`
 	// Where the time goes; see docs/performance.md. The admin port's /metrics has
 	// the same as histograms.
-	Milestones    []*Milestone `protobuf:"bytes,30,rep,name=milestones,proto3" json:"milestones,omitempty"`
+	Milestones []*Milestone `protobuf:"bytes,30,rep,name=milestones,proto3" json:"milestones,omitempty"`
+	// How many records the live ledger holds: accounts, price reports, and what it
+	// must remember of filled orders, account actions and deposits.
+	LedgerRecords uint64        `protobuf:"varint,31,opt,name=ledger_records,json=ledgerRecords,proto3" json:"ledger_records,omitempty"`
+	Gossip        *GossipTotals `protobuf:"bytes,32,opt,name=gossip,proto3" json:"gossip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2273,6 +2277,91 @@ func (x *GetStatusResponse) GetMilestones() []*Milestone {
 	return nil
 }
 
+func (x *GetStatusResponse) GetLedgerRecords() uint64 {
+	if x != nil {
+		return x.LedgerRecords
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetGossip() *GossipTotals {
+	if x != nil {
+		return x.Gossip
+	}
+	return nil
+}
+
+// GossipTotals is what a validator has received on its orders connections since it
+// started, repairs included, and the batches among that which were new and kept.
+type GossipTotals struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Batches uint64                 `protobuf:"varint,1,opt,name=batches,proto3" json:"batches,omitempty"`
+	// All that those connections carried, checkpoint chunks too.
+	Bytes           uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	DistinctBatches uint64 `protobuf:"varint,3,opt,name=distinct_batches,json=distinctBatches,proto3" json:"distinct_batches,omitempty"`
+	DistinctBytes   uint64 `protobuf:"varint,4,opt,name=distinct_bytes,json=distinctBytes,proto3" json:"distinct_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GossipTotals) Reset() {
+	*x = GossipTotals{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GossipTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GossipTotals) ProtoMessage() {}
+
+func (x *GossipTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GossipTotals.ProtoReflect.Descriptor instead.
+func (*GossipTotals) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GossipTotals) GetBatches() uint64 {
+	if x != nil {
+		return x.Batches
+	}
+	return 0
+}
+
+func (x *GossipTotals) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *GossipTotals) GetDistinctBatches() uint64 {
+	if x != nil {
+		return x.DistinctBatches
+	}
+	return 0
+}
+
+func (x *GossipTotals) GetDistinctBytes() uint64 {
+	if x != nil {
+		return x.DistinctBytes
+	}
+	return 0
+}
+
 // Milestone is how often a point on an order's way has been passed since the
 // validator started, and the sum of the times taken to get there.
 type Milestone struct {
@@ -2286,7 +2375,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2387,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2400,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{31}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Milestone) GetName() string {
@@ -2343,7 +2432,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2444,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2457,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
 }
 
 // GetNetworkResponse is one validator's opinion. None of it is proven.
@@ -2398,7 +2487,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2499,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2512,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetNetworkResponse) GetValidator() uint32 {
@@ -2536,7 +2625,7 @@ type NetworkValidator struct {
 
 func (x *NetworkValidator) Reset() {
 	*x = NetworkValidator{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2637,7 @@ func (x *NetworkValidator) String() string {
 func (*NetworkValidator) ProtoMessage() {}
 
 func (x *NetworkValidator) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2650,7 @@ func (x *NetworkValidator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkValidator.ProtoReflect.Descriptor instead.
 func (*NetworkValidator) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NetworkValidator) GetIndex() uint32 {
@@ -2677,7 +2766,7 @@ type GetMarketsRequest struct {
 
 func (x *GetMarketsRequest) Reset() {
 	*x = GetMarketsRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2778,7 @@ func (x *GetMarketsRequest) String() string {
 func (*GetMarketsRequest) ProtoMessage() {}
 
 func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2791,7 @@ func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsRequest.ProtoReflect.Descriptor instead.
 func (*GetMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
 }
 
 type GetMarketsResponse struct {
@@ -2721,7 +2810,7 @@ type GetMarketsResponse struct {
 
 func (x *GetMarketsResponse) Reset() {
 	*x = GetMarketsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2822,7 @@ func (x *GetMarketsResponse) String() string {
 func (*GetMarketsResponse) ProtoMessage() {}
 
 func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2835,7 @@ func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsResponse.ProtoReflect.Descriptor instead.
 func (*GetMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetMarketsResponse) GetHeight() uint64 {
@@ -2817,7 +2906,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2918,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2931,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Market) GetIndex() uint32 {
@@ -2975,7 +3064,7 @@ type GetDepthRequest struct {
 
 func (x *GetDepthRequest) Reset() {
 	*x = GetDepthRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3076,7 @@ func (x *GetDepthRequest) String() string {
 func (*GetDepthRequest) ProtoMessage() {}
 
 func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3089,7 @@ func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthRequest.ProtoReflect.Descriptor instead.
 func (*GetDepthRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetDepthRequest) GetMarket() string {
@@ -3030,7 +3119,7 @@ type GetDepthResponse struct {
 
 func (x *GetDepthResponse) Reset() {
 	*x = GetDepthResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3131,7 @@ func (x *GetDepthResponse) String() string {
 func (*GetDepthResponse) ProtoMessage() {}
 
 func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3144,7 @@ func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthResponse.ProtoReflect.Descriptor instead.
 func (*GetDepthResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetDepthResponse) GetHeight() uint64 {
@@ -3089,7 +3178,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3190,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3203,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Level) GetPrice() string {
@@ -3140,7 +3229,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3241,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3254,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetAccountRequest) GetAccount() string {
@@ -3205,7 +3294,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3306,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3319,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -3364,7 +3453,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3465,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3478,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Position) GetMarket() string {
@@ -3487,7 +3576,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3588,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3601,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Key) GetAddress() string {
@@ -3544,7 +3633,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3645,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3658,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -3614,7 +3703,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3715,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3728,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -3689,7 +3778,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3790,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3803,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -3823,7 +3912,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +3924,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +3937,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -3894,7 +3983,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +3995,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4008,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -3977,7 +4066,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4078,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4091,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -4038,7 +4127,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4139,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4152,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -4097,7 +4186,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4198,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4211,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -4143,7 +4232,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +4244,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4257,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -4336,7 +4425,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\"+\n" +
 	"\x13GetEvidenceResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x03(\fR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\xc9\x04\n" +
+	"\x10GetStatusRequest\"\xa2\x05\n" +
 	"\x11GetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x16\n" +
@@ -4365,7 +4454,14 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x15keep_outcomes_seconds\x18\x11 \x01(\x04R\x13keepOutcomesSeconds\x125\n" +
 	"\n" +
 	"milestones\x18\x1e \x03(\v2\x15.halyard.v1.MilestoneR\n" +
-	"milestones\"P\n" +
+	"milestones\x12%\n" +
+	"\x0eledger_records\x18\x1f \x01(\x04R\rledgerRecords\x120\n" +
+	"\x06gossip\x18  \x01(\v2\x18.halyard.v1.GossipTotalsR\x06gossip\"\x90\x01\n" +
+	"\fGossipTotals\x12\x18\n" +
+	"\abatches\x18\x01 \x01(\x04R\abatches\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12)\n" +
+	"\x10distinct_batches\x18\x03 \x01(\x04R\x0fdistinctBatches\x12%\n" +
+	"\x0edistinct_bytes\x18\x04 \x01(\x04R\rdistinctBytes\"P\n" +
 	"\tMilestone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x19\n" +
@@ -4584,7 +4680,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                   // 0: halyard.v1.Format
 	(*Refusal)(nil),               // 1: halyard.v1.Refusal
@@ -4618,29 +4714,30 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*GetEvidenceResponse)(nil),   // 29: halyard.v1.GetEvidenceResponse
 	(*GetStatusRequest)(nil),      // 30: halyard.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 31: halyard.v1.GetStatusResponse
-	(*Milestone)(nil),             // 32: halyard.v1.Milestone
-	(*GetNetworkRequest)(nil),     // 33: halyard.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),    // 34: halyard.v1.GetNetworkResponse
-	(*NetworkValidator)(nil),      // 35: halyard.v1.NetworkValidator
-	(*GetMarketsRequest)(nil),     // 36: halyard.v1.GetMarketsRequest
-	(*GetMarketsResponse)(nil),    // 37: halyard.v1.GetMarketsResponse
-	(*Market)(nil),                // 38: halyard.v1.Market
-	(*GetDepthRequest)(nil),       // 39: halyard.v1.GetDepthRequest
-	(*GetDepthResponse)(nil),      // 40: halyard.v1.GetDepthResponse
-	(*Level)(nil),                 // 41: halyard.v1.Level
-	(*GetAccountRequest)(nil),     // 42: halyard.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),    // 43: halyard.v1.GetAccountResponse
-	(*Position)(nil),              // 44: halyard.v1.Position
-	(*Key)(nil),                   // 45: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),  // 46: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil), // 47: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),             // 48: halyard.v1.OpenOrder
-	(*GetBlockRequest)(nil),       // 49: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),      // 50: halyard.v1.GetBlockResponse
-	(*GetWithdrawalRequest)(nil),  // 51: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil), // 52: halyard.v1.GetWithdrawalResponse
-	(*AuditBookRequest)(nil),      // 53: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),     // 54: halyard.v1.AuditBookResponse
+	(*GossipTotals)(nil),          // 32: halyard.v1.GossipTotals
+	(*Milestone)(nil),             // 33: halyard.v1.Milestone
+	(*GetNetworkRequest)(nil),     // 34: halyard.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),    // 35: halyard.v1.GetNetworkResponse
+	(*NetworkValidator)(nil),      // 36: halyard.v1.NetworkValidator
+	(*GetMarketsRequest)(nil),     // 37: halyard.v1.GetMarketsRequest
+	(*GetMarketsResponse)(nil),    // 38: halyard.v1.GetMarketsResponse
+	(*Market)(nil),                // 39: halyard.v1.Market
+	(*GetDepthRequest)(nil),       // 40: halyard.v1.GetDepthRequest
+	(*GetDepthResponse)(nil),      // 41: halyard.v1.GetDepthResponse
+	(*Level)(nil),                 // 42: halyard.v1.Level
+	(*GetAccountRequest)(nil),     // 43: halyard.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),    // 44: halyard.v1.GetAccountResponse
+	(*Position)(nil),              // 45: halyard.v1.Position
+	(*Key)(nil),                   // 46: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),  // 47: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil), // 48: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),             // 49: halyard.v1.OpenOrder
+	(*GetBlockRequest)(nil),       // 50: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),      // 51: halyard.v1.GetBlockResponse
+	(*GetWithdrawalRequest)(nil),  // 52: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil), // 53: halyard.v1.GetWithdrawalResponse
+	(*AuditBookRequest)(nil),      // 54: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),     // 55: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,  // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -4670,69 +4767,70 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	17, // 24: halyard.v1.ListOutcomesResponse.pages:type_name -> halyard.v1.OutcomesPage
 	5,  // 25: halyard.v1.ListOutcomesResponse.next:type_name -> halyard.v1.Cursor
 	27, // 26: halyard.v1.ListLiesResponse.lies:type_name -> halyard.v1.Lie
-	32, // 27: halyard.v1.GetStatusResponse.milestones:type_name -> halyard.v1.Milestone
-	35, // 28: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
-	6,  // 29: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
-	38, // 30: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
-	41, // 31: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
-	41, // 32: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	44, // 33: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	45, // 34: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	48, // 35: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	0,  // 36: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	6,  // 37: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	9,  // 38: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	8,  // 39: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	12, // 40: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	8,  // 41: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12, // 42: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	8,  // 43: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	6,  // 44: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	2,  // 45: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,  // 46: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	23, // 47: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	30, // 48: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	33, // 49: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	36, // 50: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	39, // 51: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	42, // 52: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	46, // 53: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	49, // 54: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	51, // 55: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	25, // 56: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	28, // 57: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	13, // 58: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	14, // 59: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	16, // 60: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	18, // 61: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	14, // 62: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	16, // 63: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	53, // 64: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,  // 65: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,  // 66: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	24, // 67: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	31, // 68: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	34, // 69: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	37, // 70: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	40, // 71: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	43, // 72: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	47, // 73: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	50, // 74: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	52, // 75: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	26, // 76: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	29, // 77: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	6,  // 78: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	15, // 79: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	17, // 80: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	19, // 81: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	21, // 82: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	22, // 83: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	54, // 84: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	65, // [65:85] is the sub-list for method output_type
-	45, // [45:65] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	33, // 27: halyard.v1.GetStatusResponse.milestones:type_name -> halyard.v1.Milestone
+	32, // 28: halyard.v1.GetStatusResponse.gossip:type_name -> halyard.v1.GossipTotals
+	36, // 29: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
+	6,  // 30: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
+	39, // 31: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
+	42, // 32: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
+	42, // 33: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
+	45, // 34: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	46, // 35: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	49, // 36: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	0,  // 37: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	6,  // 38: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	9,  // 39: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	8,  // 40: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	12, // 41: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	8,  // 42: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12, // 43: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	8,  // 44: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	6,  // 45: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	2,  // 46: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,  // 47: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	23, // 48: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	30, // 49: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	34, // 50: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	37, // 51: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	40, // 52: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	43, // 53: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	47, // 54: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	50, // 55: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	52, // 56: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	25, // 57: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	28, // 58: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	13, // 59: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	14, // 60: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	16, // 61: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	18, // 62: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	14, // 63: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	16, // 64: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	54, // 65: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,  // 66: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,  // 67: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	24, // 68: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	31, // 69: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	35, // 70: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	38, // 71: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	41, // 72: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	44, // 73: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	48, // 74: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	51, // 75: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	53, // 76: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	26, // 77: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	29, // 78: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	6,  // 79: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	15, // 80: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	17, // 81: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	19, // 82: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	21, // 83: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	22, // 84: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	55, // 85: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	66, // [66:86] is the sub-list for method output_type
+	46, // [46:66] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -4746,7 +4844,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
