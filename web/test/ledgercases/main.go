@@ -1,0 +1,131 @@
+// Command ledgercases makes random fills in the real ledger, and prints each
+// with the taker's account before and after. margin.spec.ts holds the order
+// form's arithmetic against them.
+package main
+
+import (
+	"encoding/json"
+	"log"
+	"math/rand/v2"
+	"os"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const accounts, fillsEach = 100, 30
+
+type fillCase struct {
+	Market                 unit.Market
+	StepValue              int64
+	InitialMargin          int64
+	MaintenanceMargin      int64
+	Fee                    int64
+	MaxPrice, Index, Price unit.Ticks
+	Change                 unit.Lots
+	Allowed                bool
+	Before, After          ledger.AccountView
+}
+
+// A chain is a ledger in which ana takes from ben.
+type chain struct {
+	*rand.Rand
+	g      *genesis.Genesis
+	state  *ledger.State
+	height unit.Height
+	prices []unit.Ticks
+}
+
+func main() {
+	out := json.NewEncoder(os.Stdout)
+	for seed := range uint64(accounts) {
+		c := newChain(seed)
+		for range fillsEach {
+			m := unit.Market(c.IntN(len(c.prices)))
+			c.drift(m)
+			if err := out.Encode(c.fill(m)); err != nil {
+				log.Fatal(err)
+			}
+		}
+	}
+}
+
+func newChain(seed uint64) *chain {
+	c := &chain{Rand: rand.New(rand.NewPCG(seed, 0)), g: testkit.Genesis(1, 2, "ana", "ben")}
+	// Rates and steps that do not divide, so that every rounding shows.
+	odd := genesis.NewMarket("M1", 100, 10_000, 3_330_700)
+	odd.InitialMargin, odd.MaintenanceMargin, odd.TakerFee = 70_001, 33_333, 777
+	c.g.Markets[1] = odd
+	c.g.Accounts[0].Collateral = unit.Micros(500*unit.Million + c.Int64N(5000*unit.Million))
+	if err := c.g.Validate(); err != nil {
+		log.Fatal(err)
+	}
+	c.state, c.prices = ledger.New(c.g), []unit.Ticks{c.g.Markets[0].StartPrice(), odd.StartPrice()}
+	return c
+}
+
+func (c *chain) block(wait unit.Time, impacts []block.Impact, do func(*ledger.Draft, unit.ID)) {
+	c.height++
+	now := c.state.Time() + wait
+	draft := c.state.Begin(c.height, now, c.state.Cut())
+	draft.Open(testkit.Reports(c.g, now, c.prices...), impacts)
+	do(draft, unit.ID(now))
+	c.state = draft.Seal().State
+}
+
+// near is within 1% of a price.
+func (c *chain) near(price unit.Ticks) unit.Ticks {
+	return price + price*unit.Ticks(c.IntN(201)-100)/10_000
+}
+
+// drift moves the index, accrues funding, and sometimes changes ana's leverage.
+func (c *chain) drift(m unit.Market) {
+	var impacts []block.Impact
+	for i, price := range c.prices {
+		bid := c.near(price)
+		impacts, c.prices[i] = append(impacts, block.Impact{Bid: bid, Ask: bid + 1}), c.near(price)
+	}
+	c.block(c.g.Rules.FundingInterval, impacts, func(d *ledger.Draft, id unit.ID) {
+		if c.IntN(3) == 0 {
+			setting := &envelope.AccountAction{Market: m, Leverage: uint16(c.IntN(15)), Isolated: c.IntN(2) == 0}
+			d.Act(sign("ana", id, envelope.Action{Kind: envelope.SetLeverage, Account: setting}))
+		}
+	})
+}
+
+func (c *chain) fill(m unit.Market) fillCase {
+	spec, side := &c.g.Markets[m], unit.Side(c.IntN(2))
+	f := fillCase{
+		Market: m, StepValue: int64(spec.StepValue()), MaxPrice: spec.MaxPrice(), Index: c.prices[m], Price: c.near(c.prices[m]),
+		InitialMargin: int64(spec.InitialMargin), MaintenanceMargin: int64(spec.MaintenanceMargin), Fee: int64(spec.TakerFee),
+	}
+	f.Before, _ = c.state.View(testkit.Address("ana"))
+	size := unit.Lots((10*unit.USD + unit.Micros(c.Int64N(20_000*unit.Million))) / spec.StepValue() / unit.Micros(f.Price))
+	for _, p := range f.Before.Positions {
+		if p.Market == m && p.Size != 0 && c.IntN(5) == 0 {
+			size = max(p.Size, -p.Size) // closes it, or doubles it
+		}
+	}
+	f.Change = side.Signed(size)
+	c.block(unit.Second, nil, func(d *ledger.Draft, id unit.ID) {
+		order := envelope.Order{Market: m, Side: side.Opposite(), Price: f.Price, Size: size, Expiry: c.height}
+		maker := sign("ben", id, testkit.Place(order))
+		order.Side = side
+		makerCode, code := d.Trade(maker, sign("ana", id, testkit.Place(order)), size)
+		if f.Allowed = code == refusal.None; makerCode != refusal.None || !f.Allowed && code != refusal.InsufficientMargin {
+			log.Fatalf("%+v was refused: %v to the maker, %v to the taker", order, makerCode, code)
+		}
+	})
+	f.After, _ = c.state.View(testkit.Address("ana"))
+	return f
+}
+
+func sign(name string, id unit.ID, action envelope.Action) *envelope.Excerpt {
+	x := testkit.Sign(testkit.Key(name), id, action).Excerpt(0)
+	return &x
+}
