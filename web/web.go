@@ -34,6 +34,12 @@ func Handler(site Site, api http.Handler) http.Handler {
 	return site.handler(app, api)
 }
 
+// Built reports whether the app is in this binary.
+func Built() bool {
+	_, err := fs.Stat(dist, "dist/app/index.html")
+	return err == nil
+}
+
 func (s Site) handler(app fs.FS, api http.Handler) http.Handler {
 	files := s.guarded(loadFiles(app))
 	mux := http.NewServeMux()

@@ -157,6 +157,8 @@ func TestBadQueriesGetStableCodes(t *testing.T) {
 			failure(t, c.GetOpenOrders, &pb.GetOpenOrdersRequest{Account: ana, Limit: maxOrders + 1}),
 			failure(t, c.GetBlock, &pb.GetBlockRequest{Format: 9}),
 			failure(t, c.GetWithdrawal, &pb.GetWithdrawalRequest{}),
+			failure(t, c.GetFill, &pb.GetFillRequest{}),
+			failure(t, c.GetFill, &pb.GetFillRequest{Height: 1}),
 			failure(t, c.ListFills, &pb.FillsRequest{Accounts: []string{""}}),
 		},
 		"unknown_account": {failure(t, c.GetAccount, &pb.GetAccountRequest{Account: account(1).String()})},
@@ -164,6 +166,7 @@ func TestBadQueriesGetStableCodes(t *testing.T) {
 		"too_large":       {failure(t, c.ListOutcomes, &pb.OutcomesRequest{Accounts: make([]string, maxFilterAccounts+1)})},
 		"not_kept": {
 			failure(t, c.GetBlock, &pb.GetBlockRequest{Height: 2}),
+			failure(t, c.GetFill, &pb.GetFillRequest{Height: 2}),
 			failure(t, c.GetWithdrawal, &pb.GetWithdrawalRequest{Number: 1}),
 		},
 	} {

@@ -34,10 +34,8 @@ func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.Get
 	}
 	return query(ctx, x, func() (*pb.GetBlockResponse, error) {
 		height := cmp.Or(unit.Height(request.Msg.Height), x.archive.Height(), 1)
-		record, err := x.archive.Block(height)
-		if errors.Is(err, archive.ErrNotYet) {
-			return nil, refusal.Errorf(refusal.NotKept, "block %d is still to come; this validator is at %d", height, x.archive.Height())
-		} else if err != nil {
+		record, err := x.committed(height)
+		if err != nil {
 			return nil, err
 		}
 		response := &pb.GetBlockResponse{Block: render.block(record)}
@@ -49,6 +47,33 @@ func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.Get
 			response.Txs, err = x.node.Txs(height)
 		}
 		return response, err
+	})
+}
+
+func (x *exchange) committed(height unit.Height) (*archive.Record, error) {
+	record, err := x.archive.Block(height)
+	if errors.Is(err, archive.ErrNotYet) {
+		return nil, refusal.Errorf(refusal.NotKept, "block %d is still to come; this validator is at %d", height, x.archive.Height())
+	}
+	return record, err
+}
+
+func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetFillRequest]) (*connect.Response[pb.GetFillResponse], error) {
+	height, sequence := unit.Height(request.Msg.Height), request.Msg.Sequence
+	if height == 0 {
+		return nil, refusal.Errorf(refusal.BadRequest, "heights start at 1")
+	}
+	return query(ctx, x, func() (*pb.GetFillResponse, error) {
+		record, err := x.committed(height)
+		if err != nil {
+			return nil, err
+		}
+		if int(sequence) >= len(record.Fills) {
+			return nil, refusal.Errorf(refusal.BadRequest, "block %d has %d fills, numbered from 0", height, len(record.Fills))
+		}
+		render := renderer{genesis: x.genesis, decoded: true, leaves: true, proofs: true}
+		fills, leaves := render.fills(record, []uint32{sequence})
+		return &pb.GetFillResponse{Fill: fills[0], Leaf: leaves[0], Block: render.block(record)}, nil
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/web"
 )
 
 func devnetCommand() *cobra.Command {
@@ -60,6 +61,11 @@ func devnetFolder(dir string) (string, error) {
 func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d devnet.Directory, elsewhere bool) {
 	last := len(d.Endpoints) - 1
 	fmt.Fprintf(out, "\nThe devnet is ready. Validators: %d. Markets: %d.\n\n", len(g.Validators), len(g.Markets))
+	if web.Built() {
+		fmt.Fprintf(out, "  Trade   %s   (open it in a browser)\n", d.Endpoints[0])
+	} else {
+		fmt.Fprint(out, "  Trade   no trading screen in this binary: install Node 20.19 or later, and run make devnet\n")
+	}
 	fmt.Fprintf(out, "  API     %s", d.Endpoints[0])
 	if last > 0 {
 		fmt.Fprintf(out, " to %s", d.Endpoints[last])

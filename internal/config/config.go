@@ -56,6 +56,7 @@ type Listen struct {
 // API is how this validator serves traders.
 type API struct {
 	PublicURL string `toml:"public_url" comment:"Where traders reach this validator, as in 'https://a.example:8080'. Every validator's network page lists it.\nEmpty keeps it unlisted."`
+	Faucet    string `toml:"faucet,omitempty" comment:"Set by a devnet, and refused on any other network: where the trading screen's requests for test money go."`
 }
 
 // Peer is the addresses at which to dial another validator.
@@ -118,6 +119,9 @@ func Parse(text []byte) (Config, error) {
 	return c, err
 }
 
+// DevnetPrefix begins the chain id of a devnet, whose money is worth nothing.
+const DevnetPrefix = "devnet"
+
 // minKeepBlocks leaves a peer the blocks that follow any ledger on offer.
 const minKeepBlocks = 64
 
@@ -136,6 +140,9 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		address("listen.api", c.Listen.API),
 		address("listen.admin", c.Listen.Admin),
 		Peer{c.Listen.Consensus, c.Listen.Control, c.Listen.Orders}.validate("listen"),
+	}
+	if c.API.Faucet != "" && !strings.HasPrefix(g.ChainID, DevnetPrefix+"-") {
+		problems = append(problems, fmt.Errorf("api.faucet is set, but %s is not a devnet", g.ChainID))
 	}
 	if url := c.API.PublicURL; url != "" && !census.ValidAPI(url) {
 		problems = append(problems, fmt.Errorf("api.public_url is %q; it must be an http or https URL", url))

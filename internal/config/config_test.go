@@ -84,6 +84,7 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 		"there are 3 peers":            edit(ConfigFile, "[[peers]]", "[[peers]]\n[[peers]]"),
 		"sources[0]: no preset":        edit(ConfigFile, "'okx'", "'ok'"),
 		"bad_genesis: chain_id":        edit(GenesisFile, `"test"`, `""`),
+		"test is not a devnet":         edit(ConfigFile, "[api]", "[api]\nfaucet = 'http://faucet'"),
 		"64 hex digits":                key("abc"),
 		"not that of a validator":      key(strings.Repeat("ab", 32)),
 		"chmod 600":                    func(home string) error { return os.Chmod(filepath.Join(home, KeyFile), 0o644) },

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -26,6 +28,9 @@ const (
 	maxGrant        = 100_000_000 * unit.USD
 	maxRequestBytes = 1 << 10
 	grantPatience   = time.Minute
+	// Any page in the developer's browser can reach the faucet. Requests beyond
+	// this pace wait their turn, if that comes within grantPatience.
+	grantsPerSecond, grantBurst = 10, 100
 )
 
 // A faucet is the devnet's one custodian, and vouches for any deposit that it is
@@ -34,6 +39,7 @@ type faucet struct {
 	genesis *genesis.Genesis
 	key     ed25519.PrivateKey
 	client  *client.Client
+	pace    *rate.Limiter
 
 	mu   sync.Mutex
 	path string // keeps last across runs
@@ -41,7 +47,7 @@ type faucet struct {
 }
 
 func openFaucet(dir string, g *genesis.Genesis, endpoints []string) (f *faucet, err error) {
-	f = &faucet{genesis: g, path: filepath.Join(dir, depositsFile)}
+	f = &faucet{genesis: g, pace: rate.NewLimiter(grantsPerSecond, grantBurst), path: filepath.Join(dir, depositsFile)}
 	if f.key, err = config.ReadKey(filepath.Join(dir, faucetKeyFile)); err != nil {
 		return nil, err
 	}
@@ -83,6 +89,9 @@ func (f *faucet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (f *faucet) grant(ctx context.Context, to unit.Address, amount unit.Micros) (unit.Height, error) {
 	if least := f.genesis.Rules.MinDeposit; amount < least || amount > maxGrant {
 		return 0, refusal.Errorf(refusal.BadAmount, "the faucet gives from %v to %v USD at a time", least, maxGrant)
+	}
+	if f.pace.Wait(ctx) != nil {
+		return 0, refusal.Errorf(refusal.Overloaded, "the faucet gives %d times a second, and too many are waiting", grantsPerSecond)
 	}
 	number, err := f.nextNumber()
 	if err != nil {

@@ -69,7 +69,7 @@ func (o Options) stored() (*genesis.Genesis, error) {
 func (o Options) found(s *sites) (*genesis.Genesis, error) {
 	faucet := config.NewKey()
 	g := &genesis.Genesis{
-		ChainID:    RandomChainID("devnet"),
+		ChainID:    RandomChainID(config.DevnetPrefix),
 		Time:       time.Now().UTC().Truncate(time.Second),
 		Rules:      genesis.DefaultRules(),
 		Markets:    Markets(),

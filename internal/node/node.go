@@ -276,7 +276,7 @@ func (n *node) run(ctx context.Context) error {
 		return feed.Run(ctx, prices.Sources, n.Genesis, prices.Interval.Duration, n.Logger, n.gossip.Report)
 	})
 	public, admin := api.Handler(served{n, consensus}, n.archive, n.Logger, n.Taps.API...), api.AdminHandler(served{n, consensus})
-	group.Go(func() error { return serve(ctx, n.apiPort, public) })
+	group.Go(func() error { return serve(ctx, n.apiPort, n.withScreen(public)) })
 	group.Go(func() error { return serve(ctx, n.adminPort, tapped(n.Taps.Admin, admin)) })
 	group.Go(func() error {
 		select {

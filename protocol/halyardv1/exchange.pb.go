@@ -4053,6 +4053,119 @@ func (x *GetBlockResponse) GetTxs() [][]byte {
 	return nil
 }
 
+type GetFillRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Sequence      uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFillRequest) Reset() {
+	*x = GetFillRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFillRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFillRequest) ProtoMessage() {}
+
+func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFillRequest.ProtoReflect.Descriptor instead.
+func (*GetFillRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *GetFillRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetFillRequest) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type GetFillResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Fill  *Fill                  `protobuf:"bytes,1,opt,name=fill,proto3" json:"fill,omitempty"`
+	Leaf  *Leaf                  `protobuf:"bytes,2,opt,name=leaf,proto3" json:"leaf,omitempty"`
+	// With its proof.
+	Block         *Block `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFillResponse) Reset() {
+	*x = GetFillResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFillResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFillResponse) ProtoMessage() {}
+
+func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFillResponse.ProtoReflect.Descriptor instead.
+func (*GetFillResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *GetFillResponse) GetFill() *Fill {
+	if x != nil {
+		return x.Fill
+	}
+	return nil
+}
+
+func (x *GetFillResponse) GetLeaf() *Leaf {
+	if x != nil {
+		return x.Leaf
+	}
+	return nil
+}
+
+func (x *GetFillResponse) GetBlock() *Block {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
 // GetWithdrawalRequest names a withdrawal by its number or, if that is 0, by
 // its account and its action's ID.
 type GetWithdrawalRequest struct {
@@ -4066,7 +4179,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4078,7 +4191,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4091,7 +4204,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -4127,7 +4240,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4252,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4265,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -4186,7 +4299,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4198,7 +4311,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4211,7 +4324,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -4232,7 +4345,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4357,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4370,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -4619,7 +4732,14 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"fillLeaves\x128\n" +
 	"\vwithdrawals\x18\x04 \x03(\v2\x16.halyard.v1.WithdrawalR\vwithdrawals\x12=\n" +
 	"\x11withdrawal_leaves\x18\x05 \x03(\v2\x10.halyard.v1.LeafR\x10withdrawalLeaves\x12\x10\n" +
-	"\x03txs\x18\x06 \x03(\fR\x03txs\"X\n" +
+	"\x03txs\x18\x06 \x03(\fR\x03txs\"D\n" +
+	"\x0eGetFillRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\"\x86\x01\n" +
+	"\x0fGetFillResponse\x12$\n" +
+	"\x04fill\x18\x01 \x01(\v2\x10.halyard.v1.FillR\x04fill\x12$\n" +
+	"\x04leaf\x18\x02 \x01(\v2\x10.halyard.v1.LeafR\x04leaf\x12'\n" +
+	"\x05block\x18\x03 \x01(\v2\x11.halyard.v1.BlockR\x05block\"X\n" +
 	"\x14GetWithdrawalRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x0e\n" +
@@ -4639,7 +4759,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\xd0\v\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\x99\f\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -4654,7 +4774,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\n" +
 	"GetAccount\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1e.halyard.v1.GetAccountResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetOpenOrders\x12 .halyard.v1.GetOpenOrdersRequest\x1a!.halyard.v1.GetOpenOrdersResponse\"\x03\x90\x02\x01\x12J\n" +
-	"\bGetBlock\x12\x1b.halyard.v1.GetBlockRequest\x1a\x1c.halyard.v1.GetBlockResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\bGetBlock\x12\x1b.halyard.v1.GetBlockRequest\x1a\x1c.halyard.v1.GetBlockResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\aGetFill\x12\x1a.halyard.v1.GetFillRequest\x1a\x1b.halyard.v1.GetFillResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetWithdrawal\x12 .halyard.v1.GetWithdrawalRequest\x1a!.halyard.v1.GetWithdrawalResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bListLies\x12\x1b.halyard.v1.ListLiesRequest\x1a\x1c.halyard.v1.ListLiesResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetEvidence\x12\x1e.halyard.v1.GetEvidenceRequest\x1a\x1f.halyard.v1.GetEvidenceResponse\"\x03\x90\x02\x01\x12D\n" +
@@ -4680,7 +4801,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                   // 0: halyard.v1.Format
 	(*Refusal)(nil),               // 1: halyard.v1.Refusal
@@ -4734,10 +4855,12 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*OpenOrder)(nil),             // 49: halyard.v1.OpenOrder
 	(*GetBlockRequest)(nil),       // 50: halyard.v1.GetBlockRequest
 	(*GetBlockResponse)(nil),      // 51: halyard.v1.GetBlockResponse
-	(*GetWithdrawalRequest)(nil),  // 52: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil), // 53: halyard.v1.GetWithdrawalResponse
-	(*AuditBookRequest)(nil),      // 54: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),     // 55: halyard.v1.AuditBookResponse
+	(*GetFillRequest)(nil),        // 52: halyard.v1.GetFillRequest
+	(*GetFillResponse)(nil),       // 53: halyard.v1.GetFillResponse
+	(*GetWithdrawalRequest)(nil),  // 54: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil), // 55: halyard.v1.GetWithdrawalResponse
+	(*AuditBookRequest)(nil),      // 56: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),     // 57: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,  // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -4783,54 +4906,59 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	8,  // 40: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
 	12, // 41: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
 	8,  // 42: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12, // 43: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	8,  // 44: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	6,  // 45: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	2,  // 46: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,  // 47: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	23, // 48: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	30, // 49: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	34, // 50: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	37, // 51: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	40, // 52: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	43, // 53: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	47, // 54: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	50, // 55: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	52, // 56: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	25, // 57: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	28, // 58: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	13, // 59: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	14, // 60: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	16, // 61: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	18, // 62: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	14, // 63: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	16, // 64: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	54, // 65: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,  // 66: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,  // 67: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	24, // 68: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	31, // 69: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	35, // 70: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	38, // 71: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	41, // 72: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	44, // 73: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	48, // 74: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	51, // 75: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	53, // 76: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	26, // 77: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	29, // 78: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	6,  // 79: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	15, // 80: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	17, // 81: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	19, // 82: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	21, // 83: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	22, // 84: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	55, // 85: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	66, // [66:86] is the sub-list for method output_type
-	46, // [46:66] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	9,  // 43: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
+	8,  // 44: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
+	6,  // 45: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
+	12, // 46: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	8,  // 47: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	6,  // 48: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	2,  // 49: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,  // 50: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	23, // 51: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	30, // 52: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	34, // 53: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	37, // 54: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	40, // 55: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	43, // 56: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	47, // 57: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	50, // 58: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	52, // 59: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	54, // 60: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	25, // 61: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	28, // 62: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	13, // 63: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	14, // 64: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	16, // 65: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	18, // 66: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	14, // 67: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	16, // 68: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	56, // 69: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,  // 70: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,  // 71: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	24, // 72: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	31, // 73: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	35, // 74: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	38, // 75: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	41, // 76: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	44, // 77: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	48, // 78: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	51, // 79: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	53, // 80: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	55, // 81: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	26, // 82: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	29, // 83: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	6,  // 84: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	15, // 85: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	17, // 86: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	19, // 87: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	21, // 88: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	22, // 89: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	57, // 90: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	70, // [70:91] is the sub-list for method output_type
+	49, // [49:70] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -4844,7 +4972,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -65,6 +65,8 @@ const (
 	ExchangeGetOpenOrdersProcedure = "/halyard.v1.Exchange/GetOpenOrders"
 	// ExchangeGetBlockProcedure is the fully-qualified name of the Exchange's GetBlock RPC.
 	ExchangeGetBlockProcedure = "/halyard.v1.Exchange/GetBlock"
+	// ExchangeGetFillProcedure is the fully-qualified name of the Exchange's GetFill RPC.
+	ExchangeGetFillProcedure = "/halyard.v1.Exchange/GetFill"
 	// ExchangeGetWithdrawalProcedure is the fully-qualified name of the Exchange's GetWithdrawal RPC.
 	ExchangeGetWithdrawalProcedure = "/halyard.v1.Exchange/GetWithdrawal"
 	// ExchangeListLiesProcedure is the fully-qualified name of the Exchange's ListLies RPC.
@@ -104,6 +106,8 @@ type ExchangeClient interface {
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
 	GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error)
 	GetBlock(context.Context, *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error)
+	// GetFill gives one fill with its proof.
+	GetFill(context.Context, *connect.Request[halyardv1.GetFillRequest]) (*connect.Response[halyardv1.GetFillResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
@@ -206,6 +210,13 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getFill: connect.NewClient[halyardv1.GetFillRequest, halyardv1.GetFillResponse](
+			httpClient,
+			baseURL+ExchangeGetFillProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetFill")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getWithdrawal: connect.NewClient[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse](
 			httpClient,
 			baseURL+ExchangeGetWithdrawalProcedure,
@@ -280,6 +291,7 @@ type exchangeClient struct {
 	getAccount     *connect.Client[halyardv1.GetAccountRequest, halyardv1.GetAccountResponse]
 	getOpenOrders  *connect.Client[halyardv1.GetOpenOrdersRequest, halyardv1.GetOpenOrdersResponse]
 	getBlock       *connect.Client[halyardv1.GetBlockRequest, halyardv1.GetBlockResponse]
+	getFill        *connect.Client[halyardv1.GetFillRequest, halyardv1.GetFillResponse]
 	getWithdrawal  *connect.Client[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse]
 	listLies       *connect.Client[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse]
 	getEvidence    *connect.Client[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse]
@@ -339,6 +351,11 @@ func (c *exchangeClient) GetOpenOrders(ctx context.Context, req *connect.Request
 // GetBlock calls halyard.v1.Exchange.GetBlock.
 func (c *exchangeClient) GetBlock(ctx context.Context, req *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error) {
 	return c.getBlock.CallUnary(ctx, req)
+}
+
+// GetFill calls halyard.v1.Exchange.GetFill.
+func (c *exchangeClient) GetFill(ctx context.Context, req *connect.Request[halyardv1.GetFillRequest]) (*connect.Response[halyardv1.GetFillResponse], error) {
+	return c.getFill.CallUnary(ctx, req)
 }
 
 // GetWithdrawal calls halyard.v1.Exchange.GetWithdrawal.
@@ -403,6 +420,8 @@ type ExchangeHandler interface {
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
 	GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error)
 	GetBlock(context.Context, *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error)
+	// GetFill gives one fill with its proof.
+	GetFill(context.Context, *connect.Request[halyardv1.GetFillRequest]) (*connect.Response[halyardv1.GetFillResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
@@ -501,6 +520,13 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	exchangeGetFillHandler := connect.NewUnaryHandler(
+		ExchangeGetFillProcedure,
+		svc.GetFill,
+		connect.WithSchema(exchangeMethods.ByName("GetFill")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	exchangeGetWithdrawalHandler := connect.NewUnaryHandler(
 		ExchangeGetWithdrawalProcedure,
 		svc.GetWithdrawal,
@@ -582,6 +608,8 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetOpenOrdersHandler.ServeHTTP(w, r)
 		case ExchangeGetBlockProcedure:
 			exchangeGetBlockHandler.ServeHTTP(w, r)
+		case ExchangeGetFillProcedure:
+			exchangeGetFillHandler.ServeHTTP(w, r)
 		case ExchangeGetWithdrawalProcedure:
 			exchangeGetWithdrawalHandler.ServeHTTP(w, r)
 		case ExchangeListLiesProcedure:
@@ -647,6 +675,10 @@ func (UnimplementedExchangeHandler) GetOpenOrders(context.Context, *connect.Requ
 
 func (UnimplementedExchangeHandler) GetBlock(context.Context, *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetBlock is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetFill(context.Context, *connect.Request[halyardv1.GetFillRequest]) (*connect.Response[halyardv1.GetFillResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetFill is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error) {

@@ -20,7 +20,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file halyard/v1/exchange.proto.
  */
 export const file_halyard_v1_exchange: GenFile = /*@__PURE__*/
-  fileDesc("ChloYWx5YXJkL3YxL2V4Y2hhbmdlLnByb3RvEgpoYWx5YXJkLnYxIk0KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIOCgZkZXRhaWwYAiABKAkSEQoJcmV0cnlhYmxlGAMgASgIEhEKCWtlcHRfZnJvbRgEIAEoBCIiCg1TdWJtaXRSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJHCg5TdWJtaXRSZXNwb25zZRIlCghyZWNlaXB0cxgBIAMoCzITLmhhbHlhcmQudjEuUmVjZWlwdBIOCgZoZWlnaHQYAiABKAQiQQoHUmVjZWlwdBIQCghyZWNlaXZlZBgBIAEoCBIkCgdyZWZ1c2FsGAIgASgLMhMuaGFseWFyZC52MS5SZWZ1c2FsIioKBkN1cnNvchIOCgZoZWlnaHQYASABKAQSEAoIc2VxdWVuY2UYAiABKA0i+AEKBUJsb2NrEg4KBmhlaWdodBgBIAEoBBIMCgR0aW1lGAIgASgDEhAKCHByb3Bvc2VyGAMgASgNEg0KBWVtcHR5GAQgASgIEhIKCmJvb2tfcmVzZXQYBSABKAgSDQoFZmlsbHMYBiABKA0SEwoLd2l0aGRyYXdhbHMYByABKA0SEgoKc3RhdGVtZW50cxgIIAEoDRITCgtsZWRnZXJfcm9vdBgJIAEoCRITCgtib29rX29yZGVycxgKIAEoBBITCgtib29rX2RpZ2VzdBgLIAEoBBIlCgVwcm9vZhgMIAEoCzIWLmhhbHlhcmQudjEuQmxvY2tQcm9vZiJNCgpCbG9ja1Byb29mEhUKDXNpZ25lZF9oZWFkZXIYASABKAwSDgoGaGVhZGVyGAIgASgMEhgKEGNlcnRpZmljYXRlX2hhc2gYAyABKAwiMQoETGVhZhINCgVpbmRleBgBIAEoDRIMCgRpdGVtGAIgASgMEgwKBHBhdGgYAyABKAwiuwEKBEZpbGwSDgoGaGVpZ2h0GAEgASgEEhAKCHNlcXVlbmNlGAIgASgNEgwKBGtpbmQYAyABKAkSDgoGbWFya2V0GAQgASgJEhIKCnRha2VyX3NpZGUYBSABKAkSDQoFcHJpY2UYBiABKAkSDAoEc2l6ZRgHIAEoCRIgCgVtYWtlchgIIAEoCzIRLmhhbHlhcmQudjEuUGFydHkSIAoFdGFrZXIYCSABKAsyES5oYWx5YXJkLnYxLlBhcnR5IjcKBVBhcnR5Eg8KB2FjY291bnQYASABKAkSEAoIb3JkZXJfaWQYAiABKAQSCwoDZmVlGAMgASgJIpABCgdPdXRjb21lEg4KBmhlaWdodBgBIAEoBBIQCghzZXF1ZW5jZRgCIAEoDRIPCgdhY2NvdW50GAMgASgJEgoKAmlkGAQgASgEEg4KBnN0YXR1cxgFIAEoCRIOCgZyZWFzb24YBiABKAkSEwoLZmlsbGVkX2xvdHMYByABKAMSEQoJY2xpZW50X2lkGAggASgJIm4KCldpdGhkcmF3YWwSDgoGaGVpZ2h0GAEgASgEEg4KBm51bWJlchgCIAEoBBIPCgdhY2NvdW50GAMgASgJEgoKAmlkGAQgASgEEg4KBmFtb3VudBgFIAEoCRITCgtkZXN0aW5hdGlvbhgGIAEoCSJOChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEiIKBmZvcm1hdBgCIAEoDjISLmhhbHlhcmQudjEuRm9ybWF0IncKDEZpbGxzUmVxdWVzdBIgCgRmcm9tGAEgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISEAoIYWNjb3VudHMYAiADKAkSDwoHbWFya2V0cxgDIAMoCRIiCgZmb3JtYXQYBCABKA4yEi5oYWx5YXJkLnYxLkZvcm1hdCKiAQoJRmlsbHNQYWdlEg4KBmhlaWdodBgBIAEoBBIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISIAoFYmxvY2sYAyABKAsyES5oYWx5YXJkLnYxLkJsb2NrEh8KBWZpbGxzGAQgAygLMhAuaGFseWFyZC52MS5GaWxsEiAKBmxlYXZlcxgFIAMoCzIQLmhhbHlhcmQudjEuTGVhZiJ7Cg9PdXRjb21lc1JlcXVlc3QSIAoEZnJvbRgBIAEoCzISLmhhbHlhcmQudjEuQ3Vyc29yEhAKCGFjY291bnRzGAIgAygJEiIKBmZvcm1hdBgDIAEoDjISLmhhbHlhcmQudjEuRm9ybWF0EhAKCGNvbXBsZXRlGAQgASgIIqsBCgxPdXRjb21lc1BhZ2USDgoGaGVpZ2h0GAEgASgEEiAKBG5leHQYAiABKAsyEi5oYWx5YXJkLnYxLkN1cnNvchIgCgVibG9jaxgDIAEoCzIRLmhhbHlhcmQudjEuQmxvY2sSJQoIb3V0Y29tZXMYBCADKAsyEy5oYWx5YXJkLnYxLk91dGNvbWUSIAoGbGVhdmVzGAUgAygLMhAuaGFseWFyZC52MS5MZWFmIkEKDERlcHRoUmVxdWVzdBIgCgRmcm9tGAEgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISDwoHbWFya2V0cxgCIAMoCSKJAQoJRGVwdGhQYWdlEg4KBmhlaWdodBgBIAEoBBIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISIAoFYmxvY2sYAyABKAsyES5oYWx5YXJkLnYxLkJsb2NrEigKB2NoYW5nZXMYBCADKAsyFy5oYWx5YXJkLnYxLkRlcHRoQ2hhbmdlIloKC0RlcHRoQ2hhbmdlEhAKCHNlcXVlbmNlGAEgASgNEg4KBm1hcmtldBgCIAEoCRIMCgRzaWRlGAMgASgJEg0KBXByaWNlGAQgASgJEgwKBHNpemUYBSABKAkiaQoRTGlzdEZpbGxzUmVzcG9uc2USJAoFcGFnZXMYASADKAsyFS5oYWx5YXJkLnYxLkZpbGxzUGFnZRIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISDAoEbW9yZRgDIAEoCCJvChRMaXN0T3V0Y29tZXNSZXNwb25zZRInCgVwYWdlcxgBIAMoCzIYLmhhbHlhcmQudjEuT3V0Y29tZXNQYWdlEiAKBG5leHQYAiABKAsyEi5oYWx5YXJkLnYxLkN1cnNvchIMCgRtb3JlGAMgASgIIhMKEUdldEdlbmVzaXNSZXF1ZXN0IkIKEkdldEdlbmVzaXNSZXNwb25zZRIQCghjaGFpbl9pZBgBIAEoCRIMCgRoYXNoGAIgASgJEgwKBGpzb24YAyABKAkiEQoPTGlzdExpZXNSZXF1ZXN0IjEKEExpc3RMaWVzUmVzcG9uc2USHQoEbGllcxgBIAMoCzIPLmhhbHlhcmQudjEuTGllIlMKA0xpZRIRCgl2YWxpZGF0b3IYASABKA0SDAoEa2luZBgCIAEoCRIMCgR0aW1lGAMgASgDEg4KBmRldGFpbBgEIAEoCRINCgVjb3VudBgFIAEoBCI1ChJHZXRFdmlkZW5jZVJlcXVlc3QSEQoJdmFsaWRhdG9yGAEgASgNEgwKBGtpbmQYAiABKAkiJAoTR2V0RXZpZGVuY2VSZXNwb25zZRINCgVwcm9vZhgBIAMoDCISChBHZXRTdGF0dXNSZXF1ZXN0IocDChFHZXRTdGF0dXNSZXNwb25zZRIQCghjaGFpbl9pZBgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKA0SDgoGaGVpZ2h0GAMgASgEEgwKBHRpbWUYBCABKAMSEwoLbGVkZ2VyX3Jvb3QYBSABKAkSDQoFY2xvY2sYBiABKAMSEwoLY2F0Y2hpbmdfdXAYByABKAgSDgoGdm90aW5nGAggASgIEhIKCndpdG5lc3NpbmcYCSABKAgSEAoIaGFzX2Jvb2sYCiABKAgSEwoLYm9va19oZWlnaHQYCyABKAQSEwoLYm9va19vcmRlcnMYDCABKAQSEwoLYm9va19kaWdlc3QYDSABKAQSDQoFcGVlcnMYDiABKA0SFgoOcmVjZWl2ZWRfYnl0ZXMYDyABKAQSEAoIaWRfZmxvb3IYECABKAQSHQoVa2VlcF9vdXRjb21lc19zZWNvbmRzGBEgASgEEikKCm1pbGVzdG9uZXMYHiADKAsyFS5oYWx5YXJkLnYxLk1pbGVzdG9uZSI6CglNaWxlc3RvbmUSDAoEbmFtZRgBIAEoCRINCgVjb3VudBgCIAEoAxIQCgh0b3RhbF91cxgDIAEoAyITChFHZXRNYXJrZXRzUmVxdWVzdCKEAQoSR2V0TWFya2V0c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIjCgdtYXJrZXRzGAIgAygLMhIuaGFseWFyZC52MS5NYXJrZXQSFgoOaW5zdXJhbmNlX2Z1bmQYAyABKAkSEAoIdHJlYXN1cnkYBCABKAkSDwoHY3VzdG9keRgFIAEoCSLRAgoGTWFya2V0Eg0KBWluZGV4GAEgASgNEgwKBG5hbWUYAiABKAkSDAoEdGljaxgDIAEoCRILCgNsb3QYBCABKAkSEwoLaW5kZXhfcHJpY2UYBSABKAkSDQoFc3RhbGUYBiABKAgSFQoNb3Blbl9pbnRlcmVzdBgHIAEoCRIWCg5pbml0aWFsX21hcmdpbhgIIAEoCRIaChJtYWludGVuYW5jZV9tYXJnaW4YCSABKAkSDAoEYmFuZBgKIAEoCRIRCgltYWtlcl9mZWUYCyABKAkSEQoJdGFrZXJfZmVlGAwgASgJEhQKDG1heF9sZXZlcmFnZRgNIAEoDRIUCgxmdW5kaW5nX3JhdGUYDiABKAkSGQoRbmV4dF9mdW5kaW5nX3RpbWUYDyABKAMSDwoHcHJlbWl1bRgQIAEoCRIUCgxsYXN0X3ByZW1pdW0YESABKAkiMQoPR2V0RGVwdGhSZXF1ZXN0Eg4KBm1hcmtldBgBIAEoCRIOCgZsZXZlbHMYAiABKA0iZAoQR2V0RGVwdGhSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoEYmlkcxgCIAMoCzIRLmhhbHlhcmQudjEuTGV2ZWwSHwoEYXNrcxgDIAMoCzIRLmhhbHlhcmQudjEuTGV2ZWwiJAoFTGV2ZWwSDQoFcHJpY2UYASABKAkSDAoEc2l6ZRgCIAEoCSIkChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgJIvYCChJHZXRBY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEg8KB2FjY291bnQYAiABKAkSDQoFb3duZXIYAyABKAkSEgoKY29sbGF0ZXJhbBgEIAEoCRIOCgZlcXVpdHkYBSABKAkSFAoMY3Jvc3NfZXF1aXR5GA4gASgJEhYKDmluaXRpYWxfbWFyZ2luGAYgASgJEhoKEm1haW50ZW5hbmNlX21hcmdpbhgHIAEoCRIMCgRmcmVlGAggASgJEhQKDHdpdGhkcmF3YWJsZRgJIAEoCRIdChV3aXRoZHJhd2Fsc19zdXNwZW5kZWQYDyABKAgSJwoJcG9zaXRpb25zGAogAygLMhQuaGFseWFyZC52MS5Qb3NpdGlvbhIdCgRrZXlzGAsgAygLMg8uaGFseWFyZC52MS5LZXkSFwoPbWF4X29wZW5fb3JkZXJzGAwgASgNEh4KFm1heF9hY3Rpb25zX3Blcl9zZWNvbmQYDSABKA0i8AEKCFBvc2l0aW9uEg4KBm1hcmtldBgBIAEoCRIMCgRzaXplGAIgASgJEhMKC2VudHJ5X3ByaWNlGAMgASgJEhMKC2luZGV4X3ByaWNlGAQgASgJEhYKDnVucmVhbGl6ZWRfcG5sGAUgASgJEhkKEWxpcXVpZGF0aW9uX3ByaWNlGAYgASgJEhAKCGxldmVyYWdlGAcgASgNEhAKCGlzb2xhdGVkGAggASgIEg4KBm1hcmdpbhgJIAEoCRIPCgdmdW5kaW5nGAogASgJEhYKDmluaXRpYWxfbWFyZ2luGAsgASgJEgwKBGNvc3QYDCABKAkiJQoDS2V5Eg8KB2FkZHJlc3MYASABKAkSDQoFdW50aWwYAiABKAMiWAoUR2V0T3Blbk9yZGVyc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRIOCgZtYXJrZXQYAiABKAkSEAoIYWZ0ZXJfaWQYAyABKAQSDQoFbGltaXQYBCABKA0iZQoVR2V0T3Blbk9yZGVyc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIlCgZvcmRlcnMYAiADKAsyFS5oYWx5YXJkLnYxLk9wZW5PcmRlchIVCg1uZXh0X2FmdGVyX2lkGAMgASgEIugBCglPcGVuT3JkZXISCgoCaWQYASABKAQSDgoGbWFya2V0GAIgASgJEgwKBHNpZGUYAyABKAkSDQoFcHJpY2UYBCABKAkSDAoEc2l6ZRgFIAEoCRIOCgZmaWxsZWQYBiABKAkSFQoNdGltZV9pbl9mb3JjZRgHIAEoCRITCgtyZWR1Y2Vfb25seRgIIAEoCBIOCgZleHBpcnkYCSABKAQSDwoHdHJpZ2dlchgKIAEoCRIVCg10cmlnZ2VyX3ByaWNlGAsgASgJEg0KBWFybWVkGAwgASgIEhEKCWNsaWVudF9pZBgNIAEoCSJsCg9HZXRCbG9ja1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEiIKBmZvcm1hdBgCIAEoDjISLmhhbHlhcmQudjEuRm9ybWF0EhMKC2hlYWRlcl9vbmx5GAMgASgIEhAKCHdpdGhfdHhzGAQgASgIIuMBChBHZXRCbG9ja1Jlc3BvbnNlEiAKBWJsb2NrGAEgASgLMhEuaGFseWFyZC52MS5CbG9jaxIfCgVmaWxscxgCIAMoCzIQLmhhbHlhcmQudjEuRmlsbBIlCgtmaWxsX2xlYXZlcxgDIAMoCzIQLmhhbHlhcmQudjEuTGVhZhIrCgt3aXRoZHJhd2FscxgEIAMoCzIWLmhhbHlhcmQudjEuV2l0aGRyYXdhbBIrChF3aXRoZHJhd2FsX2xlYXZlcxgFIAMoCzIQLmhhbHlhcmQudjEuTGVhZhILCgN0eHMYBiADKAwiQwoUR2V0V2l0aGRyYXdhbFJlcXVlc3QSDgoGbnVtYmVyGAEgASgEEg8KB2FjY291bnQYAiABKAkSCgoCaWQYAyABKAQihQEKFUdldFdpdGhkcmF3YWxSZXNwb25zZRIqCgp3aXRoZHJhd2FsGAEgASgLMhYuaGFseWFyZC52MS5XaXRoZHJhd2FsEh4KBGxlYWYYAiABKAsyEC5oYWx5YXJkLnYxLkxlYWYSIAoFYmxvY2sYAyABKAsyES5oYWx5YXJkLnYxLkJsb2NrIiIKEEF1ZGl0Qm9va1JlcXVlc3QSDgoGaGVpZ2h0GAEgASgEIjEKEUF1ZGl0Qm9va1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRoYXNoGAIgASgJKlYKBkZvcm1hdBISCg5GT1JNQVRfREVDT0RFRBAAEhEKDUZPUk1BVF9QUk9WRUQQARIPCgtGT1JNQVRfQk9USBACEhQKEEZPUk1BVF9DQU5PTklDQUwQAzL+CgoIRXhjaGFuZ2USPwoGU3VibWl0EhkuaGFseWFyZC52MS5TdWJtaXRSZXF1ZXN0GhouaGFseWFyZC52MS5TdWJtaXRSZXNwb25zZRJJCgxTdWJtaXRTdHJlYW0SGS5oYWx5YXJkLnYxLlN1Ym1pdFJlcXVlc3QaGi5oYWx5YXJkLnYxLlN1Ym1pdFJlc3BvbnNlKAEwARJQCgpHZXRHZW5lc2lzEh0uaGFseWFyZC52MS5HZXRHZW5lc2lzUmVxdWVzdBoeLmhhbHlhcmQudjEuR2V0R2VuZXNpc1Jlc3BvbnNlIgOQAgESTQoJR2V0U3RhdHVzEhwuaGFseWFyZC52MS5HZXRTdGF0dXNSZXF1ZXN0Gh0uaGFseWFyZC52MS5HZXRTdGF0dXNSZXNwb25zZSIDkAIBElAKCkdldE1hcmtldHMSHS5oYWx5YXJkLnYxLkdldE1hcmtldHNSZXF1ZXN0Gh4uaGFseWFyZC52MS5HZXRNYXJrZXRzUmVzcG9uc2UiA5ACARJKCghHZXREZXB0aBIbLmhhbHlhcmQudjEuR2V0RGVwdGhSZXF1ZXN0GhwuaGFseWFyZC52MS5HZXREZXB0aFJlc3BvbnNlIgOQAgESUAoKR2V0QWNjb3VudBIdLmhhbHlhcmQudjEuR2V0QWNjb3VudFJlcXVlc3QaHi5oYWx5YXJkLnYxLkdldEFjY291bnRSZXNwb25zZSIDkAIBElkKDUdldE9wZW5PcmRlcnMSIC5oYWx5YXJkLnYxLkdldE9wZW5PcmRlcnNSZXF1ZXN0GiEuaGFseWFyZC52MS5HZXRPcGVuT3JkZXJzUmVzcG9uc2UiA5ACARJKCghHZXRCbG9jaxIbLmhhbHlhcmQudjEuR2V0QmxvY2tSZXF1ZXN0GhwuaGFseWFyZC52MS5HZXRCbG9ja1Jlc3BvbnNlIgOQAgESWQoNR2V0V2l0aGRyYXdhbBIgLmhhbHlhcmQudjEuR2V0V2l0aGRyYXdhbFJlcXVlc3QaIS5oYWx5YXJkLnYxLkdldFdpdGhkcmF3YWxSZXNwb25zZSIDkAIBEkoKCExpc3RMaWVzEhsuaGFseWFyZC52MS5MaXN0TGllc1JlcXVlc3QaHC5oYWx5YXJkLnYxLkxpc3RMaWVzUmVzcG9uc2UiA5ACARJTCgtHZXRFdmlkZW5jZRIeLmhhbHlhcmQudjEuR2V0RXZpZGVuY2VSZXF1ZXN0Gh8uaGFseWFyZC52MS5HZXRFdmlkZW5jZVJlc3BvbnNlIgOQAgESRAoMU3RyZWFtQmxvY2tzEh8uaGFseWFyZC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0GhEuaGFseWFyZC52MS5CbG9jazABEkAKC1N0cmVhbUZpbGxzEhguaGFseWFyZC52MS5GaWxsc1JlcXVlc3QaFS5oYWx5YXJkLnYxLkZpbGxzUGFnZTABEkkKDlN0cmVhbU91dGNvbWVzEhsuaGFseWFyZC52MS5PdXRjb21lc1JlcXVlc3QaGC5oYWx5YXJkLnYxLk91dGNvbWVzUGFnZTABEkAKC1N0cmVhbURlcHRoEhguaGFseWFyZC52MS5EZXB0aFJlcXVlc3QaFS5oYWx5YXJkLnYxLkRlcHRoUGFnZTABEkkKCUxpc3RGaWxscxIYLmhhbHlhcmQudjEuRmlsbHNSZXF1ZXN0Gh0uaGFseWFyZC52MS5MaXN0RmlsbHNSZXNwb25zZSIDkAIBElIKDExpc3RPdXRjb21lcxIbLmhhbHlhcmQudjEuT3V0Y29tZXNSZXF1ZXN0GiAuaGFseWFyZC52MS5MaXN0T3V0Y29tZXNSZXNwb25zZSIDkAIBMlEKBUFkbWluEkgKCUF1ZGl0Qm9vaxIcLmhhbHlhcmQudjEuQXVkaXRCb29rUmVxdWVzdBodLmhhbHlhcmQudjEuQXVkaXRCb29rUmVzcG9uc2VCOFo2Z2l0aHViLmNvbS9oYWx5YXJkLWV4Y2hhbmdlL2hhbHlhcmQvcHJvdG9jb2wvaGFseWFyZHYxYgZwcm90bzM");
+  fileDesc("ChloYWx5YXJkL3YxL2V4Y2hhbmdlLnByb3RvEgpoYWx5YXJkLnYxIk0KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIOCgZkZXRhaWwYAiABKAkSEQoJcmV0cnlhYmxlGAMgASgIEhEKCWtlcHRfZnJvbRgEIAEoBCIiCg1TdWJtaXRSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJHCg5TdWJtaXRSZXNwb25zZRIlCghyZWNlaXB0cxgBIAMoCzITLmhhbHlhcmQudjEuUmVjZWlwdBIOCgZoZWlnaHQYAiABKAQiQQoHUmVjZWlwdBIQCghyZWNlaXZlZBgBIAEoCBIkCgdyZWZ1c2FsGAIgASgLMhMuaGFseWFyZC52MS5SZWZ1c2FsIioKBkN1cnNvchIOCgZoZWlnaHQYASABKAQSEAoIc2VxdWVuY2UYAiABKA0i+AEKBUJsb2NrEg4KBmhlaWdodBgBIAEoBBIMCgR0aW1lGAIgASgDEhAKCHByb3Bvc2VyGAMgASgNEg0KBWVtcHR5GAQgASgIEhIKCmJvb2tfcmVzZXQYBSABKAgSDQoFZmlsbHMYBiABKA0SEwoLd2l0aGRyYXdhbHMYByABKA0SEgoKc3RhdGVtZW50cxgIIAEoDRITCgtsZWRnZXJfcm9vdBgJIAEoCRITCgtib29rX29yZGVycxgKIAEoBBITCgtib29rX2RpZ2VzdBgLIAEoBBIlCgVwcm9vZhgMIAEoCzIWLmhhbHlhcmQudjEuQmxvY2tQcm9vZiJNCgpCbG9ja1Byb29mEhUKDXNpZ25lZF9oZWFkZXIYASABKAwSDgoGaGVhZGVyGAIgASgMEhgKEGNlcnRpZmljYXRlX2hhc2gYAyABKAwiMQoETGVhZhINCgVpbmRleBgBIAEoDRIMCgRpdGVtGAIgASgMEgwKBHBhdGgYAyABKAwiuwEKBEZpbGwSDgoGaGVpZ2h0GAEgASgEEhAKCHNlcXVlbmNlGAIgASgNEgwKBGtpbmQYAyABKAkSDgoGbWFya2V0GAQgASgJEhIKCnRha2VyX3NpZGUYBSABKAkSDQoFcHJpY2UYBiABKAkSDAoEc2l6ZRgHIAEoCRIgCgVtYWtlchgIIAEoCzIRLmhhbHlhcmQudjEuUGFydHkSIAoFdGFrZXIYCSABKAsyES5oYWx5YXJkLnYxLlBhcnR5IjcKBVBhcnR5Eg8KB2FjY291bnQYASABKAkSEAoIb3JkZXJfaWQYAiABKAQSCwoDZmVlGAMgASgJIpABCgdPdXRjb21lEg4KBmhlaWdodBgBIAEoBBIQCghzZXF1ZW5jZRgCIAEoDRIPCgdhY2NvdW50GAMgASgJEgoKAmlkGAQgASgEEg4KBnN0YXR1cxgFIAEoCRIOCgZyZWFzb24YBiABKAkSEwoLZmlsbGVkX2xvdHMYByABKAMSEQoJY2xpZW50X2lkGAggASgJIm4KCldpdGhkcmF3YWwSDgoGaGVpZ2h0GAEgASgEEg4KBm51bWJlchgCIAEoBBIPCgdhY2NvdW50GAMgASgJEgoKAmlkGAQgASgEEg4KBmFtb3VudBgFIAEoCRITCgtkZXN0aW5hdGlvbhgGIAEoCSJOChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEiIKBmZvcm1hdBgCIAEoDjISLmhhbHlhcmQudjEuRm9ybWF0IncKDEZpbGxzUmVxdWVzdBIgCgRmcm9tGAEgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISEAoIYWNjb3VudHMYAiADKAkSDwoHbWFya2V0cxgDIAMoCRIiCgZmb3JtYXQYBCABKA4yEi5oYWx5YXJkLnYxLkZvcm1hdCKiAQoJRmlsbHNQYWdlEg4KBmhlaWdodBgBIAEoBBIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISIAoFYmxvY2sYAyABKAsyES5oYWx5YXJkLnYxLkJsb2NrEh8KBWZpbGxzGAQgAygLMhAuaGFseWFyZC52MS5GaWxsEiAKBmxlYXZlcxgFIAMoCzIQLmhhbHlhcmQudjEuTGVhZiJ7Cg9PdXRjb21lc1JlcXVlc3QSIAoEZnJvbRgBIAEoCzISLmhhbHlhcmQudjEuQ3Vyc29yEhAKCGFjY291bnRzGAIgAygJEiIKBmZvcm1hdBgDIAEoDjISLmhhbHlhcmQudjEuRm9ybWF0EhAKCGNvbXBsZXRlGAQgASgIIqsBCgxPdXRjb21lc1BhZ2USDgoGaGVpZ2h0GAEgASgEEiAKBG5leHQYAiABKAsyEi5oYWx5YXJkLnYxLkN1cnNvchIgCgVibG9jaxgDIAEoCzIRLmhhbHlhcmQudjEuQmxvY2sSJQoIb3V0Y29tZXMYBCADKAsyEy5oYWx5YXJkLnYxLk91dGNvbWUSIAoGbGVhdmVzGAUgAygLMhAuaGFseWFyZC52MS5MZWFmIkEKDERlcHRoUmVxdWVzdBIgCgRmcm9tGAEgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISDwoHbWFya2V0cxgCIAMoCSKJAQoJRGVwdGhQYWdlEg4KBmhlaWdodBgBIAEoBBIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISIAoFYmxvY2sYAyABKAsyES5oYWx5YXJkLnYxLkJsb2NrEigKB2NoYW5nZXMYBCADKAsyFy5oYWx5YXJkLnYxLkRlcHRoQ2hhbmdlIloKC0RlcHRoQ2hhbmdlEhAKCHNlcXVlbmNlGAEgASgNEg4KBm1hcmtldBgCIAEoCRIMCgRzaWRlGAMgASgJEg0KBXByaWNlGAQgASgJEgwKBHNpemUYBSABKAkiaQoRTGlzdEZpbGxzUmVzcG9uc2USJAoFcGFnZXMYASADKAsyFS5oYWx5YXJkLnYxLkZpbGxzUGFnZRIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISDAoEbW9yZRgDIAEoCCJvChRMaXN0T3V0Y29tZXNSZXNwb25zZRInCgVwYWdlcxgBIAMoCzIYLmhhbHlhcmQudjEuT3V0Y29tZXNQYWdlEiAKBG5leHQYAiABKAsyEi5oYWx5YXJkLnYxLkN1cnNvchIMCgRtb3JlGAMgASgIIhMKEUdldEdlbmVzaXNSZXF1ZXN0IkIKEkdldEdlbmVzaXNSZXNwb25zZRIQCghjaGFpbl9pZBgBIAEoCRIMCgRoYXNoGAIgASgJEgwKBGpzb24YAyABKAkiEQoPTGlzdExpZXNSZXF1ZXN0IjEKEExpc3RMaWVzUmVzcG9uc2USHQoEbGllcxgBIAMoCzIPLmhhbHlhcmQudjEuTGllIlMKA0xpZRIRCgl2YWxpZGF0b3IYASABKA0SDAoEa2luZBgCIAEoCRIMCgR0aW1lGAMgASgDEg4KBmRldGFpbBgEIAEoCRINCgVjb3VudBgFIAEoBCI1ChJHZXRFdmlkZW5jZVJlcXVlc3QSEQoJdmFsaWRhdG9yGAEgASgNEgwKBGtpbmQYAiABKAkiJAoTR2V0RXZpZGVuY2VSZXNwb25zZRINCgVwcm9vZhgBIAMoDCISChBHZXRTdGF0dXNSZXF1ZXN0IskDChFHZXRTdGF0dXNSZXNwb25zZRIQCghjaGFpbl9pZBgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKA0SDgoGaGVpZ2h0GAMgASgEEgwKBHRpbWUYBCABKAMSEwoLbGVkZ2VyX3Jvb3QYBSABKAkSDQoFY2xvY2sYBiABKAMSEwoLY2F0Y2hpbmdfdXAYByABKAgSDgoGdm90aW5nGAggASgIEhIKCndpdG5lc3NpbmcYCSABKAgSEAoIaGFzX2Jvb2sYCiABKAgSEwoLYm9va19oZWlnaHQYCyABKAQSEwoLYm9va19vcmRlcnMYDCABKAQSEwoLYm9va19kaWdlc3QYDSABKAQSDQoFcGVlcnMYDiABKA0SFgoOcmVjZWl2ZWRfYnl0ZXMYDyABKAQSEAoIaWRfZmxvb3IYECABKAQSHQoVa2VlcF9vdXRjb21lc19zZWNvbmRzGBEgASgEEikKCm1pbGVzdG9uZXMYHiADKAsyFS5oYWx5YXJkLnYxLk1pbGVzdG9uZRIWCg5sZWRnZXJfcmVjb3JkcxgfIAEoBBIoCgZnb3NzaXAYICABKAsyGC5oYWx5YXJkLnYxLkdvc3NpcFRvdGFscyJgCgxHb3NzaXBUb3RhbHMSDwoHYmF0Y2hlcxgBIAEoBBINCgVieXRlcxgCIAEoBBIYChBkaXN0aW5jdF9iYXRjaGVzGAMgASgEEhYKDmRpc3RpbmN0X2J5dGVzGAQgASgEIjoKCU1pbGVzdG9uZRIMCgRuYW1lGAEgASgJEg0KBWNvdW50GAIgASgDEhAKCHRvdGFsX3VzGAMgASgDIhMKEUdldE5ldHdvcmtSZXF1ZXN0IqsCChJHZXROZXR3b3JrUmVzcG9uc2USEQoJdmFsaWRhdG9yGAEgASgNEg4KBmhlaWdodBgCIAEoBBINCgVjbG9jaxgDIAEoAxIwCgp2YWxpZGF0b3JzGAQgAygLMhwuaGFseWFyZC52MS5OZXR3b3JrVmFsaWRhdG9yEhAKCHByb3Bvc2VyGAUgASgNEiEKBmJsb2NrcxgGIAMoCzIRLmhhbHlhcmQudjEuQmxvY2sSGQoRYmxvY2tfaW50ZXJ2YWxfdXMYByABKAMSGAoQZmlsbHNfcGVyX3NlY29uZBgIIAEoARIbChNvdXRjb21lc19wZXJfc2Vjb25kGAkgASgBEhQKDHF1b3J1bV9wb3dlchgKIAEoAxIUCgx2b3RpbmdfcG93ZXIYCyABKAMikQIKEE5ldHdvcmtWYWxpZGF0b3ISDQoFaW5kZXgYASABKA0SDAoEbmFtZRgCIAEoCRIOCgZyZWdpb24YAyABKAkSDQoFcG93ZXIYBCABKAMSDQoFc3RhdGUYBSABKAkSFAoMY2F1Z2h0X2x5aW5nGAYgASgIEhMKC3Bhc3NlZF9vdmVyGAcgASgIEgwKBGJvb2sYCCABKAkSEgoKbGFzdF9oZWFyZBgJIAEoAxIOCgZoZWlnaHQYCiABKAQSEwoLYm9va19oZWlnaHQYCyABKAQSDgoGdm90aW5nGAwgASgIEhIKCndpdG5lc3NpbmcYDSABKAgSCwoDYXBpGA4gASgJEg8KB3ZlcnNpb24YDyABKAkiEwoRR2V0TWFya2V0c1JlcXVlc3QihAEKEkdldE1hcmtldHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIwoHbWFya2V0cxgCIAMoCzISLmhhbHlhcmQudjEuTWFya2V0EhYKDmluc3VyYW5jZV9mdW5kGAMgASgJEhAKCHRyZWFzdXJ5GAQgASgJEg8KB2N1c3RvZHkYBSABKAki0QIKBk1hcmtldBINCgVpbmRleBgBIAEoDRIMCgRuYW1lGAIgASgJEgwKBHRpY2sYAyABKAkSCwoDbG90GAQgASgJEhMKC2luZGV4X3ByaWNlGAUgASgJEg0KBXN0YWxlGAYgASgIEhUKDW9wZW5faW50ZXJlc3QYByABKAkSFgoOaW5pdGlhbF9tYXJnaW4YCCABKAkSGgoSbWFpbnRlbmFuY2VfbWFyZ2luGAkgASgJEgwKBGJhbmQYCiABKAkSEQoJbWFrZXJfZmVlGAsgASgJEhEKCXRha2VyX2ZlZRgMIAEoCRIUCgxtYXhfbGV2ZXJhZ2UYDSABKA0SFAoMZnVuZGluZ19yYXRlGA4gASgJEhkKEW5leHRfZnVuZGluZ190aW1lGA8gASgDEg8KB3ByZW1pdW0YECABKAkSFAoMbGFzdF9wcmVtaXVtGBEgASgJIjEKD0dldERlcHRoUmVxdWVzdBIOCgZtYXJrZXQYASABKAkSDgoGbGV2ZWxzGAIgASgNImQKEEdldERlcHRoUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBGJpZHMYAiADKAsyES5oYWx5YXJkLnYxLkxldmVsEh8KBGFza3MYAyADKAsyES5oYWx5YXJkLnYxLkxldmVsIiQKBUxldmVsEg0KBXByaWNlGAEgASgJEgwKBHNpemUYAiABKAkiJAoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCSL2AgoSR2V0QWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIPCgdhY2NvdW50GAIgASgJEg0KBW93bmVyGAMgASgJEhIKCmNvbGxhdGVyYWwYBCABKAkSDgoGZXF1aXR5GAUgASgJEhQKDGNyb3NzX2VxdWl0eRgOIAEoCRIWCg5pbml0aWFsX21hcmdpbhgGIAEoCRIaChJtYWludGVuYW5jZV9tYXJnaW4YByABKAkSDAoEZnJlZRgIIAEoCRIUCgx3aXRoZHJhd2FibGUYCSABKAkSHQoVd2l0aGRyYXdhbHNfc3VzcGVuZGVkGA8gASgIEicKCXBvc2l0aW9ucxgKIAMoCzIULmhhbHlhcmQudjEuUG9zaXRpb24SHQoEa2V5cxgLIAMoCzIPLmhhbHlhcmQudjEuS2V5EhcKD21heF9vcGVuX29yZGVycxgMIAEoDRIeChZtYXhfYWN0aW9uc19wZXJfc2Vjb25kGA0gASgNIvABCghQb3NpdGlvbhIOCgZtYXJrZXQYASABKAkSDAoEc2l6ZRgCIAEoCRITCgtlbnRyeV9wcmljZRgDIAEoCRITCgtpbmRleF9wcmljZRgEIAEoCRIWCg51bnJlYWxpemVkX3BubBgFIAEoCRIZChFsaXF1aWRhdGlvbl9wcmljZRgGIAEoCRIQCghsZXZlcmFnZRgHIAEoDRIQCghpc29sYXRlZBgIIAEoCBIOCgZtYXJnaW4YCSABKAkSDwoHZnVuZGluZxgKIAEoCRIWCg5pbml0aWFsX21hcmdpbhgLIAEoCRIMCgRjb3N0GAwgASgJIiUKA0tleRIPCgdhZGRyZXNzGAEgASgJEg0KBXVudGlsGAIgASgDIlgKFEdldE9wZW5PcmRlcnNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAkSDgoGbWFya2V0GAIgASgJEhAKCGFmdGVyX2lkGAMgASgEEg0KBWxpbWl0GAQgASgNImUKFUdldE9wZW5PcmRlcnNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJQoGb3JkZXJzGAIgAygLMhUuaGFseWFyZC52MS5PcGVuT3JkZXISFQoNbmV4dF9hZnRlcl9pZBgDIAEoBCLoAQoJT3Blbk9yZGVyEgoKAmlkGAEgASgEEg4KBm1hcmtldBgCIAEoCRIMCgRzaWRlGAMgASgJEg0KBXByaWNlGAQgASgJEgwKBHNpemUYBSABKAkSDgoGZmlsbGVkGAYgASgJEhUKDXRpbWVfaW5fZm9yY2UYByABKAkSEwoLcmVkdWNlX29ubHkYCCABKAgSDgoGZXhwaXJ5GAkgASgEEg8KB3RyaWdnZXIYCiABKAkSFQoNdHJpZ2dlcl9wcmljZRgLIAEoCRINCgVhcm1lZBgMIAEoCBIRCgljbGllbnRfaWQYDSABKAkibAoPR2V0QmxvY2tSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIiCgZmb3JtYXQYAiABKA4yEi5oYWx5YXJkLnYxLkZvcm1hdBITCgtoZWFkZXJfb25seRgDIAEoCBIQCgh3aXRoX3R4cxgEIAEoCCLjAQoQR2V0QmxvY2tSZXNwb25zZRIgCgVibG9jaxgBIAEoCzIRLmhhbHlhcmQudjEuQmxvY2sSHwoFZmlsbHMYAiADKAsyEC5oYWx5YXJkLnYxLkZpbGwSJQoLZmlsbF9sZWF2ZXMYAyADKAsyEC5oYWx5YXJkLnYxLkxlYWYSKwoLd2l0aGRyYXdhbHMYBCADKAsyFi5oYWx5YXJkLnYxLldpdGhkcmF3YWwSKwoRd2l0aGRyYXdhbF9sZWF2ZXMYBSADKAsyEC5oYWx5YXJkLnYxLkxlYWYSCwoDdHhzGAYgAygMIjIKDkdldEZpbGxSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIQCghzZXF1ZW5jZRgCIAEoDSJzCg9HZXRGaWxsUmVzcG9uc2USHgoEZmlsbBgBIAEoCzIQLmhhbHlhcmQudjEuRmlsbBIeCgRsZWFmGAIgASgLMhAuaGFseWFyZC52MS5MZWFmEiAKBWJsb2NrGAMgASgLMhEuaGFseWFyZC52MS5CbG9jayJDChRHZXRXaXRoZHJhd2FsUmVxdWVzdBIOCgZudW1iZXIYASABKAQSDwoHYWNjb3VudBgCIAEoCRIKCgJpZBgDIAEoBCKFAQoVR2V0V2l0aGRyYXdhbFJlc3BvbnNlEioKCndpdGhkcmF3YWwYASABKAsyFi5oYWx5YXJkLnYxLldpdGhkcmF3YWwSHgoEbGVhZhgCIAEoCzIQLmhhbHlhcmQudjEuTGVhZhIgCgVibG9jaxgDIAEoCzIRLmhhbHlhcmQudjEuQmxvY2siIgoQQXVkaXRCb29rUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiMQoRQXVkaXRCb29rUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhhc2gYAiABKAkqVgoGRm9ybWF0EhIKDkZPUk1BVF9ERUNPREVEEAASEQoNRk9STUFUX1BST1ZFRBABEg8KC0ZPUk1BVF9CT1RIEAISFAoQRk9STUFUX0NBTk9OSUNBTBADMpkMCghFeGNoYW5nZRI/CgZTdWJtaXQSGS5oYWx5YXJkLnYxLlN1Ym1pdFJlcXVlc3QaGi5oYWx5YXJkLnYxLlN1Ym1pdFJlc3BvbnNlEkkKDFN1Ym1pdFN0cmVhbRIZLmhhbHlhcmQudjEuU3VibWl0UmVxdWVzdBoaLmhhbHlhcmQudjEuU3VibWl0UmVzcG9uc2UoATABElAKCkdldEdlbmVzaXMSHS5oYWx5YXJkLnYxLkdldEdlbmVzaXNSZXF1ZXN0Gh4uaGFseWFyZC52MS5HZXRHZW5lc2lzUmVzcG9uc2UiA5ACARJNCglHZXRTdGF0dXMSHC5oYWx5YXJkLnYxLkdldFN0YXR1c1JlcXVlc3QaHS5oYWx5YXJkLnYxLkdldFN0YXR1c1Jlc3BvbnNlIgOQAgESUAoKR2V0TmV0d29yaxIdLmhhbHlhcmQudjEuR2V0TmV0d29ya1JlcXVlc3QaHi5oYWx5YXJkLnYxLkdldE5ldHdvcmtSZXNwb25zZSIDkAIBElAKCkdldE1hcmtldHMSHS5oYWx5YXJkLnYxLkdldE1hcmtldHNSZXF1ZXN0Gh4uaGFseWFyZC52MS5HZXRNYXJrZXRzUmVzcG9uc2UiA5ACARJKCghHZXREZXB0aBIbLmhhbHlhcmQudjEuR2V0RGVwdGhSZXF1ZXN0GhwuaGFseWFyZC52MS5HZXREZXB0aFJlc3BvbnNlIgOQAgESUAoKR2V0QWNjb3VudBIdLmhhbHlhcmQudjEuR2V0QWNjb3VudFJlcXVlc3QaHi5oYWx5YXJkLnYxLkdldEFjY291bnRSZXNwb25zZSIDkAIBElkKDUdldE9wZW5PcmRlcnMSIC5oYWx5YXJkLnYxLkdldE9wZW5PcmRlcnNSZXF1ZXN0GiEuaGFseWFyZC52MS5HZXRPcGVuT3JkZXJzUmVzcG9uc2UiA5ACARJKCghHZXRCbG9jaxIbLmhhbHlhcmQudjEuR2V0QmxvY2tSZXF1ZXN0GhwuaGFseWFyZC52MS5HZXRCbG9ja1Jlc3BvbnNlIgOQAgESRwoHR2V0RmlsbBIaLmhhbHlhcmQudjEuR2V0RmlsbFJlcXVlc3QaGy5oYWx5YXJkLnYxLkdldEZpbGxSZXNwb25zZSIDkAIBElkKDUdldFdpdGhkcmF3YWwSIC5oYWx5YXJkLnYxLkdldFdpdGhkcmF3YWxSZXF1ZXN0GiEuaGFseWFyZC52MS5HZXRXaXRoZHJhd2FsUmVzcG9uc2UiA5ACARJKCghMaXN0TGllcxIbLmhhbHlhcmQudjEuTGlzdExpZXNSZXF1ZXN0GhwuaGFseWFyZC52MS5MaXN0TGllc1Jlc3BvbnNlIgOQAgESUwoLR2V0RXZpZGVuY2USHi5oYWx5YXJkLnYxLkdldEV2aWRlbmNlUmVxdWVzdBofLmhhbHlhcmQudjEuR2V0RXZpZGVuY2VSZXNwb25zZSIDkAIBEkQKDFN0cmVhbUJsb2NrcxIfLmhhbHlhcmQudjEuU3RyZWFtQmxvY2tzUmVxdWVzdBoRLmhhbHlhcmQudjEuQmxvY2swARJACgtTdHJlYW1GaWxscxIYLmhhbHlhcmQudjEuRmlsbHNSZXF1ZXN0GhUuaGFseWFyZC52MS5GaWxsc1BhZ2UwARJJCg5TdHJlYW1PdXRjb21lcxIbLmhhbHlhcmQudjEuT3V0Y29tZXNSZXF1ZXN0GhguaGFseWFyZC52MS5PdXRjb21lc1BhZ2UwARJACgtTdHJlYW1EZXB0aBIYLmhhbHlhcmQudjEuRGVwdGhSZXF1ZXN0GhUuaGFseWFyZC52MS5EZXB0aFBhZ2UwARJJCglMaXN0RmlsbHMSGC5oYWx5YXJkLnYxLkZpbGxzUmVxdWVzdBodLmhhbHlhcmQudjEuTGlzdEZpbGxzUmVzcG9uc2UiA5ACARJSCgxMaXN0T3V0Y29tZXMSGy5oYWx5YXJkLnYxLk91dGNvbWVzUmVxdWVzdBogLmhhbHlhcmQudjEuTGlzdE91dGNvbWVzUmVzcG9uc2UiA5ACATJRCgVBZG1pbhJICglBdWRpdEJvb2sSHC5oYWx5YXJkLnYxLkF1ZGl0Qm9va1JlcXVlc3QaHS5oYWx5YXJkLnYxLkF1ZGl0Qm9va1Jlc3BvbnNlQjhaNmdpdGh1Yi5jb20vaGFseWFyZC1leGNoYW5nZS9oYWx5YXJkL3Byb3RvY29sL2hhbHlhcmR2MWIGcHJvdG8z");
 
 /**
  * Refusal says no.
@@ -1164,6 +1164,19 @@ export type GetStatusResponse = Message<"halyard.v1.GetStatusResponse"> & {
    * @generated from field: repeated halyard.v1.Milestone milestones = 30;
    */
   milestones: Milestone[];
+
+  /**
+   * How many records the live ledger holds: accounts, price reports, and what it
+   * must remember of filled orders, account actions and deposits.
+   *
+   * @generated from field: uint64 ledger_records = 31;
+   */
+  ledgerRecords: bigint;
+
+  /**
+   * @generated from field: halyard.v1.GossipTotals gossip = 32;
+   */
+  gossip?: GossipTotals | undefined;
 };
 
 /**
@@ -1172,6 +1185,43 @@ export type GetStatusResponse = Message<"halyard.v1.GetStatusResponse"> & {
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
   messageDesc(file_halyard_v1_exchange, 30);
+
+/**
+ * GossipTotals is what a validator has received on its orders connections since it
+ * started, repairs included, and the batches among that which were new and kept.
+ *
+ * @generated from message halyard.v1.GossipTotals
+ */
+export type GossipTotals = Message<"halyard.v1.GossipTotals"> & {
+  /**
+   * @generated from field: uint64 batches = 1;
+   */
+  batches: bigint;
+
+  /**
+   * All that those connections carried, checkpoint chunks too.
+   *
+   * @generated from field: uint64 bytes = 2;
+   */
+  bytes: bigint;
+
+  /**
+   * @generated from field: uint64 distinct_batches = 3;
+   */
+  distinctBatches: bigint;
+
+  /**
+   * @generated from field: uint64 distinct_bytes = 4;
+   */
+  distinctBytes: bigint;
+};
+
+/**
+ * Describes the message halyard.v1.GossipTotals.
+ * Use `create(GossipTotalsSchema)` to create a new message.
+ */
+export const GossipTotalsSchema: GenMessage<GossipTotals> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 31);
 
 /**
  * Milestone is how often a point on an order's way has been passed since the
@@ -1201,7 +1251,208 @@ export type Milestone = Message<"halyard.v1.Milestone"> & {
  * Use `create(MilestoneSchema)` to create a new message.
  */
 export const MilestoneSchema: GenMessage<Milestone> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 31);
+  messageDesc(file_halyard_v1_exchange, 32);
+
+/**
+ * @generated from message halyard.v1.GetNetworkRequest
+ */
+export type GetNetworkRequest = Message<"halyard.v1.GetNetworkRequest"> & {
+};
+
+/**
+ * Describes the message halyard.v1.GetNetworkRequest.
+ * Use `create(GetNetworkRequestSchema)` to create a new message.
+ */
+export const GetNetworkRequestSchema: GenMessage<GetNetworkRequest> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 33);
+
+/**
+ * GetNetworkResponse is one validator's opinion. None of it is proven.
+ *
+ * @generated from message halyard.v1.GetNetworkResponse
+ */
+export type GetNetworkResponse = Message<"halyard.v1.GetNetworkResponse"> & {
+  /**
+   * The answering validator's index in genesis, its ledger's height and its clock.
+   *
+   * @generated from field: uint32 validator = 1;
+   */
+  validator: number;
+
+  /**
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: int64 clock = 3;
+   */
+  clock: bigint;
+
+  /**
+   * In the order of genesis.
+   *
+   * @generated from field: repeated halyard.v1.NetworkValidator validators = 4;
+   */
+  validators: NetworkValidator[];
+
+  /**
+   * Of the newest block.
+   *
+   * @generated from field: uint32 proposer = 5;
+   */
+  proposer: number;
+
+  /**
+   * Up to 60 of the newest, oldest first, without proofs.
+   *
+   * @generated from field: repeated halyard.v1.Block blocks = 6;
+   */
+  blocks: Block[];
+
+  /**
+   * Means over those blocks.
+   *
+   * @generated from field: int64 block_interval_us = 7;
+   */
+  blockIntervalUs: bigint;
+
+  /**
+   * @generated from field: double fills_per_second = 8;
+   */
+  fillsPerSecond: number;
+
+  /**
+   * Outcomes of orders and other actions in the last five seconds; 0 without a book.
+   *
+   * @generated from field: double outcomes_per_second = 9;
+   */
+  outcomesPerSecond: number;
+
+  /**
+   * The power that a block needs, and the power of those that say they vote.
+   *
+   * @generated from field: int64 quorum_power = 10;
+   */
+  quorumPower: bigint;
+
+  /**
+   * @generated from field: int64 voting_power = 11;
+   */
+  votingPower: bigint;
+};
+
+/**
+ * Describes the message halyard.v1.GetNetworkResponse.
+ * Use `create(GetNetworkResponseSchema)` to create a new message.
+ */
+export const GetNetworkResponseSchema: GenMessage<GetNetworkResponse> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 34);
+
+/**
+ * @generated from message halyard.v1.NetworkValidator
+ */
+export type NetworkValidator = Message<"halyard.v1.NetworkValidator"> & {
+  /**
+   * These four are from genesis.
+   *
+   * @generated from field: uint32 index = 1;
+   */
+  index: number;
+
+  /**
+   * @generated from field: string name = 2;
+   */
+  name: string;
+
+  /**
+   * @generated from field: string region = 3;
+   */
+  region: string;
+
+  /**
+   * @generated from field: int64 power = 4;
+   */
+  power: bigint;
+
+  /**
+   * "up"; "lagging" (it votes, but its book is missing or over 8 blocks behind);
+   * "catching_up" (it does not vote yet); or "down" (silent for 3 seconds).
+   *
+   * @generated from field: string state = 5;
+   */
+  state: string;
+
+  /**
+   * The answering validator holds proof of a lie; see ListLies.
+   *
+   * @generated from field: bool caught_lying = 6;
+   */
+  caughtLying: boolean;
+
+  /**
+   * Most validators do not wait for its turns to propose.
+   *
+   * @generated from field: bool passed_over = 7;
+   */
+  passedOver: boolean;
+
+  /**
+   * Whether the book that it reports is the one committed at that height:
+   * "agrees", "differs" or "unknown".
+   *
+   * @generated from field: string book = 8;
+   */
+  book: string;
+
+  /**
+   * When it last reported, or 0. The rest is what it then said of itself.
+   *
+   * @generated from field: int64 last_heard = 9;
+   */
+  lastHeard: bigint;
+
+  /**
+   * @generated from field: uint64 height = 10;
+   */
+  height: bigint;
+
+  /**
+   * 0 without a book.
+   *
+   * @generated from field: uint64 book_height = 11;
+   */
+  bookHeight: bigint;
+
+  /**
+   * @generated from field: bool voting = 12;
+   */
+  voting: boolean;
+
+  /**
+   * @generated from field: bool witnessing = 13;
+   */
+  witnessing: boolean;
+
+  /**
+   * Its public API as an http or https URL, or empty.
+   *
+   * @generated from field: string api = 14;
+   */
+  api: string;
+
+  /**
+   * @generated from field: string version = 15;
+   */
+  version: string;
+};
+
+/**
+ * Describes the message halyard.v1.NetworkValidator.
+ * Use `create(NetworkValidatorSchema)` to create a new message.
+ */
+export const NetworkValidatorSchema: GenMessage<NetworkValidator> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 35);
 
 /**
  * @generated from message halyard.v1.GetMarketsRequest
@@ -1214,7 +1465,7 @@ export type GetMarketsRequest = Message<"halyard.v1.GetMarketsRequest"> & {
  * Use `create(GetMarketsRequestSchema)` to create a new message.
  */
 export const GetMarketsRequestSchema: GenMessage<GetMarketsRequest> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 32);
+  messageDesc(file_halyard_v1_exchange, 36);
 
 /**
  * @generated from message halyard.v1.GetMarketsResponse
@@ -1257,7 +1508,7 @@ export type GetMarketsResponse = Message<"halyard.v1.GetMarketsResponse"> & {
  * Use `create(GetMarketsResponseSchema)` to create a new message.
  */
 export const GetMarketsResponseSchema: GenMessage<GetMarketsResponse> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 33);
+  messageDesc(file_halyard_v1_exchange, 37);
 
 /**
  * @generated from message halyard.v1.Market
@@ -1369,7 +1620,7 @@ export type Market = Message<"halyard.v1.Market"> & {
  * Use `create(MarketSchema)` to create a new message.
  */
 export const MarketSchema: GenMessage<Market> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 34);
+  messageDesc(file_halyard_v1_exchange, 38);
 
 /**
  * @generated from message halyard.v1.GetDepthRequest
@@ -1393,7 +1644,7 @@ export type GetDepthRequest = Message<"halyard.v1.GetDepthRequest"> & {
  * Use `create(GetDepthRequestSchema)` to create a new message.
  */
 export const GetDepthRequestSchema: GenMessage<GetDepthRequest> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 35);
+  messageDesc(file_halyard_v1_exchange, 39);
 
 /**
  * @generated from message halyard.v1.GetDepthResponse
@@ -1424,7 +1675,7 @@ export type GetDepthResponse = Message<"halyard.v1.GetDepthResponse"> & {
  * Use `create(GetDepthResponseSchema)` to create a new message.
  */
 export const GetDepthResponseSchema: GenMessage<GetDepthResponse> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 36);
+  messageDesc(file_halyard_v1_exchange, 40);
 
 /**
  * @generated from message halyard.v1.Level
@@ -1446,7 +1697,7 @@ export type Level = Message<"halyard.v1.Level"> & {
  * Use `create(LevelSchema)` to create a new message.
  */
 export const LevelSchema: GenMessage<Level> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 37);
+  messageDesc(file_halyard_v1_exchange, 41);
 
 /**
  * @generated from message halyard.v1.GetAccountRequest
@@ -1463,7 +1714,7 @@ export type GetAccountRequest = Message<"halyard.v1.GetAccountRequest"> & {
  * Use `create(GetAccountRequestSchema)` to create a new message.
  */
 export const GetAccountRequestSchema: GenMessage<GetAccountRequest> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 38);
+  messageDesc(file_halyard_v1_exchange, 42);
 
 /**
  * @generated from message halyard.v1.GetAccountResponse
@@ -1564,7 +1815,7 @@ export type GetAccountResponse = Message<"halyard.v1.GetAccountResponse"> & {
  * Use `create(GetAccountResponseSchema)` to create a new message.
  */
 export const GetAccountResponseSchema: GenMessage<GetAccountResponse> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 39);
+  messageDesc(file_halyard_v1_exchange, 43);
 
 /**
  * Position is an account's holding or leverage setting in one market.
@@ -1648,7 +1899,7 @@ export type Position = Message<"halyard.v1.Position"> & {
  * Use `create(PositionSchema)` to create a new message.
  */
 export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 40);
+  messageDesc(file_halyard_v1_exchange, 44);
 
 /**
  * Key may trade for an account, and cannot move its money.
@@ -1672,7 +1923,7 @@ export type Key = Message<"halyard.v1.Key"> & {
  * Use `create(KeySchema)` to create a new message.
  */
 export const KeySchema: GenMessage<Key> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 41);
+  messageDesc(file_halyard_v1_exchange, 45);
 
 /**
  * @generated from message halyard.v1.GetOpenOrdersRequest
@@ -1710,7 +1961,7 @@ export type GetOpenOrdersRequest = Message<"halyard.v1.GetOpenOrdersRequest"> & 
  * Use `create(GetOpenOrdersRequestSchema)` to create a new message.
  */
 export const GetOpenOrdersRequestSchema: GenMessage<GetOpenOrdersRequest> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 42);
+  messageDesc(file_halyard_v1_exchange, 46);
 
 /**
  * @generated from message halyard.v1.GetOpenOrdersResponse
@@ -1743,7 +1994,7 @@ export type GetOpenOrdersResponse = Message<"halyard.v1.GetOpenOrdersResponse"> 
  * Use `create(GetOpenOrdersResponseSchema)` to create a new message.
  */
 export const GetOpenOrdersResponseSchema: GenMessage<GetOpenOrdersResponse> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 43);
+  messageDesc(file_halyard_v1_exchange, 47);
 
 /**
  * @generated from message halyard.v1.OpenOrder
@@ -1830,7 +2081,7 @@ export type OpenOrder = Message<"halyard.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 44);
+  messageDesc(file_halyard_v1_exchange, 48);
 
 /**
  * @generated from message halyard.v1.GetBlockRequest
@@ -1868,7 +2119,7 @@ export type GetBlockRequest = Message<"halyard.v1.GetBlockRequest"> & {
  * Use `create(GetBlockRequestSchema)` to create a new message.
  */
 export const GetBlockRequestSchema: GenMessage<GetBlockRequest> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 45);
+  messageDesc(file_halyard_v1_exchange, 49);
 
 /**
  * @generated from message halyard.v1.GetBlockResponse
@@ -1912,7 +2163,58 @@ export type GetBlockResponse = Message<"halyard.v1.GetBlockResponse"> & {
  * Use `create(GetBlockResponseSchema)` to create a new message.
  */
 export const GetBlockResponseSchema: GenMessage<GetBlockResponse> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 46);
+  messageDesc(file_halyard_v1_exchange, 50);
+
+/**
+ * @generated from message halyard.v1.GetFillRequest
+ */
+export type GetFillRequest = Message<"halyard.v1.GetFillRequest"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: uint32 sequence = 2;
+   */
+  sequence: number;
+};
+
+/**
+ * Describes the message halyard.v1.GetFillRequest.
+ * Use `create(GetFillRequestSchema)` to create a new message.
+ */
+export const GetFillRequestSchema: GenMessage<GetFillRequest> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 51);
+
+/**
+ * @generated from message halyard.v1.GetFillResponse
+ */
+export type GetFillResponse = Message<"halyard.v1.GetFillResponse"> & {
+  /**
+   * @generated from field: halyard.v1.Fill fill = 1;
+   */
+  fill?: Fill | undefined;
+
+  /**
+   * @generated from field: halyard.v1.Leaf leaf = 2;
+   */
+  leaf?: Leaf | undefined;
+
+  /**
+   * With its proof.
+   *
+   * @generated from field: halyard.v1.Block block = 3;
+   */
+  block?: Block | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.GetFillResponse.
+ * Use `create(GetFillResponseSchema)` to create a new message.
+ */
+export const GetFillResponseSchema: GenMessage<GetFillResponse> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 52);
 
 /**
  * GetWithdrawalRequest names a withdrawal by its number or, if that is 0, by
@@ -1942,7 +2244,7 @@ export type GetWithdrawalRequest = Message<"halyard.v1.GetWithdrawalRequest"> & 
  * Use `create(GetWithdrawalRequestSchema)` to create a new message.
  */
 export const GetWithdrawalRequestSchema: GenMessage<GetWithdrawalRequest> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 47);
+  messageDesc(file_halyard_v1_exchange, 53);
 
 /**
  * @generated from message halyard.v1.GetWithdrawalResponse
@@ -1971,7 +2273,7 @@ export type GetWithdrawalResponse = Message<"halyard.v1.GetWithdrawalResponse"> 
  * Use `create(GetWithdrawalResponseSchema)` to create a new message.
  */
 export const GetWithdrawalResponseSchema: GenMessage<GetWithdrawalResponse> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 48);
+  messageDesc(file_halyard_v1_exchange, 54);
 
 /**
  * @generated from message halyard.v1.AuditBookRequest
@@ -1990,7 +2292,7 @@ export type AuditBookRequest = Message<"halyard.v1.AuditBookRequest"> & {
  * Use `create(AuditBookRequestSchema)` to create a new message.
  */
 export const AuditBookRequestSchema: GenMessage<AuditBookRequest> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 49);
+  messageDesc(file_halyard_v1_exchange, 55);
 
 /**
  * @generated from message halyard.v1.AuditBookResponse
@@ -2014,7 +2316,7 @@ export type AuditBookResponse = Message<"halyard.v1.AuditBookResponse"> & {
  * Use `create(AuditBookResponseSchema)` to create a new message.
  */
 export const AuditBookResponseSchema: GenMessage<AuditBookResponse> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 50);
+  messageDesc(file_halyard_v1_exchange, 56);
 
 /**
  * Format chooses how fills, outcomes and withdrawals are written.
@@ -2102,6 +2404,16 @@ export const Exchange: GenService<{
     output: typeof GetStatusResponseSchema;
   },
   /**
+   * GetNetwork is how this validator sees all of them, and the newest blocks.
+   *
+   * @generated from rpc halyard.v1.Exchange.GetNetwork
+   */
+  getNetwork: {
+    methodKind: "unary";
+    input: typeof GetNetworkRequestSchema;
+    output: typeof GetNetworkResponseSchema;
+  },
+  /**
    * @generated from rpc halyard.v1.Exchange.GetMarkets
    */
   getMarkets: {
@@ -2140,6 +2452,16 @@ export const Exchange: GenService<{
     methodKind: "unary";
     input: typeof GetBlockRequestSchema;
     output: typeof GetBlockResponseSchema;
+  },
+  /**
+   * GetFill gives one fill with its proof.
+   *
+   * @generated from rpc halyard.v1.Exchange.GetFill
+   */
+  getFill: {
+    methodKind: "unary";
+    input: typeof GetFillRequestSchema;
+    output: typeof GetFillResponseSchema;
   },
   /**
    * GetWithdrawal gives the receipt on which a custodian pays.
