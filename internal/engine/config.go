@@ -35,6 +35,15 @@ const (
 type Validator struct {
 	PubKey ed25519.PublicKey
 	Power  int64
+	// NodeKey, if set, authenticates its connections in place of PubKey.
+	NodeKey ed25519.PublicKey
+}
+
+func (v Validator) nodeKey() ed25519.PublicKey {
+	if v.NodeKey == nil {
+		return v.PubKey
+	}
+	return v.NodeKey
 }
 
 // A Peer is another validator and the host:port at which to reach its engine.
@@ -50,8 +59,13 @@ type Config struct {
 	ChainID     string
 	GenesisTime time.Time
 	Validators  []Validator        // in genesis order, which numbers them
-	Key         ed25519.PrivateKey // signs votes and authenticates connections
+	Key         ed25519.PrivateKey // authenticates connections
 	Listen      string             // host:port
+
+	// Votes and proposals are signed by Remote if it is set, else with
+	// ConsensusKey, else with Key.
+	Remote       RemoteSigner
+	ConsensusKey ed25519.PrivateKey
 
 	// Peers are the validators to stay connected to. Both ends must list a
 	// link; the lower index dials. With every other validator listed, votes and
@@ -96,6 +110,9 @@ func (c Config) withDefaults() Config {
 	if c.MaxBlockBytes == 0 {
 		c.MaxBlockBytes = DefaultMaxBlockBytes
 	}
+	if c.ConsensusKey == nil {
+		c.ConsensusKey = c.Key
+	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -126,9 +143,12 @@ func (c Config) check() (self int, err error) {
 		return 0, err
 	}
 	public := c.Key.Public().(ed25519.PublicKey)
-	self = slices.IndexFunc(c.Validators, func(v Validator) bool { return bytes.Equal(v.PubKey, public) })
+	self = slices.IndexFunc(c.Validators, func(v Validator) bool { return bytes.Equal(v.nodeKey(), public) })
 	if self < 0 {
 		return 0, fmt.Errorf("key %x is not among the validators", public)
+	}
+	if c.Remote == nil && !c.Validators[self].PubKey.Equal(c.ConsensusKey.Public()) {
+		return 0, fmt.Errorf("there is neither a remote signer nor the consensus key of validator %d", self)
 	}
 	listed := map[int]bool{self: true}
 	for _, p := range c.Peers {

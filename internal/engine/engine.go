@@ -212,6 +212,9 @@ func (e *Engine) join(state sm.State) error {
 		go e.direct.repair.run()
 	}
 	e.spawn(e.roll.run)
+	if e.cfg.Remote != nil {
+		e.spawn(e.signer.makeUp)
+	}
 	e.spawn(func(ctx context.Context) {
 		if voting.begin(state) {
 			e.fetcher.run(ctx)
@@ -301,7 +304,7 @@ func (e *Engine) Syncing() bool {
 // height. After a start it sits out a few heights, unless the chain needs it.
 func (e *Engine) Voting() bool {
 	_, voting := e.roll.status()
-	return voting
+	return voting && e.signer.ready()
 }
 
 // ErrNoBlock is returned by Block for a height that is still to come, was jumped

@@ -104,7 +104,7 @@ func testKey(i int) ed25519.PrivateKey {
 func testConfig(dir string, self int, addresses []string, degree int) Config {
 	cfg := Config{Dir: dir, ChainID: "test", GenesisTime: time.Unix(1_700_000_000, 0), Key: testKey(self), Listen: addresses[self]}
 	for i := range addresses {
-		cfg.Validators = append(cfg.Validators, Validator{testKey(i).Public().(ed25519.PublicKey), 1})
+		cfg.Validators = append(cfg.Validators, Validator{PubKey: testKey(i).Public().(ed25519.PublicKey), Power: 1})
 	}
 	if degree == 0 {
 		degree = len(addresses)

@@ -26,7 +26,7 @@ const (
 
 // peerID is the name by which CometBFT knows a validator's connections.
 func (c Config) peerID(validator int) p2p.ID {
-	return p2p.PubKeyToID(cmted25519.PubKey(c.Validators[validator].PubKey))
+	return p2p.PubKeyToID(cmted25519.PubKey(c.Validators[validator].nodeKey()))
 }
 
 // peerIndexes maps the ID of each configured peer to its index.

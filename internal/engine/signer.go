@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cometbft/cometbft/crypto"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
@@ -29,12 +30,15 @@ type signer struct {
 	engine   *Engine
 	voted    atomic.Pointer[position] // where CometBFT last asked for a vote
 	declined atomic.Pointer[position] // the last turn to propose that we let go
-	mu       sync.Mutex               // for FilePV
+	mu       sync.Mutex               // for FilePV and missed
+
+	remote RemoteSigner    // if set, FilePV only keeps the record
+	missed []cmtproto.Vote // the last that were asked for while remote was away
 }
 
 func openSigner(e *Engine) (*signer, error) {
 	path := filepath.Join(e.cfg.Dir, lastSignatureFile)
-	s := &signer{FilePV: privval.NewFilePV(cmted25519.PrivKey(e.cfg.Key), "", path), engine: e}
+	s := &signer{FilePV: privval.NewFilePV(cmted25519.PrivKey(e.cfg.ConsensusKey), "", path), engine: e, remote: e.cfg.Remote}
 	record, err := os.ReadFile(path)
 	switch {
 	case err == nil:
@@ -49,6 +53,11 @@ func openSigner(e *Engine) (*signer, error) {
 	}
 	s.LastSignState.Save()
 	return s, errors.Join(syncDir(e.cfg.Dir), syncDir(filepath.Dir(e.cfg.Dir)))
+}
+
+// GetPubKey is asked at every height, and does not need the remote signer.
+func (s *signer) GetPubKey() (crypto.PubKey, error) {
+	return cmted25519.PubKey(s.engine.cfg.Validators[s.engine.self].PubKey), nil
 }
 
 // SignVote also sends the vote. CometBFT has synced its log before it asks, so
@@ -71,6 +80,9 @@ func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 func (s *signer) sign(vote *cmtproto.Vote) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.remote != nil {
+		return s.durably(s.signVoteRemotely(vote))
+	}
 	return s.durably(s.FilePV.SignVote(s.engine.cfg.ChainID, vote))
 }
 
@@ -104,7 +116,6 @@ func (s *signer) last() position {
 func (s *signer) aheadOfLog(open int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	const proposeStep = 1
 	last := s.LastSignState
 	return last.Height >= open && last.Step > proposeStep && !s.votedAt(position{last.Height, last.Round})
 }
@@ -126,6 +137,9 @@ func (s *signer) SignProposal(chainID string, proposal *cmtproto.Proposal) error
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.remote != nil {
+		return s.durably(s.signProposalRemotely(proposal))
+	}
 	return s.durably(s.FilePV.SignProposal(chainID, proposal))
 }
 

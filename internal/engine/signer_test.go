@@ -9,7 +9,7 @@ import (
 )
 
 func TestSignerRemembersAcrossRestarts(t *testing.T) {
-	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}, 0)}
+	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}, 0).withDefaults()}
 	var err error
 	if e.stores, err = openStores(e.cfg.Dir, nil); err != nil {
 		t.Fatal(err)

@@ -58,7 +58,7 @@ func (c *Checked) enlist(pool *signature.Batch, g *genesis.Genesis) {
 	if int(c.Origin) >= len(g.Validators) {
 		return
 	}
-	key := g.Validators[c.Origin].Key
+	key := g.Validators[c.Origin].Node()
 	pool.Add(key, c.message(g.ChainID), c.signature())
 	if c.Contents = c.decode(); c.Contents == nil {
 		return

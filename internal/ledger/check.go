@@ -81,7 +81,7 @@ func (s *State) checkSignatures(body *block.Body) error {
 			if int(p.Validator) >= len(g.Validators) {
 				return fmt.Errorf("report %d: unknown validator", i)
 			}
-			batch.Add(g.Validators[p.Validator].Key, p.Message(g.ChainID), p.Signature)
+			batch.Add(g.Validators[p.Validator].Node(), p.Message(g.ChainID), p.Signature)
 		}
 		return verify(&batch, "a price report")
 	})

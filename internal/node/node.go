@@ -48,13 +48,14 @@ import (
 
 // Config is one validator of one network.
 type Config struct {
-	Genesis  *genesis.Genesis
-	Key      ed25519.PrivateKey
-	Settings config.Config
-	Dir      string // for all that it stores
-	Version  string // of the binary, as other operators are told it
-	Logger   *slog.Logger
-	Taps     Taps
+	Genesis *genesis.Genesis
+	// Key is the node key. ConsensusKey is nil if it is the same, or a remote signer has it.
+	Key, ConsensusKey ed25519.PrivateKey
+	Settings          config.Config
+	Dir               string // for all that it stores
+	Version           string // of the binary, as other operators are told it
+	Logger            *slog.Logger
+	Taps              Taps
 }
 
 type node struct {
@@ -194,7 +195,8 @@ func (n *node) newMesh(name, listen string, address func(config.Peer) string) (m
 		Listener: port, Logger: n.Logger.With("mesh", name),
 	}
 	for v, peer := range n.Settings.Peers {
-		cfg.Keys = append(cfg.Keys, n.Genesis.Validators[v].Key[:])
+		key := n.Genesis.Validators[v].Node()
+		cfg.Keys = append(cfg.Keys, key[:])
 		cfg.Addresses = append(cfg.Addresses, address(peer))
 	}
 	return mesh.Listen(cfg)
@@ -311,14 +313,15 @@ func serve(ctx context.Context, port net.Listener, handler http.Handler) error {
 func (n *node) engineConfig() engine.Config {
 	cfg := engine.Config{
 		Dir: filepath.Join(n.Dir, engineDir), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
-		Key: n.Key, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
+		Key: n.Key, ConsensusKey: n.ConsensusKey, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
 		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes, KeepBlocks: n.Settings.KeepBlocks,
 		Recall: n.voter.Recall,
 		Absent: monitor{n}.absent, Monitor: monitor{n}, LostChain: len(dataFolder(n.Dir).asides()) > 0, Tap: n.Taps.Consensus,
 	}
 	for v := range n.Genesis.Validators {
 		validator := &n.Genesis.Validators[v]
-		cfg.Validators = append(cfg.Validators, engine.Validator{PubKey: validator.Key[:], Power: validator.Power})
+		nodeKey := validator.Node()
+		cfg.Validators = append(cfg.Validators, engine.Validator{PubKey: validator.Key[:], Power: validator.Power, NodeKey: nodeKey[:]})
 	}
 	count, degree := len(cfg.Validators), n.Settings.ConsensusDegree
 	if degree == 0 {

@@ -45,7 +45,7 @@ func (r *resets) sign() {
 
 func (r *resets) onBookless(from unit.Validator, m *bookless) {
 	g := r.cfg.Genesis
-	if signature.Verify(g.Validators[from].Key, block.ResetMessage(g.ChainID, m.Ledger), m.Signature) {
+	if signature.Verify(g.Validators[from].Node(), block.ResetMessage(g.ChainID, m.Ledger), m.Signature) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.latest[from] = word{*m, time.Now()}

@@ -121,7 +121,7 @@ func (p *prices) takeReport(h unit.Height, r *block.Report) {
 	g := p.Genesis
 	good := int(r.Validator) < len(g.Validators) && len(r.Prices) == len(g.Markets) && r.Time > p.reports[r.Validator].Time &&
 		p.time-g.Rules.ReportLife <= r.Time && r.Time <= p.time+g.Rules.NonceAhead &&
-		signature.Verify(g.Validators[r.Validator].Key, r.Message(g.ChainID), r.Signature)
+		signature.Verify(g.Validators[r.Validator].Node(), r.Message(g.ChainID), r.Signature)
 	if p.expect(Index, good, h, "validator %d's price report of time %d is forged, malformed or out of date", r.Validator, r.Time) {
 		p.reports[r.Validator] = *r
 	}

@@ -45,7 +45,7 @@ func (c Certificate) Verify(g *genesis.Genesis, h *Header) error {
 			return fmt.Errorf("certificate: validator %d is unknown, repeated or out of order", e.Validator)
 		}
 		power += g.Validators[e.Validator].Power
-		batch.Add(g.Validators[e.Validator].Key, message, e.Signature)
+		batch.Add(g.Validators[e.Validator].Node(), message, e.Signature)
 	}
 	if power < need {
 		return fmt.Errorf("certificate: signed by power %d of the %d needed", power, need)

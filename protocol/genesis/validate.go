@@ -48,8 +48,10 @@ func (g *Genesis) Validate() error {
 func (vs Validators) validate(c *checker) {
 	within(c, "the number of validators", len(vs), 1, MaxValidators)
 	for i, v := range vs {
-		first, _ := vs.Find(v.Key)
-		c.require(int(first) == i, "validators %d and %d have the same key", first, i)
+		for _, key := range []unit.Key{v.Key, v.Node()} {
+			first, _ := vs.Find(key)
+			c.require(int(first) == i, "validators %d and %d have the same key", first, i)
+		}
 		within(c, fmt.Sprintf("validator %d's power", i), v.Power, 1, maxPower)
 	}
 }

@@ -5,9 +5,20 @@ import "github.com/halyard-exchange/halyard/protocol/unit"
 // Validator is one member of the fixed validator set.
 type Validator struct {
 	Name   string   `json:"name"`
-	Key    unit.Key `json:"key"`
+	Key    unit.Key `json:"key"` // signs votes and proposals: all that a client checks
 	Power  int64    `json:"power"`
 	Region string   `json:"region,omitempty"`
+	// NodeKey, if set, signs all else, so that Key can be kept on another machine.
+	NodeKey unit.Key `json:"node_key,omitzero"`
+}
+
+// Node is the key that signs the validator's batches, price reports and
+// witnessing, and that its peers know its connections by.
+func (v *Validator) Node() unit.Key {
+	if v.NodeKey == (unit.Key{}) {
+		return v.Key
+	}
+	return v.NodeKey
 }
 
 // Validators is the set, indexed by unit.Validator.
@@ -27,10 +38,10 @@ func (vs Validators) Quorum() int64 { return 2*vs.Power()/3 + 1 }
 // OneHonest is the least power that the faulty cannot muster, f+1: 20 of 60.
 func (vs Validators) OneHonest() int64 { return (vs.Power() + 2) / 3 }
 
-// Find is the validator with that key.
+// Find is the validator that has that key, as either of its two.
 func (vs Validators) Find(key unit.Key) (unit.Validator, bool) {
 	for i := range vs {
-		if vs[i].Key == key {
+		if vs[i].Key == key || vs[i].Node() == key {
 			return unit.Validator(i), true
 		}
 	}

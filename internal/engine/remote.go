@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/watch"
+)
+
+// A RemoteSigner holds the consensus key in another process. It may change the
+// timestamp of what it signs. The fence and the signer's record stand between it
+// and the network, so it need not be trusted to remember anything.
+type RemoteSigner interface {
+	// Connected must not block. While it is false, the others fail at once.
+	Connected() bool
+	SignVote(*cmtproto.Vote) error
+	SignProposal(*cmtproto.Proposal) error
+}
+
+// The steps of a round, as FilePV's record numbers them.
+const (
+	proposeStep int8 = 1 + iota
+	prevoteStep
+	precommitStep
+)
+
+// makeUpEvery is how soon after a remote signer returns its missed votes are cast.
+const makeUpEvery = 100 * time.Millisecond
+
+// ready reports whether there is a key to sign with.
+func (s *signer) ready() bool { return s.remote == nil || s.remote.Connected() }
+
+// signVoteRemotely needs s.mu.
+func (s *signer) signVoteRemotely(vote *cmtproto.Vote) error {
+	step := prevoteStep
+	if vote.Type == cmtproto.PrecommitType {
+		step = precommitStep
+	}
+	err := s.onRecord(roundOf(vote), step, func() (message, signature []byte, err error) {
+		err = s.remote.SignVote(vote)
+		return types.VoteSignBytes(s.engine.cfg.ChainID, vote), vote.Signature, err
+	})
+	if err != nil && !s.ready() {
+		s.missed = append(s.missed[max(0, len(s.missed)+1-maxDeferred):], *vote)
+		return errSittingOut
+	}
+	return err
+}
+
+// signProposalRemotely needs s.mu.
+func (s *signer) signProposalRemotely(proposal *cmtproto.Proposal) error {
+	return s.onRecord(roundOf(proposal), proposeStep, func() (message, signature []byte, err error) {
+		err = s.remote.SignProposal(proposal)
+		return types.ProposalSignBytes(s.engine.cfg.ChainID, proposal), proposal.Signature, err
+	})
+}
+
+// onRecord holds a signature from elsewhere to FilePV's rule, and records it.
+func (s *signer) onRecord(at position, step int8, sign func() (message, signature []byte, err error)) error {
+	last := &s.LastSignState
+	again, err := last.CheckHRS(at.height, at.round, step)
+	if err != nil {
+		return err
+	}
+	message, signature, err := sign()
+	if err != nil {
+		return err
+	}
+	if again && !bytes.Equal(message, last.SignBytes) {
+		return errors.New("the remote signer has forgotten what it signed at this step")
+	}
+	last.Height, last.Round, last.Step, last.SignBytes, last.Signature = at.height, at.round, step, message, signature
+	last.Save()
+	return nil
+}
+
+// makeUp casts the votes that were asked for while the remote signer was away.
+// CometBFT asks for each only once, and a round that needs one waits for ever.
+// To the peers it is a vote that was slow to arrive.
+func (s *signer) makeUp(ctx context.Context) {
+	for watch.Sleep(ctx, makeUpEvery) == nil {
+		if !s.ready() {
+			continue
+		}
+		s.mu.Lock()
+		missed := s.missed
+		s.missed = nil
+		s.mu.Unlock()
+		for _, vote := range missed {
+			if s.sign(&vote) == nil {
+				s.cast(vote)
+			}
+		}
+	}
+}
