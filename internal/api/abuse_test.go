@@ -127,3 +127,13 @@ func TestConnectionsLeaveHalfOfTheOpenFiles(t *testing.T) {
 	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &files)
 	equal(t, "connections", connectionLimit(), 128)
 }
+
+func TestResendingAfterAFailoverDoesNotSlowAStream(t *testing.T) {
+	var s streak
+	copies := slices.Repeat([]*pb.Receipt{receipt(errUnverified), receipt(errReplayed)}, maxResent/2)
+	s.count(copies)
+	equal(t, "the pause after a resend", s.pause(), 0)
+	if s.count(copies); s.pause() == 0 {
+		t.Error("an endless replay is not slowed")
+	}
+}

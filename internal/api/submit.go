@@ -82,22 +82,37 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 // Even a refusal costs CPU. So after maxStreak in a row a stream is answered one
 // message at a time, with a pause for each refusal, and flow control holds the
 // rest at the sender. One envelope received ends that.
+//
+// A client that fails over resends all its recent requests, and most are refused
+// because another lane has them. So that its new ones do not wait behind a pause,
+// maxResent refusals that are no fault of its own come before the streak.
 const (
 	maxStreak    = 64
+	maxResent    = 2048
 	refusalPause = 5 * time.Millisecond
 	maxPause     = time.Second
 )
 
 // streak is a stream's refusals in a row: all of them, and those of its last message.
-type streak struct{ all, last int }
+// The excused count as neither.
+type streak struct{ all, last, excused int }
 
 func (s *streak) count(receipts []*pb.Receipt) {
 	s.last = 0
 	for _, r := range receipts {
-		if s.all, s.last = s.all+1, s.last+1; r.Received {
+		switch {
+		case r.Received:
 			*s = streak{}
+		case s.excused < maxResent && excusable(r.Refusal):
+			s.excused++
+		default:
+			s.all, s.last = s.all+1, s.last+1
 		}
 	}
+}
+
+func excusable(r *pb.Refusal) bool {
+	return r.GetCode() == refusal.Overloaded.String() || r.GetCode() == refusal.Replayed.String()
 }
 
 func (s streak) pause() time.Duration {
