@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -56,7 +57,7 @@ func BenchmarkBlock(b *testing.B) {
 			cpu := cpuTime(b)
 			for b.Loop() {
 				net.offer(envelopes, c.rate)
-				net.commit(0, net.nodes[0].Choose(net.cut(), 0))
+				net.commit(0, net.nodes[0].Choose(net.cut(), lane.MaxBlockWork))
 				for i := range net.nodes {
 					net.follow(i)
 				}
@@ -74,7 +75,7 @@ func BenchmarkDelayed(b *testing.B) {
 	net.orders.Relays[3].Delay(3 * time.Second)
 	for b.Loop() {
 		net.offer(envelopes, 6_000)
-		net.commit(0, net.nodes[0].Choose(net.cut(), 0))
+		net.commit(0, net.nodes[0].Choose(net.cut(), lane.MaxBlockWork))
 		net.follow(0, 1, 2)
 	}
 	net.follow(3)
@@ -89,7 +90,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	net.orders.Relays[3].Blackhole(true)
 	for b.Loop() {
 		net.offer(envelopes, 120_000)
-		net.commit(0, net.nodes[0].Choose(net.cut(), 0))
+		net.commit(0, net.nodes[0].Choose(net.cut(), lane.MaxBlockWork))
 		net.follow(0, 1, 2)
 	}
 	net.orders.Relays[3].Blackhole(false)

@@ -155,11 +155,11 @@ func (g *Gossip) Run(ctx context.Context) {
 }
 
 // Choose is the newest level cut after from whose batches are all here and
-// verified, within a block's work halved shrink times.
-func (g *Gossip) Choose(from block.Cut, shrink int) block.Cut {
+// verified, with at most that much work.
+func (g *Gossip) Choose(from block.Cut, room lane.Work) block.Cut {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.store.Choose(from, shrink)
+	return g.store.Choose(from, room)
 }
 
 // A reader is a call of Read that is waiting.

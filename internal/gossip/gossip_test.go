@@ -263,7 +263,7 @@ func TestFalseAdvertsDoNotStopRepair(t *testing.T) {
 	net.hand(net.liar(3).Next(1, lanetest.Orders(1, 1)), 0)
 	meshtest.Eventually(t, "validator 1 has the batch", func() bool {
 		net.nodes[1].onAdvert(2, boast)
-		return net.nodes[1].Choose(net.cut(), 0)[3].Number == 1
+		return net.nodes[1].Choose(net.cut(), lane.MaxBlockWork)[3].Number == 1
 	})
 }
 
@@ -285,7 +285,7 @@ func TestManyBoastersDoNotStopRepair(t *testing.T) {
 			for liar := firstLiar; liar < n; liar++ {
 				net.nodes[victim].onAdvert(unit.Validator(liar), boast)
 			}
-			return net.nodes[victim].Choose(net.cut(), 0)[origin] == source.Tip
+			return net.nodes[victim].Choose(net.cut(), lane.MaxBlockWork)[origin] == source.Tip
 		})
 	}
 }
@@ -341,7 +341,7 @@ func TestOverloadShedsOrdersAndRecovers(t *testing.T) {
 		t.Fatalf("orders got %v, and cancels should still be taken", err)
 	}
 	meshtest.Eventually(t, "everything taken is committed", func() bool {
-		net.commit(1, net.nodes[1].Choose(net.cut(), 0))
+		net.commit(1, net.nodes[1].Choose(net.cut(), lane.MaxBlockWork))
 		net.follow(0, 1)
 		return origin.Stats().Backlog == 0
 	})

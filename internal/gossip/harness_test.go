@@ -108,7 +108,7 @@ func (net *network) read(i int, from, to block.Cut, source int) []unit.ID {
 func (net *network) choose(proposer int, want ...unit.ID) (cut block.Cut) {
 	net.tb.Helper()
 	meshtest.Eventually(net.tb, "the proposer holds what was sent", func() bool {
-		cut = net.nodes[proposer].Choose(net.cut(), 0)
+		cut = net.nodes[proposer].Choose(net.cut(), lane.MaxBlockWork)
 		return slices.Equal(slices.Sorted(slices.Values(net.read(proposer, net.cut(), cut, proposer))), want)
 	})
 	return cut

@@ -112,7 +112,7 @@ func TestWriterSealsWhatOthersAccept(t *testing.T) {
 		now -= unit.Second // the clock is running backwards
 		w.add(now, writer.Seal(now).Batch)
 	}
-	cut := w.store.Choose(w.cut, 0)
+	cut := w.store.Choose(w.cut, lane.MaxBlockWork)
 	span := w.mustRead(cut)
 	if cut[0].Number < 4 || !slices.Equal(lanetest.Nonces(span), want) || span.Reports[0].Prices[0] != 7 {
 		t.Errorf("%d batches carried %v and %v", cut[0].Number, lanetest.Nonces(span), span.Reports)
@@ -146,7 +146,7 @@ func TestWriterShedsOrdersBeforeCancels(t *testing.T) {
 		tips = append(tips, writer.Seal(0).Tip())
 	}
 	writer.Committed(tips[len(tips)/2])
-	if writer.Add(orders, 6*unit.Second) == nil || writer.Add(cancels, 6*unit.Second) != nil {
+	if writer.Add(orders, 9*unit.Second) == nil || writer.Add(cancels, 9*unit.Second) != nil {
 		t.Error("a lane that has waited six seconds should take cancels alone")
 	}
 	if err := writer.Add(orders, unit.Second); err != nil {

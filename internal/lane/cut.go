@@ -30,19 +30,20 @@ type candidate struct {
 }
 
 // Choose is the newest cut after from that the store can read whole and that
-// witnesses should find level. Its work is at most MaxBlockWork, halved shrink times.
+// witnesses should find level. Its work is at most room, which is taken to be
+// no less than a batch and no more than a block.
 //
 // When not everything fits, batches are taken oldest first until each lane has
 // its quota, and the room that is left is shared max-min fairly.
 //
 // Forked lanes come last. A witness that holds the other branch gets their batches
 // only now, and so would find any cut that has them and leaves out others not level.
-func (s *Store) Choose(from block.Cut, shrink int) block.Cut {
+func (s *Store) Choose(from block.Cut, room Work) block.Cut {
 	cut := slices.Clone(from)
 	if len(cut) != len(s.lanes) {
 		return cut
 	}
-	room := max(MaxBlockWork>>max(shrink, 0), MaxBatchWork)
+	room = min(max(room, MaxBatchWork), MaxBlockWork)
 	var sound, forked []candidate
 	for i, l := range s.lanes {
 		if s.Forked(unit.Validator(i)) {

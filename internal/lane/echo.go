@@ -2,41 +2,44 @@ package lane
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 )
 
+// These take 16 MiB. Of envelopes that 2 million others have followed, which is
+// 17 s of the brief's peak with a signature for every message, 99% are remembered.
 const (
-	// echoMemory is how many envelopes are sure to be remembered: 17 s of the
-	// brief's peak with a signature for every message.
-	echoMemory = 1 << 21
-	echoWords  = echoMemory / 2 // 8 MiB
+	echoBuckets = 1 << 18
+	echoWays    = 16 // one cache line
 )
 
-// echoes is a Bloom filter of the envelopes in other lanes. It lets a Writer
-// tell a copy, which anyone who has seen the original could send to all n
-// validators. Mistaking a new envelope for one costs it only its priority.
+// echoes remembers the latest envelopes in other lanes. It lets a Writer tell a
+// copy, which anyone who has seen the original could send to all n validators.
+//
+// When clients fail over, copies fill all the room that they are allowed, and
+// an envelope that is mistaken for one is refused. That is one in 2^28.
 type echoes struct {
-	newer, older []uint64
-	count        int
+	buckets [][echoWays]uint32 // each newest first
 }
 
-// echoBits picks three bits of one word. A signature's first half is as good as a hash.
-func echoBits(e *envelope.Envelope) (word, bits uint64) {
-	r := binary.LittleEndian.Uint64(e.Signature[:])
-	return r % echoWords, 1<<(r>>32&63) | 1<<(r>>40&63) | 1<<(r>>48&63)
+// echoOf picks a bucket, and a tag that is not zero. A signature's first half is as good as a hash.
+func echoOf(e *envelope.Envelope) (bucket, tag uint32) {
+	le := binary.LittleEndian
+	return le.Uint32(e.Signature[:]) % echoBuckets, max(le.Uint32(e.Signature[4:]), 1)
 }
 
 func (f *echoes) add(e *envelope.Envelope) {
-	if f.count%echoMemory == 0 {
-		f.newer, f.older = make([]uint64, echoWords), f.newer
+	if f.buckets == nil {
+		f.buckets = make([][echoWays]uint32, echoBuckets)
 	}
-	word, bits := echoBits(e)
-	f.newer[word] |= bits
-	f.count++
+	bucket, tag := echoOf(e)
+	tags := &f.buckets[bucket]
+	copy(tags[1:], tags[:])
+	tags[0] = tag
 }
 
 func (f *echoes) has(e *envelope.Envelope) bool {
-	word, bits := echoBits(e)
-	return (f.newer != nil && f.newer[word]&bits == bits) || (f.older != nil && f.older[word]&bits == bits)
+	bucket, tag := echoOf(e)
+	return f.buckets != nil && slices.Contains(f.buckets[bucket][:], tag)
 }

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// lookahead is how many blocks beyond the book are fetched and kept decoded.
-	lookahead = 16
+	// lookahead is how many blocks beyond the book are fetched, and decodedAhead
+	// how many of those are kept decoded.
+	lookahead    = 16
+	decodedAhead = 4
 
 	// Estimates of the memory that goes with each batch and each trail.
 	entryBytes = 512
@@ -61,7 +63,7 @@ func (s *Store) settle(e *entry, height unit.Height) {
 	e.settled = true
 	s.lanes[e.Origin].looseWork -= e.Work()
 	s.bytes += entryBytes + len(e.Raw)
-	if ahead := s.ahead(); len(ahead) == 0 || height < ahead[0].height || height > ahead[len(ahead)-1].height {
+	if ahead := s.ahead(); len(ahead) == 0 || height < ahead[0].height || height > ahead[min(len(ahead), decodedAhead)-1].height {
 		e.Contents = nil // several times the size of the batch, and not needed soon
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 )
@@ -20,12 +22,10 @@ type Span struct {
 func Merge(batches []Checked) Span {
 	var span Span
 	batches = slices.DeleteFunc(batches, func(c Checked) bool { return c.Verdict != Sound })
+	decodeAgain(batches)
 	count := 0
 	for i := range batches {
 		c := &batches[i]
-		if c.Contents == nil {
-			c.Contents = c.decode()
-		}
 		span.Work += c.Work()
 		count += len(c.Contents.Envelopes)
 		if report := c.Contents.Report; report != nil {
@@ -43,4 +43,22 @@ func Merge(batches []Checked) Span {
 		span.Envelopes = append(span.Envelopes, c.Contents.Envelopes...)
 	}
 	return span
+}
+
+// decoders is how many batches are decoded at once.
+const decoders = 4
+
+// decodeAgain restores the contents of sound batches that were dropped to save memory.
+func decodeAgain(batches []Checked) {
+	var decoding errgroup.Group
+	decoding.SetLimit(decoders)
+	for i := range batches {
+		if c := &batches[i]; c.Contents == nil {
+			decoding.Go(func() error {
+				c.Contents = c.decode()
+				return nil
+			})
+		}
+	}
+	_ = decoding.Wait()
 }

@@ -15,6 +15,11 @@ const (
 	Relayed              // pulled, or passed on by a witness
 )
 
+// maxDecodedWork is the loose work beyond which batches are held only as they
+// came, which is several times smaller. Merge decodes them again. Each lane has
+// its quota besides, so that liars cannot bring that cost on the others' usual load.
+const maxDecodedWork = 2 * MaxBlockWork
+
 // A Store holds the verified batches of every lane.
 //
 // A batch is loose until it is found below a committed cut, and settled from
@@ -67,6 +72,9 @@ func (s *Store) Add(c Checked, route Route, now unit.Time) bool {
 		return false
 	}
 	l := s.lanes[c.Origin]
+	if l.looseWork > s.limits.quota && s.LooseWork() > maxDecodedWork {
+		c.Contents = nil
+	}
 	l.insert(&entry{Checked: c, arrived: now, heardOf: now, touched: s.height, relayed: route == Relayed})
 	waiting := l.wanted[c.Tip()]
 	delete(l.wanted, c.Tip())

@@ -170,16 +170,16 @@ func TestChooseStopsAtGapsAndVoidBatches(t *testing.T) {
 	w.add(0, a.Next(1, order(1)))
 	late := a.Next(2, order(2))
 	w.add(0, a.Next(3, order(3)), b.Next(4, lanetest.Tampered(9)), b.Next(5, order(4)))
-	w.expect(w.store.Choose(w.cut, 0), 1)
+	w.expect(w.store.Choose(w.cut, lane.MaxBlockWork), 1)
 
 	w.add(10*unit.Second, late)
-	cut := w.store.Choose(w.cut, 0)
+	cut := w.store.Choose(w.cut, lane.MaxBlockWork)
 	w.expect(cut, 1, 2, 3)
 	if err := w.store.Judge(w.cut, cut); err != nil {
 		t.Errorf("a lane stopped at its void batch is level: %v", err)
 	}
 	w.commit(cut, 0)
-	w.expect(w.store.Choose(w.cut, 0), 4)
+	w.expect(w.store.Choose(w.cut, lane.MaxBlockWork), 4)
 }
 
 func TestRestartedLaneIsDrainedAndThenLeft(t *testing.T) {
@@ -188,22 +188,22 @@ func TestRestartedLaneIsDrainedAndThenLeft(t *testing.T) {
 	restarted := lanetest.Origin{Key: old.Key, Tip: block.Tip{Incarnation: 5}}
 	w.add(0, old.Next(1, order(1)), restarted.Next(3, order(3)))
 	for _, want := range []unit.ID{1, 3} {
-		cut := w.store.Choose(w.cut, 0)
+		cut := w.store.Choose(w.cut, lane.MaxBlockWork)
 		w.expect(cut, want)
 		w.commit(cut, 0)
 	}
 	w.add(0, old.Next(2, order(2)))
-	w.expect(w.store.Choose(w.cut, 0))
+	w.expect(w.store.Choose(w.cut, lane.MaxBlockWork))
 }
 
 func TestCommittedCutPicksTheBranch(t *testing.T) {
 	w := newWorld(t, 1)
 	seen, other := &w.origins[0], w.origins[0]
 	w.add(0, seen.Next(1, order(1)), seen.Next(2, order(2)), other.Next(1, order(11)), other.Next(2, order(12)))
-	w.expect(w.store.Choose(w.cut, 0), 1, 2)
+	w.expect(w.store.Choose(w.cut, lane.MaxBlockWork), 1, 2)
 	w.commit(block.Cut{other.Tip}, 0)
 	w.add(0, seen.Next(3, order(3)), other.Next(3, order(13)))
-	w.expect(w.store.Choose(w.cut, 0), 13)
+	w.expect(w.store.Choose(w.cut, lane.MaxBlockWork), 13)
 }
 
 func TestJudge(t *testing.T) {
@@ -249,12 +249,12 @@ func TestBlockSpaceIsSharedFairlyAndStaysLevel(t *testing.T) {
 	if _, err := w.walk(w.tips()); !errors.Is(err, lane.ErrTooLarge) {
 		t.Errorf("reading everything: %v", err)
 	}
-	cut := w.store.Choose(w.cut, 0)
+	cut := w.store.Choose(w.cut, lane.MaxBlockWork)
 	if cut[2] != w.origins[2].Tip || cut[3] != w.origins[3].Tip || cut[0].Number < 100 || cut[0].Number-cut[1].Number > 1 {
 		t.Errorf("unfair cut: %v", cut)
 	}
 	for shrink := range 70 {
-		cut := w.store.Choose(w.cut, shrink)
+		cut := w.store.Choose(w.cut, lane.MaxBlockWork>>shrink)
 		batches, err := w.walk(cut)
 		var work lane.Work
 		for _, b := range batches {
@@ -284,7 +284,7 @@ func TestABacklogIsLevelForAWitnessOnTheOtherBranch(t *testing.T) {
 		proposer.addFull(&proposer.origins[1], unit.Second)
 		witness.addFull(&witness.origins[1], unit.Second)
 	}
-	const leastRoom = 8
+	const leastRoom = lane.MaxBatchWork
 	cut := proposer.store.Choose(proposer.cut, leastRoom)
 	witness.add(10*unit.Second, left)
 	if err := witness.store.Judge(witness.cut, cut); err != nil || cut[1].Number != 1 {

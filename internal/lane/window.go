@@ -5,7 +5,7 @@ import "github.com/halyard-exchange/halyard/protocol/unit"
 const (
 	// A lane is congested when lateBlocks in a row have each left behind a batch
 	// older than targetDelay. One late block may be a slow proposer's, and after
-	// a stall the first block leaves nothing old; only overload keeps it up.
+	// a stall each block leaves much less than the last; only overload keeps it up.
 	targetDelay = 1500 * unit.Millisecond
 	lateBlocks  = 3
 
@@ -65,8 +65,9 @@ type throttle struct {
 	// only if its origin lies, so they get little room however much there is.
 	copies *window
 
-	late int  // blocks in a row
-	peak Work // the most that orders has held since the last block
+	late  int       // blocks in a row
+	delay unit.Time // what the last block left behind
+	peak  Work      // the most that orders has held since the last block
 }
 
 func newThrottle(l limits) *throttle {
@@ -94,11 +95,14 @@ func (t *throttle) room(account unit.Address, cancel, stale bool) *window {
 
 // observe takes the age of the oldest batch that a block has left behind.
 func (t *throttle) observe(delay unit.Time) {
-	if t.late++; delay <= targetDelay {
+	draining := delay < t.delay-t.delay/8
+	if t.delay = delay; delay <= targetDelay {
 		t.late = 0
+	} else if !draining {
+		t.late++
 	}
 	switch size := t.orders.size; {
-	case t.late >= lateBlocks:
+	case t.late >= lateBlocks && !draining:
 		t.shrink()
 	case t.late > 0:
 	case t.peak < size/4:

@@ -1,6 +1,7 @@
 package lane_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
@@ -149,5 +150,47 @@ func TestWhenCancelsAloneAreTooManyFewOrdersPass(t *testing.T) {
 	}
 	if cancels < 3*orders {
 		t.Errorf("took %d orders and %d cancels, of as many each", orders, cancels)
+	}
+}
+
+// The busiest of 60 lanes has an eighth of the peak, and its busiest account a twelfth of that.
+func TestTheBusiestLaneShedsNothingAfterAGap(t *testing.T) {
+	const perTick, gapTicks = 1500, 9 // of half a second; the gap is 3 s and a slow commit
+	w := newWorld(t, 60)
+	p := &pipe{Writer: lane.NewWriter(w.genesis, 0, w.origins[0].Key, 0), capacity: 24_000}
+	orders := lanetest.Orders(1, 5)
+	for tick := range 60 {
+		if got := p.offer(orders, perTick/12, 0, 1) + p.offer(orders, perTick-perTick/12, 1, 1000); got != perTick {
+			t.Fatalf("took %d of %d in tick %d, with a backlog of %d", got, perTick, tick, p.Backlog())
+		}
+		if tick < 10 || tick >= 10+gapTicks {
+			p.block()
+			continue
+		}
+		for some, _ := p.Waiting(); some; some, _ = p.Waiting() {
+			p.sealed = append(p.sealed, p.Seal(p.now).Batch)
+		}
+		p.now += 500 * unit.Millisecond
+	}
+}
+
+func TestNewEnvelopesAreNotTakenForCopies(t *testing.T) {
+	p, model := newPipe(t, 1<<19), lanetest.Cancels(1, 1)
+	random := rand.NewChaCha8([32]byte{})
+	fresh := func(account int) *envelope.Envelope {
+		e := from(account, model)
+		random.Read(e.Signature[:8])
+		return e
+	}
+	for i := range 300_000 {
+		e := fresh(i)
+		if p.Heard([]*envelope.Envelope{e}); i < 1000 {
+			p.Add(e, 0) // these fill the room for copies
+		}
+	}
+	for i := range 100_000 {
+		if err := p.Admits(fresh(i), 0); err != nil {
+			t.Fatalf("new envelope %d: %v", i, err)
+		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // maxBacklogAge is how long a lane with more than reserveSize uncommitted may
 // wait for a block before it closes the window for orders. They would only be stale.
-const maxBacklogAge = 5 * unit.Second
+const maxBacklogAge = 8 * unit.Second
 
 // limits are the bounds on one lane, which depend on how many there are.
 type limits struct {
@@ -26,8 +26,9 @@ type limits struct {
 
 func limitsFor(validators int) limits {
 	quota := MaxBlockWork / Work(validators)
-	// The busiest lane carries many times its share, and needs room for some seconds of that.
-	orders := min(max(16*quota, MaxBlockWork/4), MaxBlockWork)
+	// The busiest lane carries many times its share. It needs room for a stall and then
+	// a slow block, and twice that, since a window half full refuses its busiest account.
+	orders := min(max(22*quota, MaxBlockWork*3/8), MaxBlockWork)
 	return limits{quota: quota, orders: orders, cancels: orders * 3 / 2, held: orders * 2}
 }
 

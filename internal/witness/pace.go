@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// matchBudget is how long a cut should take to match. It is a third of what a
-	// round allows by default, since a witness may be slower than the proposer.
-	matchBudget = 700 * time.Millisecond
+	// matchBudget is how long a cut should take to match. It is half of what a
+	// round allows by default: only the fastest third of the witnesses must finish.
+	matchBudget = time.Second
 	// maxShrink bounds how often the size allowed to a cut is halved, for each reason.
 	maxShrink = 4
 	// Each match counts for 1/paceMemory less with every one that follows it.
@@ -38,12 +38,16 @@ func (p *pace) observe(work lane.Work, took time.Duration) {
 	p.took += took - p.took/paceMemory
 }
 
-// shrink is how often a block's work must be halved to be matched within matchBudget.
-func (p *pace) shrink() (halvings int) {
+// room is the work that a cut may hold after so many empty blocks in a row: what
+// can be matched within matchBudget, and half as much for each but the first.
+// One is most often a faulty proposer's, and leaves a backlog that needs a large cut.
+func (p *pace) room(empty int) lane.Work {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for halvings < maxShrink && p.took*time.Duration(lane.MaxBlockWork>>halvings) > matchBudget*time.Duration(p.work) {
-		halvings++
+	room := lane.MaxBlockWork
+	if p.took > 0 {
+		fits := lane.Work(matchBudget * time.Duration(p.work) / p.took)
+		room = min(max(fits, room>>maxShrink), room)
 	}
-	return halvings
+	return room >> min(max(empty-1, 0), maxShrink)
 }

@@ -10,7 +10,8 @@
 //
 // The round for a block begins while the block before is still being voted on,
 // on the guess that it will commit. A header names its parent, so if the guess
-// is wrong the certificate is worthless, and the round is run again.
+// is wrong the certificate is worthless, and the round is run again. When blocks
+// are slow to match, it begins as soon as the block before has been matched.
 //
 // The judgements made here (clocks, whether a cut is level, whose turn it is)
 // are local and may differ between honest validators. That can cost an empty
@@ -28,6 +29,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
@@ -41,7 +43,7 @@ import (
 
 // Lanes chooses, reads and judges cuts; see package gossip.
 type Lanes interface {
-	Choose(from block.Cut, shrink int) block.Cut
+	Choose(from block.Cut, room lane.Work) block.Cut
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	Behind() bool
 	Judge(from, to block.Cut) error
@@ -137,10 +139,10 @@ func (s *Service) send(to unit.Validator, kind mesh.Kind, msg []byte) {
 }
 
 // choose is the cut that this validator would propose after head: no more than
-// it can match in time, and less after each empty block, so that a backlog too
+// it can match in time, and less after empty blocks, so that a backlog too
 // large to witness cannot feed itself.
 func (s *Service) choose(head voter.Head) block.Cut {
-	return s.Lanes.Choose(head.State.Cut(), s.pace.shrink()+min(head.Idle, maxShrink))
+	return s.Lanes.Choose(head.State.Cut(), s.pace.room(head.Idle))
 }
 
 // parentOf waits until the book is ready to match a block, and returns what

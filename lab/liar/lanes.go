@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/internal/witness"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -47,11 +48,11 @@ func (s *lanes) tap(honest witness.Lanes) witness.Lanes {
 	return s
 }
 
-func (s *lanes) Choose(from block.Cut, shrink int) block.Cut {
+func (s *lanes) Choose(from block.Cut, room lane.Work) block.Cut {
 	if cut := s.hiding.Load(); cut != nil {
 		return *cut
 	}
-	return s.Lanes.Choose(from, shrink)
+	return s.Lanes.Choose(from, room)
 }
 
 // Judge lets an accomplice's cut be as uneven as it likes.
@@ -120,7 +121,7 @@ func (s *lanes) cancelledBy(t unit.Time) (orders []envelope.Excerpt) {
 func (t *turn) unlevelCut() ([][]byte, bool) {
 	_ = watch.Sleep(t.ctx, time.Until(t.state.Time().Clock().Add(t.spell.Delay)))
 	from := t.state.Cut()
-	level, cut := t.lanes.Lanes.Choose(from, 0), slices.Clone(from)
+	level, cut := t.lanes.Lanes.Choose(from, lane.MaxBlockWork), slices.Clone(from)
 	for _, v := range t.coalition() {
 		cut[v] = level[v]
 	}
