@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/milestone"
+	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -27,6 +28,10 @@ const (
 	maxWork = 5 * time.Second
 	// A question from a round not yet reached here is held for so many polls.
 	turnPoll, turnPolls = 20 * time.Millisecond, 25
+	// After a longMatch the next round does not wait for the proposal, while books
+	// would stand idle and the next block grow. After a shorter one its block would
+	// only be ready too soon, and grow stale waiting for the vote on this one.
+	longMatch = 125 * time.Millisecond
 )
 
 // errAbstain is a witness's silence: it cannot tell, or it was not asked properly.
@@ -126,7 +131,7 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *request) {
 	if !ok {
 		return
 	}
-	matched, err := d.match(ctx, head, q, asked)
+	matched, took, err := d.match(ctx, head, q, asked)
 	if errors.Is(err, errAbstain) {
 		return
 	}
@@ -142,35 +147,54 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *request) {
 	sig := signature.Sign(d.Key, block.WitnessMessage(d.Genesis.ChainID, hash))
 	d.send(d.proposer, kindVerdict, (&verdict{q.Time, true, hash, sig}).Append(nil))
 	d.Rehearse(head.State, matched.Result)
+	if took >= longMatch {
+		d.prepareNext(ctx, turns, voter.Head{Height: q.Height, State: matched.State})
+	}
 	_, _ = d.Head.Await(ctx, func(h voter.Head) bool { return h.Height >= q.Height }) // it may be fetched till then
 }
 
-// match judges the cut of a request that arrived at the time asked, and matches it.
-func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked unit.Time) (*match.Result, error) {
+// prepareNext begins the round after a block that has only been witnessed, if
+// that is this validator's. It waits for the block before to commit, since a
+// book holds only two that have not.
+func (d *desk) prepareNext(ctx context.Context, turns Turns, witnessed voter.Head) {
+	for open, _ := turns.Round(); open < uint64(witnessed.Height); open, _ = turns.Round() {
+		if watch.Sleep(ctx, turnPoll) != nil {
+			return
+		}
+	}
+	at, err := d.Replica.Position.Await(ctx, func(p replica.Position) bool { return !p.HasBook || p.Height+1 >= witnessed.Height })
+	if err == nil && at.Expects(witnessed.Height, witnessed.State.Root()) && d.Head.Load().Height < witnessed.Height {
+		d.Prepare(witnessed)
+	}
+}
+
+// match judges the cut of a request that arrived at the time asked, and matches
+// it. It also returns how long the matching took.
+func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked unit.Time) (*match.Result, time.Duration, error) {
 	switch n := len(d.Genesis.Validators); {
 	case len(q.Cut) != n || int(q.Source) >= n:
-		return nil, errors.New("the cut is not for this validator set")
+		return nil, 0, errors.New("the cut is not for this validator set")
 	case q.Time < head.Earliest():
-		return nil, errors.New("the cut comes too soon after the last")
+		return nil, 0, errors.New("the cut comes too soon after the last")
 	case q.Time > asked+maxAhead || q.Time < asked-maxBehind:
-		return nil, fmt.Errorf("the cut's time is %v from this clock", (q.Time - asked).Duration())
+		return nil, 0, fmt.Errorf("the cut's time is %v from this clock", (q.Time - asked).Duration())
 	}
 	from := head.State.Cut()
 	span, err := d.Lanes.Read(ctx, from, q.Cut, q.Source)
 	if ctx.Err() != nil {
-		return nil, errAbstain
+		return nil, 0, errAbstain
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	milestone.Read.Passed(q.Time)
 	// Once an honest proposer must have been among those who failed, any cut
 	// is better than none. Liars alone cannot bring that about.
 	if head.IdlePower < d.Genesis.Validators.OneHonest() {
 		if err := d.Lanes.Judge(from, q.Cut); err != nil && d.Lanes.Behind() {
-			return nil, errAbstain
+			return nil, 0, errAbstain
 		} else if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 	began := time.Now()
@@ -178,11 +202,12 @@ func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked uni
 		Height: q.Height, Time: q.Time, Cut: q.Cut, Reports: span.Reports, Envelopes: span.Envelopes,
 	})
 	if err != nil {
-		return nil, errAbstain
+		return nil, 0, errAbstain
 	}
-	d.pace.observe(span.Work, time.Since(began))
+	took := time.Since(began)
+	d.pace.observe(span.Work, took)
 	milestone.Matched.Passed(q.Time)
-	return matched, nil
+	return matched, took, nil
 }
 
 // deliver sends the proposer the block that this witness signed, once.

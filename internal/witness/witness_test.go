@@ -8,6 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -210,5 +211,32 @@ func TestABorrowerThatWasCheatedNoLongerTakesTheFirstOffer(t *testing.T) {
 	}
 	if l.failed(3, 19); l.takeAtOnce(3) {
 		t.Fatal("still trusts a lender that betrayed it")
+	}
+}
+
+func TestTheNextRoundCanBeginOnABlockThatIsOnlyWitnessed(t *testing.T) {
+	n := newNetwork(t)
+	n.send(0, "ana", order(unit.Buy), 0, 1, 2, 3)
+	first, next := n.propose(0), n.validators[1]
+	var witnessed voter.Head
+	meshtest.Eventually(t, "the next proposer has matched", func() bool {
+		witnessed = voter.Head{Height: 1, State: next.Replica.Position.Load().Next}
+		return witnessed.State != nil
+	})
+	n.send(2, "ben", order(unit.Sell), 0, 1, 2, 3)
+	n.next.Store(1)
+	began := func(on voter.Head) bool {
+		next.desks[0].prepareNext(t.Context(), n, on)
+		next.proposing.Lock()
+		defer next.proposing.Unlock()
+		return next.early != nil && next.early.slot == slotAfter(on)
+	}
+	if began(voter.Head{Height: 1, State: next.Head.Load().State}) {
+		t.Error("a round began on a block that the book does not hold")
+	}
+	meshtest.Eventually(t, "the round begins", func() bool { return began(witnessed) })
+	n.decide(0, first)
+	if fills := n.commit(1).Fills; len(fills) != 1 {
+		t.Errorf("the second block has %d fills", len(fills))
 	}
 }
