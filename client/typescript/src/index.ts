@@ -1,1 +1,19 @@
+// Trade on Halyard without trusting any validator. README.md says what is proved, and what is not.
+
+export { type Action, type Attestation, marketOrder, type Order, type TimeInForce } from "./action.js";
+export type { Block, Cursor, Fill, Header, List, Outcome, Party, Statement, Status, Withdrawal } from "./block.js";
+export type { Book, Level } from "./book.js";
+export { type Abortable, Client, type Config, type Queries, type Subscription } from "./client.js";
+export { fetchGenesis, fetchTransport } from "./conn.js";
+export { HalyardError, Refusal } from "./errors.js";
 export * as api from "./gen/halyard/v1/exchange_pb.js";
+export { type Genesis, Market, marketNamed, parseGenesis, type Rules, type Validator } from "./genesis.js";
+export type { Failover } from "./pool.js";
+export { MAX_SEND } from "./sender.js";
+export { attest, type Envelope, Key, Signer } from "./signer.js";
+export type { Fills, Outcomes } from "./stream.js";
+export type { Result, Ticket } from "./ticket.js";
+export type { Address, ID, Lots, Micros, Side, Ticks, Time } from "./unit.js";
+export { formatMicros, parseAddress, parseMicros, subaccount, timeOf } from "./unit.js";
+export type { BlockProof, Leaf, WithdrawalReceipt } from "./verifier.js";
+export { provedFill, provedStatement, provedWithdrawal, Verifier } from "./verifier.js";

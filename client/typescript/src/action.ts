@@ -1,0 +1,153 @@
+// What a trader can sign. docs/protocol.md gives each action's effect and encoding.
+
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { malformed } from "./errors.js";
+import {
+  type Address,
+  type ID,
+  type Lots,
+  MAX_INT64,
+  type Micros,
+  MILLION,
+  type Side,
+  SIDES,
+  type Ticks,
+  type Time,
+} from "./unit.js";
+import { numberOf, Writer } from "./wire.js";
+
+const TIMES_IN_FORCE = ["limit", "post_only", "ioc", "fok"] as const;
+const TRIGGERS = [undefined, "stop", "take_profit"] as const;
+const MAX_UINT16 = 0xffff;
+const MAX_ATTESTATIONS = 16;
+export const MAX_DESTINATION_BYTES = 128;
+
+export type TimeInForce = (typeof TIMES_IN_FORCE)[number];
+
+export interface Order {
+  kind: "place";
+  /** The market's index. */
+  market: number;
+  side: Side;
+  /** The worst at which it may trade. */
+  price: Ticks;
+  size: Lots;
+  /** "limit" by default. */
+  timeInForce?: TimeInForce;
+  reduceOnly?: boolean;
+  /** The last height at which it may fill. Client.send chooses one if it is left out. */
+  expiry?: number;
+  /** Keeps the order out of the book until the index reaches a price. */
+  trigger?: { kind: "stop" | "take_profit"; price: Ticks };
+  /** Cancel that order, and place this one only if that is what ended it. */
+  replaces?: ID;
+  /** 32 hex digits, not all zero. It comes back in the order's outcomes. */
+  clientId?: string;
+}
+
+/** One custodian's word that a deposit has arrived. */
+export interface Attestation {
+  /** Its index in genesis. */
+  custodian: number;
+  signature: Uint8Array;
+}
+
+export type Action =
+  | Order
+  | { kind: "cancel"; order: ID }
+  | { kind: "cancel_by_client_id"; clientId: string }
+  | { kind: "cancel_market"; market: number }
+  | { kind: "cancel_all" }
+  /** The dead-man switch. A deadline of 0 disarms it. */
+  | { kind: "cancel_after"; deadline: Time }
+  | { kind: "deposit"; number: number; to: Address; amount: Micros; attestations: Attestation[] }
+  | { kind: "withdraw"; amount: Micros; destination: string }
+  | { kind: "transfer"; to: Address; amount: Micros }
+  | { kind: "open_subaccount"; number: number; amount: Micros }
+  | { kind: "grant_key"; key: Address; until: Time }
+  | { kind: "revoke_key"; key: Address }
+  | { kind: "set_leverage"; market: number; leverage: number; isolated: boolean }
+  | { kind: "move_margin"; market: number; amount: Micros };
+
+/**
+ * An order that trades at once, at prices no worse than reference by more than slippage (a share of it, in
+ * millionths), and drops what is left. Add a trigger at the reference price, and it is a stop-market order.
+ */
+export function marketOrder(terms: { market: number; side: Side; size: Lots; reference: Ticks; slippage: bigint }): Order {
+  const { market, side, size, reference, slippage } = terms;
+  const room = (reference * (slippage < 0n ? 0n : slippage > MILLION ? MILLION : slippage)) / MILLION;
+  const price = side === "buy" ? reference + room : reference - room || 1n;
+  return { kind: "place", market, side, size, price, timeInForce: "ioc" };
+}
+
+/** Whether an order may outlive the block that takes it. */
+export const mayWait = (order: Order) =>
+  order.trigger !== undefined || (order.timeInForce !== "ioc" && order.timeInForce !== "fok");
+
+/** Whether an action is one of the cancels, which are never too old to act. */
+export const isCancel = ({ kind }: Action) => kind.startsWith("cancel");
+
+export const encodeAction = (action: Action): Uint8Array => write(new Writer(), action).finish();
+
+function write(w: Writer, a: Action): Writer {
+  switch (a.kind) {
+    case "place":
+      return writeOrder(w.uint(1), a);
+    case "cancel":
+      return w.uint(2).uint(a.order);
+    case "cancel_by_client_id":
+      return w.uint(3).raw(clientIdBytes(a.clientId));
+    case "cancel_market":
+      return w.uint(4).uint(a.market, MAX_UINT16);
+    case "cancel_all":
+      return w.uint(5);
+    case "cancel_after":
+      return w.uint(6).int(a.deadline);
+    case "deposit":
+      w.uint(16).uint(a.number).address(a.to).int(a.amount).uint(a.attestations.length, MAX_ATTESTATIONS);
+      for (const { custodian, signature } of a.attestations) w.uint(custodian, 0xff).raw(signature, 64);
+      return w;
+    case "withdraw":
+      return w.uint(17).int(a.amount).text(a.destination, MAX_DESTINATION_BYTES);
+    case "transfer":
+      return w.uint(18).address(a.to).int(a.amount);
+    case "open_subaccount":
+      return w.uint(19).uint(a.number, MAX_UINT16).int(a.amount);
+    case "grant_key":
+      return w.uint(20).address(a.key).int(a.until);
+    case "revoke_key":
+      return w.uint(21).address(a.key);
+    case "set_leverage":
+      return w
+        .uint(22)
+        .uint(a.market, MAX_UINT16)
+        .uint(a.leverage, MAX_UINT16)
+        .uint(a.isolated ? 1 : 0);
+    case "move_margin":
+      return w.uint(23).uint(a.market, MAX_UINT16).int(a.amount);
+    default:
+      throw malformed(`no action is of the kind "${(a satisfies never as Action).kind}"`);
+  }
+}
+
+function writeOrder(w: Writer, o: Order): Writer {
+  if (o.expiry === undefined) throw malformed("the order has no expiry");
+  if (o.replaces === 0) throw malformed("the order replaces order 0");
+  const flags =
+    numberOf(o.side, SIDES) |
+    (numberOf(o.timeInForce ?? "limit", TIMES_IN_FORCE) << 1) |
+    (o.reduceOnly ? 1 << 3 : 0) |
+    (numberOf(o.trigger && (o.trigger.kind ?? ""), TRIGGERS) << 4) |
+    (o.replaces !== undefined ? 1 << 6 : 0) |
+    (o.clientId !== undefined ? 1 << 7 : 0);
+  w.raw(Uint8Array.of(flags)).uint(o.market, MAX_UINT16).uint(o.price, MAX_INT64).uint(o.size, MAX_INT64).uint(o.expiry);
+  if (o.trigger) w.uint(o.trigger.price, MAX_INT64);
+  if (o.replaces !== undefined) w.uint(o.replaces);
+  if (o.clientId !== undefined) w.raw(clientIdBytes(o.clientId));
+  return w;
+}
+
+function clientIdBytes(id: string): Uint8Array {
+  if (!/^[0-9a-f]{32}$/i.test(id) || /^0+$/.test(id)) throw malformed("a client id is 32 hex digits, not all zero");
+  return hexToBytes(id);
+}

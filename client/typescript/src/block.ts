@@ -1,0 +1,167 @@
+// What validators agree on, and its decoding. Nothing here checks a proof: that is the verifier's work.
+
+import { MAX_DESTINATION_BYTES } from "./action.js";
+import { malformed, REASONS } from "./errors.js";
+import { HASH_BYTES } from "./merkle.js";
+import { type Address, type ID, type Lots, type Micros, type Side, SIDES, type Ticks, type Time } from "./unit.js";
+import type { Reader } from "./wire.js";
+
+const MAX_UINT32 = 0xffff_ffff;
+const FILL_KINDS = ["trade", "liquidation", "deleverage"] as const;
+const STATUSES = ["resting", "armed", "filled", "cancelled", "expired", "dropped", "done", "refused"] as const;
+
+/** An order may be `armed` and then `resting`, and ends at most once. Any other action is `done` or `refused`. */
+export type Status = (typeof STATUSES)[number];
+
+/** A block that over two thirds of the validators have committed. */
+export interface Block {
+  height: number;
+  /** The cut's; for an empty block, which has none, CometBFT's. */
+  time: Time;
+  /** Absent if the block is empty: it raised the height and did nothing else. */
+  header?: Header;
+}
+
+/** Commits to all that a block does. Hashes are in hex. */
+export interface Header {
+  height: number;
+  time: Time;
+  /** The book was lost: every order from before this block is gone. */
+  reset: boolean;
+  /** The ledger's root before the block, the body's hash, and the root after. */
+  parent: string;
+  body: string;
+  ledger: string;
+  fills: List;
+  withdrawals: List;
+  statements: List;
+  bookOrders: bigint;
+  bookDigest: bigint;
+}
+
+export interface List {
+  root: string;
+  count: number;
+}
+
+/** The place of an item: its block, and its index among that block's. It is the same at every validator. */
+export interface Cursor {
+  height: number;
+  sequence: number;
+}
+
+export interface Fill extends Cursor {
+  kind: (typeof FILL_KINDS)[number];
+  /** The market's index. */
+  market: number;
+  takerSide: Side;
+  price: Ticks;
+  size: Lots;
+  maker: Party;
+  taker: Party;
+}
+
+export interface Party {
+  account: Address;
+  /** 0 if it traded without an order. */
+  order: ID;
+  /** Negative if it was paid. */
+  fee: Micros;
+}
+
+/** A committed fact about one order or other action. */
+export interface Outcome extends Cursor {
+  account: Address;
+  id: ID;
+  status: Status;
+  /** A refusal code, or empty. */
+  reason: string;
+  /** Of the order, in its whole life so far. */
+  filled: Lots;
+  /** In hex, or empty. */
+  clientId: string;
+}
+
+/** All of one account's outcomes in one block. */
+export interface Statement {
+  account: Address;
+  outcomes: Outcome[];
+}
+
+/** Money that has left the ledger. */
+export interface Withdrawal extends Cursor {
+  /** Counts all withdrawals from 1, so that none is paid twice. */
+  number: number;
+  account: Address;
+  id: ID;
+  amount: Micros;
+  destination: string;
+}
+
+export const before = (a: Cursor, b: Cursor) => a.height < b.height || (a.height === b.height && a.sequence < b.sequence);
+
+export function readHeader(r: Reader): Header {
+  const list = () => ({ root: r.hex(HASH_BYTES), count: r.uint(MAX_UINT32) });
+  return {
+    height: r.uint(),
+    time: Number(r.int64()),
+    reset: r.bool(),
+    parent: r.hex(HASH_BYTES),
+    body: r.hex(HASH_BYTES),
+    ledger: r.hex(HASH_BYTES),
+    fills: list(),
+    withdrawals: list(),
+    statements: list(),
+    bookOrders: r.uint64(),
+    bookDigest: r.uint64(),
+  };
+}
+
+export function readFill(r: Reader, at: Cursor): Fill {
+  const party = () => ({ account: r.address(), order: r.uint(), fee: r.int64() });
+  return {
+    ...at,
+    kind: r.choice(FILL_KINDS),
+    market: r.uint(0xffff),
+    takerSide: r.choice(SIDES),
+    price: r.int64(),
+    size: r.int64(),
+    maker: party(),
+    taker: party(),
+  };
+}
+
+export function readStatement(r: Reader, { height }: Cursor): Statement {
+  const account = r.address();
+  let sequence = r.uint(MAX_UINT32);
+  const outcomes = r.list(() => ({
+    height,
+    sequence: sequence++,
+    account,
+    id: r.uint(),
+    status: r.choice(STATUSES),
+    reason: reasonNamed(r.uint(0xff)),
+    filled: r.int64(),
+    clientId: r.bool() ? readClientId(r) : "",
+  }));
+  return { account, outcomes };
+}
+
+const reasonNamed = (code: number) => REASONS[code] ?? `code_${code}`;
+
+function readClientId(r: Reader): string {
+  const id = r.hex(16);
+  if (/^0+$/.test(id)) throw malformed("client id is zero");
+  return id;
+}
+
+export function readWithdrawal(r: Reader, at: Cursor): Withdrawal {
+  return {
+    ...at,
+    number: r.uint(),
+    account: r.address(),
+    id: r.uint(),
+    amount: r.int64(),
+    destination: new TextDecoder("utf-8", { ignoreBOM: true }).decode(r.bytes(MAX_DESTINATION_BYTES)),
+  };
+}

@@ -1,0 +1,264 @@
+import { base64Encode } from "@bufbuild/protobuf/wire";
+import type { Client as ConnectClient, Transport } from "@connectrpc/connect";
+import type { Action } from "./action.js";
+import type { Block, Cursor, Fill, Withdrawal } from "./block.js";
+import { type Book, readBook } from "./book.js";
+import { Conn, fetchTransport } from "./conn.js";
+import { badProof, HalyardError } from "./errors.js";
+import { follow, type Source } from "./follow.js";
+import { Exchange } from "./gen/halyard/v1/exchange_pb.js";
+import { type Genesis, type Market, marketNamed } from "./genesis.js";
+import { type Failover, Pool } from "./pool.js";
+import { outcomeSource, Sender } from "./sender.js";
+import { type Key, Signer } from "./signer.js";
+import { type Fills, Filter, listFills, type Outcomes, readBlocks, readFills } from "./stream.js";
+import type { Result, Ticket } from "./ticket.js";
+import { type Address, type ID, parseAddress } from "./unit.js";
+import { Verifier, type WithdrawalReceipt } from "./verifier.js";
+
+const DEFAULT_PATIENCE_MS = 2000;
+const DEFAULT_LIFETIME_MS = 3_600_000;
+const DEFAULT_LEVELS = 50;
+
+export interface Config {
+  genesis: Genesis;
+  /** Validators' URLs, tried in this order: keep those that may fail together apart. */
+  endpoints: string[];
+  /** Without one, the client can only read. */
+  key?: Key;
+  /** If not the key's own: a subaccount, or one that granted the key. */
+  account?: Address;
+  /** How long a validator may take to answer, to send the next block, or to catch up with another. 2 s by default. */
+  patienceMs?: number;
+  /** That of a resting or triggered order sent with no expiry. An hour by default. */
+  lifetimeMs?: number;
+  /** Hears of each validator that fails a call or a stream. It must not throw. */
+  onFailover?: (failover: Failover) => void;
+  /** In place of `Date.now`, for a machine whose clock is seconds out. */
+  clock?: () => number;
+  /** In place of `fetch`: say, HTTP/2 from @connectrpc/connect-node. */
+  transport?: (endpoint: string) => Transport;
+}
+
+export interface Abortable {
+  signal?: AbortSignal;
+}
+
+export interface Subscription extends Abortable {
+  /** The first height wanted; by default, the next block. */
+  from?: number;
+  /** Empty means all. */
+  accounts?: Address[];
+  /**
+   * Makes the validator prove that it leaves nothing out. For outcomes that costs two neighbouring statements for each
+   * account that has none; for fills it means downloading everyone's. A subscription to everything is always complete.
+   */
+  complete?: boolean;
+}
+
+type Api = ConnectClient<typeof Exchange>;
+
+/** Every call of the API that has one answer, with failover. The answer is one validator's word. */
+export type Queries = {
+  [Name in keyof Api as Name extends `get${string}` | `list${string}` ? Name : never]: Api[Name] extends (
+    request: infer Request,
+  ) => infer Answer
+    ? (request: Request, options?: Abortable) => Answer
+    : never;
+};
+
+/**
+ * Acts for one account, through whichever validator serves it well. It connects when first used.
+ *
+ * Its streams give every height once, in order, whatever becomes of any validator. They end when their signal does or
+ * the loop is left, and throw only `closed` or `fork`.
+ */
+export class Client {
+  readonly genesis: Genesis;
+  /** Whose actions it signs; undefined if it has no key. */
+  readonly account?: Address;
+  readonly query: Queries;
+  readonly #pool: Pool;
+  readonly #sender?: Sender;
+
+  constructor(config: Config) {
+    const {
+      genesis,
+      endpoints,
+      key,
+      transport = fetchTransport,
+      patienceMs = DEFAULT_PATIENCE_MS,
+      clock = Date.now,
+      onFailover,
+    } = config;
+    if (endpoints.length === 0) throw new HalyardError("bad_request", "a client needs at least one endpoint");
+    const verifier = new Verifier(genesis);
+    const conns = endpoints.map((endpoint) => new Conn(endpoint, transport(endpoint), verifier));
+    this.genesis = genesis;
+    this.#pool = new Pool(conns, { patienceMs, clock, onFailover });
+    this.query = queriesOf(this.#pool);
+    if (key) {
+      const signer = new Signer(genesis.chainId, key, config.account);
+      this.account = signer.account;
+      this.#sender = new Sender(this.#pool, signer, genesis.rules, config.lifetimeMs ?? DEFAULT_LIFETIME_MS);
+    }
+  }
+
+  /** Ends the client's calls, streams and tickets. Its orders stay on the book. */
+  close(): void {
+    this.#pool.end(new HalyardError("closed", "the client was closed"));
+  }
+
+  /** The validator that will be asked first. */
+  get endpoint(): string {
+    return this.#pool.preferred.endpoint;
+  }
+
+  /** Finds a market, or throws `unknown_market`. */
+  market(name: string): Market {
+    return marketNamed(this.genesis, name);
+  }
+
+  /**
+   * Signs actions, up to 128 under each signature, sets them on their way, and gives a ticket for each. If a receipt is
+   * followed by no outcome, the same envelope goes to another validator, which is safe: the book takes each ID once.
+   * If this rejects, nothing was sent.
+   */
+  async send<Actions extends Action[]>(...actions: Actions): Promise<{ [I in keyof Actions]: Ticket }> {
+    return (await this.#acting().send(actions)) as { [I in keyof Actions]: Ticket };
+  }
+
+  /**
+   * Sends one action and waits for its first outcome: for an order, that it rests or has ended. It rejects as the
+   * ticket's receipt does, and that does not prove that the action will not happen.
+   */
+  async do(action: Action): Promise<Result> {
+    const [ticket] = await this.send(action);
+    return Promise.race([ticket.first, ticket.receipt.then(() => ticket.first)]);
+  }
+
+  /**
+   * The height at which an order signed now has lived so long, if blocks come as fast as genesis allows. Slower blocks
+   * make it live longer: for a deadline by the clock, use `cancel_after`.
+   */
+  async expiry(lifetimeMs: number): Promise<number> {
+    const longest = (this.genesis.rules.maxLifetime * this.genesis.rules.blockInterval) / 1000;
+    if (!(lifetimeMs > 0 && lifetimeMs <= longest))
+      throw new HalyardError("expiry_too_far", `a lifetime must be above zero and at most ${longest} ms`);
+    await this.#acting().track();
+    return this.#acting().expiry(lifetimeMs);
+  }
+
+  /**
+   * Hears every new block with the account's outcomes, complete, until the function returned is called. This is the
+   * stream that settles tickets, so it takes no connection of its own.
+   */
+  onOutcomes(listener: (block: Outcomes) => void): () => void {
+    return this.#acting().listen(listener);
+  }
+
+  blocks({ from, signal }: Pick<Subscription, "from" | "signal"> = {}): AsyncGenerator<Block> {
+    return follow(this.#pool, { read: readBlocks }, from, signal);
+  }
+
+  /** Each fill is proved. Given both accounts and markets, a fill must match both. */
+  fills({ from, accounts, markets, complete, signal }: Subscription & { markets?: string[] } = {}): AsyncGenerator<Fills> {
+    const filter = new Filter(
+      accounts,
+      markets?.map((name) => this.market(name)),
+      complete,
+    );
+    return follow(this.#pool, { read: (conn, from, signal) => readFills(conn, from, filter, signal) }, from, signal);
+  }
+
+  /** Each outcome is proved. Validators keep them for a limited time, so a block may come marked `lost`. */
+  outcomes({ from, accounts, complete, signal }: Subscription = {}): AsyncGenerator<Outcomes> {
+    return follow(this.#pool, outcomeSource(new Filter(accounts, [], complete)), from, signal);
+  }
+
+  /** One validator's word on a market's best levels, now and after each block. After a failover it starts afresh. */
+  book(name: string, { levels = DEFAULT_LEVELS, signal }: Abortable & { levels?: number } = {}): AsyncGenerator<Book> {
+    const market = this.market(name);
+    const source: Source<Book> = { read: (conn, _, signal) => readBook(conn, market, levels, signal), unproved: true };
+    return follow(this.#pool, source, 0, signal);
+  }
+
+  /** The newest block that can be found. */
+  head({ signal }: Abortable = {}): Promise<Block> {
+    return this.#pool.head(signal);
+  }
+
+  /** Fetches and checks the block at a height. */
+  block(height: number, { signal }: Abortable = {}): Promise<Block> {
+    return this.#pool.ask((conn, signal) => conn.block(height, signal), signal);
+  }
+
+  /** Fetches and checks one fill, such as one that a validator's history names. */
+  fill(at: Cursor, { signal }: Abortable = {}): Promise<Fill> {
+    return this.#pool.ask((conn, signal) => conn.fill(at, signal), signal);
+  }
+
+  /**
+   * The fills between two heights, inclusive. Each is proved, but a validator can leave some out: `fills` with a
+   * complete subscription is the remedy.
+   */
+  async pastFills(range: Abortable & { from: number; to: number; accounts?: Address[]; markets?: string[] }): Promise<Fill[]> {
+    const filter = new Filter(
+      range.accounts,
+      range.markets?.map((name) => this.market(name)),
+    );
+    const batches = [];
+    for (let at: Cursor | undefined = { height: Math.max(range.from, 1), sequence: 0 }; at;) {
+      const from: Cursor = at;
+      const { fills, next } = await this.#pool.ask(
+        (conn, signal) => listFills(conn, from, range.to, filter, signal),
+        range.signal,
+      );
+      batches.push(fills);
+      at = next;
+    }
+    return batches.flat();
+  }
+
+  /** Fetches and checks the receipt of an account's `withdraw` action. */
+  withdrawalReceipt(
+    account: Address,
+    id: ID,
+    { signal }: Abortable = {},
+  ): Promise<{ receipt: WithdrawalReceipt; withdrawal: Withdrawal }> {
+    const owner = parseAddress(account);
+    return this.#pool.ask(async (conn, signal) => {
+      const { block, leaf } = await conn.api.getWithdrawal({ account, id: BigInt(id) }, { signal });
+      if (!block?.proof || !leaf) throw badProof("the withdrawal came with no proof");
+      const receipt = {
+        signed_header: base64Encode(block.proof.signedHeader),
+        header: base64Encode(block.proof.header),
+        certificate_hash: base64Encode(block.proof.certificateHash),
+        index: leaf.index,
+        item: base64Encode(leaf.item),
+        path: base64Encode(leaf.path),
+      };
+      // A fresh memory, since this copy of the commit must convince others too.
+      const withdrawal = await new Verifier(this.genesis).withdrawal(receipt);
+      if (withdrawal.account !== owner || withdrawal.id !== id) throw badProof("the receipt is that of another withdrawal");
+      return { receipt, withdrawal };
+    }, signal);
+  }
+
+  #acting(): Sender {
+    if (!this.#sender) throw new HalyardError("bad_request", "this client has no key");
+    return this.#sender;
+  }
+}
+
+function queriesOf(pool: Pool): Queries {
+  type Call = (request: unknown, options?: Abortable) => Promise<unknown>;
+  const names = Exchange.methods
+    .map((method) => method.localName)
+    .filter((name) => /^(get|list)/.test(name)) as (keyof Queries)[];
+  const withFailover =
+    (name: keyof Queries): Call =>
+    (request, options) =>
+      pool.ask((conn, signal) => (conn.api[name] as Call)(request, { signal }), options?.signal);
+  return Object.fromEntries(names.map((name) => [name, withFailover(name)])) as Queries;
+}

@@ -1,0 +1,151 @@
+// CometBFT's part of a proof: a header, and the validators' votes for it. docs/protocol.md gives the layout.
+
+import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import { equalBytes } from "@noble/curves/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { badProof, malformed } from "./errors.js";
+import type { Genesis } from "./genesis.js";
+import { merkleRoot } from "./merkle.js";
+import { addressOf, type Time } from "./unit.js";
+import { allSigned, type Vote, VoteKey } from "./votekey.js";
+import { Reader } from "./wire.js";
+
+// Field numbers.
+const SIGNED = { header: 1, commit: 2 };
+const HEADER = { version: 1, chainId: 2, height: 3, time: 4, lastBlockId: 5, dataHash: 7, validatorsHash: 8, last: 14 };
+const COMMIT = { height: 1, round: 2, blockId: 3, votes: 4 };
+const VOTE = { flag: 1, address: 2, time: 3, signature: 4 };
+
+const FOR_THE_BLOCK = 2n; // a vote's flag
+const PRECOMMIT = 2; // a vote's type
+const NOTHING = new Uint8Array();
+
+/** A protobuf message that has only integers and byte strings, as all of these do. */
+class Fields {
+  readonly #integers = new Map<number, bigint>();
+  readonly #strings = new Map<number, Uint8Array[]>();
+
+  constructor(encoded: Uint8Array) {
+    Reader.decode(encoded, (r) => {
+      while (!r.done) {
+        const tag = r.uint(0xff);
+        const [field, type] = [tag >> 3, tag & 7];
+        if (type === WireType.Varint) this.#integers.set(field, r.uint64());
+        else if (type !== WireType.LengthDelimited) throw malformed(`field ${field} is of an unknown type`);
+        else if (this.#strings.has(field)) this.list(field).push(r.bytes());
+        else this.#strings.set(field, [r.bytes()]);
+      }
+    });
+  }
+
+  integer(field: number): bigint {
+    return this.#integers.get(field) ?? 0n;
+  }
+
+  list(field: number): Uint8Array[] {
+    return this.#strings.get(field) ?? [];
+  }
+
+  bytes(field: number): Uint8Array {
+    return this.list(field).at(-1) ?? NOTHING;
+  }
+
+  message(field: number): Fields {
+    return new Fields(this.bytes(field));
+  }
+}
+
+const integerField = (w: BinaryWriter, field: number, value: bigint) => w.tag(field, WireType.Varint).uint64(value);
+const bytesField = (w: BinaryWriter, field: number, value: Uint8Array) => w.tag(field, WireType.LengthDelimited).bytes(value);
+
+function hashOf(header: Fields): Uint8Array {
+  const items = Array.from({ length: HEADER.last }, (_, i) => {
+    const [field, bytes] = [i + 1, header.bytes(i + 1)];
+    if (field === HEADER.height) return integerField(new BinaryWriter(), 1, header.integer(field)).finish();
+    const nested = field === HEADER.version || field === HEADER.time || field === HEADER.lastBlockId;
+    return nested || bytes.length === 0 ? bytes : bytesField(new BinaryWriter(), 1, bytes).finish();
+  });
+  return merkleRoot(items);
+}
+
+/** A header of the right chain, with the commit that names it. Nothing in it is true until its votes are checked. */
+export interface SignedHeader {
+  height: number;
+  hash: string;
+  time: Time;
+  dataHash: Uint8Array;
+  commit: Fields;
+}
+
+/** The validators of a genesis, in the order in which they vote: by falling power, and then by address. */
+export class ValidatorSet {
+  readonly #chainId: Uint8Array;
+  readonly #members: { address: string; power: bigint; key: VoteKey }[];
+  readonly #hash: Uint8Array;
+  readonly #quorum: bigint;
+
+  constructor({ chainId, validators }: Pick<Genesis, "chainId" | "validators">) {
+    const members = validators
+      .map(({ key, power }) => ({ key: hexToBytes(key), power, address: addressOf(sha256(hexToBytes(key))) }))
+      .sort((a, b) => Number(b.power - a.power) || (a.address < b.address ? -1 : 1));
+    this.#chainId = utf8ToBytes(chainId);
+    this.#members = members.map((member) => ({ ...member, key: new VoteKey(member.key) }));
+    this.#quorum = (2n * members.reduce((total, { power }) => total + power, 0n)) / 3n + 1n;
+    this.#hash = merkleRoot(
+      members.map(({ key, power }) => {
+        const publicKey = bytesField(new BinaryWriter(), 1, key).finish();
+        return integerField(bytesField(new BinaryWriter(), 1, publicKey), 2, power).finish();
+      }),
+    );
+  }
+
+  /** Checks all but the votes. */
+  parse(encoded: Uint8Array): SignedHeader {
+    const signed = new Fields(encoded);
+    const [header, commit] = [signed.message(SIGNED.header), signed.message(SIGNED.commit)];
+    const [height, hash, time] = [header.integer(HEADER.height), hashOf(header), header.message(HEADER.time)];
+    if (!equalBytes(header.bytes(HEADER.chainId), this.#chainId)) throw badProof("the block is of another chain");
+    if (!equalBytes(header.bytes(HEADER.validatorsHash), this.#hash))
+      throw badProof("the block's validators are not those of this genesis");
+    if (height < 1 || height > Number.MAX_SAFE_INTEGER) throw badProof(`a block of height ${height}`);
+    if (commit.integer(COMMIT.height) !== height || !equalBytes(commit.message(COMMIT.blockId).bytes(1), hash)) {
+      throw badProof(`block ${height}: the commit is another block's`);
+    }
+    return {
+      height: Number(height),
+      hash: bytesToHex(hash),
+      time: Number(time.integer(1) * 1_000_000n + time.integer(2) / 1000n),
+      dataHash: header.bytes(HEADER.dataHash),
+      commit,
+    };
+  }
+
+  /** Checks that over two thirds of the power voted for the block. Like CometBFT, it reads no further than that. */
+  async checkVotes({ height, commit }: SignedHeader): Promise<void> {
+    const entries = commit.list(COMMIT.votes);
+    if (entries.length !== this.#members.length)
+      throw badProof(`block ${height}: the commit is not of ${this.#members.length} validators`);
+    const votes: Vote[] = [];
+    let power = 0n;
+    for (const [i, member] of this.#members.entries()) {
+      const vote = new Fields(entries[i]!);
+      if (power >= this.#quorum || vote.integer(VOTE.flag) !== FOR_THE_BLOCK) continue;
+      if (`0x${bytesToHex(vote.bytes(VOTE.address))}` !== member.address)
+        throw badProof(`block ${height}: vote ${i} is another validator's`);
+      votes.push({ key: member.key, message: this.#voteMessage(commit, vote), signature: vote.bytes(VOTE.signature) });
+      power += member.power;
+    }
+    if (power < this.#quorum) throw badProof(`block ${height}: its votes have a power of ${power}, and it needs ${this.#quorum}`);
+    if (!(await allSigned(votes))) throw badProof(`block ${height}: a vote's signature is bad`);
+  }
+
+  #voteMessage(commit: Fields, vote: Fields): Uint8Array {
+    const w = new BinaryWriter().fork().tag(1, WireType.Varint).uint32(PRECOMMIT);
+    w.tag(2, WireType.Bit64).fixed64(commit.integer(COMMIT.height));
+    if (commit.integer(COMMIT.round) !== 0n) w.tag(3, WireType.Bit64).fixed64(commit.integer(COMMIT.round));
+    bytesField(w, 4, commit.bytes(COMMIT.blockId));
+    bytesField(w, 5, vote.bytes(VOTE.time));
+    return bytesField(w, 6, this.#chainId).join().finish();
+  }
+}

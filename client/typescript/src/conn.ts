@@ -1,0 +1,82 @@
+import { type Client, ConnectError, createClient, type Transport } from "@connectrpc/connect";
+import { createConnectTransport } from "@connectrpc/connect-web";
+import type { Block, Cursor, Fill } from "./block.js";
+import { badProof, HalyardError, Refusal } from "./errors.js";
+import { type Block as ClaimedBlock, Exchange, Format, RefusalSchema } from "./gen/halyard/v1/exchange_pb.js";
+import { type Genesis, parseGenesis } from "./genesis.js";
+import type { Envelope } from "./signer.js";
+import { provedFill, type Verifier } from "./verifier.js";
+
+/** Reaches a validator by `fetch`, in protobuf. */
+export function fetchTransport(endpoint: string): Transport {
+  if (!/^https?:\/\/[^/]/.test(endpoint))
+    throw new HalyardError("bad_request", `endpoint "${endpoint}" is not a URL such as http://127.0.0.1:8080`);
+  return createConnectTransport({ baseUrl: endpoint, useBinaryFormat: true });
+}
+
+/**
+ * Asks a validator for the genesis. Give the hash that someone you trust has published: the genesis names the
+ * validators, so without one, the validator that you ask can go on to prove anything.
+ */
+export async function fetchGenesis(endpoint: string, options: { hash?: string; signal?: AbortSignal } = {}): Promise<Genesis> {
+  const { json } = await createClient(Exchange, fetchTransport(endpoint)).getGenesis({}, { signal: options.signal });
+  const genesis = parseGenesis(json);
+  if (options.hash !== undefined && genesis.hash !== options.hash.toLowerCase()) {
+    throw new HalyardError("bad_genesis", `${endpoint} serves the genesis ${genesis.hash}, not ${options.hash}`);
+  }
+  return genesis;
+}
+
+/** Talks to one validator. It checks proofs, but never retries, times out or fails over. */
+export class Conn {
+  /** The validator's whole API. Nothing that comes through it is verified. */
+  readonly api: Client<typeof Exchange>;
+  /** How many streams are open to it. */
+  streams = 0;
+  readonly #verifier: Verifier;
+
+  constructor(
+    readonly endpoint: string,
+    transport: Transport,
+    verifier: Verifier,
+  ) {
+    this.api = createClient(Exchange, transport);
+    this.#verifier = verifier;
+  }
+
+  /** Fetches and checks the block at a height, or for 0 the newest that the validator admits to. */
+  async block(height: number, signal: AbortSignal): Promise<Block> {
+    const { block } = await this.api.getBlock({ height: BigInt(height), format: Format.PROVED, headerOnly: true }, { signal });
+    return this.verify(block, height);
+  }
+
+  /** Checks a block that must be at the given height, unless that is 0. */
+  async verify(claimed: ClaimedBlock | undefined, height: number): Promise<Block> {
+    const block = await this.#verifier.block(claimed?.proof);
+    if (height !== 0 && block.height !== height) throw badProof(`block ${block.height} came in place of block ${height}`);
+    return block;
+  }
+
+  async fill({ height, sequence }: Cursor, signal: AbortSignal): Promise<Fill> {
+    const { block, leaf } = await this.api.getFill({ height: BigInt(height), sequence }, { signal });
+    const verified = await this.verify(block, height);
+    if (verified.height !== height || leaf?.index !== sequence)
+      throw badProof(`another came in place of fill ${sequence} of block ${height}`);
+    return provedFill(verified, leaf);
+  }
+
+  /** Gives, for each envelope, its refusal, or undefined if the validator says that it has received it. */
+  async submit(envelopes: Envelope[], signal: AbortSignal): Promise<(Refusal | undefined)[]> {
+    const { receipts } = await this.api.submit({ envelopes: envelopes.map((e) => e.bytes) }, { signal });
+    if (receipts.length !== envelopes.length) throw badProof(`${receipts.length} receipts for ${envelopes.length} envelopes`);
+    return receipts.map((receipt) => (receipt.received ? undefined : new Refusal(receipt.refusal)));
+  }
+}
+
+/** Why a call failed: the reason that it was cut short, or the refusal that it carries, or else error itself. */
+export function reasonFor(error: unknown, signal: AbortSignal): unknown {
+  if (error instanceof HalyardError) return error;
+  if (signal.aborted) return signal.reason;
+  const [refusal] = error instanceof ConnectError ? error.findDetails(RefusalSchema) : [];
+  return refusal ? new Refusal(refusal) : error;
+}

@@ -1,0 +1,110 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { type Action, type Attestation, encodeAction } from "./action.js";
+import { HalyardError, malformed } from "./errors.js";
+import { merkleRoot } from "./merkle.js";
+import { type Address, addressOf, type ID, type Micros, parseAddress, type Time, timeOf } from "./unit.js";
+import { Writer } from "./wire.js";
+
+/** In one envelope. */
+export const MAX_ACTIONS = 128;
+const MAX_ENVELOPE_BYTES = 16_384;
+const MAX_NONCE = Number.MAX_SAFE_INTEGER - MAX_ACTIONS;
+
+/** An ed25519 key. Its secret shows in no log or JSON: only `exportSeed` gives it. */
+export class Key {
+  readonly #seed: Uint8Array;
+  readonly publicKey: Uint8Array;
+  readonly address: Address;
+
+  private constructor(seed: Uint8Array) {
+    this.#seed = seed;
+    this.publicKey = ed25519.getPublicKey(seed);
+    this.address = addressOf(sha256(this.publicKey));
+  }
+
+  static generate(): Key {
+    return new Key(randomBytes(32));
+  }
+
+  /** Reads 64 hex digits. */
+  static fromSeed(hex: string): Key {
+    if (!/^[0-9a-f]{64}$/i.test(hex)) throw new HalyardError("bad_key", "a seed is 64 hex digits");
+    return new Key(hexToBytes(hex));
+  }
+
+  exportSeed(): string {
+    return bytesToHex(this.#seed);
+  }
+
+  sign(message: Uint8Array): Uint8Array {
+    return ed25519.sign(message, this.#seed);
+  }
+}
+
+/** Actions of one account under one signature. */
+export interface Envelope {
+  account: Address;
+  /** The first action's ID. The others count up from it. */
+  nonce: ID;
+  actions: Action[];
+  /** What `Submit` takes. */
+  bytes: Uint8Array;
+}
+
+/** Every signed message starts by saying what it is, and for which chain. */
+const message = (purpose: string, chainId: string) => new Writer().text(purpose).text(chainId);
+
+/**
+ * Signs for one account. Its IDs follow the clock and always rise, even if the clock steps back.
+ *
+ * An account's IDs are shared by all its keys, and the second action to claim one is ignored. So give each busy
+ * process a subaccount of its own.
+ */
+export class Signer {
+  readonly account: Address;
+  readonly #chainId: string;
+  readonly #key: Key;
+  #next: ID = 0;
+
+  /** The account is the key's own, unless it is given: a subaccount, or one that granted the key. */
+  constructor(chainId: string, key: Key, account: Address = key.address) {
+    this.account = parseAddress(account);
+    this.#chainId = chainId;
+    this.#key = key;
+  }
+
+  /** Puts actions in one envelope, under fresh IDs. */
+  sign(actions: Action[], now: Time = timeOf(Date.now())): Envelope {
+    if (actions.length === 0) throw malformed("an envelope needs an action");
+    if (actions.length > MAX_ACTIONS) throw new HalyardError("too_large", `an envelope holds at most ${MAX_ACTIONS} actions`);
+    const { account } = this;
+    const nonce = Math.max(this.#next, now);
+    const encoded = actions.map(encodeAction);
+    const signed = message("halyard/envelope", this.#chainId).address(account).uint(nonce, MAX_NONCE).uint(actions.length);
+    const signature = this.#key.sign(signed.raw(merkleRoot(encoded)).finish());
+
+    const w = new Writer();
+    if (account === this.#key.address) w.uint(1).raw(this.#key.publicKey);
+    else w.uint(2).raw(this.#key.publicKey).address(account);
+    w.uint(nonce).uint(actions.length).raw(signature);
+    for (const action of encoded) w.raw(action);
+    const bytes = w.finish();
+    if (bytes.length > MAX_ENVELOPE_BYTES)
+      throw new HalyardError("too_large", `an envelope holds at most ${MAX_ENVELOPE_BYTES} bytes`);
+    this.#next = nonce + actions.length;
+    return { account, nonce, actions, bytes };
+  }
+}
+
+/** Vouches for a deposit, as the custodian with that index in genesis. */
+export function attest(
+  chainId: string,
+  custodian: number,
+  key: Key,
+  deposit: { number: number; to: Address; amount: Micros },
+): Attestation {
+  const signed = message("halyard/deposit", chainId).uint(deposit.number).address(deposit.to).int(deposit.amount);
+  return { custodian, signature: key.sign(signed.finish()) };
+}

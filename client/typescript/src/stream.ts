@@ -1,0 +1,172 @@
+// One validator's streams, checked. A true item can still be replayed, reordered or hidden, so these require every
+// height in order, rising indexes within each, and where it can be had, proof that nothing is left out.
+
+import { before, type Block, type Cursor, type Fill, type Outcome } from "./block.js";
+import type { Conn } from "./conn.js";
+import { badProof } from "./errors.js";
+import { type FillsPage, Format, type OutcomesPage } from "./gen/halyard/v1/exchange_pb.js";
+import type { Market } from "./genesis.js";
+import { type Address, parseAddress } from "./unit.js";
+import { type Leaf, provedFill, provedStatement } from "./verifier.js";
+import { breathe } from "./wait.js";
+
+/** One block, and those of its fills that were asked for, in order. */
+export interface Fills extends Block {
+  fills: Fill[];
+}
+
+/** One block, and those of its outcomes that were asked for, in order. */
+export interface Outcomes extends Block {
+  outcomes: Outcome[];
+  /** The block has outcomes, but no validator that answered has kept them. */
+  lost: boolean;
+}
+
+/** Chooses fills or outcomes. An empty list means all. */
+export class Filter {
+  readonly accounts: Address[]; // sorted
+  readonly #accounts: Set<Address>;
+
+  constructor(
+    accounts: Address[] = [],
+    readonly markets: Market[] = [],
+    /** The validator must prove that it leaves nothing out. */
+    readonly complete = false,
+  ) {
+    this.#accounts = new Set(accounts.map(parseAddress));
+    this.accounts = [...this.#accounts].sort();
+    this.complete ||= accounts.length === 0 && markets.length === 0;
+  }
+
+  hasAccount(account: Address): boolean {
+    return this.accounts.length === 0 || this.#accounts.has(account);
+  }
+
+  hasFill({ market, maker, taker }: Fill): boolean {
+    const inMarket = this.markets.length === 0 || this.markets.some((m) => m.index === market);
+    return inMarket && (this.hasAccount(maker.account) || this.hasAccount(taker.account));
+  }
+
+  /** Whether it wants an account strictly between low and high, where undefined is no bound. */
+  hasBetween(low?: Address, high?: Address): boolean {
+    const least = this.accounts.find((account) => low === undefined || account > low);
+    return this.accounts.length === 0 || (least !== undefined && (high === undefined || least < high));
+  }
+
+  /** As a request for fills says it. */
+  get names(): { accounts: string[]; markets: string[] } {
+    return { accounts: this.accounts, markets: this.markets.map((m) => m.name) };
+  }
+}
+
+export async function* readBlocks(conn: Conn, height: number, signal: AbortSignal): AsyncGenerator<Block> {
+  for await (const claimed of conn.api.streamBlocks({ fromHeight: BigInt(height), format: Format.PROVED }, { signal })) {
+    yield await conn.verify(claimed, height++);
+  }
+}
+
+export function readFills(conn: Conn, from: number, filter: Filter, signal: AbortSignal): AsyncGenerator<Fills> {
+  // Fills are not sorted, so the only proof that none is hidden is to count them all.
+  const request = { from: { height: BigInt(from) }, format: Format.PROVED, ...(filter.complete ? {} : filter.names) };
+  return readPages(conn, from, conn.api.streamFills(request, { signal }), (block) => {
+    const [fills, due]: [Fill[], number] = [[], block.header?.fills.count ?? 0];
+    let count = 0;
+    return {
+      add(leaf) {
+        const fill = provedFill(block, leaf);
+        if (filter.hasFill(fill)) fills.push(fill);
+        count++;
+      },
+      finish() {
+        if (filter.complete && count !== due) throw badProof(`block ${block.height} has ${due} fills, and ${count} came`);
+        return { ...block, fills };
+      },
+    };
+  });
+}
+
+export function readOutcomes(conn: Conn, from: number, filter: Filter, signal: AbortSignal): AsyncGenerator<Outcomes> {
+  const request = { from: { height: BigInt(from) }, format: Format.PROVED, accounts: filter.accounts, complete: filter.complete };
+  return readPages(conn, from, conn.api.streamOutcomes(request, { signal }), (block) => {
+    const wanted: Outcome[][] = [];
+    let next = 0;
+    let previous: Address | undefined;
+    // Statements are sorted by account, so those not shown belong to accounts between the ones shown on either side.
+    const skipTo = (index: number, account?: Address) => {
+      if (filter.complete && index > next && filter.hasBetween(previous, account)) {
+        throw badProof(`block ${block.height}: statement ${next} was left out`);
+      }
+      [next, previous] = [index + 1, account];
+    };
+    return {
+      add(leaf) {
+        const { account, outcomes } = provedStatement(block, leaf);
+        skipTo(leaf.index, account);
+        if (filter.hasAccount(account)) wanted.push(outcomes);
+      },
+      finish() {
+        skipTo(block.header?.statements.count ?? 0);
+        return { ...block, outcomes: wanted.flat(), lost: false };
+      },
+    };
+  });
+}
+
+/** Gathers one block's leaves. It must check each as it comes, which bounds what a liar can send. */
+interface Gatherer<B> {
+  add(leaf: Leaf): void;
+  finish(): B;
+}
+
+/** Yields each block whole or not at all, so a stream from the height after the last one yielded has no gap or repeat. */
+async function* readPages<B>(
+  conn: Conn,
+  height: number,
+  pages: AsyncIterable<FillsPage | OutcomesPage>,
+  gather: (block: Block) => Gatherer<B>,
+): AsyncGenerator<B> {
+  let gatherer: Gatherer<B> | undefined;
+  let last = -1;
+  for await (const page of pages) {
+    gatherer ??= gather(await conn.verify(page.block, height));
+    for (const leaf of page.leaves) {
+      if (leaf.index <= last) throw badProof(`block ${height}: item ${leaf.index} came after item ${last}`);
+      last = leaf.index;
+      gatherer.add(leaf);
+      await breathe();
+    }
+    if ((page.next?.height ?? 0) > height) {
+      yield gatherer.finish();
+      [gatherer, last, height] = [undefined, -1, height + 1];
+    }
+  }
+}
+
+/** Reads one batch of past fills from a cursor up to a height, and says where the next begins if there is one. */
+export async function listFills(
+  conn: Conn,
+  from: Cursor,
+  to: number,
+  filter: Filter,
+  signal: AbortSignal,
+): Promise<{ fills: Fill[]; next?: Cursor }> {
+  const request = { from: { height: BigInt(from.height), sequence: from.sequence }, format: Format.PROVED, ...filter.names };
+  const list = await conn.api.listFills(request, { signal });
+  const fills: Fill[] = [];
+  let [at, block]: [Cursor, Block?] = [from];
+  for (const page of list.pages.filter((page) => page.height <= to)) {
+    if (!block || page.block) block = await conn.verify(page.block, Number(page.height));
+    for (const leaf of page.leaves) {
+      const fill = provedFill(block, leaf);
+      if (before(fill, at) || fill.height > to || !filter.hasFill(fill))
+        throw badProof(`block ${fill.height}: fill ${fill.sequence} is repeated, out of order or not asked for`);
+      fills.push(fill);
+      at = { height: fill.height, sequence: fill.sequence + 1 };
+      await breathe();
+    }
+  }
+  const next = { height: Number(list.next?.height ?? 0), sequence: list.next?.sequence ?? 0 };
+  if (list.more && (before(next, at) || !before(from, next)))
+    throw badProof(`the list of fills does not move on from block ${at.height}`);
+  return list.more && next.height <= to ? { fills, next } : { fills };
+}

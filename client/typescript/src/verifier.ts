@@ -1,0 +1,149 @@
+import { base64Decode } from "@bufbuild/protobuf/wire";
+import { equalBytes } from "@noble/curves/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import {
+  type Block,
+  type Cursor,
+  type Fill,
+  readFill,
+  readHeader,
+  readStatement,
+  readWithdrawal,
+  type Statement,
+  type Withdrawal,
+} from "./block.js";
+import { type SignedHeader, ValidatorSet } from "./commit.js";
+import { badProof, HalyardError, isFork, messageOf } from "./errors.js";
+import type { Genesis } from "./genesis.js";
+import { climb, merkleRoot } from "./merkle.js";
+import { Reader } from "./wire.js";
+
+/** Bounds a Verifier's memory of the commits that it has checked. */
+const REMEMBERED_HEIGHTS = 1024;
+
+export interface BlockProof {
+  signedHeader: Uint8Array;
+  header: Uint8Array;
+  certificateHash: Uint8Array;
+}
+
+export interface Leaf {
+  index: number;
+  item: Uint8Array;
+  path: Uint8Array;
+}
+
+/**
+ * Proves a withdrawal to anyone who has the genesis, with no network. Its JSON is the file that `halyard withdraw`
+ * saves, with bytes in base64. It has no readable fields, so that nobody pays on an unchecked one.
+ */
+export interface WithdrawalReceipt {
+  signed_header: string;
+  header: string;
+  certificate_hash: string;
+  index: number;
+  item: string;
+  path: string | null;
+}
+
+/**
+ * Checks proofs against a genesis and nothing else. It does no I/O, and throws only `bad_proof` or `fork`. Share
+ * one, and each commit is checked once.
+ */
+export class Verifier {
+  readonly #validators: ValidatorSet;
+  readonly #recent: { height: number; hash: string }[] = []; // by height, modulo their number
+  #turn: Promise<unknown> = Promise.resolve();
+
+  constructor(genesis: Pick<Genesis, "chainId" | "validators">) {
+    this.#validators = new ValidatorSet(genesis);
+  }
+
+  /** Checks a block's commit, and that its header is the one committed. */
+  async block(proof: BlockProof | undefined): Promise<Block> {
+    try {
+      if (!proof) throw badProof("the block came with no proof");
+      const signed = this.#validators.parse(proof.signedHeader);
+      await this.#checkCommit(signed);
+      return committedBlock(signed, proof);
+    } catch (error) {
+      throw asBadProof(error);
+    }
+  }
+
+  /** Checks a receipt. It stays good for ever, so a custodian must remember the numbers that it has paid. */
+  async withdrawal(receipt: WithdrawalReceipt): Promise<Withdrawal> {
+    try {
+      const block = await this.block({
+        signedHeader: base64Decode(receipt.signed_header),
+        header: base64Decode(receipt.header),
+        certificateHash: base64Decode(receipt.certificate_hash),
+      });
+      return provedWithdrawal(block, {
+        index: receipt.index,
+        item: base64Decode(receipt.item),
+        path: base64Decode(receipt.path ?? ""),
+      });
+    } catch (error) {
+      throw asBadProof(error);
+    }
+  }
+
+  // Checks take turns, since several streams bring the same commit at the same moment.
+  async #checkCommit(signed: SignedHeader): Promise<void> {
+    const { height, hash } = signed;
+    const slot = height % REMEMBERED_HEIGHTS;
+    if (this.#recent[slot]?.hash === hash) return;
+    const check = this.#turn.then(async () => {
+      const known = this.#recent[slot];
+      if (known?.hash === hash) return;
+      await this.#validators.checkVotes(signed);
+      if (known?.height === height)
+        throw new HalyardError("fork", `both ${known.hash} and ${hash} were committed at height ${height}`);
+      this.#recent[slot] = { height, hash };
+    });
+    this.#turn = check.catch(() => {});
+    return check;
+  }
+}
+
+function committedBlock({ height, time, dataHash }: SignedHeader, proof: BlockProof): Block {
+  const header = proof.header.length > 0 ? Reader.decode(proof.header, readHeader) : undefined;
+  const headerHash = sha256(proof.header);
+  const data = header ? merkleRoot([headerHash, hexToBytes(header.body), proof.certificateHash]) : headerHash;
+  if (!equalBytes(data, dataHash) || (header && header.height !== height)) {
+    throw badProof(`block ${height}: the header is not the one that the validators signed`);
+  }
+  return header ? { height, time: header.time, header } : { height, time };
+}
+
+/** Checks that leaf is one of a verified block's fills. */
+export const provedFill = (block: Block, leaf: Leaf): Fill => proved(block, "fills", leaf, readFill);
+
+/** Checks that leaf is one of a verified block's statements. */
+export const provedStatement = (block: Block, leaf: Leaf): Statement => proved(block, "statements", leaf, readStatement);
+
+/** Checks that leaf is one of a verified block's withdrawals. */
+export const provedWithdrawal = (block: Block, leaf: Leaf): Withdrawal => proved(block, "withdrawals", leaf, readWithdrawal);
+
+function proved<T>(
+  { height, header }: Block,
+  name: "fills" | "statements" | "withdrawals",
+  leaf: Leaf,
+  read: (r: Reader, at: Cursor) => T,
+): T {
+  const list = header?.[name];
+  const root = list && climb(leaf.item, leaf.index, list.count, leaf.path);
+  if (!root || bytesToHex(root) !== list.root)
+    throw badProof(`block ${height} has no such item at index ${leaf.index} of its ${name}`);
+  try {
+    return Reader.decode(leaf.item, (r) => read(r, { height, sequence: leaf.index }));
+  } catch (error) {
+    throw asBadProof(error);
+  }
+}
+
+function asBadProof(error: unknown): unknown {
+  return isFork(error) || (error instanceof HalyardError && error.code === "bad_proof") ? error : badProof(messageOf(error));
+}
