@@ -193,7 +193,7 @@ func (v *validator) commit() *match.Result {
 	r := v.matcher.Run(v.state, match.Input{Height: v.height + 1, Time: now, Cut: v.state.Cut(), Reports: testkit.Reports(v.genesis, now), Envelopes: lane})
 	v.matcher.Commit()
 	v.mu.Unlock()
-	v.archive.PublishBook(v.decide(r.Result), r.Statements, r.Depth)
+	v.archive.PublishBook(v.decide(r.Result), r.Statements, r.Terms, r.Depth)
 	return r
 }
 
@@ -222,7 +222,7 @@ func (v *validator) invent(fills []block.Fill, statements []block.Statement, dep
 		Height: height + 1, Body: unit.Sum(r.Body.Append(nil)),
 		Fills: block.ListOf(merkle.Of(fills)), Statements: block.ListOf(merkle.Of(statements)),
 	}
-	v.archive.PublishBook(v.decide(r), statements, depth)
+	v.archive.PublishBook(v.decide(r), statements, nil, depth)
 }
 
 // signedHeader is what CometBFT would have made for a block with these transactions.

@@ -132,6 +132,7 @@ const (
 	metaSpace         = 'm' // the genesis hash, the ledger's root and the last jump
 	stateSpace        = 's' // + the ledger's own key
 	blockSpace        = 'b' // + height
+	notesSpace        = 'n' // + height
 	gapSpace          = 'g' // + first height: the last
 	withdrawalSpace   = 'w' // + number: a height
 	withdrawalIDSpace = 'i' // + account + ID: a number

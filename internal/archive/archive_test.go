@@ -95,7 +95,7 @@ func (c *chain) trade(n int, followed bool) {
 	for range n {
 		r := c.publish()
 		if c.save(r.State); followed {
-			c.PublishBook(c.height, r.Statements, r.Depth)
+			c.PublishBook(c.height, r.Statements, r.Terms, r.Depth)
 		}
 	}
 }
@@ -240,7 +240,7 @@ func TestHeightsThatTheBookSkipsAreNotKept(t *testing.T) {
 		c.reopen(options)
 	}
 	// A book restored from an older checkpoint goes over the heights again.
-	c.PublishBook(3, c.results[3].Statements, c.results[3].Depth)
+	c.PublishBook(3, c.results[3].Statements, c.results[3].Terms, c.results[3].Depth)
 	c.checkBook(3)
 	c.checkBook(6)
 }
@@ -295,7 +295,7 @@ func TestWaitersWakeAtTheirHeightOrAtClose(t *testing.T) {
 	if err := <-forBlock; err != nil || len(forBook) > 0 {
 		t.Fatalf("with the ledger ahead of the book: %v, and %d woke for the book", err, len(forBook))
 	}
-	c.PublishBook(2, nil, nil)
+	c.PublishBook(2, nil, nil, nil)
 	if err := errors.Join(<-forBook, c.Close()); err != nil {
 		t.Fatal(err)
 	}

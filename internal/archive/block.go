@@ -21,6 +21,7 @@ type Block struct {
 	Commit   []byte    // the SignedHeader, in protobuf
 	Txs      [][]byte
 	Result   *ledger.Result // nil if the block is empty
+	Parent   *ledger.State  // the ledger before it; without that no notes are kept
 }
 
 // Record is what is kept of a block: what it did, and the proof. It is immutable.
@@ -37,6 +38,8 @@ type Record struct {
 	Fills           []block.Fill
 	Withdrawals     []block.Withdrawal
 
+	notes func() *ledger.Notes // nil if the record was read back
+
 	fillTree, withdrawalTree lazy[merkle.Tree]
 	fillsByAccount           lazy[map[unit.Address][]uint32]
 }
@@ -50,6 +53,10 @@ func (a *Archive) PublishBlock(b Block) {
 		record.Header, record.RawHeader = b.Result.Header, b.Result.Header.Append(nil)
 		record.Time, record.CertificateHash = record.Header.Time, unit.Sum(b.Txs[block.TxCount-1])
 		record.Fills, record.Withdrawals = b.Result.Fills, b.Result.Withdrawals
+		if result, parent := b.Result, b.Parent; parent != nil {
+			record.notes = sync.OnceValue(func() *ledger.Notes { return result.Notes(parent) })
+			go record.notes() // so that Save need not wait for them
+		}
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -106,6 +113,30 @@ func (r *Record) put(b *batch) {
 	}
 	b.put(numbered(blockSpace, r.Height), value)
 	r.indexWithdrawals(b)
+	if r.notes != nil {
+		b.put(numbered(notesSpace, r.Height), r.notes().Append(nil))
+	}
+}
+
+// Notes returns the ledger's notes on a block. They are nil if this validator
+// did not apply the block itself: no header commits to notes, so none are taken
+// from peers.
+func (a *Archive) Notes(r *Record) (*ledger.Notes, error) {
+	switch {
+	case r.Empty():
+		return new(ledger.Notes), nil
+	case r.notes != nil:
+		return r.notes(), nil
+	}
+	value, err := a.ledgerStore.get(numbered(notesSpace, r.Height))
+	if err != nil || value == nil {
+		return nil, err
+	}
+	notes, err := wire.Decode[ledger.Notes](value)
+	if err != nil {
+		return nil, fmt.Errorf("archive: the notes on block %d: %w", r.Height, err)
+	}
+	return notes, nil
 }
 
 // Empty reports whether the block only raised the height.

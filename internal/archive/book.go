@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -22,6 +23,7 @@ const prunesPerKeep = 16
 type Book struct {
 	Height     unit.Height
 	Statements []block.Statement
+	Terms      []match.Terms // of each outcome, by its sequence
 	Depth      []block.Level
 
 	tree lazy[merkle.Tree]
@@ -35,8 +37,8 @@ func (b *Book) StatementTree() merkle.Tree {
 // PublishBook shows readers what a block did to the book, and has it written
 // in the background. It waits only if the disk is unwrittenBooks behind.
 // Heights may skip or repeat after a recovery; those skipped are not kept.
-func (a *Archive) PublishBook(h unit.Height, statements []block.Statement, depth []block.Level) {
-	book := &Book{Height: h, Statements: statements, Depth: depth}
+func (a *Archive) PublishBook(h unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level) {
+	book := &Book{Height: h, Statements: statements, Terms: terms, Depth: depth}
 	a.books.put(h, book)
 	select {
 	case a.unwritten <- book:
@@ -74,7 +76,7 @@ func (r *Record) needsNoBook() bool {
 // A book's keys lie side by side, so that the store only ever appends.
 const (
 	stampPart   = iota // when it was written
-	contentPart        // statements and depth
+	contentPart        // statements, terms and depth
 )
 
 func bookKey(h unit.Height, part byte) []byte { return append(numbered(bookSpace, h), part) }
@@ -88,6 +90,7 @@ func (a *Archive) readBook(h unit.Height) (*Book, error) {
 	}
 	book, r := &Book{Height: h}, wire.NewReader(value)
 	book.Statements = wire.List[block.Statement](r, math.MaxInt32)
+	book.Terms = wire.List[match.Terms](r, math.MaxInt32)
 	book.Depth = wire.List[block.Level](r, math.MaxInt32)
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("archive: outcomes of block %d on disk: %w", h, err)
@@ -107,7 +110,7 @@ func (a *Archive) writeBooks() {
 		now := time.Now()
 		err := a.bookStore.write(func(b *batch) {
 			for _, book := range books {
-				scratch = wire.AppendList(wire.AppendList(scratch[:0], book.Statements), book.Depth)
+				scratch = wire.AppendList(wire.AppendList(wire.AppendList(scratch[:0], book.Statements), book.Terms), book.Depth)
 				b.put(bookKey(book.Height, stampPart), wire.AppendInt(nil, unit.TimeOf(now)))
 				b.put(bookKey(book.Height, contentPart), scratch)
 			}

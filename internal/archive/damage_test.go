@@ -22,7 +22,7 @@ func TestDamageIsSurvivedOrNamed(t *testing.T) {
 		state, height, err := a.LoadLedger(g)
 		if err == nil {
 			a.PublishBlock(Block{Height: height + 1})
-			a.PublishBook(height+1, nil, nil)
+			a.PublishBook(height+1, nil, nil, nil)
 			err = a.Save(state, state)
 		}
 		return errors.Join(err, a.Close())

@@ -82,6 +82,7 @@ func (a *Archive) Save(prev, next *ledger.State) error {
 			record.put(b)
 			if a.keepBlocks > 0 && record.Height%pruneEvery == 0 {
 				b.deleteRange([]byte{blockSpace}, numbered(blockSpace, a.keptFrom(record.Height)))
+				b.deleteRange([]byte{notesSpace}, numbered(notesSpace, a.keptFrom(record.Height)))
 			}
 		}
 	})

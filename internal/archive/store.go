@@ -32,25 +32,35 @@ type store struct {
 
 func openStore(dir string, disk vfs.FS, logger *slog.Logger) (s *store, err error) {
 	s = new(store)
-	s.db, err = pebble.Open(dir, &pebble.Options{
-		FS:                 orderedFS{cmp.Or(disk, vfs.Default)},
-		Logger:             pebbleLogger{logger},
-		MemTableSize:       memTableBytes,
-		FormatMajorVersion: pebble.FormatVirtualSSTables,
-		// By default Pebble would end the process, and meet the same damage in the next.
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { s.found.Store(&info.Details) }},
-	})
+	s.db, err = pebble.Open(dir, PebbleOptions(disk, logger, func(damage error) { s.found.Store(&damage) }))
 	if err != nil {
 		return nil, fmt.Errorf("archive: open %s: %w", dir, nameDamage(err))
 	}
 	return s, nil
 }
 
-// nameDamage wraps ErrDamaged around an error of Pebble that shows it.
-func nameDamage(err error) error {
+// PebbleOptions suit a store that is mostly appended to. Damage is reported to
+// found; by default Pebble would end the process, and meet the same in the next.
+func PebbleOptions(disk vfs.FS, logger *slog.Logger, found func(damage error)) *pebble.Options {
+	return &pebble.Options{
+		FS:                 orderedFS{cmp.Or(disk, vfs.Default)},
+		Logger:             pebbleLogger{logger},
+		MemTableSize:       memTableBytes,
+		FormatMajorVersion: pebble.FormatVirtualSSTables,
+		EventListener:      &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { found(info.Details) }},
+	}
+}
+
+// ShowsDamage reports whether an error of Pebble says that stored bytes are wrong.
+func ShowsDamage(err error) bool {
 	missing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine)
 	truncated := errors.Is(err, io.ErrUnexpectedEOF) || err != nil && strings.Contains(err.Error(), "object size mismatch")
-	if pebble.IsCorruptionError(err) || missing || truncated {
+	return pebble.IsCorruptionError(err) || missing || truncated
+}
+
+// nameDamage wraps ErrDamaged around an error of Pebble that shows it.
+func nameDamage(err error) error {
+	if ShowsDamage(err) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err

@@ -92,6 +92,7 @@ type Order struct {
 	Expiry unit.Height
 	Market unit.Market
 	Ladder Ladder
+	Tag    uint8 // means nothing to the book
 }
 
 // Filled is how much of the order has traded.

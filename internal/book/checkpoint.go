@@ -93,7 +93,7 @@ const (
 	deadlineFrame            // after all marks
 	endFrame
 
-	checkpointVersion = 2
+	checkpointVersion = 3
 	maxFrameBytes     = MaxEvidence + 256
 )
 
@@ -140,6 +140,7 @@ func (c *Checkpoint) writeAccount(out *frameWriter, a *capturedAccount) {
 func (c *Checkpoint) appendOrder(f []byte, evidence *splicer, a *capturedAccount, r ref) []byte {
 	rec := c.orders.at(r)
 	f = wire.AppendUint(wire.AppendUint(wire.AppendUint(f, rec.arrival), rec.Market), rec.Ladder)
+	f = wire.AppendUint(f, rec.Tag)
 	f = wire.AppendInt(wire.AppendInt(wire.AppendInt(f, rec.Price), rec.Size), c.leftOf(r))
 	f = wire.AppendBool(wire.AppendUint(f, rec.Expiry), rec.evidence.named)
 	if rec.evidence.named {

@@ -141,7 +141,7 @@ func (s *restorer) readID(r *wire.Reader) unit.ID {
 
 func (s *restorer) readOrder(id unit.ID, r *wire.Reader) {
 	number := wire.UpTo(r, s.book.arrivals)
-	o := Order{ID: id, Market: wire.Uint[unit.Market](r), Ladder: wire.UpTo(r, ladderKinds-1)}
+	o := Order{ID: id, Market: wire.Uint[unit.Market](r), Ladder: wire.UpTo(r, ladderKinds-1), Tag: wire.Uint[uint8](r)}
 	o.Price, o.Size, o.Left = wire.Int[unit.Ticks](r), wire.Int[unit.Lots](r), wire.Int[unit.Lots](r)
 	o.Expiry = wire.Uint[unit.Height](r)
 	var name unit.ClientID

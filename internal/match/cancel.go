@@ -102,7 +102,7 @@ func (r *run) cancelOrder(t *trader, target unit.ID, reason refusal.Code) refusa
 	}
 	switch c := r.claim(t, target); {
 	case c.fresh(): // when the order comes, it will be a repeat
-		r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: reason})
+		r.report(t, block.Outcome{ID: target, Status: block.Cancelled, Reason: reason}, Terms{})
 		return refusal.None
 	case c == early:
 		return refusal.NonceTooNew

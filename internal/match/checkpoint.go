@@ -55,6 +55,6 @@ func describes(x *envelope.Excerpt, o book.Order) bool {
 		ladder, price = triggerLadder(signed), signed.TriggerPrice
 	}
 	return x.Action.Kind == envelope.Place && o == book.Order{
-		ID: x.ID(), Market: signed.Market, Ladder: ladder, Price: price, Size: signed.Size, Left: o.Left, Expiry: signed.Expiry,
+		ID: x.ID(), Market: signed.Market, Ladder: ladder, Price: price, Size: signed.Size, Left: o.Left, Expiry: signed.Expiry, Tag: tagOf(signed),
 	}
 }

@@ -34,6 +34,7 @@ type Input struct {
 type Result struct {
 	*ledger.Result
 	Statements []block.Statement
+	Terms      []Terms       // of each outcome, by its sequence
 	Depth      []block.Level // the levels that differ from the block before
 }
 
@@ -100,7 +101,7 @@ func (r *run) finish() *Result {
 	var statements block.List
 	var parts sync.WaitGroup
 	parts.Go(func() {
-		result.Statements = r.statements()
+		result.Statements, result.Terms = r.statements()
 		statements = block.ListOf(merkle.Of(result.Statements))
 	})
 	parts.Go(func() { result.Depth = r.book.Changes() })

@@ -16,20 +16,21 @@ import (
 // A report is an outcome on its way into a statement.
 type report struct {
 	block.Outcome
+	terms  Terms
 	trader uint32
 }
 
-func (r *run) report(t *trader, o block.Outcome) {
+func (r *run) report(t *trader, o block.Outcome, terms Terms) {
 	t.outcomes++
-	r.reports = grow.Append(r.reports, report{o, t.number})
+	r.reports = grow.Append(r.reports, report{o, terms, t.number})
 }
 
 // answer reports on an action that is not an order.
 func (r *run) answer(t *trader, id unit.ID, code refusal.Code) {
 	if code == refusal.None {
-		r.report(t, block.Outcome{ID: id, Status: block.Done})
+		r.report(t, block.Outcome{ID: id, Status: block.Done}, Terms{})
 	} else {
-		r.report(t, block.Outcome{ID: id, Status: block.Refused, Reason: code})
+		r.report(t, block.Outcome{ID: id, Status: block.Refused, Reason: code}, Terms{})
 	}
 }
 
@@ -40,7 +41,7 @@ func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.
 	if status == block.Filled {
 		filled = o.Size
 	}
-	r.report(t, block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason})
+	r.report(t, block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason}, r.termsAt(h, &o))
 	r.book.Remove(h)
 }
 
@@ -61,8 +62,9 @@ func (r *run) dropAll(drops []drop, reason refusal.Code) {
 	}
 }
 
-// statements groups the outcomes by account, in one allocation.
-func (r *run) statements() []block.Statement {
+// statements groups the outcomes by account, in one allocation, and lists
+// their terms in the same order.
+func (r *run) statements() ([]block.Statement, []Terms) {
 	type listing struct {
 		lead             uint64 // the account's first bytes, which nearly always decide its place
 		account          unit.Address
@@ -83,7 +85,7 @@ func (r *run) statements() []block.Statement {
 	})
 
 	statements := slices.Grow([]block.Statement(nil), len(listed))
-	outcomes := make([]block.Outcome, len(r.reports))
+	outcomes, terms := make([]block.Outcome, len(r.reports)), make([]Terms, len(r.reports))
 	next := make([]uint32, len(r.roster)) // where each trader's next outcome goes
 	var first uint32
 	for _, l := range listed {
@@ -93,8 +95,8 @@ func (r *run) statements() []block.Statement {
 	}
 	for i := range r.reports {
 		p := &r.reports[i]
-		outcomes[next[p.trader]] = p.Outcome
+		outcomes[next[p.trader]], terms[next[p.trader]] = p.Outcome, p.terms
 		next[p.trader]++
 	}
-	return statements
+	return statements, terms
 }

@@ -25,7 +25,7 @@ func (p *placement) order() *envelope.Order { return &p.envelope.Actions[p.index
 // conclude ends an order that never met the book.
 func (r *run) conclude(p *placement, status block.Status, reason refusal.Code) {
 	p.concluded = true
-	r.report(p.trader, block.Outcome{ID: p.id(), ClientID: p.order().ClientID, Status: status, Reason: reason})
+	r.report(p.trader, block.Outcome{ID: p.id(), ClientID: p.order().ClientID, Status: status, Reason: reason}, TermsOf(p.order()))
 }
 
 // place takes the block's orders in the order they came.
@@ -72,7 +72,7 @@ func (r *run) enter(t *trader, x *envelope.Excerpt, arm bool) {
 	default:
 		out.Filled, out.Status, out.Reason = r.execute(t, x)
 	}
-	r.report(t, out)
+	r.report(t, out, TermsOf(o))
 }
 
 func (r *run) check(t *trader, id unit.ID, o *envelope.Order) refusal.Code {
@@ -118,7 +118,7 @@ func (r *run) rest(t *trader, x *envelope.Excerpt, ladder book.Ladder, price uni
 	o := &x.Action.Order
 	r.evidence = x.Append(r.evidence[:0])
 	r.book.Add(t.Account, book.Order{
-		ID: x.ID(), Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry,
+		ID: x.ID(), Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry, Tag: tagOf(o),
 	}, o.ClientID, r.evidence, commonEnds(x, r.evidence))
 	if ladder.Waits() {
 		return block.Armed, refusal.None

@@ -35,6 +35,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/recovery"
 	"github.com/halyard-exchange/halyard/internal/replica"
@@ -250,9 +251,9 @@ func (n *node) assemble() (err error) {
 	return nil
 }
 
-func (n *node) publishBook(height unit.Height, statements []block.Statement, depth []block.Level) {
+func (n *node) publishBook(height unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level) {
 	n.census.Followed(statements)
-	n.archive.PublishBook(height, statements, depth)
+	n.archive.PublishBook(height, statements, terms, depth)
 }
 
 func (n *node) run(ctx context.Context) error {

@@ -55,7 +55,7 @@ func (r *Replica) reset(height unit.Height, after *ledger.State) {
 	defer r.mu.Unlock()
 	r.cfg.Logger.Warn("the book was reset: no resting order survived", "height", height)
 	r.matcher, r.trials = match.New(after.Genesis()), nil
-	r.cfg.Publish(height, nil, nil)
+	r.cfg.Publish(height, nil, nil, nil)
 	r.arrive(height, after)
 }
 
@@ -112,7 +112,7 @@ func (r *Replica) followWithoutGossip(height unit.Height, s step) (from block.Cu
 	case s.header == nil:
 		r.matcher.Undo()
 		r.trials = nil
-		r.cfg.Publish(height, nil, nil)
+		r.cfg.Publish(height, nil, nil, nil)
 		r.arrive(height, r.state)
 	case r.tried(s):
 		r.commit(s)
@@ -145,7 +145,7 @@ func (r *Replica) commit(s step) {
 	trial := r.trials[0]
 	r.matcher.Commit()
 	r.trials = slices.Clone(r.trials[1:])
-	r.cfg.Publish(s.header.Height, trial.Statements, trial.Depth)
+	r.cfg.Publish(s.header.Height, trial.Statements, trial.Terms, trial.Depth)
 	state := s.after // equal to the trial's, but shares its memory with the ledger
 	if state == nil {
 		state = trial.State

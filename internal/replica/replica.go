@@ -36,7 +36,7 @@ type Lanes interface {
 type Config struct {
 	Lanes Lanes
 	// Publish receives what each followed block did to the book, in order.
-	Publish func(height unit.Height, statements []block.Statement, depth []block.Level)
+	Publish func(height unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level)
 	Logger  *slog.Logger
 }
 

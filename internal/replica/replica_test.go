@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -21,7 +22,7 @@ func (noLanes) Followed(unit.Height, block.Cut) {}
 // stalled is a replica whose book has followed none of the blocks, which came a second apart.
 func stalled(blocks unit.Height) *Replica {
 	state := ledger.New(testkit.Genesis(4, 1))
-	r := New(Config{noLanes{}, func(unit.Height, []block.Statement, []block.Level) {}, slog.New(slog.DiscardHandler)}, 0, state)
+	r := New(Config{noLanes{}, func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, slog.New(slog.DiscardHandler)}, 0, state)
 	for height := range blocks {
 		r.Committed(height+1, 0, nil, state)
 		time.Sleep(time.Second)

@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/internal/replica"
@@ -61,7 +62,7 @@ func newNetwork(t *testing.T) *network {
 		c, o := control.Listen(i), n.orders.Listen(i)
 		g := gossip.New(gossip.Config{Genesis: n.genesis, Self: self, Key: key, Orders: o, Control: c})
 		g.Committed(0, state.Cut(), state.Time())
-		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []block.Level) {}, Logger: quiet}, 0, state)
+		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
 		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, Rehearse: v.Rehearse, Standing: conduct.NewStanding(n.genesis.Validators), Logger: quiet})
 		n.validators, meshes = append(n.validators, &validator{s, v, g}), append(meshes, c, o)

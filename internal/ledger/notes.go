@@ -1,0 +1,229 @@
+package ledger
+
+import (
+	"math"
+
+	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Notes is what a trader's history needs of a block beyond its fills. It is
+// worked out afterwards from the block and the ledger before it, so no vote
+// waits for it, and no header commits to it.
+type Notes struct {
+	Fills     []FillNote // by sequence
+	Transfers []Transfer
+	Funding   []FundingPaid // by market, if this block paid it
+	Holders   []Holder      // of positions that paid or received some, by account
+}
+
+// FillNote is what a fill did to its two parties.
+type FillNote struct{ Maker, Taker Effect }
+
+// Effect is what a fill did to one party.
+type Effect struct {
+	StartPosition unit.Lots
+	ClosedPnL     unit.Micros // before fees and funding
+	ClientID      unit.ClientID
+}
+
+// Transfer is money that moved other than by trading.
+type Transfer struct {
+	Kind        envelope.Kind // Deposit, Withdraw, Transfer or OpenSubaccount
+	ID          unit.ID       // of the action, among its sender's
+	From, To    unit.Address  // a deposit has no From, and a withdrawal no To
+	Amount      unit.Micros   // debited or credited
+	Number      uint64        // of a deposit or withdrawal
+	Destination string        // of a withdrawal
+}
+
+// FundingPaid is one payment of funding in one market.
+type FundingPaid struct {
+	Price   unit.Ticks // the index
+	Premium unit.Decimal
+	PerLot  unit.Micros // from longs to shorts
+}
+
+// Holder is an account's positions at the moment that funding was paid.
+type Holder struct {
+	Account  unit.Address
+	Holdings []Holding
+}
+
+// Holding is the size of a position.
+type Holding struct {
+	Market unit.Market
+	Size   unit.Lots
+}
+
+// Notes describes r, which must be the effect of a block on parent.
+func (r *Result) Notes(parent *State) *Notes {
+	n := &Notes{Fills: r.fillNotes(parent), Transfers: r.transfers()}
+	if r.State.time < parent.Market(0).NextFunding {
+		return n
+	}
+	for i := range r.State.markets {
+		m := &r.State.markets[i]
+		n.Funding = append(n.Funding, FundingPaid{m.index, m.funding.last, m.funding.total.Sub(parent.markets[i].funding.total).Micros()})
+	}
+	n.Holders = parent.holders(n.Funding) // funding is paid before any of the block's fills
+	return n
+}
+
+// fillNotes takes the fills again, on copies of the positions alone.
+func (r *Result) fillNotes(parent *State) []FillNote {
+	type key struct {
+		account unit.Address
+		market  unit.Market
+	}
+	positions := make(map[key]margin.Position, len(r.Fills))
+	trade := func(address unit.Address, f *block.Fill, side unit.Side) Effect {
+		p, seen := positions[key{address, f.Market}]
+		if !seen {
+			if a, ok := parent.Account(address); ok {
+				p = a.position(f.Market)
+			}
+		}
+		start := p.Size
+		p.Funding = wide.Zero // as is the mark's, so that none is settled
+		closed := p.Trade(new(margin.Mark), side.Signed(f.Size), margin.LotValue(&parent.genesis.Markets[f.Market], f.Price))
+		positions[key{address, f.Market}] = p
+		return Effect{StartPosition: start, ClosedPnL: closed.Micros()}
+	}
+	notes := make([]FillNote, len(r.Fills))
+	for i := range notes {
+		f, match, n := &r.Fills[i], &r.Body.Matches[i], &notes[i]
+		n.Maker, n.Taker = trade(f.Maker.Account, f, f.TakerSide.Opposite()), trade(f.Taker.Account, f, f.TakerSide)
+		if f.Kind != block.Deleverage {
+			n.Maker.ClientID = r.Body.Orders[match.Maker].Action.Order.ClientID
+		}
+		if f.Kind == block.Trade {
+			n.Taker.ClientID = r.Body.Orders[match.Taker].Action.Order.ClientID
+		}
+	}
+	return notes
+}
+
+func (r *Result) transfers() (transfers []Transfer) {
+	receipts := r.Withdrawals
+	for i := range r.Body.Actions {
+		x := &r.Body.Actions[i]
+		a := x.Action.Account
+		t := Transfer{Kind: x.Action.Kind, ID: x.ID(), From: x.Account, To: a.Address, Amount: a.Amount}
+		switch t.Kind {
+		case envelope.Deposit:
+			t.From, t.Number = unit.Address{}, a.Number
+		case envelope.Withdraw:
+			t.To, t.Number, t.Destination = unit.Address{}, receipts[0].Number, a.Destination
+			receipts = receipts[1:]
+		case envelope.OpenSubaccount:
+			t.To = x.Account.Subaccount(uint16(a.Number))
+		case envelope.Transfer:
+		default:
+			continue
+		}
+		transfers = append(transfers, t)
+	}
+	return transfers
+}
+
+func (s *State) holders(paid []FundingPaid) (holders []Holder) {
+	for address, a := range s.accounts.Range(nil) {
+		var holdings []Holding
+		for i := range a.positions {
+			if p := &a.positions[i]; p.Size != 0 && paid[p.Market].PerLot != 0 {
+				holdings = append(holdings, Holding{p.Market, p.Size})
+			}
+		}
+		if holdings != nil {
+			holders = append(holders, Holder{unit.Address(address), holdings})
+		}
+	}
+	return holders
+}
+
+// Append encodes n.
+func (n *Notes) Append(b []byte) []byte {
+	return wire.AppendList(wire.AppendList(wire.AppendList(wire.AppendList(b, n.Fills), n.Transfers), n.Funding), n.Holders)
+}
+
+// Read decodes n.
+func (n *Notes) Read(r *wire.Reader) {
+	n.Fills, n.Transfers = wire.List[FillNote](r, block.MaxMatches), wire.List[Transfer](r, block.MaxActions)
+	n.Funding, n.Holders = wire.List[FundingPaid](r, genesis.MaxMarkets), wire.List[Holder](r, math.MaxInt32)
+}
+
+// Append encodes n.
+func (n *FillNote) Append(b []byte) []byte { return n.Taker.Append(n.Maker.Append(b)) }
+
+// Read decodes n.
+func (n *FillNote) Read(r *wire.Reader) {
+	n.Maker.Read(r)
+	n.Taker.Read(r)
+}
+
+// Append encodes e.
+func (e *Effect) Append(b []byte) []byte {
+	named := e.ClientID != unit.ClientID{}
+	if b = wire.AppendBool(wire.AppendInt(wire.AppendInt(b, e.StartPosition), e.ClosedPnL), named); named {
+		b = append(b, e.ClientID[:]...)
+	}
+	return b
+}
+
+// Read decodes e.
+func (e *Effect) Read(r *wire.Reader) {
+	if e.StartPosition, e.ClosedPnL = wire.Int[unit.Lots](r), wire.Int[unit.Micros](r); r.Bool() {
+		r.Fill(e.ClientID[:])
+	}
+}
+
+// Append encodes t.
+func (t *Transfer) Append(b []byte) []byte {
+	b = append(append(wire.AppendUint(wire.AppendUint(b, t.Kind), t.ID), t.From[:]...), t.To[:]...)
+	return wire.AppendBytes(wire.AppendUint(wire.AppendInt(b, t.Amount), t.Number), t.Destination)
+}
+
+// Read decodes t.
+func (t *Transfer) Read(r *wire.Reader) {
+	t.Kind, t.ID = wire.Uint[envelope.Kind](r), wire.Uint[unit.ID](r)
+	r.Fill(t.From[:])
+	r.Fill(t.To[:])
+	t.Amount, t.Number, t.Destination = wire.Int[unit.Micros](r), wire.Uint[uint64](r), string(r.Bytes(envelope.MaxDestinationLen))
+}
+
+// Append encodes p.
+func (p *FundingPaid) Append(b []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendInt(b, p.Price), p.Premium), p.PerLot)
+}
+
+// Read decodes p.
+func (p *FundingPaid) Read(r *wire.Reader) {
+	p.Price, p.Premium, p.PerLot = wire.Int[unit.Ticks](r), wire.Int[unit.Decimal](r), wire.Int[unit.Micros](r)
+}
+
+// Append encodes h.
+func (h *Holder) Append(b []byte) []byte {
+	return wire.AppendList(append(b, h.Account[:]...), h.Holdings)
+}
+
+// Read decodes h.
+func (h *Holder) Read(r *wire.Reader) {
+	r.Fill(h.Account[:])
+	h.Holdings = wire.List[Holding](r, genesis.MaxMarkets)
+}
+
+// Append encodes h.
+func (h *Holding) Append(b []byte) []byte {
+	return wire.AppendInt(wire.AppendUint(b, h.Market), h.Size)
+}
+
+// Read decodes h.
+func (h *Holding) Read(r *wire.Reader) {
+	h.Market, h.Size = wire.Uint[unit.Market](r), wire.Int[unit.Lots](r)
+}

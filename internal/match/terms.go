@@ -1,0 +1,97 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Terms is what was ordered. An outcome does not say, and nothing outside the
+// book could remember it for millions of orders, so the matcher hands it over
+// beside each outcome. No header commits to it.
+type Terms struct {
+	Price        unit.Ticks
+	Size         unit.Lots
+	TriggerPrice unit.Ticks
+	Market       unit.Market // as signed: a dropped order may name one that does not exist
+	Side         unit.Side
+	TimeInForce  envelope.TimeInForce
+	Trigger      envelope.Trigger
+	ReduceOnly   bool
+	// Known is false, and all else zero, for an action that is not an order, and
+	// for an order whose cancel was heard before it.
+	Known bool
+}
+
+// TermsOf is the terms of a signed order.
+func TermsOf(o *envelope.Order) Terms {
+	return Terms{
+		Price: o.Price, Size: o.Size, TriggerPrice: o.TriggerPrice, Market: o.Market,
+		Side: o.Side, TimeInForce: o.TimeInForce, Trigger: o.Trigger, ReduceOnly: o.ReduceOnly, Known: true,
+	}
+}
+
+// A tag is the terms that are not numbers, in one byte that is never zero. The
+// book keeps it with each order, so that ending one need not read its evidence.
+const (
+	tagKnown       = 1 << 0
+	tagReduceOnly  = 1 << 1
+	tagSide        = 2 // shifts: one bit,
+	tagTimeInForce = 3 // two bits
+	tagTrigger     = 5 // and two bits
+	maxTag         = 1<<7 - 1
+)
+
+func tagOf(o *envelope.Order) uint8 {
+	terms := TermsOf(o)
+	return terms.tag()
+}
+
+func (t *Terms) tag() uint8 {
+	tag := tagKnown | uint8(t.Side)<<tagSide | uint8(t.TimeInForce)<<tagTimeInForce | uint8(t.Trigger)<<tagTrigger
+	if t.ReduceOnly {
+		tag |= tagReduceOnly
+	}
+	return tag
+}
+
+func tagged(tag uint8) Terms {
+	return Terms{
+		Known: tag&tagKnown != 0, ReduceOnly: tag&tagReduceOnly != 0, Side: unit.Side(tag >> tagSide & 1),
+		TimeInForce: envelope.TimeInForce(tag >> tagTimeInForce & 3), Trigger: envelope.Trigger(tag >> tagTrigger & 3),
+	}
+}
+
+// termsAt is the terms of a resting order.
+func (r *run) termsAt(h book.Handle, o *book.Order) Terms {
+	terms := tagged(o.Tag)
+	if terms.Trigger != envelope.NoTrigger { // it has two prices, of which the book knows one
+		return TermsOf(&r.excerpt(h).Action.Order)
+	}
+	terms.Market, terms.Price, terms.Size = o.Market, o.Price, o.Size
+	return terms
+}
+
+// Append encodes t.
+func (t *Terms) Append(b []byte) []byte {
+	if !t.Known {
+		return append(b, 0)
+	}
+	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(append(b, t.tag()), t.Market), t.Price), t.Size)
+	if t.Trigger != envelope.NoTrigger {
+		b = wire.AppendInt(b, t.TriggerPrice)
+	}
+	return b
+}
+
+// Read decodes t.
+func (t *Terms) Read(r *wire.Reader) {
+	if *t = tagged(wire.UpTo[uint8](r, maxTag)); !t.Known {
+		return
+	}
+	t.Market, t.Price, t.Size = wire.Uint[unit.Market](r), wire.Int[unit.Ticks](r), wire.Int[unit.Lots](r)
+	if t.Trigger != envelope.NoTrigger {
+		t.TriggerPrice = wire.Int[unit.Ticks](r)
+	}
+}
