@@ -1,0 +1,179 @@
+package history
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Candle sums up a market's fills, of every kind, over an interval. A sum too
+// large for its type shows as the nearest that fits.
+type Candle struct {
+	Start                  unit.Time // a multiple of the interval
+	Open, High, Low, Close unit.Ticks
+	Volume                 unit.Lots
+	Value                  unit.Micros
+	Trades                 uint64
+
+	opened, closed unit.Time // the blocks of Open and Close, so that candles merge in any order
+}
+
+// A grain is a length of candle that is stored. Others are merged from these when asked for.
+type grain struct {
+	kind kind
+	span unit.Time
+}
+
+var grains = []grain{{dayCandles, day}, {hourCandles, hour}, {minuteCandles, minute}}
+
+// maxGrains bounds the stored candles that make up one that is asked for.
+const maxGrains = 60
+
+func grainOf(interval unit.Time) (grain, error) {
+	for _, g := range grains {
+		if interval > 0 && interval%g.span == 0 && interval/g.span <= maxGrains {
+			return g, nil
+		}
+	}
+	return grain{}, refusal.Errorf(refusal.BadRequest, "an interval must be from 1 to %d whole minutes, hours or days", maxGrains)
+}
+
+// Candles lists a market's candles that overlap the page's time. An interval
+// with no fill has none, and the newest may still be growing.
+func (x *Index) Candles(ctx context.Context, market unit.Market, interval unit.Time, p Page) (l List[Candle], err error) {
+	g, badInterval := grainOf(interval)
+	w, err := p.window()
+	if err = cmp.Or(badInterval, err); err != nil {
+		return l, err
+	}
+	whole := func(w window) window { // widened to whole candles
+		w.from, w.to = truncate(w.from, interval), truncate(min(w.to, unit.MaxID.Time()), interval)+interval-1
+		return w
+	}
+	w = whole(w)
+	wanted := []series{inMarket(g.kind, market)}
+	err = x.fills.read(ctx, w.to, wanted, func(v *view) error {
+		err := v.scanCandles(wanted[0], w, func(c Candle) bool {
+			c.Start = truncate(c.Start, interval)
+			if n := len(l.Items); n > 0 && l.Items[n-1].Start == c.Start {
+				l.Items[n-1].merge(&c)
+			} else if w.holds(Place{Time: c.Start}) {
+				l.Items = append(l.Items, c)
+			}
+			return len(l.Items) <= w.limit
+		})
+		if len(l.Items) > w.limit {
+			l.Items = l.Items[:w.limit]
+			l.Next = cursorOf(Place{Time: l.Items[w.limit-1].Start})
+			w.stopAt(l.Items[w.limit-1].Start)
+		}
+		l.Height, l.Gaps = v.height, v.gaps(whole(w), wanted)
+		return err
+	})
+	return l, err
+}
+
+// Day sums up a market's last 24 hours of block time, from a whole minute. With
+// no fills in them, all but Start is zero.
+func (x *Index) Day(ctx context.Context, market unit.Market) (sum Candle, gaps []Gap, err error) {
+	wanted := []series{inMarket(minuteCandles, market), inMarket(hourCandles, market)}
+	err = x.fills.read(ctx, endOfTime, wanted, func(v *view) error {
+		sum.Start = truncate(max(v.time-day, 0), minute)
+		turn := truncate(sum.Start+hour-1, hour)
+		add := func(c Candle) bool { sum.merge(&c); return true }
+		gaps = v.gaps(window{from: sum.Start, to: endOfTime}, wanted)
+		return cmp.Or(
+			v.scanCandles(wanted[0], window{from: sum.Start, to: turn - 1}, add),
+			v.scanCandles(wanted[1], window{from: turn, to: endOfTime}, add),
+		)
+	})
+	return sum, gaps, err
+}
+
+// scanCandles is scan for candles. The tail's comes apart from the stored one of its interval.
+func (v *view) scanCandles(s series, w window, visit func(Candle) bool) error {
+	tail, going := v.tail.candles[s.market()], true
+	if tail != nil && (tail.Start < w.from || tail.Start > w.to) {
+		tail = nil
+	}
+	if tail != nil && !w.oldest && !visit(*tail) {
+		return nil
+	}
+	var malformed error
+	err := v.walk(s, w, func(value []byte) bool {
+		var c Candle
+		malformed = c.decode(value)
+		going = malformed == nil && visit(c)
+		return going
+	})
+	if tail != nil && w.oldest && going {
+		visit(*tail)
+	}
+	return cmp.Or(err, malformed)
+}
+
+// merge adds the fills of d. Of two fills in one block, d's is the later.
+func (c *Candle) merge(d *Candle) {
+	if c.Trades == 0 || d.opened < c.opened {
+		c.Open, c.opened = d.Open, d.opened
+	}
+	if d.closed >= c.closed {
+		c.Close, c.closed = d.Close, d.closed
+	}
+	c.High, c.Low, c.Trades = max(c.High, d.High), min(cmp.Or(c.Low, d.Low), d.Low), c.Trades+d.Trades
+	c.Volume, c.Value = unit.Lots(wide.Of(c.Volume).Add(wide.Of(d.Volume)).Int64()), wide.Of(c.Value).Add(wide.Of(d.Value)).Micros()
+}
+
+func (g *segment) addToCandle(t *Trade, m *genesis.Market) {
+	c := g.candles[t.Market]
+	if c == nil {
+		c = &Candle{Start: truncate(t.Time, minute)}
+		g.candles[t.Market] = c
+	}
+	c.merge(&Candle{
+		Open: t.Price, High: t.Price, Low: t.Price, Close: t.Price, opened: t.Time, closed: t.Time,
+		Volume: t.Size, Value: wide.Product(t.Size, margin.LotValue(m, t.Price)).Micros(), Trades: 1,
+	})
+}
+
+// putCandle merges a segment's candle into the stored one of each grain.
+func (x *Index) putCandle(b *pebble.Batch, market unit.Market, part *Candle) error {
+	for _, g := range grains {
+		c := Candle{Start: truncate(part.Start, g.span)}
+		key := inMarket(g.kind, market).appendKey(nil, c.Start)
+		stored, err := x.get(key)
+		if stored != nil {
+			err = c.decode(stored)
+		}
+		if c.merge(part); err != nil {
+			return err
+		}
+		if err := b.Set(key, c.encode(), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Candle) encode() []byte {
+	b := wire.AppendInt(wire.AppendInt(wire.AppendInt(nil, c.Start), c.opened-c.Start), c.closed-c.Start)
+	b = wire.AppendInt(wire.AppendInt(wire.AppendInt(wire.AppendInt(b, c.Open), c.High), c.Low), c.Close)
+	return wire.AppendUint(wire.AppendInt(wire.AppendInt(b, c.Volume), c.Value), c.Trades)
+}
+
+func (c *Candle) decode(value []byte) error {
+	r := wire.NewReader(value)
+	c.Start = wire.Int[unit.Time](r)
+	c.opened, c.closed = c.Start+wire.Int[unit.Time](r), c.Start+wire.Int[unit.Time](r)
+	c.Open, c.High, c.Low, c.Close = wire.Int[unit.Ticks](r), wire.Int[unit.Ticks](r), wire.Int[unit.Ticks](r), wire.Int[unit.Ticks](r)
+	c.Volume, c.Value, c.Trades = wire.Int[unit.Lots](r), wire.Int[unit.Micros](r), wire.Uint[uint64](r)
+	return r.Close()
+}

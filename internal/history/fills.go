@@ -1,0 +1,114 @@
+package history
+
+import (
+	"context"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Deal is what the two parties to a fill have in common.
+type Deal struct {
+	Kind      block.FillKind
+	Market    unit.Market
+	TakerSide unit.Side
+	Price     unit.Ticks
+	Size      unit.Lots
+}
+
+// Trade is a fill as the market sees it.
+type Trade struct {
+	Place
+	Deal
+	Maker, Taker unit.Address
+}
+
+// Fill is a fill as one of its parties sees it.
+type Fill struct {
+	Place
+	Deal
+	block.Party
+	Taker bool
+	// Detailed is false, and Effect zero, if this validator fetched the block's
+	// fills from a peer instead of applying it.
+	Detailed bool
+	ledger.Effect
+}
+
+// Side is that on which the account traded.
+func (f *Fill) Side() unit.Side {
+	if f.Taker {
+		return f.TakerSide
+	}
+	return f.TakerSide.Opposite()
+}
+
+// Fills lists an account's fills.
+func (x *Index) Fills(ctx context.Context, account unit.Address, p Page) (List[Fill], error) {
+	return list(ctx, x.fills, p, func(at Place, r *wire.Reader) Fill {
+		f := Fill{Place: Place{at.Height, at.Time, at.Sequence / 2}, Taker: at.Sequence%2 == 1, Deal: readDeal(r)}
+		f.Party = block.Party{Account: account, Order: readID(r, at), Fee: wire.Int[unit.Micros](r)}
+		if f.Detailed = r.Bool(); f.Detailed {
+			f.Effect.Read(r)
+		}
+		return f
+	}, series{accountFills, account})
+}
+
+// Trades lists a market's fills.
+func (x *Index) Trades(ctx context.Context, market unit.Market, p Page) (List[Trade], error) {
+	return list(ctx, x.fills, p, func(at Place, r *wire.Reader) Trade {
+		t := Trade{Place: at, Deal: readDeal(r)}
+		r.Fill(t.Maker[:])
+		r.Fill(t.Taker[:])
+		return t
+	}, inMarket(marketTrades, market))
+}
+
+func (x *Index) readFills(r *archive.Record) (func(*segment), error) {
+	b, err := x.describe(r)
+	return func(g *segment) {
+		for i := range r.Fills {
+			t, maker, taker := b.trade(uint32(i)), b.fill(uint32(i), false), b.fill(uint32(i), true)
+			g.addTrade(&t)
+			g.addFill(&maker)
+			g.addFill(&taker)
+			g.addToCandle(&t, &x.genesis.Markets[t.Market])
+		}
+	}, err
+}
+
+func (g *segment) addTrade(t *Trade) {
+	g.add(g.chunk(inMarket(marketTrades, t.Market)), t.Place, append(append(t.Deal.append(g.scratch[:0]), t.Maker[:]...), t.Taker[:]...))
+}
+
+// addFill numbers the two sides apart, so that no two entries of a series share a place.
+func (g *segment) addFill(f *Fill) {
+	at := Place{f.Height, f.Time, 2 * f.Sequence}
+	if f.Taker {
+		at.Sequence++
+	}
+	b := wire.AppendInt(appendID(f.Deal.append(g.scratch[:0]), f.Order, at), f.Fee)
+	if b = wire.AppendBool(b, f.Detailed); f.Detailed {
+		b = f.Effect.Append(b)
+	}
+	g.add(g.chunk(series{accountFills, f.Account}), at, b)
+}
+
+func (d *Deal) append(b []byte) []byte {
+	b = wire.AppendUint(append(b, byte(d.Kind)<<1|byte(d.TakerSide)), d.Market)
+	return wire.AppendInt(wire.AppendInt(b, d.Price), d.Size)
+}
+
+func readDeal(r *wire.Reader) Deal {
+	first := wire.Uint[uint8](r)
+	return Deal{block.FillKind(first >> 1), wire.Uint[unit.Market](r), unit.Side(first & 1), wire.Int[unit.Ticks](r), wire.Int[unit.Lots](r)}
+}
+
+// appendID writes an ID as its age, which takes half the bytes.
+func appendID(b []byte, id unit.ID, at Place) []byte { return wire.AppendInt(b, at.Time-id.Time()) }
+
+func readID(r *wire.Reader, at Place) unit.ID { return unit.ID(at.Time - wire.Int[unit.Time](r)) }

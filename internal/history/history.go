@@ -1,0 +1,227 @@
+// Package history answers what happened to an account or in a market: fills,
+// trades, candles, finished orders, funding and transfers.
+//
+// The index follows the archive as any reader would, so nothing in consensus
+// waits for it, and it can be thrown away and built again from what the archive
+// still holds. An answer is whole, or names the spans of time that it lacks.
+//
+// Nearly 70,000 entries a second arrive at the peak, too many for a key each.
+// They are gathered in memory by account or market, and a segment of several
+// seconds is stored with one key for each. journal/history-index.md has the figures.
+//
+// All methods are safe for concurrent use.
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// How long history is kept unless Options say otherwise.
+const (
+	DefaultKeep         = 30 * 24 * time.Hour
+	DefaultKeepUnfilled = time.Hour
+)
+
+// Options tune an Index. The zero value is usable.
+type Options struct {
+	// Keep is for all but two things: candles of an hour or more stay for ever,
+	// and orders that ended with nothing filled for KeepUnfilled. Both count in
+	// block time, and are met or a little exceeded.
+	Keep, KeepUnfilled time.Duration
+	// OpenOrders reads the committed book, so that Order finds open orders too.
+	OpenOrders func(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
+	Logger     *slog.Logger
+	FS         vfs.FS // nil means the real disk
+}
+
+// Index is one validator's history.
+type Index struct {
+	dir     string
+	genesis *genesis.Genesis
+	archive *archive.Archive
+	options Options
+
+	// Each stream has a source of its own, and so its own height and gaps.
+	fills, money, orders *stream
+	floors               atomic.Pointer[floors]
+	damage               *watch.Value[error]
+
+	mu sync.RWMutex // held for reading while db is in use by a query
+	db *pebble.DB   // nil once closed
+}
+
+// errUnfit says that the index on disk must be built anew.
+var errUnfit = errors.New("the history index is unfit")
+
+// Open opens the index in dir. One that is missing, damaged or of another chain
+// is started afresh, and Run then fills it from the archive.
+func Open(dir string, g *genesis.Genesis, a *archive.Archive, options Options) (*Index, error) {
+	x := newIndex(dir, g, a, options)
+	err := x.open()
+	if errors.Is(err, errUnfit) {
+		err = x.restart(err)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("history: open %s: %w", dir, err), x.closeStore())
+	}
+	return x, nil
+}
+
+func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Options) *Index {
+	options.Keep, options.KeepUnfilled = cmp.Or(options.Keep, DefaultKeep), cmp.Or(options.KeepUnfilled, DefaultKeepUnfilled)
+	options.Logger, options.FS = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), cmp.Or(options.FS, vfs.Default)
+	x := &Index{dir: dir, genesis: g, archive: a, options: options, damage: watch.New[error](nil)}
+	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills)
+	x.money = newStream(x, "money", a.AwaitBlock, x.readMoney)
+	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders)
+	return x
+}
+
+func (x *Index) streams() []*stream { return []*stream{x.fills, x.money, x.orders} }
+
+// formatVersion rises with any change to what is stored, which then is rebuilt.
+const formatVersion = 1
+
+func (x *Index) open() (err error) {
+	x.damage.Store(nil)
+	options := archive.PebbleOptions(x.options.FS, x.options.Logger, x.damage.Store)
+	if x.db, err = pebble.Open(x.dir, options); err != nil {
+		return nameDamage(err)
+	}
+	hash := x.genesis.Hash()
+	identity := append(hash[:], formatVersion)
+	switch found, err := x.get(metaKey("identity")); {
+	case err != nil:
+		return err
+	case found == nil:
+		if err := x.db.Set(metaKey("identity"), identity, pebble.Sync); err != nil {
+			return err
+		}
+	case !bytes.Equal(found, identity):
+		return fmt.Errorf("%w: it is of another genesis or version", errUnfit)
+	}
+	return errors.Join(x.loadFloors(), x.fills.load(), x.money.load(), x.orders.load())
+}
+
+func nameDamage(err error) error {
+	if archive.ShowsDamage(err) {
+		return fmt.Errorf("%w: %w", errUnfit, err)
+	}
+	return err
+}
+
+// get returns nil if the key is absent.
+func (x *Index) get(key []byte) ([]byte, error) {
+	value, closer, err := x.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, nameDamage(err)
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+// restart replaces the index by an empty one.
+func (x *Index) restart(why error) error {
+	x.options.Logger.Warn("building the history index anew", "why", why)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	_ = x.closeStore() // a damaged store may well fail to close
+	if err := x.options.FS.RemoveAll(x.dir); err != nil {
+		return err
+	}
+	return x.open()
+}
+
+func (x *Index) closeStore() error {
+	db := x.db
+	if x.db = nil; db == nil {
+		return nil
+	}
+	return db.Close()
+}
+
+// Close stores what is still in memory. Run must have returned.
+func (x *Index) Close() (err error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.db != nil {
+		err = errors.Join(x.fills.seal(), x.money.seal(), x.orders.seal())
+	}
+	return errors.Join(err, x.closeStore())
+}
+
+// Run follows the archive until ctx ends or the disk fails. If the index turns
+// out to be damaged, it builds it anew.
+func (x *Index) Run(ctx context.Context) error {
+	for {
+		group, following := errgroup.WithContext(ctx)
+		for _, s := range x.streams() {
+			group.Go(func() error { return s.follow(following) })
+		}
+		group.Go(func() error {
+			if damage, _ := x.damage.Await(following, func(err error) bool { return err != nil }); damage != nil {
+				return fmt.Errorf("%w: %w", errUnfit, damage)
+			}
+			return nil
+		})
+		err := group.Wait()
+		if errors.Is(err, errUnfit) {
+			err = x.restart(err)
+		}
+		if err != nil {
+			return fmt.Errorf("history: %w", err)
+		}
+	}
+}
+
+// Rebuild replaces the index in dir by one made from all that the archive holds
+// now. Nothing may be adding to the archive.
+func Rebuild(ctx context.Context, dir string, g *genesis.Genesis, a *archive.Archive, options Options) error {
+	x := newIndex(dir, g, a, options)
+	if err := x.restart(errors.New("the operator asked")); err != nil {
+		return errors.Join(err, x.closeStore())
+	}
+	var group errgroup.Group
+	for _, s := range x.streams() {
+		group.Go(func() (err error) {
+			for err == nil {
+				err = cmp.Or(ctx.Err(), s.advance())
+			}
+			if errors.Is(err, archive.ErrNotYet) {
+				return nil
+			}
+			return err
+		})
+	}
+	return errors.Join(group.Wait(), x.Close())
+}
+
+// Height is how far the index has come: with what blocks did to the ledger, and
+// with what they did to the book.
+func (x *Index) Height() (blocks, book unit.Height) {
+	return min(x.fills.reached.Load(), x.money.reached.Load()), x.orders.reached.Load()
+}
+
+// Await waits until the first of Height's results has reached h.
+func (x *Index) Await(ctx context.Context, h unit.Height) error {
+	return cmp.Or(x.fills.await(ctx, h), x.money.await(ctx, h))
+}

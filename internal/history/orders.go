@@ -1,0 +1,212 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// maxSearchBytes bounds what the search for one order reads of each of its two
+// series. It is some hundreds of thousands of orders.
+const maxSearchBytes = 8 << 20
+
+// Order is an order and its status. Its ID is the time at which it was signed.
+// If Known, its Market exists.
+type Order struct {
+	Place   // of the outcome; zero for an open order that Order found in the book
+	Account unit.Address
+	block.Outcome
+	match.Terms
+}
+
+// Orders lists an account's finished orders, by when they ended.
+func (x *Index) Orders(ctx context.Context, account unit.Address, p Page) (List[Order], error) {
+	return list(ctx, x.orders, p, func(at Place, r *wire.Reader) Order { return x.readOrder(account, at, r) }, ordersOf(account)...)
+}
+
+func ordersOf(account unit.Address) []series {
+	return []series{{filledOrders, account}, {unfilledOrders, account}}
+}
+
+// Order finds an order, open or finished. It reports false only if no block so
+// far has had it: it may still be on its way. If that cannot be told, it
+// refuses with not_kept or catching_up.
+func (x *Index) Order(ctx context.Context, account unit.Address, id unit.ID) (Order, bool, error) {
+	// No block takes an ID that is further ahead of its time than this.
+	w := window{from: max(min(id, unit.MaxID).Time()-x.genesis.Rules.NonceAhead, 0), to: endOfTime, oldest: true}
+	return x.find(ctx, account, w, func(o *block.Outcome) bool { return o.ID == id })
+}
+
+// OrderByClientID is Order for a name that the trader gave. Of several with
+// that name it gives the newest that is open, or else the last to end that this
+// validator has. Once any history is pruned, it can no longer report false.
+func (x *Index) OrderByClientID(ctx context.Context, account unit.Address, name unit.ClientID) (Order, bool, error) {
+	if name == (unit.ClientID{}) {
+		return Order{}, false, nil
+	}
+	return x.find(ctx, account, window{to: endOfTime}, func(o *block.Outcome) bool { return o.ClientID == name })
+}
+
+// find reads the book first. An order that is not in it has ended by the book's
+// height if at all, so the index must have come as far to say that there is none.
+func (x *Index) find(ctx context.Context, account unit.Address, w window, wanted func(*block.Outcome) bool) (Order, bool, error) {
+	open, height, noBook := x.openOrders(account)
+	for _, o := range slices.Backward(open) {
+		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: block.Resting}
+		if o.Armed {
+			outcome.Status = block.Armed
+		}
+		if wanted(&outcome) {
+			return Order{Account: account, Outcome: outcome, Terms: match.TermsOf(&o.Order)}, true, nil
+		}
+	}
+	var found *Order
+	err := x.orders.read(ctx, endOfTime, ordersOf(account), func(v *view) (err error) {
+		if found, err = x.search(v, account, w, wanted); found != nil || err != nil {
+			return err
+		}
+		v.trailing = v.height < height
+		return cmp.Or(noBook, doubt(v.gaps(w, ordersOf(account))))
+	})
+	if found == nil || err != nil {
+		return Order{}, false, err
+	}
+	return *found, true, nil
+}
+
+func (x *Index) openOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
+	if x.options.OpenOrders == nil {
+		return nil, 0, refusal.Errorf(refusal.CatchingUp, "there is no book in which to look for the order")
+	}
+	return x.options.OpenOrders(account)
+}
+
+// search returns the first finished order in w that is wanted, or nil.
+func (x *Index) search(v *view, account unit.Address, w window, wanted func(*block.Outcome) bool) (found *Order, err error) {
+	gaveUp := false
+	for _, s := range ordersOf(account) {
+		v.scanned = 0
+		err = cmp.Or(err, v.scan(s, w, func(e entry) bool {
+			if outcome := readOutcome(e.Place, wire.NewReader(e.payload)); !wanted(&outcome) {
+				gaveUp = gaveUp || v.scanned > maxSearchBytes
+				return v.scanned <= maxSearchBytes
+			}
+			if found == nil || w.precedes(e.Place, found.Place) {
+				found = new(x.readOrder(account, e.Place, wire.NewReader(e.payload)))
+			}
+			return false
+		}))
+		if found != nil {
+			w.stopAt(found.Time)
+		}
+	}
+	if gaveUp && found == nil && err == nil {
+		err = refusal.Errorf(refusal.NotKept, "the account has too many orders to search for this one; list them around the time that it ended")
+	}
+	return found, err
+}
+
+// doubt says why an order that was not found might exist.
+func doubt(gaps []Gap) error {
+	if len(gaps) == 0 {
+		return nil
+	}
+	switch g := gaps[len(gaps)-1]; g.Cause {
+	case Trailing:
+		return refusal.Errorf(refusal.CatchingUp, "the order is not open, and this validator's history trails its book; ask again, or ask another")
+	case BookReset:
+		return refusal.Errorf(refusal.NotKept, "the order is not open; if it ever was, the reset of the book at %v may have ended it", g.From.Clock())
+	default:
+		return refusal.Errorf(refusal.NotKept, "the order is not open, and this validator cannot tell whether it ever was: its history has a gap (%v)", g.Cause)
+	}
+}
+
+func (x *Index) readOrders(r *archive.Record) (func(*segment), error) {
+	book, err := x.archive.Book(r)
+	return func(g *segment) {
+		for i := range book.Statements {
+			g.addOrders(r, &book.Statements[i], book.Terms)
+		}
+	}, err
+}
+
+func (g *segment) addOrders(r *archive.Record, s *block.Statement, terms []match.Terms) {
+	var unfilled *chunk // nearly all are, so it is looked up once
+	for i := range s.Outcomes {
+		o, at := &s.Outcomes[i], Place{r.Height, r.Time, s.First + uint32(i)}
+		if !o.Status.Ends() {
+			continue
+		}
+		payload := terms[at.Sequence].Append(appendOutcome(g.scratch[:0], at, o))
+		if o.Filled > 0 {
+			g.add(g.chunk(series{filledOrders, s.Account}), at, payload)
+			continue
+		}
+		if unfilled == nil {
+			unfilled = g.chunk(series{unfilledOrders, s.Account})
+		}
+		g.add(unfilled, at, payload)
+	}
+}
+
+// An outcome's second field is its status, and which of the others follow.
+const (
+	statusMask  = 7
+	hasReason   = 1 << 3
+	hasFilled   = 1 << 4
+	hasClientID = 1 << 5
+)
+
+func appendOutcome(b []byte, at Place, o *block.Outcome) []byte {
+	b = append(appendID(b, o.ID, at), byte(o.Status))
+	flags := len(b) - 1
+	if o.Reason != refusal.None {
+		b = wire.AppendUint(b, o.Reason)
+		b[flags] |= hasReason
+	}
+	if o.Filled != 0 {
+		b = wire.AppendInt(b, o.Filled)
+		b[flags] |= hasFilled
+	}
+	if o.ClientID != (unit.ClientID{}) {
+		b = append(b, o.ClientID[:]...)
+		b[flags] |= hasClientID
+	}
+	return b
+}
+
+func readOutcome(at Place, r *wire.Reader) block.Outcome {
+	id, flags := readID(r, at), wire.Uint[uint8](r)
+	o := block.Outcome{ID: id, Status: block.Status(flags & statusMask)}
+	if flags&hasReason != 0 {
+		o.Reason = wire.Uint[refusal.Code](r)
+	}
+	if flags&hasFilled != 0 {
+		o.Filled = wire.Int[unit.Lots](r)
+	}
+	if flags&hasClientID != 0 {
+		r.Fill(o.ClientID[:])
+	}
+	return o
+}
+
+func (x *Index) readOrder(account unit.Address, at Place, r *wire.Reader) Order {
+	outcome := readOutcome(at, r)
+	var terms match.Terms
+	terms.Read(r)
+	return x.order(account, at, outcome, terms)
+}
+
+func (x *Index) order(account unit.Address, at Place, outcome block.Outcome, terms match.Terms) Order {
+	if int(terms.Market) >= len(x.genesis.Markets) { // its price and size mean nothing
+		terms = match.Terms{}
+	}
+	return Order{at, account, outcome, terms}
+}

@@ -1,0 +1,256 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Bounds on a page's items.
+const (
+	DefaultLimit = 100
+	MaxLimit     = 5000
+)
+
+// patience is how long a query waits for the index to reach the newest block,
+// so that a trader who has seen a fill finds it.
+const patience = 300 * time.Millisecond
+
+var errUnavailable = refusal.Errorf(refusal.CatchingUp, "this validator's history is closed or being rebuilt; ask another")
+
+// Page says which part of a list is wanted.
+type Page struct {
+	From, To unit.Time // both included; a To of 0 means no end
+	Limit    int       // 0 means DefaultLimit, and above MaxLimit means that
+	Oldest   bool      // first; otherwise the newest comes first
+	After    []byte    // the Next of the page before, from any validator
+}
+
+// List is one page of an answer.
+type List[T any] struct {
+	Items []T
+	Next  []byte // nil on the last page
+	// Height is the last block that the index had read.
+	Height unit.Height
+	// Gaps is empty if the page is whole. Otherwise it has those that overlap the
+	// time that the page covers: from where it began to its last item, or on the
+	// last page to the end of what was asked for.
+	Gaps []Gap
+}
+
+// A window is a Page made ready for use.
+type window struct {
+	from, to unit.Time
+	oldest   bool
+	limit    int
+	after    *Place
+}
+
+const cursorBytes = 12
+
+func cursorOf(p Place) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(p.Time)), p.Sequence)
+}
+
+func (p Page) window() (window, error) {
+	w := window{from: p.From, to: cmp.Or(p.To, endOfTime), oldest: p.Oldest, limit: min(cmp.Or(p.Limit, DefaultLimit), MaxLimit)}
+	switch {
+	case w.from < 0 || w.to < w.from || w.limit < 0:
+		return w, refusal.Errorf(refusal.BadRequest, "times and the limit must not be negative, nor the end before the start")
+	case len(p.After) == 0:
+		return w, nil
+	case len(p.After) != cursorBytes || p.After[0] > 0x7f:
+		return w, refusal.Errorf(refusal.BadRequest, "that is no cursor; pass the one that the page before gave")
+	}
+	w.after = &Place{Time: unit.Time(binary.BigEndian.Uint64(p.After)), Sequence: binary.BigEndian.Uint32(p.After[8:])}
+	if w.oldest {
+		w.from = max(w.from, w.after.Time)
+	} else {
+		w.to = min(w.to, w.after.Time)
+	}
+	return w, nil
+}
+
+// precedes reports whether p is listed before q.
+func (w *window) precedes(p, q Place) bool {
+	if w.oldest {
+		return p.before(q)
+	}
+	return q.before(p)
+}
+
+func (w *window) holds(p Place) bool {
+	return w.from <= p.Time && p.Time <= w.to && (w.after == nil || w.precedes(*w.after, p))
+}
+
+// stopAt ends the window at that time.
+func (w *window) stopAt(at unit.Time) {
+	if w.oldest {
+		w.to = at
+	} else {
+		w.from = at
+	}
+}
+
+// A view is some series of one stream as they were at one moment.
+type view struct {
+	progress
+	store    *pebble.Iterator
+	tail     segment // a copy, of those series only
+	floors   floors
+	begun    unit.Time // the chain
+	trailing bool      // the archive has later blocks
+	scanned  int       // bytes so far
+}
+
+// read lends use a view, once the stream has reached the newest block or the
+// time until, or has had its chance.
+func (s *stream) read(ctx context.Context, until unit.Time, wanted []series, use func(*view) error) error {
+	x, head := s.index, s.index.archive.Height()
+	if at := s.reached.Load(); at < head && at+nearBlocks >= head && until > s.newest() {
+		waiting, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_ = s.await(waiting, head) // if it fails, the view is trailing
+	}
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if x.db == nil || x.damage.Load() != nil {
+		return errUnavailable
+	}
+	v, err := s.view(wanted)
+	if err != nil {
+		return err
+	}
+	defer v.store.Close()
+	v.floors, v.begun, v.trailing = *x.floors.Load(), unit.TimeOf(x.genesis.Time), v.height < head
+	if err = use(v); errors.Is(err, errUnfit) {
+		x.damage.Store(err)
+		return errUnavailable
+	}
+	return err
+}
+
+func (s *stream) newest() unit.Time {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.time
+}
+
+func (s *stream) view(wanted []series) (v *view, err error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	v = &view{progress: s.progress, tail: *newSegment()}
+	for _, one := range wanted {
+		if c := s.tail.chunks[one]; c != nil {
+			v.tail.chunks[one] = &chunk{bytes: c.bytes}
+		}
+		if c := s.tail.candles[one.market()]; c != nil && one.kind.isCandles() {
+			v.tail.candles[one.market()] = new(*c)
+		}
+	}
+	v.store, err = s.index.db.NewIter(nil)
+	return v, err
+}
+
+// gaps lists those of the series that overlap w.
+func (v *view) gaps(w window, wanted []series) (gaps []Gap) {
+	for _, s := range wanted {
+		t := s.kind.table()
+		if floor := v.floors.of(t); floor > v.begun && t == fleeting {
+			gaps = append(gaps, Gap{0, floor - 1, UnfilledPruned})
+		} else if floor > v.begun {
+			gaps = append(gaps, Gap{0, floor - 1, Pruned})
+		}
+	}
+	for _, h := range v.holes {
+		gaps = append(gaps, h.Gap)
+	}
+	if v.trailing {
+		gaps = append(gaps, Gap{v.time + 1, endOfTime, Trailing})
+	}
+	gaps = slices.DeleteFunc(gaps, func(g Gap) bool { return max(g.From, w.from) > min(g.To, w.to) })
+	return slices.Compact(gaps)
+}
+
+// scan visits the entries of a series that are in w, in its order, until visit
+// returns false. A payload lasts only for its visit.
+func (v *view) scan(s series, w window, visit func(entry) bool) error {
+	var entries []entry
+	var malformed error
+	going, floor := true, v.floors.of(s.kind.table())
+	visitChunk := func(chunk []byte) bool {
+		if entries, malformed = appendEntries(entries[:0], chunk); !w.oldest {
+			slices.Reverse(entries)
+		}
+		v.scanned, going = v.scanned+len(chunk), malformed == nil
+		for i := 0; going && i < len(entries); i++ {
+			going = entries[i].Time < floor || !w.holds(entries[i].Place) || visit(entries[i])
+		}
+		return going
+	}
+	tail, keys := v.tail.chunk(s).bytes, w
+	keys.from = truncate(w.from, minute) // a chunk's key has the time of its segment's start
+	if !w.oldest && !visitChunk(tail) {
+		return malformed
+	}
+	if err := v.walk(s, keys, visitChunk); err != nil || !going {
+		return cmp.Or(err, malformed)
+	}
+	if w.oldest {
+		visitChunk(tail)
+	}
+	return malformed
+}
+
+// list answers a query for the entries of some series, taken together.
+func list[T any](ctx context.Context, s *stream, p Page, decode func(Place, *wire.Reader) T, wanted ...series) (l List[T], err error) {
+	w, err := p.window()
+	if err != nil {
+		return l, err
+	}
+	err = s.read(ctx, w.to, wanted, func(v *view) error {
+		entries, err := v.firstEntries(w, wanted)
+		if len(entries) > w.limit {
+			entries = entries[:w.limit]
+			l.Next = cursorOf(entries[w.limit-1].Place)
+			w.stopAt(entries[w.limit-1].Time)
+		}
+		for _, e := range entries {
+			r := wire.NewReader(e.payload)
+			l.Items, err = append(l.Items, decode(e.Place, r)), cmp.Or(err, r.Close())
+		}
+		l.Height, l.Gaps = v.height, v.gaps(w, wanted)
+		return err
+	})
+	return l, err
+}
+
+// firstEntries returns at least one more than w's limit, if there are so many.
+func (v *view) firstEntries(w window, wanted []series) (entries []entry, err error) {
+	for _, s := range wanted {
+		enough := len(entries) + w.limit + 1
+		err = cmp.Or(err, v.scan(s, w, func(e entry) bool {
+			entries = append(entries, entry{e.Place, slices.Clone(e.payload)})
+			return len(entries) < enough
+		}))
+		if len(entries) == enough { // what lies beyond these is of no use from any series
+			w.stopAt(entries[enough-1].Time)
+		}
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		if w.precedes(a.Place, b.Place) {
+			return -1
+		}
+		return 1
+	})
+	return entries, err
+}

@@ -1,0 +1,113 @@
+package history
+
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// maxSegmentBytes is the size at which a segment is stored, if its minute has
+// not ended before. It may be passed by one block's entries.
+const maxSegmentBytes = 8 << 20
+
+// Place is where in the chain something happened.
+type Place struct {
+	Height unit.Height
+	Time   unit.Time // the block's
+	// Sequence is that of a fill or outcome in its block, by which it can be
+	// proved. Transfers are numbered among themselves, and funding by market.
+	Sequence uint32
+}
+
+// before compares times rather than heights. They agree, since blocks that did
+// anything have rising times.
+func (p Place) before(q Place) bool {
+	return p.Time < q.Time || p.Time == q.Time && p.Sequence < q.Sequence
+}
+
+// A segment is the entries of consecutive blocks within one minute. So it lies
+// within one epoch of every table, and adds to one candle of each market.
+type segment struct {
+	start   unit.Time // of its first block that is not empty, or 0
+	bytes   int
+	chunks  map[series]*chunk
+	candles map[unit.Market]*Candle
+	scratch []byte // for whoever encodes an entry
+}
+
+func newSegment() *segment {
+	return &segment{chunks: map[series]*chunk{}, candles: map[unit.Market]*Candle{}}
+}
+
+// takes reports whether a block of that time may join.
+func (g *segment) takes(at unit.Time) bool {
+	return g.start == 0 || g.bytes < maxSegmentBytes && at/minute == g.start/minute
+}
+
+// A chunk is a segment's entries of one series. It is only appended to, so a
+// reader that has its bytes needs no lock.
+type chunk struct {
+	bytes []byte
+	last  Place
+}
+
+func (g *segment) chunk(s series) *chunk {
+	c := g.chunks[s]
+	if c == nil {
+		c = new(chunk)
+		g.chunks[s] = c
+	}
+	return c
+}
+
+// add appends an entry whose payload was encoded in g.scratch[:0].
+func (g *segment) add(c *chunk, at Place, payload []byte) {
+	before := len(c.bytes)
+	b := wire.AppendUint(c.bytes, at.Height-c.last.Height)
+	if at.Height == c.last.Height {
+		b = wire.AppendUint(b, at.Sequence-c.last.Sequence)
+	} else {
+		b = wire.AppendUint(wire.AppendInt(b, at.Time-c.last.Time), at.Sequence)
+	}
+	c.bytes, c.last = wire.AppendBytes(b, payload), at
+	g.bytes, g.scratch = g.bytes+len(c.bytes)-before, payload
+}
+
+// An entry is one item of a chunk, whose memory it shares.
+type entry struct {
+	Place
+	payload []byte
+}
+
+func appendEntries(entries []entry, chunk []byte) ([]entry, error) {
+	r := wire.NewReader(chunk)
+	for at := (Place{}); len(r.Rest()) > 0; {
+		if rise := wire.Uint[unit.Height](r); rise == 0 {
+			at.Sequence += wire.Uint[uint32](r)
+		} else {
+			at = Place{at.Height + rise, at.Time + wire.Int[unit.Time](r), wire.Uint[uint32](r)}
+		}
+		entries = append(entries, entry{at, r.Bytes(math.MaxInt32)})
+	}
+	return entries, r.Close()
+}
+
+// put adds a segment to a batch. Its candles are merged with those stored.
+func (x *Index) put(b *pebble.Batch, g *segment) error {
+	var key []byte
+	for s, c := range g.chunks {
+		key = s.appendKey(key[:0], g.start)
+		if err := b.Set(key, c.bytes, nil); err != nil {
+			return err
+		}
+	}
+	for market, c := range g.candles {
+		if err := x.putCandle(b, market, c); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,226 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// A stream more than nearBlocks behind is catching up. It then rests for as
+	// long as it works, in turns of restAfter, so as to leave the cores to consensus.
+	nearBlocks = 8
+	restAfter  = 20 * time.Millisecond
+	// mendBlocks is how many missed blocks are indexed after each new one.
+	mendBlocks = 64
+)
+
+// A source fetches what a stream needs of a block that is not empty, and
+// returns how to add it to a segment. Its errors are the archive's.
+type source func(*archive.Record) (add func(*segment), err error)
+
+// A stream indexes the blocks in order. One goroutine changes it.
+//
+// A segment and the progress that it brings are stored in one write. So after
+// a crash the stream is as it was at some earlier block, and goes on from there.
+type stream struct {
+	index   *Index
+	name    string
+	ready   func(context.Context, unit.Height) error // waits for the source
+	source  source
+	reached *watch.Value[unit.Height]
+
+	mu sync.RWMutex
+	progress
+	tail *segment // not yet stored
+}
+
+func newStream(x *Index, name string, ready func(context.Context, unit.Height) error, source source) *stream {
+	return &stream{index: x, name: name, ready: ready, source: source, reached: watch.New[unit.Height](0)}
+}
+
+func (s *stream) load() error {
+	s.progress, s.tail = progress{}, newSegment()
+	value, err := s.index.get(metaKey(s.name))
+	if value != nil {
+		r := wire.NewReader(value)
+		if s.progress.Read(r); r.Close() != nil {
+			return fmt.Errorf("%w: the progress of its %s is %w", errUnfit, s.name, r.Err())
+		}
+	}
+	s.reached.Store(s.height)
+	return err
+}
+
+func (s *stream) await(ctx context.Context, h unit.Height) error {
+	_, err := s.reached.Await(ctx, func(reached unit.Height) bool { return reached >= h })
+	return err
+}
+
+// follow returns only an error.
+func (s *stream) follow(ctx context.Context) error {
+	for worked := time.Duration(0); ; {
+		if err := s.ready(ctx, s.height+1); err != nil && !notKept(err) {
+			return err
+		}
+		began := time.Now()
+		if err := s.advance(); err != nil {
+			return err
+		}
+		if s.height+nearBlocks >= s.index.archive.Height() {
+			worked = 0
+		} else if worked += time.Since(began); worked > restAfter {
+			_, worked = watch.Sleep(ctx, worked), 0 // if ctx ends, ready says so
+		}
+	}
+}
+
+func notKept(err error) bool {
+	_, is := errors.AsType[*archive.NotKeptError](err)
+	return is
+}
+
+// advance indexes the next block, or skips those that the archive lacks.
+func (s *stream) advance() error {
+	record, add, err := s.fetch(s.height + 1)
+	if missing, is := errors.AsType[*archive.NotKeptError](err); is {
+		err = s.skipTo(missing.KeptFrom - 1)
+	} else if err == nil {
+		err = s.take(record, add)
+	}
+	if err != nil {
+		return err
+	}
+	s.reached.Store(s.height)
+	if s == s.index.fills { // the only source that peers can supply later
+		return cmp.Or(s.mend(), s.index.prune(s.time))
+	}
+	return nil
+}
+
+func (s *stream) fetch(h unit.Height) (record *archive.Record, add func(*segment), err error) {
+	if record, err = s.index.archive.Block(h); err == nil && !record.Empty() {
+		add, err = s.source(record)
+	}
+	return record, add, err
+}
+
+func (s *stream) skipTo(h unit.Height) error {
+	if s.tail.start != 0 { // no segment spans a hole, so that one can be put in it
+		if err := s.seal(); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.skip(h)
+	return nil
+}
+
+func (s *stream) take(r *archive.Record, add func(*segment)) error {
+	switch {
+	case r.Empty():
+	case s.root != unit.Hash{} && s.root != r.Header.Parent:
+		return fmt.Errorf("%w: block %d does not follow from those that it has", errUnfit, r.Height)
+	case !s.tail.takes(r.Time):
+		if err := s.seal(); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.height = r.Height; r.Empty() {
+		return nil
+	}
+	s.pass(&r.Header)
+	if !r.Header.Reset {
+		s.tail.start = cmp.Or(s.tail.start, r.Time)
+		add(s.tail)
+	} else if s == s.index.orders {
+		s.note(hole{Gap: Gap{r.Time, r.Time, BookReset}})
+	}
+	return nil
+}
+
+// seal stores the tail.
+func (s *stream) seal() error { return s.store(s.progress, s.tail) }
+
+// store writes a segment, which is the tail unless that is empty, and moves on to p.
+func (s *stream) store(p progress, g *segment) error {
+	const keyBytes = 48
+	db := s.index.db
+	b := db.NewBatchWithSize(g.bytes + keyBytes*len(g.chunks))
+	defer b.Close()
+	if err := cmp.Or(s.index.put(b, g), b.Set(metaKey(s.name), p.Append(nil), nil)); err != nil {
+		return err
+	}
+	// A query must find each entry either in the store or in the tail.
+	s.mu.Lock()
+	err := b.Commit(pebble.NoSync)
+	if err == nil {
+		s.progress, s.tail = p, newSegment()
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return db.LogData(nil, pebble.Sync)
+}
+
+// mend indexes the top of the newest hole, if the archive has since fetched
+// those blocks, which it does from the top down.
+func (s *stream) mend() error {
+	i := len(s.holes) - 1
+	if i < 0 || s.holes[i].high == 0 || s.inHole() {
+		return nil
+	}
+	p, h := s.progress, s.holes[i]
+	g, err := s.refetch(&h)
+	if err != nil || h == s.holes[i] {
+		return err
+	}
+	if p.holes = slices.Clone(p.holes[:i]); h.high >= h.low {
+		p.holes = append(p.holes, h)
+	}
+	p.first = min(p.first, cmp.Or(g.start, p.first))
+	if err := s.seal(); err != nil {
+		return err
+	}
+	return s.store(p, g)
+}
+
+// refetch makes a segment of the top of a hole, and shrinks the hole by it.
+func (s *stream) refetch(h *hole) (*segment, error) {
+	g := newSegment()
+	var adds []func(*segment)
+	for n := 0; n < mendBlocks && h.high >= h.low; n++ {
+		r, add, err := s.fetch(h.high)
+		if notKept(err) || errors.Is(err, archive.ErrNotYet) { // the latter if the archive has started again
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if !r.Empty() && !r.Header.Reset {
+			if !g.takes(r.Time) {
+				break
+			}
+			g.start, h.To, adds = r.Time, timeBefore(&r.Header), append(adds, add)
+		}
+		h.high--
+	}
+	for _, add := range slices.Backward(adds) {
+		add(g)
+	}
+	return g, nil
+}
