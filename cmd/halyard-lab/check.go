@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,9 @@ func judge(ctx context.Context, dir string, out io.Writer, figures func() (*repo
 	if network.Failure != "" {
 		failure = errors.New("the run failed: " + network.Failure)
 	}
+	figures = sync.OnceValues(figures)
+	go figures() // beside the check
+	defer figures()
 	verdict, err := history.Check(ctx, dir)
 	if err != nil {
 		return errors.Join(failure, fmt.Errorf("the history could not be checked: %w", err))

@@ -45,6 +45,8 @@ func (b *book) levels(m unit.Market, side unit.Side) *btree.Map[unit.Ticks, *lev
 	return b.sides[key]
 }
 
+func (o *order) booked() bool { return o.level != nil }
+
 func (b *book) add(o *order) {
 	levels, key := b.levels(o.market, o.side), rank(o.side, o.price)
 	l, ok := levels.Get(key)
@@ -52,20 +54,19 @@ func (b *book) add(o *order) {
 		l = new(level)
 		levels.Set(key, l)
 	}
-	l.queue, l.live, o.booked = append(l.queue, o), l.live+1, true
+	l.queue, l.live, o.level = append(l.queue, o), l.live+1, l
 }
 
 func (b *book) remove(o *order) {
-	if b == nil || !o.booked {
+	if b == nil || !o.booked() {
 		return
 	}
-	o.booked = false
-	levels, key := b.levels(o.market, o.side), rank(o.side, o.price)
-	l, _ := levels.Get(key)
+	l := o.level
+	o.level = nil
 	if l.live--; l.live == 0 {
-		levels.Delete(key)
+		b.levels(o.market, o.side).Delete(rank(o.side, o.price))
 	} else if len(l.queue) > 2*l.live {
-		l.queue = slices.DeleteFunc(l.queue, func(o *order) bool { return !o.booked })
+		l.queue = slices.DeleteFunc(l.queue, func(o *order) bool { return !o.booked() })
 	}
 }
 
@@ -75,7 +76,7 @@ func (b *book) best(m unit.Market, side unit.Side) *order {
 	if !ok {
 		return nil
 	}
-	for !l.queue[0].booked {
+	for !l.queue[0].booked() {
 		l.queue = l.queue[1:]
 	}
 	return l.queue[0]
@@ -90,7 +91,7 @@ func (b *book) meet(maker *order) *order {
 	if key < rank(maker.side, maker.price) {
 		return b.best(maker.market, maker.side)
 	}
-	if l.started != nil && l.started.booked && l.started != maker {
+	if l.started != nil && l.started.booked() && l.started != maker {
 		return l.started
 	}
 	l.started = maker
@@ -99,7 +100,7 @@ func (b *book) meet(maker *order) *order {
 			break
 		}
 		// A maker that is about to be dropped has left the queue, and with it its place.
-		if o.booked && (o.rested < maker.rested || o.owner == maker.owner && maker.booked) {
+		if o.booked() && (o.rested < maker.rested || o.owner == maker.owner && maker.booked()) {
 			return o
 		}
 	}

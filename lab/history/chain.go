@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -24,6 +25,8 @@ type chain struct {
 	genesis *genesis.Genesis
 	liar    []bool
 	set     *cmt.ValidatorSet
+	members []unit.Validator // by place in the set
+	height  unit.Height      // the greatest in blocks
 
 	// blocks has each height's, in the order found. The first is the one replayed.
 	blocks map[unit.Height][]*committed
@@ -49,10 +52,11 @@ type step struct {
 	validator unit.Validator
 }
 
-// A vote is a precommit whose signature is good.
+// A vote is a precommit whose signature is good. With its step, it has all that was signed.
 type vote struct {
-	block              string // its ID; that of no block for a nil vote
-	message, signature string
+	block     string // its ID; that of no block for a nil vote
+	time      time.Time
+	signature string
 }
 
 func newChain(g *genesis.Genesis, liar []bool, v *Verdict) *chain {
@@ -60,7 +64,12 @@ func newChain(g *genesis.Genesis, liar []bool, v *Verdict) *chain {
 	for _, member := range g.Validators {
 		members = append(members, cmt.NewValidator(cmted25519.PubKey(member.Key[:]), member.Power))
 	}
-	return &chain{v, g, liar, cmt.NewValidatorSet(members), map[unit.Height][]*committed{}, map[step][]vote{}}
+	c := &chain{Verdict: v, genesis: g, liar: liar, set: cmt.NewValidatorSet(members), blocks: map[unit.Height][]*committed{}, votes: map[step][]vote{}}
+	for _, member := range c.set.Validators {
+		validator, _ := g.Validators.Find(unit.Key(member.PubKey.Bytes()))
+		c.members = append(c.members, validator)
+	}
+	return c
 }
 
 // at is the block at a height, or nil.
@@ -71,45 +80,59 @@ func (c *chain) at(h unit.Height) *committed {
 	return c.blocks[h][0]
 }
 
-func (c *chain) last() (h unit.Height) {
-	for height := range c.blocks {
-		h = max(h, height)
-	}
-	return h
+func (c *chain) last() unit.Height { return c.height }
+
+// A claim is a proof of the block at a height, checked in all but its signatures.
+type claim struct {
+	height unit.Height
+	block  *committed
+	commit *cmt.Commit
+	// The faults of CometBFT's part, and of the Halyard header's.
+	malformed, wrongHeader error
 }
 
-// add verifies a proof of the block at height h, and returns that block.
-func (c *chain) add(h unit.Height, proof *halyardv1.BlockProof, source string) (*committed, error) {
+// parse may be called from any goroutine.
+func (c *chain) parse(h unit.Height, proof *halyardv1.BlockProof) claim {
 	var message cmtproto.SignedHeader
 	if err := message.Unmarshal(proof.GetSignedHeader()); err != nil {
-		return nil, err
+		return claim{height: h, malformed: err}
 	}
 	signed, err := cmt.SignedHeaderFromProto(&message)
+	if err == nil {
+		err = signed.ValidateBasic(c.genesis.ChainID)
+	}
+	if err == nil && signed.Height != int64(h) {
+		err = fmt.Errorf("it is of height %d", signed.Height)
+	}
 	if err != nil {
-		return nil, err
+		return claim{height: h, malformed: err}
 	}
-	if err := signed.ValidateBasic(c.genesis.ChainID); err != nil {
-		return nil, err
-	}
-	if signed.Height != int64(h) {
-		return nil, fmt.Errorf("it is of height %d", signed.Height)
-	}
-	if power, total := c.count(signed.Commit), c.genesis.Validators.Power(); 3*power <= 2*total {
-		return nil, fmt.Errorf("it has good signatures of power %d, out of %d", power, total)
-	}
-	b := &committed{height: h, source: source}
+	b := &committed{height: h}
 	copy(b.hash[:], signed.Commit.BlockID.Hash)
 	copy(b.parent[:], signed.LastBlockID.Hash)
 	copy(b.data[:], signed.DataHash)
-	if b.header, err = provedHeader(proof, b); err != nil {
-		return nil, err
+	b.header, err = provedHeader(proof, b)
+	return claim{height: h, block: b, commit: signed.Commit, wrongHeader: err}
+}
+
+// add verifies a claim, and returns its block.
+func (c *chain) add(proof claim, source string) (*committed, error) {
+	if proof.malformed != nil {
+		return nil, proof.malformed
 	}
+	if power, total := c.count(proof.commit), c.genesis.Validators.Power(); 3*power <= 2*total {
+		return nil, fmt.Errorf("it has good signatures of power %d, out of %d", power, total)
+	}
+	if proof.wrongHeader != nil {
+		return nil, proof.wrongHeader
+	}
+	h, b := proof.height, proof.block
 	for _, known := range c.blocks[h] {
 		if known.hash == b.hash {
 			return known, nil
 		}
 	}
-	c.blocks[h] = append(c.blocks[h], b)
+	b.source, c.blocks[h], c.height = source, append(c.blocks[h], b), max(c.height, h)
 	return b, nil
 }
 
@@ -135,8 +158,9 @@ func (c *chain) count(commit *cmt.Commit) (power int64) {
 	if len(commit.Signatures) != c.set.Size() {
 		return 0
 	}
+	block := map[cmt.BlockIDFlag]string{cmt.BlockIDFlagCommit: commit.BlockID.Key(), cmt.BlockIDFlagNil: cmt.BlockID{}.Key()}
 	for i, s := range commit.Signatures {
-		if s.BlockIDFlag != cmt.BlockIDFlagAbsent && c.hear(commit, i) && s.BlockIDFlag == cmt.BlockIDFlagCommit {
+		if s.BlockIDFlag != cmt.BlockIDFlagAbsent && c.hear(commit, i, block[s.BlockIDFlag]) && s.BlockIDFlag == cmt.BlockIDFlagCommit {
 			power += c.set.Validators[i].VotingPower
 		}
 	}
@@ -145,16 +169,14 @@ func (c *chain) count(commit *cmt.Commit) (power int64) {
 
 // hear reports whether a commit's i-th signature is good, and holds it against that
 // validator's other votes. Most signatures are in many commits, and are verified once.
-func (c *chain) hear(commit *cmt.Commit, i int) bool {
-	key, s := c.set.Validators[i].PubKey, commit.Signatures[i]
-	validator, _ := c.genesis.Validators.Find(unit.Key(key.Bytes()))
-	at := step{commit.Height, commit.Round, validator}
-	v := vote{s.BlockID(commit.BlockID).Key(), string(commit.VoteSignBytes(c.genesis.ChainID, int32(i))), string(s.Signature)}
+func (c *chain) hear(commit *cmt.Commit, i int, block string) bool {
+	key, s, validator := c.set.Validators[i].PubKey, commit.Signatures[i], c.members[i]
+	at, v := step{commit.Height, commit.Round, validator}, vote{block, s.Timestamp.UTC(), string(s.Signature)}
 	earlier := c.votes[at]
 	if slices.Contains(earlier, v) {
 		return true
 	}
-	if !key.VerifySignature([]byte(v.message), s.Signature) {
+	if !key.VerifySignature(commit.VoteSignBytes(c.genesis.ChainID, int32(i)), s.Signature) {
 		return false
 	}
 	if !c.liar[validator] {

@@ -2,58 +2,54 @@ package history
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"hash/maphash"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// told is what clients learnt of one height. It keeps fingerprints, to stay small.
+// told holds what clients learn of one height against the block. They may learn of it at
+// any later time, so the block's fingerprints are kept to the end.
 type told struct {
-	fills      []toldFill
-	statements map[*trader]uint64
+	early []*record.Delivery // those from before it was replayed
+
+	replayed, outcomesLost bool
+	fills                  []trueFill
+	statements             []uint64 // sorted
 }
 
-type toldFill struct {
-	print            uint64
-	sequence         uint32
-	byMaker, byTaker bool
+type trueFill struct {
+	print   uint64
+	parties [2]*trader // the maker and the taker
+	times   [2]uint32  // that each was told
 }
 
 var fingerprintSeed = maphash.MakeSeed()
 
 func fingerprint(item []byte) uint64 { return maphash.Bytes(fingerprintSeed, item) }
 
-// readClients takes in the clients' log.
-func (c *checker) readClients(ctx context.Context) error {
-	numbered := map[uint32]*trader{}
-	for entry, err := range c.Entries() {
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return err
+// addEntry takes in the next of the clients' log.
+func (c *checker) addEntry(entry record.Entry) error {
+	switch e := entry.(type) {
+	case *record.Sent:
+		if !e.Bogus {
+			return c.addSent(e)
 		}
-		switch e := entry.(type) {
-		case *record.Sent:
-			if !e.Bogus {
-				if numbered[e.Account], err = c.addSent(e); err != nil {
-					return fmt.Errorf("request %d: %w", e.Request, err)
-				}
-			}
-		case *record.Commit:
-			c.addCommit(e)
-		case *record.Delivery:
-			c.addDelivery(e)
-		case *record.Gap:
-			if t := numbered[e.Account]; t != nil && e.Fills {
-				t.gaps = append(t.gaps, e)
-			}
-		case *record.Forgery:
-			c.expect(Told, c.liar[e.Validator], e.Height, "validator %d told clients what it could not prove: %s", e.Validator, e.Detail)
+	case *record.Commit:
+		c.addCommit(e)
+	case *record.Delivery:
+		c.addDelivery(e)
+	case *record.Gap:
+		if t := c.numbered[e.Account]; t != nil && e.Fills {
+			t.gaps = append(t.gaps, e)
 		}
+	case *record.Forgery:
+		c.expect(Told, c.liar[e.Validator], e.Height, "validator %d told clients what it could not prove: %s", e.Validator, e.Detail)
 	}
 	return nil
 }
@@ -63,7 +59,7 @@ func (c *checker) addCommit(e *record.Commit) {
 	proof := new(halyardv1.BlockProof)
 	err := proto.Unmarshal(e.Proof, proof)
 	if err == nil {
-		b, err = c.chain.add(e.Height, proof, fmt.Sprintf("a client of validator %d", e.Validator))
+		b, err = c.chain.add(c.chain.parse(e.Height, proof), fmt.Sprintf("a client of validator %d", e.Validator))
 	}
 	if c.expect(Committed, err == nil, e.Height, "a client believed a bad proof from validator %d: %v", e.Validator, err) {
 		b.seen = cmp.Or(b.seen, e.At)
@@ -73,16 +69,13 @@ func (c *checker) addCommit(e *record.Commit) {
 func (c *checker) addDelivery(d *record.Delivery) {
 	t := c.told[d.Height]
 	if t == nil {
-		t = &told{statements: map[*trader]uint64{}}
+		t = new(told)
 		c.told[d.Height] = t
 		if b := c.chain.at(d.Height); b == nil {
 			c.broke(Told, d.Height, "validator %d told clients of a block that has no commit", d.Validator)
 		}
 	}
-	var encoded []byte
 	for _, f := range d.Fills {
-		encoded = f.Fill.Append(encoded[:0])
-		t.fills = append(t.fills, toldFill{fingerprint(encoded), f.Sequence, f.ByMaker, f.ByTaker})
 		if f.ByMaker {
 			c.trader(f.Maker.Account).toldThrough = d.Height
 		}
@@ -91,51 +84,66 @@ func (c *checker) addDelivery(d *record.Delivery) {
 		}
 	}
 	for _, s := range d.Statements {
-		encoded = s.Append(encoded[:0])
 		account := c.trader(s.Account)
-		if _, again := t.statements[account]; again {
-			c.broke(Told, d.Height, "%v was told its outcomes twice", s.Account)
+		if d.Height <= account.statedThrough {
+			c.broke(Told, d.Height, "%v was told its outcomes twice, or out of order", s.Account)
 		}
-		t.statements[account] = fingerprint(encoded)
+		account.statedThrough = d.Height
+	}
+	if t.replayed {
+		c.checkDelivery(t, d)
+	} else {
+		t.early = append(t.early, d)
 	}
 }
 
-// checkTold holds what clients learnt of a block against the block.
-func (c *checker) checkTold(b *contents) {
-	t := cmp.Or(c.told[b.height], new(told))
-	delete(c.told, b.height)
-	c.checkToldFills(b, t.fills)
-	if b.outcomesLost {
-		return
+// learnTruth takes a block's fingerprints, and checks what clients have learnt of it so far.
+func (c *checker) learnTruth(b *contents) {
+	t := &told{replayed: true, outcomesLost: b.outcomesLost, statements: b.statementPrints, fills: make([]trueFill, len(b.fills))}
+	for i, f := range b.fills {
+		t.fills[i] = trueFill{print: fingerprint(b.lists[fillList][i].Bytes), parties: [2]*trader{c.trader(f.Maker.Account), c.trader(f.Taker.Account)}}
 	}
-	for i := range b.statements {
-		account := c.trader(b.statements[i].Account)
-		if held, ok := t.statements[account]; ok && !c.fails(Told, held == fingerprint(b.lists[statementList][i].Bytes)) {
-			delete(t.statements, account)
+	if before := c.told[b.height]; before != nil {
+		for _, d := range before.early {
+			c.checkDelivery(t, d)
 		}
 	}
-	for account := range t.statements {
-		c.broke(Told, b.height, "%v holds outcomes that are not in the committed block", account.address)
-	}
+	c.told[b.height] = t
 }
 
-func (c *checker) checkToldFills(b *contents, held []toldFill) {
-	times := make([][2]int, len(b.fills)) // that the maker and the taker were told
-	for _, f := range held {
-		if c.fails(Told, int(f.sequence) < len(b.fills) && f.print == fingerprint(b.lists[fillList][f.sequence].Bytes)) {
-			c.broke(Told, b.height, "a client holds a fill %d that is not the committed block's", f.sequence)
+func (c *checker) checkDelivery(t *told, d *record.Delivery) {
+	var encoded []byte
+	for _, f := range d.Fills {
+		encoded = f.Fill.Append(encoded[:0])
+		if c.fails(Told, int(f.Sequence) < len(t.fills) && fingerprint(encoded) == t.fills[f.Sequence].print) {
+			c.broke(Told, d.Height, "a client holds a fill %d that is not the committed block's", f.Sequence)
 			continue
 		}
-		for side, by := range [2]bool{f.byMaker, f.byTaker} {
+		for side, by := range [2]bool{f.ByMaker, f.ByTaker} {
 			if by {
-				times[f.sequence][side]++
+				t.fills[f.Sequence].times[side]++
 			}
 		}
 	}
-	for i, f := range b.fills {
-		for side, account := range [2]unit.Address{f.Maker.Account, f.Taker.Account} {
-			if n := times[i][side]; n > 1 || n == 0 && c.trader(account).wasOwed(b.height) {
-				c.broke(Told, b.height, "%v was told of its fill %d %d times", account, i, n)
+	if t.outcomesLost {
+		return
+	}
+	for _, s := range d.Statements {
+		encoded = s.Append(encoded[:0])
+		if _, found := slices.BinarySearch(t.statements, fingerprint(encoded)); c.fails(Told, found) {
+			c.broke(Told, d.Height, "%v holds outcomes that are not in the committed block", s.Account)
+		}
+	}
+}
+
+// checkToldOnce checks, when the log has ended, that no fill was repeated or passed over.
+func (c *checker) checkToldOnce() {
+	for _, h := range slices.Sorted(maps.Keys(c.told)) {
+		for i, f := range c.told[h].fills {
+			for side, party := range f.parties {
+				if n := f.times[side]; n > 1 || n == 0 && party.wasOwed(h) {
+					c.broke(Told, h, "%v was told of its fill %d %d times", party.address, i, n)
+				}
 			}
 		}
 	}

@@ -200,7 +200,7 @@ func (s *story) tell() *telling {
 	check(record.ClearNetwork(r.dir))
 	for i, e := range s.sent {
 		number := slices.IndexFunc(s.genesis.Accounts, func(a genesis.Account) bool { return a.Address == e.Account })
-		r.log = append(r.log, &record.Sent{Request: uint64(i), Account: uint32(number + 1), Envelope: e.Raw})
+		r.log = append(r.log, &record.Sent{Request: uint64(i), Account: uint32(number + 1), Address: e.Account, Nonce: e.Nonce, Actions: e.Actions})
 	}
 	for h := 1; h <= len(s.blocks); h++ {
 		for v := range r.served {

@@ -4,7 +4,8 @@
 // It is a second opinion. It was written from the documents, and shares only the
 // formats in protocol/ with the validator: no matching, margin or ledger code. It
 // settles on one chain from the commits in the record, and replays that chain a block
-// at a time on its own model of the accounts and of the book.
+// at a time on its own model of the accounts and of the book. The replay keeps pace with
+// the clients' log and forgets orders that have ended, so that a long run fits in memory.
 //
 // The models cover what workloads send: cross-margined accounts, plain orders, cancels
 // by ID, deposits and withdrawals, in amounts that fit 64 bits. A record in which
@@ -28,9 +29,10 @@ type checker struct {
 	samples []record.Sample
 	liar    []bool // by validator: a lie fault had it at some time
 
-	chain   *chain
-	traders map[unit.Address]*trader
-	told    map[unit.Height]*told
+	chain    *chain
+	traders  map[unit.Address]*trader
+	numbered map[uint32]*trader
+	told     map[unit.Height]*told
 }
 
 // Check judges the record in dir. An error means that it could not be judged.
@@ -42,16 +44,20 @@ func Check(ctx context.Context, dir string) (*Verdict, error) {
 	if err := c.readServed(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.readClients(ctx); err != nil {
-		return nil, err
+	quoters := c.quoters()
+	for _, t := range quoters {
+		t.racing = true
 	}
-	c.chain.settle()
 	if err := c.replay(ctx); err != nil {
 		return nil, err
 	}
+	c.chain.settle()
+	c.checkToldOnce()
 	c.checkSamples()
 	c.checkProgress()
-	c.describeRaces()
+	for _, t := range quoters {
+		c.Races = append(c.Races, c.race(t.orders))
+	}
 	return c.Verdict, nil
 }
 
@@ -64,9 +70,10 @@ func open(dir string) (*checker, error) {
 	}
 	c := &checker{
 		Run: run, Verdict: new(Verdict), network: network, samples: samples,
-		liar:    make([]bool, len(run.Genesis.Validators)),
-		traders: map[unit.Address]*trader{},
-		told:    map[unit.Height]*told{},
+		liar:     make([]bool, len(run.Genesis.Validators)),
+		traders:  map[unit.Address]*trader{},
+		numbered: map[uint32]*trader{},
+		told:     map[unit.Height]*told{},
 	}
 	for _, f := range network.Faults {
 		for _, v := range f.Validators {
@@ -75,37 +82,4 @@ func open(dir string) (*checker, error) {
 	}
 	c.chain = newChain(run.Genesis, c.liar, c.Verdict)
 	return c, nil
-}
-
-// replay runs every committed block through the models, in order.
-func (c *checker) replay(ctx context.Context) error {
-	money, err := newAccounts(c)
-	if err != nil {
-		return err
-	}
-	orders := newOrders(c)
-	for h := unit.Height(1); h <= c.chain.last(); h++ {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		b, err := c.load(h)
-		if err != nil {
-			return err
-		}
-		if b == nil {
-			c.broke(SameChain, h, "no validator served this block, so it and the %d after it are unchecked", c.chain.last()-h)
-			return nil
-		}
-		c.checkTold(b)
-		if b.Block != nil {
-			c.checkBody(b)
-			orders.apply(b)
-			money.apply(b, orders.book)
-			money.checkDrops(b, orders.reported)
-			c.Fills += len(b.fills)
-		}
-		money.compare(h)
-	}
-	money.finish()
-	return nil
 }

@@ -69,8 +69,8 @@ func (s *orders) apply(b *contents) {
 func (s *orders) reset(floor unit.ID) {
 	s.book, s.open, s.floor = newBook(), 0, floor
 	for _, t := range s.traders {
-		for i := range t.orders {
-			t.orders[i].booked = false
+		for _, o := range t.orders {
+			o.level = nil
 		}
 	}
 }
@@ -85,8 +85,8 @@ func (s *orders) readStatement(statement *block.Statement) {
 			if outcome.Reason == refusal.OrderClosed {
 				s.commitCancel(t.order(c[0].target))
 			}
-		} else if s.fails(Outcomes, t.transfers[outcome.ID] != nil) {
-			s.broke(Outcomes, s.height, "%v never sent the action of outcome %+v", t.address, outcome)
+		} else if s.fails(Outcomes, t.transfers[outcome.ID] != nil || t.sentOldCancel(outcome.ID)) {
+			s.broke(Outcomes, s.height, "%v never sent the action of outcome %+v, or it ended long ago", t.address, outcome)
 		}
 	}
 	// An envelope is read whole. So a block that answers a placement has read the cancels
@@ -186,7 +186,7 @@ func (s *orders) fill(sequence int, f *block.Fill) {
 func (s *orders) fillSide(sequence int, f *block.Fill, party block.Party, side unit.Side) *order {
 	o := s.trader(party.Account).order(party.Order)
 	if o == nil {
-		s.broke(Signed, s.height, "fill %d is of order %d, which %v never sent", sequence, party.Order, party.Account)
+		s.broke(Signed, s.height, "fill %d is of order %d, which %v never sent, or which ended long ago", sequence, party.Order, party.Account)
 		return nil
 	}
 	o.filled += f.Size
@@ -245,7 +245,7 @@ func (s *orders) checkBook(count uint64) {
 		}
 	}
 	for _, r := range s.reported {
-		if r.Status == block.Resting && r.ended == 0 && !r.booked {
+		if r.Status == block.Resting && r.ended == 0 && !r.booked() {
 			s.book.add(r.order)
 		}
 	}

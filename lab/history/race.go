@@ -27,16 +27,17 @@ func (r Race) String() string {
 		"at least %d validators say the same of each", r.Quotes, r.Filled, r.Partly, r.Cancelled, r.Dropped, r.Unsettled, r.Agreeing)
 }
 
-func (c *checker) describeRaces() {
+// quoters are the makers of the workload's mass cancels.
+func (c *checker) quoters() (all []*trader) {
 	for _, a := range c.Workload.Population {
 		if a.Role == workload.Quoter {
-			address := signature.KeyOf(keyring.Account(c.Workload.Seed, a.Number)).Address()
-			c.Races = append(c.Races, c.race(c.trader(address).orders))
+			all = append(all, c.trader(signature.KeyOf(keyring.Account(c.Workload.Seed, a.Number)).Address()))
 		}
 	}
+	return all
 }
 
-func (c *checker) race(quotes []order) Race {
+func (c *checker) race(quotes []filed) Race {
 	r := Race{Quotes: len(quotes), Agreeing: len(c.liar)}
 	for _, o := range quotes {
 		switch {

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -40,33 +41,54 @@ type offer struct {
 // readServed takes in what each validator served. The honest come first, so that it
 // is their branch of a fork that is replayed.
 func (c *checker) readServed(ctx context.Context) error {
+	var honest, liars []int
+	for v, lying := range c.liar {
+		if lying {
+			liars = append(liars, v)
+		} else {
+			honest = append(honest, v)
+		}
+	}
 	var firstAudit *record.Served
-	for _, lying := range []bool{false, true} {
-		for v := range c.liar {
-			if c.liar[v] != lying {
-				continue
-			}
-			s, err := record.ReadServed(c.Dir, v)
-			if err = cmp.Or(err, ctx.Err()); err != nil {
-				return err
-			}
-			for i := range s.Blocks {
-				c.addServed(v, unit.Height(i+1), &s.Blocks[i])
-			}
-			if lying {
-				continue
-			}
-			c.checkCharges(s)
-			c.expect(SameChain, s.Failure == "" && len(s.Blocks) == int(s.Final), unit.Height(len(s.Blocks)),
-				"validator %d served this much of %d blocks: %s", v, s.Final, s.Failure)
-			if c.expect(SameBook, s.BookHash != "", s.Final, "validator %d gave no hash of its book", v) {
-				firstAudit = cmp.Or(firstAudit, s)
-				c.expect(SameBook, s.BookHash == firstAudit.BookHash, s.Final, "validator %d's book is %s, but validator %d's is %s",
-					v, s.BookHash, firstAudit.Validator, firstAudit.BookHash)
-			}
+	for s, err := range inOrder(append(honest, liars...), c.readAnswers) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		v := s.validator
+		for i := range s.Blocks {
+			c.addServed(v, s.claims[i], &s.Blocks[i])
+		}
+		if c.liar[v] {
+			continue
+		}
+		c.checkCharges(s.Served)
+		c.expect(SameChain, s.Failure == "" && len(s.Blocks) == int(s.Final), unit.Height(len(s.Blocks)),
+			"validator %d served this much of %d blocks: %s", v, s.Final, s.Failure)
+		if c.expect(SameBook, s.BookHash != "", s.Final, "validator %d gave no hash of its book", v) {
+			firstAudit = cmp.Or(firstAudit, s.Served)
+			c.expect(SameBook, s.BookHash == firstAudit.BookHash, s.Final, "validator %d's book is %s, but validator %d's is %s",
+				v, s.BookHash, firstAudit.Validator, firstAudit.BookHash)
 		}
 	}
 	return nil
+}
+
+// answers is what one validator served, with the proof of each block parsed.
+type answers struct {
+	*record.Served
+	validator int
+	claims    []claim
+}
+
+func (c *checker) readAnswers(v int) (a answers, err error) {
+	if a.Served, err = record.ReadServed(c.Dir, v); err != nil {
+		return a, err
+	}
+	a.validator = v
+	for i := range a.Blocks {
+		a.claims = append(a.claims, c.chain.parse(unit.Height(i+1), a.Blocks[i].Block.GetProof()))
+	}
+	return a, nil
 }
 
 // checkCharges checks that an honest validator holds evidence only against liars. Validators
@@ -78,8 +100,9 @@ func (c *checker) checkCharges(s *record.Served) {
 	}
 }
 
-func (c *checker) addServed(v int, h unit.Height, served *record.ServedBlock) {
-	b, err := c.chain.add(h, served.Block.GetProof(), fmt.Sprintf("validator %d", v))
+func (c *checker) addServed(v int, proof claim, served *record.ServedBlock) {
+	h := proof.height
+	b, err := c.chain.add(proof, fmt.Sprintf("validator %d", v))
 	if !c.liar[v] && c.expect(Committed, err == nil, h, "validator %d served a block with a bad proof: %v", v, err) {
 		c.expect(SameChain, summarises(served.Block, b), h, "validator %d's summary is not of the block that it proves", v)
 		c.expect(SameChain, served.Txs != record.NotKept || c.mayHaveJumped(v), h, "validator %d lacks the transactions, though it was never away", v)
@@ -130,15 +153,22 @@ type contents struct {
 	statements   []block.Statement
 	// outcomesLost says that no validator had the statements.
 	outcomesLost bool
+
+	// The rest is what could be worked out ahead of the replay, from this block alone.
+	Verdict
+	whole           bool // some validator served its true lists, and they are well formed
+	statementPrints []uint64
+	excerpts        []envelope.Excerpt // its orders and actions
+	wellSigned      []bool             // by excerpt
 }
 
-// load reads the block at h, and holds each version of its lists against its commit.
-// It returns nil if nobody served the right ones.
-func (c *checker) load(h unit.Height) (*contents, error) {
-	proved, b := c.chain.at(h), &contents{height: h}
+// load reads a block, and holds each version of its lists against its commit. Any
+// goroutine may call it. It returns nil for a height that has no commit.
+func (c *checker) load(proved *committed) (*contents, error) {
 	if proved == nil {
 		return nil, nil
 	}
+	h, b := proved.height, &contents{height: proved.height}
 	for l := range listCount {
 		found := proved.holds(l, nil)
 		for _, o := range proved.offers[l] {
@@ -154,17 +184,24 @@ func (c *checker) load(h unit.Height) (*contents, error) {
 				proved.agreeing = len(o.honest)
 			}
 			for _, v := range o.honest {
-				c.expect(SameChain, right, h, "validator %d served %v that are not the committed ones (list %s)", v, l, o.ref)
+				b.expect(SameChain, right, h, "validator %d served %v that are not the committed ones (list %s)", v, l, o.ref)
 			}
 		}
 		if !found && l != statementList {
-			return nil, nil
+			return b, nil
 		}
 		b.outcomesLost = !found
 	}
 	if err := b.decode(); err != nil {
-		c.broke(Committed, h, "the committed block is malformed: %v", err)
-		return nil, nil
+		b.broke(Committed, h, "the committed block is malformed: %v", err)
+		return b, nil
+	}
+	b.whole, b.statementPrints = true, make([]uint64, len(b.statements))
+	for i, item := range b.lists[statementList] {
+		b.statementPrints[i] = fingerprint(item.Bytes)
+	}
+	if slices.Sort(b.statementPrints); b.Block != nil {
+		b.verify(c.Genesis)
 	}
 	return b, nil
 }

@@ -11,17 +11,22 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A trader is all that one account's client sent. A peak run has 40 million actions, so
-// they are kept in slices, by rising ID and with no pointers.
+// A trader is what one account's client has sent, as far as the log has been read.
 type trader struct {
 	address   unit.Address
-	number    uint32 // in the workload
-	orders    []order
-	cancels   []cancel
+	number    uint32   // in the workload
+	orders    []filed  // by rising ID, less those that are forgotten
+	cancels   []cancel // the same
 	transfers map[unit.ID]*transfer
 
-	toldThrough unit.Height   // the last height of which it was told a fill
-	gaps        []*record.Gap // the heights whose fills it knows that it missed
+	// oldCancels has the IDs of cancels up to some time, and so of all that are forgotten.
+	// A copy of one may get an outcome however late it comes.
+	oldCancels []unit.ID
+	racing     bool // it makes a mass cancel, so nothing of it is forgotten
+
+	statedThrough unit.Height   // the last height of which it was told its outcomes
+	toldThrough   unit.Height   // the last height of which it was told a fill
+	gaps          []*record.Gap // the heights whose fills it knows that it missed
 }
 
 // An order is a placement as it was sent, and what the chain has said of it so far.
@@ -35,14 +40,21 @@ type order struct {
 	// which it ended, or 0.
 	rested, cancelled, ended unit.Height
 
+	level *level // while it is in the model of the book
+
 	owner        uint32
 	market       unit.Market
 	side         unit.Side
 	timeInForce  envelope.TimeInForce
 	reduceOnly   bool
 	index, count uint8        // its place in its envelope
-	booked       bool         // it is in the model of the book
 	end          block.Status // if it has ended
+}
+
+// filed has an order's ID beside it, so that a search touches no other.
+type filed struct {
+	id unit.ID
+	*order
 }
 
 type cancel struct {
@@ -76,32 +88,31 @@ func (c *checker) trader(address unit.Address) *trader {
 	return t
 }
 
-// addSent files a request's actions, and returns their trader.
-func (c *checker) addSent(s *record.Sent) (*trader, error) {
-	e, err := envelope.Decode(s.Envelope)
-	if err != nil {
-		return nil, err
+// addSent files a request's actions.
+func (c *checker) addSent(s *record.Sent) error {
+	t := c.numbered[s.Account]
+	if t == nil || t.address != s.Address {
+		t = c.trader(s.Address)
+		t.number, c.numbered[s.Account] = s.Account, t
 	}
-	t := c.trader(e.Account)
-	t.number = s.Account
-	for i := range e.Actions {
-		if e.Signer != e.Account || !t.add(e, i) {
-			return nil, fmt.Errorf("the checker has no model of action %+v, signed by %v", e.Actions[i], e.Signer)
+	for i := range s.Actions {
+		if !t.add(s, i) {
+			return fmt.Errorf("request %d: the checker has no model of action %+v", s.Request, s.Actions[i])
 		}
 	}
-	return t, nil
+	return nil
 }
 
 // add files action i of e, and reports whether it is of a kind that the models cover.
-func (t *trader) add(e *envelope.Envelope, i int) bool {
+func (t *trader) add(e *record.Sent, i int) bool {
 	switch a := &e.Actions[i]; a.Kind {
 	case envelope.Place:
-		o := order{
-			id: e.ID(i), owner: t.number, index: uint8(i), count: e.Count,
+		o := &order{
+			id: e.ID(i), owner: t.number, index: uint8(i), count: uint8(len(e.Actions)),
 			market: a.Order.Market, side: a.Order.Side, timeInForce: a.Order.TimeInForce, reduceOnly: a.Order.ReduceOnly,
 			price: a.Order.Price, size: a.Order.Size, expiry: a.Order.Expiry,
 		}
-		t.orders = append(t.orders, o)
+		t.orders = append(t.orders, filed{o.id, o})
 		return o.signed() == a.Order && o.timeInForce != envelope.FOK
 	case envelope.Cancel:
 		t.cancels = append(t.cancels, cancel{id: e.ID(i), target: a.Target})
@@ -122,7 +133,7 @@ func (t *trader) order(id unit.ID) *order {
 	if i == len(t.orders) || t.orders[i].id != id {
 		return nil
 	}
-	return &t.orders[i]
+	return t.orders[i].order
 }
 
 // cancelsAmong is the cancels whose IDs are among the count that start at first.
@@ -133,6 +144,31 @@ func (t *trader) cancelsAmong(first unit.ID, count uint8) []cancel {
 		to++
 	}
 	return t.cancels[from:to]
+}
+
+// sentOldCancel reports whether id is that of a cancel which may have been forgotten.
+func (t *trader) sentOldCancel(id unit.ID) bool {
+	_, found := slices.BinarySearch(t.oldCancels, id)
+	return found
+}
+
+// forget drops the orders that ended below a height, and the cancels from before a time
+// that name no order which is left. No check is lost. Any later fill or outcome of such an
+// order would have broken a promise, and still does, as that of an order never sent.
+func (t *trader) forget(below unit.Height, before unit.Time) {
+	if t.racing {
+		return
+	}
+	t.orders = slices.DeleteFunc(t.orders, func(o filed) bool { return o.ended != 0 && o.ended < below })
+	t.cancels = slices.DeleteFunc(t.cancels, func(c cancel) bool {
+		if c.id.Time() >= before {
+			return false
+		}
+		if n := len(t.oldCancels); n == 0 || t.oldCancels[n-1] < c.id {
+			t.oldCancels = append(t.oldCancels, c.id)
+		}
+		return t.order(c.target) == nil
+	})
 }
 
 // wasOwed reports whether t's stream of fills went past height h with no admitted gap there.

@@ -137,6 +137,15 @@ func (v *Verdict) expect(p Promise, holds bool, h unit.Height, format string, ar
 	return holds
 }
 
+// take adds the findings of checks that were made apart.
+func (v *Verdict) take(other *Verdict) {
+	for p, from := range other.Findings {
+		f := &v.Findings[p]
+		f.Checked, f.Violations = f.Checked+from.Checked, f.Violations+from.Violations
+		f.Evidence = append(f.Evidence, from.Evidence[:min(len(from.Evidence), maxEvidence-len(f.Evidence))]...)
+	}
+}
+
 func (v *Verdict) note(format string, args ...any) {
 	v.Notes = append(v.Notes, fmt.Sprintf(format, args...))
 }

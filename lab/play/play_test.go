@@ -27,6 +27,7 @@ phase = [{duration_s = 1.5}]
 const (
 	patientClients = "clients.failover_ms = 600000\n"
 	hastyClients   = "clients.failover_ms = 300\n"
+	seekingClients = "clients.seek_outcomes = true\n"
 )
 
 // A rig is a player, and the toy exchange that it plays against.
@@ -88,10 +89,10 @@ func entries[E record.Entry](r *rig) (found []E) {
 	return found
 }
 
-func (r *rig) taken(e *envelope.Envelope) bool {
+func (r *rig) taken(e *record.Sent) bool {
 	r.chain.mu.Lock()
 	defer r.chain.mu.Unlock()
-	_, ok := r.chain.taken[block.Party{Account: e.Account, Order: e.Nonce}]
+	_, ok := r.chain.taken[block.Party{Account: e.Address, Order: e.Nonce}]
 	return ok
 }
 
@@ -99,18 +100,17 @@ func (r *rig) taken(e *envelope.Envelope) bool {
 // names an order of its own account.
 func (r *rig) checkSent() {
 	placed := map[block.Party]bool{}
-	for _, sent := range entries[*record.Sent](r) {
-		e, err := envelope.Decode(sent.Envelope)
-		if r.must(err); sent.Bogus {
+	for _, e := range entries[*record.Sent](r) {
+		if e.Bogus {
 			continue
 		}
 		if !r.taken(e) {
-			r.Fatalf("request %d never reached the chain", sent.Request)
+			r.Fatalf("request %d never reached the chain", e.Request)
 		}
 		for i, a := range e.Actions {
-			placed[block.Party{Account: e.Account, Order: e.ID(i)}] = a.Kind == envelope.Place
-			if a.Kind == envelope.Cancel && !placed[block.Party{Account: e.Account, Order: a.Target}] {
-				r.Fatalf("request %d cancels %d, which is no order of its account", sent.Request, a.Target)
+			placed[block.Party{Account: e.Address, Order: e.ID(i)}] = a.Kind == envelope.Place
+			if a.Kind == envelope.Cancel && !placed[block.Party{Account: e.Address, Order: a.Target}] {
+				r.Fatalf("request %d cancels %d, which is no order of its account", e.Request, a.Target)
 			}
 		}
 	}
@@ -190,7 +190,7 @@ func TestEverythingIsSentAndHeard(t *testing.T) {
 }
 
 func TestThePreloadRetriesAndClientsSkipWhatNobodyKept(t *testing.T) {
-	r := newRig(t, patientClients)
+	r := newRig(t, patientClients+seekingClients)
 	r.validators[0].overloadedFor.Store(3)
 	r.play(func() {
 		height, _ := r.prover.head()
@@ -233,8 +233,26 @@ func TestClientsLeaveASilentValidator(t *testing.T) {
 	r.checkFills()
 }
 
-func TestClientsLeaveAValidatorWithNoBook(t *testing.T) {
+func TestByTheFormatClientsStayWithAValidatorThatLacksOutcomes(t *testing.T) {
 	r := newRig(t, patientClients)
+	r.play(func() {
+		height, _ := r.prover.head()
+		r.validators[1].outcomesKeptFrom.Store(uint64(height) + 10)
+		r.validators[0].bookless.Store(true)
+		time.AfterFunc(time.Second, func() { r.validators[0].bookless.Store(false) })
+	})
+	r.checkFills()
+	if moves := entries[*record.Failover](r); len(moves) > 0 {
+		t.Errorf("an account moved: %+v", moves[0])
+	}
+	gaps := entries[*record.Gap](r)
+	if len(gaps) == 0 || slices.ContainsFunc(gaps, func(g *record.Gap) bool { return g.Validator != 1 || g.Fills }) {
+		t.Errorf("gaps %v, want only validator 1's outcomes", gaps)
+	}
+}
+
+func TestSeekingClientsLeaveAValidatorWithNoBook(t *testing.T) {
+	r := newRig(t, patientClients+seekingClients)
 	r.play(func() { r.validators[0].bookless.Store(true) })
 	r.checkLeft(0, record.BookBehind)
 	r.checkSent()

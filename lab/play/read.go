@@ -49,8 +49,10 @@ func (p *Player) read(s *subscription, from unit.Height) {
 		p.Record.Add(&record.Forgery{At: now(), Validator: s.line.validator, Height: r.height, Detail: err.Error()})
 		s.line.fail(err)
 	case s.ctx.Err() != nil:
+	case codeOf(refused) == refusal.NotKept && s.feed == fillFeed && !p.Workload.Clients.SeekOutcomes:
+		_ = watch.Sleep(s.ctx, retryDelay) // it is fetching them, and meanwhile its accounts get no block
 	case codeOf(refused) == refusal.NotKept && r.notKept(unit.Height(refused.GetKeptFrom())):
-	case codeOf(refused) == refusal.CatchingUp && s.feed == outcomeFeed:
+	case codeOf(refused) == refusal.CatchingUp && s.feed == outcomeFeed && p.Workload.Clients.SeekOutcomes:
 		r.bookBehind()
 		_ = watch.Sleep(s.ctx, retryDelay)
 	case codeOf(refused).Retryable():
@@ -197,7 +199,6 @@ const (
 )
 
 // bookBehind moves the accounts whose validator has told them to resume elsewhere.
-// To an account this is a failed connection, as it is to package client.
 func (r *reader) bookBehind() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -218,7 +219,7 @@ const maxNotKept = 4
 
 // notKept deals with the accounts that need heights which the validator lacks, and
 // reports whether there are any such heights. keptFrom is 0 if it has kept none at all.
-// To an account this is a failed connection: it asks elsewhere, as a real client would.
+// The format gives an account no reason to move, so it does without, unless it seeks outcomes.
 func (r *reader) notKept(keptFrom unit.Height) bool {
 	head, _ := r.prover.head()
 	if keptFrom == 0 || keptFrom > head {
@@ -232,7 +233,7 @@ func (r *reader) notKept(keptFrom unit.Height) bool {
 		if !r.serves(a) || place.next < r.height || place.next >= keptFrom || r.subscription.ctx.Err() != nil {
 			continue
 		}
-		if place.notKept++; place.notKept < maxNotKept && r.mayMove(a) {
+		if place.notKept++; place.notKept < maxNotKept && r.mayMove(a) && r.Workload.Clients.SeekOutcomes {
 			r.failOver(a, record.HeightNotKept, clock, clock)
 			continue
 		}

@@ -126,7 +126,8 @@ func (p *Player) send(d *draft) {
 	p.Record.Add(&record.Sent{
 		Request: r.number, Account: uint32(a.Number), Source: r.source,
 		Scheduled: unit.TimeOf(r.scheduled), At: unit.TimeOf(r.sent), Validator: a.lines[0].validator,
-		Bogus: d.style == workload.BadSignature || d.style == workload.Replay, Crossing: d.crossing, Envelope: r.raw,
+		Bogus: d.style == workload.BadSignature || d.style == workload.Replay, Crossing: d.crossing,
+		Address: a.address, Nonce: d.nonce, Actions: d.actions,
 	})
 	a.submit(r)
 	if r.source == workload.FromFlood {

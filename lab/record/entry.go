@@ -52,7 +52,8 @@ var entryOfTag = map[byte]func() Entry{
 
 const anyLength = math.MaxInt32
 
-// Sent is a request as it first left its client.
+// Sent is a request as it first left its client. It has all that was signed, but not the
+// key or the signature: those follow from the seed, and would be most of the log.
 type Sent struct {
 	Request       uint64 // counts the run's requests from 0
 	Account       uint32
@@ -63,24 +64,46 @@ type Sent struct {
 	// trader stands behind it, so it must have no effect.
 	Bogus    bool
 	Crossing []byte // the indexes of its crossing IOC orders
-	Envelope []byte
+
+	Address unit.Address // of the account, whose own key signed
+	Nonce   unit.ID
+	Actions []envelope.Action // none in a copy
 }
+
+// ID is that of action i.
+func (s *Sent) ID(i int) unit.ID { return s.Nonce + unit.ID(i) }
+
+// near turns an ID into a short number if it is of about the given time, and back again.
+func near(id unit.ID, t unit.Time) unit.ID { return id ^ unit.ID(t)&unit.MaxID }
 
 // Append encodes s.
 func (s *Sent) Append(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, s.Request), s.Account), s.Source)
-	b = wire.AppendInt(wire.AppendInt(b, s.Scheduled), s.At-s.Scheduled)
-	b = wire.AppendBool(wire.AppendUint(b, s.Validator), s.Bogus)
-	return wire.AppendBytes(wire.AppendBytes(b, s.Crossing), s.Envelope)
+	b = wire.AppendInt(wire.AppendUint(b, s.Request), s.Scheduled)
+	b = wire.AppendBool(wire.AppendUint(b, s.Source), s.Bogus)
+	b = wire.AppendUint(append(wire.AppendUint(b, s.Account), s.Address[:]...), s.Validator)
+	b = wire.AppendUint(wire.AppendInt(wire.AppendBytes(b, s.Crossing), s.At-s.Scheduled), near(s.Nonce, s.At))
+	b = wire.AppendUint(b, uint64(len(s.Actions)))
+	for _, a := range s.Actions {
+		a.Target = near(a.Target, s.At)
+		b = a.Append(b)
+	}
+	return b
 }
 
 // Read decodes s.
 func (s *Sent) Read(r *wire.Reader) {
-	s.Request, s.Account, s.Source = wire.Uint[uint64](r), wire.Uint[uint32](r), wire.Uint[workload.Source](r)
-	s.Scheduled = wire.Int[unit.Time](r)
+	s.Request, s.Scheduled = wire.Uint[uint64](r), wire.Int[unit.Time](r)
+	s.Source, s.Bogus, s.Account = wire.Uint[workload.Source](r), r.Bool(), wire.Uint[uint32](r)
+	r.Fill(s.Address[:])
+	s.Validator, s.Crossing = wire.Uint[unit.Validator](r), r.Bytes(envelope.MaxActions)
 	s.At = s.Scheduled + wire.Int[unit.Time](r)
-	s.Validator, s.Bogus = wire.Uint[unit.Validator](r), r.Bool()
-	s.Crossing, s.Envelope = r.Bytes(envelope.MaxActions), r.Bytes(envelope.MaxBytes)
+	s.Nonce, s.Actions = near(wire.Uint[unit.ID](r), s.At), make([]envelope.Action, r.Count(envelope.MaxActions))
+	for i := range s.Actions {
+		a := &s.Actions[i]
+		if a.Read(r); a.Kind == envelope.Cancel {
+			a.Target = near(a.Target, s.At)
+		}
+	}
 }
 
 // Receipts is one answer of a validator to submitted envelopes. A request has a
@@ -161,13 +184,26 @@ type Delivery struct {
 // Append encodes d.
 func (d *Delivery) Append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendInt(b, d.At), d.Validator), d.Height)
-	return wire.AppendList(wire.AppendList(b, d.Fills), d.Statements)
+	b = wire.AppendUint(wire.AppendList(b, d.Fills), uint64(len(d.Statements)))
+	for _, s := range d.Statements {
+		b = wire.AppendUint(wire.AppendUint(append(b, s.Account[:]...), s.First), uint64(len(s.Outcomes)))
+		for _, o := range s.Outcomes {
+			o.ID = near(o.ID, d.At)
+			b = o.Append(b)
+		}
+	}
+	return b
 }
 
 // Read decodes d.
 func (d *Delivery) Read(r *wire.Reader) {
 	d.At, d.Validator, d.Height = wire.Int[unit.Time](r), wire.Uint[unit.Validator](r), wire.Uint[unit.Height](r)
 	d.Fills, d.Statements = wire.List[HeldFill](r, anyLength), wire.List[block.Statement](r, anyLength)
+	for _, s := range d.Statements {
+		for i := range s.Outcomes {
+			s.Outcomes[i].ID = near(s.Outcomes[i].ID, d.At)
+		}
+	}
 }
 
 // HeldFill is a fill, and which of its parties got it in this delivery.

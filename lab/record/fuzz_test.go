@@ -1,19 +1,20 @@
 package record
 
 import (
+	"bufio"
 	"bytes"
-	"encoding/binary"
 	"reflect"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // FuzzEntry checks that an entry which is read can be written and read again.
 func FuzzEntry(f *testing.F) {
 	tagged := func(e Entry) []byte { return e.Append([]byte{e.tag()}) }
 	read := func(b []byte) (Entry, error) {
-		return readEntry(bytes.NewReader(append(binary.BigEndian.AppendUint32(nil, uint32(len(b))), b...)))
+		return readEntry(bufio.NewReader(bytes.NewReader(wire.AppendBytes(nil, b))))
 	}
 	for _, newEntry := range entryOfTag {
 		f.Add(tagged(newEntry()))

@@ -11,15 +11,18 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// In the clients' log an entry is a 4-byte length, its tag, and its encoding.
+// The clients' log is one zstd stream. In it an entry is its length, its tag, and its encoding.
 const (
-	lengthBytes    = 4
 	maxEntryBytes  = 1 << 30
-	logBufferBytes = 1 << 20
+	logBufferBytes = 1 << 16
+	// A reader decodes up to so many batches of so many entries ahead of its caller.
+	batchesAhead, batchEntries = 32, 1024
 )
 
 // Writer records the clients' side of a run. It is safe for concurrent use.
@@ -27,6 +30,7 @@ type Writer struct {
 	dir      string
 	manifest manifest
 	file     *os.File
+	packer   *zstd.Encoder // compresses on goroutines of its own
 
 	mu      sync.Mutex
 	out     *bufio.Writer // keeps its first error, for Close
@@ -38,7 +42,11 @@ func newWriter(dir string, m manifest) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create record: %w", err)
 	}
-	return &Writer{dir: dir, manifest: m, file: file, out: bufio.NewWriterSize(file, logBufferBytes)}, nil
+	packer, err := zstd.NewWriter(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Writer{dir: dir, manifest: m, file: file, packer: packer, out: bufio.NewWriterSize(packer, logBufferBytes)}, nil
 }
 
 // SetZero notes the workload's time 0.
@@ -52,31 +60,68 @@ func (w *Writer) SetZero(zero unit.Time) error {
 func (w *Writer) Add(e Entry) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	b := e.Append(append(w.scratch[:0], 0, 0, 0, 0, e.tag()))
-	binary.BigEndian.PutUint32(b, uint32(len(b)-lengthBytes))
-	w.out.Write(b)
-	w.scratch = b
+	w.scratch = e.Append(append(w.scratch[:0], e.tag()))
+	w.out.Write(binary.AppendUvarint(w.out.AvailableBuffer(), uint64(len(w.scratch))))
+	w.out.Write(w.scratch)
 }
 
 // Close completes the log, and reports whether all of it was written.
 func (w *Writer) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return errors.Join(w.out.Flush(), w.file.Close())
+	return errors.Join(w.out.Flush(), w.packer.Close(), w.file.Close())
 }
 
 // Entries yields the clients' log from its start, and stops after the first error.
 // The caller may keep each entry.
 func (r *Run) Entries() iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		file, err := os.Open(LogPath(r.Dir))
+		batches, stop := make(chan []Entry, batchesAhead), make(chan struct{})
+		defer close(stop)
+		var err error
+		go func() {
+			defer close(batches)
+			err = r.readBatches(batches, stop)
+		}()
+		for batch := range batches {
+			for _, e := range batch {
+				if !yield(e, nil) {
+					return
+				}
+			}
+		}
 		if err != nil {
 			yield(nil, err)
-			return
 		}
-		defer file.Close()
-		Merge(file)(yield)
 	}
+}
+
+func (r *Run) readBatches(batches chan<- []Entry, stop <-chan struct{}) error {
+	file, err := os.Open(LogPath(r.Dir))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var batch []Entry
+	send := func() bool {
+		select {
+		case batches <- batch:
+			batch = make([]Entry, 0, batchEntries)
+			return true
+		case <-stop:
+			return false
+		}
+	}
+	defer send()
+	for e, err := range Merge(file) {
+		if err != nil {
+			return err
+		}
+		if batch = append(batch, e); len(batch) == batchEntries && !send() {
+			break
+		}
+	}
+	return nil
 }
 
 // Merge yields the entries of several machines' logs as one log: in order of time, as
@@ -87,7 +132,14 @@ func Merge(logs ...io.Reader) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		var open []*logReader
 		for _, log := range logs {
-			open = append(open, &logReader{in: bufio.NewReaderSize(log, logBufferBytes)})
+			// With no goroutine of its own, which Close would wait for while a log is silent.
+			unpacker, err := zstd.NewReader(log, zstd.WithDecoderConcurrency(1))
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			defer unpacker.Close()
+			open = append(open, &logReader{in: bufio.NewReaderSize(unpacker, logBufferBytes)})
 		}
 		for {
 			var first *logReader
@@ -132,12 +184,11 @@ func (r *logReader) fill() (err error) {
 // LogPath is the file that holds the clients' log of the record in dir.
 func LogPath(dir string) string { return filepath.Join(dir, clientsFile) }
 
-func readEntry(in io.Reader) (Entry, error) {
-	var prefix [lengthBytes]byte
-	if _, err := io.ReadFull(in, prefix[:]); err != nil {
+func readEntry(in *bufio.Reader) (Entry, error) {
+	length, err := binary.ReadUvarint(in)
+	if err != nil {
 		return nil, err
 	}
-	length := binary.BigEndian.Uint32(prefix[:])
 	if length == 0 || length > maxEntryBytes {
 		return nil, fmt.Errorf("entry of %d bytes", length)
 	}

@@ -24,7 +24,7 @@ const (
 	manifestFile = "manifest.json"
 	workloadFile = "workload.toml"
 	genesisFile  = "genesis.json"
-	clientsFile  = "clients.log"
+	clientsFile  = "clients.log.zst"
 )
 
 type manifest struct {

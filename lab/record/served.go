@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -74,6 +76,12 @@ func (i *Item) Append(b []byte) []byte { return wire.AppendBytes(wire.AppendUint
 // Read decodes i.
 func (i *Item) Read(r *wire.Reader) { i.Index, i.Bytes = wire.Uint[uint32](r), r.Bytes(anyLength) }
 
+// Lists are compressed. With good options and no stream, making these cannot fail.
+var (
+	listPacker, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	listUnpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+)
+
 // WriteList stores a list, unless it is there already. Goroutines may call it together.
 func WriteList(dir string, items []Item) (Ref, error) {
 	encoded, ref := encodeList(items)
@@ -84,7 +92,7 @@ func WriteList(dir string, items []Item) (Ref, error) {
 	if err != nil {
 		return "", err
 	}
-	_, err = file.Write(encoded)
+	_, err = file.Write(listPacker.EncodeAll(encoded, nil))
 	return ref, errors.Join(err, file.Close())
 }
 
@@ -95,11 +103,12 @@ func encodeList(items []Item) ([]byte, Ref) {
 
 // ReadList reads a list, in the order in which it was served.
 func ReadList(dir string, ref Ref) ([]Item, error) {
-	encoded, err := os.ReadFile(listPath(dir, ref))
+	packed, err := os.ReadFile(listPath(dir, ref))
 	if err != nil {
 		return nil, err
 	}
-	if Ref(unit.Sum(encoded).String()) != ref {
+	encoded, err := listUnpacker.DecodeAll(packed, nil)
+	if err != nil || Ref(unit.Sum(encoded).String()) != ref {
 		return nil, fmt.Errorf("%s is damaged", listPath(dir, ref))
 	}
 	r := wire.NewReader(encoded)

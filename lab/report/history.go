@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math/big"
 	"slices"
 	"time"
 
@@ -19,17 +20,18 @@ import (
 )
 
 // A history joins what clients sent to what they learnt, in one pass over their log.
-// Its times are from time 0.
+// Its times are from time 0. It counts and forgets each action once no more can be learnt of it.
 type history struct {
 	cuts     map[unit.Height]time.Duration // the time of each block's cut
 	workload *workload.Workload
 	zero     unit.Time
 
-	numbers  map[unit.Address]int // of accounts
-	requests []request            // by number
-	actions  [][]action           // by account number, less 1; each by rising ID
-	fills    map[fillKey]bool
-	commitAt map[unit.Height]time.Duration
+	accounts  []account // by number, less 1
+	byAddress map[unit.Address]*account
+	requests  map[uint64]*request      // those that have an action left, by number
+	sent      uint64                   // the highest number yet
+	fills     map[unit.Height]*big.Int // a bit for each sequence that a client holds
+	commitAt  map[unit.Height]time.Duration
 
 	tallies                 []tally // by phase
 	outside                 tally   // takes what belongs to no phase
@@ -38,45 +40,64 @@ type history struct {
 	timeline                timeline
 }
 
-type fillKey struct {
-	height   unit.Height
-	sequence uint32
+type account struct {
+	*workload.Account
+	actions   map[unit.ID]*action
+	failovers []*record.Failover
 }
 
 type request struct {
-	scheduled time.Duration
-	tally     *tally
-	received  bool
-	refusal   refusal.Code // the last, if any validator refused it
+	number          uint64
+	account         *account
+	scheduled, late time.Duration
+	tally           *tally
+	receipts        []receipt // its first few
+	left            int32     // of its actions
+	validator       unit.Validator
+	received        bool
+	refusal         refusal.Code // the last, if any validator refused it
 }
 
-// An action is one message. A run at full scale has 40 million, so it is small.
-type action struct {
-	id      unit.ID
-	request uint32
-	cancel  int32 // of an order: the index of its cancel among the account's actions, or 0
+type receipt struct {
+	at        time.Duration
+	validator unit.Validator
+	refusal   refusal.Code
+}
 
-	isCancel, isCrossing bool
-	settled, filled      bool
-	reason               refusal.Code // why a block dropped or refused it on arrival
+// maxReceipts bounds those kept of one request.
+const maxReceipts = 8
+
+// An action is one message.
+type action struct {
+	*request
+	id     unit.ID
+	cancel *action // of an order
+	// An order's size filled, by the outcome that ended it and by the fills that clients hold.
+	final, held unit.Lots
+
+	isCancel, isCrossing   bool
+	settled, ended, filled bool
+	reason                 refusal.Code // why a block dropped or refused it on arrival
 }
 
 func readHistory(ctx context.Context, run *record.Run, entries iter.Seq2[record.Entry, error]) (*history, error) {
 	w := run.Workload
 	h := &history{
-		workload: w,
-		zero:     run.Zero,
-		numbers:  map[unit.Address]int{},
-		actions:  make([][]action, len(w.Population)),
-		fills:    map[fillKey]bool{},
-		commitAt: map[unit.Height]time.Duration{},
-		cuts:     map[unit.Height]time.Duration{},
-		outside:  newTally(),
-		dust:     newDustCount(),
-		timeline: newTimeline(w.Duration()),
+		workload:  w,
+		zero:      run.Zero,
+		accounts:  make([]account, len(w.Population)),
+		byAddress: map[unit.Address]*account{},
+		requests:  map[uint64]*request{},
+		fills:     map[unit.Height]*big.Int{},
+		commitAt:  map[unit.Height]time.Duration{},
+		cuts:      map[unit.Height]time.Duration{},
+		outside:   newTally(),
+		dust:      newDustCount(),
+		timeline:  newTimeline(w.Duration()),
 	}
-	for _, a := range w.Population {
-		h.numbers[signature.KeyOf(keyring.Account(w.Seed, a.Number)).Address()] = a.Number
+	for i := range w.Population {
+		h.accounts[i] = account{Account: &w.Population[i], actions: map[unit.ID]*action{}}
+		h.byAddress[signature.KeyOf(keyring.Account(w.Seed, i+1)).Address()] = &h.accounts[i]
 	}
 	for range w.Phases {
 		h.tallies = append(h.tallies, newTally())
@@ -120,6 +141,9 @@ func (h *history) add(entry record.Entry) error {
 		}
 	case *record.Failover:
 		h.tallyAt(e.At).failovers[e.Cause.String()]++
+		if a := h.account(e.Account); a != nil {
+			a.failovers = append(a.failovers, e)
+		}
 	case *record.Forgery:
 		h.tallyAt(e.At).forgeries++
 	}
@@ -138,62 +162,64 @@ func (h *history) addCommit(e *record.Commit) {
 	}
 }
 
-func (h *history) addSent(s *record.Sent) error {
-	for uint64(len(h.requests)) <= s.Request {
-		h.requests = append(h.requests, request{})
-	}
-	if s.Source == workload.FromFlood {
+// account is nil if the workload has none of that number.
+func (h *history) account(number uint32) *account {
+	if number == 0 || int(number) > len(h.accounts) {
 		return nil
 	}
-	e, err := envelope.Decode(s.Envelope)
-	if err != nil || s.Account == 0 || int(s.Account) > len(h.actions) {
+	return &h.accounts[number-1]
+}
+
+func (h *history) addSent(s *record.Sent) error {
+	if h.sent = max(h.sent, s.Request); s.Source == workload.FromFlood {
+		return nil
+	}
+	r := &request{
+		number: s.Request, account: h.account(s.Account), scheduled: h.since(s.Scheduled), late: (s.At - s.Scheduled).Duration(),
+		tally: h.tallyAt(s.Scheduled), left: int32(len(s.Actions)), validator: s.Validator,
+	}
+	if r.account == nil {
 		return fmt.Errorf("request %d of the record is damaged", s.Request)
 	}
-	t := h.tallyAt(s.Scheduled)
-	h.requests[s.Request] = request{scheduled: h.since(s.Scheduled), tally: t}
-	t.lateness.add((s.At - s.Scheduled).Duration())
-	h.timeline.at(h.since(s.Scheduled)).lateness.add((s.At - s.Scheduled).Duration())
+	r.tally.lateness.add(r.late)
+	h.timeline.at(r.scheduled).lateness.add(r.late)
 	if s.Source == workload.FromTransfer {
 		return nil // not a message
 	}
-	actions := h.actions[s.Account-1]
-	for i, a := range e.Actions {
-		if order := find(actions, a.Target); order != nil {
-			order.cancel = int32(len(actions))
+	h.requests[s.Request] = r
+	for i := range s.Actions {
+		a := &action{request: r, id: s.ID(i), isCancel: s.Actions[i].Kind == envelope.Cancel, isCrossing: slices.Contains(s.Crossing, byte(i))}
+		if r.account.actions[a.id] = a; !a.isCancel {
+			continue
 		}
-		actions = append(actions, action{
-			id: e.ID(i), request: uint32(s.Request), isCancel: a.Kind == envelope.Cancel, isCrossing: slices.Contains(s.Crossing, byte(i)),
-		})
-	}
-	h.actions[s.Account-1] = actions
-	return nil
-}
-
-// find returns the action with that ID, or nil. No action has the ID 0.
-func find(actions []action, id unit.ID) *action {
-	if id == 0 {
-		return nil
-	}
-	if i, ok := slices.BinarySearchFunc(actions, id, func(a action, id unit.ID) int { return cmp.Compare(a.id, id) }); ok {
-		return &actions[i]
+		if order := r.account.actions[s.Actions[i].Target]; order != nil {
+			order.cancel = a
+		}
 	}
 	return nil
 }
 
-// actionsOf is empty for a flooder, so nothing of a flood is ever found.
-func (h *history) actionsOf(address unit.Address) []action {
-	if number, ok := h.numbers[address]; ok {
-		return h.actions[number-1]
+// find returns a party's order, or nil. Nothing of a flood is ever found.
+func (h *history) find(p block.Party) *action {
+	if a := h.byAddress[p.Account]; a != nil {
+		return a.actions[p.Order]
 	}
 	return nil
 }
 
 func (h *history) addReceipts(e *record.Receipts) error {
 	for _, item := range e.Items {
-		if item.Request >= uint64(len(h.requests)) {
+		if item.Request > h.sent {
 			return fmt.Errorf("the record has a receipt for request %d, which was not sent", item.Request)
 		}
-		if r := &h.requests[item.Request]; item.Refusal == refusal.None {
+		r := h.requests[item.Request]
+		if r == nil {
+			continue
+		}
+		if len(r.receipts) < maxReceipts {
+			r.receipts = append(r.receipts, receipt{h.since(e.At), e.Validator, item.Refusal})
+		}
+		if item.Refusal == refusal.None {
 			r.received = true
 		} else {
 			r.refusal = item.Refusal
@@ -207,65 +233,91 @@ func (h *history) addReceipts(e *record.Receipts) error {
 const staleAfter = 2 * time.Second
 
 func (h *history) addFill(d *record.Delivery, f *record.HeldFill) {
-	key := fillKey{d.Height, f.Sequence}
-	first := !h.fills[key]
-	h.fills[key] = true
+	if h.fills[d.Height] == nil {
+		h.fills[d.Height] = new(big.Int)
+	}
+	held := h.fills[d.Height]
+	first := held.Bit(int(f.Sequence)) == 0
+	held.SetBit(held, int(f.Sequence), 1)
+	maker, taker := h.find(f.Maker), h.find(f.Taker)
+	for _, a := range []*action{maker, taker} {
+		if a == nil {
+			continue
+		}
+		if first {
+			a.held += f.Size
+		}
+		defer h.retire(a)
+	}
 	if f.Kind != block.Trade {
 		if first {
 			h.tallyAt(d.At).liquidationFills++
 		}
 		return
 	}
-	taker := find(h.actionsOf(f.Taker.Account), f.Taker.Order)
 	if taker == nil {
 		return
 	}
-	sent := &h.requests[taker.request]
+	t := taker.tally
 	if f.ByTaker && taker.isCrossing && !taker.filled {
 		taker.filled = true
-		sent.tally.crossings = append(sent.tally.crossings, crossing{d.Height, sent.scheduled, h.since(d.At)})
-		sent.tally.fillLatency.add(h.since(d.At) - sent.scheduled)
-		h.timeline.at(sent.scheduled).fillLatency.add(h.since(d.At) - sent.scheduled)
+		t.addCrossing(h, taker, d)
 	}
-	makers := h.actionsOf(f.Maker.Account)
-	if maker := find(makers, f.Maker.Order); first && maker != nil {
-		sent.tally.fills++
+	if first && maker != nil {
+		t.fills++
 		h.timeline.at(h.since(d.At)).fills++
-		if maker.cancel != 0 && h.requests[makers[maker.cancel].request].scheduled < sent.scheduled-staleAfter {
-			sent.tally.staleFills++
+		if maker.cancel != nil && maker.cancel.scheduled < taker.scheduled-staleAfter {
+			t.staleFills++
 		}
 	}
 }
 
 func (h *history) addStatement(d *record.Delivery, s *block.Statement) {
-	if number, ok := h.numbers[s.Account]; ok && h.workload.Account(number).Role == workload.Flooder {
+	account := h.byAddress[s.Account]
+	if account == nil {
+		return
+	}
+	if account.Role == workload.Flooder {
 		h.dust.add(d.Height, s)
 		return
 	}
-	actions := h.actionsOf(s.Account)
 	for _, outcome := range s.Outcomes {
-		a := find(actions, outcome.ID)
+		a := account.actions[outcome.ID]
 		if a == nil {
 			continue
 		}
+		a.ended, a.final = outcome.Status.Ends(), outcome.Filled
 		h.settle(a, d.At, outcome.Reason)
 		// A cancel that succeeds shows only as its order's outcome.
-		if outcome.Status == block.Cancelled && a.cancel != 0 {
-			h.settle(&actions[a.cancel], d.At, refusal.None)
+		if outcome.Status == block.Cancelled && a.cancel != nil && !a.cancel.settled {
+			h.settle(a.cancel, d.At, refusal.None)
 		}
 	}
 }
 
-// settle notes an action's first committed outcome.
+// settle takes a committed outcome of an action. Only its first counts.
 func (h *history) settle(a *action, at unit.Time, reason refusal.Code) {
-	if a.settled {
+	if !a.settled {
+		a.settled, a.reason = true, reason
+		h.timeline.at(h.since(at)).settled++
+		if a.isCancel {
+			a.tally.cancelLatency.add(h.since(at) - a.scheduled)
+			h.timeline.at(a.scheduled).cancelLatency.add(h.since(at) - a.scheduled)
+		}
+	}
+	h.retire(a)
+}
+
+// retire counts and forgets an action, unless clients may yet learn more of it.
+func (h *history) retire(a *action) {
+	allHeld := a.held >= a.final && (!a.isCrossing || a.filled || a.final == 0)
+	if !(a.isCancel && a.settled || a.ended && allHeld) {
 		return
 	}
-	a.settled, a.reason = true, reason
-	h.timeline.at(h.since(at)).settled++
-	if sent := &h.requests[a.request]; a.isCancel {
-		sent.tally.cancelLatency.add(h.since(at) - sent.scheduled)
-		h.timeline.at(sent.scheduled).cancelLatency.add(h.since(at) - sent.scheduled)
+	h.count(a)
+	delete(a.account.actions, a.id)
+	if a.left--; a.left == 0 {
+		delete(h.requests, a.number)
 	}
 }
 

@@ -3,6 +3,7 @@ package report
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -10,6 +11,10 @@ import (
 
 // Millis is a time in milliseconds. In JSON it is null if infinite.
 type Millis float64
+
+var never = Millis(math.Inf(1))
+
+func millis(d time.Duration) Millis { return Millis(d.Round(tenth)/tenth) / 10 }
 
 // MarshalJSON writes a number or null.
 func (m Millis) MarshalJSON() ([]byte, error) {
@@ -21,7 +26,7 @@ func (m Millis) MarshalJSON() ([]byte, error) {
 
 // UnmarshalJSON reads what MarshalJSON writes.
 func (m *Millis) UnmarshalJSON(text []byte) error {
-	*m = Millis(math.Inf(1))
+	*m = never
 	return json.Unmarshal(text, (*float64)(m)) // null leaves it as it is
 }
 
@@ -40,17 +45,41 @@ type Latency struct {
 	Count int    `json:"count"`
 }
 
-// times holds milliseconds, in single precision because a phase can have 20 million.
-type times []float32
+// times counts durations by tenths of a millisecond, which is all that a report shows.
+// A phase can have 30 million.
+type times map[int32]int32
 
-func (t *times) add(d time.Duration) { *t = append(*t, float32(d.Seconds()*1000)) }
-func (t *times) addNever()           { *t = append(*t, float32(math.Inf(1))) }
+const (
+	tenth    = 100 * time.Microsecond
+	infinite = math.MaxInt32
+)
 
-func (t times) summary() Latency {
-	if len(t) == 0 {
-		return Latency{}
+func (t *times) add(d time.Duration) { t.count(int32(d.Round(tenth) / tenth)) }
+func (t *times) addNever()           { t.count(infinite) }
+
+func (t *times) count(tenths int32) {
+	if *t == nil {
+		*t = times{}
 	}
-	slices.Sort(t)
-	at := func(percent int) Millis { return Millis(round(float64(t[(len(t)*percent+99)/100-1]), 1)) }
-	return Latency{at(50), at(99), at(100), len(t)}
+	(*t)[tenths]++
+}
+
+func (t times) summary() (l Latency) {
+	for _, n := range t {
+		l.Count += int(n)
+	}
+	sorted := slices.Sorted(maps.Keys(t))
+	at := func(percent int) Millis {
+		rank := (l.Count*percent + 99) / 100
+		for _, tenths := range sorted {
+			if rank -= int(t[tenths]); rank <= 0 && tenths != infinite {
+				return Millis(tenths) / 10
+			}
+		}
+		return never
+	}
+	if l.Count > 0 {
+		l.P50, l.P99, l.Max = at(50), at(99), at(100)
+	}
+	return l
 }

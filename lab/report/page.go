@@ -21,6 +21,7 @@ var pageSource string
 
 var pageTemplate = template.Must(template.New("").Funcs(template.FuncMap{
 	"percent": func(share float64) string { return fmt.Sprintf("%.3f%%", 100*share) },
+	"counts":  counts,
 	"plus":    func(a, b float64) float64 { return a + b },
 }).Parse(pageSource))
 

@@ -89,6 +89,8 @@ type Phase struct {
 	Gossip Gossip `json:"gossip_times_over"`
 	// Stages says where a fill's time goes.
 	Stages Stages `json:"stages_ms"`
+	// Stragglers traces the slowest fills, and what was never answered.
+	Stragglers Stragglers `json:"stragglers"`
 	// SendLateMS is how far the lab itself fell behind its schedule. The latencies include it.
 	SendLateMS Latency `json:"send_late_ms"`
 }
@@ -179,7 +181,8 @@ func (h *history) figures(index int, want ideal.Phase) Phase {
 		FillsPerS:        perSecond(t.fills, phase),
 		IdealFillsPerS:   perSecond(want.Fills, phase),
 		IdealResting:     want.Resting,
-		Stages:           t.stages(h),
+		Stages:           t.stages(),
+		Stragglers:       t.stragglers.describe(h),
 		FillMS:           t.fillLatency.summary(),
 		CancelMS:         t.cancelLatency.summary(),
 		BlockMS:          h.intervals(h.commits, phase).summary(),

@@ -2,7 +2,6 @@ package report
 
 import (
 	"encoding/json"
-	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -38,8 +37,6 @@ const (
 
 	zero = 1_000_000 * unit.Second
 )
-
-var never = Millis(math.Inf(1))
 
 // A script writes a record by hand. Its times are milliseconds from time 0.
 type script struct {
@@ -78,7 +75,7 @@ func (s *script) must(err error) {
 func (s *script) send(ms, account int, action envelope.Action, receipt refusal.Code) block.Party {
 	e, err := envelope.Sign("test", keyring.Account(1, account), address(account), unit.ID(at(ms)), action)
 	s.must(err)
-	sent := &record.Sent{Request: s.requests, Account: uint32(account), Source: workload.FromFlow, Scheduled: at(ms), At: at(ms + 5), Envelope: e.Raw}
+	sent := &record.Sent{Request: s.requests, Account: uint32(account), Source: workload.FromFlow, Scheduled: at(ms), At: at(ms + 5), Address: e.Account, Nonce: e.Nonce, Actions: e.Actions}
 	if action.Order.TimeInForce == envelope.IOC {
 		sent.Crossing = []byte{0}
 	}

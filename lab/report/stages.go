@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/record"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Stages is where the mean fill's time goes, in ms. ToCut and FromCut add up to
@@ -33,21 +32,19 @@ func (s Stages) String() string {
 	return text.String()
 }
 
-// A crossing is a crossing IOC that filled.
-type crossing struct {
-	height          unit.Height
-	scheduled, held time.Duration
+// addCrossing takes a crossing IOC's first fill.
+func (t *tally) addCrossing(h *history, a *action, d *record.Delivery) {
+	held := h.since(d.At)
+	t.fillLatency.add(held - a.scheduled)
+	h.timeline.at(a.scheduled).fillLatency.add(held - a.scheduled)
+	t.stragglers.addFilled(straggler{a, held - a.scheduled, d.Height, d.Validator})
+	if cut, ok := h.cuts[d.Height]; ok {
+		t.toCut, t.fromCut, t.crossings = t.toCut+cut-a.scheduled, t.fromCut+held-cut, t.crossings+1
+	}
 }
 
-func (t *tally) stages(h *history) Stages {
-	var to, from time.Duration
-	var count int64
-	for _, c := range t.crossings {
-		if cut, ok := h.cuts[c.height]; ok {
-			to, from, count = to+cut-c.scheduled, from+c.held-cut, count+1
-		}
-	}
-	return Stages{ToCut: meanMS(to, count), FromCut: meanMS(from, count)}
+func (t *tally) stages() Stages {
+	return Stages{ToCut: meanMS(t.toCut, t.crossings), FromCut: meanMS(t.fromCut, t.crossings)}
 }
 
 // addMilestones takes the difference between each validator's first and last sample.

@@ -45,6 +45,7 @@ func (p *Phase) summarise(b *strings.Builder) {
 	line("fill ms", "%v; never filled: %d counted, %d for margin, %d after a price jump",
 		p.FillMS, p.Misses.Counted, p.Misses.LackedMargin, p.Misses.AfterPriceJump)
 	line("cancel ms", "%v", p.CancelMS)
+	p.Stragglers.summarise(line)
 	line("block ms", "%v; without empty blocks %v", p.BlockMS, p.TradingBlockMS)
 	line("stages ms", "%v", p.Stages)
 	line("validator", "%.2f cores, %d MiB, %.2f MB/s received", p.Validator.Cores, p.Validator.RSSMiB, p.Validator.ReceivedMB)

@@ -13,10 +13,13 @@ type tally struct {
 	offered, accepted, settled           int
 	fills, staleFills, liquidationFills  int
 	fillLatency, cancelLatency, lateness times
-	crossings                            []crossing
-	misses                               Misses
-	refusals, failovers                  map[string]int
-	forgeries                            int
+	// The crossing IOCs that filled, and their total times to the cut and from it.
+	crossings           int64
+	toCut, fromCut      time.Duration
+	stragglers          stragglers
+	misses              Misses
+	refusals, failovers map[string]int
+	forgeries           int
 }
 
 func newTally() tally { return tally{refusals: map[string]int{}, failovers: map[string]int{}} }
@@ -25,18 +28,18 @@ func newTally() tally { return tally{refusals: map[string]int{}, failovers: map[
 // one was not accepted, whatever its receipt said.
 var noRoom = []refusal.Code{refusal.TooManyOrders, refusal.RateLimited, refusal.BlockFull, refusal.NonceTooOld}
 
-// countActions tallies each message once the whole log has been read, since only then
-// is it known what was never answered.
+// countActions tallies the messages that are left when the whole log has been read,
+// since only then is it known what was never answered.
 func (h *history) countActions() {
-	for _, actions := range h.actions {
-		for i := range actions {
-			h.count(&actions[i])
+	for _, account := range h.accounts {
+		for _, a := range account.actions {
+			h.count(a)
 		}
 	}
 }
 
 func (h *history) count(a *action) {
-	sent := &h.requests[a.request]
+	sent := a.request
 	t, then, reason := sent.tally, h.timeline.at(sent.scheduled), a.reason
 	if !a.settled && !sent.received {
 		reason = sent.refusal
@@ -51,6 +54,7 @@ func (h *history) count(a *action) {
 	} else if a.isCancel {
 		t.cancelLatency.addNever()
 		then.cancelLatency.addNever()
+		t.stragglers.addUnanswered(a)
 	}
 	if reason != refusal.None {
 		t.refusals[reason.String()]++
@@ -65,6 +69,7 @@ func (h *history) count(a *action) {
 		t.misses.Counted++
 		t.fillLatency.addNever()
 		then.fillLatency.addNever()
+		t.stragglers.addMissed(a)
 	}
 }
 

@@ -138,6 +138,7 @@ func readClients(t *table, validators int) Clients {
 		ValidatorZipf: t.number("validator_zipf", 0.7, exponent),
 		Copies:        t.integer("copies", 1, between(1, float64(validators))),
 		Failover:      t.duration("failover_ms", 2*time.Second, positive),
+		SeekOutcomes:  get(t, "seek_outcomes", false, "true or false"),
 	}
 }
 

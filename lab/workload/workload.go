@@ -82,6 +82,9 @@ type Clients struct {
 	ValidatorZipf float64
 	Copies        int
 	Failover      time.Duration
+	// SeekOutcomes extends the format: an account also leaves a validator which says that it
+	// lacks what was asked of it, as Halyard's own clients do.
+	SeekOutcomes bool
 }
 
 // Book is the file's [book] table.

@@ -1,0 +1,150 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// logLead is how far the log is read past a block's commit before that block is replayed.
+	// All that is in a block was sent before its commit, so this is room for clocks that differ.
+	logLead = 5 * unit.Second
+	// memoryBlocks is how long an order that has ended is remembered at least, for better evidence.
+	memoryBlocks = 32
+)
+
+// A replay runs every committed block through the models, in order.
+type replay struct {
+	*checker
+	money  *accounts
+	orders *orders
+	next   func() (*contents, error, bool)
+	height unit.Height // of the last block replayed
+	stuck  bool        // no validator served the next
+}
+
+// replay reads the clients' log, and the chain a little behind it.
+func (c *checker) replay(ctx context.Context) error {
+	money, err := newAccounts(c)
+	if err != nil {
+		return err
+	}
+	served := make([]*committed, c.chain.last())
+	for i := range served {
+		served[i] = c.chain.at(unit.Height(i + 1))
+	}
+	next, stop := iter.Pull2(inOrder(served, c.load))
+	defer stop()
+	r := &replay{checker: c, money: money, orders: newOrders(c), next: next}
+
+	var commits []*record.Commit // not yet replayed
+	for entry, err := range c.Entries() {
+		if err == nil {
+			err = c.addEntry(entry)
+		}
+		if e, ok := entry.(*record.Commit); ok {
+			for commits = append(commits, e); err == nil && commits[0].At+logLead < e.At; commits = commits[1:] {
+				err = r.advance(ctx, commits[0].Height)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := r.advance(ctx, c.chain.last()); err != nil {
+		return err
+	}
+	if r.stuck {
+		c.broke(SameChain, r.height+1, "no validator served this block, so it and the %d after it are unchecked", c.chain.last()-r.height-1)
+	} else {
+		money.finish()
+	}
+	return nil
+}
+
+func (r *replay) advance(ctx context.Context, through unit.Height) error {
+	for r.height < min(through, r.chain.last()) && !r.stuck {
+		b, err, _ := r.next()
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if b != nil {
+			r.take(&b.Verdict)
+		}
+		if r.stuck = b == nil || !b.whole; !r.stuck {
+			r.apply(b)
+		}
+	}
+	return nil
+}
+
+func (r *replay) apply(b *contents) {
+	r.height = b.height
+	r.learnTruth(b)
+	if b.Block != nil {
+		r.checkBody(b)
+		r.orders.apply(b)
+		r.money.apply(b, r.orders.book)
+		r.money.checkDrops(b, r.orders.reported)
+		r.Fills += len(b.fills)
+	}
+	r.money.compare(b.height)
+	if b.height%memoryBlocks == 0 && b.Block != nil {
+		inParts(slices.Collect(maps.Values(r.traders)), func(_ int, traders []*trader) {
+			for _, t := range traders {
+				t.forget(b.height-memoryBlocks, b.Header.Time-logLead)
+			}
+		})
+	}
+}
+
+// inOrder yields f of each item, working on as many at once as there are cores.
+func inOrder[In, Out any](items []In, f func(In) (Out, error)) iter.Seq2[Out, error] {
+	return func(yield func(Out, error) bool) {
+		type job struct {
+			sync.WaitGroup
+			out Out
+			err error
+		}
+		var jobs []*job
+		defer func() {
+			for _, j := range jobs {
+				j.Wait()
+			}
+		}()
+		for len(items)+len(jobs) > 0 {
+			for ; len(items) > 0 && len(jobs) < runtime.GOMAXPROCS(0); items = items[1:] {
+				j, item := new(job), items[0]
+				j.Go(func() { j.out, j.err = f(item) })
+				jobs = append(jobs, j)
+			}
+			first := jobs[0]
+			jobs[0], jobs = nil, jobs[1:]
+			if first.Wait(); !yield(first.out, first.err) {
+				return
+			}
+		}
+	}
+}
+
+// parts is how many inParts makes at most.
+const parts = 8
+
+// inParts calls f on consecutive parts of items, all at once.
+func inParts[T any](items []T, f func(part int, items []T)) {
+	var running sync.WaitGroup
+	for i := range parts {
+		if part := items[i*len(items)/parts : (i+1)*len(items)/parts]; len(part) > 0 {
+			running.Go(func() { f(i, part) })
+		}
+	}
+	running.Wait()
+}
