@@ -14,7 +14,7 @@ import (
 // this module is held to the same rules.
 var purePackages = strings.Fields(`
 	internal/match internal/book internal/ledger internal/lane internal/trie
-	protocol/block protocol/genesis protocol/envelope protocol/refusal
+	protocol/block protocol/genesis protocol/envelope protocol/eip712 protocol/hyperliquid protocol/refusal
 	protocol/signature protocol/merkle protocol/wire protocol/unit`)
 
 // harmless are the libraries that only compute.
@@ -22,7 +22,9 @@ var harmless = strings.Fields(`
 	bufio bytes cmp crypto/ed25519 crypto/sha256 crypto/sha512 encoding/binary encoding/hex encoding/json
 	errors io iter math math/big math/bits regexp slices sort strconv strings sync sync/atomic unsafe
 	github.com/oasisprotocol/curve25519-voi/curve github.com/oasisprotocol/curve25519-voi/curve/scalar
-	github.com/oasisprotocol/curve25519-voi/primitives/ed25519 github.com/tidwall/btree golang.org/x/sync/errgroup`)
+	github.com/oasisprotocol/curve25519-voi/primitives/ed25519 github.com/tidwall/btree golang.org/x/sync/errgroup
+	github.com/decred/dcrd/dcrec/secp256k1/v4 github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa
+	github.com/ethereum/go-ethereum/crypto/secp256k1 golang.org/x/crypto/sha3`)
 
 // harmlessNames are the parts of other libraries that only compute.
 var harmlessNames = map[string][]string{

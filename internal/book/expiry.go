@@ -11,6 +11,17 @@ func (b *Book) NextExpiry(limit unit.Height) Handle {
 	return 0
 }
 
+// NextExpiryFrom is NextExpiry among the orders whose expiry is at least first.
+func (b *Book) NextExpiryFrom(first, limit unit.Height) (h Handle) {
+	b.expiries.Ascend(first, func(expiry unit.Height, q *queue) bool {
+		if expiry < limit {
+			h = Handle(q.head)
+		}
+		return false
+	})
+	return h
+}
+
 // expiring returns the queue for an expiry height, which the caller must leave
 // with an order in it.
 func (b *Book) expiring(height unit.Height) *queue {

@@ -76,6 +76,7 @@ func (o Options) found(s *sites) (*genesis.Genesis, error) {
 		Custodians: genesis.Custodians{Keys: []unit.Key{signature.KeyOf(faucet)}, Threshold: 1},
 		Insurance:  insuranceFund,
 	}
+	g.EIP712 = genesis.StockDomains(g.ChainID)
 	// The validators share this machine, so a large network is given a slower pace.
 	const intervalEach = 10 * unit.Millisecond
 	g.Rules.BlockInterval = min(max(g.Rules.BlockInterval, unit.Time(len(s.listens))*intervalEach), unit.Second)

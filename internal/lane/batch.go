@@ -23,6 +23,7 @@ import (
 
 // Work measures what batches cost to verify, match and hold: one for each
 // action, and one for each bytesPerWork bytes, which is about one signature.
+// An EIP-712 request counts as envelope.RequestWeight more actions than it has.
 // The brief's peak is 170,000 to 240,000 a second.
 type Work int
 
@@ -147,7 +148,7 @@ func (c *Contents) measure() (actions, bytes int) {
 		bytes += maxFrameBytes + maxPriceBytes*len(c.Report.Prices)
 	}
 	for _, e := range c.Envelopes {
-		actions += len(e.Actions)
+		actions += e.Weight()
 		bytes += maxLengthBytes + len(e.Raw)
 	}
 	return actions, bytes
@@ -179,7 +180,7 @@ func (b *Batch) decode() *Contents {
 			return nil
 		}
 		c.Envelopes = append(c.Envelopes, e)
-		actions += len(e.Actions)
+		actions += e.Weight()
 	}
 	if r.Close() != nil || actions != b.actions {
 		return nil

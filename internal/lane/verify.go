@@ -67,6 +67,6 @@ func (c *Checked) enlist(pool *signature.Batch, g *genesis.Genesis) {
 		pool.Add(key, report.Message(g.ChainID), report.Signature)
 	}
 	for _, e := range c.Contents.Envelopes {
-		e.Enlist(pool, g.ChainID)
+		e.Enlist(pool, g)
 	}
 }

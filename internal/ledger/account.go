@@ -6,6 +6,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/margin"
 	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -27,6 +28,7 @@ type Account struct {
 type Key struct {
 	Address unit.Address
 	Until   unit.Time // the first time at which it no longer works
+	Name    string    // of an API wallet
 }
 
 // owns reports whether signer has full control of the account at address.
@@ -129,10 +131,12 @@ func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
 }
 
 // Append encodes k.
-func (k *Key) Append(b []byte) []byte { return wire.AppendInt(append(b, k.Address[:]...), k.Until) }
+func (k *Key) Append(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendInt(append(b, k.Address[:]...), k.Until), k.Name)
+}
 
 // Read decodes k.
 func (k *Key) Read(r *wire.Reader) {
 	r.Fill(k.Address[:])
-	k.Until = wire.Int[unit.Time](r)
+	k.Until, k.Name = wire.Int[unit.Time](r), string(r.Bytes(eip712.MaxText))
 }

@@ -22,6 +22,9 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if code := d.checkID(x.ID(), d.time, true); code != refusal.None {
 		return code
 	}
+	if x.Lapsed(d.time) {
+		return refusal.Expired
+	}
 	key := actedKey(x.Account, x.ID())
 	if _, done := d.acted.Get(key); done {
 		return refusal.Replayed
@@ -33,7 +36,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if t := d.Trader(x.Account); t != nil {
 		account = t.account
 	}
-	if code := authorize(account, &x.Seal, x.Action.Kind, d.time); code != refusal.None {
+	if code := authorize(account, d.wallets, &x.Seal, x.Action.Kind, d.time); code != refusal.None {
 		return code
 	}
 	if code := d.perform(x); code != refusal.None {
@@ -46,7 +49,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 
 // authorize says whether the signer may take that kind of action for the
 // account, which is nil if there is none.
-func authorize(a *Account, seal *envelope.Seal, kind envelope.Kind, now unit.Time) refusal.Code {
+func authorize(a *Account, wallets bindings, seal *envelope.Seal, kind envelope.Kind, now unit.Time) refusal.Code {
 	var allowed bool
 	switch {
 	case kind == envelope.Deposit && seal.Signer == seal.Account:
@@ -58,7 +61,7 @@ func authorize(a *Account, seal *envelope.Seal, kind envelope.Kind, now unit.Tim
 	default:
 		allowed = a.owns(seal.Account, seal.Signer)
 	}
-	if !allowed {
+	if !allowed || !isFor(seal, wallets) {
 		return refusal.KeyNotAllowed
 	}
 	return refusal.None
@@ -76,7 +79,10 @@ func (d *Draft) perform(x *envelope.Excerpt) refusal.Code {
 	case envelope.OpenSubaccount:
 		return d.openSubaccount(t, uint16(a.Number), a.Amount)
 	case envelope.GrantKey:
-		return d.grantKey(t, Key{a.Address, a.Until})
+		if x.Request != nil {
+			return d.approveWallet(t, x.ID(), a)
+		}
+		return d.grantKey(t, Key{Address: a.Address, Until: a.Until})
 	case envelope.RevokeKey:
 		return d.revokeKey(t, a.Address)
 	case envelope.SetLeverage:

@@ -14,16 +14,20 @@ import (
 // committed height and the validator's clock. It spares the network the gossip
 // and tells the trader what would work; passing it promises nothing.
 //
-// An envelope with a cancel in it is refused only for its account, its key or a
-// nonce from the future. Its other actions get their answers from a block.
+// An envelope with a cancel in it is refused only for its account, its key, its own
+// expiry or a nonce from the future.
+// Its other actions get their answers from a block.
 func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) error {
 	if last := e.ID(len(e.Actions) - 1); s.checkID(last, now, false) == refusal.NonceTooNew {
 		return s.explainID(refusal.NonceTooNew, last, now)
 	}
+	if e.Lapsed(now) {
+		return refusal.Errorf(refusal.Expired, "expiresAfter has passed: the time is %d", now/unit.Millisecond)
+	}
 	account, _ := s.Account(e.Account)
 	for i := range e.Actions {
 		if kind := e.Actions[i].Kind; kind.IsCancel() {
-			return explainSigner(authorize(account, &e.Seal, kind, now), e)
+			return explainSigner(authorize(account, &s.wallets, &e.Seal, kind, now), e)
 		}
 	}
 	if code := s.checkID(e.Nonce, now, true); code != refusal.None {
@@ -31,21 +35,24 @@ func (s *State) Admit(e *envelope.Envelope, height unit.Height, now unit.Time) e
 	}
 	for i := range e.Actions {
 		a := &e.Actions[i]
-		if code := authorize(account, &e.Seal, a.Kind, now); code != refusal.None {
+		if code := authorize(account, &s.wallets, &e.Seal, a.Kind, now); code != refusal.None {
 			return explainSigner(code, e)
 		}
-		if err := s.admitAction(a, height+1); err != nil {
+		if err := s.admitAction(a, height+1, now); err != nil {
 			return err
 		}
+	}
+	if err := s.admitWallet(e, account); err != nil {
+		return err
 	}
 	return s.admitFunding(account, e.Actions)
 }
 
-func (s *State) admitAction(a *envelope.Action, height unit.Height) error {
+func (s *State) admitAction(a *envelope.Action, height unit.Height, now unit.Time) error {
 	switch a.Kind {
 	case envelope.Place:
-		if code := s.checkForm(&a.Order, height); code != refusal.None {
-			return &refusal.Error{Code: code, Detail: s.explainForm(code, &a.Order, height)}
+		if code := s.checkForm(&a.Order, height, now); code != refusal.None {
+			return &refusal.Error{Code: code, Detail: s.explainForm(code, &a.Order, height, now)}
 		}
 	case envelope.Deposit:
 		if s.DepositCredited(a.Account.Number) {
@@ -101,7 +108,7 @@ func (s *State) explainID(code refusal.Code, id unit.ID, now unit.Time) error {
 		id, now-rules.NonceBehind, now+rules.NonceAhead)
 }
 
-func (s *State) explainForm(code refusal.Code, o *envelope.Order, height unit.Height) string {
+func (s *State) explainForm(code refusal.Code, o *envelope.Order, height unit.Height, now unit.Time) string {
 	if code == refusal.UnknownMarket {
 		return fmt.Sprintf("there is no market %d: they are 0 to %d", o.Market, len(s.markets)-1)
 	}
@@ -113,6 +120,9 @@ func (s *State) explainForm(code refusal.Code, o *envelope.Order, height unit.He
 		return fmt.Sprintf("%s sizes are from %s to %s, and worth at most %v", m.Name, m.FormatSize(1), m.FormatSize(MaxOrderLots), genesis.MaxMoney)
 	case refusal.BelowMinimum:
 		return fmt.Sprintf("an order must be worth at least %v unless it is reduce-only", rules.MinOrderValue)
+	}
+	if deadline, ok := envelope.Deadline(o.Expiry); ok {
+		return fmt.Sprintf("the order's deadline %d is not from %d to %d: check your clock", deadline, now, now+rules.MaxSpan())
 	}
 	return fmt.Sprintf("expiry height %d is not from %d to %d", o.Expiry, height, height+rules.MaxLifetime)
 }

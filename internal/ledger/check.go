@@ -85,16 +85,18 @@ func (s *State) checkSignatures(body *block.Body) error {
 		}
 		return verify(&batch, "a price report")
 	})
-	for _, list := range [][]envelope.Excerpt{body.Actions, body.Orders} {
-		for excerpts := range slices.Chunk(list, signaturesPerBatch) {
-			checks.Go(func() error {
-				var batch signature.Batch
-				for i := range excerpts {
-					excerpts[i].Enlist(&batch, g.ChainID)
-				}
-				return verify(&batch, "an order or action")
-			})
-		}
+	signed := body.Signed()
+	for i := range body.Actions {
+		signed = append(signed, &body.Actions[i])
+	}
+	for excerpts := range slices.Chunk(signed, signaturesPerBatch) {
+		checks.Go(func() error {
+			var batch signature.Batch
+			for _, x := range excerpts {
+				x.Enlist(&batch, g)
+			}
+			return verify(&batch, "an order or action")
+		})
 	}
 	return checks.Wait()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/trie"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -32,6 +33,8 @@ type Draft struct {
 	filled   *trie.Editor[number]
 	acted    *trie.Editor[number]
 	deposits *trie.Editor[number]
+	wallets  *trie.Editor[binding]
+	retired  *trie.Editor[number]
 
 	traders  map[unit.Address]*Trader
 	edited   []*Trader             // Seal puts their accounts in the trie
@@ -39,6 +42,8 @@ type Draft struct {
 	emptied  []*Trader             // by a withdrawal or transfer; Seal closes those that stay so
 	orders   map[orderKey]uint32   // indexes in body.Orders
 	undo     []tradeUndo           // one for each Trade since the first Mark
+
+	requests requests
 
 	depositsTried int
 	marked        bool
@@ -65,6 +70,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 		head: s.head, parent: s, rules: &s.genesis.Rules, height: height,
 		reports: s.reports.Edit(),
 		filled:  s.filled.Edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
+		wallets: s.wallets.Edit(), retired: s.retired.Edit(),
 		traders: map[unit.Address]*Trader{}, orders: map[orderKey]uint32{},
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
@@ -85,14 +91,16 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 		d.payFunding()
 	}
 	go d.suspects() // prices are set, so it can run beside the trading
-	prune(d.parent.filled, d.filled, uint64(d.height))
-	prune(d.parent.acted, d.acted, uint64(max(d.time-d.rules.NonceBehind, 0)))
+	d.forgetWallets()
+	prune(d.parent.filled, d.filled, 0, uint64(d.height))
+	prune(d.parent.filled, d.filled, envelope.FirstDeadline, uint64(d.time))
+	prune(d.parent.acted, d.acted, 0, uint64(max(d.time-d.rules.NonceBehind, 0)))
 }
 
-// prune deletes the records whose keys start with a number below limit.
-func prune(records trie.Trie[number], draft *trie.Editor[number], limit uint64) {
+// prune deletes the records whose keys start with a number from first to below limit.
+func prune(records trie.Trie[number], draft *trie.Editor[number], first, limit uint64) {
 	end, pruned := numberKey(limit), 0
-	for key := range records.Range(nil) {
+	for key := range records.Range(numberKey(first)) {
 		if pruned++; pruned > maxPruned || bytes.Compare(key, end) >= 0 {
 			return
 		}
@@ -113,6 +121,7 @@ func (d *Draft) Seal() *Result {
 		next.acted, next.deposits = d.acted.Freeze(), d.deposits.Freeze()
 	})
 	next.setAccounts(d.editAccounts(), d.parent)
+	next.wallets, next.retired = d.wallets.Freeze(), d.retired.Freeze()
 	hashing.Wait()
 	next.seal()
 	return r.after(d.height, d.parent)
@@ -126,6 +135,7 @@ func (d *Draft) editAccounts() *trie.Editor[*Account] {
 	}
 	for _, t := range d.emptied {
 		if t.account.empty() {
+			d.setWallets(t, nil)
 			accounts.Delete(t.address[:])
 		}
 	}

@@ -188,10 +188,10 @@ func (l *Liquidation) Wants() bool {
 // Fill takes up to available lots from a resting order, and returns how many. A
 // refusal is the maker's fault. No lots and no refusal mean that the
 // liquidation goes no further: it is done, or the price is past its limit, or
-// the insurance fund cannot bear the loss.
+// the insurance fund cannot bear the loss, or the block has no room for the maker's request.
 func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.Lots, refusal.Code) {
 	d, price := l.trader.draft, maker.Action.Order.Price
-	if !l.Wants() || !l.Side.Accepts(l.Limit, price) {
+	if !l.Wants() || !l.Side.Accepts(l.Limit, price) || !d.requests.fit(wholeBlock, maker.Request) {
 		return 0, refusal.None
 	}
 	if code := d.checkLive(maker, false); code != refusal.None {

@@ -19,7 +19,7 @@ func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Cod
 	if code := d.checkID(id, d.time, o.Trigger == envelope.NoTrigger); code != refusal.None {
 		return code
 	}
-	if code := d.checkForm(o, d.height); code != refusal.None || o.Trigger != envelope.NoTrigger {
+	if code := d.checkForm(o, d.height, d.time); code != refusal.None || o.Trigger != envelope.NoTrigger {
 		return code
 	}
 	m, p, size := &d.markets[o.Market], t.account.position(o.Market), o.Size
@@ -59,11 +59,12 @@ func (h *head) checkID(id unit.ID, now unit.Time, arriving bool) refusal.Code {
 }
 
 // checkForm makes the tests that depend on neither the account nor the index.
-func (h *head) checkForm(o *envelope.Order, height unit.Height) refusal.Code {
+func (h *head) checkForm(o *envelope.Order, height unit.Height, now unit.Time) refusal.Code {
 	if int(o.Market) >= len(h.markets) {
 		return refusal.UnknownMarket
 	}
 	m, rules := &h.markets[o.Market], &h.genesis.Rules
+	deadline, timed := envelope.Deadline(o.Expiry)
 	value, fits := m.spec.Notional(o.Price, o.Size)
 	switch {
 	case o.Price < 1 || o.Price > m.maxPrice:
@@ -74,9 +75,9 @@ func (h *head) checkForm(o *envelope.Order, height unit.Height) refusal.Code {
 		return refusal.BadSize
 	case value < rules.MinOrderValue && !o.ReduceOnly:
 		return refusal.BelowMinimum
-	case o.Expiry < height:
+	case envelope.Expired(o.Expiry, height, now):
 		return refusal.Expired
-	case o.Expiry-height > rules.MaxLifetime:
+	case timed && deadline-now > rules.MaxSpan(), !timed && o.Expiry-height > rules.MaxLifetime:
 		return refusal.ExpiryTooFar
 	}
 	return refusal.None

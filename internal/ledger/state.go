@@ -32,6 +32,8 @@ type State struct {
 	filled   trie.Trie[number]   // lots, by filledKey, until the order expires
 	acted    trie.Trie[number]   // account actions, by actedKey, until they are too old to replay
 	deposits trie.Trie[number]   // runs of credited numbers: the first, by the last
+	wallets  trie.Trie[binding]  // by the API wallet's address
+	retired  trie.Trie[number]   // the wallets that are no longer approved, by time and address
 	root     unit.Hash
 
 	directory directory // of accounts
@@ -89,7 +91,7 @@ func New(g *genesis.Genesis) *State {
 // seal gives a finished state its root.
 func (s *State) seal() *State {
 	b := s.head.append([]byte("halyard/ledger"))
-	for _, root := range [][32]byte{s.accounts.Root(), s.reports.Root(), s.filled.Root(), s.acted.Root(), s.deposits.Root()} {
+	for _, root := range [][32]byte{s.accounts.Root(), s.reports.Root(), s.filled.Root(), s.acted.Root(), s.deposits.Root(), s.wallets.Root(), s.retired.Root()} {
 		b = append(b, root[:]...)
 	}
 	s.root = unit.Sum(b)

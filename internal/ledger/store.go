@@ -22,10 +22,12 @@ const (
 	filledTable
 	actedTable
 	depositsTable
+	walletsTable
+	retiredTable
 )
 
 // keyLengths is that of the rest of a record's key, by table.
-var keyLengths = [...]int{headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 36, actedTable: 28, depositsTable: 8}
+var keyLengths = [...]int{headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 36, actedTable: 28, depositsTable: 8, walletsTable: 20, retiredTable: 28}
 
 // number is a plain integer in a trie.
 type number uint64
@@ -53,6 +55,8 @@ func (s *State) Changes(since *State, put func(key, value []byte)) {
 	putChanges(filledTable, s.filled, since.filled, put)
 	putChanges(actedTable, s.acted, since.acted, put)
 	putChanges(depositsTable, s.deposits, since.deposits, put)
+	putChanges(walletsTable, s.wallets, since.wallets, put)
+	putChanges(retiredTable, s.retired, since.retired, put)
 }
 
 func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key, value []byte)) {
@@ -70,8 +74,10 @@ func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key,
 // not be used until the caller has compared its Root with one that it trusts.
 func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error) {
 	s := new(State)
-	accounts, reports := s.accounts.Edit(), s.reports.Edit()
-	numbers := map[byte]*trie.Editor[number]{filledTable: s.filled.Edit(), actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit()}
+	accounts, reports, wallets := s.accounts.Edit(), s.reports.Edit(), s.wallets.Edit()
+	numbers := map[byte]*trie.Editor[number]{
+		filledTable: s.filled.Edit(), actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
+	}
 	for key, value := range records {
 		if len(key) == 0 || int(key[0]) >= len(keyLengths) || len(key) != 1+keyLengths[key[0]] {
 			return nil, fmt.Errorf("ledger record %.64x: unknown key", key)
@@ -86,6 +92,8 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 			p := new(report)
 			p.Read(r)
 			reports.Set(rest, p)
+		case walletsTable:
+			wallets.Set(rest, readBinding(r))
 		default:
 			numbers[table].Set(rest, wire.Uint[number](r))
 		}
@@ -97,7 +105,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 		return nil, errors.New("the ledger's head record is missing")
 	}
 	s.setAccounts(accounts, new(State))
-	s.reports = reports.Freeze()
+	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
 	s.filled, s.acted, s.deposits = numbers[filledTable].Freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
 	return s.seal(), nil
 }

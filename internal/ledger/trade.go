@@ -47,6 +47,9 @@ func (d *Draft) Trade(maker, taker *envelope.Excerpt, size unit.Lots) (makerCode
 	if !t.Side.Accepts(t.Price, price) {
 		return refusal.None, refusal.BadPrice
 	}
+	if !d.requests.fit(tradesShare, maker.Request, taker.Request) {
+		return refusal.None, refusal.BlockFull
+	}
 	m, before := arriving.market, [2]stake{resting.stake, arriving.stake}
 	if m.slippage(t.Side, price) > m.band { // before the maker's margin, so that a sweep cannot evict the far book
 		return refusal.None, refusal.OutsideBand
@@ -78,6 +81,9 @@ func (d *Draft) checkTaker(l *leg, x *envelope.Excerpt, size unit.Lots) refusal.
 	o := &x.Action.Order
 	if code := d.checkLeg(l, x, size, o.Trigger == envelope.NoTrigger); code != refusal.None {
 		return code
+	}
+	if o.Trigger == envelope.NoTrigger && x.Lapsed(d.time) {
+		return refusal.Expired
 	}
 	if o.TimeInForce == envelope.PostOnly {
 		return refusal.WouldCross
@@ -123,13 +129,13 @@ func (d *Draft) checkLive(x *envelope.Excerpt, arriving bool) refusal.Code {
 		return refusal.Malformed
 	case t == nil:
 		return refusal.UnknownAccount
-	case !t.MayTrade(x.Signer):
+	case !t.Heeds(&x.Seal):
 		return refusal.KeyNotAllowed
 	}
 	if code := d.checkID(x.ID(), d.time, arriving); code != refusal.None {
 		return code
 	}
-	if code := d.checkForm(o, d.height); code != refusal.None {
+	if code := d.checkForm(o, d.height, d.time); code != refusal.None {
 		return code
 	}
 	if o.Trigger != envelope.NoTrigger && !d.markets[o.Market].mayHaveTriggered(o, x.ID().Time()-d.rules.NonceAhead) {
@@ -166,6 +172,7 @@ func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
 		index = uint32(len(d.body.Orders))
 		d.orders[orderKey{x.Account, x.ID()}] = index
 		d.body.Orders = append(roomy(d.body.Orders), cloneExcerpt(x))
+		d.requests.add(x.Request)
 	}
 	return index
 }
@@ -224,6 +231,7 @@ func (d *Draft) Rollback(mark Mark) {
 		d.unfill(&d.body.Orders[match.Taker], match.Size)
 		for _, x := range d.body.Orders[u.orders:] {
 			delete(d.orders, orderKey{x.Account, x.ID()})
+			d.requests.remove(x.Request)
 		}
 		d.funds, d.body.Orders = u.funds, d.body.Orders[:u.orders]
 		d.undo, d.body.Matches, d.fills = d.undo[:i], d.body.Matches[:last], d.fills[:last]

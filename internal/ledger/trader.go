@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/halyard-exchange/halyard/internal/margin"
 	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -46,6 +47,11 @@ func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
 // MayTrade reports whether signer may place and cancel the account's orders.
 func (t *Trader) MayTrade(signer unit.Address) bool {
 	return t.account.mayTrade(t.address, signer, t.draft.time)
+}
+
+// Heeds reports whether the actions under a seal may place and cancel the account's orders.
+func (t *Trader) Heeds(seal *envelope.Seal) bool {
+	return t.MayTrade(seal.Signer) && (seal.Request == nil || isFor(seal, t.draft.wallets))
 }
 
 // Equity is that of all the account's pools.

@@ -15,6 +15,9 @@ func (r *run) expire() {
 	for range r.room.expiries {
 		h := r.book.NextExpiry(r.height)
 		if h == 0 {
+			h = r.book.NextExpiryFrom(envelope.FirstDeadline, unit.Height(r.time))
+		}
+		if h == 0 {
 			return
 		}
 		_, owner := r.book.Order(h)
@@ -47,10 +50,13 @@ func (r *run) cancel(envelopes []*envelope.Envelope) {
 }
 
 func (r *run) cancelFrom(t *trader, e *envelope.Envelope) {
+	if e.Request != nil && r.takeRequest(t, e) {
+		return
+	}
 	for i := range e.Actions {
 		switch a := &e.Actions[i]; {
 		case a.Kind.IsCancel():
-			r.cancelAction(t, e.ID(i), a)
+			r.cancelAction(t, e, i)
 		case a.Kind == envelope.Place && a.Order.Replaces != 0:
 			r.replace(placement{trader: t, envelope: e, index: i})
 		case a.Kind == envelope.Place:
@@ -61,9 +67,11 @@ func (r *run) cancelFrom(t *trader, e *envelope.Envelope) {
 
 // cancelAction runs one cancel. A cancel is never too old and never too fast,
 // but a stale one has no outcome of its own, since it may have had one already.
-func (r *run) cancelAction(t *trader, id unit.ID, a *envelope.Action) {
+func (r *run) cancelAction(t *trader, e *envelope.Envelope, i int) {
+	id, a := e.ID(i), &e.Actions[i]
 	c := r.claim(t, id)
-	if c == repeated || c == early {
+	// A request's IDs are drawn, so they may be another's. It still cancels, as a stale one would.
+	if c == early || c == repeated && e.Request == nil {
 		return
 	}
 	code := refusal.None
@@ -73,7 +81,7 @@ func (r *run) cancelAction(t *trader, id unit.ID, a *envelope.Action) {
 			return // the order's own outcome says it
 		}
 	case envelope.CancelByClientID:
-		r.cancelNamed(t, a.Order.ClientID, id, c)
+		r.cancelNamed(t, a.Order.ClientID, id, c, refusal.None)
 	case envelope.CancelMarket:
 		code = r.cancelMarket(t, a.Order.Market, id)
 	case envelope.CancelAll:
@@ -122,7 +130,11 @@ func (r *run) replace(p placement) {
 	if c == early {
 		return
 	}
-	code := r.cancelOrder(t, p.order().Replaces, refusal.Replaced)
+	r.listReplacement(p, c, r.cancelOrder(t, p.order().Replaces, refusal.Replaced))
+}
+
+// listReplacement follows the claim of a replacement's ID, and the verdict on its cancel.
+func (r *run) listReplacement(p placement, c claim, code refusal.Code) {
 	switch {
 	case !c.fresh():
 	case code != refusal.None:
@@ -131,14 +143,16 @@ func (r *run) replace(p placement) {
 		r.conclude(&p, block.Dropped, refusal.RateLimited)
 	default:
 		p.claimed = true
-		r.replacing[subject{t, p.id()}] = len(r.placements)
+		r.replacing[subject{p.trader, p.id()}] = len(r.placements)
 		r.placements = append(r.placements, p)
 	}
 }
 
-func (r *run) cancelNamed(t *trader, name unit.ClientID, id unit.ID, c claim) {
+// cancelNamed reports whether any such order was open.
+func (r *run) cancelNamed(t *trader, name unit.ClientID, id unit.ID, c claim, reason refusal.Code) (found bool) {
 	for h := t.FirstNamed(name, id); h != 0; h = t.FirstNamed(name, id) {
-		r.end(t, h, block.Cancelled, refusal.None)
+		r.end(t, h, block.Cancelled, reason)
+		found = true
 	}
 	switch c {
 	case granted:
@@ -148,6 +162,7 @@ func (r *run) cancelNamed(t *trader, name unit.ClientID, id unit.ID, c claim) {
 		// earlier order that is still to be placed.
 		r.mark(t, book.Everything, id)
 	}
+	return found
 }
 
 // A sweep gathers an account's wide cancels, so that however many a block
@@ -217,7 +232,7 @@ func (r *run) setDeadline(t *trader, id unit.ID, deadline unit.Time) refusal.Cod
 	switch {
 	case deadline < 0:
 		return refusal.BadRequest
-	case deadline > r.time+unit.Time(rules.MaxLifetime)*rules.BlockInterval:
+	case deadline > r.time+rules.MaxSpan():
 		return refusal.ExpiryTooFar
 	case id < r.book.Marked(t.Account, book.Renewal):
 		return refusal.Replaced

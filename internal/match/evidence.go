@@ -21,6 +21,9 @@ const (
 
 // commonEnds is what x's encoding has in common with its neighbours'.
 func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
+	if x.Request != nil && x.Count > 1 {
+		return book.Ends{Front: len(x.Request.Encoding())} // all but the index
+	}
 	if x.Count < leastToShare {
 		return book.Ends{}
 	}

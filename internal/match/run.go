@@ -111,7 +111,7 @@ func (r *run) sender(e *envelope.Envelope) *trader {
 		t = r.trader(e.Account)
 		t.funds = funds
 	}
-	if funds := r.funds(t); funds == nil || !funds.MayTrade(e.Signer) {
+	if funds := r.funds(t); funds == nil || !funds.Heeds(&e.Seal) {
 		return nil
 	}
 	return t

@@ -53,7 +53,7 @@ func (r *run) walk(k taker, account unit.Address, market unit.Market, side unit.
 func (r *run) meet(k taker, account unit.Address, h book.Handle) step {
 	o, owner := r.book.Order(h)
 	switch {
-	case o.Expiry < r.height:
+	case envelope.Expired(o.Expiry, r.height, r.time):
 		return step{maker: h, status: block.Expired}
 	case owner.Address() == account:
 		return step{maker: h, status: block.Dropped, reason: refusal.SelfTrade}

@@ -42,6 +42,7 @@ func CustodianKey(i int) ed25519.PrivateKey { return Key(fmt.Sprint("custodian "
 // 0.01: the price is 100,000 ticks and a lot is worth $10.
 func Genesis(validators, markets int, traders ...string) *genesis.Genesis {
 	g := &genesis.Genesis{ChainID: ChainID, Time: Start, Rules: genesis.DefaultRules(), Custodians: genesis.Custodians{Threshold: 2}}
+	g.EIP712 = genesis.StockDomains(ChainID)
 	for i := range validators {
 		g.Validators = append(g.Validators, genesis.Validator{Name: fmt.Sprint("v", i), Key: signature.KeyOf(ValidatorKey(i)), Power: 1})
 	}

@@ -18,7 +18,7 @@ func (b *contents) verify(g *genesis.Genesis) {
 	var batch signature.Batch
 	b.excerpts = slices.Concat(b.Body.Orders, b.Body.Actions)
 	for i := range b.excerpts {
-		b.excerpts[i].Enlist(&batch, g.ChainID)
+		b.excerpts[i].Enlist(&batch, g)
 	}
 	all, each := batch.Verify()
 	if b.wellSigned = each; all {

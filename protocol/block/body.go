@@ -8,7 +8,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// Bounds on a block. A body within the counts is within MaxBytes, so no input
+// Bounds on a block. A body within these and the bounds on requests is within MaxBytes, so no input
 // can make a block too large to propose.
 const (
 	MaxMatches = 16384
@@ -29,7 +29,7 @@ type Body struct {
 // Append encodes y.
 func (y *Body) Append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts)
-	return wire.AppendList(wire.AppendList(wire.AppendList(b, y.Actions), y.Orders), y.Matches)
+	return wire.AppendList(appendOrders(wire.AppendList(b, y.Actions), y.Orders), y.Matches)
 }
 
 // Read decodes y.
@@ -38,7 +38,7 @@ func (y *Body) Read(r *wire.Reader) {
 	y.Reports = wire.List[Report](r, genesis.MaxValidators)
 	y.Impacts = wire.List[Impact](r, genesis.MaxMarkets)
 	y.Actions = wire.List[envelope.Excerpt](r, MaxActions)
-	y.Orders = wire.List[envelope.Excerpt](r, 2*MaxMatches)
+	y.Orders = readOrders(r)
 	y.Matches = wire.List[Match](r, MaxMatches)
 }
 

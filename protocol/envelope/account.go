@@ -3,6 +3,7 @@ package envelope
 import (
 	"math"
 
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -10,7 +11,7 @@ import (
 
 // Bounds on an account action.
 const (
-	MaxAttestations   = 16
+	MaxAttestations   = genesis.MaxCustodians
 	MaxDestinationLen = 128
 )
 
@@ -22,6 +23,7 @@ type AccountAction struct {
 	Attestations []Attestation
 	Destination  string // where a custodian should pay; it means nothing to Halyard
 	Until        unit.Time
+	Name         string // of an API wallet, which only a Request can approve
 	Market       unit.Market
 	Leverage     uint16
 	Isolated     bool

@@ -3,6 +3,7 @@
 //
 // The signature covers the Merkle root of the actions. So a fill can carry
 // its order as an Excerpt, which proves it without revealing its siblings.
+// Or it is an Ethereum wallet's, of a Request, which an Excerpt carries whole.
 //
 // Decoding checks form alone. Signatures are checked through a
 // signature.Batch; whether the signer may act for the account is the ledger's
@@ -12,6 +13,7 @@ package envelope
 import (
 	"crypto/ed25519"
 
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -29,13 +31,15 @@ const (
 const (
 	ed25519Own       = 1 // the account is the key's own, and is left out
 	ed25519Delegated = 2 // the key signs for another account
+	eip712Request    = 3 // see Request
 )
 
 // Seal is the part of an envelope that says who signed it. All that depends
 // on the signing scheme is in its methods.
 type Seal struct {
+	Request   *Request // if not nil, it holds the signature, and Key and Signature are zero
 	Key       unit.Key
-	Signer    unit.Address // Key's address
+	Signer    unit.Address // the address of the key that signed
 	Account   unit.Address // whose actions these are
 	Nonce     unit.ID      // the first action's ID; the others count up from it
 	Count     uint8        // of actions, from 1 to MaxActions
@@ -59,7 +63,12 @@ func (s *Seal) append(b []byte) []byte {
 }
 
 func (s *Seal) read(r *wire.Reader) {
+	whole := r.Rest()
 	form := wire.Uint[uint8](r)
+	if form == eip712Request {
+		s.readRequest(r, whole)
+		return
+	}
 	r.Fill(s.Key[:])
 	s.Signer = s.Key.Address()
 	switch form {
@@ -83,7 +92,7 @@ func (s *Seal) read(r *wire.Reader) {
 type Envelope struct {
 	Seal
 	Actions []Action
-	Tree    merkle.Tree // of Actions
+	Tree    merkle.Tree // of Actions; empty for a Request
 	Raw     []byte      // its encoding
 }
 
@@ -113,7 +122,18 @@ func Decode(raw []byte) (*Envelope, error) {
 		return nil, refusal.Errorf(refusal.TooLarge, "envelope of %d bytes; send at most %d", len(raw), MaxBytes)
 	}
 	e, r := &Envelope{Raw: raw}, wire.NewReader(raw)
-	e.Seal.read(r)
+	if e.Seal.read(r); e.Request != nil {
+		e.Actions = e.Request.actions
+	} else {
+		e.readActions(r)
+	}
+	if err := r.Close(); err != nil {
+		return nil, refusal.Errorf(refusal.Malformed, "envelope is %v", err)
+	}
+	return e, nil
+}
+
+func (e *Envelope) readActions(r *wire.Reader) {
 	e.Actions = make([]Action, min(int(e.Count), len(r.Rest())))
 	if len(e.Actions) < int(e.Count) {
 		r.Fail("cut short")
@@ -123,18 +143,26 @@ func Decode(raw []byte) (*Envelope, error) {
 		e.Actions[i].Read(r)
 		return merkle.Leaf(before[:len(before)-len(r.Rest())])
 	})
-	if err := r.Close(); err != nil {
-		return nil, refusal.Errorf(refusal.Malformed, "envelope is %v", err)
-	}
-	return e, nil
 }
 
 // ID is that of action i.
 func (e *Envelope) ID(i int) unit.ID { return e.Nonce + unit.ID(i) }
 
+// Weight is what e counts for against a quota: one for each action, and more for a Request.
+func (e *Envelope) Weight() int {
+	if e.Request != nil {
+		return len(e.Actions) + RequestWeight
+	}
+	return len(e.Actions)
+}
+
 // Enlist adds the envelope's one signature to a batch.
-func (e *Envelope) Enlist(batch *signature.Batch, chainID string) {
-	batch.Add(e.Key, e.Message(chainID, e.Tree.Root()), e.Signature)
+func (e *Envelope) Enlist(batch *signature.Batch, g *genesis.Genesis) {
+	if e.Request != nil {
+		batch.AddVerdict(e.Request.signed(&e.Seal, g))
+		return
+	}
+	batch.Add(e.Key, e.Message(g.ChainID, e.Tree.Root()), e.Signature)
 }
 
 // Excerpt proves action i.
@@ -155,14 +183,21 @@ func (x *Excerpt) ID() unit.ID { return x.Nonce + unit.ID(x.Index) }
 
 // Enlist adds the excerpt's one signature to a batch. A wrong path gives a
 // root that nobody signed, and so fails as a bad signature.
-func (x *Excerpt) Enlist(batch *signature.Batch, chainID string) {
+func (x *Excerpt) Enlist(batch *signature.Batch, g *genesis.Genesis) {
+	if x.Request != nil {
+		batch.AddVerdict(x.Request.signed(&x.Seal, g))
+		return
+	}
 	var stack [128]byte
 	root, _ := merkle.Climb(merkle.Leaf(x.Action.Append(stack[:0])), int(x.Index), int(x.Count), x.Path)
-	batch.Add(x.Key, x.Message(chainID, root), x.Signature)
+	batch.Add(x.Key, x.Message(g.ChainID, root), x.Signature)
 }
 
 // Append encodes x.
 func (x *Excerpt) Append(b []byte) []byte {
+	if x.Request != nil {
+		return wire.AppendUint(append(b, x.Request.raw...), x.Index)
+	}
 	b = x.Action.Append(wire.AppendUint(x.Seal.append(b), x.Index))
 	for i := range x.Path {
 		b = append(b, x.Path[i][:]...)
@@ -175,6 +210,11 @@ func (x *Excerpt) Read(r *wire.Reader) {
 	x.Seal.read(r)
 	if x.Index = wire.Uint[uint8](r); x.Index >= x.Count {
 		r.Fail("action %d of %d", x.Index, x.Count)
+		return
+	}
+	if x.Request != nil {
+		x.Action = x.Request.actions[x.Index]
+		return
 	}
 	x.Action.Read(r)
 	for range merkle.PathLen(int(x.Index), int(x.Count)) {

@@ -40,10 +40,28 @@ type Order struct {
 	Trigger      Trigger
 	Price        unit.Ticks // the worst at which it may trade
 	Size         unit.Lots
-	Expiry       unit.Height // the last block in which it may fill
+	Expiry       unit.Height // the last block in which it may fill; but see Deadline
 	TriggerPrice unit.Ticks
 	Replaces     unit.ID // if not 0: cancel that order, and place this one only if that succeeds
 	ClientID     unit.ClientID
+}
+
+// FirstDeadline parts the two kinds of expiry. No chain will reach it as a height,
+// and as a time it is in 2005.
+const FirstDeadline = 1 << 50
+
+// Deadline reads an expiry of FirstDeadline or more as what it is: a time. The
+// order's last block is then the last whose time is at most that.
+func Deadline(expiry unit.Height) (unit.Time, bool) {
+	return unit.Time(min(expiry, math.MaxInt64)), expiry >= FirstDeadline
+}
+
+// Expired reports whether an expiry has passed, for a block of that height and time.
+func Expired(expiry, height unit.Height, time unit.Time) bool {
+	if deadline, ok := Deadline(expiry); ok {
+		return deadline < time
+	}
+	return expiry < height
 }
 
 // TriggersOnRise reports whether the order waits for an index at or above its

@@ -21,6 +21,7 @@ type Genesis struct {
 	Rules      Rules       `json:"rules"`
 	Markets    []Market    `json:"markets"`
 	Custodians Custodians  `json:"custodians"`
+	EIP712     Domains     `json:"eip712,omitzero"`
 	Insurance  unit.Micros `json:"insurance_fund"`
 	Accounts   []Account   `json:"accounts"`
 }
@@ -72,6 +73,9 @@ func (g *Genesis) Hash() unit.Hash {
 	}
 	if len(g.Custodians.Keys) == 0 {
 		plain.Custodians.Keys = nil
+	}
+	if len(g.EIP712.Sources)+len(g.EIP712.Chains) == 0 {
+		plain.EIP712 = Domains{}
 	}
 	text, _ := json.Marshal(&plain) // only a time beyond year 9999 can fail, and Validate refuses it
 	return unit.Sum(text)

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"regexp"
 
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Bounds on a network.
 const (
 	MaxValidators   = 1024
+	MaxCustodians   = 16
 	MaxMarkets      = 1024
 	MaxMoney        = 1_000_000_000_000 * unit.USD // all that may be deposited at one time
 	MaxLotValue     = 10_000_000 * unit.USD        // of one lot, at any price
@@ -33,6 +33,7 @@ func (g *Genesis) Validate() error {
 	g.Rules.validate(c)
 	g.Validators.validate(c)
 	g.Custodians.validate(c)
+	g.EIP712.validate(c, g.ChainID)
 	within(c, "the number of markets", len(g.Markets), 1, MaxMarkets)
 	for i := range g.Markets {
 		first, _ := g.MarketNamed(g.Markets[i].Name)
@@ -57,7 +58,7 @@ func (vs Validators) validate(c *checker) {
 }
 
 func (cs *Custodians) validate(c *checker) {
-	within(c, "the number of custodians", len(cs.Keys), 0, envelope.MaxAttestations)
+	within(c, "the number of custodians", len(cs.Keys), 0, MaxCustodians)
 	within(c, "the custodians' threshold", cs.Threshold, min(1, len(cs.Keys)), len(cs.Keys))
 	seen := map[unit.Key]bool{}
 	for _, key := range cs.Keys {

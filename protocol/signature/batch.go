@@ -29,6 +29,7 @@ type Batch struct {
 
 // An equation is one signature, parsed.
 type equation struct {
+	vouched    bool // it is of another scheme, and was found good
 	wellFormed bool // else the rest is not set
 	signer     int  // index in sum.signers
 	r          curve.EdwardsPoint
@@ -56,12 +57,20 @@ var spareSums = sync.Pool{New: func() any { return &sum{index: map[unit.Key]int{
 
 // Add queues a signature. It does not keep message.
 func (b *Batch) Add(key unit.Key, message []byte, sig Signature) {
+	c := b.next()
+	c.wellFormed = b.parse(c, key, message, sig)
+}
+
+// AddVerdict gives a place in the batch to a signature of a scheme that cannot be
+// batched, which the caller has checked.
+func (b *Batch) AddVerdict(good bool) { b.next().vouched = good }
+
+func (b *Batch) next() *equation {
 	if b.sum == nil {
 		b.sum = spareSums.Get().(*sum)
 	}
 	b.equations = append(b.equations, equation{})
-	c := &b.equations[len(b.equations)-1]
-	c.wellFormed = b.parse(c, key, message, sig)
+	return &b.equations[len(b.equations)-1]
 }
 
 // Len is the number of signatures queued.
@@ -78,11 +87,11 @@ func (b *Batch) Verify() (all bool, each []bool) {
 	if b.sum == nil {
 		return true, nil
 	}
-	together := len(b.equations) > 1 && b.isZero()
+	together := len(b.equations) > 1 && len(b.signers) > 0 && b.isZero()
 	each = make([]bool, len(b.equations))
 	for i := range b.equations {
 		c := &b.equations[i]
-		each[i] = c.wellFormed && (together || c.holds(b.signers[c.signer].point))
+		each[i] = c.vouched || c.wellFormed && (together || c.holds(b.signers[c.signer].point))
 	}
 	b.equations, b.signers = b.equations[:0], b.signers[:0]
 	clear(b.index)

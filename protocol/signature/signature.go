@@ -1,6 +1,7 @@
-// Package signature makes and checks ed25519 signatures.
+// Package signature makes and checks ed25519 signatures, and the secp256k1
+// ones of Ethereum wallets.
 //
-// Verification follows ZIP-215, under which a batch and a single check agree
+// Verification of ed25519 follows ZIP-215, under which a batch and a single check agree
 // on every input. Were it otherwise, a crafted signature could split
 // validators that happened to batch it differently.
 package signature

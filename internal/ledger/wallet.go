@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A binding ties an API wallet to the account that approved it.
+//
+// An EIP-712 order does not name its account, so whoever relays it does. That is
+// safe only if the ledger leaves no choice: a key trades for the account that it
+// is bound to, or else for its own. No approval can bind a key that is an account
+// or another's wallet, and no payment to a wallet unbinds it.
+type binding struct {
+	account unit.Address
+	since   unit.ID   // what the key signed before the approval was not meant for this account
+	retired unit.Time // or 0. The binding lasts until all that it let in is too old to replay.
+}
+
+func (w binding) AppendTo(b []byte) []byte {
+	return wire.AppendInt(wire.AppendUint(append(b, w.account[:]...), w.since), w.retired)
+}
+
+func readBinding(r *wire.Reader) (w binding) {
+	r.Fill(w.account[:])
+	w.since, w.retired = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
+	return w
+}
+
+// bindings are those of a State or of a Draft.
+type bindings interface {
+	Get(wallet []byte) (binding, bool)
+}
+
+// isFor reports whether the seal's signer meant it for the seal's account.
+func isFor(seal *envelope.Seal, wallets bindings) bool {
+	if seal.Request == nil {
+		return true
+	}
+	signer := seal.Signer // a copy, so that only a request puts it on the heap
+	if _, named := seal.Request.Names(signer); named {
+		return true
+	}
+	if w, bound := wallets.Get(signer[:]); bound {
+		return w.account == seal.Account && seal.Nonce >= w.since
+	}
+	return seal.Account == signer
+}
+
+// AccountOf is the account for which signer's EIP-712 orders act: the one that
+// approved it as an API wallet, or else its own.
+func (s *State) AccountOf(signer unit.Address) (unit.Address, bool) {
+	if w, bound := s.wallets.Get(signer[:]); bound {
+		return w.account, true
+	}
+	_, ok := s.Account(signer)
+	return signer, ok
+}
+
+// admitWallet refuses orders that their signer most likely means for itself. A
+// stranger may have approved its address before it had an account, and could
+// otherwise take its orders with less at stake than it has.
+func (s *State) admitWallet(e *envelope.Envelope, account *Account) error {
+	if e.Request == nil || e.Request.Vault != nil || e.Signer == e.Account || account == nil {
+		return nil
+	}
+	if own, ok := s.Account(e.Signer); ok && !s.standing(own).equity().Less(s.standing(account).equity()) {
+		return refusal.Errorf(refusal.KeyNotAllowed, "%v is an API wallet of %v, but has more in an account of its own: "+
+			"to trade that, sign approveAgent for its own address and wait a minute; to stay a wallet, move the money out", e.Signer, e.Account)
+	}
+	return nil
+}
+
+// approveWallet replaces t's API wallet of that name. The zero address only
+// removes it, and t's own address frees t's key from being anyone's wallet.
+func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) refusal.Code {
+	w, bound := d.wallets.Get(a.Address[:])
+	kept := slices.DeleteFunc(d.otherKeys(t, a.Address), func(k Key) bool { return k.Name == a.Name })
+	switch {
+	case a.Address == t.address && (!bound || w.retired != 0):
+		return refusal.KeyNotAllowed
+	case a.Address == t.address:
+		holder := d.Trader(w.account)
+		d.setWallets(holder, d.otherKeys(holder, t.address))
+		return refusal.None
+	case a.Address == unit.Address{}:
+		d.setWallets(t, kept)
+		return refusal.None
+	case bound && w.account != t.address, !bound && d.Trader(a.Address) != nil:
+		return refusal.KeyNotAllowed
+	case a.Until <= d.time:
+		return refusal.Expired
+	case len(kept) == MaxKeys:
+		return refusal.TooManyKeys
+	}
+	d.setWallets(t, append(kept, Key{a.Address, a.Until, a.Name}))
+	if !bound || w.retired != 0 {
+		d.wallets.Set(a.Address[:], binding{account: t.address, since: id - id%unit.ID(unit.Millisecond)})
+	}
+	return refusal.None
+}
+
+// setWallets replaces t's keys, and retires the bindings of those that go.
+func (d *Draft) setWallets(t *Trader, keys []Key) {
+	for _, old := range t.account.keys {
+		w, bound := d.wallets.Get(old.Address[:])
+		if bound && w.account == t.address && !slices.ContainsFunc(keys, func(k Key) bool { return k.Address == old.Address }) {
+			w.retired = d.time
+			d.wallets.Set(old.Address[:], w)
+			d.retired.Set(append(numberKey(uint64(d.time)), old.Address[:]...), 0)
+		}
+	}
+	t.edit().keys = keys
+}
+
+// forgetWallets unbinds those that retired more than a nonce window ago.
+func (d *Draft) forgetWallets() {
+	end, forgotten := numberKey(uint64(max(d.time-d.rules.NonceBehind-d.rules.NonceAhead, 0))), 0
+	for key := range d.parent.retired.Range(nil) {
+		if forgotten++; forgotten > maxPruned || bytes.Compare(key, end) >= 0 {
+			return
+		}
+		when, wallet := key[:len(end)], key[len(end):]
+		if w, _ := d.wallets.Get(wallet); bytes.Equal(numberKey(uint64(w.retired)), when) { // else it was approved again
+			d.wallets.Delete(wallet)
+		}
+		d.retired.Delete(key)
+	}
+}

@@ -1,0 +1,179 @@
+package envelope
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A Request is an EIP-712 message as an envelope carries it. It is immutable.
+//
+// The actions are not encoded: they follow from the message and the terms. Each
+// other part is bound too, so that one signature makes one envelope. The terms
+// must be the genesis's, and the first ID the one that the digest gives. Only
+// the account is left open, where the message names none; the ledger binds that.
+type Request struct {
+	eip712.Message
+	terms     terms
+	signature signature.Recoverable
+	actions   []Action
+	raw       string
+}
+
+// RequestWeight is what a request counts for against a quota, beyond its actions,
+// because its signature costs more to check. journal/eip712.md has the measurements.
+const RequestWeight = 3
+
+// A millisecond has a thousand IDs. Cancels take the last of them, so that they
+// come after any order with the same nonce.
+const (
+	idsPerNonce   = 1000
+	firstCancelID = 700
+)
+
+// terms are the parts of the genesis that give a message its meaning. An envelope
+// repeats them so that it can be decoded alone.
+type terms struct {
+	lifetime unit.Time
+	steps    []step // one for each market with an order, by first mention
+}
+
+type step struct {
+	asset     uint32
+	tick, lot unit.Decimal
+}
+
+func (t *terms) step(asset uint32) *step {
+	if i := slices.IndexFunc(t.steps, func(s step) bool { return s.asset == asset }); i >= 0 {
+		return &t.steps[i]
+	}
+	return nil
+}
+
+// termsOf refuses a message that g does not allow.
+func termsOf(g *genesis.Genesis, m *eip712.Message) (terms, error) {
+	t, domains := terms{lifetime: g.Rules.RequestLifetime()}, g.EIP712.Sources
+	if m.Type.ByOwner() {
+		domains = g.EIP712.Chains
+	}
+	if !slices.Contains(domains, m.Domain) {
+		return t, refusal.Errorf(refusal.BadSignature, "this network accepts %s signed for %q, and not for %q", m.Type, domains, m.Domain)
+	}
+	for i := range m.Items {
+		switch asset := m.Items[i].Asset; {
+		case uint64(asset) >= uint64(len(g.Markets)):
+			return t, unknownAsset(asset)
+		case m.Type.Places() && t.step(asset) == nil:
+			t.steps = append(t.steps, step{asset, unit.Decimal(g.Markets[asset].Tick), g.Markets[asset].Lot})
+		}
+	}
+	return t, nil
+}
+
+func (t *terms) append(b []byte) []byte {
+	b = wire.AppendUint(b, uint64(t.lifetime))
+	for _, s := range t.steps {
+		b = wire.AppendUint(wire.AppendUint(b, uint64(s.tick)), uint64(s.lot))
+	}
+	return b
+}
+
+func (t *terms) read(r *wire.Reader, m *eip712.Message) {
+	const most = uint64(unit.MaxID)
+	t.lifetime = unit.Time(wire.UpTo(r, most))
+	for i := range m.Items {
+		if asset := m.Items[i].Asset; m.Type.Places() && t.step(asset) == nil {
+			s := step{asset, unit.Decimal(wire.UpTo(r, most)), unit.Decimal(wire.UpTo(r, most))}
+			if t.steps = append(t.steps, s); s.tick == 0 || s.lot == 0 {
+				r.Fail("a tick or lot is zero")
+			}
+		}
+	}
+}
+
+// Wrap makes the envelope in which signer's message acts for account. It does not
+// check the signature. Its errors are refusals.
+func Wrap(g *genesis.Genesis, m *eip712.Message, sig signature.Recoverable, signer, account unit.Address) (*Envelope, error) {
+	t, err := termsOf(g, m)
+	if err != nil {
+		return nil, err
+	}
+	actions, err := translate(m, &t) // here, because Decode would call any fault malformed
+	if err != nil {
+		return nil, err
+	}
+	raw := append(append(append(make([]byte, 0, 192+32*len(actions)), eip712Request), signer[:]...), account[:]...)
+	raw = wire.AppendUint(append(raw, sig[:]...), offset(m.Type, len(actions), m.Digest(), signer))
+	return Decode(t.append(m.Append(raw)))
+}
+
+// offset places a request's IDs within its millisecond. It is as good as random,
+// so that two requests with one nonce seldom share an ID.
+func offset(t eip712.Type, count int, digest [32]byte, signer unit.Address) uint64 {
+	first, end := 0, firstCancelID
+	if t.Cancels() {
+		first, end = firstCancelID, idsPerNonce
+	}
+	draw := binary.BigEndian.Uint32(digest[:]) ^ binary.BigEndian.Uint32(signer[:])
+	return uint64(first) + uint64(draw)%uint64(end-first-count+1)
+}
+
+// readRequest reads the rest of an envelope, whose bytes begin with whole.
+func (s *Seal) readRequest(r *wire.Reader, whole []byte) {
+	q := new(Request)
+	r.Fill(s.Signer[:])
+	r.Fill(s.Account[:])
+	r.Fill(q.signature[:])
+	offset := wire.UpTo[uint64](r, idsPerNonce-1)
+	q.Message.Read(r)
+	if q.terms.read(r, &q.Message); r.Err() != nil {
+		return
+	}
+	if account, named := q.Names(s.Signer); named && account != s.Account {
+		r.Fail("the request is for another account")
+		return
+	}
+	var err error
+	if q.actions, err = translate(&q.Message, &q.terms); err != nil {
+		r.Fail("%v", err)
+		return
+	}
+	q.raw = string(whole[:len(whole)-len(r.Rest())])
+	s.Request, s.Nonce, s.Count = q, unit.ID(q.Nonce*idsPerNonce+offset), uint8(len(q.actions))
+}
+
+// signed reports whether the request of s is all that its signer signed, on g's terms.
+func (q *Request) signed(s *Seal, g *genesis.Genesis) bool {
+	t, err := termsOf(g, &q.Message)
+	if err != nil || t.lifetime != q.terms.lifetime || !slices.Equal(t.steps, q.terms.steps) {
+		return false
+	}
+	digest := q.Digest()
+	if uint64(s.Nonce)%idsPerNonce != offset(q.Type, len(q.actions), digest, s.Signer) {
+		return false
+	}
+	signer, ok := signature.Recover(digest, q.signature)
+	return ok && signer == s.Signer
+}
+
+// Encoding is that of the whole envelope, and so identifies the request.
+func (q *Request) Encoding() string { return q.raw }
+
+// Lapsed reports whether the signer forbade its actions to arrive at that time.
+// It says nothing of an order that arrived earlier and now rests.
+func (s *Seal) Lapsed(now unit.Time) bool {
+	return s.Request != nil && s.Request.ExpiresAfter != 0 && now > microseconds(s.Request.ExpiresAfter)
+}
+
+// Sibling is the excerpt of another action of the request that x is from.
+func (x *Excerpt) Sibling(index uint8) Excerpt {
+	return Excerpt{Seal: x.Seal, Index: index, Action: x.Request.actions[index]}
+}
+
+func microseconds(ms uint64) unit.Time { return unit.Time(ms) * unit.Millisecond }

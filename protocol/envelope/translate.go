@@ -1,0 +1,154 @@
+package envelope
+
+import (
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// ImmediateLifetime is how long after its nonce a request's IOC order may fill.
+// Until then, whoever holds it back has a free option.
+const ImmediateLifetime = 10 * unit.Second
+
+// validUntil ends an API wallet's name, before the time at which it expires.
+const validUntil = "valid_until "
+
+// translate gives a message's meaning: one action for each item, or just one.
+func translate(m *eip712.Message, t *terms) ([]Action, error) {
+	switch {
+	case m.Nonce > eip712.MaxTime:
+		return nil, refusal.Errorf(refusal.NonceTooNew, "nonce %d is not a time in milliseconds", m.Nonce)
+	case microseconds(m.Nonce) < FirstDeadline+unit.Second:
+		return nil, refusal.Errorf(refusal.NonceTooOld, "nonce %d is not a time in milliseconds", m.Nonce)
+	case m.ExpiresAfter != 0 && microseconds(m.ExpiresAfter) < FirstDeadline:
+		return nil, refusal.Errorf(refusal.Expired, "expiresAfter %d is not a time in milliseconds", m.ExpiresAfter)
+	case m.Type == eip712.ScheduleCancel:
+		return []Action{{Kind: CancelAfter, Deadline: microseconds(m.Time)}}, nil
+	case m.Type.MaxItems() == 0:
+		a, err := translateAccountAction(m)
+		return []Action{a}, err
+	case len(m.Items) == 0 || len(m.Items) > m.Type.MaxItems():
+		return nil, refusal.Errorf(refusal.TooLarge, "%s with %d items; send from 1 to %d", m.Type, len(m.Items), m.Type.MaxItems())
+	}
+	actions := make([]Action, len(m.Items))
+	for i := range actions {
+		switch a, it := &actions[i], &m.Items[i]; m.Type {
+		case eip712.Cancel:
+			a.Kind, a.Target = Cancel, unit.ID(it.Target)
+		case eip712.CancelByCloid:
+			a.Kind, a.Order.ClientID = CancelByClientID, it.TargetName
+		default:
+			a.Kind = Place
+			if err := translateOrder(&a.Order, m, it, t); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return actions, nil
+}
+
+func translateOrder(o *Order, m *eip712.Message, it *eip712.Item, t *terms) error {
+	s := t.step(it.Asset)
+	switch {
+	case it.Asset >= genesis.MaxMarkets:
+		return unknownAsset(it.Asset)
+	case m.Grouping == eip712.NormalTPSL && len(m.Items) > 1:
+		return refusal.Errorf(refusal.BadRequest, "grouping normalTpsl is not supported, since no order here can wait for another: place the entry, and its exits once it fills")
+	case m.Grouping == eip712.PositionTPSL && !(it.ReduceOnly && it.Kind.Triggered() && it.Size > 0):
+		return refusal.Errorf(refusal.BadRequest, "grouping positionTpsl takes only reduce-only trigger orders with a size")
+	case m.Type.Modifies() && it.Target == 0 && !it.ByName():
+		return refusal.Errorf(refusal.OrderClosed, "there is no order 0")
+	case it.Price%s.tick != 0 || it.TriggerPrice%s.tick != 0:
+		return refusal.Errorf(refusal.OffTick, "prices of asset %d must be multiples of %v", it.Asset, s.tick)
+	case it.Size%s.lot != 0:
+		return refusal.Errorf(refusal.BadSize, "sizes of asset %d must be multiples of %v", it.Asset, s.lot)
+	}
+	*o = Order{
+		Market: unit.Market(it.Asset), ReduceOnly: it.ReduceOnly, ClientID: it.ClientID, Replaces: unit.ID(it.Target),
+		Price: unit.Ticks(it.Price / s.tick), TriggerPrice: unit.Ticks(it.TriggerPrice / s.tick), Size: unit.Lots(it.Size / s.lot),
+		Expiry: unit.Height(deadline(m, it.Kind, t.lifetime)),
+	}
+	if !it.Buy {
+		o.Side = unit.Sell
+	}
+	if it.Kind.Immediate() {
+		o.TimeInForce = IOC
+	} else if it.Kind == eip712.ALO {
+		o.TimeInForce = PostOnly
+	}
+	switch it.Kind {
+	case eip712.StopLimit, eip712.StopMarket:
+		o.Trigger = Stop
+	case eip712.TakeLimit, eip712.TakeMarket:
+		o.Trigger = TakeProfit
+	}
+	return nil
+}
+
+// deadline is the last time at which an order may fill.
+func deadline(m *eip712.Message, kind eip712.Kind, lifetime unit.Time) unit.Time {
+	signed := microseconds(m.Nonce)
+	if kind.Triggered() || !kind.Immediate() {
+		return (signed + lifetime) / unit.Second * unit.Second // so that the book keeps few queues
+	}
+	end := signed + min(lifetime, ImmediateLifetime)
+	if m.ExpiresAfter != 0 {
+		return min(end, microseconds(m.ExpiresAfter))
+	}
+	return end
+}
+
+func translateAccountAction(m *eip712.Message) (Action, error) {
+	var kind Kind
+	var err error
+	a := &AccountAction{Market: unit.Market(m.Asset)}
+	switch m.Type {
+	case eip712.UpdateLeverage:
+		kind, a.Leverage, a.Isolated = SetLeverage, uint16(m.Leverage), !m.Cross
+		if m.Leverage < 1 || m.Leverage > math.MaxUint16 {
+			return Action{}, refusal.Errorf(refusal.BadLeverage, "there is no leverage of %d", m.Leverage)
+		}
+	case eip712.UpdateIsolatedMargin:
+		kind, a.Amount = MoveMargin, m.Margin
+	case eip712.USDSend:
+		kind = Transfer
+		if a.Address, err = unit.ParseAddress(m.Destination); err == nil {
+			a.Amount, err = unit.ParseMicros(m.Amount)
+		}
+	case eip712.Withdraw:
+		kind, a.Destination = Withdraw, m.Destination
+		a.Amount, err = unit.ParseMicros(m.Amount)
+	case eip712.ApproveAgent:
+		kind, a.Address = GrantKey, m.Address
+		a.Name, a.Until, err = parseWalletName(m.Name)
+	default:
+		return Action{}, refusal.Errorf(refusal.BadRequest, "%s does nothing here", m.Type)
+	}
+	switch {
+	case err != nil:
+		return Action{}, refusal.Errorf(refusal.BadRequest, "%s: %v", m.Type, err)
+	case m.Asset >= genesis.MaxMarkets:
+		return Action{}, unknownAsset(m.Asset)
+	}
+	return Action{Kind: kind, Account: a}, nil
+}
+
+// parseWalletName reads "NAME" or "NAME valid_until MILLISECONDS". The name may be empty.
+func parseWalletName(text string) (name string, until unit.Time, err error) {
+	name, digits, found := strings.Cut(text, validUntil)
+	end := eip712.MaxTime
+	if found {
+		end, err = strconv.ParseUint(digits, 10, 64)
+		name = strings.TrimSuffix(name, " ")
+	}
+	return name, microseconds(min(end, eip712.MaxTime)), err
+}
+
+func unknownAsset(asset uint32) error {
+	return refusal.Errorf(refusal.UnknownMarket, "there is no asset %d", asset)
+}

@@ -1,0 +1,26 @@
+package hyperliquid
+
+import (
+	"strings"
+
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// An asset's id is its market's index, and its coin the market's name. Prices and
+// sizes are written as genesis.Market's FormatPrice and FormatSize write them.
+
+// SizeDecimals is the szDecimals of m: how many decimals its lot has.
+func SizeDecimals(m *genesis.Market) int {
+	_, fraction, _ := strings.Cut(m.Lot.String(), ".")
+	return len(fraction)
+}
+
+// MaxLeverage is the highest leverage that m allows.
+func MaxLeverage(m *genesis.Market) int { return int(unit.Million / m.InitialMargin) }
+
+// FitsClients reports whether m accepts every number that Hyperliquid's rules
+// allow: sizes of szDecimals decimals, and prices of six less.
+func FitsClients(m *genesis.Market) bool {
+	return strings.Trim(m.Lot.String(), "0.") == "1" && m.StepValue() == 1
+}

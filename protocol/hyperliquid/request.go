@@ -1,0 +1,80 @@
+// Package hyperliquid reads the requests that Hyperliquid's clients post to
+// /exchange, and turns them into envelopes under the trader's own signature.
+//
+// Nothing here is trusted: every validator checks the envelope again. See
+// "EIP-712 envelopes" in docs/protocol.md.
+package hyperliquid
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Request is a signed action. A trading action's Domain is empty, because
+// clients do not say which source they signed for.
+type Request struct {
+	eip712.Message
+	Signature signature.Recoverable
+}
+
+// Ignored reports whether r means nothing on Halyard, and so has no envelope.
+// Clients send these unasked, and should be told that all is well.
+func (r *Request) Ignored() bool {
+	return r.Type == eip712.ApproveBuilderFee || r.Type == eip712.SetReferrer || r.Type == eip712.Noop
+}
+
+// UnknownSignerError refuses a request that nobody with an account signed. A
+// request that was tampered with gets it too, as its signature is then a stranger's.
+type UnknownSignerError struct {
+	Signer unit.Address // under the first source that the network accepts
+}
+
+func (e *UnknownSignerError) Error() string { return e.Unwrap().Error() }
+
+// Unwrap is the refusal.
+func (e *UnknownSignerError) Unwrap() error {
+	return refusal.Errorf(refusal.UnknownAccount, "the signer %v has no account, and is no account's API wallet", e.Signer)
+}
+
+// Envelope finds the signer, and returns the envelope for its account, verified.
+// Item i is its action i. accountOf is the ledger's AccountOf. A trading action
+// may cost one recovery for each of g's sources. The errors are refusals.
+//
+// A key that has only been granted by a vault is unknown to accountOf. So if g has
+// several sources, a request for a vault is taken to be from the first signer
+// that accountOf knows, or else from that of the first source.
+func (r *Request) Envelope(g *genesis.Genesis, accountOf func(signer unit.Address) (unit.Address, bool)) (*envelope.Envelope, error) {
+	m, domains := r.Message, g.EIP712.Sources
+	if m.Type.ByOwner() {
+		domains = []string{m.Domain}
+	}
+	if len(domains) == 0 {
+		return nil, refusal.Errorf(refusal.BadSignature, "this network's genesis accepts no EIP-712 signatures")
+	}
+	var first unit.Address
+	for i, domain := range domains {
+		m.Domain = domain
+		signer, ok := signature.Recover(m.Digest(), r.Signature)
+		if !ok {
+			return nil, refusal.Errorf(refusal.BadSignature, "the signature is nobody's")
+		}
+		if account, ok := accountOf(signer); ok {
+			if named, ok := m.Names(signer); ok {
+				account = named
+			}
+			return envelope.Wrap(g, &m, r.Signature, signer, account)
+		}
+		if i == 0 {
+			first = signer
+		}
+	}
+	if m.Vault == nil {
+		return nil, &UnknownSignerError{first}
+	}
+	m.Domain = domains[0]
+	return envelope.Wrap(g, &m, r.Signature, first, *m.Vault)
+}
