@@ -107,7 +107,7 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 	state, _ := node.Ledger()
 	g := state.Genesis()
 	return &exchange{
-		node: node, archive: archive, genesis: g, gate: newGate(node, g.ChainID),
+		node: node, archive: archive, genesis: g, gate: newGate(node, g),
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
 		followed:        semaphore.NewWeighted(maxFollowed), queries: semaphore.NewWeighted(maxQueries),
 		stallTimeout: stallTimeout, maxPause: maxPause,

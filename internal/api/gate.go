@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -42,9 +43,9 @@ type gate struct {
 	limiter *limiter
 }
 
-func newGate(node Node, chainID string) *gate {
+func newGate(node Node, g *genesis.Genesis) *gate {
 	return &gate{
-		node: node, verifier: newVerifier(chainID), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
+		node: node, verifier: newVerifier(g), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}
 }
@@ -53,13 +54,13 @@ func newGate(node Node, chainID string) *gate {
 type candidate struct {
 	*envelope.Envelope
 	fingerprint fingerprint
-	cancels     int  // how many of its actions
+	cancels     int  // how much of its Weight
 	late        bool // older than the nonce window, which only a cancel survives
 	doubted     bool // its caller had no credit for it
 	verdict     *error
 }
 
-func (c candidate) onlyCancels() bool { return c.cancels == len(c.Actions) }
+func (c candidate) onlyCancels() bool { return c.cancels == c.Weight() }
 func (c candidate) refused() bool     { return *c.verdict != nil }
 
 func (c candidate) hasDeposit() bool {
@@ -175,6 +176,9 @@ func (g *gate) publish(c candidate, state *ledger.State) error {
 }
 
 func countCancels(e *envelope.Envelope) (n int) {
+	if e.Request != nil && e.Request.Type.Cancels() {
+		return e.Weight()
+	}
 	for i := range e.Actions {
 		if e.Actions[i].Kind.IsCancel() {
 			n++

@@ -91,7 +91,7 @@ func bursts(openOrders, perSecond int) (others, cancels int) {
 }
 
 func (a *allowance) check(c candidate, now time.Time) error {
-	tooManyCancels, tooManyOthers := a.cancels.TokensAt(now) < float64(c.cancels), a.others.TokensAt(now) < float64(len(c.Actions)-c.cancels)
+	tooManyCancels, tooManyOthers := a.cancels.TokensAt(now) < float64(c.cancels), a.others.TokensAt(now) < float64(c.Weight()-c.cancels)
 	if c.late && (tooManyCancels || tooManyOthers) {
 		return errLate
 	}
@@ -107,5 +107,5 @@ func (a *allowance) check(c candidate, now time.Time) error {
 
 func (a *allowance) spend(c candidate, now time.Time) {
 	a.cancels.AllowN(now, c.cancels)
-	a.others.AllowN(now, len(c.Actions)-c.cancels)
+	a.others.AllowN(now, c.Weight()-c.cancels)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -26,7 +27,7 @@ var errUnverified = refusal.Errorf(refusal.Overloaded, "too many signatures wait
 // verifier checks the signatures of all connections in shared batches, which
 // cost less than half as much. It has no goroutine of its own to stop.
 type verifier struct {
-	chainID string
+	genesis *genesis.Genesis
 	linger  time.Duration
 	limit   int
 	batches chan *signature.Batch // those not in use; half the cores are left to consensus
@@ -44,8 +45,8 @@ type pool struct {
 	checked    chan struct{}
 }
 
-func newVerifier(chainID string) *verifier {
-	v := &verifier{chainID: chainID, linger: poolLinger, limit: maxUnverified, open: map[bool]*pool{}}
+func newVerifier(g *genesis.Genesis) *verifier {
+	v := &verifier{genesis: g, linger: poolLinger, limit: maxUnverified, open: map[bool]*pool{}}
 	v.batches = make(chan *signature.Batch, max(1, runtime.GOMAXPROCS(0)/2))
 	for range cap(v.batches) {
 		v.batches <- new(signature.Batch)
@@ -98,7 +99,7 @@ func (v *verifier) check(p *pool) {
 	v.mu.Unlock()
 
 	for _, c := range p.candidates {
-		c.Enlist(batch, v.chainID)
+		c.Enlist(batch, v.genesis)
 	}
 	if all, each := batch.Verify(); !all {
 		for i, c := range p.candidates {

@@ -58,6 +58,10 @@ func devnetFolder(dir string) (string, error) {
 	return filepath.Abs(cmp.Or(dir, filepath.Join(homeDir(), "devnet")))
 }
 
+const replayWarning = `Hyperliquid's clients work here, but use a key that you never use on Hyperliquid. Their
+signatures do not name the venue: an order, transfer or withdrawal signed for one is good on both.
+`
+
 func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d devnet.Directory, elsewhere bool) {
 	last := len(d.Endpoints) - 1
 	fmt.Fprintf(out, "\nThe devnet is ready. Validators: %d. Markets: %d.\n\n", len(g.Validators), len(g.Markets))
@@ -83,5 +87,6 @@ func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d devnet.Direc
 	for _, command := range []string{"keys new alice", "faucet 10000", "book BTC", order, fmt.Sprint("account --via ", last), "fills"} {
 		fmt.Fprintf(out, "  %s %s\n", os.Args[0], command)
 	}
+	fmt.Fprint(out, "\n"+replayWarning)
 	fmt.Fprintln(out, "\nCtrl-C stops it all.")
 }

@@ -21,6 +21,7 @@ import (
 const portsEach = 5
 
 type initFlags struct {
+	stockDomains                     bool
 	dir, chainID                     string
 	hosts, prices, custodians, funds []string
 	port, threshold                  int
@@ -49,6 +50,7 @@ every home folder before the first start.`,
 	flags.StringSliceVar(&f.prices, "prices", []string{"binance", "kraken", "okx"}, "price sources: presets (binance, coinbase, kraken, okx), or URLs that serve {\"BTC\":\"65000.5\",...}")
 	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
 	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit (default: a majority)")
+	flags.BoolVar(&f.stockDomains, "stock-domains", false, "accept unmodified Hyperliquid clients, whose signatures are then good on Hyperliquid too")
 	flags.StringArrayVar(&f.funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
 	return cmd
 }
@@ -74,6 +76,9 @@ func (f *initFlags) run(out io.Writer) error {
 		fmt.Fprintf(out, "  %s:  halyard node --home %s\n", host, config.HomeOf(f.dir, i))
 	}
 	fmt.Fprintf(out, "\nTraders need %s and the genesis.json beside it.\n", directory)
+	if f.stockDomains {
+		fmt.Fprint(out, "\n"+replayWarning)
+	}
 	if len(g.Accounts) == 0 && len(g.Custodians.Keys) == 0 {
 		fmt.Fprintln(out, "Nobody can ever hold money on this network: it was made without --fund or --custodians.")
 	}
@@ -95,6 +100,9 @@ func (f *initFlags) genesis() (*genesis.Genesis, error) {
 	}
 	if g.ChainID == "" {
 		g.ChainID = devnet.RandomChainID("halyard")
+	}
+	if g.EIP712 = genesis.OwnDomains(g.ChainID); f.stockDomains {
+		g.EIP712 = genesis.StockDomains(g.ChainID)
 	}
 	for i, text := range f.custodians {
 		if err := g.Custodians.Keys[i].UnmarshalText([]byte(text)); err != nil {

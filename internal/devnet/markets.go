@@ -23,13 +23,13 @@ var listings = []struct {
 	{"SAND", 0.4}, {"MANA", 0.38}, {"XTZ", 0.8}, {"COMP", 55}, {"ZEC", 45},
 }
 
-// Markets are the markets of a new network. Each has five significant figures
-// of price, and a lot worth from 10 cents to a dollar.
+// Markets are the markets of a new network. Each has a lot worth from 10 cents to a
+// dollar, and the finest tick that Hyperliquid's clients may use with that lot.
 func Markets() []genesis.Market {
 	markets := make([]genesis.Market, len(listings))
 	for i, l := range listings {
 		magnitude := int(math.Floor(math.Log10(l.dollars)))
-		tick, lot := unit.Micros(math.Pow10(magnitude+2)), unit.Decimal(math.Pow10(5-magnitude))
+		tick, lot := unit.Micros(math.Pow10(magnitude+1)), unit.Decimal(math.Pow10(5-magnitude))
 		markets[i] = genesis.NewMarket(l.name, tick, lot, unit.Micros(math.Round(l.dollars*unit.Million)))
 	}
 	return markets

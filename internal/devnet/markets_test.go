@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -12,6 +13,14 @@ func TestLotsAreWorthUnderADollar(t *testing.T) {
 	for _, m := range Markets() {
 		if value, _ := m.Notional(m.StartPrice(), 1); value < unit.USD/10 || value >= unit.USD {
 			t.Errorf("a lot of %s is worth %v", m.Name, value)
+		}
+	}
+}
+
+func TestMarketsTakeWhateverHyperliquidsClientsSend(t *testing.T) {
+	for _, m := range Markets() {
+		if !hyperliquid.FitsClients(&m) {
+			t.Errorf("%s has a tick of %v and a lot of %v", m.Name, m.Tick, m.Lot)
 		}
 	}
 }

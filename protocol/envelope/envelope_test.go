@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/internal/wiretest"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -56,10 +57,10 @@ func sign(t testing.TB, account unit.Address, actions ...Action) *Envelope {
 }
 
 func verifies(signed interface {
-	Enlist(*signature.Batch, string)
+	Enlist(*signature.Batch, *genesis.Genesis)
 }, chainID string) bool {
 	var batch signature.Batch
-	signed.Enlist(&batch, chainID)
+	signed.Enlist(&batch, &genesis.Genesis{ChainID: chainID})
 	ok, _ := batch.Verify()
 	return ok
 }
