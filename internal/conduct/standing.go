@@ -1,8 +1,8 @@
 // Package conduct remembers how the other validators have behaved: the evidence
 // of their lies, and whose turn to propose is not worth waiting for.
 //
-// Passing over a proposer costs one quick round of nil votes, where waiting for
-// it costs a timeout. So a wrong judgement here costs a little time and nothing
+// Passing over a proposer costs two nil votes, where waiting for it costs a
+// timeout. So a wrong judgement here costs a little time and nothing
 // else. Nobody is ever removed from the validator set, or loses its vote.
 package conduct
 

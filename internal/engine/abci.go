@@ -31,7 +31,12 @@ func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePro
 	round := a.engine.schedule.position().round
 	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(round))
 	defer cancel()
-	if at := (position{req.Height, round}); !a.engine.signer.ready() || a.engine.tooLateToPropose(at) || !a.engine.roll.awaitTurn(ctx, at) {
+	at := position{req.Height, round}
+	able := a.engine.signer.ready() && !a.engine.tooLateToPropose(at) && a.engine.roll.awaitTurn(ctx, at)
+	if !able || a.engine.skips(at) {
+		if able {
+			cfg.Monitor.PassedOver()
+		}
 		a.engine.signer.declined.Store(&at)
 		return &abci.ResponsePrepareProposal{}, nil
 	}

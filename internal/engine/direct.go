@@ -65,7 +65,7 @@ func (l *link) send(e p2p.Envelope) {
 func newDirect(e *Engine) *direct {
 	d := &direct{Reactor: e.reactor, engine: e, indexes: e.cfg.peerIndexes(), links: make([]link, len(e.cfg.Validators))}
 	for i := range d.links {
-		d.links[i].inbox = inbox{maxMessages: maxHeldVotes + d.maxParts(), maxBytes: int(e.cfg.wireBlockBytes()) * 5 / 4}
+		d.links[i].inbox = inbox{maxMessages: maxHeldVotes + d.maxEarlyVotes() + d.maxParts(), maxBytes: int(e.cfg.wireBlockBytes()) * 5 / 4}
 	}
 	d.repair = newRepair(d)
 	return d
@@ -75,10 +75,16 @@ func (d *direct) maxParts() int {
 	return int(d.engine.cfg.wireBlockBytes())/int(types.BlockPartSizeBytes) + 1
 }
 
+// maxEarlyVotes is how many votes a validator may cast without hearing from anyone.
+func (d *direct) maxEarlyVotes() int { return 2 * (int(lastSkippable(len(d.links))) + 1) }
+
 func (d *direct) GetChannels() []*conn.ChannelDescriptor {
 	channels := d.Reactor.GetChannels()
 	var relay conn.ChannelDescriptor
 	for _, c := range channels {
+		if c.ID == consensus.VoteChannel {
+			c.SendQueueCapacity += d.maxEarlyVotes()
+		}
 		if c.ID == consensus.DataChannel {
 			c.SendQueueCapacity = max(c.SendQueueCapacity, d.maxParts()+1)
 			c.RecvBufferCapacity = 0 // grow on demand: most peers seldom send a part
@@ -137,6 +143,9 @@ func (d *direct) overtaken(height int64) bool {
 // deliver hands a message to CometBFT. Its reactor counts on the connection to
 // recover from a panic at a malformed one, but a held message has left that.
 func (d *direct) deliver(e p2p.Envelope) {
+	if d.admitEarlyVote(e) {
+		return
+	}
 	if err := catch(func() error { d.Reactor.Receive(e); return nil }); err != nil {
 		d.Switch.StopPeerForError(e.Src, err)
 	}

@@ -5,7 +5,7 @@
 // unmodified. The engine adds what makes sixty validators cheap and quick:
 // votes and blocks go straight to every peer (direct.go), CometBFT's flooding
 // runs only for a validator that is stuck (repair.go), and a proposer known to
-// be down is not waited for. None of this bears on safety.
+// be down is not waited for (turns.go). None of this bears on safety.
 //
 // It also adds what lets a validator come back on any disk. A roll call of the
 // peers (rollcall.go) tells it what it may sign (fence.go) and whether it is
@@ -83,6 +83,7 @@ type Engine struct {
 	fetcher    *fetcher
 	running    atomic.Bool // consensus has replayed its log
 	schedule   *schedule
+	exit       atomic.Pointer[exit] // from the newest round
 	stores     *stores
 	signer     *signer
 	meter      *meter
@@ -272,19 +273,6 @@ func (e *Engine) fail(err error) {
 		e.failed <- fmt.Errorf("consensus failed: %w", nameDamage(err))
 		close(e.dead)
 	})
-}
-
-// MayPropose reports whether height is the open one and validator is its
-// proposer in some round up to the one after ours. Height H+1 is open from the
-// moment that App.Apply is called for H. It never waits for consensus.
-func (e *Engine) MayPropose(validator int, height uint64) bool {
-	return e.schedule.mayPropose(validator, int64(height))
-}
-
-// OpensNext reports whether height is the one after the open one, and validator
-// will be its first proposer. It never waits for consensus.
-func (e *Engine) OpensNext(validator int, height uint64) bool {
-	return e.schedule.opensNext(validator, int64(height))
 }
 
 // Round is the open height and the round that this validator has reached in it.

@@ -14,6 +14,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -33,7 +34,8 @@ type ticker[T any] interface {
 
 // A timeoutWatcher sees every timeout that CometBFT sets. Since each round
 // begins with one, they tell the schedule where consensus is. It cuts short the
-// two that would wait for an absent proposer.
+// two that would wait for an absent proposer, and sets the last of a round
+// early to leave it: CometBFT then precommits, and starts the next.
 type timeoutWatcher[T any] struct {
 	ticker[T]
 	engine *Engine
@@ -56,12 +58,21 @@ func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
 	switch {
 	case step == cstypes.RoundStepPropose:
 		w.engine.roll.seen.open(at.height, w.engine.state.Votes) // only this step is always set under the lock
+		w.engine.exit.Store(&exit{at: at, take: w.endRound(timeout)})
 		w.awaitProposal(at, time.Now(), time.Duration(duration.Int()), w.set.Add(1), fire)
-	case step == cstypes.RoundStepPrecommitWait && w.engine.skips(at, 0):
+	case step == cstypes.RoundStepPrecommitWait && w.engine.skips(at):
 		fire()
 	default:
 		w.ticker.ScheduleTimeout(timeout)
 	}
+}
+
+// endRound returns what fires the last timeout of the round that began with this one.
+func (w *timeoutWatcher[T]) endRound(timeout T) func() {
+	fields := reflect.ValueOf(&timeout).Elem()
+	fields.FieldByName("Step").SetUint(uint64(cstypes.RoundStepPrecommitWait))
+	fields.FieldByName("Duration").SetInt(0)
+	return func() { w.ticker.ScheduleTimeout(timeout) }
 }
 
 // awaitProposal fires at the timeout, or as soon as the proposer is not worth
@@ -69,19 +80,24 @@ func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
 // that it has left.
 func (w *timeoutWatcher[T]) awaitProposal(at position, began time.Time, timeout time.Duration, number uint64, fire func()) {
 	e, waited := w.engine, time.Since(began)
+	if e.ctx.Err() != nil || w.set.Load() != number || e.signer.votedAt(at) {
+		return
+	}
+	proposer := e.schedule.proposer(at)
+	other := proposer >= 0 && proposer != e.self
 	switch {
-	case e.ctx.Err() != nil || w.set.Load() != number || e.signer.votedAt(at):
 	case waited >= timeout:
-		if proposer := e.schedule.proposer(at); proposer >= 0 && proposer != e.self && e.Voting() {
+		if other && e.Voting() {
 			e.cfg.Monitor.Overdue(proposer)
 		}
 		fire()
-	case e.skips(at, waited):
-		if e.schedule.proposer(position{at.height, at.round + 1}) == e.self {
-			e.cfg.Monitor.NextUp()
-		}
+	case e.skips(at):
+		e.giveUp(at)
 		fire()
 	default:
+		if other {
+			e.cfg.Monitor.Awaiting(proposer, uint64(at.height), waited)
+		}
 		time.AfterFunc(min(timeout-waited, absencePoll), func() { w.awaitProposal(at, began, timeout, number, fire) })
 	}
 }
@@ -111,6 +127,27 @@ func (e *Engine) sendOwnBlock() {
 		e.schedule.proposer(position{proposal.Height, proposal.Round}) == e.self {
 		e.direct.sendBlock(proposal, e.state.ProposalBlock.Txs, parts)
 	}
+}
+
+// admitEarlyVote hands over a vote for a round that its sender may have reached
+// by passing others over. CometBFT lets each peer open only two rounds beyond
+// the next and drops its votes for the rest, so each such round plays a peer.
+// It reports false for any other message.
+func (d *direct) admitEarlyVote(e p2p.Envelope) bool {
+	m, ok := e.Message.(*cmtcons.Vote)
+	if !ok || e.ChannelID != consensus.VoteChannel {
+		return false
+	}
+	round := m.Vote.GetRound()
+	if round <= d.open().round+1 || round > lastSkippable(len(d.links))+1 {
+		return false
+	}
+	vote, err := types.VoteFromProto(m.Vote)
+	if err != nil || vote.ValidateBasic() != nil {
+		return false
+	}
+	_, _ = d.engine.state.AddVote(vote, p2p.ID(fmt.Sprint("round ", round))) // only queues it
+	return true
 }
 
 // noteFailure watches the log: it is the only place where CometBFT says why its

@@ -14,10 +14,14 @@ import (
 // for. A wrong answer costs only time. Its methods are called from several
 // goroutines and must not block.
 type Monitor interface {
-	// PassOver is asked repeatedly while a proposer's block is awaited.
-	PassOver(proposer int, height uint64, waited time.Duration) bool
-	// NextUp says that the round before this validator's own is being passed over.
+	// PassOver reports whether a validator's block is not worth waiting for.
+	PassOver(proposer int) bool
+	// Awaiting is called repeatedly while another validator's block is awaited.
+	Awaiting(proposer int, height uint64, waited time.Duration)
+	// NextUp says that the rounds before this validator's own are being passed over.
 	NextUp()
+	// PassedOver says that this validator's own turn is, though it could propose.
+	PassedOver()
 	// Overdue says that the whole wait ran out.
 	Overdue(proposer int)
 	// Caught delivers a proven lie.
@@ -27,13 +31,15 @@ type Monitor interface {
 // trusting is the Monitor of a Config that has none.
 type trusting struct{}
 
-func (trusting) PassOver(int, uint64, time.Duration) bool { return false }
-func (trusting) NextUp()                                  {}
-func (trusting) Overdue(int)                              {}
-func (trusting) Caught(conduct.Lie)                       {}
+func (trusting) PassOver(int) bool                   { return false }
+func (trusting) Awaiting(int, uint64, time.Duration) {}
+func (trusting) PassedOver()                         {}
+func (trusting) NextUp()                             {}
+func (trusting) Overdue(int)                         {}
+func (trusting) Caught(conduct.Lie)                  {}
 
 // reportInvalid blames the round's proposer, whose signature CometBFT has
-// checked, for a block that the app rejects. An honest proposer only ever
+// checked, for a block that the app rejects, and gives up the round. An honest proposer only ever
 // repeats a block that a quorum has voted for.
 func (e *Engine) reportInvalid(why error) {
 	proposal, block := e.proposed()
@@ -41,6 +47,7 @@ func (e *Engine) reportInvalid(why error) {
 	if proposer < 0 {
 		return
 	}
+	e.giveUp(roundOf(proposal))
 	signed, _ := proposal.Marshal() // cannot fail: both were decoded from these forms
 	encoded, _ := block.Marshal()
 	e.cfg.Monitor.Caught(conduct.Lie{

@@ -15,14 +15,14 @@ import (
 
 // grudging passes over a validator once it has been overdue.
 type grudging struct {
+	trusting
 	overdue [4]atomic.Int32
 	lie     atomic.Pointer[conduct.Lie]
 }
 
-func (g *grudging) PassOver(v int, _ uint64, _ time.Duration) bool {
+func (g *grudging) PassOver(v int) bool {
 	return v == 3 && g.overdue[v].Load() > 0
 }
-func (g *grudging) NextUp()                {}
 func (g *grudging) Overdue(v int)          { g.overdue[v].Add(1) }
 func (g *grudging) Caught(lie conduct.Lie) { g.lie.CompareAndSwap(nil, &lie) }
 

@@ -55,6 +55,14 @@ func (r *recollection) note(from int, address []byte, e p2p.Envelope, proposer f
 	}
 }
 
+// gaveUp reports whether a proposer's own prevotes show that it has nothing to offer at p.
+func (r *recollection) gaveUp(proposer int, p position) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	vote := r.highest[proposer].prevote
+	return vote.GetHeight() == p.height && (vote.Round > p.round || vote.Round == p.round && len(vote.BlockID.Hash) == 0)
+}
+
 // roundOf is the position of a vote or proposal, and zero for a nil one.
 func roundOf(signed interface {
 	GetHeight() int64

@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"slices"
 	"sync"
-	"time"
 
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -73,41 +71,18 @@ func (s *schedule) extend(n int) {
 	}
 }
 
-func (s *schedule) mayPropose(validator int, height int64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	rounds := int(s.at.round) + 2
-	s.extend(rounds)
-	return height == s.at.height && slices.Contains(s.upcoming[:rounds], validator)
-}
-
-func (s *schedule) opensNext(validator int, height int64) bool {
-	return s.position().height+1 == height && s.proposer(position{height, 0}) == validator
-}
-
-// lookahead is how many heights and rounds beyond ours proposer will answer for.
+// lookahead is how many heights beyond ours proposer will answer for, and how
+// many rounds beyond those that may be passed over.
 const lookahead = 4
 
 // proposer returns the proposer at p, or -1 if p is past or far ahead.
 func (s *schedule) proposer(p position) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p.height < s.at.height || p.height > s.at.height+lookahead || p.round < 0 || p.round > s.at.round+lookahead {
+	if p.height < s.at.height || p.height > s.at.height+lookahead || p.round < 0 || p.round > max(s.at.round, lastSkippable(len(s.roster)))+lookahead {
 		return -1
 	}
 	step := int(p.height-s.at.height) + int(p.round)
 	s.extend(step + 1)
 	return s.upcoming[step]
-}
-
-// skips reports whether the round at p should not be waited for. A network that
-// can decide has at most a third of its validators down, so if that many rounds
-// have failed, Absent is wrong and the ordinary, growing timeouts return.
-func (e *Engine) skips(p position, waited time.Duration) bool {
-	proposer := e.schedule.proposer(p)
-	if proposer == e.self {
-		return e.signer.declinedAt(p)
-	}
-	return int(p.round) <= len(e.cfg.Validators)/3 && proposer >= 0 &&
-		(e.cfg.Absent(proposer) || e.direct != nil && e.direct.links[proposer].broken() || e.roll.excused(proposer, p.height) || e.cfg.Monitor.PassOver(proposer, uint64(p.height), waited))
 }

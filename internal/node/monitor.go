@@ -18,12 +18,16 @@ func (m monitor) absent(validator int) bool {
 	return validator != int(m.self) && time.Since(m.started) > silence && time.Since(m.control.LastHeard(validator)) > silence
 }
 
-func (m monitor) PassOver(proposer int, height uint64, waited time.Duration) bool {
-	now := time.Now()
-	due := min(waited, now.Sub(m.voter.Head.Load().Earliest().Clock()))
-	m.standing.Awaiting(unit.Validator(proposer), unit.Height(height), due)
-	return m.jury.PassOver(unit.Validator(proposer), now)
+func (m monitor) PassOver(proposer int) bool {
+	return m.jury.PassOver(unit.Validator(proposer), time.Now())
 }
+
+func (m monitor) Awaiting(proposer int, height uint64, waited time.Duration) {
+	due := min(waited, time.Since(m.voter.Head.Load().Earliest().Clock()))
+	m.standing.Awaiting(unit.Validator(proposer), unit.Height(height), due)
+}
+
+func (m monitor) PassedOver() { m.witness.Announce() }
 
 func (m monitor) NextUp() { m.witness.Prepare(m.voter.Head.Load()) }
 

@@ -317,7 +317,7 @@ func (n *node) engineConfig() engine.Config {
 		Key: n.Key, ConsensusKey: n.ConsensusKey, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
 		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes, KeepBlocks: n.Settings.KeepBlocks,
 		Recall: n.voter.Recall,
-		Absent: monitor{n}.absent, Monitor: monitor{n}, LostChain: len(dataFolder(n.Dir).asides()) > 0, Tap: n.Taps.Consensus,
+		Absent: monitor{n}.absent, Monitor: tapped[engine.Monitor](n.Taps.Monitor, monitor{n}), LostChain: len(dataFolder(n.Dir).asides()) > 0, Tap: n.Taps.Consensus,
 	}
 	for v := range n.Genesis.Validators {
 		validator := &n.Genesis.Validators[v]

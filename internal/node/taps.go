@@ -19,6 +19,7 @@ import (
 type Taps struct {
 	Control, Orders func(mesh.Network) mesh.Network
 	Consensus       engine.Tap
+	Monitor         func(engine.Monitor) engine.Monitor
 	Seal            lane.Sealer
 	Lanes           func(witness.Lanes) witness.Lanes // as the witness round sees them
 	App             func(engine.App, Parts) engine.App

@@ -87,7 +87,6 @@ func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool
 	if !d.awaitTurn(ctx, turns, s.Height) {
 		return voter.Head{}, false
 	}
-	d.Standing.Asked(d.proposer, s.Height)
 	var now turn
 	if now.height, now.round = turns.Round(); now != d.turn {
 		d.turn, d.questions = now, 0
@@ -99,19 +98,24 @@ func (d *desk) ready(ctx context.Context, turns Turns, s slot) (voter.Head, bool
 }
 
 // awaitTurn reports whether it is the proposer's turn at that height, or about
-// to be. The proposer may be a block or a round ahead of this validator.
+// to be. The proposer may be a block or a round ahead of this validator. One
+// that is being passed over gets credit for asking, but no work: that would undo
+// the match made for the proposer whose block is awaited.
 func (d *desk) awaitTurn(ctx context.Context, turns Turns, height unit.Height) bool {
 	proposer := int(d.proposer)
 	if _, err := d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+2 >= height }); err != nil {
 		return false
 	}
 	if turns.OpensNext(proposer, uint64(height)) {
+		d.Standing.Asked(d.proposer, height)
 		return true
 	}
 	_, err := d.Head.Await(ctx, func(h voter.Head) bool { return h.Height+1 >= height })
 	for polls := 0; err == nil && polls < turnPolls && d.Head.Load().Height < height; polls++ {
 		if turns.MayPropose(proposer, uint64(height)) {
-			return true
+			if d.Standing.Asked(d.proposer, height); !turns.PassesOver(proposer) {
+				return true
+			}
 		}
 		err = watch.Sleep(ctx, turnPoll)
 	}

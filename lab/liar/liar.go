@@ -21,6 +21,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -72,9 +73,21 @@ func Run(ctx context.Context, home *config.Home, log io.Writer) error {
 		Genesis: home.Genesis, Key: home.Key, Settings: home.Config, Dir: home.DataDir(), Logger: l.logger,
 		Taps: node.Taps{
 			Control: l.tapControl, Orders: l.origin.tapOrders, Seal: l.origin.seal, Lanes: l.lanes.tap,
-			Consensus: l.consensus.tap, App: l.tapApp, API: []connect.Interceptor{reporter{l}}, Admin: l.tapAdmin,
+			Consensus: l.consensus.tap, Monitor: l.tapMonitor, App: l.tapApp, API: []connect.Interceptor{reporter{l}}, Admin: l.tapAdmin,
 		},
 	})
+}
+
+// shameless has a liar take its turn even when it knows that it is passed over.
+type shameless struct {
+	engine.Monitor
+	liar *liar
+}
+
+func (l *liar) tapMonitor(m engine.Monitor) engine.Monitor { return shameless{m, l} }
+
+func (s shameless) PassOver(proposer int) bool {
+	return (proposer != int(s.liar.self) || len(s.liar.spells()) == 0) && s.Monitor.PassOver(proposer)
 }
 
 // spells are those that this liar is under now.

@@ -40,7 +40,7 @@ func newEngine(p *process) *engine {
 func (e *engine) Round() (uint64, int32) { return uint64(e.applied + 1), int32(e.round) }
 
 func (e *engine) MayPropose(validator int, height uint64) bool {
-	for round := range e.round + 2 {
+	for round := range e.awaited(e.applied+1, e.round+1) + 1 {
 		if int(e.chain.proposer(e.applied+1, round).id) == validator {
 			return height == uint64(e.applied+1)
 		}
@@ -49,7 +49,21 @@ func (e *engine) MayPropose(validator int, height uint64) bool {
 }
 
 func (e *engine) OpensNext(validator int, height uint64) bool {
-	return height == uint64(e.applied+2) && int(e.chain.proposer(e.applied+2, 0).id) == validator
+	return height == uint64(e.applied+2) && int(e.chain.proposer(e.applied+2, e.awaited(e.applied+2, 0)).id) == validator
+}
+
+func (e *engine) PassesOver(validator int) bool { return e.skips(validator, e.round) }
+
+func (e *engine) skips(proposer, round int) bool {
+	return round <= len(e.machines)/3 && (e.Absent(proposer) || e.Monitor.PassOver(proposer))
+}
+
+// awaited is the first round of a height, from that one on, that is not passed over.
+func (e *engine) awaited(height, round int) int {
+	for e.skips(int(e.chain.proposer(height, round).id), round) {
+		round++
+	}
+	return round
 }
 
 func (e *engine) run() {
@@ -106,8 +120,12 @@ func (e *engine) play(r *round) {
 	e.round = r.number
 	proposer, timeout := c.proposer(r.height, r.number), e.settings.ProposeTimeout.Duration+time.Duration(r.number)*proposeDelta
 	if _, voted := r.votes[e.id]; proposer == e.machine && r.proposal == nil && !voted {
-		r.proposal = e.propose(r, timeout)
-		e.change()
+		if e.liar == nil && e.PassesOver(int(e.id)) {
+			e.Monitor.PassedOver()
+		} else {
+			r.proposal = e.propose(r, timeout)
+			e.change()
+		}
 	}
 	yes := false
 	if e.awaitProposal(r, proposer, timeout) {
@@ -147,11 +165,14 @@ func (e *engine) awaitProposal(r *round, proposer *machine, timeout time.Duratio
 			}
 			return false
 		}
-		if other && r.number <= len(e.machines)/3 && (e.Absent(int(proposer.id)) || e.Monitor.PassOver(int(proposer.id), uint64(r.height), waited)) {
-			if e.chain.proposer(r.height, r.number+1) == e.machine {
+		if e.skips(int(proposer.id), r.number) {
+			if e.chain.proposer(r.height, e.awaited(r.height, r.number+1)) == e.machine {
 				e.Monitor.NextUp()
 			}
 			return false
+		}
+		if other {
+			e.Monitor.Awaiting(int(proposer.id), uint64(r.height), waited)
 		}
 		time.Sleep(absencePoll)
 	}

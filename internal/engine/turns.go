@@ -1,0 +1,105 @@
+package engine
+
+import (
+	"sync/atomic"
+)
+
+// A validator passes over a round whose proposer is down, in disgrace or not
+// going to propose. It casts both of the round's votes at once and goes on to
+// the next without waiting for anyone else's, so a run of such rounds costs no
+// journey across the network.
+//
+// That is Tendermint with some timeouts of zero, and so is safe whatever the
+// judgement. It stays live because a round is never left without both votes,
+// which those who judged otherwise need in order to follow.
+
+// lastSkippable is the last round that may be passed over. A network that can
+// decide has at most a third of its validators down, so if that many rounds have
+// failed the judgement is wrong, and the ordinary, growing timeouts return.
+func lastSkippable(validators int) int32 { return int32(validators / 3) }
+
+// skips reports whether the round at p should not be waited for.
+func (e *Engine) skips(p position) bool {
+	proposer := e.schedule.proposer(p)
+	if proposer == e.self && e.signer.declinedAt(p) {
+		return true
+	}
+	return p.round <= lastSkippable(len(e.cfg.Validators)) && proposer >= 0 &&
+		(e.passedOver(proposer, p.height) || e.roll.seen.gaveUp(proposer, p))
+}
+
+func (e *Engine) passedOver(validator int, height int64) bool {
+	return e.cfg.Monitor.PassOver(validator) || validator != e.self && (e.unreachable(validator) || e.roll.excused(validator, height))
+}
+
+func (e *Engine) unreachable(validator int) bool {
+	return e.cfg.Absent(validator) || e.direct != nil && e.direct.links[validator].broken()
+}
+
+// awaited is the first round, from p on, that will be waited for.
+func (e *Engine) awaited(p position) position {
+	for e.skips(p) {
+		p.round++
+	}
+	return p
+}
+
+// An exit leads from a round straight to the next.
+type exit struct {
+	at   position
+	open atomic.Bool // the round is given up
+	take func()
+}
+
+// giveUp has this validator leave the round at p as soon as it has prevoted.
+//
+// One that cannot reach a quorum stays. It may be the one that is cut off, and
+// every round that it voted away would fail once the others needed it again.
+// So does one whose votes are flooded, since they would not travel ahead.
+func (e *Engine) giveUp(p position) {
+	reachable := func(v int) bool { return !e.unreachable(v) }
+	if x := e.exit.Load(); x != nil && x.at == p && e.direct != nil && newCouncil(e.cfg, e.self).quorum(reachable) {
+		x.open.Store(true)
+	}
+	if e.schedule.proposer(e.awaited(position{p.height, p.round + 1})) == e.self {
+		e.cfg.Monitor.NextUp()
+	}
+}
+
+// prevoted is told that this validator's prevote at p is signed and sent.
+func (e *Engine) prevoted(p position) {
+	if x := e.exit.Load(); x != nil && x.at == p && x.open.Load() {
+		x.take()
+	}
+}
+
+// MayPropose reports whether height is the open one and validator is its
+// proposer in some round up to the next that will be waited for. Height H+1 is
+// open from the moment that App.Apply is called for H.
+//
+// Like the next two methods, it never waits for consensus.
+func (e *Engine) MayPropose(validator int, height uint64) bool {
+	at := e.schedule.position()
+	if at.height != int64(height) {
+		return false
+	}
+	for p := e.awaited(position{at.height, at.round + 1}); p.round >= 0; p.round-- {
+		if e.schedule.proposer(p) == validator {
+			return true
+		}
+	}
+	return false
+}
+
+// OpensNext reports whether height is the one after the open one, and validator
+// will be its first proposer that is waited for.
+func (e *Engine) OpensNext(validator int, height uint64) bool {
+	first := position{height: int64(height)}
+	return e.schedule.position().height+1 == first.height && e.schedule.proposer(e.awaited(first)) == validator
+}
+
+// PassesOver reports whether validator's block would not be waited for just now.
+func (e *Engine) PassesOver(validator int) bool {
+	at := e.schedule.position()
+	return at.round <= lastSkippable(len(e.cfg.Validators)) && e.passedOver(validator, at.height)
+}

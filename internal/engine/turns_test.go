@@ -1,0 +1,126 @@
+package engine
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	sm "github.com/cometbft/cometbft/state"
+)
+
+// rotation lists the validators in the order in which they first propose.
+func (w *network) rotation() (order []int) {
+	genesis, err := w.configs[0].withDefaults().genesis()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	state, err := sm.MakeGenesisState(genesis)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	s := newSchedule(state, newRoster(w.configs[0].Validators))
+	s.extend(len(w.configs))
+	return s.upcoming
+}
+
+// voteFilter drops the votes that it does not like.
+type voteFilter struct {
+	p2p.Reactor
+	drops func(position) bool
+}
+
+func (f voteFilter) Receive(e p2p.Envelope) {
+	if m, ok := e.Message.(*cmtcons.Vote); !ok || !f.drops(roundOf(m.Vote)) {
+		f.Reactor.Receive(e)
+	}
+}
+
+func TestPassingOverWaitsForNobodysVotes(t *testing.T) {
+	const n, down, settled = 13, 4, 5
+	w := newNetwork(t, n, 0)
+	order := w.rotation()
+	live, dead := order[:n-down], order[n-down:]
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+		w.configs[i].Absent = func(v int) bool { return slices.Contains(dead, v) }
+		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor {
+			return voteFilter{r, func(p position) bool {
+				return p.height > settled && slices.Contains(dead, order[(int(p.height)-1+int(p.round))%n])
+			}}
+		}
+	}
+	w.start(live...)
+	w.reach(2*n, live...)
+	if d, _ := w.apps[live[0]].block(n - down + 1); d.Round != down {
+		t.Errorf("the height that falls to the first of %d dead was decided in round %d", down, d.Round)
+	}
+}
+
+// Every vote is needed here, so those who leave a round must take the rest along.
+func TestValidatorsThatJudgeDifferentlyStayTogether(t *testing.T) {
+	const n = 7
+	w := newNetwork(t, n, 0)
+	order := w.rotation()
+	live, dead := order[:5], order[5:]
+	for i, v := range live {
+		w.configs[v].ProposeTimeout = 500 * time.Millisecond
+		w.configs[v].Absent = func(u int) bool { return i > 0 && slices.Contains(dead, u) }
+		w.configs[v].Monitor = prejudiced{against: map[int]bool{live[0]: i%2 == 1, live[1]: i == 4}}
+	}
+	w.start(live...)
+	w.reach(2*n, live...)
+}
+
+type prejudiced struct {
+	trusting
+	against    map[int]bool
+	passedOver *atomic.Int32
+}
+
+func (p prejudiced) PassOver(v int) bool { return p.against[v] }
+
+func (p prejudiced) PassedOver() {
+	if p.passedOver != nil {
+		p.passedOver.Add(1)
+	}
+}
+
+func TestProposerThatDeclinesIsNotWaitedFor(t *testing.T) {
+	w, told := newNetwork(t, 4, 0), new(atomic.Int32)
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+	}
+	w.configs[3].Monitor = prejudiced{against: map[int]bool{3: true}, passedOver: told}
+	w.start(w.all()...)
+	w.reach(12, w.all()...)
+	for height := 1; height <= 12; height++ {
+		if d, _ := w.apps[0].block(height); d.Proposer == 3 && d.Round <= lastSkippable(4) {
+			t.Errorf("it proposed block %d", height)
+		}
+	}
+	if told.Load() == 0 {
+		t.Error("its app was never told")
+	}
+}
+
+func TestValidatorThatIsCutOffDoesNotVoteRoundsAway(t *testing.T) {
+	w := newNetwork(t, 4, 0)
+	var cut atomic.Bool
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+	}
+	w.configs[0].Absent = func(int) bool { return cut.Load() }
+	w.start(0, 1, 2)
+	await(t, "validator 0 to wait for validator 3", func() bool {
+		return w.engines[0].Voting() && w.engines[0].schedule.proposer(w.engines[0].schedule.position()) == 3
+	})
+	at := w.engines[0].schedule.position()
+	cut.Store(true)
+	await(t, "its prevote", func() bool { return w.engines[0].signer.votedAt(at) })
+	if w.engines[0].exit.Load().open.Load() || w.engines[0].schedule.position() != at {
+		t.Error("it left the round")
+	}
+}
