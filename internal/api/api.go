@@ -21,6 +21,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
+	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -50,6 +51,8 @@ type Node interface {
 	Network() census.View
 	// Evidence is the lies that this validator has caught.
 	Evidence() *conduct.Evidence
+	// History is the index of what has happened.
+	History() *history.Index
 	// Txs is a committed block's transactions.
 	Txs(unit.Height) ([][]byte, error)
 	// BookLag is how long a committed block has been waiting for the book. It

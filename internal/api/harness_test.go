@@ -23,6 +23,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
+	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -57,6 +58,7 @@ type validator struct {
 	height  unit.Height
 	matcher *match.Matcher
 	lane    []*envelope.Envelope
+	index   *history.Index // nil unless a test opens one
 	txs     map[unit.Height][][]byte
 }
 
@@ -78,6 +80,8 @@ func startFrom(t testing.TB, g *genesis.Genesis, tune func(*exchange, *http.Serv
 	v.boot()
 	return v
 }
+
+func (v *validator) History() *history.Index { return v.index }
 
 func (v *validator) boot() {
 	a := must(archive.Open("data", archive.Options{FS: v.disk}))
@@ -203,11 +207,15 @@ func (v *validator) decide(r *ledger.Result) unit.Height {
 	defer v.mu.Unlock()
 	previous := v.state
 	var txs [][]byte
+	var parent *ledger.State
+	if v.index != nil { // made-up blocks have no body to take notes from
+		parent = previous
+	}
 	if v.height++; r != nil {
 		v.state, txs = r.State, testkit.Certify(v.genesis, r.Header, r.Body).Txs()
 		v.txs[v.height] = txs
 	}
-	v.archive.PublishBlock(archive.Block{Height: v.height, Commit: signedHeader(v.height, txs), Txs: txs, Result: r})
+	v.archive.PublishBlock(archive.Block{Height: v.height, Commit: signedHeader(v.height, txs), Txs: txs, Result: r, Parent: parent})
 	if err := v.archive.Save(previous, v.state); err != nil {
 		v.t.Error(err)
 	}

@@ -1,178 +1,237 @@
 package api
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"iter"
-	"time"
+	"encoding/hex"
+	"math"
+	"strings"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-const (
-	// listedHeights is how far back a list starts if it is given no cursor.
-	listedHeights = 256
-	// A list ends once it has listBytes, or has searched for listTime.
-	listBytes = 1 << 20
-	listTime  = 250 * time.Millisecond
-)
+// History is asked by queryNow: the index knows how far it trails the archive,
+// but not how far the archive trails the chain.
 
-func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
-	render, err := newRenderer(x.genesis, request.Msg.Format)
+var transferNames = map[envelope.Kind]string{
+	envelope.Deposit: "deposit", envelope.Withdraw: "withdrawal", envelope.Transfer: "transfer", envelope.OpenSubaccount: "open_subaccount",
+}
+
+// listHistory reads a page of the history of a subject, and describes each item.
+func listHistory[Subject, Item, Message any](ctx context.Context, subject Subject, r *pb.Range,
+	read func(context.Context, Subject, history.Page) (history.List[Item], error), describe func(*Item) *Message,
+) ([]*Message, *pb.Coverage, error) {
+	if r.GetLimit() > history.MaxLimit {
+		return nil, nil, refusal.Errorf(refusal.BadRequest, "a page of %d; ask for at most %d", r.Limit, history.MaxLimit)
+	}
+	l, err := read(ctx, subject, history.Page{
+		From: unit.Time(r.GetFrom()), To: unit.Time(r.GetTo()), Limit: int(r.GetLimit()), Oldest: r.GetOldestFirst(), After: r.GetAfter(),
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	messages := make([]*Message, len(l.Items))
+	for i := range l.Items {
+		messages[i] = describe(&l.Items[i])
+	}
+	return messages, &pb.Coverage{Next: l.Next, Height: uint64(l.Height), Gaps: describeGaps(l.Gaps)}, nil
+}
+
+func describeGaps(gaps []history.Gap) (described []*pb.Gap) {
+	for _, g := range gaps {
+		if g.To == math.MaxInt64 {
+			g.To = 0
+		}
+		described = append(described, &pb.Gap{From: int64(g.From), To: int64(g.To), Cause: g.Cause.String()})
+	}
+	return described
+}
+
+func (x *exchange) ListAccountFills(ctx context.Context, request *connect.Request[pb.AccountHistoryRequest]) (*connect.Response[pb.ListAccountFillsResponse], error) {
+	account, err := parseAddress(request.Msg.Account)
 	if err != nil {
 		return nil, err
 	}
-	if request.Msg.Height == 0 && x.node.CatchingUp() { // the newest block is not here
-		return nil, errCatchingUp
+	return queryNow(ctx, x, func() (*pb.ListAccountFillsResponse, error) {
+		fills, coverage, err := listHistory(ctx, account, request.Msg.Range, x.node.History().Fills, x.describeAccountFill)
+		return &pb.ListAccountFillsResponse{Fills: fills, Coverage: coverage}, err
+	})
+}
+
+func (x *exchange) describeAccountFill(f *history.Fill) *pb.AccountFill {
+	m := &x.genesis.Markets[f.Market]
+	fill := &pb.AccountFill{
+		Height: uint64(f.Height), Sequence: f.Sequence, Time: int64(f.Time), Kind: f.Kind.String(), Market: m.Name,
+		Side: f.Side().String(), Taker: f.Taker, Price: m.FormatPrice(f.Price), Size: m.FormatSize(f.Size),
+		Fee: f.Fee.String(), OrderId: uint64(f.Order), Detailed: f.Detailed,
 	}
-	return query(ctx, x, func() (*pb.GetBlockResponse, error) {
-		height := cmp.Or(unit.Height(request.Msg.Height), x.archive.Height(), 1)
-		record, err := x.committed(height)
-		if err != nil {
-			return nil, err
+	if f.Detailed {
+		fill.ClientId, fill.StartPosition, fill.ClosedPnl = clientID(f.ClientID), m.FormatSize(f.StartPosition), f.ClosedPnL.String()
+	}
+	return fill
+}
+
+func (x *exchange) ListTrades(ctx context.Context, request *connect.Request[pb.MarketHistoryRequest]) (*connect.Response[pb.ListTradesResponse], error) {
+	market, err := parseMarket(x.genesis, request.Msg.Market)
+	if err != nil {
+		return nil, err
+	}
+	m := &x.genesis.Markets[market]
+	return queryNow(ctx, x, func() (*pb.ListTradesResponse, error) {
+		trades, coverage, err := listHistory(ctx, market, request.Msg.Range, x.node.History().Trades, func(t *history.Trade) *pb.Trade {
+			return &pb.Trade{
+				Height: uint64(t.Height), Sequence: t.Sequence, Time: int64(t.Time), Kind: t.Kind.String(), TakerSide: t.TakerSide.String(),
+				Price: m.FormatPrice(t.Price), Size: m.FormatSize(t.Size), Maker: t.Maker.String(), Taker: t.Taker.String(),
+			}
+		})
+		return &pb.ListTradesResponse{Trades: trades, Coverage: coverage}, err
+	})
+}
+
+func (x *exchange) ListOrders(ctx context.Context, request *connect.Request[pb.AccountHistoryRequest]) (*connect.Response[pb.ListOrdersResponse], error) {
+	account, err := parseAddress(request.Msg.Account)
+	if err != nil {
+		return nil, err
+	}
+	return queryNow(ctx, x, func() (*pb.ListOrdersResponse, error) {
+		orders, coverage, err := listHistory(ctx, account, request.Msg.Range, x.node.History().Orders, x.describePastOrder)
+		return &pb.ListOrdersResponse{Orders: orders, Coverage: coverage}, err
+	})
+}
+
+func (x *exchange) GetOrder(ctx context.Context, request *connect.Request[pb.GetOrderRequest]) (*connect.Response[pb.GetOrderResponse], error) {
+	account, err := parseAddress(request.Msg.Account)
+	if err != nil {
+		return nil, err
+	}
+	return queryNow(ctx, x, func() (*pb.GetOrderResponse, error) {
+		order, found, err := x.findOrder(ctx, account, request.Msg)
+		if !found {
+			return new(pb.GetOrderResponse), err
 		}
-		response := &pb.GetBlockResponse{Block: render.block(record)}
-		if !request.Msg.HeaderOnly {
-			response.Fills, response.FillLeaves = render.fills(record, filter{}.fills(record, 0))
-			response.Withdrawals, response.WithdrawalLeaves = render.withdrawals(record, 0, len(record.Withdrawals))
-		}
-		if request.Msg.WithTxs {
-			response.Txs, err = x.node.Txs(height)
+		return &pb.GetOrderResponse{Order: x.describePastOrder(&order)}, nil
+	})
+}
+
+func (x *exchange) findOrder(ctx context.Context, account unit.Address, request *pb.GetOrderRequest) (history.Order, bool, error) {
+	if request.Id != 0 {
+		return x.node.History().Order(ctx, account, unit.ID(request.Id))
+	}
+	name, err := hex.DecodeString(strings.TrimPrefix(request.ClientId, "0x"))
+	if err != nil || len(name) != len(unit.ClientID{}) {
+		return history.Order{}, false, refusal.Errorf(refusal.BadRequest, "give the order's ID, or its client ID as 32 hex digits")
+	}
+	return x.node.History().OrderByClientID(ctx, account, unit.ClientID(name))
+}
+
+func (x *exchange) describePastOrder(o *history.Order) *pb.Order {
+	order := &pb.Order{
+		Id: uint64(o.ID), ClientId: clientID(o.ClientID), Status: o.Status.String(), Reason: o.Reason.String(),
+		Height: uint64(o.Height), Sequence: o.Sequence, Time: int64(o.Time),
+	}
+	if m := &x.genesis.Markets[o.Market]; o.Known {
+		order.Market, order.Side, order.TimeInForce, order.ReduceOnly = m.Name, o.Side.String(), timeInForceNames[o.TimeInForce], o.ReduceOnly
+		order.Price, order.Size, order.Filled = m.FormatPrice(o.Price), m.FormatSize(o.Size), m.FormatSize(o.Filled)
+		order.Trigger, order.TriggerPrice = triggerNames[o.Trigger], priceIfAny(m, o.TriggerPrice)
+	}
+	return order
+}
+
+func (x *exchange) ListCandles(ctx context.Context, request *connect.Request[pb.ListCandlesRequest]) (*connect.Response[pb.ListCandlesResponse], error) {
+	market, err := parseMarket(x.genesis, request.Msg.Market)
+	if err != nil {
+		return nil, err
+	}
+	read := func(ctx context.Context, market unit.Market, p history.Page) (history.List[history.Candle], error) {
+		return x.node.History().Candles(ctx, market, unit.Time(request.Msg.IntervalSeconds)*unit.Second, p)
+	}
+	return queryNow(ctx, x, func() (*pb.ListCandlesResponse, error) {
+		candles, coverage, err := listHistory(ctx, market, request.Msg.Range, read, func(c *history.Candle) *pb.Candle {
+			return describeCandle(&x.genesis.Markets[market], c)
+		})
+		return &pb.ListCandlesResponse{Candles: candles, Coverage: coverage}, err
+	})
+}
+
+func (x *exchange) GetDay(ctx context.Context, _ *connect.Request[pb.GetDayRequest]) (*connect.Response[pb.GetDayResponse], error) {
+	return queryNow(ctx, x, func() (*pb.GetDayResponse, error) {
+		days, err := x.node.History().Days(ctx)
+		response := &pb.GetDayResponse{Coverage: &pb.Coverage{Height: uint64(days.Height), Gaps: describeGaps(days.Gaps)}}
+		for i := range days.Items {
+			response.Markets = append(response.Markets, describeCandle(&x.genesis.Markets[i], &days.Items[i]))
 		}
 		return response, err
 	})
 }
 
-func (x *exchange) committed(height unit.Height) (*archive.Record, error) {
-	record, err := x.archive.Block(height)
-	if errors.Is(err, archive.ErrNotYet) {
-		return nil, refusal.Errorf(refusal.NotKept, "block %d is still to come; this validator is at %d", height, x.archive.Height())
+func describeCandle(m *genesis.Market, c *history.Candle) *pb.Candle {
+	return &pb.Candle{
+		Start: int64(c.Start), Open: priceIfAny(m, c.Open), High: priceIfAny(m, c.High), Low: priceIfAny(m, c.Low), Close: priceIfAny(m, c.Close),
+		Volume: m.FormatSize(c.Volume), Value: c.Value.String(), Trades: c.Trades,
 	}
-	return record, err
 }
 
-func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetFillRequest]) (*connect.Response[pb.GetFillResponse], error) {
-	height, sequence := unit.Height(request.Msg.Height), request.Msg.Sequence
-	if height == 0 {
-		return nil, refusal.Errorf(refusal.BadRequest, "heights start at 1")
+func (x *exchange) ListFunding(ctx context.Context, request *connect.Request[pb.ListFundingRequest]) (*connect.Response[pb.ListFundingResponse], error) {
+	return queryNow(ctx, x, func() (*pb.ListFundingResponse, error) {
+		funding, coverage, err := x.listFunding(ctx, request.Msg)
+		return &pb.ListFundingResponse{Funding: funding, Coverage: coverage}, err
+	})
+}
+
+func (x *exchange) listFunding(ctx context.Context, request *pb.ListFundingRequest) ([]*pb.Funding, *pb.Coverage, error) {
+	if (request.Market == "") == (request.Account == "") {
+		return nil, nil, refusal.Errorf(refusal.BadRequest, "name either a market, for its rates, or an account, for its payments")
 	}
-	return query(ctx, x, func() (*pb.GetFillResponse, error) {
-		record, err := x.committed(height)
+	if request.Account == "" {
+		market, err := parseMarket(x.genesis, request.Market)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if int(sequence) >= len(record.Fills) {
-			return nil, refusal.Errorf(refusal.BadRequest, "block %d has %d fills, numbered from 0", height, len(record.Fills))
-		}
-		render := renderer{genesis: x.genesis, decoded: true, leaves: true, proofs: true}
-		fills, leaves := render.fills(record, []uint32{sequence})
-		return &pb.GetFillResponse{Fill: fills[0], Leaf: leaves[0], Block: render.block(record)}, nil
-	})
-}
-
-func (x *exchange) GetWithdrawal(ctx context.Context, request *connect.Request[pb.GetWithdrawalRequest]) (*connect.Response[pb.GetWithdrawalResponse], error) {
-	return query(ctx, x, func() (*pb.GetWithdrawalResponse, error) {
-		record, index, err := x.findWithdrawal(request.Msg)
-		if errors.Is(err, archive.ErrNoWithdrawal) {
-			return nil, refusal.Errorf(refusal.NotKept, "this validator has no such withdrawal up to height %d", x.archive.Height())
-		} else if err != nil {
-			return nil, err
-		}
-		render := renderer{genesis: x.genesis, decoded: true, leaves: true, proofs: true}
-		withdrawals, leaves := render.withdrawals(record, index, index+1)
-		return &pb.GetWithdrawalResponse{Withdrawal: withdrawals[0], Leaf: leaves[0], Block: render.block(record)}, nil
-	})
-}
-
-func (x *exchange) findWithdrawal(request *pb.GetWithdrawalRequest) (*archive.Record, int, error) {
-	if request.Number != 0 {
-		return x.archive.Withdrawal(request.Number)
+		return listHistory(ctx, market, request.Range, x.node.History().FundingRates, x.describeFunding)
 	}
 	account, err := parseAddress(request.Account)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
-	number, err := x.archive.WithdrawalNumber(account, unit.ID(request.Id))
-	if err != nil {
-		return nil, 0, err
-	}
-	return x.archive.Withdrawal(number)
-}
-
-func (x *exchange) ListFills(ctx context.Context, request *connect.Request[pb.FillsRequest]) (*connect.Response[pb.ListFillsResponse], error) {
-	s, err := x.subscribe(request.Msg.Accounts, request.Msg.Markets, request.Msg.Format)
-	if err != nil {
-		return nil, err
-	}
-	return query(ctx, x, func() (*pb.ListFillsResponse, error) {
-		l, err := list(x, request.Msg.From, s.fillPages, func(p *pb.FillsPage) bool { return len(p.Fills)+len(p.Leaves) > 0 })
-		return &pb.ListFillsResponse{Pages: l.pages, Next: l.next.message(), More: l.more}, err
+	return listHistory(ctx, account, request.Range, x.node.History().FundingPayments, func(p *history.FundingPayment) *pb.Funding {
+		funding := x.describeFunding(&p.FundingRate)
+		funding.Position, funding.Amount = x.genesis.Markets[p.Market].FormatSize(p.Position), p.Amount.String()
+		return funding
 	})
 }
 
-func (x *exchange) ListOutcomes(ctx context.Context, request *connect.Request[pb.OutcomesRequest]) (*connect.Response[pb.ListOutcomesResponse], error) {
-	s, err := x.subscribeToOutcomes(request.Msg)
+func (x *exchange) describeFunding(f *history.FundingRate) *pb.Funding {
+	m := &x.genesis.Markets[f.Market]
+	return &pb.Funding{
+		Height: uint64(f.Height), Time: int64(f.Time), Market: m.Name, Rate: f.Rate.String(), Premium: f.Premium.String(), IndexPrice: m.FormatPrice(f.Price),
+	}
+}
+
+func (x *exchange) ListTransfers(ctx context.Context, request *connect.Request[pb.AccountHistoryRequest]) (*connect.Response[pb.ListTransfersResponse], error) {
+	account, err := parseAddress(request.Msg.Account)
 	if err != nil {
 		return nil, err
 	}
-	return query(ctx, x, func() (*pb.ListOutcomesResponse, error) {
-		l, err := list(x, request.Msg.From, s.outcomePages, func(p *pb.OutcomesPage) bool { return len(p.Outcomes)+len(p.Leaves) > 0 })
-		return &pb.ListOutcomesResponse{Pages: l.pages, Next: l.next.message(), More: l.more}, err
+	return queryNow(ctx, x, func() (*pb.ListTransfersResponse, error) {
+		transfers, coverage, err := listHistory(ctx, account, request.Msg.Range, x.node.History().Transfers, func(t *history.Transfer) *pb.Transfer {
+			return &pb.Transfer{
+				Height: uint64(t.Height), Time: int64(t.Time), Kind: transferNames[t.Kind], Id: uint64(t.ID), From: addressIfAny(t.From), To: addressIfAny(t.To),
+				Amount: t.Amount.String(), Number: t.Number, Destination: printable(t.Destination),
+			}
+		})
+		return &pb.ListTransfersResponse{Transfers: transfers, Coverage: coverage}, err
 	})
 }
 
-type page interface {
-	proto.Message
-	GetNext() *pb.Cursor
-}
-
-// listing is a run of pages with no gap before next.
-type listing[P page] struct {
-	pages []P
-	next  cursor
-	more  bool
-}
-
-// list reads the pages that a stream would send without waiting, and keeps the
-// useful ones. It stops before a gap; a call that starts in one is refused.
-func list[P page](x *exchange, from *pb.Cursor, pagesAt func(cursor) (iter.Seq[P], error), useful func(P) bool) (listing[P], error) {
-	start := cursor{unit.Height(from.GetHeight()), from.GetSequence()}
-	anywhere := start.height == 0
-	if anywhere {
-		start = cursor{height: max(x.archive.Height(), listedHeights) - listedHeights + 1}
+func addressIfAny(a unit.Address) string {
+	if a == (unit.Address{}) {
+		return ""
 	}
-	l, size := listing[P]{next: start, more: true}, 0
-	for deadline := time.Now().Add(listTime); l.next == start || time.Now().Before(deadline); {
-		pages, err := pagesAt(l.next)
-		gap, notKept := errors.AsType[*archive.NotKeptError](err)
-		switch {
-		case errors.Is(err, archive.ErrNotYet):
-			l.more = false
-			return l, nil
-		case notKept && anywhere && len(l.pages) == 0:
-			l.next = cursor{height: gap.KeptFrom}
-			continue
-		case notKept && l.next != start:
-			return l, nil
-		case err != nil:
-			return l, err
-		}
-		for page := range pages {
-			l.next = cursor{unit.Height(page.GetNext().Height), page.GetNext().Sequence}
-			if useful(page) {
-				l.pages, size = append(l.pages, page), size+proto.Size(page)
-			}
-			if size >= listBytes {
-				return l, nil
-			}
-		}
-	}
-	return l, nil
+	return a.String()
 }

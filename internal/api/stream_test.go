@@ -30,22 +30,22 @@ type item struct {
 	serial   string // unique
 }
 
-// history is made-up blocks, and what a reader should see of each stream.
-type history struct {
+// pastTrading is made-up blocks, and what a reader should see of each stream.
+type pastTrading struct {
 	*validator
 	random                 *rand.Rand
 	serial                 int64
 	fills, outcomes, depth []item
 }
 
-func newHistory(v *validator) *history {
-	return &history{validator: v, random: rand.New(rand.NewPCG(1, 2))}
+func newHistory(v *validator) *pastTrading {
+	return &pastTrading{validator: v, random: rand.New(rand.NewPCG(1, 2))}
 }
 
 func account(n int) unit.Address { return unit.Address{byte(n >> 8), byte(n)} }
 
 // add commits a block of n fills, n depth changes and about n outcomes, among the even accounts below 2×accounts.
-func (h *history) add(n, accounts int) {
+func (h *pastTrading) add(n, accounts int) {
 	_, height := h.Ledger()
 	note := func(list *[]item, sequence int, market unit.Market, a, b unit.Address) int64 {
 		h.serial++
@@ -133,7 +133,7 @@ type ask struct {
 	format            pb.Format
 }
 
-func (h *history) read(t *testing.T, c halyardv1connect.ExchangeClient, kind string, a ask, from cursor) []seen {
+func (h *pastTrading) read(t *testing.T, c halyardv1connect.ExchangeClient, kind string, a ask, from cursor) []seen {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -147,7 +147,7 @@ func (h *history) read(t *testing.T, c halyardv1connect.ExchangeClient, kind str
 	return read(t, must(c.StreamDepth(ctx, connect.NewRequest(&pb.DepthRequest{From: from.message(), Markets: a.markets}))), from, last)
 }
 
-func (h *history) streams() map[string][]item {
+func (h *pastTrading) streams() map[string][]item {
 	return map[string][]item{"fills": h.fills, "outcomes": h.outcomes, "depth": h.depth}
 }
 

@@ -39,6 +39,7 @@ type Config struct {
 	StateSyncAfter  uint64     `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
 	Listen          Listen     `toml:"listen" comment:"Where this validator listens, each as host:port."`
 	API             API        `toml:"api"`
+	History         History    `toml:"history"`
 	Gossip          Gossip     `toml:"gossip"`
 	Prices          Prices     `toml:"prices"`
 	Peers           []Peer     `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
@@ -64,6 +65,12 @@ type Peer struct {
 	Consensus string `toml:"consensus"`
 	Control   string `toml:"control"`
 	Orders    string `toml:"orders"`
+}
+
+// History says how long traders can look back.
+type History struct {
+	Keep         Duration `toml:"keep" comment:"How long fills, trades, funding, transfers, minute candles and the orders that filled can be listed.\nHourly and daily candles are kept for ever."`
+	KeepUnfilled Duration `toml:"keep_unfilled" comment:"And the orders that ended with nothing filled, which are nearly all."`
 }
 
 // Gossip tunes this validator's lane and what it keeps of the others.
@@ -99,6 +106,7 @@ func Default() Config {
 		KeepOutcomes:   Duration{time.Hour},
 		StateSyncAfter: 256,
 		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
+		History:        History{Keep: Duration{30 * 24 * time.Hour}, KeepUnfilled: Duration{time.Hour}},
 		Gossip:         Gossip{SealInterval: Duration{25 * time.Millisecond}, RetainFor: Duration{2 * time.Minute}, RetainMiB: 768},
 		Prices:         Prices{Interval: Duration{500 * time.Millisecond}},
 	}
@@ -133,6 +141,8 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		within("keep_outcomes", c.KeepOutcomes.Duration, time.Second, 366*24*time.Hour),
 		within("keep_blocks", cmp.Or(c.KeepBlocks, minKeepBlocks), minKeepBlocks, math.MaxInt32),
 		within("state_sync_after", c.StateSyncAfter, 1, math.MaxInt32),
+		within("history.keep", c.History.Keep.Duration, 24*time.Hour, 10*366*24*time.Hour),
+		within("history.keep_unfilled", c.History.KeepUnfilled.Duration, time.Minute, 24*time.Hour),
 		within("gossip.seal_interval", c.Gossip.SealInterval.Duration, time.Millisecond, time.Second),
 		within("gossip.retain_for", c.Gossip.RetainFor.Duration, time.Second, 24*time.Hour),
 		within("gossip.retain_mib", c.Gossip.RetainMiB, 1, 1<<20),

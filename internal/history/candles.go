@@ -81,21 +81,35 @@ func (x *Index) Candles(ctx context.Context, market unit.Market, interval unit.T
 	return l, err
 }
 
-// Day sums up a market's last 24 hours of block time, from a whole minute. With
-// no fills in them, all but Start is zero.
-func (x *Index) Day(ctx context.Context, market unit.Market) (sum Candle, gaps []Gap, err error) {
-	wanted := []series{inMarket(minuteCandles, market), inMarket(hourCandles, market)}
-	err = x.fills.read(ctx, endOfTime, wanted, func(v *view) error {
-		sum.Start = truncate(max(v.time-day, 0), minute)
-		turn := truncate(sum.Start+hour-1, hour)
-		add := func(c Candle) bool { sum.merge(&c); return true }
-		gaps = v.gaps(window{from: sum.Start, to: endOfTime}, wanted)
-		return cmp.Or(
-			v.scanCandles(wanted[0], window{from: sum.Start, to: turn - 1}, add),
-			v.scanCandles(wanted[1], window{from: turn, to: endOfTime}, add),
-		)
+// Days sums up the last 24 hours of block time, from a whole minute, in one
+// candle for each market by index. Of one with no fills, all but Start is zero.
+// Callers share the answer until the next block, and must not change it.
+func (x *Index) Days(ctx context.Context) (l List[Candle], err error) {
+	if last := x.days.Load(); last != nil && last.Height == x.archive.Height() {
+		return *last, nil
+	}
+	var wanted []series
+	for m := range x.genesis.Markets {
+		wanted = append(wanted, inMarket(minuteCandles, unit.Market(m)))
+	}
+	err = x.fills.read(ctx, endOfTime, wanted, func(v *view) (err error) {
+		start := truncate(max(v.time-day, 0), minute)
+		turn := truncate(start+hour-1, hour)
+		for _, minutes := range wanted {
+			sum := Candle{Start: start}
+			add := func(c Candle) bool { sum.merge(&c); return true }
+			err = cmp.Or(err,
+				v.scanCandles(minutes, window{from: start, to: turn - 1, oldest: true}, add),
+				v.scanCandles(inMarket(hourCandles, minutes.market()), window{from: turn, to: endOfTime, oldest: true}, add))
+			l.Items = append(l.Items, sum)
+		}
+		l.Height, l.Gaps = v.height, v.gaps(window{from: start, to: endOfTime}, wanted[:1])
+		return err
 	})
-	return sum, gaps, err
+	if err == nil {
+		x.days.Store(&l)
+	}
+	return l, err
 }
 
 // scanCandles is scan for candles. The tail's comes apart from the stored one of its interval.

@@ -62,6 +62,7 @@ type Index struct {
 	// Each stream has a source of its own, and so its own height and gaps.
 	fills, money, orders *stream
 	floors               atomic.Pointer[floors]
+	days                 atomic.Pointer[List[Candle]] // the last answer of Days
 	damage               *watch.Value[error]
 
 	mu sync.RWMutex // held for reading while db is in use by a query

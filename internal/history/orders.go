@@ -55,8 +55,11 @@ func (x *Index) OrderByClientID(ctx context.Context, account unit.Address, name 
 }
 
 // find reads the book first. An order that is not in it has ended by the book's
-// height if at all, so the index must have come as far to say that there is none.
+// height if at all. To say that there is none, the book must have reached the
+// newest block, whose fills the trader may have seen, and the index the book.
 func (x *Index) find(ctx context.Context, account unit.Address, w window, wanted func(*block.Outcome) bool) (Order, bool, error) {
+	head := x.archive.Height()
+	x.orders.linger(ctx, head)
 	open, height, noBook := x.openOrders(account)
 	for _, o := range slices.Backward(open) {
 		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: block.Resting}
@@ -72,7 +75,7 @@ func (x *Index) find(ctx context.Context, account unit.Address, w window, wanted
 		if found, err = x.search(v, account, w, wanted); found != nil || err != nil {
 			return err
 		}
-		v.trailing = v.height < height
+		v.trailing = height < head || v.height < height
 		return cmp.Or(noBook, doubt(v.gaps(w, ordersOf(account))))
 	})
 	if found == nil || err != nil {
@@ -120,7 +123,7 @@ func doubt(gaps []Gap) error {
 	}
 	switch g := gaps[len(gaps)-1]; g.Cause {
 	case Trailing:
-		return refusal.Errorf(refusal.CatchingUp, "the order is not open, and this validator's history trails its book; ask again, or ask another")
+		return refusal.Errorf(refusal.CatchingUp, "the order is not open, and this validator's book or history is behind; ask again, or ask another")
 	case BookReset:
 		return refusal.Errorf(refusal.NotKept, "the order is not open; if it ever was, the reset of the book at %v may have ended it", g.From.Clock())
 	default:

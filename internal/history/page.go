@@ -116,10 +116,8 @@ type view struct {
 // time until, or has had its chance.
 func (s *stream) read(ctx context.Context, until unit.Time, wanted []series, use func(*view) error) error {
 	x, head := s.index, s.index.archive.Height()
-	if at := s.reached.Load(); at < head && at+nearBlocks >= head && until > s.newest() {
-		waiting, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		_ = s.await(waiting, head) // if it fails, the view is trailing
+	if until > s.newest() {
+		s.linger(ctx, head)
 	}
 	x.mu.RLock()
 	defer x.mu.RUnlock()
@@ -137,6 +135,15 @@ func (s *stream) read(ctx context.Context, until unit.Time, wanted []series, use
 		return errUnavailable
 	}
 	return err
+}
+
+// linger gives a stream that is near a height a moment to reach it.
+func (s *stream) linger(ctx context.Context, h unit.Height) {
+	if at := s.reached.Load(); at < h && at+nearBlocks >= h {
+		waiting, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_ = s.await(waiting, h) // the caller sees how far it came
+	}
 }
 
 func (s *stream) newest() unit.Time {

@@ -16,7 +16,8 @@ import (
 const (
 	archiveDir    = "archive"
 	engineDir     = "engine"
-	damagedPrefix = "damaged-" // and a time; it holds the other two as they were
+	historyDir    = "history"
+	damagedPrefix = "damaged-" // and a time; it holds the first two as they were
 )
 
 // maxSetAside is how often a disk is given another chance. Beyond that it is

@@ -35,6 +35,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/recovery"
@@ -69,6 +70,7 @@ type node struct {
 	disk               vfs.FS // the archive's; nil is the real one
 
 	archive  *archive.Archive
+	index    *history.Index
 	voter    *voter.Voter
 	gossip   *gossip.Gossip
 	replica  *replica.Replica
@@ -121,6 +123,9 @@ func (n *node) live(ctx context.Context) error {
 		return err
 	}
 	if err := n.assemble(); err != nil {
+		return err
+	}
+	if err := n.openIndex(); err != nil {
 		return err
 	}
 	err := n.run(ctx)
@@ -271,6 +276,7 @@ func (n *node) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.startParts(ctx, group, consensus, consensus.Syncing)
 	group.Go(func() error { return n.census.Run(ctx, served{n, consensus}.bulletin) })
+	group.Go(func() error { return n.index.Run(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.history.Fill(ctx, consensus.Verify) })

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -39,6 +40,8 @@ func (s served) Admits(e *envelope.Envelope) error { return s.gossip.Admits(e) }
 func (s served) Publish(envelopes ...*envelope.Envelope) error { return s.gossip.Publish(envelopes...) }
 
 func (s served) Evidence() *conduct.Evidence { return s.evidence }
+
+func (s served) History() *history.Index { return s.index }
 
 func (s served) Txs(height unit.Height) ([][]byte, error) {
 	d, err := s.engine.Block(uint64(height))

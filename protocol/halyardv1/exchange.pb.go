@@ -4289,6 +4289,1711 @@ func (x *GetWithdrawalResponse) GetBlock() *Block {
 	return nil
 }
 
+// Range chooses a page of history. Without one: the newest 100.
+type Range struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Block times, both included. A `to` of 0 means no end.
+	From int64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To   int64 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// 0 means 100; at most 5,000.
+	Limit       uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	OldestFirst bool   `protobuf:"varint,4,opt,name=oldest_first,json=oldestFirst,proto3" json:"oldest_first,omitempty"`
+	// The `next` of the page before, from any validator.
+	After         []byte `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Range) Reset() {
+	*x = Range{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Range) ProtoMessage() {}
+
+func (x *Range) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Range.ProtoReflect.Descriptor instead.
+func (*Range) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *Range) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Range) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Range) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Range) GetOldestFirst() bool {
+	if x != nil {
+		return x.OldestFirst
+	}
+	return false
+}
+
+func (x *Range) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+// Coverage says how far a page of history can be relied on.
+type Coverage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty on the last page.
+	Next []byte `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
+	// The last block that the validator's index had read.
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// Empty if the page is whole. Otherwise, the spans of the page's time in which
+	// there may have been more than it shows.
+	Gaps          []*Gap `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coverage) Reset() {
+	*x = Coverage{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coverage) ProtoMessage() {}
+
+func (x *Coverage) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
+func (*Coverage) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *Coverage) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Coverage) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Coverage) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+type Gap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both included. A `to` of 0 means up to now.
+	From int64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To   int64 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// "missed" or "trailing": another validator may have it. "pruned", or
+	// "unfilled_pruned" if only the orders that never filled are gone: it is older
+	// than this one keeps. "book_reset": every open order ended, with no outcome.
+	Cause         string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *Gap) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Gap) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Gap) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+type AccountHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Range         *Range                 `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountHistoryRequest) Reset() {
+	*x = AccountHistoryRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountHistoryRequest) ProtoMessage() {}
+
+func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
+func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *AccountHistoryRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *AccountHistoryRequest) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+type MarketHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Market        string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	Range         *Range                 `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarketHistoryRequest) Reset() {
+	*x = MarketHistoryRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarketHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarketHistoryRequest) ProtoMessage() {}
+
+func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
+func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *MarketHistoryRequest) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *MarketHistoryRequest) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+type ListAccountFillsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fills         []*AccountFill         `protobuf:"bytes,1,rep,name=fills,proto3" json:"fills,omitempty"`
+	Coverage      *Coverage              `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountFillsResponse) Reset() {
+	*x = ListAccountFillsResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountFillsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountFillsResponse) ProtoMessage() {}
+
+func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
+func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
+	if x != nil {
+		return x.Fills
+	}
+	return nil
+}
+
+func (x *ListAccountFillsResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// AccountFill is a fill as one of its parties sees it.
+type AccountFill struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Sequence uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Time     int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	// "trade", "liquidation" or "deleverage".
+	Kind   string `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
+	Market string `protobuf:"bytes,5,opt,name=market,proto3" json:"market,omitempty"`
+	// The account's: "buy" or "sell".
+	Side  string `protobuf:"bytes,6,opt,name=side,proto3" json:"side,omitempty"`
+	Taker bool   `protobuf:"varint,7,opt,name=taker,proto3" json:"taker,omitempty"`
+	Price string `protobuf:"bytes,8,opt,name=price,proto3" json:"price,omitempty"`
+	Size  string `protobuf:"bytes,9,opt,name=size,proto3" json:"size,omitempty"`
+	// Negative for a rebate.
+	Fee string `protobuf:"bytes,10,opt,name=fee,proto3" json:"fee,omitempty"`
+	// 0 if it traded without an order.
+	OrderId uint64 `protobuf:"varint,11,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	// The validator applied this block itself. If not, it fetched the fills from a
+	// peer, and does not know the fields below.
+	Detailed bool   `protobuf:"varint,12,opt,name=detailed,proto3" json:"detailed,omitempty"`
+	ClientId string `protobuf:"bytes,13,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// The position before the fill; negative if short.
+	StartPosition string `protobuf:"bytes,14,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
+	// Before fees and funding.
+	ClosedPnl     string `protobuf:"bytes,15,opt,name=closed_pnl,json=closedPnl,proto3" json:"closed_pnl,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountFill) Reset() {
+	*x = AccountFill{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountFill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountFill) ProtoMessage() {}
+
+func (x *AccountFill) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
+func (*AccountFill) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *AccountFill) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *AccountFill) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AccountFill) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *AccountFill) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *AccountFill) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *AccountFill) GetSide() string {
+	if x != nil {
+		return x.Side
+	}
+	return ""
+}
+
+func (x *AccountFill) GetTaker() bool {
+	if x != nil {
+		return x.Taker
+	}
+	return false
+}
+
+func (x *AccountFill) GetPrice() string {
+	if x != nil {
+		return x.Price
+	}
+	return ""
+}
+
+func (x *AccountFill) GetSize() string {
+	if x != nil {
+		return x.Size
+	}
+	return ""
+}
+
+func (x *AccountFill) GetFee() string {
+	if x != nil {
+		return x.Fee
+	}
+	return ""
+}
+
+func (x *AccountFill) GetOrderId() uint64 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
+}
+
+func (x *AccountFill) GetDetailed() bool {
+	if x != nil {
+		return x.Detailed
+	}
+	return false
+}
+
+func (x *AccountFill) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *AccountFill) GetStartPosition() string {
+	if x != nil {
+		return x.StartPosition
+	}
+	return ""
+}
+
+func (x *AccountFill) GetClosedPnl() string {
+	if x != nil {
+		return x.ClosedPnl
+	}
+	return ""
+}
+
+type ListTradesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Trades        []*Trade               `protobuf:"bytes,1,rep,name=trades,proto3" json:"trades,omitempty"`
+	Coverage      *Coverage              `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTradesResponse) Reset() {
+	*x = ListTradesResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTradesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTradesResponse) ProtoMessage() {}
+
+func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
+func (*ListTradesResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *ListTradesResponse) GetTrades() []*Trade {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
+}
+
+func (x *ListTradesResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// Trade is a fill as the market sees it.
+type Trade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Sequence      uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Kind          string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
+	TakerSide     string                 `protobuf:"bytes,5,opt,name=taker_side,json=takerSide,proto3" json:"taker_side,omitempty"`
+	Price         string                 `protobuf:"bytes,6,opt,name=price,proto3" json:"price,omitempty"`
+	Size          string                 `protobuf:"bytes,7,opt,name=size,proto3" json:"size,omitempty"`
+	Maker         string                 `protobuf:"bytes,8,opt,name=maker,proto3" json:"maker,omitempty"`
+	Taker         string                 `protobuf:"bytes,9,opt,name=taker,proto3" json:"taker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trade) Reset() {
+	*x = Trade{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trade) ProtoMessage() {}
+
+func (x *Trade) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trade.ProtoReflect.Descriptor instead.
+func (*Trade) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *Trade) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Trade) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Trade) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Trade) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Trade) GetTakerSide() string {
+	if x != nil {
+		return x.TakerSide
+	}
+	return ""
+}
+
+func (x *Trade) GetPrice() string {
+	if x != nil {
+		return x.Price
+	}
+	return ""
+}
+
+func (x *Trade) GetSize() string {
+	if x != nil {
+		return x.Size
+	}
+	return ""
+}
+
+func (x *Trade) GetMaker() string {
+	if x != nil {
+		return x.Maker
+	}
+	return ""
+}
+
+func (x *Trade) GetTaker() string {
+	if x != nil {
+		return x.Taker
+	}
+	return ""
+}
+
+type ListOrdersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	Coverage      *Coverage              `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersResponse) Reset() {
+	*x = ListOrdersResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersResponse) ProtoMessage() {}
+
+func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
+func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *ListOrdersResponse) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *ListOrdersResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// Order is what was ordered, and what became of it.
+type Order struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is also the time at which the order was signed.
+	Id       uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	ClientId string `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// As in Outcome.
+	Status string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Of the outcome that ended it; 0 while it is open.
+	Height   uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	Sequence uint32 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Time     int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	// As in OpenOrder. These are empty if its cancel was heard before the order
+	// itself, or if it named no market that exists. Then nothing of it filled.
+	Market        string `protobuf:"bytes,8,opt,name=market,proto3" json:"market,omitempty"`
+	Side          string `protobuf:"bytes,9,opt,name=side,proto3" json:"side,omitempty"`
+	Price         string `protobuf:"bytes,10,opt,name=price,proto3" json:"price,omitempty"`
+	Size          string `protobuf:"bytes,11,opt,name=size,proto3" json:"size,omitempty"`
+	Filled        string `protobuf:"bytes,12,opt,name=filled,proto3" json:"filled,omitempty"`
+	TimeInForce   string `protobuf:"bytes,13,opt,name=time_in_force,json=timeInForce,proto3" json:"time_in_force,omitempty"`
+	ReduceOnly    bool   `protobuf:"varint,14,opt,name=reduce_only,json=reduceOnly,proto3" json:"reduce_only,omitempty"`
+	Trigger       string `protobuf:"bytes,15,opt,name=trigger,proto3" json:"trigger,omitempty"`
+	TriggerPrice  string `protobuf:"bytes,16,opt,name=trigger_price,json=triggerPrice,proto3" json:"trigger_price,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *Order) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Order) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *Order) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+func (x *Order) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Order) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Order) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Order) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Order) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *Order) GetSide() string {
+	if x != nil {
+		return x.Side
+	}
+	return ""
+}
+
+func (x *Order) GetPrice() string {
+	if x != nil {
+		return x.Price
+	}
+	return ""
+}
+
+func (x *Order) GetSize() string {
+	if x != nil {
+		return x.Size
+	}
+	return ""
+}
+
+func (x *Order) GetFilled() string {
+	if x != nil {
+		return x.Filled
+	}
+	return ""
+}
+
+func (x *Order) GetTimeInForce() string {
+	if x != nil {
+		return x.TimeInForce
+	}
+	return ""
+}
+
+func (x *Order) GetReduceOnly() bool {
+	if x != nil {
+		return x.ReduceOnly
+	}
+	return false
+}
+
+func (x *Order) GetTrigger() string {
+	if x != nil {
+		return x.Trigger
+	}
+	return ""
+}
+
+func (x *Order) GetTriggerPrice() string {
+	if x != nil {
+		return x.TriggerPrice
+	}
+	return ""
+}
+
+// GetOrderRequest names an order by its ID or, if that is 0, by its client ID in hex.
+type GetOrderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	ClientId      string                 `protobuf:"bytes,3,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOrderRequest) Reset() {
+	*x = GetOrderRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOrderRequest) ProtoMessage() {}
+
+func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
+func (*GetOrderRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *GetOrderRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *GetOrderRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GetOrderRequest) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+type GetOrderResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if no block so far has had it. It may still be on its way.
+	Order         *Order `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOrderResponse) Reset() {
+	*x = GetOrderResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOrderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOrderResponse) ProtoMessage() {}
+
+func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
+func (*GetOrderResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *GetOrderResponse) GetOrder() *Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+type ListCandlesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	// From 1 to 60 whole minutes, hours or days.
+	IntervalSeconds uint32 `protobuf:"varint,2,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
+	Range           *Range `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ListCandlesRequest) Reset() {
+	*x = ListCandlesRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCandlesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCandlesRequest) ProtoMessage() {}
+
+func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
+func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *ListCandlesRequest) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *ListCandlesRequest) GetIntervalSeconds() uint32 {
+	if x != nil {
+		return x.IntervalSeconds
+	}
+	return 0
+}
+
+func (x *ListCandlesRequest) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+type ListCandlesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that overlap the range. An interval with no fill has none.
+	Candles       []*Candle `protobuf:"bytes,1,rep,name=candles,proto3" json:"candles,omitempty"`
+	Coverage      *Coverage `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCandlesResponse) Reset() {
+	*x = ListCandlesResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCandlesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCandlesResponse) ProtoMessage() {}
+
+func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
+func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *ListCandlesResponse) GetCandles() []*Candle {
+	if x != nil {
+		return x.Candles
+	}
+	return nil
+}
+
+func (x *ListCandlesResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+type Candle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A multiple of the interval.
+	Start int64 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Empty if there were no trades.
+	Open  string `protobuf:"bytes,2,opt,name=open,proto3" json:"open,omitempty"`
+	High  string `protobuf:"bytes,3,opt,name=high,proto3" json:"high,omitempty"`
+	Low   string `protobuf:"bytes,4,opt,name=low,proto3" json:"low,omitempty"`
+	Close string `protobuf:"bytes,5,opt,name=close,proto3" json:"close,omitempty"`
+	// In contracts, and in dollars.
+	Volume        string `protobuf:"bytes,6,opt,name=volume,proto3" json:"volume,omitempty"`
+	Value         string `protobuf:"bytes,7,opt,name=value,proto3" json:"value,omitempty"`
+	Trades        uint64 `protobuf:"varint,8,opt,name=trades,proto3" json:"trades,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Candle) Reset() {
+	*x = Candle{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Candle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Candle) ProtoMessage() {}
+
+func (x *Candle) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Candle.ProtoReflect.Descriptor instead.
+func (*Candle) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *Candle) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Candle) GetOpen() string {
+	if x != nil {
+		return x.Open
+	}
+	return ""
+}
+
+func (x *Candle) GetHigh() string {
+	if x != nil {
+		return x.High
+	}
+	return ""
+}
+
+func (x *Candle) GetLow() string {
+	if x != nil {
+		return x.Low
+	}
+	return ""
+}
+
+func (x *Candle) GetClose() string {
+	if x != nil {
+		return x.Close
+	}
+	return ""
+}
+
+func (x *Candle) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *Candle) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Candle) GetTrades() uint64 {
+	if x != nil {
+		return x.Trades
+	}
+	return 0
+}
+
+type GetDayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDayRequest) Reset() {
+	*x = GetDayRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDayRequest) ProtoMessage() {}
+
+func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
+func (*GetDayRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+}
+
+type GetDayResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By market index.
+	Markets       []*Candle `protobuf:"bytes,1,rep,name=markets,proto3" json:"markets,omitempty"`
+	Coverage      *Coverage `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDayResponse) Reset() {
+	*x = GetDayResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDayResponse) ProtoMessage() {}
+
+func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
+func (*GetDayResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *GetDayResponse) GetMarkets() []*Candle {
+	if x != nil {
+		return x.Markets
+	}
+	return nil
+}
+
+func (x *GetDayResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// ListFundingRequest names a market, for its rates, or an account, for its payments.
+type ListFundingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Market        string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Range         *Range                 `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFundingRequest) Reset() {
+	*x = ListFundingRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFundingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFundingRequest) ProtoMessage() {}
+
+func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
+func (*ListFundingRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+}
+
+func (x *ListFundingRequest) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *ListFundingRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListFundingRequest) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+type ListFundingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Funding       []*Funding             `protobuf:"bytes,1,rep,name=funding,proto3" json:"funding,omitempty"`
+	Coverage      *Coverage              `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFundingResponse) Reset() {
+	*x = ListFundingResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFundingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFundingResponse) ProtoMessage() {}
+
+func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
+func (*ListFundingResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *ListFundingResponse) GetFunding() []*Funding {
+	if x != nil {
+		return x.Funding
+	}
+	return nil
+}
+
+func (x *ListFundingResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// Funding is one payment between a market's longs and shorts.
+type Funding struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Time   int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Market string                 `protobuf:"bytes,3,opt,name=market,proto3" json:"market,omitempty"`
+	// The share of notional that longs paid, and the premium that it came from.
+	Rate       string `protobuf:"bytes,4,opt,name=rate,proto3" json:"rate,omitempty"`
+	Premium    string `protobuf:"bytes,5,opt,name=premium,proto3" json:"premium,omitempty"`
+	IndexPrice string `protobuf:"bytes,6,opt,name=index_price,json=indexPrice,proto3" json:"index_price,omitempty"`
+	// For an account: its position, and what it received; negative if it paid.
+	Position      string `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`
+	Amount        string `protobuf:"bytes,8,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Funding) Reset() {
+	*x = Funding{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Funding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Funding) ProtoMessage() {}
+
+func (x *Funding) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Funding.ProtoReflect.Descriptor instead.
+func (*Funding) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *Funding) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Funding) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Funding) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *Funding) GetRate() string {
+	if x != nil {
+		return x.Rate
+	}
+	return ""
+}
+
+func (x *Funding) GetPremium() string {
+	if x != nil {
+		return x.Premium
+	}
+	return ""
+}
+
+func (x *Funding) GetIndexPrice() string {
+	if x != nil {
+		return x.IndexPrice
+	}
+	return ""
+}
+
+func (x *Funding) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *Funding) GetAmount() string {
+	if x != nil {
+		return x.Amount
+	}
+	return ""
+}
+
+type ListTransfersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transfers     []*Transfer            `protobuf:"bytes,1,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	Coverage      *Coverage              `protobuf:"bytes,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTransfersResponse) Reset() {
+	*x = ListTransfersResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTransfersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTransfersResponse) ProtoMessage() {}
+
+func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
+func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *ListTransfersResponse) GetTransfers() []*Transfer {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+func (x *ListTransfersResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+type Transfer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Time   int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// "deposit", "withdrawal", "transfer" or "open_subaccount".
+	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Of the action, among its sender's.
+	Id uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	// A deposit has no `from`, and a withdrawal no `to`.
+	From   string `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	To     string `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
+	Amount string `protobuf:"bytes,7,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Of a deposit or withdrawal.
+	Number        uint64 `protobuf:"varint,8,opt,name=number,proto3" json:"number,omitempty"`
+	Destination   string `protobuf:"bytes,9,opt,name=destination,proto3" json:"destination,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transfer) Reset() {
+	*x = Transfer{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transfer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transfer) ProtoMessage() {}
+
+func (x *Transfer) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
+func (*Transfer) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *Transfer) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Transfer) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Transfer) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Transfer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Transfer) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Transfer) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Transfer) GetAmount() string {
+	if x != nil {
+		return x.Amount
+	}
+	return ""
+}
+
+func (x *Transfer) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Transfer) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
 type AuditBookRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One that the book has not yet passed.
@@ -4299,7 +6004,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +6016,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +6029,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -4345,7 +6050,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +6062,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +6075,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -4749,7 +6454,140 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"withdrawal\x18\x01 \x01(\v2\x16.halyard.v1.WithdrawalR\n" +
 	"withdrawal\x12$\n" +
 	"\x04leaf\x18\x02 \x01(\v2\x10.halyard.v1.LeafR\x04leaf\x12'\n" +
-	"\x05block\x18\x03 \x01(\v2\x11.halyard.v1.BlockR\x05block\"*\n" +
+	"\x05block\x18\x03 \x01(\v2\x11.halyard.v1.BlockR\x05block\"z\n" +
+	"\x05Range\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
+	"\foldest_first\x18\x04 \x01(\bR\voldestFirst\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\fR\x05after\"[\n" +
+	"\bCoverage\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\fR\x04next\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12#\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x0f.halyard.v1.GapR\x04gaps\"?\n" +
+	"\x03Gap\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"Z\n" +
+	"\x15AccountHistoryRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12'\n" +
+	"\x05range\x18\x02 \x01(\v2\x11.halyard.v1.RangeR\x05range\"W\n" +
+	"\x14MarketHistoryRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12'\n" +
+	"\x05range\x18\x02 \x01(\v2\x11.halyard.v1.RangeR\x05range\"{\n" +
+	"\x18ListAccountFillsResponse\x12-\n" +
+	"\x05fills\x18\x01 \x03(\v2\x17.halyard.v1.AccountFillR\x05fills\x120\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\x81\x03\n" +
+	"\vAccountFill\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06market\x18\x05 \x01(\tR\x06market\x12\x12\n" +
+	"\x04side\x18\x06 \x01(\tR\x04side\x12\x14\n" +
+	"\x05taker\x18\a \x01(\bR\x05taker\x12\x14\n" +
+	"\x05price\x18\b \x01(\tR\x05price\x12\x12\n" +
+	"\x04size\x18\t \x01(\tR\x04size\x12\x10\n" +
+	"\x03fee\x18\n" +
+	" \x01(\tR\x03fee\x12\x19\n" +
+	"\border_id\x18\v \x01(\x04R\aorderId\x12\x1a\n" +
+	"\bdetailed\x18\f \x01(\bR\bdetailed\x12\x1b\n" +
+	"\tclient_id\x18\r \x01(\tR\bclientId\x12%\n" +
+	"\x0estart_position\x18\x0e \x01(\tR\rstartPosition\x12\x1d\n" +
+	"\n" +
+	"closed_pnl\x18\x0f \x01(\tR\tclosedPnl\"q\n" +
+	"\x12ListTradesResponse\x12)\n" +
+	"\x06trades\x18\x01 \x03(\v2\x11.halyard.v1.TradeR\x06trades\x120\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xd8\x01\n" +
+	"\x05Trade\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x1d\n" +
+	"\n" +
+	"taker_side\x18\x05 \x01(\tR\ttakerSide\x12\x14\n" +
+	"\x05price\x18\x06 \x01(\tR\x05price\x12\x12\n" +
+	"\x04size\x18\a \x01(\tR\x04size\x12\x14\n" +
+	"\x05maker\x18\b \x01(\tR\x05maker\x12\x14\n" +
+	"\x05taker\x18\t \x01(\tR\x05taker\"q\n" +
+	"\x12ListOrdersResponse\x12)\n" +
+	"\x06orders\x18\x01 \x03(\v2\x11.halyard.v1.OrderR\x06orders\x120\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\x9e\x03\n" +
+	"\x05Order\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
+	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x16\n" +
+	"\x06status\x18\x03 \x01(\tR\x06status\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06height\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\rR\bsequence\x12\x12\n" +
+	"\x04time\x18\a \x01(\x03R\x04time\x12\x16\n" +
+	"\x06market\x18\b \x01(\tR\x06market\x12\x12\n" +
+	"\x04side\x18\t \x01(\tR\x04side\x12\x14\n" +
+	"\x05price\x18\n" +
+	" \x01(\tR\x05price\x12\x12\n" +
+	"\x04size\x18\v \x01(\tR\x04size\x12\x16\n" +
+	"\x06filled\x18\f \x01(\tR\x06filled\x12\"\n" +
+	"\rtime_in_force\x18\r \x01(\tR\vtimeInForce\x12\x1f\n" +
+	"\vreduce_only\x18\x0e \x01(\bR\n" +
+	"reduceOnly\x12\x18\n" +
+	"\atrigger\x18\x0f \x01(\tR\atrigger\x12#\n" +
+	"\rtrigger_price\x18\x10 \x01(\tR\ftriggerPrice\"X\n" +
+	"\x0fGetOrderRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1b\n" +
+	"\tclient_id\x18\x03 \x01(\tR\bclientId\";\n" +
+	"\x10GetOrderResponse\x12'\n" +
+	"\x05order\x18\x01 \x01(\v2\x11.halyard.v1.OrderR\x05order\"\x80\x01\n" +
+	"\x12ListCandlesRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12)\n" +
+	"\x10interval_seconds\x18\x02 \x01(\rR\x0fintervalSeconds\x12'\n" +
+	"\x05range\x18\x03 \x01(\v2\x11.halyard.v1.RangeR\x05range\"u\n" +
+	"\x13ListCandlesResponse\x12,\n" +
+	"\acandles\x18\x01 \x03(\v2\x12.halyard.v1.CandleR\acandles\x120\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xb4\x01\n" +
+	"\x06Candle\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x12\n" +
+	"\x04open\x18\x02 \x01(\tR\x04open\x12\x12\n" +
+	"\x04high\x18\x03 \x01(\tR\x04high\x12\x10\n" +
+	"\x03low\x18\x04 \x01(\tR\x03low\x12\x14\n" +
+	"\x05close\x18\x05 \x01(\tR\x05close\x12\x16\n" +
+	"\x06volume\x18\x06 \x01(\tR\x06volume\x12\x14\n" +
+	"\x05value\x18\a \x01(\tR\x05value\x12\x16\n" +
+	"\x06trades\x18\b \x01(\x04R\x06trades\"\x0f\n" +
+	"\rGetDayRequest\"p\n" +
+	"\x0eGetDayResponse\x12,\n" +
+	"\amarkets\x18\x01 \x03(\v2\x12.halyard.v1.CandleR\amarkets\x120\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"o\n" +
+	"\x12ListFundingRequest\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12'\n" +
+	"\x05range\x18\x03 \x01(\v2\x11.halyard.v1.RangeR\x05range\"v\n" +
+	"\x13ListFundingResponse\x12-\n" +
+	"\afunding\x18\x01 \x03(\v2\x13.halyard.v1.FundingR\afunding\x120\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xd0\x01\n" +
+	"\aFunding\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
+	"\x06market\x18\x03 \x01(\tR\x06market\x12\x12\n" +
+	"\x04rate\x18\x04 \x01(\tR\x04rate\x12\x18\n" +
+	"\apremium\x18\x05 \x01(\tR\apremium\x12\x1f\n" +
+	"\vindex_price\x18\x06 \x01(\tR\n" +
+	"indexPrice\x12\x1a\n" +
+	"\bposition\x18\a \x01(\tR\bposition\x12\x16\n" +
+	"\x06amount\x18\b \x01(\tR\x06amount\"}\n" +
+	"\x15ListTransfersResponse\x122\n" +
+	"\ttransfers\x18\x01 \x03(\v2\x14.halyard.v1.TransferR\ttransfers\x120\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xd0\x01\n" +
+	"\bTransfer\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x06 \x01(\tR\x02to\x12\x16\n" +
+	"\x06amount\x18\a \x01(\tR\x06amount\x12\x16\n" +
+	"\x06number\x18\b \x01(\x04R\x06number\x12 \n" +
+	"\vdestination\x18\t \x01(\tR\vdestination\"*\n" +
 	"\x10AuditBookRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"?\n" +
 	"\x11AuditBookResponse\x12\x16\n" +
@@ -4759,7 +6597,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\x99\f\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\xbe\x11\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -4784,7 +6622,17 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eStreamOutcomes\x12\x1b.halyard.v1.OutcomesRequest\x1a\x18.halyard.v1.OutcomesPage0\x01\x12@\n" +
 	"\vStreamDepth\x12\x18.halyard.v1.DepthRequest\x1a\x15.halyard.v1.DepthPage0\x01\x12I\n" +
 	"\tListFills\x12\x18.halyard.v1.FillsRequest\x1a\x1d.halyard.v1.ListFillsResponse\"\x03\x90\x02\x01\x12R\n" +
-	"\fListOutcomes\x12\x1b.halyard.v1.OutcomesRequest\x1a .halyard.v1.ListOutcomesResponse\"\x03\x90\x02\x012Q\n" +
+	"\fListOutcomes\x12\x1b.halyard.v1.OutcomesRequest\x1a .halyard.v1.ListOutcomesResponse\"\x03\x90\x02\x01\x12`\n" +
+	"\x10ListAccountFills\x12!.halyard.v1.AccountHistoryRequest\x1a$.halyard.v1.ListAccountFillsResponse\"\x03\x90\x02\x01\x12S\n" +
+	"\n" +
+	"ListTrades\x12 .halyard.v1.MarketHistoryRequest\x1a\x1e.halyard.v1.ListTradesResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\n" +
+	"ListOrders\x12!.halyard.v1.AccountHistoryRequest\x1a\x1e.halyard.v1.ListOrdersResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\bGetOrder\x12\x1b.halyard.v1.GetOrderRequest\x1a\x1c.halyard.v1.GetOrderResponse\"\x03\x90\x02\x01\x12S\n" +
+	"\vListCandles\x12\x1e.halyard.v1.ListCandlesRequest\x1a\x1f.halyard.v1.ListCandlesResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\x06GetDay\x12\x19.halyard.v1.GetDayRequest\x1a\x1a.halyard.v1.GetDayResponse\"\x03\x90\x02\x01\x12S\n" +
+	"\vListFunding\x12\x1e.halyard.v1.ListFundingRequest\x1a\x1f.halyard.v1.ListFundingResponse\"\x03\x90\x02\x01\x12Z\n" +
+	"\rListTransfers\x12!.halyard.v1.AccountHistoryRequest\x1a!.halyard.v1.ListTransfersResponse\"\x03\x90\x02\x012Q\n" +
 	"\x05Admin\x12H\n" +
 	"\tAuditBook\x12\x1c.halyard.v1.AuditBookRequest\x1a\x1d.halyard.v1.AuditBookResponseB8Z6github.com/halyard-exchange/halyard/protocol/halyardv1b\x06proto3"
 
@@ -4801,66 +6649,89 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_halyard_v1_exchange_proto_goTypes = []any{
-	(Format)(0),                   // 0: halyard.v1.Format
-	(*Refusal)(nil),               // 1: halyard.v1.Refusal
-	(*SubmitRequest)(nil),         // 2: halyard.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 3: halyard.v1.SubmitResponse
-	(*Receipt)(nil),               // 4: halyard.v1.Receipt
-	(*Cursor)(nil),                // 5: halyard.v1.Cursor
-	(*Block)(nil),                 // 6: halyard.v1.Block
-	(*BlockProof)(nil),            // 7: halyard.v1.BlockProof
-	(*Leaf)(nil),                  // 8: halyard.v1.Leaf
-	(*Fill)(nil),                  // 9: halyard.v1.Fill
-	(*Party)(nil),                 // 10: halyard.v1.Party
-	(*Outcome)(nil),               // 11: halyard.v1.Outcome
-	(*Withdrawal)(nil),            // 12: halyard.v1.Withdrawal
-	(*StreamBlocksRequest)(nil),   // 13: halyard.v1.StreamBlocksRequest
-	(*FillsRequest)(nil),          // 14: halyard.v1.FillsRequest
-	(*FillsPage)(nil),             // 15: halyard.v1.FillsPage
-	(*OutcomesRequest)(nil),       // 16: halyard.v1.OutcomesRequest
-	(*OutcomesPage)(nil),          // 17: halyard.v1.OutcomesPage
-	(*DepthRequest)(nil),          // 18: halyard.v1.DepthRequest
-	(*DepthPage)(nil),             // 19: halyard.v1.DepthPage
-	(*DepthChange)(nil),           // 20: halyard.v1.DepthChange
-	(*ListFillsResponse)(nil),     // 21: halyard.v1.ListFillsResponse
-	(*ListOutcomesResponse)(nil),  // 22: halyard.v1.ListOutcomesResponse
-	(*GetGenesisRequest)(nil),     // 23: halyard.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),    // 24: halyard.v1.GetGenesisResponse
-	(*ListLiesRequest)(nil),       // 25: halyard.v1.ListLiesRequest
-	(*ListLiesResponse)(nil),      // 26: halyard.v1.ListLiesResponse
-	(*Lie)(nil),                   // 27: halyard.v1.Lie
-	(*GetEvidenceRequest)(nil),    // 28: halyard.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),   // 29: halyard.v1.GetEvidenceResponse
-	(*GetStatusRequest)(nil),      // 30: halyard.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 31: halyard.v1.GetStatusResponse
-	(*GossipTotals)(nil),          // 32: halyard.v1.GossipTotals
-	(*Milestone)(nil),             // 33: halyard.v1.Milestone
-	(*GetNetworkRequest)(nil),     // 34: halyard.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),    // 35: halyard.v1.GetNetworkResponse
-	(*NetworkValidator)(nil),      // 36: halyard.v1.NetworkValidator
-	(*GetMarketsRequest)(nil),     // 37: halyard.v1.GetMarketsRequest
-	(*GetMarketsResponse)(nil),    // 38: halyard.v1.GetMarketsResponse
-	(*Market)(nil),                // 39: halyard.v1.Market
-	(*GetDepthRequest)(nil),       // 40: halyard.v1.GetDepthRequest
-	(*GetDepthResponse)(nil),      // 41: halyard.v1.GetDepthResponse
-	(*Level)(nil),                 // 42: halyard.v1.Level
-	(*GetAccountRequest)(nil),     // 43: halyard.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),    // 44: halyard.v1.GetAccountResponse
-	(*Position)(nil),              // 45: halyard.v1.Position
-	(*Key)(nil),                   // 46: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),  // 47: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil), // 48: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),             // 49: halyard.v1.OpenOrder
-	(*GetBlockRequest)(nil),       // 50: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),      // 51: halyard.v1.GetBlockResponse
-	(*GetFillRequest)(nil),        // 52: halyard.v1.GetFillRequest
-	(*GetFillResponse)(nil),       // 53: halyard.v1.GetFillResponse
-	(*GetWithdrawalRequest)(nil),  // 54: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil), // 55: halyard.v1.GetWithdrawalResponse
-	(*AuditBookRequest)(nil),      // 56: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),     // 57: halyard.v1.AuditBookResponse
+	(Format)(0),                      // 0: halyard.v1.Format
+	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
+	(*SubmitRequest)(nil),            // 2: halyard.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 3: halyard.v1.SubmitResponse
+	(*Receipt)(nil),                  // 4: halyard.v1.Receipt
+	(*Cursor)(nil),                   // 5: halyard.v1.Cursor
+	(*Block)(nil),                    // 6: halyard.v1.Block
+	(*BlockProof)(nil),               // 7: halyard.v1.BlockProof
+	(*Leaf)(nil),                     // 8: halyard.v1.Leaf
+	(*Fill)(nil),                     // 9: halyard.v1.Fill
+	(*Party)(nil),                    // 10: halyard.v1.Party
+	(*Outcome)(nil),                  // 11: halyard.v1.Outcome
+	(*Withdrawal)(nil),               // 12: halyard.v1.Withdrawal
+	(*StreamBlocksRequest)(nil),      // 13: halyard.v1.StreamBlocksRequest
+	(*FillsRequest)(nil),             // 14: halyard.v1.FillsRequest
+	(*FillsPage)(nil),                // 15: halyard.v1.FillsPage
+	(*OutcomesRequest)(nil),          // 16: halyard.v1.OutcomesRequest
+	(*OutcomesPage)(nil),             // 17: halyard.v1.OutcomesPage
+	(*DepthRequest)(nil),             // 18: halyard.v1.DepthRequest
+	(*DepthPage)(nil),                // 19: halyard.v1.DepthPage
+	(*DepthChange)(nil),              // 20: halyard.v1.DepthChange
+	(*ListFillsResponse)(nil),        // 21: halyard.v1.ListFillsResponse
+	(*ListOutcomesResponse)(nil),     // 22: halyard.v1.ListOutcomesResponse
+	(*GetGenesisRequest)(nil),        // 23: halyard.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),       // 24: halyard.v1.GetGenesisResponse
+	(*ListLiesRequest)(nil),          // 25: halyard.v1.ListLiesRequest
+	(*ListLiesResponse)(nil),         // 26: halyard.v1.ListLiesResponse
+	(*Lie)(nil),                      // 27: halyard.v1.Lie
+	(*GetEvidenceRequest)(nil),       // 28: halyard.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),      // 29: halyard.v1.GetEvidenceResponse
+	(*GetStatusRequest)(nil),         // 30: halyard.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 31: halyard.v1.GetStatusResponse
+	(*GossipTotals)(nil),             // 32: halyard.v1.GossipTotals
+	(*Milestone)(nil),                // 33: halyard.v1.Milestone
+	(*GetNetworkRequest)(nil),        // 34: halyard.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 35: halyard.v1.GetNetworkResponse
+	(*NetworkValidator)(nil),         // 36: halyard.v1.NetworkValidator
+	(*GetMarketsRequest)(nil),        // 37: halyard.v1.GetMarketsRequest
+	(*GetMarketsResponse)(nil),       // 38: halyard.v1.GetMarketsResponse
+	(*Market)(nil),                   // 39: halyard.v1.Market
+	(*GetDepthRequest)(nil),          // 40: halyard.v1.GetDepthRequest
+	(*GetDepthResponse)(nil),         // 41: halyard.v1.GetDepthResponse
+	(*Level)(nil),                    // 42: halyard.v1.Level
+	(*GetAccountRequest)(nil),        // 43: halyard.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 44: halyard.v1.GetAccountResponse
+	(*Position)(nil),                 // 45: halyard.v1.Position
+	(*Key)(nil),                      // 46: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),     // 47: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil),    // 48: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),                // 49: halyard.v1.OpenOrder
+	(*GetBlockRequest)(nil),          // 50: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),         // 51: halyard.v1.GetBlockResponse
+	(*GetFillRequest)(nil),           // 52: halyard.v1.GetFillRequest
+	(*GetFillResponse)(nil),          // 53: halyard.v1.GetFillResponse
+	(*GetWithdrawalRequest)(nil),     // 54: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 55: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 56: halyard.v1.Range
+	(*Coverage)(nil),                 // 57: halyard.v1.Coverage
+	(*Gap)(nil),                      // 58: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 59: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 60: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 61: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 62: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 63: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 64: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 65: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 66: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 67: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 68: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 69: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 70: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 71: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 72: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 73: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 74: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 75: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 76: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 77: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 78: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 79: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 80: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,  // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -4912,53 +6783,89 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	12, // 46: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
 	8,  // 47: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
 	6,  // 48: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	2,  // 49: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,  // 50: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	23, // 51: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	30, // 52: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	34, // 53: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	37, // 54: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	40, // 55: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	43, // 56: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	47, // 57: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	50, // 58: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	52, // 59: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	54, // 60: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	25, // 61: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	28, // 62: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	13, // 63: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	14, // 64: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	16, // 65: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	18, // 66: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	14, // 67: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	16, // 68: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	56, // 69: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,  // 70: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,  // 71: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	24, // 72: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	31, // 73: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	35, // 74: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	38, // 75: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	41, // 76: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	44, // 77: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	48, // 78: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	51, // 79: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	53, // 80: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	55, // 81: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	26, // 82: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	29, // 83: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	6,  // 84: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	15, // 85: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	17, // 86: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	19, // 87: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	21, // 88: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	22, // 89: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	57, // 90: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	70, // [70:91] is the sub-list for method output_type
-	49, // [49:70] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	58, // 49: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	56, // 50: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	56, // 51: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	62, // 52: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	57, // 53: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	64, // 54: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	57, // 55: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	66, // 56: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	57, // 57: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	66, // 58: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	56, // 59: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	71, // 60: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	57, // 61: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	71, // 62: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	57, // 63: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	56, // 64: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	76, // 65: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	57, // 66: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	78, // 67: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	57, // 68: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,  // 69: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,  // 70: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	23, // 71: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	30, // 72: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	34, // 73: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	37, // 74: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	40, // 75: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	43, // 76: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	47, // 77: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	50, // 78: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	52, // 79: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	54, // 80: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	25, // 81: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	28, // 82: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	13, // 83: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	14, // 84: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	16, // 85: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	18, // 86: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	14, // 87: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	16, // 88: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	59, // 89: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	60, // 90: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	59, // 91: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	67, // 92: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	69, // 93: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	72, // 94: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	74, // 95: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	59, // 96: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	79, // 97: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,  // 98: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,  // 99: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	24, // 100: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	31, // 101: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	35, // 102: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	38, // 103: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	41, // 104: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	44, // 105: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	48, // 106: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	51, // 107: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	53, // 108: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	55, // 109: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	26, // 110: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	29, // 111: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	6,  // 112: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	15, // 113: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	17, // 114: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	19, // 115: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	21, // 116: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	22, // 117: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	61, // 118: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	63, // 119: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	65, // 120: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	68, // 121: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	70, // 122: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	73, // 123: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	75, // 124: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	77, // 125: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	80, // 126: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	98, // [98:127] is the sub-list for method output_type
+	69, // [69:98] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -4972,7 +6879,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -85,6 +85,23 @@ const (
 	ExchangeListFillsProcedure = "/halyard.v1.Exchange/ListFills"
 	// ExchangeListOutcomesProcedure is the fully-qualified name of the Exchange's ListOutcomes RPC.
 	ExchangeListOutcomesProcedure = "/halyard.v1.Exchange/ListOutcomes"
+	// ExchangeListAccountFillsProcedure is the fully-qualified name of the Exchange's ListAccountFills
+	// RPC.
+	ExchangeListAccountFillsProcedure = "/halyard.v1.Exchange/ListAccountFills"
+	// ExchangeListTradesProcedure is the fully-qualified name of the Exchange's ListTrades RPC.
+	ExchangeListTradesProcedure = "/halyard.v1.Exchange/ListTrades"
+	// ExchangeListOrdersProcedure is the fully-qualified name of the Exchange's ListOrders RPC.
+	ExchangeListOrdersProcedure = "/halyard.v1.Exchange/ListOrders"
+	// ExchangeGetOrderProcedure is the fully-qualified name of the Exchange's GetOrder RPC.
+	ExchangeGetOrderProcedure = "/halyard.v1.Exchange/GetOrder"
+	// ExchangeListCandlesProcedure is the fully-qualified name of the Exchange's ListCandles RPC.
+	ExchangeListCandlesProcedure = "/halyard.v1.Exchange/ListCandles"
+	// ExchangeGetDayProcedure is the fully-qualified name of the Exchange's GetDay RPC.
+	ExchangeGetDayProcedure = "/halyard.v1.Exchange/GetDay"
+	// ExchangeListFundingProcedure is the fully-qualified name of the Exchange's ListFunding RPC.
+	ExchangeListFundingProcedure = "/halyard.v1.Exchange/ListFunding"
+	// ExchangeListTransfersProcedure is the fully-qualified name of the Exchange's ListTransfers RPC.
+	ExchangeListTransfersProcedure = "/halyard.v1.Exchange/ListTransfers"
 	// AdminAuditBookProcedure is the fully-qualified name of the Admin's AuditBook RPC.
 	AdminAuditBookProcedure = "/halyard.v1.Admin/AuditBook"
 )
@@ -129,6 +146,20 @@ type ExchangeClient interface {
 	// blocks, and leave out those with nothing in them.
 	ListFills(context.Context, *connect.Request[halyardv1.FillsRequest]) (*connect.Response[halyardv1.ListFillsResponse], error)
 	ListOutcomes(context.Context, *connect.Request[halyardv1.OutcomesRequest]) (*connect.Response[halyardv1.ListOutcomesResponse], error)
+	// History, by time, on this validator's word. Each answer's Coverage says
+	// whether it is whole. A fill can be proved by its height and sequence.
+	ListAccountFills(context.Context, *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListAccountFillsResponse], error)
+	ListTrades(context.Context, *connect.Request[halyardv1.MarketHistoryRequest]) (*connect.Response[halyardv1.ListTradesResponse], error)
+	// ListOrders gives finished orders, by when they ended.
+	ListOrders(context.Context, *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListOrdersResponse], error)
+	// GetOrder finds one, open or finished. If this validator cannot tell whether
+	// there is one, it refuses with `not_kept` or `catching_up`.
+	GetOrder(context.Context, *connect.Request[halyardv1.GetOrderRequest]) (*connect.Response[halyardv1.GetOrderResponse], error)
+	ListCandles(context.Context, *connect.Request[halyardv1.ListCandlesRequest]) (*connect.Response[halyardv1.ListCandlesResponse], error)
+	// GetDay sums up each market's last 24 hours.
+	GetDay(context.Context, *connect.Request[halyardv1.GetDayRequest]) (*connect.Response[halyardv1.GetDayResponse], error)
+	ListFunding(context.Context, *connect.Request[halyardv1.ListFundingRequest]) (*connect.Response[halyardv1.ListFundingResponse], error)
+	ListTransfers(context.Context, *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListTransfersResponse], error)
 }
 
 // NewExchangeClient constructs a client for the halyard.v1.Exchange service. By default, it uses
@@ -276,31 +307,95 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listAccountFills: connect.NewClient[halyardv1.AccountHistoryRequest, halyardv1.ListAccountFillsResponse](
+			httpClient,
+			baseURL+ExchangeListAccountFillsProcedure,
+			connect.WithSchema(exchangeMethods.ByName("ListAccountFills")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listTrades: connect.NewClient[halyardv1.MarketHistoryRequest, halyardv1.ListTradesResponse](
+			httpClient,
+			baseURL+ExchangeListTradesProcedure,
+			connect.WithSchema(exchangeMethods.ByName("ListTrades")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listOrders: connect.NewClient[halyardv1.AccountHistoryRequest, halyardv1.ListOrdersResponse](
+			httpClient,
+			baseURL+ExchangeListOrdersProcedure,
+			connect.WithSchema(exchangeMethods.ByName("ListOrders")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getOrder: connect.NewClient[halyardv1.GetOrderRequest, halyardv1.GetOrderResponse](
+			httpClient,
+			baseURL+ExchangeGetOrderProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetOrder")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listCandles: connect.NewClient[halyardv1.ListCandlesRequest, halyardv1.ListCandlesResponse](
+			httpClient,
+			baseURL+ExchangeListCandlesProcedure,
+			connect.WithSchema(exchangeMethods.ByName("ListCandles")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getDay: connect.NewClient[halyardv1.GetDayRequest, halyardv1.GetDayResponse](
+			httpClient,
+			baseURL+ExchangeGetDayProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetDay")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listFunding: connect.NewClient[halyardv1.ListFundingRequest, halyardv1.ListFundingResponse](
+			httpClient,
+			baseURL+ExchangeListFundingProcedure,
+			connect.WithSchema(exchangeMethods.ByName("ListFunding")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listTransfers: connect.NewClient[halyardv1.AccountHistoryRequest, halyardv1.ListTransfersResponse](
+			httpClient,
+			baseURL+ExchangeListTransfersProcedure,
+			connect.WithSchema(exchangeMethods.ByName("ListTransfers")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // exchangeClient implements ExchangeClient.
 type exchangeClient struct {
-	submit         *connect.Client[halyardv1.SubmitRequest, halyardv1.SubmitResponse]
-	submitStream   *connect.Client[halyardv1.SubmitRequest, halyardv1.SubmitResponse]
-	getGenesis     *connect.Client[halyardv1.GetGenesisRequest, halyardv1.GetGenesisResponse]
-	getStatus      *connect.Client[halyardv1.GetStatusRequest, halyardv1.GetStatusResponse]
-	getNetwork     *connect.Client[halyardv1.GetNetworkRequest, halyardv1.GetNetworkResponse]
-	getMarkets     *connect.Client[halyardv1.GetMarketsRequest, halyardv1.GetMarketsResponse]
-	getDepth       *connect.Client[halyardv1.GetDepthRequest, halyardv1.GetDepthResponse]
-	getAccount     *connect.Client[halyardv1.GetAccountRequest, halyardv1.GetAccountResponse]
-	getOpenOrders  *connect.Client[halyardv1.GetOpenOrdersRequest, halyardv1.GetOpenOrdersResponse]
-	getBlock       *connect.Client[halyardv1.GetBlockRequest, halyardv1.GetBlockResponse]
-	getFill        *connect.Client[halyardv1.GetFillRequest, halyardv1.GetFillResponse]
-	getWithdrawal  *connect.Client[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse]
-	listLies       *connect.Client[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse]
-	getEvidence    *connect.Client[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse]
-	streamBlocks   *connect.Client[halyardv1.StreamBlocksRequest, halyardv1.Block]
-	streamFills    *connect.Client[halyardv1.FillsRequest, halyardv1.FillsPage]
-	streamOutcomes *connect.Client[halyardv1.OutcomesRequest, halyardv1.OutcomesPage]
-	streamDepth    *connect.Client[halyardv1.DepthRequest, halyardv1.DepthPage]
-	listFills      *connect.Client[halyardv1.FillsRequest, halyardv1.ListFillsResponse]
-	listOutcomes   *connect.Client[halyardv1.OutcomesRequest, halyardv1.ListOutcomesResponse]
+	submit           *connect.Client[halyardv1.SubmitRequest, halyardv1.SubmitResponse]
+	submitStream     *connect.Client[halyardv1.SubmitRequest, halyardv1.SubmitResponse]
+	getGenesis       *connect.Client[halyardv1.GetGenesisRequest, halyardv1.GetGenesisResponse]
+	getStatus        *connect.Client[halyardv1.GetStatusRequest, halyardv1.GetStatusResponse]
+	getNetwork       *connect.Client[halyardv1.GetNetworkRequest, halyardv1.GetNetworkResponse]
+	getMarkets       *connect.Client[halyardv1.GetMarketsRequest, halyardv1.GetMarketsResponse]
+	getDepth         *connect.Client[halyardv1.GetDepthRequest, halyardv1.GetDepthResponse]
+	getAccount       *connect.Client[halyardv1.GetAccountRequest, halyardv1.GetAccountResponse]
+	getOpenOrders    *connect.Client[halyardv1.GetOpenOrdersRequest, halyardv1.GetOpenOrdersResponse]
+	getBlock         *connect.Client[halyardv1.GetBlockRequest, halyardv1.GetBlockResponse]
+	getFill          *connect.Client[halyardv1.GetFillRequest, halyardv1.GetFillResponse]
+	getWithdrawal    *connect.Client[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse]
+	listLies         *connect.Client[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse]
+	getEvidence      *connect.Client[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse]
+	streamBlocks     *connect.Client[halyardv1.StreamBlocksRequest, halyardv1.Block]
+	streamFills      *connect.Client[halyardv1.FillsRequest, halyardv1.FillsPage]
+	streamOutcomes   *connect.Client[halyardv1.OutcomesRequest, halyardv1.OutcomesPage]
+	streamDepth      *connect.Client[halyardv1.DepthRequest, halyardv1.DepthPage]
+	listFills        *connect.Client[halyardv1.FillsRequest, halyardv1.ListFillsResponse]
+	listOutcomes     *connect.Client[halyardv1.OutcomesRequest, halyardv1.ListOutcomesResponse]
+	listAccountFills *connect.Client[halyardv1.AccountHistoryRequest, halyardv1.ListAccountFillsResponse]
+	listTrades       *connect.Client[halyardv1.MarketHistoryRequest, halyardv1.ListTradesResponse]
+	listOrders       *connect.Client[halyardv1.AccountHistoryRequest, halyardv1.ListOrdersResponse]
+	getOrder         *connect.Client[halyardv1.GetOrderRequest, halyardv1.GetOrderResponse]
+	listCandles      *connect.Client[halyardv1.ListCandlesRequest, halyardv1.ListCandlesResponse]
+	getDay           *connect.Client[halyardv1.GetDayRequest, halyardv1.GetDayResponse]
+	listFunding      *connect.Client[halyardv1.ListFundingRequest, halyardv1.ListFundingResponse]
+	listTransfers    *connect.Client[halyardv1.AccountHistoryRequest, halyardv1.ListTransfersResponse]
 }
 
 // Submit calls halyard.v1.Exchange.Submit.
@@ -403,6 +498,46 @@ func (c *exchangeClient) ListOutcomes(ctx context.Context, req *connect.Request[
 	return c.listOutcomes.CallUnary(ctx, req)
 }
 
+// ListAccountFills calls halyard.v1.Exchange.ListAccountFills.
+func (c *exchangeClient) ListAccountFills(ctx context.Context, req *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListAccountFillsResponse], error) {
+	return c.listAccountFills.CallUnary(ctx, req)
+}
+
+// ListTrades calls halyard.v1.Exchange.ListTrades.
+func (c *exchangeClient) ListTrades(ctx context.Context, req *connect.Request[halyardv1.MarketHistoryRequest]) (*connect.Response[halyardv1.ListTradesResponse], error) {
+	return c.listTrades.CallUnary(ctx, req)
+}
+
+// ListOrders calls halyard.v1.Exchange.ListOrders.
+func (c *exchangeClient) ListOrders(ctx context.Context, req *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListOrdersResponse], error) {
+	return c.listOrders.CallUnary(ctx, req)
+}
+
+// GetOrder calls halyard.v1.Exchange.GetOrder.
+func (c *exchangeClient) GetOrder(ctx context.Context, req *connect.Request[halyardv1.GetOrderRequest]) (*connect.Response[halyardv1.GetOrderResponse], error) {
+	return c.getOrder.CallUnary(ctx, req)
+}
+
+// ListCandles calls halyard.v1.Exchange.ListCandles.
+func (c *exchangeClient) ListCandles(ctx context.Context, req *connect.Request[halyardv1.ListCandlesRequest]) (*connect.Response[halyardv1.ListCandlesResponse], error) {
+	return c.listCandles.CallUnary(ctx, req)
+}
+
+// GetDay calls halyard.v1.Exchange.GetDay.
+func (c *exchangeClient) GetDay(ctx context.Context, req *connect.Request[halyardv1.GetDayRequest]) (*connect.Response[halyardv1.GetDayResponse], error) {
+	return c.getDay.CallUnary(ctx, req)
+}
+
+// ListFunding calls halyard.v1.Exchange.ListFunding.
+func (c *exchangeClient) ListFunding(ctx context.Context, req *connect.Request[halyardv1.ListFundingRequest]) (*connect.Response[halyardv1.ListFundingResponse], error) {
+	return c.listFunding.CallUnary(ctx, req)
+}
+
+// ListTransfers calls halyard.v1.Exchange.ListTransfers.
+func (c *exchangeClient) ListTransfers(ctx context.Context, req *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListTransfersResponse], error) {
+	return c.listTransfers.CallUnary(ctx, req)
+}
+
 // ExchangeHandler is an implementation of the halyard.v1.Exchange service.
 type ExchangeHandler interface {
 	// Submit hands envelopes to this validator's gossip. A receipt promises
@@ -443,6 +578,20 @@ type ExchangeHandler interface {
 	// blocks, and leave out those with nothing in them.
 	ListFills(context.Context, *connect.Request[halyardv1.FillsRequest]) (*connect.Response[halyardv1.ListFillsResponse], error)
 	ListOutcomes(context.Context, *connect.Request[halyardv1.OutcomesRequest]) (*connect.Response[halyardv1.ListOutcomesResponse], error)
+	// History, by time, on this validator's word. Each answer's Coverage says
+	// whether it is whole. A fill can be proved by its height and sequence.
+	ListAccountFills(context.Context, *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListAccountFillsResponse], error)
+	ListTrades(context.Context, *connect.Request[halyardv1.MarketHistoryRequest]) (*connect.Response[halyardv1.ListTradesResponse], error)
+	// ListOrders gives finished orders, by when they ended.
+	ListOrders(context.Context, *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListOrdersResponse], error)
+	// GetOrder finds one, open or finished. If this validator cannot tell whether
+	// there is one, it refuses with `not_kept` or `catching_up`.
+	GetOrder(context.Context, *connect.Request[halyardv1.GetOrderRequest]) (*connect.Response[halyardv1.GetOrderResponse], error)
+	ListCandles(context.Context, *connect.Request[halyardv1.ListCandlesRequest]) (*connect.Response[halyardv1.ListCandlesResponse], error)
+	// GetDay sums up each market's last 24 hours.
+	GetDay(context.Context, *connect.Request[halyardv1.GetDayRequest]) (*connect.Response[halyardv1.GetDayResponse], error)
+	ListFunding(context.Context, *connect.Request[halyardv1.ListFundingRequest]) (*connect.Response[halyardv1.ListFundingResponse], error)
+	ListTransfers(context.Context, *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListTransfersResponse], error)
 }
 
 // NewExchangeHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -586,6 +735,62 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	exchangeListAccountFillsHandler := connect.NewUnaryHandler(
+		ExchangeListAccountFillsProcedure,
+		svc.ListAccountFills,
+		connect.WithSchema(exchangeMethods.ByName("ListAccountFills")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeListTradesHandler := connect.NewUnaryHandler(
+		ExchangeListTradesProcedure,
+		svc.ListTrades,
+		connect.WithSchema(exchangeMethods.ByName("ListTrades")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeListOrdersHandler := connect.NewUnaryHandler(
+		ExchangeListOrdersProcedure,
+		svc.ListOrders,
+		connect.WithSchema(exchangeMethods.ByName("ListOrders")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetOrderHandler := connect.NewUnaryHandler(
+		ExchangeGetOrderProcedure,
+		svc.GetOrder,
+		connect.WithSchema(exchangeMethods.ByName("GetOrder")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeListCandlesHandler := connect.NewUnaryHandler(
+		ExchangeListCandlesProcedure,
+		svc.ListCandles,
+		connect.WithSchema(exchangeMethods.ByName("ListCandles")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetDayHandler := connect.NewUnaryHandler(
+		ExchangeGetDayProcedure,
+		svc.GetDay,
+		connect.WithSchema(exchangeMethods.ByName("GetDay")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeListFundingHandler := connect.NewUnaryHandler(
+		ExchangeListFundingProcedure,
+		svc.ListFunding,
+		connect.WithSchema(exchangeMethods.ByName("ListFunding")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeListTransfersHandler := connect.NewUnaryHandler(
+		ExchangeListTransfersProcedure,
+		svc.ListTransfers,
+		connect.WithSchema(exchangeMethods.ByName("ListTransfers")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/halyard.v1.Exchange/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ExchangeSubmitProcedure:
@@ -628,6 +833,22 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeListFillsHandler.ServeHTTP(w, r)
 		case ExchangeListOutcomesProcedure:
 			exchangeListOutcomesHandler.ServeHTTP(w, r)
+		case ExchangeListAccountFillsProcedure:
+			exchangeListAccountFillsHandler.ServeHTTP(w, r)
+		case ExchangeListTradesProcedure:
+			exchangeListTradesHandler.ServeHTTP(w, r)
+		case ExchangeListOrdersProcedure:
+			exchangeListOrdersHandler.ServeHTTP(w, r)
+		case ExchangeGetOrderProcedure:
+			exchangeGetOrderHandler.ServeHTTP(w, r)
+		case ExchangeListCandlesProcedure:
+			exchangeListCandlesHandler.ServeHTTP(w, r)
+		case ExchangeGetDayProcedure:
+			exchangeGetDayHandler.ServeHTTP(w, r)
+		case ExchangeListFundingProcedure:
+			exchangeListFundingHandler.ServeHTTP(w, r)
+		case ExchangeListTransfersProcedure:
+			exchangeListTransfersHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -715,6 +936,38 @@ func (UnimplementedExchangeHandler) ListFills(context.Context, *connect.Request[
 
 func (UnimplementedExchangeHandler) ListOutcomes(context.Context, *connect.Request[halyardv1.OutcomesRequest]) (*connect.Response[halyardv1.ListOutcomesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListOutcomes is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) ListAccountFills(context.Context, *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListAccountFillsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListAccountFills is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) ListTrades(context.Context, *connect.Request[halyardv1.MarketHistoryRequest]) (*connect.Response[halyardv1.ListTradesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListTrades is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) ListOrders(context.Context, *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListOrdersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListOrders is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetOrder(context.Context, *connect.Request[halyardv1.GetOrderRequest]) (*connect.Response[halyardv1.GetOrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetOrder is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) ListCandles(context.Context, *connect.Request[halyardv1.ListCandlesRequest]) (*connect.Response[halyardv1.ListCandlesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListCandles is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetDay(context.Context, *connect.Request[halyardv1.GetDayRequest]) (*connect.Response[halyardv1.GetDayResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetDay is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) ListFunding(context.Context, *connect.Request[halyardv1.ListFundingRequest]) (*connect.Response[halyardv1.ListFundingResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListFunding is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) ListTransfers(context.Context, *connect.Request[halyardv1.AccountHistoryRequest]) (*connect.Response[halyardv1.ListTransfersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.ListTransfers is not implemented"))
 }
 
 // AdminClient is a client for the halyard.v1.Admin service.

@@ -20,7 +20,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file halyard/v1/exchange.proto.
  */
 export const file_halyard_v1_exchange: GenFile = /*@__PURE__*/
-  fileDesc("ChloYWx5YXJkL3YxL2V4Y2hhbmdlLnByb3RvEgpoYWx5YXJkLnYxIk0KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIOCgZkZXRhaWwYAiABKAkSEQoJcmV0cnlhYmxlGAMgASgIEhEKCWtlcHRfZnJvbRgEIAEoBCIiCg1TdWJtaXRSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJHCg5TdWJtaXRSZXNwb25zZRIlCghyZWNlaXB0cxgBIAMoCzITLmhhbHlhcmQudjEuUmVjZWlwdBIOCgZoZWlnaHQYAiABKAQiQQoHUmVjZWlwdBIQCghyZWNlaXZlZBgBIAEoCBIkCgdyZWZ1c2FsGAIgASgLMhMuaGFseWFyZC52MS5SZWZ1c2FsIioKBkN1cnNvchIOCgZoZWlnaHQYASABKAQSEAoIc2VxdWVuY2UYAiABKA0i+AEKBUJsb2NrEg4KBmhlaWdodBgBIAEoBBIMCgR0aW1lGAIgASgDEhAKCHByb3Bvc2VyGAMgASgNEg0KBWVtcHR5GAQgASgIEhIKCmJvb2tfcmVzZXQYBSABKAgSDQoFZmlsbHMYBiABKA0SEwoLd2l0aGRyYXdhbHMYByABKA0SEgoKc3RhdGVtZW50cxgIIAEoDRITCgtsZWRnZXJfcm9vdBgJIAEoCRITCgtib29rX29yZGVycxgKIAEoBBITCgtib29rX2RpZ2VzdBgLIAEoBBIlCgVwcm9vZhgMIAEoCzIWLmhhbHlhcmQudjEuQmxvY2tQcm9vZiJNCgpCbG9ja1Byb29mEhUKDXNpZ25lZF9oZWFkZXIYASABKAwSDgoGaGVhZGVyGAIgASgMEhgKEGNlcnRpZmljYXRlX2hhc2gYAyABKAwiMQoETGVhZhINCgVpbmRleBgBIAEoDRIMCgRpdGVtGAIgASgMEgwKBHBhdGgYAyABKAwiuwEKBEZpbGwSDgoGaGVpZ2h0GAEgASgEEhAKCHNlcXVlbmNlGAIgASgNEgwKBGtpbmQYAyABKAkSDgoGbWFya2V0GAQgASgJEhIKCnRha2VyX3NpZGUYBSABKAkSDQoFcHJpY2UYBiABKAkSDAoEc2l6ZRgHIAEoCRIgCgVtYWtlchgIIAEoCzIRLmhhbHlhcmQudjEuUGFydHkSIAoFdGFrZXIYCSABKAsyES5oYWx5YXJkLnYxLlBhcnR5IjcKBVBhcnR5Eg8KB2FjY291bnQYASABKAkSEAoIb3JkZXJfaWQYAiABKAQSCwoDZmVlGAMgASgJIpABCgdPdXRjb21lEg4KBmhlaWdodBgBIAEoBBIQCghzZXF1ZW5jZRgCIAEoDRIPCgdhY2NvdW50GAMgASgJEgoKAmlkGAQgASgEEg4KBnN0YXR1cxgFIAEoCRIOCgZyZWFzb24YBiABKAkSEwoLZmlsbGVkX2xvdHMYByABKAMSEQoJY2xpZW50X2lkGAggASgJIm4KCldpdGhkcmF3YWwSDgoGaGVpZ2h0GAEgASgEEg4KBm51bWJlchgCIAEoBBIPCgdhY2NvdW50GAMgASgJEgoKAmlkGAQgASgEEg4KBmFtb3VudBgFIAEoCRITCgtkZXN0aW5hdGlvbhgGIAEoCSJOChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEiIKBmZvcm1hdBgCIAEoDjISLmhhbHlhcmQudjEuRm9ybWF0IncKDEZpbGxzUmVxdWVzdBIgCgRmcm9tGAEgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISEAoIYWNjb3VudHMYAiADKAkSDwoHbWFya2V0cxgDIAMoCRIiCgZmb3JtYXQYBCABKA4yEi5oYWx5YXJkLnYxLkZvcm1hdCKiAQoJRmlsbHNQYWdlEg4KBmhlaWdodBgBIAEoBBIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISIAoFYmxvY2sYAyABKAsyES5oYWx5YXJkLnYxLkJsb2NrEh8KBWZpbGxzGAQgAygLMhAuaGFseWFyZC52MS5GaWxsEiAKBmxlYXZlcxgFIAMoCzIQLmhhbHlhcmQudjEuTGVhZiJ7Cg9PdXRjb21lc1JlcXVlc3QSIAoEZnJvbRgBIAEoCzISLmhhbHlhcmQudjEuQ3Vyc29yEhAKCGFjY291bnRzGAIgAygJEiIKBmZvcm1hdBgDIAEoDjISLmhhbHlhcmQudjEuRm9ybWF0EhAKCGNvbXBsZXRlGAQgASgIIqsBCgxPdXRjb21lc1BhZ2USDgoGaGVpZ2h0GAEgASgEEiAKBG5leHQYAiABKAsyEi5oYWx5YXJkLnYxLkN1cnNvchIgCgVibG9jaxgDIAEoCzIRLmhhbHlhcmQudjEuQmxvY2sSJQoIb3V0Y29tZXMYBCADKAsyEy5oYWx5YXJkLnYxLk91dGNvbWUSIAoGbGVhdmVzGAUgAygLMhAuaGFseWFyZC52MS5MZWFmIkEKDERlcHRoUmVxdWVzdBIgCgRmcm9tGAEgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISDwoHbWFya2V0cxgCIAMoCSKJAQoJRGVwdGhQYWdlEg4KBmhlaWdodBgBIAEoBBIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISIAoFYmxvY2sYAyABKAsyES5oYWx5YXJkLnYxLkJsb2NrEigKB2NoYW5nZXMYBCADKAsyFy5oYWx5YXJkLnYxLkRlcHRoQ2hhbmdlIloKC0RlcHRoQ2hhbmdlEhAKCHNlcXVlbmNlGAEgASgNEg4KBm1hcmtldBgCIAEoCRIMCgRzaWRlGAMgASgJEg0KBXByaWNlGAQgASgJEgwKBHNpemUYBSABKAkiaQoRTGlzdEZpbGxzUmVzcG9uc2USJAoFcGFnZXMYASADKAsyFS5oYWx5YXJkLnYxLkZpbGxzUGFnZRIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISDAoEbW9yZRgDIAEoCCJvChRMaXN0T3V0Y29tZXNSZXNwb25zZRInCgVwYWdlcxgBIAMoCzIYLmhhbHlhcmQudjEuT3V0Y29tZXNQYWdlEiAKBG5leHQYAiABKAsyEi5oYWx5YXJkLnYxLkN1cnNvchIMCgRtb3JlGAMgASgIIhMKEUdldEdlbmVzaXNSZXF1ZXN0IkIKEkdldEdlbmVzaXNSZXNwb25zZRIQCghjaGFpbl9pZBgBIAEoCRIMCgRoYXNoGAIgASgJEgwKBGpzb24YAyABKAkiEQoPTGlzdExpZXNSZXF1ZXN0IjEKEExpc3RMaWVzUmVzcG9uc2USHQoEbGllcxgBIAMoCzIPLmhhbHlhcmQudjEuTGllIlMKA0xpZRIRCgl2YWxpZGF0b3IYASABKA0SDAoEa2luZBgCIAEoCRIMCgR0aW1lGAMgASgDEg4KBmRldGFpbBgEIAEoCRINCgVjb3VudBgFIAEoBCI1ChJHZXRFdmlkZW5jZVJlcXVlc3QSEQoJdmFsaWRhdG9yGAEgASgNEgwKBGtpbmQYAiABKAkiJAoTR2V0RXZpZGVuY2VSZXNwb25zZRINCgVwcm9vZhgBIAMoDCISChBHZXRTdGF0dXNSZXF1ZXN0IskDChFHZXRTdGF0dXNSZXNwb25zZRIQCghjaGFpbl9pZBgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKA0SDgoGaGVpZ2h0GAMgASgEEgwKBHRpbWUYBCABKAMSEwoLbGVkZ2VyX3Jvb3QYBSABKAkSDQoFY2xvY2sYBiABKAMSEwoLY2F0Y2hpbmdfdXAYByABKAgSDgoGdm90aW5nGAggASgIEhIKCndpdG5lc3NpbmcYCSABKAgSEAoIaGFzX2Jvb2sYCiABKAgSEwoLYm9va19oZWlnaHQYCyABKAQSEwoLYm9va19vcmRlcnMYDCABKAQSEwoLYm9va19kaWdlc3QYDSABKAQSDQoFcGVlcnMYDiABKA0SFgoOcmVjZWl2ZWRfYnl0ZXMYDyABKAQSEAoIaWRfZmxvb3IYECABKAQSHQoVa2VlcF9vdXRjb21lc19zZWNvbmRzGBEgASgEEikKCm1pbGVzdG9uZXMYHiADKAsyFS5oYWx5YXJkLnYxLk1pbGVzdG9uZRIWCg5sZWRnZXJfcmVjb3JkcxgfIAEoBBIoCgZnb3NzaXAYICABKAsyGC5oYWx5YXJkLnYxLkdvc3NpcFRvdGFscyJgCgxHb3NzaXBUb3RhbHMSDwoHYmF0Y2hlcxgBIAEoBBINCgVieXRlcxgCIAEoBBIYChBkaXN0aW5jdF9iYXRjaGVzGAMgASgEEhYKDmRpc3RpbmN0X2J5dGVzGAQgASgEIjoKCU1pbGVzdG9uZRIMCgRuYW1lGAEgASgJEg0KBWNvdW50GAIgASgDEhAKCHRvdGFsX3VzGAMgASgDIhMKEUdldE5ldHdvcmtSZXF1ZXN0IqsCChJHZXROZXR3b3JrUmVzcG9uc2USEQoJdmFsaWRhdG9yGAEgASgNEg4KBmhlaWdodBgCIAEoBBINCgVjbG9jaxgDIAEoAxIwCgp2YWxpZGF0b3JzGAQgAygLMhwuaGFseWFyZC52MS5OZXR3b3JrVmFsaWRhdG9yEhAKCHByb3Bvc2VyGAUgASgNEiEKBmJsb2NrcxgGIAMoCzIRLmhhbHlhcmQudjEuQmxvY2sSGQoRYmxvY2tfaW50ZXJ2YWxfdXMYByABKAMSGAoQZmlsbHNfcGVyX3NlY29uZBgIIAEoARIbChNvdXRjb21lc19wZXJfc2Vjb25kGAkgASgBEhQKDHF1b3J1bV9wb3dlchgKIAEoAxIUCgx2b3RpbmdfcG93ZXIYCyABKAMikQIKEE5ldHdvcmtWYWxpZGF0b3ISDQoFaW5kZXgYASABKA0SDAoEbmFtZRgCIAEoCRIOCgZyZWdpb24YAyABKAkSDQoFcG93ZXIYBCABKAMSDQoFc3RhdGUYBSABKAkSFAoMY2F1Z2h0X2x5aW5nGAYgASgIEhMKC3Bhc3NlZF9vdmVyGAcgASgIEgwKBGJvb2sYCCABKAkSEgoKbGFzdF9oZWFyZBgJIAEoAxIOCgZoZWlnaHQYCiABKAQSEwoLYm9va19oZWlnaHQYCyABKAQSDgoGdm90aW5nGAwgASgIEhIKCndpdG5lc3NpbmcYDSABKAgSCwoDYXBpGA4gASgJEg8KB3ZlcnNpb24YDyABKAkiEwoRR2V0TWFya2V0c1JlcXVlc3QihAEKEkdldE1hcmtldHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIwoHbWFya2V0cxgCIAMoCzISLmhhbHlhcmQudjEuTWFya2V0EhYKDmluc3VyYW5jZV9mdW5kGAMgASgJEhAKCHRyZWFzdXJ5GAQgASgJEg8KB2N1c3RvZHkYBSABKAki0QIKBk1hcmtldBINCgVpbmRleBgBIAEoDRIMCgRuYW1lGAIgASgJEgwKBHRpY2sYAyABKAkSCwoDbG90GAQgASgJEhMKC2luZGV4X3ByaWNlGAUgASgJEg0KBXN0YWxlGAYgASgIEhUKDW9wZW5faW50ZXJlc3QYByABKAkSFgoOaW5pdGlhbF9tYXJnaW4YCCABKAkSGgoSbWFpbnRlbmFuY2VfbWFyZ2luGAkgASgJEgwKBGJhbmQYCiABKAkSEQoJbWFrZXJfZmVlGAsgASgJEhEKCXRha2VyX2ZlZRgMIAEoCRIUCgxtYXhfbGV2ZXJhZ2UYDSABKA0SFAoMZnVuZGluZ19yYXRlGA4gASgJEhkKEW5leHRfZnVuZGluZ190aW1lGA8gASgDEg8KB3ByZW1pdW0YECABKAkSFAoMbGFzdF9wcmVtaXVtGBEgASgJIjEKD0dldERlcHRoUmVxdWVzdBIOCgZtYXJrZXQYASABKAkSDgoGbGV2ZWxzGAIgASgNImQKEEdldERlcHRoUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBGJpZHMYAiADKAsyES5oYWx5YXJkLnYxLkxldmVsEh8KBGFza3MYAyADKAsyES5oYWx5YXJkLnYxLkxldmVsIiQKBUxldmVsEg0KBXByaWNlGAEgASgJEgwKBHNpemUYAiABKAkiJAoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCSL2AgoSR2V0QWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIPCgdhY2NvdW50GAIgASgJEg0KBW93bmVyGAMgASgJEhIKCmNvbGxhdGVyYWwYBCABKAkSDgoGZXF1aXR5GAUgASgJEhQKDGNyb3NzX2VxdWl0eRgOIAEoCRIWCg5pbml0aWFsX21hcmdpbhgGIAEoCRIaChJtYWludGVuYW5jZV9tYXJnaW4YByABKAkSDAoEZnJlZRgIIAEoCRIUCgx3aXRoZHJhd2FibGUYCSABKAkSHQoVd2l0aGRyYXdhbHNfc3VzcGVuZGVkGA8gASgIEicKCXBvc2l0aW9ucxgKIAMoCzIULmhhbHlhcmQudjEuUG9zaXRpb24SHQoEa2V5cxgLIAMoCzIPLmhhbHlhcmQudjEuS2V5EhcKD21heF9vcGVuX29yZGVycxgMIAEoDRIeChZtYXhfYWN0aW9uc19wZXJfc2Vjb25kGA0gASgNIvABCghQb3NpdGlvbhIOCgZtYXJrZXQYASABKAkSDAoEc2l6ZRgCIAEoCRITCgtlbnRyeV9wcmljZRgDIAEoCRITCgtpbmRleF9wcmljZRgEIAEoCRIWCg51bnJlYWxpemVkX3BubBgFIAEoCRIZChFsaXF1aWRhdGlvbl9wcmljZRgGIAEoCRIQCghsZXZlcmFnZRgHIAEoDRIQCghpc29sYXRlZBgIIAEoCBIOCgZtYXJnaW4YCSABKAkSDwoHZnVuZGluZxgKIAEoCRIWCg5pbml0aWFsX21hcmdpbhgLIAEoCRIMCgRjb3N0GAwgASgJIiUKA0tleRIPCgdhZGRyZXNzGAEgASgJEg0KBXVudGlsGAIgASgDIlgKFEdldE9wZW5PcmRlcnNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAkSDgoGbWFya2V0GAIgASgJEhAKCGFmdGVyX2lkGAMgASgEEg0KBWxpbWl0GAQgASgNImUKFUdldE9wZW5PcmRlcnNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJQoGb3JkZXJzGAIgAygLMhUuaGFseWFyZC52MS5PcGVuT3JkZXISFQoNbmV4dF9hZnRlcl9pZBgDIAEoBCLoAQoJT3Blbk9yZGVyEgoKAmlkGAEgASgEEg4KBm1hcmtldBgCIAEoCRIMCgRzaWRlGAMgASgJEg0KBXByaWNlGAQgASgJEgwKBHNpemUYBSABKAkSDgoGZmlsbGVkGAYgASgJEhUKDXRpbWVfaW5fZm9yY2UYByABKAkSEwoLcmVkdWNlX29ubHkYCCABKAgSDgoGZXhwaXJ5GAkgASgEEg8KB3RyaWdnZXIYCiABKAkSFQoNdHJpZ2dlcl9wcmljZRgLIAEoCRINCgVhcm1lZBgMIAEoCBIRCgljbGllbnRfaWQYDSABKAkibAoPR2V0QmxvY2tSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIiCgZmb3JtYXQYAiABKA4yEi5oYWx5YXJkLnYxLkZvcm1hdBITCgtoZWFkZXJfb25seRgDIAEoCBIQCgh3aXRoX3R4cxgEIAEoCCLjAQoQR2V0QmxvY2tSZXNwb25zZRIgCgVibG9jaxgBIAEoCzIRLmhhbHlhcmQudjEuQmxvY2sSHwoFZmlsbHMYAiADKAsyEC5oYWx5YXJkLnYxLkZpbGwSJQoLZmlsbF9sZWF2ZXMYAyADKAsyEC5oYWx5YXJkLnYxLkxlYWYSKwoLd2l0aGRyYXdhbHMYBCADKAsyFi5oYWx5YXJkLnYxLldpdGhkcmF3YWwSKwoRd2l0aGRyYXdhbF9sZWF2ZXMYBSADKAsyEC5oYWx5YXJkLnYxLkxlYWYSCwoDdHhzGAYgAygMIjIKDkdldEZpbGxSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIQCghzZXF1ZW5jZRgCIAEoDSJzCg9HZXRGaWxsUmVzcG9uc2USHgoEZmlsbBgBIAEoCzIQLmhhbHlhcmQudjEuRmlsbBIeCgRsZWFmGAIgASgLMhAuaGFseWFyZC52MS5MZWFmEiAKBWJsb2NrGAMgASgLMhEuaGFseWFyZC52MS5CbG9jayJDChRHZXRXaXRoZHJhd2FsUmVxdWVzdBIOCgZudW1iZXIYASABKAQSDwoHYWNjb3VudBgCIAEoCRIKCgJpZBgDIAEoBCKFAQoVR2V0V2l0aGRyYXdhbFJlc3BvbnNlEioKCndpdGhkcmF3YWwYASABKAsyFi5oYWx5YXJkLnYxLldpdGhkcmF3YWwSHgoEbGVhZhgCIAEoCzIQLmhhbHlhcmQudjEuTGVhZhIgCgVibG9jaxgDIAEoCzIRLmhhbHlhcmQudjEuQmxvY2siIgoQQXVkaXRCb29rUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiMQoRQXVkaXRCb29rUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhhc2gYAiABKAkqVgoGRm9ybWF0EhIKDkZPUk1BVF9ERUNPREVEEAASEQoNRk9STUFUX1BST1ZFRBABEg8KC0ZPUk1BVF9CT1RIEAISFAoQRk9STUFUX0NBTk9OSUNBTBADMpkMCghFeGNoYW5nZRI/CgZTdWJtaXQSGS5oYWx5YXJkLnYxLlN1Ym1pdFJlcXVlc3QaGi5oYWx5YXJkLnYxLlN1Ym1pdFJlc3BvbnNlEkkKDFN1Ym1pdFN0cmVhbRIZLmhhbHlhcmQudjEuU3VibWl0UmVxdWVzdBoaLmhhbHlhcmQudjEuU3VibWl0UmVzcG9uc2UoATABElAKCkdldEdlbmVzaXMSHS5oYWx5YXJkLnYxLkdldEdlbmVzaXNSZXF1ZXN0Gh4uaGFseWFyZC52MS5HZXRHZW5lc2lzUmVzcG9uc2UiA5ACARJNCglHZXRTdGF0dXMSHC5oYWx5YXJkLnYxLkdldFN0YXR1c1JlcXVlc3QaHS5oYWx5YXJkLnYxLkdldFN0YXR1c1Jlc3BvbnNlIgOQAgESUAoKR2V0TmV0d29yaxIdLmhhbHlhcmQudjEuR2V0TmV0d29ya1JlcXVlc3QaHi5oYWx5YXJkLnYxLkdldE5ldHdvcmtSZXNwb25zZSIDkAIBElAKCkdldE1hcmtldHMSHS5oYWx5YXJkLnYxLkdldE1hcmtldHNSZXF1ZXN0Gh4uaGFseWFyZC52MS5HZXRNYXJrZXRzUmVzcG9uc2UiA5ACARJKCghHZXREZXB0aBIbLmhhbHlhcmQudjEuR2V0RGVwdGhSZXF1ZXN0GhwuaGFseWFyZC52MS5HZXREZXB0aFJlc3BvbnNlIgOQAgESUAoKR2V0QWNjb3VudBIdLmhhbHlhcmQudjEuR2V0QWNjb3VudFJlcXVlc3QaHi5oYWx5YXJkLnYxLkdldEFjY291bnRSZXNwb25zZSIDkAIBElkKDUdldE9wZW5PcmRlcnMSIC5oYWx5YXJkLnYxLkdldE9wZW5PcmRlcnNSZXF1ZXN0GiEuaGFseWFyZC52MS5HZXRPcGVuT3JkZXJzUmVzcG9uc2UiA5ACARJKCghHZXRCbG9jaxIbLmhhbHlhcmQudjEuR2V0QmxvY2tSZXF1ZXN0GhwuaGFseWFyZC52MS5HZXRCbG9ja1Jlc3BvbnNlIgOQAgESRwoHR2V0RmlsbBIaLmhhbHlhcmQudjEuR2V0RmlsbFJlcXVlc3QaGy5oYWx5YXJkLnYxLkdldEZpbGxSZXNwb25zZSIDkAIBElkKDUdldFdpdGhkcmF3YWwSIC5oYWx5YXJkLnYxLkdldFdpdGhkcmF3YWxSZXF1ZXN0GiEuaGFseWFyZC52MS5HZXRXaXRoZHJhd2FsUmVzcG9uc2UiA5ACARJKCghMaXN0TGllcxIbLmhhbHlhcmQudjEuTGlzdExpZXNSZXF1ZXN0GhwuaGFseWFyZC52MS5MaXN0TGllc1Jlc3BvbnNlIgOQAgESUwoLR2V0RXZpZGVuY2USHi5oYWx5YXJkLnYxLkdldEV2aWRlbmNlUmVxdWVzdBofLmhhbHlhcmQudjEuR2V0RXZpZGVuY2VSZXNwb25zZSIDkAIBEkQKDFN0cmVhbUJsb2NrcxIfLmhhbHlhcmQudjEuU3RyZWFtQmxvY2tzUmVxdWVzdBoRLmhhbHlhcmQudjEuQmxvY2swARJACgtTdHJlYW1GaWxscxIYLmhhbHlhcmQudjEuRmlsbHNSZXF1ZXN0GhUuaGFseWFyZC52MS5GaWxsc1BhZ2UwARJJCg5TdHJlYW1PdXRjb21lcxIbLmhhbHlhcmQudjEuT3V0Y29tZXNSZXF1ZXN0GhguaGFseWFyZC52MS5PdXRjb21lc1BhZ2UwARJACgtTdHJlYW1EZXB0aBIYLmhhbHlhcmQudjEuRGVwdGhSZXF1ZXN0GhUuaGFseWFyZC52MS5EZXB0aFBhZ2UwARJJCglMaXN0RmlsbHMSGC5oYWx5YXJkLnYxLkZpbGxzUmVxdWVzdBodLmhhbHlhcmQudjEuTGlzdEZpbGxzUmVzcG9uc2UiA5ACARJSCgxMaXN0T3V0Y29tZXMSGy5oYWx5YXJkLnYxLk91dGNvbWVzUmVxdWVzdBogLmhhbHlhcmQudjEuTGlzdE91dGNvbWVzUmVzcG9uc2UiA5ACATJRCgVBZG1pbhJICglBdWRpdEJvb2sSHC5oYWx5YXJkLnYxLkF1ZGl0Qm9va1JlcXVlc3QaHS5oYWx5YXJkLnYxLkF1ZGl0Qm9va1Jlc3BvbnNlQjhaNmdpdGh1Yi5jb20vaGFseWFyZC1leGNoYW5nZS9oYWx5YXJkL3Byb3RvY29sL2hhbHlhcmR2MWIGcHJvdG8z");
+  fileDesc("ChloYWx5YXJkL3YxL2V4Y2hhbmdlLnByb3RvEgpoYWx5YXJkLnYxIk0KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIOCgZkZXRhaWwYAiABKAkSEQoJcmV0cnlhYmxlGAMgASgIEhEKCWtlcHRfZnJvbRgEIAEoBCIiCg1TdWJtaXRSZXF1ZXN0EhEKCWVudmVsb3BlcxgBIAMoDCJHCg5TdWJtaXRSZXNwb25zZRIlCghyZWNlaXB0cxgBIAMoCzITLmhhbHlhcmQudjEuUmVjZWlwdBIOCgZoZWlnaHQYAiABKAQiQQoHUmVjZWlwdBIQCghyZWNlaXZlZBgBIAEoCBIkCgdyZWZ1c2FsGAIgASgLMhMuaGFseWFyZC52MS5SZWZ1c2FsIioKBkN1cnNvchIOCgZoZWlnaHQYASABKAQSEAoIc2VxdWVuY2UYAiABKA0i+AEKBUJsb2NrEg4KBmhlaWdodBgBIAEoBBIMCgR0aW1lGAIgASgDEhAKCHByb3Bvc2VyGAMgASgNEg0KBWVtcHR5GAQgASgIEhIKCmJvb2tfcmVzZXQYBSABKAgSDQoFZmlsbHMYBiABKA0SEwoLd2l0aGRyYXdhbHMYByABKA0SEgoKc3RhdGVtZW50cxgIIAEoDRITCgtsZWRnZXJfcm9vdBgJIAEoCRITCgtib29rX29yZGVycxgKIAEoBBITCgtib29rX2RpZ2VzdBgLIAEoBBIlCgVwcm9vZhgMIAEoCzIWLmhhbHlhcmQudjEuQmxvY2tQcm9vZiJNCgpCbG9ja1Byb29mEhUKDXNpZ25lZF9oZWFkZXIYASABKAwSDgoGaGVhZGVyGAIgASgMEhgKEGNlcnRpZmljYXRlX2hhc2gYAyABKAwiMQoETGVhZhINCgVpbmRleBgBIAEoDRIMCgRpdGVtGAIgASgMEgwKBHBhdGgYAyABKAwiuwEKBEZpbGwSDgoGaGVpZ2h0GAEgASgEEhAKCHNlcXVlbmNlGAIgASgNEgwKBGtpbmQYAyABKAkSDgoGbWFya2V0GAQgASgJEhIKCnRha2VyX3NpZGUYBSABKAkSDQoFcHJpY2UYBiABKAkSDAoEc2l6ZRgHIAEoCRIgCgVtYWtlchgIIAEoCzIRLmhhbHlhcmQudjEuUGFydHkSIAoFdGFrZXIYCSABKAsyES5oYWx5YXJkLnYxLlBhcnR5IjcKBVBhcnR5Eg8KB2FjY291bnQYASABKAkSEAoIb3JkZXJfaWQYAiABKAQSCwoDZmVlGAMgASgJIpABCgdPdXRjb21lEg4KBmhlaWdodBgBIAEoBBIQCghzZXF1ZW5jZRgCIAEoDRIPCgdhY2NvdW50GAMgASgJEgoKAmlkGAQgASgEEg4KBnN0YXR1cxgFIAEoCRIOCgZyZWFzb24YBiABKAkSEwoLZmlsbGVkX2xvdHMYByABKAMSEQoJY2xpZW50X2lkGAggASgJIm4KCldpdGhkcmF3YWwSDgoGaGVpZ2h0GAEgASgEEg4KBm51bWJlchgCIAEoBBIPCgdhY2NvdW50GAMgASgJEgoKAmlkGAQgASgEEg4KBmFtb3VudBgFIAEoCRITCgtkZXN0aW5hdGlvbhgGIAEoCSJOChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEiIKBmZvcm1hdBgCIAEoDjISLmhhbHlhcmQudjEuRm9ybWF0IncKDEZpbGxzUmVxdWVzdBIgCgRmcm9tGAEgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISEAoIYWNjb3VudHMYAiADKAkSDwoHbWFya2V0cxgDIAMoCRIiCgZmb3JtYXQYBCABKA4yEi5oYWx5YXJkLnYxLkZvcm1hdCKiAQoJRmlsbHNQYWdlEg4KBmhlaWdodBgBIAEoBBIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISIAoFYmxvY2sYAyABKAsyES5oYWx5YXJkLnYxLkJsb2NrEh8KBWZpbGxzGAQgAygLMhAuaGFseWFyZC52MS5GaWxsEiAKBmxlYXZlcxgFIAMoCzIQLmhhbHlhcmQudjEuTGVhZiJ7Cg9PdXRjb21lc1JlcXVlc3QSIAoEZnJvbRgBIAEoCzISLmhhbHlhcmQudjEuQ3Vyc29yEhAKCGFjY291bnRzGAIgAygJEiIKBmZvcm1hdBgDIAEoDjISLmhhbHlhcmQudjEuRm9ybWF0EhAKCGNvbXBsZXRlGAQgASgIIqsBCgxPdXRjb21lc1BhZ2USDgoGaGVpZ2h0GAEgASgEEiAKBG5leHQYAiABKAsyEi5oYWx5YXJkLnYxLkN1cnNvchIgCgVibG9jaxgDIAEoCzIRLmhhbHlhcmQudjEuQmxvY2sSJQoIb3V0Y29tZXMYBCADKAsyEy5oYWx5YXJkLnYxLk91dGNvbWUSIAoGbGVhdmVzGAUgAygLMhAuaGFseWFyZC52MS5MZWFmIkEKDERlcHRoUmVxdWVzdBIgCgRmcm9tGAEgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISDwoHbWFya2V0cxgCIAMoCSKJAQoJRGVwdGhQYWdlEg4KBmhlaWdodBgBIAEoBBIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISIAoFYmxvY2sYAyABKAsyES5oYWx5YXJkLnYxLkJsb2NrEigKB2NoYW5nZXMYBCADKAsyFy5oYWx5YXJkLnYxLkRlcHRoQ2hhbmdlIloKC0RlcHRoQ2hhbmdlEhAKCHNlcXVlbmNlGAEgASgNEg4KBm1hcmtldBgCIAEoCRIMCgRzaWRlGAMgASgJEg0KBXByaWNlGAQgASgJEgwKBHNpemUYBSABKAkiaQoRTGlzdEZpbGxzUmVzcG9uc2USJAoFcGFnZXMYASADKAsyFS5oYWx5YXJkLnYxLkZpbGxzUGFnZRIgCgRuZXh0GAIgASgLMhIuaGFseWFyZC52MS5DdXJzb3ISDAoEbW9yZRgDIAEoCCJvChRMaXN0T3V0Y29tZXNSZXNwb25zZRInCgVwYWdlcxgBIAMoCzIYLmhhbHlhcmQudjEuT3V0Y29tZXNQYWdlEiAKBG5leHQYAiABKAsyEi5oYWx5YXJkLnYxLkN1cnNvchIMCgRtb3JlGAMgASgIIhMKEUdldEdlbmVzaXNSZXF1ZXN0IkIKEkdldEdlbmVzaXNSZXNwb25zZRIQCghjaGFpbl9pZBgBIAEoCRIMCgRoYXNoGAIgASgJEgwKBGpzb24YAyABKAkiEQoPTGlzdExpZXNSZXF1ZXN0IjEKEExpc3RMaWVzUmVzcG9uc2USHQoEbGllcxgBIAMoCzIPLmhhbHlhcmQudjEuTGllIlMKA0xpZRIRCgl2YWxpZGF0b3IYASABKA0SDAoEa2luZBgCIAEoCRIMCgR0aW1lGAMgASgDEg4KBmRldGFpbBgEIAEoCRINCgVjb3VudBgFIAEoBCI1ChJHZXRFdmlkZW5jZVJlcXVlc3QSEQoJdmFsaWRhdG9yGAEgASgNEgwKBGtpbmQYAiABKAkiJAoTR2V0RXZpZGVuY2VSZXNwb25zZRINCgVwcm9vZhgBIAMoDCISChBHZXRTdGF0dXNSZXF1ZXN0IskDChFHZXRTdGF0dXNSZXNwb25zZRIQCghjaGFpbl9pZBgBIAEoCRIRCgl2YWxpZGF0b3IYAiABKA0SDgoGaGVpZ2h0GAMgASgEEgwKBHRpbWUYBCABKAMSEwoLbGVkZ2VyX3Jvb3QYBSABKAkSDQoFY2xvY2sYBiABKAMSEwoLY2F0Y2hpbmdfdXAYByABKAgSDgoGdm90aW5nGAggASgIEhIKCndpdG5lc3NpbmcYCSABKAgSEAoIaGFzX2Jvb2sYCiABKAgSEwoLYm9va19oZWlnaHQYCyABKAQSEwoLYm9va19vcmRlcnMYDCABKAQSEwoLYm9va19kaWdlc3QYDSABKAQSDQoFcGVlcnMYDiABKA0SFgoOcmVjZWl2ZWRfYnl0ZXMYDyABKAQSEAoIaWRfZmxvb3IYECABKAQSHQoVa2VlcF9vdXRjb21lc19zZWNvbmRzGBEgASgEEikKCm1pbGVzdG9uZXMYHiADKAsyFS5oYWx5YXJkLnYxLk1pbGVzdG9uZRIWCg5sZWRnZXJfcmVjb3JkcxgfIAEoBBIoCgZnb3NzaXAYICABKAsyGC5oYWx5YXJkLnYxLkdvc3NpcFRvdGFscyJgCgxHb3NzaXBUb3RhbHMSDwoHYmF0Y2hlcxgBIAEoBBINCgVieXRlcxgCIAEoBBIYChBkaXN0aW5jdF9iYXRjaGVzGAMgASgEEhYKDmRpc3RpbmN0X2J5dGVzGAQgASgEIjoKCU1pbGVzdG9uZRIMCgRuYW1lGAEgASgJEg0KBWNvdW50GAIgASgDEhAKCHRvdGFsX3VzGAMgASgDIhMKEUdldE5ldHdvcmtSZXF1ZXN0IqsCChJHZXROZXR3b3JrUmVzcG9uc2USEQoJdmFsaWRhdG9yGAEgASgNEg4KBmhlaWdodBgCIAEoBBINCgVjbG9jaxgDIAEoAxIwCgp2YWxpZGF0b3JzGAQgAygLMhwuaGFseWFyZC52MS5OZXR3b3JrVmFsaWRhdG9yEhAKCHByb3Bvc2VyGAUgASgNEiEKBmJsb2NrcxgGIAMoCzIRLmhhbHlhcmQudjEuQmxvY2sSGQoRYmxvY2tfaW50ZXJ2YWxfdXMYByABKAMSGAoQZmlsbHNfcGVyX3NlY29uZBgIIAEoARIbChNvdXRjb21lc19wZXJfc2Vjb25kGAkgASgBEhQKDHF1b3J1bV9wb3dlchgKIAEoAxIUCgx2b3RpbmdfcG93ZXIYCyABKAMikQIKEE5ldHdvcmtWYWxpZGF0b3ISDQoFaW5kZXgYASABKA0SDAoEbmFtZRgCIAEoCRIOCgZyZWdpb24YAyABKAkSDQoFcG93ZXIYBCABKAMSDQoFc3RhdGUYBSABKAkSFAoMY2F1Z2h0X2x5aW5nGAYgASgIEhMKC3Bhc3NlZF9vdmVyGAcgASgIEgwKBGJvb2sYCCABKAkSEgoKbGFzdF9oZWFyZBgJIAEoAxIOCgZoZWlnaHQYCiABKAQSEwoLYm9va19oZWlnaHQYCyABKAQSDgoGdm90aW5nGAwgASgIEhIKCndpdG5lc3NpbmcYDSABKAgSCwoDYXBpGA4gASgJEg8KB3ZlcnNpb24YDyABKAkiEwoRR2V0TWFya2V0c1JlcXVlc3QihAEKEkdldE1hcmtldHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIwoHbWFya2V0cxgCIAMoCzISLmhhbHlhcmQudjEuTWFya2V0EhYKDmluc3VyYW5jZV9mdW5kGAMgASgJEhAKCHRyZWFzdXJ5GAQgASgJEg8KB2N1c3RvZHkYBSABKAki0QIKBk1hcmtldBINCgVpbmRleBgBIAEoDRIMCgRuYW1lGAIgASgJEgwKBHRpY2sYAyABKAkSCwoDbG90GAQgASgJEhMKC2luZGV4X3ByaWNlGAUgASgJEg0KBXN0YWxlGAYgASgIEhUKDW9wZW5faW50ZXJlc3QYByABKAkSFgoOaW5pdGlhbF9tYXJnaW4YCCABKAkSGgoSbWFpbnRlbmFuY2VfbWFyZ2luGAkgASgJEgwKBGJhbmQYCiABKAkSEQoJbWFrZXJfZmVlGAsgASgJEhEKCXRha2VyX2ZlZRgMIAEoCRIUCgxtYXhfbGV2ZXJhZ2UYDSABKA0SFAoMZnVuZGluZ19yYXRlGA4gASgJEhkKEW5leHRfZnVuZGluZ190aW1lGA8gASgDEg8KB3ByZW1pdW0YECABKAkSFAoMbGFzdF9wcmVtaXVtGBEgASgJIjEKD0dldERlcHRoUmVxdWVzdBIOCgZtYXJrZXQYASABKAkSDgoGbGV2ZWxzGAIgASgNImQKEEdldERlcHRoUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBGJpZHMYAiADKAsyES5oYWx5YXJkLnYxLkxldmVsEh8KBGFza3MYAyADKAsyES5oYWx5YXJkLnYxLkxldmVsIiQKBUxldmVsEg0KBXByaWNlGAEgASgJEgwKBHNpemUYAiABKAkiJAoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCSL2AgoSR2V0QWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIPCgdhY2NvdW50GAIgASgJEg0KBW93bmVyGAMgASgJEhIKCmNvbGxhdGVyYWwYBCABKAkSDgoGZXF1aXR5GAUgASgJEhQKDGNyb3NzX2VxdWl0eRgOIAEoCRIWCg5pbml0aWFsX21hcmdpbhgGIAEoCRIaChJtYWludGVuYW5jZV9tYXJnaW4YByABKAkSDAoEZnJlZRgIIAEoCRIUCgx3aXRoZHJhd2FibGUYCSABKAkSHQoVd2l0aGRyYXdhbHNfc3VzcGVuZGVkGA8gASgIEicKCXBvc2l0aW9ucxgKIAMoCzIULmhhbHlhcmQudjEuUG9zaXRpb24SHQoEa2V5cxgLIAMoCzIPLmhhbHlhcmQudjEuS2V5EhcKD21heF9vcGVuX29yZGVycxgMIAEoDRIeChZtYXhfYWN0aW9uc19wZXJfc2Vjb25kGA0gASgNIvABCghQb3NpdGlvbhIOCgZtYXJrZXQYASABKAkSDAoEc2l6ZRgCIAEoCRITCgtlbnRyeV9wcmljZRgDIAEoCRITCgtpbmRleF9wcmljZRgEIAEoCRIWCg51bnJlYWxpemVkX3BubBgFIAEoCRIZChFsaXF1aWRhdGlvbl9wcmljZRgGIAEoCRIQCghsZXZlcmFnZRgHIAEoDRIQCghpc29sYXRlZBgIIAEoCBIOCgZtYXJnaW4YCSABKAkSDwoHZnVuZGluZxgKIAEoCRIWCg5pbml0aWFsX21hcmdpbhgLIAEoCRIMCgRjb3N0GAwgASgJIiUKA0tleRIPCgdhZGRyZXNzGAEgASgJEg0KBXVudGlsGAIgASgDIlgKFEdldE9wZW5PcmRlcnNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAkSDgoGbWFya2V0GAIgASgJEhAKCGFmdGVyX2lkGAMgASgEEg0KBWxpbWl0GAQgASgNImUKFUdldE9wZW5PcmRlcnNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJQoGb3JkZXJzGAIgAygLMhUuaGFseWFyZC52MS5PcGVuT3JkZXISFQoNbmV4dF9hZnRlcl9pZBgDIAEoBCLoAQoJT3Blbk9yZGVyEgoKAmlkGAEgASgEEg4KBm1hcmtldBgCIAEoCRIMCgRzaWRlGAMgASgJEg0KBXByaWNlGAQgASgJEgwKBHNpemUYBSABKAkSDgoGZmlsbGVkGAYgASgJEhUKDXRpbWVfaW5fZm9yY2UYByABKAkSEwoLcmVkdWNlX29ubHkYCCABKAgSDgoGZXhwaXJ5GAkgASgEEg8KB3RyaWdnZXIYCiABKAkSFQoNdHJpZ2dlcl9wcmljZRgLIAEoCRINCgVhcm1lZBgMIAEoCBIRCgljbGllbnRfaWQYDSABKAkibAoPR2V0QmxvY2tSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIiCgZmb3JtYXQYAiABKA4yEi5oYWx5YXJkLnYxLkZvcm1hdBITCgtoZWFkZXJfb25seRgDIAEoCBIQCgh3aXRoX3R4cxgEIAEoCCLjAQoQR2V0QmxvY2tSZXNwb25zZRIgCgVibG9jaxgBIAEoCzIRLmhhbHlhcmQudjEuQmxvY2sSHwoFZmlsbHMYAiADKAsyEC5oYWx5YXJkLnYxLkZpbGwSJQoLZmlsbF9sZWF2ZXMYAyADKAsyEC5oYWx5YXJkLnYxLkxlYWYSKwoLd2l0aGRyYXdhbHMYBCADKAsyFi5oYWx5YXJkLnYxLldpdGhkcmF3YWwSKwoRd2l0aGRyYXdhbF9sZWF2ZXMYBSADKAsyEC5oYWx5YXJkLnYxLkxlYWYSCwoDdHhzGAYgAygMIjIKDkdldEZpbGxSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBIQCghzZXF1ZW5jZRgCIAEoDSJzCg9HZXRGaWxsUmVzcG9uc2USHgoEZmlsbBgBIAEoCzIQLmhhbHlhcmQudjEuRmlsbBIeCgRsZWFmGAIgASgLMhAuaGFseWFyZC52MS5MZWFmEiAKBWJsb2NrGAMgASgLMhEuaGFseWFyZC52MS5CbG9jayJDChRHZXRXaXRoZHJhd2FsUmVxdWVzdBIOCgZudW1iZXIYASABKAQSDwoHYWNjb3VudBgCIAEoCRIKCgJpZBgDIAEoBCKFAQoVR2V0V2l0aGRyYXdhbFJlc3BvbnNlEioKCndpdGhkcmF3YWwYASABKAsyFi5oYWx5YXJkLnYxLldpdGhkcmF3YWwSHgoEbGVhZhgCIAEoCzIQLmhhbHlhcmQudjEuTGVhZhIgCgVibG9jaxgDIAEoCzIRLmhhbHlhcmQudjEuQmxvY2siVQoFUmFuZ2USDAoEZnJvbRgBIAEoAxIKCgJ0bxgCIAEoAxINCgVsaW1pdBgDIAEoDRIUCgxvbGRlc3RfZmlyc3QYBCABKAgSDQoFYWZ0ZXIYBSABKAwiRwoIQ292ZXJhZ2USDAoEbmV4dBgBIAEoDBIOCgZoZWlnaHQYAiABKAQSHQoEZ2FwcxgDIAMoCzIPLmhhbHlhcmQudjEuR2FwIi4KA0dhcBIMCgRmcm9tGAEgASgDEgoKAnRvGAIgASgDEg0KBWNhdXNlGAMgASgJIkoKFUFjY291bnRIaXN0b3J5UmVxdWVzdBIPCgdhY2NvdW50GAEgASgJEiAKBXJhbmdlGAIgASgLMhEuaGFseWFyZC52MS5SYW5nZSJIChRNYXJrZXRIaXN0b3J5UmVxdWVzdBIOCgZtYXJrZXQYASABKAkSIAoFcmFuZ2UYAiABKAsyES5oYWx5YXJkLnYxLlJhbmdlImoKGExpc3RBY2NvdW50RmlsbHNSZXNwb25zZRImCgVmaWxscxgBIAMoCzIXLmhhbHlhcmQudjEuQWNjb3VudEZpbGwSJgoIY292ZXJhZ2UYAiABKAsyFC5oYWx5YXJkLnYxLkNvdmVyYWdlIoUCCgtBY2NvdW50RmlsbBIOCgZoZWlnaHQYASABKAQSEAoIc2VxdWVuY2UYAiABKA0SDAoEdGltZRgDIAEoAxIMCgRraW5kGAQgASgJEg4KBm1hcmtldBgFIAEoCRIMCgRzaWRlGAYgASgJEg0KBXRha2VyGAcgASgIEg0KBXByaWNlGAggASgJEgwKBHNpemUYCSABKAkSCwoDZmVlGAogASgJEhAKCG9yZGVyX2lkGAsgASgEEhAKCGRldGFpbGVkGAwgASgIEhEKCWNsaWVudF9pZBgNIAEoCRIWCg5zdGFydF9wb3NpdGlvbhgOIAEoCRISCgpjbG9zZWRfcG5sGA8gASgJIl8KEkxpc3RUcmFkZXNSZXNwb25zZRIhCgZ0cmFkZXMYASADKAsyES5oYWx5YXJkLnYxLlRyYWRlEiYKCGNvdmVyYWdlGAIgASgLMhQuaGFseWFyZC52MS5Db3ZlcmFnZSKUAQoFVHJhZGUSDgoGaGVpZ2h0GAEgASgEEhAKCHNlcXVlbmNlGAIgASgNEgwKBHRpbWUYAyABKAMSDAoEa2luZBgEIAEoCRISCgp0YWtlcl9zaWRlGAUgASgJEg0KBXByaWNlGAYgASgJEgwKBHNpemUYByABKAkSDQoFbWFrZXIYCCABKAkSDQoFdGFrZXIYCSABKAkiXwoSTGlzdE9yZGVyc1Jlc3BvbnNlEiEKBm9yZGVycxgBIAMoCzIRLmhhbHlhcmQudjEuT3JkZXISJgoIY292ZXJhZ2UYAiABKAsyFC5oYWx5YXJkLnYxLkNvdmVyYWdlIpUCCgVPcmRlchIKCgJpZBgBIAEoBBIRCgljbGllbnRfaWQYAiABKAkSDgoGc3RhdHVzGAMgASgJEg4KBnJlYXNvbhgEIAEoCRIOCgZoZWlnaHQYBSABKAQSEAoIc2VxdWVuY2UYBiABKA0SDAoEdGltZRgHIAEoAxIOCgZtYXJrZXQYCCABKAkSDAoEc2lkZRgJIAEoCRINCgVwcmljZRgKIAEoCRIMCgRzaXplGAsgASgJEg4KBmZpbGxlZBgMIAEoCRIVCg10aW1lX2luX2ZvcmNlGA0gASgJEhMKC3JlZHVjZV9vbmx5GA4gASgIEg8KB3RyaWdnZXIYDyABKAkSFQoNdHJpZ2dlcl9wcmljZRgQIAEoCSJBCg9HZXRPcmRlclJlcXVlc3QSDwoHYWNjb3VudBgBIAEoCRIKCgJpZBgCIAEoBBIRCgljbGllbnRfaWQYAyABKAkiNAoQR2V0T3JkZXJSZXNwb25zZRIgCgVvcmRlchgBIAEoCzIRLmhhbHlhcmQudjEuT3JkZXIiYAoSTGlzdENhbmRsZXNSZXF1ZXN0Eg4KBm1hcmtldBgBIAEoCRIYChBpbnRlcnZhbF9zZWNvbmRzGAIgASgNEiAKBXJhbmdlGAMgASgLMhEuaGFseWFyZC52MS5SYW5nZSJiChNMaXN0Q2FuZGxlc1Jlc3BvbnNlEiMKB2NhbmRsZXMYASADKAsyEi5oYWx5YXJkLnYxLkNhbmRsZRImCghjb3ZlcmFnZRgCIAEoCzIULmhhbHlhcmQudjEuQ292ZXJhZ2UifgoGQ2FuZGxlEg0KBXN0YXJ0GAEgASgDEgwKBG9wZW4YAiABKAkSDAoEaGlnaBgDIAEoCRILCgNsb3cYBCABKAkSDQoFY2xvc2UYBSABKAkSDgoGdm9sdW1lGAYgASgJEg0KBXZhbHVlGAcgASgJEg4KBnRyYWRlcxgIIAEoBCIPCg1HZXREYXlSZXF1ZXN0Il0KDkdldERheVJlc3BvbnNlEiMKB21hcmtldHMYASADKAsyEi5oYWx5YXJkLnYxLkNhbmRsZRImCghjb3ZlcmFnZRgCIAEoCzIULmhhbHlhcmQudjEuQ292ZXJhZ2UiVwoSTGlzdEZ1bmRpbmdSZXF1ZXN0Eg4KBm1hcmtldBgBIAEoCRIPCgdhY2NvdW50GAIgASgJEiAKBXJhbmdlGAMgASgLMhEuaGFseWFyZC52MS5SYW5nZSJjChNMaXN0RnVuZGluZ1Jlc3BvbnNlEiQKB2Z1bmRpbmcYASADKAsyEy5oYWx5YXJkLnYxLkZ1bmRpbmcSJgoIY292ZXJhZ2UYAiABKAsyFC5oYWx5YXJkLnYxLkNvdmVyYWdlIo0BCgdGdW5kaW5nEg4KBmhlaWdodBgBIAEoBBIMCgR0aW1lGAIgASgDEg4KBm1hcmtldBgDIAEoCRIMCgRyYXRlGAQgASgJEg8KB3ByZW1pdW0YBSABKAkSEwoLaW5kZXhfcHJpY2UYBiABKAkSEAoIcG9zaXRpb24YByABKAkSDgoGYW1vdW50GAggASgJImgKFUxpc3RUcmFuc2ZlcnNSZXNwb25zZRInCgl0cmFuc2ZlcnMYASADKAsyFC5oYWx5YXJkLnYxLlRyYW5zZmVyEiYKCGNvdmVyYWdlGAIgASgLMhQuaGFseWFyZC52MS5Db3ZlcmFnZSKRAQoIVHJhbnNmZXISDgoGaGVpZ2h0GAEgASgEEgwKBHRpbWUYAiABKAMSDAoEa2luZBgDIAEoCRIKCgJpZBgEIAEoBBIMCgRmcm9tGAUgASgJEgoKAnRvGAYgASgJEg4KBmFtb3VudBgHIAEoCRIOCgZudW1iZXIYCCABKAQSEwoLZGVzdGluYXRpb24YCSABKAkiIgoQQXVkaXRCb29rUmVxdWVzdBIOCgZoZWlnaHQYASABKAQiMQoRQXVkaXRCb29rUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBGhhc2gYAiABKAkqVgoGRm9ybWF0EhIKDkZPUk1BVF9ERUNPREVEEAASEQoNRk9STUFUX1BST1ZFRBABEg8KC0ZPUk1BVF9CT1RIEAISFAoQRk9STUFUX0NBTk9OSUNBTBADMr4RCghFeGNoYW5nZRI/CgZTdWJtaXQSGS5oYWx5YXJkLnYxLlN1Ym1pdFJlcXVlc3QaGi5oYWx5YXJkLnYxLlN1Ym1pdFJlc3BvbnNlEkkKDFN1Ym1pdFN0cmVhbRIZLmhhbHlhcmQudjEuU3VibWl0UmVxdWVzdBoaLmhhbHlhcmQudjEuU3VibWl0UmVzcG9uc2UoATABElAKCkdldEdlbmVzaXMSHS5oYWx5YXJkLnYxLkdldEdlbmVzaXNSZXF1ZXN0Gh4uaGFseWFyZC52MS5HZXRHZW5lc2lzUmVzcG9uc2UiA5ACARJNCglHZXRTdGF0dXMSHC5oYWx5YXJkLnYxLkdldFN0YXR1c1JlcXVlc3QaHS5oYWx5YXJkLnYxLkdldFN0YXR1c1Jlc3BvbnNlIgOQAgESUAoKR2V0TmV0d29yaxIdLmhhbHlhcmQudjEuR2V0TmV0d29ya1JlcXVlc3QaHi5oYWx5YXJkLnYxLkdldE5ldHdvcmtSZXNwb25zZSIDkAIBElAKCkdldE1hcmtldHMSHS5oYWx5YXJkLnYxLkdldE1hcmtldHNSZXF1ZXN0Gh4uaGFseWFyZC52MS5HZXRNYXJrZXRzUmVzcG9uc2UiA5ACARJKCghHZXREZXB0aBIbLmhhbHlhcmQudjEuR2V0RGVwdGhSZXF1ZXN0GhwuaGFseWFyZC52MS5HZXREZXB0aFJlc3BvbnNlIgOQAgESUAoKR2V0QWNjb3VudBIdLmhhbHlhcmQudjEuR2V0QWNjb3VudFJlcXVlc3QaHi5oYWx5YXJkLnYxLkdldEFjY291bnRSZXNwb25zZSIDkAIBElkKDUdldE9wZW5PcmRlcnMSIC5oYWx5YXJkLnYxLkdldE9wZW5PcmRlcnNSZXF1ZXN0GiEuaGFseWFyZC52MS5HZXRPcGVuT3JkZXJzUmVzcG9uc2UiA5ACARJKCghHZXRCbG9jaxIbLmhhbHlhcmQudjEuR2V0QmxvY2tSZXF1ZXN0GhwuaGFseWFyZC52MS5HZXRCbG9ja1Jlc3BvbnNlIgOQAgESRwoHR2V0RmlsbBIaLmhhbHlhcmQudjEuR2V0RmlsbFJlcXVlc3QaGy5oYWx5YXJkLnYxLkdldEZpbGxSZXNwb25zZSIDkAIBElkKDUdldFdpdGhkcmF3YWwSIC5oYWx5YXJkLnYxLkdldFdpdGhkcmF3YWxSZXF1ZXN0GiEuaGFseWFyZC52MS5HZXRXaXRoZHJhd2FsUmVzcG9uc2UiA5ACARJKCghMaXN0TGllcxIbLmhhbHlhcmQudjEuTGlzdExpZXNSZXF1ZXN0GhwuaGFseWFyZC52MS5MaXN0TGllc1Jlc3BvbnNlIgOQAgESUwoLR2V0RXZpZGVuY2USHi5oYWx5YXJkLnYxLkdldEV2aWRlbmNlUmVxdWVzdBofLmhhbHlhcmQudjEuR2V0RXZpZGVuY2VSZXNwb25zZSIDkAIBEkQKDFN0cmVhbUJsb2NrcxIfLmhhbHlhcmQudjEuU3RyZWFtQmxvY2tzUmVxdWVzdBoRLmhhbHlhcmQudjEuQmxvY2swARJACgtTdHJlYW1GaWxscxIYLmhhbHlhcmQudjEuRmlsbHNSZXF1ZXN0GhUuaGFseWFyZC52MS5GaWxsc1BhZ2UwARJJCg5TdHJlYW1PdXRjb21lcxIbLmhhbHlhcmQudjEuT3V0Y29tZXNSZXF1ZXN0GhguaGFseWFyZC52MS5PdXRjb21lc1BhZ2UwARJACgtTdHJlYW1EZXB0aBIYLmhhbHlhcmQudjEuRGVwdGhSZXF1ZXN0GhUuaGFseWFyZC52MS5EZXB0aFBhZ2UwARJJCglMaXN0RmlsbHMSGC5oYWx5YXJkLnYxLkZpbGxzUmVxdWVzdBodLmhhbHlhcmQudjEuTGlzdEZpbGxzUmVzcG9uc2UiA5ACARJSCgxMaXN0T3V0Y29tZXMSGy5oYWx5YXJkLnYxLk91dGNvbWVzUmVxdWVzdBogLmhhbHlhcmQudjEuTGlzdE91dGNvbWVzUmVzcG9uc2UiA5ACARJgChBMaXN0QWNjb3VudEZpbGxzEiEuaGFseWFyZC52MS5BY2NvdW50SGlzdG9yeVJlcXVlc3QaJC5oYWx5YXJkLnYxLkxpc3RBY2NvdW50RmlsbHNSZXNwb25zZSIDkAIBElMKCkxpc3RUcmFkZXMSIC5oYWx5YXJkLnYxLk1hcmtldEhpc3RvcnlSZXF1ZXN0Gh4uaGFseWFyZC52MS5MaXN0VHJhZGVzUmVzcG9uc2UiA5ACARJUCgpMaXN0T3JkZXJzEiEuaGFseWFyZC52MS5BY2NvdW50SGlzdG9yeVJlcXVlc3QaHi5oYWx5YXJkLnYxLkxpc3RPcmRlcnNSZXNwb25zZSIDkAIBEkoKCEdldE9yZGVyEhsuaGFseWFyZC52MS5HZXRPcmRlclJlcXVlc3QaHC5oYWx5YXJkLnYxLkdldE9yZGVyUmVzcG9uc2UiA5ACARJTCgtMaXN0Q2FuZGxlcxIeLmhhbHlhcmQudjEuTGlzdENhbmRsZXNSZXF1ZXN0Gh8uaGFseWFyZC52MS5MaXN0Q2FuZGxlc1Jlc3BvbnNlIgOQAgESRAoGR2V0RGF5EhkuaGFseWFyZC52MS5HZXREYXlSZXF1ZXN0GhouaGFseWFyZC52MS5HZXREYXlSZXNwb25zZSIDkAIBElMKC0xpc3RGdW5kaW5nEh4uaGFseWFyZC52MS5MaXN0RnVuZGluZ1JlcXVlc3QaHy5oYWx5YXJkLnYxLkxpc3RGdW5kaW5nUmVzcG9uc2UiA5ACARJaCg1MaXN0VHJhbnNmZXJzEiEuaGFseWFyZC52MS5BY2NvdW50SGlzdG9yeVJlcXVlc3QaIS5oYWx5YXJkLnYxLkxpc3RUcmFuc2ZlcnNSZXNwb25zZSIDkAIBMlEKBUFkbWluEkgKCUF1ZGl0Qm9vaxIcLmhhbHlhcmQudjEuQXVkaXRCb29rUmVxdWVzdBodLmhhbHlhcmQudjEuQXVkaXRCb29rUmVzcG9uc2VCOFo2Z2l0aHViLmNvbS9oYWx5YXJkLWV4Y2hhbmdlL2hhbHlhcmQvcHJvdG9jb2wvaGFseWFyZHYxYgZwcm90bzM");
 
 /**
  * Refusal says no.
@@ -2276,6 +2276,888 @@ export const GetWithdrawalResponseSchema: GenMessage<GetWithdrawalResponse> = /*
   messageDesc(file_halyard_v1_exchange, 54);
 
 /**
+ * Range chooses a page of history. Without one: the newest 100.
+ *
+ * @generated from message halyard.v1.Range
+ */
+export type Range = Message<"halyard.v1.Range"> & {
+  /**
+   * Block times, both included. A `to` of 0 means no end.
+   *
+   * @generated from field: int64 from = 1;
+   */
+  from: bigint;
+
+  /**
+   * @generated from field: int64 to = 2;
+   */
+  to: bigint;
+
+  /**
+   * 0 means 100; at most 5,000.
+   *
+   * @generated from field: uint32 limit = 3;
+   */
+  limit: number;
+
+  /**
+   * @generated from field: bool oldest_first = 4;
+   */
+  oldestFirst: boolean;
+
+  /**
+   * The `next` of the page before, from any validator.
+   *
+   * @generated from field: bytes after = 5;
+   */
+  after: Uint8Array;
+};
+
+/**
+ * Describes the message halyard.v1.Range.
+ * Use `create(RangeSchema)` to create a new message.
+ */
+export const RangeSchema: GenMessage<Range> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 55);
+
+/**
+ * Coverage says how far a page of history can be relied on.
+ *
+ * @generated from message halyard.v1.Coverage
+ */
+export type Coverage = Message<"halyard.v1.Coverage"> & {
+  /**
+   * Empty on the last page.
+   *
+   * @generated from field: bytes next = 1;
+   */
+  next: Uint8Array;
+
+  /**
+   * The last block that the validator's index had read.
+   *
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+
+  /**
+   * Empty if the page is whole. Otherwise, the spans of the page's time in which
+   * there may have been more than it shows.
+   *
+   * @generated from field: repeated halyard.v1.Gap gaps = 3;
+   */
+  gaps: Gap[];
+};
+
+/**
+ * Describes the message halyard.v1.Coverage.
+ * Use `create(CoverageSchema)` to create a new message.
+ */
+export const CoverageSchema: GenMessage<Coverage> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 56);
+
+/**
+ * @generated from message halyard.v1.Gap
+ */
+export type Gap = Message<"halyard.v1.Gap"> & {
+  /**
+   * Both included. A `to` of 0 means up to now.
+   *
+   * @generated from field: int64 from = 1;
+   */
+  from: bigint;
+
+  /**
+   * @generated from field: int64 to = 2;
+   */
+  to: bigint;
+
+  /**
+   * "missed" or "trailing": another validator may have it. "pruned", or
+   * "unfilled_pruned" if only the orders that never filled are gone: it is older
+   * than this one keeps. "book_reset": every open order ended, with no outcome.
+   *
+   * @generated from field: string cause = 3;
+   */
+  cause: string;
+};
+
+/**
+ * Describes the message halyard.v1.Gap.
+ * Use `create(GapSchema)` to create a new message.
+ */
+export const GapSchema: GenMessage<Gap> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 57);
+
+/**
+ * @generated from message halyard.v1.AccountHistoryRequest
+ */
+export type AccountHistoryRequest = Message<"halyard.v1.AccountHistoryRequest"> & {
+  /**
+   * @generated from field: string account = 1;
+   */
+  account: string;
+
+  /**
+   * @generated from field: halyard.v1.Range range = 2;
+   */
+  range?: Range | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.AccountHistoryRequest.
+ * Use `create(AccountHistoryRequestSchema)` to create a new message.
+ */
+export const AccountHistoryRequestSchema: GenMessage<AccountHistoryRequest> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 58);
+
+/**
+ * @generated from message halyard.v1.MarketHistoryRequest
+ */
+export type MarketHistoryRequest = Message<"halyard.v1.MarketHistoryRequest"> & {
+  /**
+   * @generated from field: string market = 1;
+   */
+  market: string;
+
+  /**
+   * @generated from field: halyard.v1.Range range = 2;
+   */
+  range?: Range | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.MarketHistoryRequest.
+ * Use `create(MarketHistoryRequestSchema)` to create a new message.
+ */
+export const MarketHistoryRequestSchema: GenMessage<MarketHistoryRequest> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 59);
+
+/**
+ * @generated from message halyard.v1.ListAccountFillsResponse
+ */
+export type ListAccountFillsResponse = Message<"halyard.v1.ListAccountFillsResponse"> & {
+  /**
+   * @generated from field: repeated halyard.v1.AccountFill fills = 1;
+   */
+  fills: AccountFill[];
+
+  /**
+   * @generated from field: halyard.v1.Coverage coverage = 2;
+   */
+  coverage?: Coverage | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.ListAccountFillsResponse.
+ * Use `create(ListAccountFillsResponseSchema)` to create a new message.
+ */
+export const ListAccountFillsResponseSchema: GenMessage<ListAccountFillsResponse> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 60);
+
+/**
+ * AccountFill is a fill as one of its parties sees it.
+ *
+ * @generated from message halyard.v1.AccountFill
+ */
+export type AccountFill = Message<"halyard.v1.AccountFill"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: uint32 sequence = 2;
+   */
+  sequence: number;
+
+  /**
+   * @generated from field: int64 time = 3;
+   */
+  time: bigint;
+
+  /**
+   * "trade", "liquidation" or "deleverage".
+   *
+   * @generated from field: string kind = 4;
+   */
+  kind: string;
+
+  /**
+   * @generated from field: string market = 5;
+   */
+  market: string;
+
+  /**
+   * The account's: "buy" or "sell".
+   *
+   * @generated from field: string side = 6;
+   */
+  side: string;
+
+  /**
+   * @generated from field: bool taker = 7;
+   */
+  taker: boolean;
+
+  /**
+   * @generated from field: string price = 8;
+   */
+  price: string;
+
+  /**
+   * @generated from field: string size = 9;
+   */
+  size: string;
+
+  /**
+   * Negative for a rebate.
+   *
+   * @generated from field: string fee = 10;
+   */
+  fee: string;
+
+  /**
+   * 0 if it traded without an order.
+   *
+   * @generated from field: uint64 order_id = 11;
+   */
+  orderId: bigint;
+
+  /**
+   * The validator applied this block itself. If not, it fetched the fills from a
+   * peer, and does not know the fields below.
+   *
+   * @generated from field: bool detailed = 12;
+   */
+  detailed: boolean;
+
+  /**
+   * @generated from field: string client_id = 13;
+   */
+  clientId: string;
+
+  /**
+   * The position before the fill; negative if short.
+   *
+   * @generated from field: string start_position = 14;
+   */
+  startPosition: string;
+
+  /**
+   * Before fees and funding.
+   *
+   * @generated from field: string closed_pnl = 15;
+   */
+  closedPnl: string;
+};
+
+/**
+ * Describes the message halyard.v1.AccountFill.
+ * Use `create(AccountFillSchema)` to create a new message.
+ */
+export const AccountFillSchema: GenMessage<AccountFill> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 61);
+
+/**
+ * @generated from message halyard.v1.ListTradesResponse
+ */
+export type ListTradesResponse = Message<"halyard.v1.ListTradesResponse"> & {
+  /**
+   * @generated from field: repeated halyard.v1.Trade trades = 1;
+   */
+  trades: Trade[];
+
+  /**
+   * @generated from field: halyard.v1.Coverage coverage = 2;
+   */
+  coverage?: Coverage | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.ListTradesResponse.
+ * Use `create(ListTradesResponseSchema)` to create a new message.
+ */
+export const ListTradesResponseSchema: GenMessage<ListTradesResponse> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 62);
+
+/**
+ * Trade is a fill as the market sees it.
+ *
+ * @generated from message halyard.v1.Trade
+ */
+export type Trade = Message<"halyard.v1.Trade"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: uint32 sequence = 2;
+   */
+  sequence: number;
+
+  /**
+   * @generated from field: int64 time = 3;
+   */
+  time: bigint;
+
+  /**
+   * @generated from field: string kind = 4;
+   */
+  kind: string;
+
+  /**
+   * @generated from field: string taker_side = 5;
+   */
+  takerSide: string;
+
+  /**
+   * @generated from field: string price = 6;
+   */
+  price: string;
+
+  /**
+   * @generated from field: string size = 7;
+   */
+  size: string;
+
+  /**
+   * @generated from field: string maker = 8;
+   */
+  maker: string;
+
+  /**
+   * @generated from field: string taker = 9;
+   */
+  taker: string;
+};
+
+/**
+ * Describes the message halyard.v1.Trade.
+ * Use `create(TradeSchema)` to create a new message.
+ */
+export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 63);
+
+/**
+ * @generated from message halyard.v1.ListOrdersResponse
+ */
+export type ListOrdersResponse = Message<"halyard.v1.ListOrdersResponse"> & {
+  /**
+   * @generated from field: repeated halyard.v1.Order orders = 1;
+   */
+  orders: Order[];
+
+  /**
+   * @generated from field: halyard.v1.Coverage coverage = 2;
+   */
+  coverage?: Coverage | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.ListOrdersResponse.
+ * Use `create(ListOrdersResponseSchema)` to create a new message.
+ */
+export const ListOrdersResponseSchema: GenMessage<ListOrdersResponse> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 64);
+
+/**
+ * Order is what was ordered, and what became of it.
+ *
+ * @generated from message halyard.v1.Order
+ */
+export type Order = Message<"halyard.v1.Order"> & {
+  /**
+   * It is also the time at which the order was signed.
+   *
+   * @generated from field: uint64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: string client_id = 2;
+   */
+  clientId: string;
+
+  /**
+   * As in Outcome.
+   *
+   * @generated from field: string status = 3;
+   */
+  status: string;
+
+  /**
+   * @generated from field: string reason = 4;
+   */
+  reason: string;
+
+  /**
+   * Of the outcome that ended it; 0 while it is open.
+   *
+   * @generated from field: uint64 height = 5;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: uint32 sequence = 6;
+   */
+  sequence: number;
+
+  /**
+   * @generated from field: int64 time = 7;
+   */
+  time: bigint;
+
+  /**
+   * As in OpenOrder. These are empty if its cancel was heard before the order
+   * itself, or if it named no market that exists. Then nothing of it filled.
+   *
+   * @generated from field: string market = 8;
+   */
+  market: string;
+
+  /**
+   * @generated from field: string side = 9;
+   */
+  side: string;
+
+  /**
+   * @generated from field: string price = 10;
+   */
+  price: string;
+
+  /**
+   * @generated from field: string size = 11;
+   */
+  size: string;
+
+  /**
+   * @generated from field: string filled = 12;
+   */
+  filled: string;
+
+  /**
+   * @generated from field: string time_in_force = 13;
+   */
+  timeInForce: string;
+
+  /**
+   * @generated from field: bool reduce_only = 14;
+   */
+  reduceOnly: boolean;
+
+  /**
+   * @generated from field: string trigger = 15;
+   */
+  trigger: string;
+
+  /**
+   * @generated from field: string trigger_price = 16;
+   */
+  triggerPrice: string;
+};
+
+/**
+ * Describes the message halyard.v1.Order.
+ * Use `create(OrderSchema)` to create a new message.
+ */
+export const OrderSchema: GenMessage<Order> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 65);
+
+/**
+ * GetOrderRequest names an order by its ID or, if that is 0, by its client ID in hex.
+ *
+ * @generated from message halyard.v1.GetOrderRequest
+ */
+export type GetOrderRequest = Message<"halyard.v1.GetOrderRequest"> & {
+  /**
+   * @generated from field: string account = 1;
+   */
+  account: string;
+
+  /**
+   * @generated from field: uint64 id = 2;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: string client_id = 3;
+   */
+  clientId: string;
+};
+
+/**
+ * Describes the message halyard.v1.GetOrderRequest.
+ * Use `create(GetOrderRequestSchema)` to create a new message.
+ */
+export const GetOrderRequestSchema: GenMessage<GetOrderRequest> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 66);
+
+/**
+ * @generated from message halyard.v1.GetOrderResponse
+ */
+export type GetOrderResponse = Message<"halyard.v1.GetOrderResponse"> & {
+  /**
+   * Absent if no block so far has had it. It may still be on its way.
+   *
+   * @generated from field: halyard.v1.Order order = 1;
+   */
+  order?: Order | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.GetOrderResponse.
+ * Use `create(GetOrderResponseSchema)` to create a new message.
+ */
+export const GetOrderResponseSchema: GenMessage<GetOrderResponse> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 67);
+
+/**
+ * @generated from message halyard.v1.ListCandlesRequest
+ */
+export type ListCandlesRequest = Message<"halyard.v1.ListCandlesRequest"> & {
+  /**
+   * @generated from field: string market = 1;
+   */
+  market: string;
+
+  /**
+   * From 1 to 60 whole minutes, hours or days.
+   *
+   * @generated from field: uint32 interval_seconds = 2;
+   */
+  intervalSeconds: number;
+
+  /**
+   * @generated from field: halyard.v1.Range range = 3;
+   */
+  range?: Range | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.ListCandlesRequest.
+ * Use `create(ListCandlesRequestSchema)` to create a new message.
+ */
+export const ListCandlesRequestSchema: GenMessage<ListCandlesRequest> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 68);
+
+/**
+ * @generated from message halyard.v1.ListCandlesResponse
+ */
+export type ListCandlesResponse = Message<"halyard.v1.ListCandlesResponse"> & {
+  /**
+   * Those that overlap the range. An interval with no fill has none.
+   *
+   * @generated from field: repeated halyard.v1.Candle candles = 1;
+   */
+  candles: Candle[];
+
+  /**
+   * @generated from field: halyard.v1.Coverage coverage = 2;
+   */
+  coverage?: Coverage | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.ListCandlesResponse.
+ * Use `create(ListCandlesResponseSchema)` to create a new message.
+ */
+export const ListCandlesResponseSchema: GenMessage<ListCandlesResponse> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 69);
+
+/**
+ * @generated from message halyard.v1.Candle
+ */
+export type Candle = Message<"halyard.v1.Candle"> & {
+  /**
+   * A multiple of the interval.
+   *
+   * @generated from field: int64 start = 1;
+   */
+  start: bigint;
+
+  /**
+   * Empty if there were no trades.
+   *
+   * @generated from field: string open = 2;
+   */
+  open: string;
+
+  /**
+   * @generated from field: string high = 3;
+   */
+  high: string;
+
+  /**
+   * @generated from field: string low = 4;
+   */
+  low: string;
+
+  /**
+   * @generated from field: string close = 5;
+   */
+  close: string;
+
+  /**
+   * In contracts, and in dollars.
+   *
+   * @generated from field: string volume = 6;
+   */
+  volume: string;
+
+  /**
+   * @generated from field: string value = 7;
+   */
+  value: string;
+
+  /**
+   * @generated from field: uint64 trades = 8;
+   */
+  trades: bigint;
+};
+
+/**
+ * Describes the message halyard.v1.Candle.
+ * Use `create(CandleSchema)` to create a new message.
+ */
+export const CandleSchema: GenMessage<Candle> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 70);
+
+/**
+ * @generated from message halyard.v1.GetDayRequest
+ */
+export type GetDayRequest = Message<"halyard.v1.GetDayRequest"> & {
+};
+
+/**
+ * Describes the message halyard.v1.GetDayRequest.
+ * Use `create(GetDayRequestSchema)` to create a new message.
+ */
+export const GetDayRequestSchema: GenMessage<GetDayRequest> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 71);
+
+/**
+ * @generated from message halyard.v1.GetDayResponse
+ */
+export type GetDayResponse = Message<"halyard.v1.GetDayResponse"> & {
+  /**
+   * By market index.
+   *
+   * @generated from field: repeated halyard.v1.Candle markets = 1;
+   */
+  markets: Candle[];
+
+  /**
+   * @generated from field: halyard.v1.Coverage coverage = 2;
+   */
+  coverage?: Coverage | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.GetDayResponse.
+ * Use `create(GetDayResponseSchema)` to create a new message.
+ */
+export const GetDayResponseSchema: GenMessage<GetDayResponse> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 72);
+
+/**
+ * ListFundingRequest names a market, for its rates, or an account, for its payments.
+ *
+ * @generated from message halyard.v1.ListFundingRequest
+ */
+export type ListFundingRequest = Message<"halyard.v1.ListFundingRequest"> & {
+  /**
+   * @generated from field: string market = 1;
+   */
+  market: string;
+
+  /**
+   * @generated from field: string account = 2;
+   */
+  account: string;
+
+  /**
+   * @generated from field: halyard.v1.Range range = 3;
+   */
+  range?: Range | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.ListFundingRequest.
+ * Use `create(ListFundingRequestSchema)` to create a new message.
+ */
+export const ListFundingRequestSchema: GenMessage<ListFundingRequest> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 73);
+
+/**
+ * @generated from message halyard.v1.ListFundingResponse
+ */
+export type ListFundingResponse = Message<"halyard.v1.ListFundingResponse"> & {
+  /**
+   * @generated from field: repeated halyard.v1.Funding funding = 1;
+   */
+  funding: Funding[];
+
+  /**
+   * @generated from field: halyard.v1.Coverage coverage = 2;
+   */
+  coverage?: Coverage | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.ListFundingResponse.
+ * Use `create(ListFundingResponseSchema)` to create a new message.
+ */
+export const ListFundingResponseSchema: GenMessage<ListFundingResponse> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 74);
+
+/**
+ * Funding is one payment between a market's longs and shorts.
+ *
+ * @generated from message halyard.v1.Funding
+ */
+export type Funding = Message<"halyard.v1.Funding"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: int64 time = 2;
+   */
+  time: bigint;
+
+  /**
+   * @generated from field: string market = 3;
+   */
+  market: string;
+
+  /**
+   * The share of notional that longs paid, and the premium that it came from.
+   *
+   * @generated from field: string rate = 4;
+   */
+  rate: string;
+
+  /**
+   * @generated from field: string premium = 5;
+   */
+  premium: string;
+
+  /**
+   * @generated from field: string index_price = 6;
+   */
+  indexPrice: string;
+
+  /**
+   * For an account: its position, and what it received; negative if it paid.
+   *
+   * @generated from field: string position = 7;
+   */
+  position: string;
+
+  /**
+   * @generated from field: string amount = 8;
+   */
+  amount: string;
+};
+
+/**
+ * Describes the message halyard.v1.Funding.
+ * Use `create(FundingSchema)` to create a new message.
+ */
+export const FundingSchema: GenMessage<Funding> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 75);
+
+/**
+ * @generated from message halyard.v1.ListTransfersResponse
+ */
+export type ListTransfersResponse = Message<"halyard.v1.ListTransfersResponse"> & {
+  /**
+   * @generated from field: repeated halyard.v1.Transfer transfers = 1;
+   */
+  transfers: Transfer[];
+
+  /**
+   * @generated from field: halyard.v1.Coverage coverage = 2;
+   */
+  coverage?: Coverage | undefined;
+};
+
+/**
+ * Describes the message halyard.v1.ListTransfersResponse.
+ * Use `create(ListTransfersResponseSchema)` to create a new message.
+ */
+export const ListTransfersResponseSchema: GenMessage<ListTransfersResponse> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 76);
+
+/**
+ * @generated from message halyard.v1.Transfer
+ */
+export type Transfer = Message<"halyard.v1.Transfer"> & {
+  /**
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: int64 time = 2;
+   */
+  time: bigint;
+
+  /**
+   * "deposit", "withdrawal", "transfer" or "open_subaccount".
+   *
+   * @generated from field: string kind = 3;
+   */
+  kind: string;
+
+  /**
+   * Of the action, among its sender's.
+   *
+   * @generated from field: uint64 id = 4;
+   */
+  id: bigint;
+
+  /**
+   * A deposit has no `from`, and a withdrawal no `to`.
+   *
+   * @generated from field: string from = 5;
+   */
+  from: string;
+
+  /**
+   * @generated from field: string to = 6;
+   */
+  to: string;
+
+  /**
+   * @generated from field: string amount = 7;
+   */
+  amount: string;
+
+  /**
+   * Of a deposit or withdrawal.
+   *
+   * @generated from field: uint64 number = 8;
+   */
+  number: bigint;
+
+  /**
+   * @generated from field: string destination = 9;
+   */
+  destination: string;
+};
+
+/**
+ * Describes the message halyard.v1.Transfer.
+ * Use `create(TransferSchema)` to create a new message.
+ */
+export const TransferSchema: GenMessage<Transfer> = /*@__PURE__*/
+  messageDesc(file_halyard_v1_exchange, 77);
+
+/**
  * @generated from message halyard.v1.AuditBookRequest
  */
 export type AuditBookRequest = Message<"halyard.v1.AuditBookRequest"> & {
@@ -2292,7 +3174,7 @@ export type AuditBookRequest = Message<"halyard.v1.AuditBookRequest"> & {
  * Use `create(AuditBookRequestSchema)` to create a new message.
  */
 export const AuditBookRequestSchema: GenMessage<AuditBookRequest> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 55);
+  messageDesc(file_halyard_v1_exchange, 78);
 
 /**
  * @generated from message halyard.v1.AuditBookResponse
@@ -2316,7 +3198,7 @@ export type AuditBookResponse = Message<"halyard.v1.AuditBookResponse"> & {
  * Use `create(AuditBookResponseSchema)` to create a new message.
  */
 export const AuditBookResponseSchema: GenMessage<AuditBookResponse> = /*@__PURE__*/
-  messageDesc(file_halyard_v1_exchange, 56);
+  messageDesc(file_halyard_v1_exchange, 79);
 
 /**
  * Format chooses how fills, outcomes and withdrawals are written.
@@ -2551,6 +3433,80 @@ export const Exchange: GenService<{
     methodKind: "unary";
     input: typeof OutcomesRequestSchema;
     output: typeof ListOutcomesResponseSchema;
+  },
+  /**
+   * History, by time, on this validator's word. Each answer's Coverage says
+   * whether it is whole. A fill can be proved by its height and sequence.
+   *
+   * @generated from rpc halyard.v1.Exchange.ListAccountFills
+   */
+  listAccountFills: {
+    methodKind: "unary";
+    input: typeof AccountHistoryRequestSchema;
+    output: typeof ListAccountFillsResponseSchema;
+  },
+  /**
+   * @generated from rpc halyard.v1.Exchange.ListTrades
+   */
+  listTrades: {
+    methodKind: "unary";
+    input: typeof MarketHistoryRequestSchema;
+    output: typeof ListTradesResponseSchema;
+  },
+  /**
+   * ListOrders gives finished orders, by when they ended.
+   *
+   * @generated from rpc halyard.v1.Exchange.ListOrders
+   */
+  listOrders: {
+    methodKind: "unary";
+    input: typeof AccountHistoryRequestSchema;
+    output: typeof ListOrdersResponseSchema;
+  },
+  /**
+   * GetOrder finds one, open or finished. If this validator cannot tell whether
+   * there is one, it refuses with `not_kept` or `catching_up`.
+   *
+   * @generated from rpc halyard.v1.Exchange.GetOrder
+   */
+  getOrder: {
+    methodKind: "unary";
+    input: typeof GetOrderRequestSchema;
+    output: typeof GetOrderResponseSchema;
+  },
+  /**
+   * @generated from rpc halyard.v1.Exchange.ListCandles
+   */
+  listCandles: {
+    methodKind: "unary";
+    input: typeof ListCandlesRequestSchema;
+    output: typeof ListCandlesResponseSchema;
+  },
+  /**
+   * GetDay sums up each market's last 24 hours.
+   *
+   * @generated from rpc halyard.v1.Exchange.GetDay
+   */
+  getDay: {
+    methodKind: "unary";
+    input: typeof GetDayRequestSchema;
+    output: typeof GetDayResponseSchema;
+  },
+  /**
+   * @generated from rpc halyard.v1.Exchange.ListFunding
+   */
+  listFunding: {
+    methodKind: "unary";
+    input: typeof ListFundingRequestSchema;
+    output: typeof ListFundingResponseSchema;
+  },
+  /**
+   * @generated from rpc halyard.v1.Exchange.ListTransfers
+   */
+  listTransfers: {
+    methodKind: "unary";
+    input: typeof AccountHistoryRequestSchema;
+    output: typeof ListTransfersResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_halyard_v1_exchange, 0);

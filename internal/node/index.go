@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func (c *Config) historyOptions() history.Options {
+	return history.Options{Keep: c.Settings.History.Keep.Duration, KeepUnfilled: c.Settings.History.KeepUnfilled.Duration, Logger: c.Logger}
+}
+
+func (n *node) openIndex() (err error) {
+	options := n.historyOptions()
+	options.OpenOrders = n.replica.OpenOrders
+	if n.index, err = history.Open(dataFolder(n.Dir).path(historyDir), n.Genesis, n.archive, options); err == nil {
+		n.opened = append(n.opened, n.index.Close)
+	}
+	return err
+}
+
+// Reindex builds a stopped validator's history anew from its archive, and
+// returns the height that it reached. It needs no key.
+func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
+	data := dataFolder(cfg.Dir)
+	if _, err := os.Stat(data.path(archiveDir)); err != nil {
+		return 0, fmt.Errorf("there is no archive to index: %w", err)
+	}
+	a, err := archive.Open(data.path(archiveDir), archive.Options{Logger: cfg.Logger})
+	if err != nil {
+		return 0, fmt.Errorf("%w (is the validator still running?)", err)
+	}
+	defer func() { err = errors.Join(err, a.Close()) }()
+	if _, height, err = a.LoadLedger(cfg.Genesis); err != nil { // which also checks the genesis
+		return 0, err
+	}
+	return height, history.Rebuild(ctx, data.path(historyDir), cfg.Genesis, a, cfg.historyOptions())
+}
