@@ -22,7 +22,7 @@ import (
 )
 
 // Work measures what batches cost to verify, match and hold: one for each
-// action, and one for each bytesPerWork bytes, which is about one signature.
+// action, and one for each bytesPerWork bytes, which is about one signature and its hint.
 // An EIP-712 request counts as envelope.RequestWeight more actions than it has.
 // The brief's peak is 170,000 to 240,000 a second.
 type Work int
@@ -34,7 +34,7 @@ const (
 
 	emptyBatchWork Work = 8
 
-	bytesPerWork = 128
+	bytesPerWork = 160
 )
 
 func workOf(actions, bytes int) Work { return emptyBatchWork + Work(actions+bytes/bytesPerWork) }
@@ -149,9 +149,14 @@ func (c *Contents) measure() (actions, bytes int) {
 	}
 	for _, e := range c.Envelopes {
 		actions += e.Weight()
-		bytes += maxLengthBytes + len(e.Raw)
+		bytes += carriedBytes(e)
 	}
 	return actions, bytes
+}
+
+// carriedBytes bounds the bytes that e adds to a batch.
+func carriedBytes(e *envelope.Envelope) int {
+	return maxLengthBytes + len(e.Raw) + 1 + len(signature.Hint{})
 }
 
 func (c *Contents) append(b []byte) []byte {
@@ -159,7 +164,11 @@ func (c *Contents) append(b []byte) []byte {
 		b = c.Report.Append(b)
 	}
 	for _, e := range c.Envelopes {
-		b = wire.AppendBytes(b, e.Raw)
+		var hint []byte
+		if e.Hint != nil {
+			hint = e.Hint[:]
+		}
+		b = wire.AppendBytes(wire.AppendBytes(b, e.Raw), hint)
 	}
 	return b
 }
@@ -177,6 +186,11 @@ func (b *Batch) decode() *Contents {
 	for len(r.Rest()) > 0 && actions < b.actions {
 		e, err := envelope.Decode(r.Bytes(envelope.MaxBytes))
 		if err != nil {
+			return nil
+		}
+		if hint := r.Bytes(len(e.Hint)); len(hint) == len(e.Hint) {
+			e.Hint = (*signature.Hint)(hint)
+		} else if len(hint) > 0 {
 			return nil
 		}
 		c.Envelopes = append(c.Envelopes, e)

@@ -94,6 +94,10 @@ type Envelope struct {
 	Actions []Action
 	Tree    merkle.Tree // of Actions; empty for a Request
 	Raw     []byte      // its encoding
+
+	// Hint, if set, makes its signature quicker to check. It is no part of the
+	// encoding, and whoever decodes the envelope may set it before sharing that.
+	Hint *signature.Hint
 }
 
 // Sign makes an envelope. It uses up the IDs from nonce to nonce+len(actions)-1.
@@ -162,7 +166,7 @@ func (e *Envelope) Enlist(batch *signature.Batch, g *genesis.Genesis) {
 		batch.AddVerdict(e.Request.signed(&e.Seal, g))
 		return
 	}
-	batch.Add(e.Key, e.Message(g.ChainID, e.Tree.Root()), e.Signature)
+	batch.AddHinted(e.Key, e.Message(g.ChainID, e.Tree.Root()), e.Signature, e.Hint)
 }
 
 // Excerpt proves action i.

@@ -56,9 +56,12 @@ type sum struct {
 var spareSums = sync.Pool{New: func() any { return &sum{index: map[unit.Key]int{}} }}
 
 // Add queues a signature. It does not keep message.
-func (b *Batch) Add(key unit.Key, message []byte, sig Signature) {
+func (b *Batch) Add(key unit.Key, message []byte, sig Signature) { b.AddHinted(key, message, sig, nil) }
+
+// AddHinted is Add, and faster if hint is right. It may be nil.
+func (b *Batch) AddHinted(key unit.Key, message []byte, sig Signature, hint *Hint) {
 	c := b.next()
-	c.wellFormed = b.parse(c, key, message, sig)
+	c.wellFormed = b.parse(c, key, message, sig, hint)
 }
 
 // AddVerdict gives a place in the batch to a signature of a scheme that cannot be
@@ -101,13 +104,15 @@ func (b *Batch) Verify() (all bool, each []bool) {
 }
 
 // parse follows ZIP-215: any encoding of a point will do, and s must be reduced.
-func (s *sum) parse(c *equation, key unit.Key, message []byte, sig Signature) bool {
+func (s *sum) parse(c *equation, key unit.Key, message []byte, sig Signature, hint *Hint) bool {
 	if c.signer = s.enrol(key); s.signers[c.signer].point == nil {
 		return false
 	}
 	r := curve.CompressedEdwardsY(sig[:32])
-	if _, err := c.r.SetCompressedY(&r); err != nil {
-		return false
+	if hint == nil || !hintsWork || !hint.decode(&c.r, &r) {
+		if _, err := c.r.SetCompressedY(&r); err != nil {
+			return false
+		}
 	}
 	if _, err := c.s.SetCanonicalBytes(sig[32:]); err != nil {
 		return false
