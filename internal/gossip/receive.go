@@ -18,12 +18,12 @@ const (
 	// Batches wait up to gatherTime for a pool of poolWork to form, unless a
 	// Read is waiting: the larger the pool, the less each signature costs. For a
 	// Read, time matters more, so pools of hurriedWork are spread over the cores.
-	gatherTime            = 10 * time.Millisecond
-	poolWork    lane.Work = 2048
-	hurriedWork lane.Work = 512
+	gatherTime            = 15 * time.Millisecond
+	poolWork    lane.Work = 8192
+	hurriedWork lane.Work = 2048
 
 	// roundWork is the most that one core verifies before the results are stored.
-	roundWork lane.Work = 4096
+	roundWork = poolWork
 
 	maxVerifyCores = 8
 
@@ -103,9 +103,15 @@ func (g *Gossip) verifyLoop(ctx context.Context) {
 	}
 }
 
+// verifyCores leaves one core to the matcher, for which every block waits, unless there are only two.
+func verifyCores() int {
+	all := runtime.GOMAXPROCS(0)
+	return min(max(all-1, 2), all, maxVerifyCores)
+}
+
 // verifyRound verifies and stores some of the inbox, and reports whether it left any.
 func (g *Gossip) verifyRound() (more bool) {
-	cores := min(runtime.GOMAXPROCS(0), maxVerifyCores)
+	cores := verifyCores()
 	g.mu.Lock()
 	deliveries := g.inbox.take(roundWork * lane.Work(cores))
 	more = g.inbox.work > 0
