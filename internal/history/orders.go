@@ -116,6 +116,9 @@ func (x *Index) search(v *view, account unit.Address, w window, wanted func(*blo
 	return found, err
 }
 
+// ErrForgotten says that an order is not open, and is in none of the history that is still kept.
+var ErrForgotten = refusal.Errorf(refusal.NotKept, "the order is not open; if it ever was, it ended before the history that this validator keeps")
+
 // doubt says why an order that was not found might exist.
 func doubt(gaps []Gap) error {
 	if len(gaps) == 0 {
@@ -124,6 +127,8 @@ func doubt(gaps []Gap) error {
 	switch g := gaps[len(gaps)-1]; g.Cause {
 	case Trailing:
 		return refusal.Errorf(refusal.CatchingUp, "the order is not open, and this validator's book or history is behind; ask again, or ask another")
+	case Pruned, UnfilledPruned:
+		return ErrForgotten
 	case BookReset:
 		return refusal.Errorf(refusal.NotKept, "the order is not open; if it ever was, the reset of the book at %v may have ended it", g.From.Clock())
 	default:

@@ -36,6 +36,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/internal/hlapi"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/recovery"
@@ -285,6 +286,8 @@ func (n *node) run(ctx context.Context) error {
 		return feed.Run(ctx, prices.Sources, n.Genesis, prices.Interval.Duration, n.Logger, n.gossip.Report)
 	})
 	public, admin := api.Handler(served{n, consensus}, n.archive, n.Logger, n.Taps.API...), api.AdminHandler(served{n, consensus})
+	hyperliquid := hlapi.New(hlapi.Config{Node: served{n, consensus}, Port: public, Archive: n.archive, History: n.index, Logger: n.Logger})
+	group.Go(func() error { return hyperliquid.Run(ctx) })
 	group.Go(func() error { return serve(ctx, n.apiPort, n.withScreen(public)) })
 	group.Go(func() error { return serve(ctx, n.adminPort, tapped(n.Taps.Admin, admin)) })
 	group.Go(func() error {

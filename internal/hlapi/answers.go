@@ -1,0 +1,210 @@
+package hlapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxWaitingActions bounds the actions whose requests wait for a block. Those
+// that only cancel may fill twice that.
+const maxWaitingActions = 1 << 17
+
+var (
+	errTooManyWaiting = refusal.Errorf(refusal.Overloaded, "too many requests wait for a block here; nothing was sent, so try again or try another validator")
+	errIDInUse        = refusal.Errorf(refusal.Replayed, "a request with this nonce waits for a block")
+)
+
+// A ticket is a request that waits for a block.
+type ticket struct {
+	*envelope.Envelope
+	after unit.Height // no block up to this one can hold it
+	done  chan struct{}
+
+	// These belong to the lock of answers until the ticket is done or withdrawn.
+	results []result // for each action
+	blind   bool     // a block that might hold it could not be read
+}
+
+// answers reads each block's outcomes once, for all tickets.
+type answers struct {
+	archive *archive.Archive
+	genesis *genesis.Genesis
+	limit   int
+	passed  *watch.Value[unit.Height] // the last block read
+	wake    chan struct{}
+
+	mu      sync.Mutex
+	tickets map[unit.Address]map[unit.ID]*ticket // under each ID that they use
+	waiting int                                  // actions
+}
+
+func newAnswers(a *archive.Archive, g *genesis.Genesis) *answers {
+	return &answers{
+		archive: a, genesis: g, limit: maxWaitingActions, passed: watch.New[unit.Height](0),
+		wake: make(chan struct{}, 1), tickets: map[unit.Address]map[unit.ID]*ticket{},
+	}
+}
+
+// issue must come before the envelope is published, so that its block cannot be
+// missed. No two tickets share an ID: one would be told the other's outcome.
+func (a *answers) issue(e *envelope.Envelope) (*ticket, error) {
+	t := &ticket{Envelope: e, done: make(chan struct{}), results: make([]result, len(e.Actions))}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.waiting >= 2*a.limit || (a.waiting >= a.limit && !onlyCancels(e)) {
+		return nil, errTooManyWaiting
+	}
+	own := a.tickets[e.Account]
+	for i := range e.Actions {
+		if own[e.ID(i)] != nil {
+			return nil, errIDInUse
+		}
+	}
+	if own == nil {
+		own = map[unit.ID]*ticket{}
+		a.tickets[e.Account] = own
+	}
+	for i := range e.Actions {
+		own[e.ID(i)] = t
+	}
+	if a.waiting == 0 {
+		signal(a.wake)
+	}
+	a.waiting += len(e.Actions)
+	t.after = a.archive.Height()
+	return t, nil
+}
+
+// withdraw ends the wait, if a block has not. The ticket is then the caller's to read.
+func (a *answers) withdraw(t *ticket) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.remove(t)
+}
+
+func (a *answers) remove(t *ticket) {
+	own := a.tickets[t.Account]
+	if own[t.ID(0)] != t {
+		return
+	}
+	for i := range t.Actions {
+		delete(own, t.ID(i))
+	}
+	if a.waiting -= len(t.Actions); len(own) == 0 {
+		delete(a.tickets, t.Account)
+	}
+}
+
+func (a *answers) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		height, wanted := a.next()
+		if !wanted {
+			select {
+			case <-a.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if err := a.read(ctx, height); errors.Is(err, archive.ErrClosed) {
+			return
+		} else if err != nil {
+			a.miss(height)
+		}
+		a.passed.Store(height)
+	}
+}
+
+// next is the first block not yet read that could hold a ticket.
+func (a *answers) next() (height unit.Height, wanted bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, own := range a.tickets {
+		for _, t := range own {
+			if !wanted || t.after < height {
+				height, wanted = t.after, true
+			}
+		}
+	}
+	return max(height, a.passed.Load()) + 1, wanted
+}
+
+func (a *answers) read(ctx context.Context, height unit.Height) error {
+	if err := a.archive.AwaitBook(ctx, height); err != nil {
+		return err
+	}
+	record, err := a.archive.Block(height)
+	if err != nil {
+		return err
+	}
+	book, err := a.archive.Book(record)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	accounts := slices.Collect(maps.Keys(a.tickets))
+	a.mu.Unlock()
+	for _, account := range accounts {
+		i, found := slices.BinarySearchFunc(book.Statements, account, func(s block.Statement, account unit.Address) int {
+			return bytes.Compare(s.Account[:], account[:])
+		})
+		if found {
+			a.settle(newNews(a.genesis, record, &book.Statements[i], book.Terms))
+		}
+	}
+	return nil
+}
+
+func (a *answers) settle(n *news) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for id, t := range a.tickets[n.account] {
+		if id == t.ID(0) && t.after < n.height && n.decide(t.Envelope, t.results) {
+			a.remove(t)
+			close(t.done)
+		}
+	}
+}
+
+// miss notes a block whose outcomes this validator does not have, as after a lost book.
+func (a *answers) miss(height unit.Height) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, own := range a.tickets {
+		for id, t := range own {
+			if id == t.ID(0) && t.after < height {
+				t.blind = true
+				a.remove(t)
+				close(t.done)
+			}
+		}
+	}
+}
+
+func onlyCancels(e *envelope.Envelope) bool {
+	for i := range e.Actions {
+		if !e.Actions[i].Kind.IsCancel() {
+			return false
+		}
+	}
+	return true
+}
+
+// signal wakes whoever waits on a channel with room for one, now or next.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

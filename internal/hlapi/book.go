@@ -1,0 +1,149 @@
+package hlapi
+
+import (
+	"encoding/json"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	shownLevels   = 20
+	roundedLevels = 2000 // how far down the book a rounded view reads
+)
+
+// depth is the top of a committed book.
+type depth struct {
+	bids, asks []block.Level
+	height     unit.Height
+	time       unit.Time
+}
+
+func (s *Server) depth(p present, market unit.Market, levels int) (*depth, error) {
+	if err := s.checkBook(); err != nil {
+		return nil, err
+	}
+	return remember(p.memo, topic{kind: "depth", market: market, levels: levels}, func() (*depth, error) {
+		bids, asks, height, err := s.Node.Depth(market, levels)
+		if err != nil {
+			return nil, err
+		}
+		record, err := s.Archive.Block(height)
+		if err != nil {
+			return nil, errNoBook
+		}
+		return &depth{bids, asks, height, record.Time}, nil
+	})
+}
+
+// mid is nil unless both sides have an order.
+func (d *depth) mid(m *genesis.Market) *string {
+	if len(d.bids) == 0 || len(d.asks) == 0 {
+		return nil
+	}
+	return new((unit.Micros(d.bids[0].Price+d.asks[0].Price) * m.Tick / 2).String())
+}
+
+// crossedBy reports whether an order would trade with this book.
+func (d *depth) crossedBy(side unit.Side, price unit.Ticks) bool {
+	opposite := d.asks
+	if side == unit.Sell {
+		opposite = d.bids
+	}
+	return len(opposite) > 0 && side.Accepts(price, opposite[0].Price)
+}
+
+type level struct {
+	Px string `json:"px"`
+	Sz string `json:"sz"`
+	N  int    `json:"n"` // always 1: the book does not count the orders at a price
+}
+
+func describeLevels(m *genesis.Market, levels []block.Level) []level {
+	described := make([]level, len(levels))
+	for i, l := range levels {
+		described[i] = level{m.FormatPrice(l.Price), m.FormatSize(l.Size), 1}
+	}
+	return described
+}
+
+func (s *Server) l2Book(p present, t topic) (json.RawMessage, error) {
+	levels := shownLevels
+	if t.rounding != (rounding{}) {
+		levels = roundedLevels
+	}
+	d, err := s.depth(p, t.market, levels)
+	if err != nil {
+		return nil, err
+	}
+	return remember(p.memo, t, func() (json.RawMessage, error) {
+		m := &s.genesis.Markets[t.market]
+		return encode(object{
+			"coin": s.coin(t.market), "time": millis(d.time), "height": d.height,
+			"levels": [2][]level{describeLevels(m, t.rounding.merge(m, d.bids)), describeLevels(m, t.rounding.merge(m, d.asks))},
+		}), nil
+	})
+}
+
+// best is the first level of each side, or nil.
+func (d *depth) best(m *genesis.Market) (best [2]*level) {
+	for i, levels := range [2][]block.Level{d.bids, d.asks} {
+		if len(levels) > 0 {
+			best[i] = &describeLevels(m, levels[:1])[0]
+		}
+	}
+	return best
+}
+
+// A rounding merges prices to so many significant figures, the last of which
+// goes in steps of mantissa. The zero value merges nothing.
+type rounding struct{ figures, mantissa int }
+
+func parseRounding(figures, mantissa int) (rounding, error) {
+	switch {
+	case figures == 0 && mantissa == 0:
+		return rounding{}, nil
+	case figures >= 2 && figures <= 5 && mantissa <= 1 && mantissa >= 0:
+		return rounding{figures, 1}, nil
+	case figures == 5 && (mantissa == 2 || mantissa == 5):
+		return rounding{figures, mantissa}, nil
+	}
+	return rounding{}, refusal.Errorf(refusal.BadRequest, "nSigFigs is from 2 to 5, and with 5 the mantissa may be 1, 2 or 5")
+}
+
+// merge rounds bids down and asks up, so that no size shows at a better price than it has.
+func (r rounding) merge(m *genesis.Market, levels []block.Level) (merged []block.Level) {
+	if r == (rounding{}) {
+		return levels
+	}
+	for _, l := range levels {
+		step := r.step(m, l.Price)
+		if l.Side == unit.Sell {
+			l.Price += step - 1
+		}
+		l.Price -= l.Price % step
+		switch n := len(merged); {
+		case n > 0 && merged[n-1].Price == l.Price:
+			merged[n-1].Size += l.Size
+		case n == shownLevels:
+			return merged
+		default:
+			merged = append(merged, l)
+		}
+	}
+	return merged
+}
+
+// step is the width of a merged level at that price.
+func (r rounding) step(m *genesis.Market, price unit.Ticks) unit.Ticks {
+	digits, step := unit.Micros(price)*m.Tick, unit.Micros(r.mantissa)
+	for range r.figures {
+		digits /= 10
+	}
+	for ; digits > 0; digits /= 10 {
+		step *= 10
+	}
+	return unit.Ticks(max(1, step/m.Tick))
+}

@@ -1,0 +1,191 @@
+package hlapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+// earlyAge is how old a nonce may be and still be acknowledged early. An older
+// request may well be a resend, whose order could have ended.
+const earlyAge = time.Second
+
+// success is the answer to a request that got as far as its items.
+type success struct {
+	Status   string `json:"status"`
+	Response struct {
+		Type string    `json:"type"`
+		Data *statuses `json:"data,omitempty"`
+	} `json:"response"`
+	// Height is the committed block that says so. Without it, none does.
+	Height uint64 `json:"height,omitempty"`
+}
+
+type statuses struct {
+	Statuses []any `json:"statuses"`
+}
+
+func (s *Server) exchange(early bool) func(context.Context, []byte) (json.RawMessage, error) {
+	return func(ctx context.Context, body []byte) (json.RawMessage, error) {
+		await, _ := s.act(ctx, body, early)
+		reply, err := await()
+		return encode(reply), err
+	}
+}
+
+// act puts a request into the gossip, if it may. It leaves all waiting to await,
+// which must be called.
+func (s *Server) act(ctx context.Context, body []byte, early bool) (await func() (*success, error), admitted bool) {
+	deadline := time.Now().Add(s.times.answer)
+	r, err := hyperliquid.ParseRequest(body)
+	if err != nil {
+		return func() (*success, error) { return nil, err }, false
+	} else if r.Ignored() {
+		return func() (*success, error) { return newSuccess("default"), nil }, false
+	}
+	e, t, err := s.admit(ctx, r)
+	return func() (*success, error) {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		switch {
+		case err != nil:
+			return nil, s.explainRefusal(ctx, e, err)
+		case early && s.wouldRest(e):
+			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then it guards its IDs
+			return s.describeResults(e, slices.Repeat([]result{{Outcome: block.Outcome{Status: block.Resting}, decided: true}}, len(e.Actions)))
+		}
+		return s.await(ctx, t)
+	}, err == nil
+}
+
+// admit returns the envelope, if it got that far, even with an error.
+func (s *Server) admit(ctx context.Context, r *hyperliquid.Request) (e *envelope.Envelope, t *ticket, err error) {
+	// A validator that could not give the answer takes no order. It still passes on a cancel.
+	if !r.Type.Cancels() {
+		if _, err := s.now(); err != nil {
+			return nil, nil, err
+		} else if err := s.checkBook(); err != nil {
+			return nil, nil, err
+		}
+	}
+	err = s.Port.Admit(ctx, func() (_ *envelope.Envelope, err error) {
+		state, _ := s.Node.Ledger()
+		if e, err = r.Envelope(s.genesis, state.AccountOf); err == nil {
+			t, err = s.answers.issue(e)
+		}
+		return e, err
+	})
+	if err != nil && t != nil {
+		s.answers.withdraw(t)
+	}
+	return e, t, err
+}
+
+// wouldRest reports whether e holds only plain orders that would rest on the last committed book.
+func (s *Server) wouldRest(e *envelope.Envelope) bool {
+	p, err := s.now()
+	if err != nil || e.Request.Type != eip712.Order || time.Since(e.Nonce.Time().Clock()) > earlyAge {
+		return false
+	}
+	for i := range e.Actions {
+		o := &e.Actions[i].Order
+		if !o.TimeInForce.Rests() || o.Trigger != envelope.NoTrigger || o.ReduceOnly {
+			return false
+		}
+		if d, err := s.depth(p, o.Market, shownLevels); err != nil || d.crossedBy(o.Side, o.Price) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Server) await(ctx context.Context, t *ticket) (*success, error) {
+	replay := false
+	select {
+	case <-t.done:
+	case <-ctx.Done():
+	case <-time.After(s.times.suspect):
+		if replay = s.isReplay(ctx, t); !replay {
+			select {
+			case <-t.done:
+			case <-ctx.Done():
+			}
+		}
+	}
+	s.answers.withdraw(t)
+	switch {
+	case slices.ContainsFunc(t.results, func(r result) bool { return r.decided }):
+		return s.describeResults(t.Envelope, t.results)
+	case t.blind:
+		return nil, unknown(t.Envelope, "this validator lost its book while the request was on its way")
+	case replay:
+		return nil, duplicate(t.Nonce)
+	}
+	return nil, unknown(t.Envelope, fmt.Sprintf("the request was sent on, and no block has decided it in %v", s.times.answer))
+}
+
+func newSuccess(kind string) *success {
+	reply := &success{Status: "ok"}
+	reply.Response.Type = kind
+	return reply
+}
+
+func (s *Server) describeResults(e *envelope.Envelope, results []result) (*success, error) {
+	reply := newSuccess("default")
+	switch e.Request.Type {
+	case eip712.Order, eip712.BatchModify:
+		reply.Response.Type = "order"
+	case eip712.Cancel, eip712.CancelByCloid:
+		reply.Response.Type = "cancel"
+	default: // it has one action, and fails as a whole
+		if f := results[0].problem(e, 0); f != nil {
+			return nil, f
+		}
+	}
+	if e.Request.Type.MaxItems() > 0 {
+		reply.Response.Data = &statuses{make([]any, len(results))}
+	}
+	for i := range results {
+		if reply.Height = max(reply.Height, uint64(results[i].height)); reply.Response.Data != nil {
+			reply.Response.Data.Statuses[i] = results[i].status(s.genesis, e, i)
+		}
+	}
+	return reply, nil
+}
+
+// explainRefusal puts the gate's refusal in these clients' terms. The gate judges
+// a copy by today's account and clock, so its refusal must not pass for the first's outcome.
+func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err error) error {
+	if stranger, ok := errors.AsType[*hyperliquid.UnknownSignerError](err); ok {
+		return refuse(refusal.UnknownAccount, fmt.Sprintf("User or API Wallet %v does not exist. "+
+			"If that is not your address, the signature is not over this request, or is for another network.", stranger.Signer))
+	}
+	code := refusal.CodeOf(err)
+	if e == nil || code.Retryable() {
+		return err
+	}
+	state, _ := s.Node.Ledger()
+	if code == refusal.Replayed || (e.Nonce.Time() < state.Time() && s.tookEffect(ctx, e) != 0) {
+		return duplicate(e.Nonce)
+	}
+	rules := &s.genesis.Rules
+	switch code {
+	case refusal.NonceTooOld, refusal.NonceTooNew:
+		return refuse(code, fmt.Sprintf("Invalid nonce: it must be the time in milliseconds, from %v behind this validator's clock to %v ahead. (%v) %s",
+			rules.NonceBehind.Duration(), rules.NonceAhead.Duration(), code, copyCaveat))
+	case refusal.Expired, refusal.BookReset:
+		return refuse(code, s.failureOf(err).Response+". "+copyCaveat)
+	}
+	return err
+}
+
+const copyCaveat = "This copy changed nothing; if the request was sent before, it may have taken effect then."

@@ -1,0 +1,297 @@
+package hlapi
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Bounds on subscriptions. A topic costs its encoding, and a subscription only its bytes.
+const (
+	maxSocketTopics  = 512
+	maxSocketUsers   = 10
+	maxTopics        = 1 << 14
+	maxSubscriptions = 1 << 16
+)
+
+var (
+	errSocketFull = refusal.Errorf(refusal.BadRequest, "a socket may have %d subscriptions, for %d users", maxSocketTopics, maxSocketUsers)
+	errFeedFull   = refusal.Errorf(refusal.Overloaded, "this validator holds all the subscriptions that it can; try another")
+	errFeedBroken = refusal.Errorf(refusal.CatchingUp, "this validator cannot keep the feed whole; subscribe at another")
+)
+
+// feed gives each block to the subscribers. A topic's message is encoded once.
+//
+// The clients have no cursors, so a subscriber gets every block since it joined
+// or loses its socket, after which it subscribes again and gets a snapshot.
+type feed struct {
+	*Server
+	wake chan struct{}
+
+	mu            sync.Mutex
+	audiences     map[topic]*audience
+	subscriptions int
+	height        unit.Height // the last block taken up, if there are subscriptions
+}
+
+// An audience is the subscribers of one topic.
+type audience struct {
+	topic   topic
+	members map[*socket]unit.Height // each gets the blocks after its height
+	joined  bool                    // by someone, since the last block
+
+	// These belong to the feed's goroutine.
+	slot unit.Time // the span of its channel's pace in which it last heard
+	best string    // the bid and ask that it last heard, as those are sent only when they change
+}
+
+func newFeed(s *Server) *feed {
+	return &feed{Server: s, wake: make(chan struct{}, 1), audiences: map[topic]*audience{}}
+}
+
+// subscribe sends the acknowledgement, then a snapshot, then all that follows it.
+func (f *feed) subscribe(ctx context.Context, k *socket, t topic, ack []byte) error {
+	c := channels[t.kind]
+	p, err := f.now()
+	if err == nil {
+		err = f.checkBook()
+	}
+	var state any
+	if err == nil && c.state != nil {
+		state, err = c.state(f.Server, p, t)
+	}
+	if err != nil {
+		return err
+	}
+	first := []letter{{text: ack}}
+	if state != nil {
+		first = append(first, letter{text: message(c.name, state)})
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer signal(k.outbox.ready)
+	if _, already := k.topics[t]; already {
+		k.queue(first[0])
+		return nil
+	}
+	if err := f.join(k, t); err != nil {
+		return err
+	}
+	if upTo := f.height; c.backlog != nil {
+		first = append(first, letter{compose: func() ([]byte, error) { return f.backlog(ctx, t, upTo) }})
+	}
+	for _, l := range first {
+		k.queue(l)
+	}
+	return nil
+}
+
+// backlog is the snapshot of a channel of events: the latest up to a height.
+func (f *feed) backlog(ctx context.Context, t topic, upTo unit.Height) (text []byte, err error) {
+	patience, cancel := context.WithTimeout(ctx, f.times.trail)
+	defer cancel()
+	if f.History.Await(patience, upTo) != nil {
+		return nil, errNoHistory
+	}
+	err = f.Port.Query(ctx, func() error {
+		c := channels[t.kind]
+		data, err := c.backlog(f.Server, ctx, t, upTo)
+		if err == nil && data != nil {
+			text = message(c.name, data)
+		}
+		return err
+	})
+	return text, err
+}
+
+func (f *feed) join(k *socket, t topic) error {
+	users := map[unit.Address]bool{{}: true, t.user: true}
+	for held := range k.topics {
+		users[held.user] = true
+	}
+	a := f.audiences[t]
+	switch {
+	case len(k.topics) == maxSocketTopics || len(users) > 1+maxSocketUsers:
+		return errSocketFull
+	case f.subscriptions == maxSubscriptions || (a == nil && len(f.audiences) == maxTopics):
+		return errFeedFull
+	case a == nil:
+		a = &audience{topic: t, members: map[*socket]unit.Height{}}
+		f.audiences[t] = a
+	}
+	if f.subscriptions++; f.subscriptions == 1 {
+		f.height = max(f.height, f.Archive.Height())
+		signal(f.wake)
+	}
+	a.members[k], a.joined, k.topics[t] = f.height, true, struct{}{}
+	return nil
+}
+
+func (f *feed) unsubscribe(k *socket, t topic) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.part(k, t)
+}
+
+func (f *feed) leave(k *socket) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for t := range k.topics {
+		f.part(k, t)
+	}
+}
+
+func (f *feed) part(k *socket, t topic) {
+	if _, ok := k.topics[t]; !ok {
+		return
+	}
+	a := f.audiences[t]
+	delete(k.topics, t)
+	delete(a.members, k)
+	if f.subscriptions--; len(a.members) == 0 {
+		delete(f.audiences, t)
+	}
+}
+
+func (f *feed) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		f.mu.Lock()
+		height, wanted := f.height+1, f.subscriptions > 0
+		f.mu.Unlock()
+		if wanted {
+			f.follow(ctx, height)
+			continue
+		}
+		select {
+		case <-f.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// follow serves one block, or ends the sockets that would have a gap or old news.
+func (f *feed) follow(ctx context.Context, height unit.Height) {
+	ctx, cancel := context.WithTimeout(ctx, f.times.silence)
+	defer cancel()
+	err := f.Archive.AwaitBook(ctx, height)
+	record, missing := f.Archive.Block(height)
+	audiences := f.takeUp(height, err == nil)
+	if err != nil || missing != nil || time.Since(record.Time.Clock()) > f.times.silence {
+		f.evict(audiences, height)
+		return
+	}
+	happened := sync.OnceValues(func() (*happenings, error) { return f.happeningsOf(ctx, height) })
+	var broken []*audience
+	texts := make([][][]byte, len(audiences))
+	for i, a := range audiences {
+		messages, err := f.messagesFor(a, record, happened)
+		if err != nil {
+			broken = append(broken, a)
+		}
+		for _, data := range messages {
+			texts[i] = append(texts[i], message(channels[a.topic.kind].name, data))
+		}
+	}
+	f.evict(broken, height)
+	f.deliver(audiences, texts, height)
+}
+
+func (f *feed) messagesFor(a *audience, record *archive.Record, happened func() (*happenings, error)) ([]any, error) {
+	c := channels[a.topic.kind]
+	if c.events != nil {
+		h, err := happened()
+		if err != nil {
+			return nil, err
+		}
+		return c.events(f.Server, h, a.topic)
+	}
+	slot := record.Time / max(1, c.pace)
+	if slot == a.slot && (c.takes&aUser == 0 || len(record.FillsOf(a.topic.user)) == 0) {
+		return nil, nil
+	}
+	a.slot = slot
+	return f.show(a), nil
+}
+
+// takeUp fixes who gets a block: whoever joins from now on has it in a snapshot.
+func (f *feed) takeUp(height unit.Height, arrived bool) []*audience {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if arrived {
+		f.height = max(f.height, height)
+	}
+	for _, a := range f.audiences {
+		if a.joined { // whose snapshot may differ from what the others were shown
+			a.joined, a.best = false, ""
+		}
+	}
+	return slices.Collect(maps.Values(f.audiences))
+}
+
+// show gives a topic's present state, if it can. Each replaces the last, so one may be left out.
+func (f *feed) show(a *audience) []any {
+	p, err := f.now()
+	if err != nil {
+		return nil
+	}
+	state, err := channels[a.topic.kind].state(f.Server, p, a.topic)
+	if err != nil {
+		return nil
+	}
+	if b, ok := state.(*bbo); ok {
+		best := string(encode(b.Best))
+		if a.best == best {
+			return nil
+		}
+		a.best = best
+	}
+	return []any{state}
+}
+
+func (f *feed) deliver(audiences []*audience, texts [][][]byte, height unit.Height) {
+	var served []*socket
+	f.mu.Lock()
+	for i, a := range audiences {
+		if texts[i] == nil {
+			continue
+		}
+		for k, after := range a.members {
+			if after >= height {
+				continue
+			}
+			for _, text := range texts[i] {
+				k.queue(letter{text: text})
+			}
+			if k.served != height {
+				k.served, served = height, append(served, k)
+			}
+		}
+	}
+	f.mu.Unlock()
+	for _, k := range served {
+		signal(k.outbox.ready)
+	}
+}
+
+// evict ends the sockets that are owed a block which they cannot have.
+func (f *feed) evict(audiences []*audience, height unit.Height) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, a := range audiences {
+		for k, after := range a.members {
+			if after < height {
+				k.end(errFeedBroken)
+				for t := range k.topics {
+					f.part(k, t)
+				}
+			}
+		}
+	}
+}

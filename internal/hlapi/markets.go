@@ -1,0 +1,104 @@
+package hlapi
+
+import (
+	"encoding/json"
+
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func (s *Server) coin(m unit.Market) string { return s.genesis.Markets[m].Name }
+
+// meta lists the markets; an asset's id is its index. Margin does not vary with
+// a position's size, so each table has one tier, and goes by its leverage.
+func (s *Server) meta() object {
+	var universe []object
+	var tables [][2]any
+	listed := map[int64]bool{}
+	for i := range s.genesis.Markets {
+		m := &s.genesis.Markets[i]
+		most := maxLeverage(m)
+		universe = append(universe, object{"name": s.coin(unit.Market(i)), "szDecimals": hyperliquid.SizeDecimals(m), "maxLeverage": most, "marginTableId": most})
+		if !listed[most] {
+			listed[most] = true
+			tables = append(tables, [2]any{most, object{"description": "", "marginTiers": []object{{"lowerBound": "0", "maxLeverage": most}}}})
+		}
+	}
+	return object{"universe": universe, "marginTables": tables, "collateralToken": 0}
+}
+
+// There is no spot trading, but the clients do not start without a list of
+// tokens, and one of them not without a pair. Nothing trades under its id.
+const (
+	spotMeta = `{"tokens":[{"name":"USDC","index":0,"szDecimals":6,"weiDecimals":6,"tokenId":"0x00000000000000000000000000000000",` +
+		`"isCanonical":true,"evmContract":null,"fullName":null}],"universe":[{"name":"@0","tokens":[0,0],"index":0,"isCanonical":false}]}`
+	spotContexts = `[{"coin":"@0","markPx":"1","midPx":"1","prevDayPx":"1","dayNtlVlm":"0","dayBaseVlm":"0"}]`
+)
+
+// assetContext is a market's prices. Positions are valued at the index, so that is the mark too.
+type assetContext struct {
+	MarkPx       string       `json:"markPx"`
+	OraclePx     string       `json:"oraclePx"`
+	MidPx        *string      `json:"midPx"`
+	ImpactPxs    []string     `json:"impactPxs"` // the best bid and ask, which is what ccxt takes them for
+	Funding      unit.Decimal `json:"funding"`
+	Premium      unit.Decimal `json:"premium"`
+	OpenInterest string       `json:"openInterest"`
+	day
+}
+
+func (s *Server) assetContext(p present, market unit.Market) (*assetContext, error) {
+	d, err := s.depth(p, market, shownLevels)
+	if err != nil {
+		return nil, err
+	}
+	return remember(p.memo, topic{kind: "assetContext", market: market}, func() (*assetContext, error) {
+		m, view := &s.genesis.Markets[market], p.state.Market(market)
+		c := &assetContext{
+			MarkPx: m.FormatPrice(view.Price), OraclePx: m.FormatPrice(view.Price), MidPx: d.mid(m),
+			Funding: view.FundingRate, Premium: view.Premium, OpenInterest: m.FormatSize(view.OpenInterest), day: s.day(p, market),
+		}
+		if c.MidPx != nil {
+			c.ImpactPxs = []string{m.FormatPrice(d.bids[0].Price), m.FormatPrice(d.asks[0].Price)}
+		}
+		return c, nil
+	})
+}
+
+func (s *Server) metaAndAssetContexts(p present, _ topic) (json.RawMessage, error) {
+	if err := s.checkBook(); err != nil {
+		return nil, err
+	}
+	return remember(p.memo, topic{kind: "metaAndAssetCtxs"}, func() (_ json.RawMessage, err error) {
+		contexts := make([]*assetContext, len(s.genesis.Markets))
+		for i := range contexts {
+			if contexts[i], err = s.assetContext(p, unit.Market(i)); err != nil {
+				return nil, err
+			}
+		}
+		return encode([]any{s.encodedMeta(), contexts}), nil
+	})
+}
+
+// allMids gives the index for a market that lacks a bid or an ask.
+func (s *Server) allMids(p present, _ topic) (json.RawMessage, error) {
+	if err := s.checkBook(); err != nil {
+		return nil, err
+	}
+	return remember(p.memo, topic{kind: "allMids"}, func() (json.RawMessage, error) {
+		mids := make(map[string]string, len(s.markets))
+		for coin, market := range s.markets {
+			d, err := s.depth(p, market, shownLevels)
+			if err != nil {
+				return nil, err
+			}
+			m := &s.genesis.Markets[market]
+			if mid := d.mid(m); mid != nil {
+				mids[coin] = *mid
+			} else {
+				mids[coin] = m.FormatPrice(p.state.Price(market))
+			}
+		}
+		return encode(mids), nil
+	})
+}

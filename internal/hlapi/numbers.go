@@ -1,0 +1,50 @@
+package hlapi
+
+import (
+	"encoding/hex"
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func millis(t unit.Time) int64 { return int64(t / unit.Millisecond) }
+
+func side(s unit.Side) string {
+	if s == unit.Sell {
+		return "A"
+	}
+	return "B"
+}
+
+func cloid(id unit.ClientID) *string {
+	if id == (unit.ClientID{}) {
+		return nil
+	}
+	return new("0x" + hex.EncodeToString(id[:]))
+}
+
+// tradeID is the same at every validator, and exact in JavaScript for 4,000 years of blocks.
+func tradeID(height unit.Height, sequence uint32) uint64 {
+	return uint64(height)*block.MaxMatches + uint64(sequence)
+}
+
+// place stands where clients expect a transaction's hash, which they use only
+// as a name. There are no transactions here: it spells out a height and a number.
+func place(height unit.Height, number uint64) string {
+	return fmt.Sprintf("0x%032x%032x", uint64(height), number)
+}
+
+// valueOf is in micros.
+func valueOf(m *genesis.Market, price unit.Ticks, size unit.Lots) wide.Int {
+	return wide.Product(size, unit.Micros(price)*m.StepValue())
+}
+
+// averagePrice is to a millionth of a dollar, rounded down. Size is above 0.
+func averagePrice(m *genesis.Market, value wide.Int, size unit.Lots) string {
+	return wide.Floor(value, wide.Of[int64](unit.Million), wide.Product(size, m.Lot)).Micros().String()
+}
+
+func abs[N ~int64](n N) N { return max(n, -n) }

@@ -1,0 +1,156 @@
+package hlapi
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxOpenOrders bounds a reply that has no pages, to about 5 MB.
+const maxOpenOrders = 1 << 14
+
+type order struct {
+	Coin       string  `json:"coin"`
+	Side       string  `json:"side"`
+	LimitPx    string  `json:"limitPx"`
+	Sz         string  `json:"sz"` // what is left
+	OrigSz     string  `json:"origSz"`
+	Oid        unit.ID `json:"oid"`
+	Cloid      *string `json:"cloid"`
+	Timestamp  int64   `json:"timestamp"` // when it was signed
+	Tif        string  `json:"tif"`
+	ReduceOnly bool    `json:"reduceOnly"`
+	OrderType  string  `json:"orderType"`
+	IsTrigger  bool    `json:"isTrigger"`
+	TriggerPx  string  `json:"triggerPx"`
+}
+
+type update struct {
+	Order     order       `json:"order"`
+	Status    string      `json:"status"`
+	Timestamp int64       `json:"statusTimestamp"`
+	Reason    string      `json:"reason,omitempty"` // Halyard's, for an order that was dropped
+	Height    unit.Height `json:"height,omitempty"`
+}
+
+var (
+	tifNames     = map[envelope.TimeInForce]string{envelope.Limit: "Gtc", envelope.PostOnly: "Alo", envelope.IOC: "Ioc", envelope.FOK: "Ioc"}
+	triggerNames = map[envelope.Trigger]string{envelope.Stop: "Stop ", envelope.TakeProfit: "Take Profit "}
+)
+
+func (s *Server) describeOrder(o *history.Order) order {
+	m, kind := &s.genesis.Markets[o.Market], "Limit"
+	if o.Trigger != envelope.NoTrigger && !o.TimeInForce.Rests() {
+		kind = "Market"
+	}
+	return order{
+		Coin: s.coin(o.Market), Side: side(o.Side), LimitPx: m.FormatPrice(o.Price), Sz: m.FormatSize(o.Size - o.Filled), OrigSz: m.FormatSize(o.Size),
+		Oid: o.ID, Cloid: cloid(o.ClientID), Timestamp: millis(o.ID.Time()), Tif: tifNames[o.TimeInForce], ReduceOnly: o.ReduceOnly,
+		OrderType: triggerNames[o.Trigger] + kind, IsTrigger: o.Trigger != envelope.NoTrigger, TriggerPx: m.FormatPrice(o.TriggerPrice),
+	}
+}
+
+func (s *Server) describeUpdate(o *history.Order) update {
+	u := update{Order: s.describeOrder(o), Status: statusName(&o.Outcome), Timestamp: millis(o.Time), Reason: o.Reason.String(), Height: o.Height}
+	if o.Height == 0 { // it is from the book, which keeps no such time
+		u.Timestamp = u.Order.Timestamp
+	}
+	return u
+}
+
+// statusName keeps to the four names that every client knows. An order that
+// may have rested or traded before it was dropped counts as canceled.
+func statusName(o *block.Outcome) string {
+	switch o.Status {
+	case block.Resting, block.Armed:
+		return "open"
+	case block.Filled:
+		return "filled"
+	}
+	if o.Status != block.Dropped || o.Filled > 0 || slices.Contains(dropsOfResting, o.Reason) {
+		return "canceled"
+	}
+	return "rejected"
+}
+
+var dropsOfResting = []refusal.Code{
+	refusal.InsufficientMargin, refusal.NothingToReduce, refusal.OutsideBand, refusal.SelfTrade,
+	refusal.TooManyOrders, refusal.KeyNotAllowed, refusal.UnknownAccount, refusal.Liquidated,
+}
+
+// withTerms leaves out the orders that a cancel ended before they were heard of.
+func withTerms(orders []history.Order) []history.Order {
+	return slices.DeleteFunc(orders, func(o history.Order) bool { return !o.Known })
+}
+
+// open lists an account's open orders, newest first.
+func (s *Server) open(user unit.Address) ([]history.Order, error) {
+	if err := s.checkBook(); err != nil {
+		return nil, err
+	}
+	open, _, err := s.Node.OpenOrders(user)
+	if len(open) > maxOpenOrders {
+		return nil, refusal.Errorf(refusal.TooLarge, "the account has over %d open orders; the native GetOpenOrders has pages", maxOpenOrders)
+	}
+	slices.Reverse(open)
+	return each(open, func(o *match.OpenOrder) history.Order {
+		return history.Order{Outcome: block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: block.Resting}, Terms: match.TermsOf(&o.Order)}
+	}), err
+}
+
+func (s *Server) openOrders(_ context.Context, r request) (any, error) {
+	open, err := s.open(r.user)
+	return each(open, s.describeOrder), err
+}
+
+// historicalOrders lists the open orders and then the last to end. It reads
+// them in that order, so that one which ends meanwhile is not lost.
+func (s *Server) historicalOrders(ctx context.Context, r request) (any, error) {
+	open, err := s.open(r.user)
+	if err != nil {
+		return nil, err
+	}
+	list, err := s.History.Orders(ctx, r.user, history.Page{Limit: maxListed})
+	finished, err := whole(s, r, list, err)
+	ended := map[unit.ID]bool{}
+	for i := range finished {
+		ended[finished[i].ID] = true
+	}
+	open = slices.DeleteFunc(open, func(o history.Order) bool { return ended[o.ID] })
+	return each(append(open, withTerms(finished)...), s.describeUpdate), err
+}
+
+func (s *Server) orderStatus(ctx context.Context, r request) (any, error) {
+	if err := s.checkBook(); err != nil {
+		return nil, err
+	}
+	o, found, err := s.findOrder(ctx, r.user, strings.Trim(string(r.Oid), `"`))
+	switch {
+	case err != nil && !errors.Is(err, history.ErrForgotten):
+		return nil, err
+	case !found || !o.Known:
+		return object{"status": "unknownOid"}, nil
+	}
+	return object{"status": "order", "order": s.describeUpdate(&o)}, nil
+}
+
+func (s *Server) findOrder(ctx context.Context, user unit.Address, oid string) (history.Order, bool, error) {
+	if id, err := strconv.ParseUint(oid, 10, 64); err == nil {
+		return s.History.Order(ctx, user, unit.ID(id))
+	}
+	digits, prefixed := strings.CutPrefix(oid, "0x")
+	if name, err := hex.DecodeString(digits); prefixed && err == nil && len(name) == len(unit.ClientID{}) {
+		return s.History.OrderByClientID(ctx, user, unit.ClientID(name))
+	}
+	return history.Order{}, false, refusal.Errorf(refusal.BadRequest, "an oid is a number, or a cloid of 0x and 32 hex digits")
+}

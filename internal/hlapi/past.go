@@ -1,0 +1,245 @@
+package hlapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The most in one reply. A client goes on from the time of the last that it got.
+const (
+	maxListed  = 2000
+	maxCandles = history.MaxLimit
+)
+
+func (p span) page(limit int, oldest bool) history.Page {
+	micros := func(millis uint64) unit.Time {
+		return unit.Time(min(millis, uint64(unit.MaxID)/1000)) * unit.Millisecond
+	}
+	page := history.Page{From: micros(p.Start), Limit: limit, Oldest: oldest}
+	if p.End != 0 {
+		page.To = micros(p.End) + unit.Millisecond - 1
+	}
+	return page
+}
+
+// checkGaps refuses what would mislead, as these replies have no place to name a
+// gap. Its end must be up to date. If it claims to run from some start, it must
+// also lack nothing since then, but for what is too old to be kept.
+func (s *Server) checkGaps(p present, gaps []history.Gap, fromStart bool) error {
+	for _, gap := range gaps {
+		if gap.Cause == history.Trailing && (p.state.Time()-gap.From).Duration() > s.times.trail {
+			return errNoHistory
+		}
+		if gap.Cause == history.Missed && fromStart {
+			return refusal.Errorf(refusal.NotKept, "this validator's history has a gap from %d; ask another, or for a later time", millis(gap.From))
+		}
+	}
+	return nil
+}
+
+// whole is a list's items, if they answer the request.
+func whole[T any](s *Server, r request, list history.List[T], err error) ([]T, error) {
+	return list.Items, cmp.Or(err, s.checkGaps(r.present, list.Gaps, r.Start != 0))
+}
+
+// each is never nil, which JSON would write as null.
+func each[T, D any](items []T, describe func(*T) D) []D {
+	described := make([]D, len(items))
+	for i := range items {
+		described[i] = describe(&items[i])
+	}
+	return described
+}
+
+type trade struct {
+	Coin     string           `json:"coin"`
+	Side     string           `json:"side"`
+	Px       string           `json:"px"`
+	Sz       string           `json:"sz"`
+	Time     int64            `json:"time"`
+	Tid      uint64           `json:"tid"`
+	Hash     string           `json:"hash"`
+	Users    *[2]unit.Address `json:"users,omitempty"` // the buyer and the seller
+	Height   unit.Height      `json:"height"`          // with Sequence, by which the native API proves it
+	Sequence uint32           `json:"sequence"`
+}
+
+func (s *Server) describeDeal(at history.Place, d *history.Deal, of unit.Side) trade {
+	m := &s.genesis.Markets[d.Market]
+	return trade{
+		Coin: s.coin(d.Market), Side: side(of), Px: m.FormatPrice(d.Price), Sz: m.FormatSize(d.Size), Time: millis(at.Time),
+		Tid: tradeID(at.Height, at.Sequence), Hash: place(at.Height, uint64(at.Sequence)), Height: at.Height, Sequence: at.Sequence,
+	}
+}
+
+func (s *Server) describeTrade(t *history.Trade) trade {
+	described := s.describeDeal(t.Place, &t.Deal, t.TakerSide)
+	described.Users = new([2]unit.Address)
+	described.Users[t.TakerSide], described.Users[t.TakerSide.Opposite()] = t.Taker, t.Maker
+	return described
+}
+
+func (s *Server) recentTrades(ctx context.Context, r request) (any, error) {
+	list, err := s.History.Trades(ctx, r.market, history.Page{Limit: backlogItems})
+	trades, err := whole(s, r, list, err)
+	return each(trades, s.describeTrade), err
+}
+
+type fill struct {
+	trade
+	Oid      unit.ID     `json:"oid"`
+	Cloid    *string     `json:"cloid,omitempty"`
+	Crossed  bool        `json:"crossed"`
+	Fee      unit.Micros `json:"fee"`
+	FeeToken string      `json:"feeToken"`
+	Dir      string      `json:"dir"`
+	// These two, and the cloid, are unknown in a block whose fills came from a peer.
+	StartPosition string `json:"startPosition,omitempty"`
+	ClosedPnl     string `json:"closedPnl,omitempty"`
+	Liquidation   object `json:"liquidation,omitempty"`
+}
+
+func (s *Server) describeFill(f *history.Fill) fill {
+	described := fill{
+		trade: s.describeDeal(f.Place, &f.Deal, f.Side()),
+		Oid:   f.Order, Cloid: cloid(f.ClientID), Crossed: f.Taker, Fee: f.Fee, FeeToken: "USDC", Dir: direction(f),
+	}
+	if f.Detailed {
+		described.StartPosition, described.ClosedPnl = s.genesis.Markets[f.Market].FormatSize(f.StartPosition), f.ClosedPnL.String()
+	}
+	if f.Taker && f.Kind != block.Trade {
+		method := map[block.FillKind]string{block.Liquidation: "market", block.Deleverage: "backstop"}[f.Kind]
+		described.Liquidation = object{"liquidatedUser": f.Account, "method": method}
+	}
+	return described
+}
+
+func direction(f *history.Fill) string {
+	towards, from := "Long", "Short"
+	if f.Side() == unit.Sell {
+		towards, from = from, towards
+	}
+	switch held := f.Side().Signed(f.StartPosition); {
+	case !f.Detailed:
+		return [...]string{unit.Buy: "Buy", unit.Sell: "Sell"}[f.Side()]
+	case held >= 0:
+		return "Open " + towards
+	case held+f.Size <= 0:
+		return "Close " + from
+	}
+	return from + " > " + towards
+}
+
+func (s *Server) fills(ctx context.Context, r request, page history.Page) (any, error) {
+	list, err := s.History.Fills(ctx, r.user, page)
+	if err == nil && list.Height < r.height && page.To == 0 { // it may lack a fill of which the trader has been told
+		err = errNoHistory
+	}
+	fills, err := whole(s, r, list, err)
+	return each(fills, s.describeFill), err
+}
+
+func (s *Server) userFills(ctx context.Context, r request) (any, error) {
+	return s.fills(ctx, r, history.Page{Limit: maxListed})
+}
+
+func (s *Server) userFillsByTime(ctx context.Context, r request) (any, error) {
+	return s.fills(ctx, r, r.page(maxListed, true))
+}
+
+type candle struct {
+	Start    int64  `json:"t"`
+	End      int64  `json:"T"`
+	Coin     string `json:"s"`
+	Interval string `json:"i"`
+	Open     string `json:"o"`
+	High     string `json:"h"`
+	Low      string `json:"l"`
+	Close    string `json:"c"`
+	Volume   string `json:"v"`
+	Trades   uint64 `json:"n"`
+}
+
+func (s *Server) describeCandle(t topic, c *history.Candle) candle {
+	m := &s.genesis.Markets[t.market]
+	return candle{
+		millis(c.Start), millis(c.Start+intervals[t.interval]) - 1, s.coin(t.market), t.interval,
+		m.FormatPrice(c.Open), m.FormatPrice(c.High), m.FormatPrice(c.Low), m.FormatPrice(c.Close), m.FormatSize(c.Volume), c.Trades,
+	}
+}
+
+// candles lists the latest in the span, oldest first.
+func (s *Server) candles(ctx context.Context, r request) (any, error) {
+	list, err := s.History.Candles(ctx, r.market, intervals[r.interval], r.page(maxCandles, false))
+	candles, err := whole(s, r, list, err)
+	slices.Reverse(candles)
+	return each(candles, func(c *history.Candle) candle { return s.describeCandle(r.topic, c) }), err
+}
+
+// day is a market's last 24 hours. It is all null while the history lacks any
+// of them: that must not keep a bot from loading the markets.
+type day struct {
+	PrevDayPx  *string      `json:"prevDayPx"`
+	DayNtlVlm  *unit.Micros `json:"dayNtlVlm"`
+	DayBaseVlm *string      `json:"dayBaseVlm"`
+}
+
+func (s *Server) day(p present, market unit.Market) day {
+	days, err := remember(p.memo, topic{kind: "days"}, func() (history.List[history.Candle], error) {
+		ctx, cancel := context.WithTimeout(s.stopped, 10*time.Millisecond) // a day can do without its last block
+		defer cancel()
+		return s.History.Days(ctx)
+	})
+	if err != nil || s.checkGaps(p, days.Gaps, true) != nil {
+		return day{}
+	}
+	m, sum := &s.genesis.Markets[market], &days.Items[market]
+	return day{new(m.FormatPrice(cmp.Or(sum.Open, p.state.Price(market)))), &sum.Value, new(m.FormatSize(sum.Volume))}
+}
+
+func (s *Server) fundingHistory(ctx context.Context, r request) (any, error) {
+	list, err := s.History.FundingRates(ctx, r.market, r.page(maxListed, true))
+	rates, err := whole(s, r, list, err)
+	return each(rates, func(f *history.FundingRate) object {
+		return object{"coin": s.coin(f.Market), "fundingRate": f.Rate, "premium": f.Premium, "time": millis(f.Time)}
+	}), err
+}
+
+func (s *Server) describeFunding(f *history.FundingPayment) object {
+	return object{
+		"type": "funding", "coin": s.coin(f.Market), "usdc": f.Amount, "szi": s.genesis.Markets[f.Market].FormatSize(f.Position),
+		"fundingRate": f.Rate, "nSamples": nil, "time": millis(f.Time),
+	}
+}
+
+func (s *Server) userFunding(ctx context.Context, r request) (any, error) {
+	list, err := s.History.FundingPayments(ctx, r.user, r.page(maxListed, true))
+	payments, err := whole(s, r, list, err)
+	return each(payments, func(f *history.FundingPayment) object { return ledgerEntry(f.Place, s.describeFunding(f)) }), err
+}
+
+func (s *Server) ledgerUpdates(ctx context.Context, r request) (any, error) {
+	list, err := s.History.Transfers(ctx, r.user, r.page(maxListed, true))
+	transfers, err := whole(s, r, list, err)
+	return each(transfers, func(t *history.Transfer) object {
+		switch t.Kind {
+		case envelope.Deposit:
+			return ledgerEntry(t.Place, object{"type": "deposit", "usdc": t.Amount})
+		case envelope.Withdraw:
+			return ledgerEntry(t.Place, object{"type": "withdraw", "usdc": t.Amount, "fee": "0", "nonce": t.Number, "destination": t.Destination})
+		}
+		return ledgerEntry(t.Place, object{"type": "internalTransfer", "usdc": t.Amount, "fee": "0", "user": t.From, "destination": t.To})
+	}), err
+}
+
+func ledgerEntry(at history.Place, delta object) object {
+	return object{"time": millis(at.Time), "hash": place(at.Height, uint64(at.Sequence)), "delta": delta}
+}

@@ -1,0 +1,69 @@
+package hlapi
+
+import (
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+var (
+	errCatchingUp = refusal.Errorf(refusal.CatchingUp, "this validator is behind the chain; try another")
+	errNoBook     = refusal.Errorf(refusal.CatchingUp, "this validator's book is missing or behind its blocks; try another")
+	errNoHistory  = refusal.Errorf(refusal.CatchingUp, "this validator's history is behind its blocks; try another")
+)
+
+// present is the newest committed state, as far as this validator knows.
+type present struct {
+	state  *ledger.State
+	height unit.Height
+	time   unit.Time
+	*memo
+}
+
+// A memo holds what has been worked out since the ledger or the book last
+// moved. Its keys are topics with no user, so there are few.
+type memo struct {
+	ledger, book unit.Height
+	results      sync.Map
+}
+
+// now refuses if the validator is behind. One that is cut off does not know
+// that it is, so the age of its newest block counts too.
+func (s *Server) now() (present, error) {
+	newest, err := s.Archive.Block(s.Archive.Height())
+	if err != nil || s.Node.CatchingUp() {
+		return present{}, errCatchingUp
+	}
+	if age := time.Since(newest.Time.Clock()); age > s.times.silence {
+		return present{}, refusal.Errorf(refusal.CatchingUp, "this validator has seen no block for %v; try another", age.Round(time.Second))
+	}
+	state, height := s.Node.Ledger()
+	// Outcomes are published a moment before the book says that it has moved.
+	book, m := max(s.Node.BookHeight(), s.answers.passed.Load()), s.memo.Load()
+	if m == nil || m.ledger < height || m.book < book {
+		fresh := &memo{ledger: height, book: book}
+		s.memo.CompareAndSwap(m, fresh)
+		m = fresh
+	}
+	return present{state, height, newest.Time, m}, nil
+}
+
+// checkBook refuses unless the book keeps pace with the blocks.
+func (s *Server) checkBook() error {
+	if s.Node.BookLag() >= s.times.trail {
+		return errNoBook
+	}
+	return nil
+}
+
+// remember builds a value once for all who ask in this block.
+func remember[T any](m *memo, key topic, build func() (T, error)) (T, error) {
+	once, ok := m.results.Load(key)
+	if !ok {
+		once, _ = m.results.LoadOrStore(key, sync.OnceValues(build))
+	}
+	return once.(func() (T, error))()
+}

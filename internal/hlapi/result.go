@@ -1,0 +1,168 @@
+package hlapi
+
+import (
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A result is what a committed block did with one action. A cancel is Done only
+// if it, or another, ended an order.
+type result struct {
+	block.Outcome
+	decided bool
+	height  unit.Height
+	traded  traded // in that block
+	// foreign says that the outcome under this ID is not this request's doing:
+	// an earlier copy, or another request with its nonce, used the ID first.
+	foreign bool
+}
+
+// traded sums an order's fills.
+type traded struct {
+	size  unit.Lots
+	value wide.Int
+}
+
+// news is what one block says of one account, ready to be looked up.
+type news struct {
+	height    unit.Height
+	account   unit.Address
+	last      map[unit.ID]*block.Outcome
+	terms     map[unit.ID]*match.Terms
+	cancelled map[unit.ClientID]unit.ID // the lowest order that a cancel ended, by name
+	traded    map[unit.ID]traded
+}
+
+func newNews(g *genesis.Genesis, record *archive.Record, s *block.Statement, terms []match.Terms) *news {
+	n := &news{
+		height: record.Height, account: s.Account, last: make(map[unit.ID]*block.Outcome, len(s.Outcomes)),
+		terms: make(map[unit.ID]*match.Terms, len(s.Outcomes)), cancelled: map[unit.ClientID]unit.ID{}, traded: map[unit.ID]traded{},
+	}
+	for i := range s.Outcomes {
+		o := &s.Outcomes[i]
+		n.last[o.ID], n.terms[o.ID] = o, &terms[int(s.First)+i]
+		if cancelledForGood(o) && o.ClientID != (unit.ClientID{}) {
+			if lowest, ok := n.cancelled[o.ClientID]; !ok || o.ID < lowest {
+				n.cancelled[o.ClientID] = o.ID
+			}
+		}
+	}
+	for _, sequence := range record.FillsOf(s.Account) {
+		f := &record.Fills[sequence]
+		id := f.Taker.Order
+		if f.Maker.Account == s.Account {
+			id = f.Maker.Order
+		}
+		sum := n.traded[id]
+		n.traded[id] = traded{sum.size + f.Size, sum.value.Add(valueOf(&g.Markets[f.Market], f.Price, f.Size))}
+	}
+	return n
+}
+
+// cancelledForGood leaves out an order that lives on as its replacement.
+func cancelledForGood(o *block.Outcome) bool {
+	return o != nil && o.Status == block.Cancelled && o.Reason != refusal.Replaced
+}
+
+// decide adds to an envelope's results, and reports whether no later block can.
+// That is so once all are in, or once the envelope has shown itself to be in
+// this block. A Cancelled shows no such thing: another's cancel may have made it.
+func (n *news) decide(e *envelope.Envelope, results []result) (final bool) {
+	all, here := true, false
+	for i := range e.Actions {
+		if !results[i].decided {
+			results[i] = n.resultOf(e.ID(i), &e.Actions[i])
+		}
+		own := n.last[e.ID(i)]
+		all, here = all && results[i].decided, here || (own != nil && own.Status != block.Cancelled)
+	}
+	return all || here
+}
+
+func (n *news) resultOf(id unit.ID, a *envelope.Action) result {
+	own := n.last[id]
+	switch {
+	case own == nil && a.Kind == envelope.Cancel && cancelledForGood(n.last[a.Target]):
+		return result{Outcome: block.Outcome{ID: id, Status: block.Done}, decided: true, height: n.height}
+	case own == nil:
+		return result{}
+	}
+	r := result{Outcome: *own, decided: true, height: n.height, traded: n.traded[id]}
+	ofAnOrder := own.Status < block.Done
+	switch a.Kind {
+	case envelope.Place:
+		terms := n.terms[id] // unknown only if a cancel came first
+		r.foreign = !ofAnOrder || own.Filled != r.traded.size ||
+			(terms.Known && (*terms != match.TermsOf(&a.Order) || own.ClientID != a.Order.ClientID))
+	case envelope.Cancel:
+		r.foreign = own.Status != block.Refused
+	case envelope.CancelByClientID:
+		r.foreign = ofAnOrder
+		if lowest, ok := n.cancelled[a.Order.ClientID]; own.Status == block.Done && (!ok || lowest > id) {
+			r.Status, r.Reason = block.Refused, refusal.OrderClosed
+		}
+	default:
+		r.foreign = ofAnOrder
+	}
+	return r
+}
+
+// itemStatus is the answer to one order. A cancel that succeeds is a bare string instead.
+type itemStatus struct {
+	Resting *placed `json:"resting,omitempty"`
+	Filled  *placed `json:"filled,omitempty"`
+	Error   string  `json:"error,omitempty"`
+	Code    string  `json:"code,omitempty"`
+}
+
+type placed struct {
+	TotalSz string  `json:"totalSz,omitempty"`
+	AvgPx   string  `json:"avgPx,omitempty"`
+	Oid     unit.ID `json:"oid"`
+	Cloid   *string `json:"cloid,omitempty"`
+}
+
+// problem says what went wrong with action i, or is nil.
+func (r *result) problem(e *envelope.Envelope, i int) *failure {
+	switch kind := e.Actions[i].Kind; {
+	case !r.decided:
+		return unknown(e, fmt.Sprintf("no block has spoken of id %d, which may have been used before", e.ID(i)))
+	case r.foreign:
+		return duplicate(e.ID(i))
+	case r.Status == block.Done, r.Status == block.Resting, r.Status == block.Armed, r.traded.size > 0:
+		return nil
+	case r.Status == block.Cancelled, r.Status == block.Expired:
+		return refuse(refusal.OrderClosed, fmt.Sprintf("Order %d was %v in block %d, with nothing filled.", e.ID(i), r.Status, r.height))
+	case r.Reason == refusal.InsufficientFunds && kind == envelope.Withdraw:
+		return refuse(r.Reason, "Insufficient balance for withdrawal.")
+	case r.Reason == refusal.InsufficientFunds && kind == envelope.Transfer:
+		return refuse(r.Reason, "Insufficient balance for token transfer.")
+	}
+	return refuse(r.Reason, explain(r.Reason, fmt.Sprintf("in block %d", r.height)))
+}
+
+// status is "resting" for an order that is open after its block, even if part
+// has filled, and "filled" for one that traded and ended, even if not all did.
+func (r *result) status(g *genesis.Genesis, e *envelope.Envelope, i int) any {
+	a := &e.Actions[i]
+	if f := r.problem(e, i); f != nil {
+		return itemStatus{Error: f.Response, Code: f.Code}
+	} else if a.Kind != envelope.Place {
+		return "success"
+	}
+	p := &placed{Oid: e.ID(i), Cloid: cloid(a.Order.ClientID)}
+	if !r.Status.Ends() {
+		return itemStatus{Resting: p}
+	}
+	m := &g.Markets[a.Order.Market]
+	p.TotalSz, p.AvgPx = m.FormatSize(r.traded.size), averagePrice(m, r.traded.value, r.traded.size)
+	return itemStatus{Filled: p}
+}

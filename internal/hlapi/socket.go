@@ -1,0 +1,251 @@
+package hlapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Bounds on one socket. Beyond either, it is not read for a while.
+const (
+	maxPosts = 1024 // actions that wait for a block
+	// chatRate is of messages a second, but for actions that the gate takes:
+	// those have their account's limit.
+	chatRate  = 100
+	chatBurst = 2 * maxSocketTopics
+)
+
+var (
+	errTooManySockets = refusal.Errorf(refusal.Overloaded, "this validator holds all the sockets that it can; try another")
+	errSlowReader     = refusal.Errorf(refusal.Overloaded, "this socket reads too slowly")
+	errIdle           = refusal.Errorf(refusal.BadRequest, "this socket has been silent too long; send pings")
+)
+
+// A socket is one WebSocket client. One goroutine reads, and one writes.
+type socket struct {
+	*Server
+	early  bool
+	conn   *websocket.Conn
+	cork   *cork
+	outbox *outbox
+	end    context.CancelCauseFunc
+	chat   *rate.Limiter
+	posts  *semaphore.Weighted
+	work   sync.WaitGroup
+
+	// These belong to the feed's lock.
+	topics map[topic]struct{}
+	served unit.Height // the last block that brought it a message
+}
+
+func (s *Server) upgrade(early bool) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !s.sockets.TryAcquire(1) {
+			http.Error(w, errTooManySockets.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		defer s.sockets.Release(1)
+		k := &socket{
+			Server: s, early: early, cork: &cork{ResponseWriter: w, stall: s.times.stall}, outbox: newOutbox(s.queued),
+			chat: rate.NewLimiter(chatRate, chatBurst), posts: semaphore.NewWeighted(maxPosts), topics: map[topic]struct{}{},
+		}
+		// Any origin may connect: authority lies in signatures, never in cookies.
+		conn, err := websocket.Accept(k.cork, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+		if err != nil {
+			return // Accept has answered
+		}
+		k.conn = conn
+		k.serve(r.Context())
+	})
+}
+
+func (k *socket) serve(ctx context.Context) {
+	ctx, k.end = context.WithCancelCause(ctx)
+	defer context.AfterFunc(k.stopped, func() { k.end(context.Canceled) })()
+	k.conn.SetReadLimit(maxRequestBytes)
+	k.work.Go(func() { k.end(k.read(ctx)) })
+	k.end(k.write(ctx))
+	k.outbox.close()
+	if e, ok := errors.AsType[*refusal.Error](context.Cause(ctx)); ok {
+		const maxReason = 123 // that a close frame can carry
+		_ = k.conn.Close(websocket.StatusTryAgainLater, e.Error()[:min(len(e.Error()), maxReason)])
+	}
+	_ = k.conn.CloseNow() // and so the reader ends
+	k.work.Wait()
+	k.feed.leave(k)
+}
+
+// queue adds a message for the writer's next turn.
+func (k *socket) queue(l letter) {
+	if !k.outbox.put(l) {
+		k.end(errSlowReader)
+	}
+}
+
+func (k *socket) send(text []byte) {
+	k.queue(letter{text: text})
+	signal(k.outbox.ready)
+}
+
+func (k *socket) write(ctx context.Context) error {
+	idle := time.NewTimer(k.times.idle)
+	defer idle.Stop()
+	for {
+		select {
+		case <-k.outbox.ready:
+		case <-idle.C:
+			return errIdle
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		letters := k.outbox.take()
+		k.cork.gather()
+		if err := cmp.Or(k.writeAll(ctx, letters), k.cork.flush()); err != nil {
+			return err
+		}
+		k.outbox.release(letters)
+		idle.Reset(k.times.idle)
+	}
+}
+
+func (k *socket) writeAll(ctx context.Context, letters []letter) (err error) {
+	for _, l := range letters {
+		if l.compose != nil {
+			l.text, err = l.compose()
+		}
+		if err = cmp.Or(err, ctx.Err()); err == nil && l.text != nil {
+			err = k.conn.Write(context.Background(), websocket.MessageText, l.text) // the cork has the deadline
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *socket) read(ctx context.Context) error {
+	for {
+		_, text, err := k.conn.Read(context.Background()) // to end this would be to drop the close frame
+		if err != nil {
+			return err
+		}
+		if admitted := k.handle(ctx, text); !admitted {
+			if err := k.chat.Wait(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// A command is a message from a client.
+type command struct {
+	Method       string          `json:"method"`
+	Subscription json.RawMessage `json:"subscription"`
+	ID           json.RawMessage `json:"id"`
+	Request      struct {
+		Type    string          `json:"type"`
+		Payload json.RawMessage `json:"payload"`
+	} `json:"request"`
+}
+
+// handle reports whether the message was an action that the gate took.
+func (k *socket) handle(ctx context.Context, text []byte) (admitted bool) {
+	var c command
+	switch err := decode(text, &c); {
+	case err != nil:
+		k.complain(k.failureOf(err).Response, nil)
+	case c.Method == "ping":
+		k.send([]byte(`{"channel":"pong"}`))
+	case c.Method == "subscribe" || c.Method == "unsubscribe":
+		k.subscription(ctx, &c)
+	case c.Method != "post":
+		k.complain("bad_request: the methods are subscribe, unsubscribe, post and ping", nil)
+	case c.Request.Type == "action":
+		return k.postAction(ctx, &c)
+	case c.Request.Type == "info":
+		k.postInfo(ctx, &c)
+	default:
+		k.answer(c.ID, "error", "bad_request: a post is of type action or info")
+	}
+	return false
+}
+
+// complain quotes the subscription at fault, by which nktkas finds the call to fail.
+func (k *socket) complain(text string, subscription json.RawMessage) {
+	k.send(message("error", text+string(subscription)))
+}
+
+func (k *socket) subscription(ctx context.Context, c *command) {
+	ack := message("subscriptionResponse", object{"method": c.Method, "subscription": c.Subscription})
+	t, err := k.parseTopic(c.Subscription)
+	switch {
+	case err != nil:
+	case c.Method == "subscribe":
+		err = k.feed.subscribe(ctx, k, t, ack)
+	default:
+		k.feed.unsubscribe(k, t)
+		k.send(ack)
+	}
+	if err != nil {
+		k.complain("Invalid subscription: "+withoutBraces.Replace(k.failureOf(err).Response)+": ", c.Subscription)
+	}
+}
+
+// postAction admits on the reader's goroutine, so that actions enter the gossip in the order sent.
+func (k *socket) postAction(ctx context.Context, c *command) (admitted bool) {
+	if k.posts.Acquire(ctx, 1) != nil {
+		return false
+	}
+	await, admitted := k.act(ctx, c.Request.Payload, k.early)
+	id := c.ID
+	k.work.Go(func() {
+		defer k.posts.Release(1)
+		if reply, err := await(); err != nil {
+			k.answer(id, "action", k.failureOf(err)) // both clients take any other shape for a success
+		} else {
+			k.answer(id, "action", reply)
+		}
+	})
+	return admitted
+}
+
+func (k *socket) postInfo(ctx context.Context, c *command) {
+	var q query
+	var reply json.RawMessage
+	err := decode(c.Request.Payload, &q)
+	if err == nil {
+		reply, err = k.ask(ctx, &q)
+	}
+	if err != nil {
+		k.answer(c.ID, "error", k.failureOf(err).Response)
+	} else {
+		k.answer(c.ID, "info", object{"type": q.Type, "data": reply})
+	}
+}
+
+func (k *socket) answer(id json.RawMessage, kind string, payload any) {
+	type response struct {
+		Type    string `json:"type"`
+		Payload any    `json:"payload"`
+	}
+	k.send(message("post", struct {
+		ID       json.RawMessage `json:"id"`
+		Response response        `json:"response"`
+	}{id, response{kind, payload}}))
+}
+
+func message(channel string, data any) []byte {
+	return slices.Concat([]byte(`{"channel":"`+channel+`","data":`), encode(data), []byte("}"))
+}
