@@ -60,7 +60,8 @@ liquidations apart.
 - A request that `sync_share` moves gets its messages at the tick, so that no cancel is scheduled before its order.
 - The size check on a file is a warning: a book that drifts may be what its author wants.
 - The resend window is counted back from when a failover fell due, so that the unanswered IOC is itself resent.
-- A subscription that ends with `not_kept` counts as a failed connection. At first such clients went on without those
+- A subscription that ends with `not_kept` or `catching_up` is no reason to move: the format lists three, and the connection has not failed. Runs up
+  to 277f304 did move, as `clients.seek_outcomes` now does, which flattered cancels and stale fills under lag. That began because such clients went on without those
   heights, and one crash and restart (7 validators, scale 0.02) left 1.3% of a phase's messages without an outcome. A submit that is
   refused as `catching_up` or `overloaded` is still not retried, since the format has no such rule.
 - The rest are in the doc comment of `lab/report`.

@@ -13,6 +13,7 @@ import (
 // accounts is the model of all the money, as docs/trading.md moves it.
 type accounts struct {
 	prices
+	all                          []*account
 	byAddress                    map[unit.Address]*account
 	insurance, treasury, custody unit.Micros
 	deposits                     map[uint64]bool // by number
@@ -61,7 +62,7 @@ func (l *accounts) account(address unit.Address) *account {
 	a := l.byAddress[address]
 	if a == nil {
 		a = &account{address: address, positions: make([]position, len(l.markets))}
-		l.byAddress[address] = a
+		l.byAddress[address], l.all = a, append(l.all, a)
 	}
 	return a
 }

@@ -11,13 +11,16 @@ import (
 // A book is the orders that committed outcomes say are resting. It matches nothing.
 // A nil book is one that cannot be known.
 type book struct {
-	sides map[bookSide]*btree.Map[unit.Ticks, *level] // keyed so that the best price is least
+	// By part, so that goroutines can change different parts at once. The best price has the least key.
+	sides [parts]map[bookSide]*btree.Map[unit.Ticks, *level]
 }
 
 type bookSide struct {
 	market unit.Market
 	side   unit.Side
 }
+
+func (s bookSide) part() int { return (2*int(s.market) + int(s.side)) % parts }
 
 // A level is the orders at one price, by the block in which they came to rest. Within
 // a block, outcomes give the true order only among those of one account.
@@ -27,7 +30,13 @@ type level struct {
 	started *order // the last to fill, which so showed itself to be first
 }
 
-func newBook() *book { return &book{map[bookSide]*btree.Map[unit.Ticks, *level]{}} }
+func newBook() *book {
+	b := new(book)
+	for part := range b.sides {
+		b.sides[part] = map[bookSide]*btree.Map[unit.Ticks, *level]{}
+	}
+	return b
+}
 
 // rank is least for the best price on a side.
 func rank(side unit.Side, price unit.Ticks) unit.Ticks {
@@ -39,10 +48,11 @@ func rank(side unit.Side, price unit.Ticks) unit.Ticks {
 
 func (b *book) levels(m unit.Market, side unit.Side) *btree.Map[unit.Ticks, *level] {
 	key := bookSide{m, side}
-	if b.sides[key] == nil {
-		b.sides[key] = new(btree.Map[unit.Ticks, *level])
+	sides := b.sides[key.part()]
+	if sides[key] == nil {
+		sides[key] = new(btree.Map[unit.Ticks, *level])
 	}
-	return b.sides[key]
+	return sides[key]
 }
 
 func (o *order) booked() bool { return o.level != nil }

@@ -31,6 +31,7 @@ type checker struct {
 
 	chain    *chain
 	traders  map[unit.Address]*trader
+	unfiled  [parts][]unfiled
 	numbered map[uint32]*trader
 	told     map[unit.Height]*told
 }

@@ -225,3 +225,49 @@ func TestSharesNoCodeWithTheValidator(t *testing.T) {
 		}
 	}
 }
+
+// age carries the story on until the checker has forgotten how it began.
+func (s *story) age() {
+	s.matcher = match.New(s.genesis)
+	for len(s.blocks) < 2*memoryBlocks+1 {
+		s.commit(70_000)
+	}
+}
+
+func TestWhatIsForgottenIsStillChecked(t *testing.T) {
+	const last = 2*memoryBlocks + 1
+	says := func(s *story, o block.Outcome) {
+		s.at(last).Statements = []block.Statement{{Account: s.address("ana"), Outcomes: []block.Outcome{o}}}
+	}
+	for name, c := range map[string]struct {
+		change func(*story)
+		broken bool
+	}{
+		"nothing":      {func(*story) {}, false},
+		"a fill":       {func(s *story) { s.trade(last, "a2", "d1") }, true},
+		"a second end": {func(s *story) { says(s, block.Outcome{ID: s.ids["a2"], Status: block.Cancelled}) }, true},
+		"a cancel's copy": {func(s *story) {
+			says(s, block.Outcome{ID: s.ids["cancel a2"], Status: block.Refused, Reason: refusal.OrderClosed})
+		}, false},
+	} {
+		s := newStory(t)
+		s.workload = must(workload.Parse([]byte(strings.Split(file, "event")[0]), workload.Overrides{})) // so that ana is not racing
+		s.age()
+		c.change(s)
+		v := must(s.tell().judge())
+		if (v.Violations() > 0) != c.broken || c.broken != strings.Contains(v.String(), "ended long ago") {
+			t.Errorf("%s:\n%v", name, v)
+		}
+	}
+}
+
+func TestWhatClientsLearnLateIsStillChecked(t *testing.T) {
+	s := newStory(t)
+	s.age()
+	r := s.tell()
+	again := *r.delivery(3, true)
+	r.log = append(r.log, &again)
+	if v := must(r.judge()); !strings.Contains(v.String(), "2 times") {
+		t.Errorf("got\n%v", v)
+	}
+}

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -25,13 +27,19 @@ type closing struct {
 // liquidate applies and checks the fills that follow a block's trades.
 func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 	c := closing{accounts: l, height: b.height, listed: map[*account]bool{}, closed: map[*account]bool{}, took: map[*account]bool{}}
-	for _, a := range l.byAddress {
-		if l.liable(a) {
-			c.listed[a] = true
-			a.overdue++
-		} else {
-			a.overdue = 0
+	var due [parts][]*account
+	inParts(func(part int) {
+		for _, a := range share(l.all, part) {
+			if l.liable(a) {
+				due[part] = append(due[part], a)
+				a.overdue++
+			} else {
+				a.overdue = 0
+			}
 		}
+	})
+	for _, a := range slices.Concat(due[:]...) {
+		c.listed[a] = true
 	}
 	for i := trades; i < len(b.fills); i++ {
 		if l.known(b.height, &b.fills[i]) {

@@ -24,9 +24,22 @@ type orders struct {
 type loose struct {
 	height   unit.Height
 	seen     unit.Time // when a client first held its proof, or 0
-	reported []report
-	cancels  []*order // whose cancels the block read
+	readings [parts]reading
+	reported []report // of all the readings
 	traded   []*order
+}
+
+// A reading takes one block's outcomes for one part of the traders, and touches nothing
+// but theirs. What they mean for the book, it leaves in lists.
+type reading struct {
+	Verdict
+	block *orders // only to be read
+
+	reported []report // those of an account lie together
+	cancels  []*order // whose cancels the block read
+	opened   int      // how many more orders rest
+	// By part of the book.
+	leaving, joining [parts][]*order
 }
 
 // A report is an outcome, with the order that it is of.
@@ -52,15 +65,17 @@ func (s *orders) apply(b *contents) {
 		s.note("no validator had the outcomes of height %d, so from there to the next reset priority and the book's size are unchecked", b.height)
 		s.book = nil
 	}
-	for i := range b.statements {
-		s.readStatement(&b.statements[i])
-	}
+	s.read(b.statements)
 	for i := range b.fills {
 		s.fill(i, &b.fills[i])
 	}
-	s.checkReports()
+	inParts(func(part int) { s.readings[part].checkAgainstFills() })
+	for i := range s.readings {
+		s.take(&s.readings[i].Verdict)
+		s.open, s.reported = s.open+uint64(s.readings[i].opened), append(s.reported, s.readings[i].reported...)
+	}
 	if s.book != nil {
-		s.checkCancels()
+		s.checkTraded()
 		s.checkBook(b.Header.Book.Orders)
 	}
 	s.previous, s.root = b.height, b.Header.Ledger
@@ -75,8 +90,30 @@ func (s *orders) reset(floor unit.ID) {
 	}
 }
 
-func (s *orders) readStatement(statement *block.Statement) {
-	t := s.trader(statement.Account)
+// read takes a block's outcomes, and removes from the book what they cancel, expire or drop.
+func (s *orders) read(statements []block.Statement) {
+	owners := make([]*trader, len(statements))
+	var byPart [parts][]int
+	for i := range statements {
+		owners[i] = s.trader(statements[i].Account)
+		byPart[owners[i].part] = append(byPart[owners[i].part], i)
+	}
+	inParts(func(part int) {
+		s.readings[part].block = s
+		for _, i := range byPart[part] {
+			s.readings[part].readStatement(owners[i], &statements[i])
+		}
+	})
+	inParts(func(part int) {
+		for i := range s.readings {
+			for _, o := range s.readings[i].leaving[part] {
+				s.book.remove(o)
+			}
+		}
+	})
+}
+
+func (s *reading) readStatement(t *trader, statement *block.Statement) {
 	for _, outcome := range statement.Outcomes {
 		if o := t.order(outcome.ID); o != nil {
 			s.readOutcome(t, o, outcome)
@@ -86,14 +123,14 @@ func (s *orders) readStatement(statement *block.Statement) {
 				s.commitCancel(t.order(c[0].target))
 			}
 		} else if s.fails(Outcomes, t.transfers[outcome.ID] != nil || t.sentOldCancel(outcome.ID)) {
-			s.broke(Outcomes, s.height, "%v never sent the action of outcome %+v, or it ended long ago", t.address, outcome)
+			s.broke(Outcomes, s.block.height, "%v never sent the action of outcome %+v, or it ended long ago", t.address, outcome)
 		}
 	}
 	// An envelope is read whole. So a block that answers a placement has read the cancels
 	// beside it, even those of which it says nothing.
 	for _, outcome := range statement.Outcomes {
 		o := t.order(outcome.ID)
-		if o == nil || outcome.Status == block.Cancelled || o.rested != 0 && o.rested != s.height {
+		if o == nil || outcome.Status == block.Cancelled || o.rested != 0 && o.rested != s.block.height {
 			continue
 		}
 		beside := t.cancelsAmong(o.id-unit.ID(o.index), o.count)
@@ -106,31 +143,32 @@ func (s *orders) readStatement(statement *block.Statement) {
 	}
 }
 
-func (s *orders) commitCancel(o *order) {
+func (s *reading) commitCancel(o *order) {
 	if o != nil && o.cancelled == 0 {
-		o.cancelled, s.cancels = s.height, append(s.cancels, o)
+		o.cancelled, s.cancels = s.block.height, append(s.cancels, o)
 	}
 }
 
-func (s *orders) readOutcome(t *trader, o *order, outcome block.Outcome) {
-	if problem := s.objection(o, outcome); s.fails(Outcomes, problem == "") {
-		s.broke(Outcomes, s.height, "%v of %v is %v, but %s", o, t.address, outcome.Status, problem)
+func (s *reading) readOutcome(t *trader, o *order, outcome block.Outcome) {
+	if problem := s.block.objection(o, outcome); s.fails(Outcomes, problem == "") {
+		s.broke(Outcomes, s.block.height, "%v of %v is %v, but %s", o, t.address, outcome.Status, problem)
 	}
 	if o.ended != 0 {
 		return
 	}
 	s.reported = append(s.reported, report{t, o, outcome})
-	switch {
+	switch part := (bookSide{o.market, o.side}).part(); {
 	case outcome.Status == block.Resting && o.rested == 0:
-		o.rested = s.height
-		s.open++
+		o.rested = s.block.height
+		s.opened++
+		s.joining[part] = append(s.joining[part], o)
 	case outcome.Status.Ends():
-		o.ended, o.end = s.height, outcome.Status
+		o.ended, o.end = s.block.height, outcome.Status
 		if o.rested != 0 {
-			s.open--
+			s.opened--
 		}
 		if o.end != block.Filled {
-			s.book.remove(o)
+			s.leaving[part] = append(s.leaving[part], o)
 		}
 		if o.end == block.Cancelled {
 			s.commitCancel(o)
@@ -207,28 +245,28 @@ func (s *orders) fillSide(sequence int, f *block.Fill, party block.Party, side u
 	return o
 }
 
-// checkReports holds the block's outcomes against its fills.
-func (s *orders) checkReports() {
+// checkAgainstFills holds the outcomes against the block's fills, once those are applied.
+func (s *reading) checkAgainstFills() {
 	for _, r := range s.reported {
 		if r.Status.Ends() && (r.Filled != r.filled || (r.Status == block.Filled) != (r.filled == r.size)) ||
 			r.Filled > r.filled {
-			s.broke(Outcomes, s.height, "the fills of %v disagree with its outcome: %v, with %d filled", r.order, r.Status, r.Filled)
+			s.broke(Outcomes, s.block.height, "the fills of %v disagree with its outcome: %v, with %d filled", r.order, r.Status, r.Filled)
 		}
 	}
-	if s.book == nil {
+	if s.block.book == nil {
 		return
 	}
-	for _, o := range s.traded {
-		if o.ended == 0 && (o.rested == 0 || o.filled == o.size) {
-			s.broke(Outcomes, s.height, "%v filled, and got no outcome to say so", o)
+	for _, o := range s.cancels {
+		if s.fails(CancelsFirst, o.rested == 0 || o.ended != 0 || o.id <= s.block.floor) {
+			s.broke(CancelsFirst, s.block.height, "the block read a cancel of %v, which still rests", o)
 		}
 	}
 }
 
-func (s *orders) checkCancels() {
-	for _, o := range s.cancels {
-		if s.fails(CancelsFirst, o.rested == 0 || o.ended != 0 || o.id <= s.floor) {
-			s.broke(CancelsFirst, s.height, "the block read a cancel of %v, which still rests", o)
+func (s *orders) checkTraded() {
+	for _, o := range s.traded {
+		if o.ended == 0 && (o.rested == 0 || o.filled == o.size) {
+			s.broke(Outcomes, s.height, "%v filled, and got no outcome to say so", o)
 		}
 	}
 }
@@ -244,11 +282,15 @@ func (s *orders) checkBook(count uint64) {
 			s.broke(Priority, s.height, "%v found no liquidity, though %v was resting", r.order, best)
 		}
 	}
-	for _, r := range s.reported {
-		if r.Status == block.Resting && r.ended == 0 && !r.booked() {
-			s.book.add(r.order)
+	inParts(func(part int) {
+		for i := range s.readings {
+			for _, o := range s.readings[i].joining[part] {
+				if o.ended == 0 {
+					s.book.add(o)
+				}
+			}
 		}
-	}
+	})
 	for m := range unit.Market(len(s.Genesis.Markets)) {
 		if bid, ask := s.book.best(m, unit.Buy), s.book.best(m, unit.Sell); bid != nil && ask != nil {
 			s.expect(Priority, bid.price < ask.price, s.height, "the book is crossed: %v and %v", bid, ask)

@@ -5,9 +5,7 @@ import (
 	"context"
 	"iter"
 	"maps"
-	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -18,7 +16,7 @@ const (
 	// All that is in a block was sent before its commit, so this is room for clocks that differ.
 	logLead = 5 * unit.Second
 	// memoryBlocks is how long an order that has ended is remembered at least, for better evidence.
-	memoryBlocks = 32
+	memoryBlocks = 48
 )
 
 // A replay runs every committed block through the models, in order.
@@ -71,6 +69,9 @@ func (c *checker) replay(ctx context.Context) error {
 }
 
 func (r *replay) advance(ctx context.Context, through unit.Height) error {
+	if err := r.fileSent(); err != nil {
+		return err
+	}
 	for r.height < min(through, r.chain.last()) && !r.stuck {
 		b, err, _ := r.next()
 		if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -98,53 +99,11 @@ func (r *replay) apply(b *contents) {
 	}
 	r.money.compare(b.height)
 	if b.height%memoryBlocks == 0 && b.Block != nil {
-		inParts(slices.Collect(maps.Values(r.traders)), func(_ int, traders []*trader) {
-			for _, t := range traders {
+		traders := slices.Collect(maps.Values(r.traders))
+		inParts(func(part int) {
+			for _, t := range share(traders, part) {
 				t.forget(b.height-memoryBlocks, b.Header.Time-logLead)
 			}
 		})
 	}
-}
-
-// inOrder yields f of each item, working on as many at once as there are cores.
-func inOrder[In, Out any](items []In, f func(In) (Out, error)) iter.Seq2[Out, error] {
-	return func(yield func(Out, error) bool) {
-		type job struct {
-			sync.WaitGroup
-			out Out
-			err error
-		}
-		var jobs []*job
-		defer func() {
-			for _, j := range jobs {
-				j.Wait()
-			}
-		}()
-		for len(items)+len(jobs) > 0 {
-			for ; len(items) > 0 && len(jobs) < runtime.GOMAXPROCS(0); items = items[1:] {
-				j, item := new(job), items[0]
-				j.Go(func() { j.out, j.err = f(item) })
-				jobs = append(jobs, j)
-			}
-			first := jobs[0]
-			jobs[0], jobs = nil, jobs[1:]
-			if first.Wait(); !yield(first.out, first.err) {
-				return
-			}
-		}
-	}
-}
-
-// parts is how many inParts makes at most.
-const parts = 8
-
-// inParts calls f on consecutive parts of items, all at once.
-func inParts[T any](items []T, f func(part int, items []T)) {
-	var running sync.WaitGroup
-	for i := range parts {
-		if part := items[i*len(items)/parts : (i+1)*len(items)/parts]; len(part) > 0 {
-			running.Go(func() { f(i, part) })
-		}
-	}
-	running.Wait()
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -14,6 +15,7 @@ import (
 // A trader is what one account's client has sent, as far as the log has been read.
 type trader struct {
 	address   unit.Address
+	part      int      // of the work that is shared out by trader
 	number    uint32   // in the workload
 	orders    []filed  // by rising ID, less those that are forgotten
 	cancels   []cancel // the same
@@ -82,25 +84,47 @@ func (o *order) signed() envelope.Order {
 func (c *checker) trader(address unit.Address) *trader {
 	t := c.traders[address]
 	if t == nil {
-		t = &trader{address: address, transfers: map[unit.ID]*transfer{}}
+		t = &trader{address: address, part: len(c.traders) % parts, transfers: map[unit.ID]*transfer{}}
 		c.traders[address] = t
 	}
 	return t
 }
 
-// addSent files a request's actions.
+// unfiled is a request that its trader has yet to take.
+type unfiled struct {
+	*record.Sent
+	trader *trader
+}
+
+// maxUnfiled bounds the requests that wait in one part.
+const maxUnfiled = 1 << 12
+
 func (c *checker) addSent(s *record.Sent) error {
 	t := c.numbered[s.Account]
 	if t == nil || t.address != s.Address {
 		t = c.trader(s.Address)
 		t.number, c.numbered[s.Account] = s.Account, t
 	}
-	for i := range s.Actions {
-		if !t.add(s, i) {
-			return fmt.Errorf("request %d: the checker has no model of action %+v", s.Request, s.Actions[i])
-		}
+	if c.unfiled[t.part] = append(c.unfiled[t.part], unfiled{s, t}); len(c.unfiled[t.part]) == maxUnfiled {
+		return c.fileSent()
 	}
 	return nil
+}
+
+// fileSent brings the traders up to date with the log.
+func (c *checker) fileSent() error {
+	var errs [parts]error
+	inParts(func(part int) {
+		for _, s := range c.unfiled[part] {
+			for i := range s.Actions {
+				if !s.trader.add(s.Sent, i) {
+					errs[part] = fmt.Errorf("request %d: the checker has no model of action %+v", s.Request, s.Actions[i])
+				}
+			}
+		}
+		c.unfiled[part] = c.unfiled[part][:0]
+	})
+	return cmp.Or(errs[:]...)
 }
 
 // add files action i of e, and reports whether it is of a kind that the models cover.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/lab/network"
@@ -58,8 +59,15 @@ func (me *member) collect(ctx context.Context) (*report.Report, error) {
 	}
 	drained.post(me.board, nothing{})
 	watch.poll(ctx)
-	r := clients.Report(watch.samples(), order)
-	me.Figures(r)
+	samples := watch.samples()
+	figures := sync.OnceValues(func() (*report.Report, error) {
+		r, err := clients.Report(samples, order)
+		if err == nil {
+			me.Figures(r)
+		}
+		return r, err
+	})
+	go figures() // so that no machine waits for the ideal engine
 
 	ends, err := me.end(ctx, watch, g.Rules.BlockInterval)
 	if err != nil {
@@ -70,7 +78,8 @@ func (me *member) collect(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	gathered.post(me.board, nothing{})
-	return r, nil
+	me.Say("the record is whole, and no other machine is needed any more")
+	return figures()
 }
 
 // begin sees the validators started and the book preloaded, and sets time 0.

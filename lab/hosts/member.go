@@ -109,9 +109,13 @@ func (p *Plan) Join(ctx context.Context, cfg Config) (r *report.Report, err erro
 	return r, err
 }
 
-// stay returns when the collector lets everyone go, or fails.
+// stay returns when the collector has all that it needs of this machine, or fails.
 func (me *member) stay(ctx context.Context) error {
-	_, err := gathered.await(ctx, me, me.collector)
+	last := gathered
+	if len(me.self.validators) == 0 {
+		last = drained
+	}
+	_, err := last.await(ctx, me, me.collector)
 	return err
 }
 

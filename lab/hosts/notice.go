@@ -16,7 +16,7 @@ const (
 	preloaded notice[nothing]       = "preloaded" // shard: its part of the book rests
 	timed     notice[timing]        = "timed"     // collector
 	played    notice[time.Duration] = "played"    // shard: its log is whole; the CPU time that it took from time 0
-	drained   notice[nothing]       = "drained"   // collector: so are all the logs
+	drained   notice[nothing]       = "drained"   // collector: so are all the logs, and the shards may go
 	caughtUp  notice[nothing]       = "caught-up" // host: its validators have, or never will
 	aimed     notice[unit.Height]   = "aimed"     // collector: the final height
 	served    notice[[]string]      = "served"    // host: the files of what its validators served

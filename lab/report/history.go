@@ -75,9 +75,10 @@ type action struct {
 	// An order's size filled, by the outcome that ended it and by the fills that clients hold.
 	final, held unit.Lots
 
-	isCancel, isCrossing   bool
-	settled, ended, filled bool
-	reason                 refusal.Code // why a block dropped or refused it on arrival
+	isCancel, isCrossing bool
+	settled, filled      bool
+	status               block.Status // the latest
+	reason               refusal.Code // why a block dropped or refused it on arrival
 }
 
 func readHistory(ctx context.Context, run *record.Run, entries iter.Seq2[record.Entry, error]) (*history, error) {
@@ -286,7 +287,7 @@ func (h *history) addStatement(d *record.Delivery, s *block.Statement) {
 		if a == nil {
 			continue
 		}
-		a.ended, a.final = outcome.Status.Ends(), outcome.Filled
+		a.status, a.final = outcome.Status, outcome.Filled
 		h.settle(a, d.At, outcome.Reason)
 		// A cancel that succeeds shows only as its order's outcome.
 		if outcome.Status == block.Cancelled && a.cancel != nil && !a.cancel.settled {
@@ -311,7 +312,7 @@ func (h *history) settle(a *action, at unit.Time, reason refusal.Code) {
 // retire counts and forgets an action, unless clients may yet learn more of it.
 func (h *history) retire(a *action) {
 	allHeld := a.held >= a.final && (!a.isCrossing || a.filled || a.final == 0)
-	if !(a.isCancel && a.settled || a.ended && allHeld) {
+	if !(a.isCancel && a.settled || a.status.Ends() && allHeld) {
 		return
 	}
 	h.count(a)

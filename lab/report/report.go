@@ -21,9 +21,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/lab/ideal"
 	"github.com/halyard-exchange/halyard/lab/record"
@@ -134,27 +133,31 @@ func build(ctx context.Context, run *record.Run, samples []record.Sample, faultO
 	if err != nil {
 		return nil, err
 	}
-	return clients.Report(samples, faultOrder), nil
+	return clients.Report(samples, faultOrder)
 }
 
 // Clients is the slow half of a report: all that comes of the clients' log and of the ideal engine.
 type Clients struct {
 	history *history
-	ideals  []ideal.Phase
+	ideals  func() ([]ideal.Phase, error) // waits for them
 }
 
-// ReadClients reads a run's log from entries, which may still be arriving.
-func ReadClients(ctx context.Context, run *record.Run, entries iter.Seq2[record.Entry, error]) (*Clients, error) {
-	c := new(Clients)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) { c.ideals, err = ideal.Run(ctx, run.Workload); return err })
-	group.Go(func() (err error) { c.history, err = readHistory(ctx, run, entries); return err })
-	return c, group.Wait()
+// ReadClients reads a run's log from entries, which may still be arriving. The ideal engine
+// plays meanwhile, and afterwards if it needs longer, unless ctx ends.
+func ReadClients(ctx context.Context, run *record.Run, entries iter.Seq2[record.Entry, error]) (c *Clients, err error) {
+	c = &Clients{ideals: sync.OnceValues(func() ([]ideal.Phase, error) { return ideal.Run(ctx, run.Workload) })}
+	go c.ideals()
+	c.history, err = readHistory(ctx, run, entries)
+	return c, err
 }
 
 // Report adds the validators' side to the clients'.
-func (c *Clients) Report(samples []record.Sample, faultOrder []int) *Report {
-	clients, ideals, w := c.history, c.ideals, c.history.workload
+func (c *Clients) Report(samples []record.Sample, faultOrder []int) (*Report, error) {
+	ideals, err := c.ideals()
+	if err != nil {
+		return nil, err
+	}
+	clients, w := c.history, c.history.workload
 	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}}
 	r.commitAt, r.workload, r.timeline = clients.commitAt, w, clients.timeline
 	r.timeline.addSamples(samples, clients.zero)
@@ -167,7 +170,7 @@ func (c *Clients) Report(samples []record.Sample, faultOrder []int) *Report {
 			r.Phases = append(r.Phases, p)
 		}
 	}
-	return r
+	return r, nil
 }
 
 func (h *history) figures(index int, want ideal.Phase) Phase {

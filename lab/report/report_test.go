@@ -80,7 +80,7 @@ func (s *script) send(ms, account int, action envelope.Action, receipt refusal.C
 		sent.Crossing = []byte{0}
 	}
 	s.Add(sent)
-	s.Add(&record.Receipts{Items: []record.Receipt{{Request: s.requests, Refusal: receipt}}})
+	s.Add(&record.Receipts{At: at(ms + 30), Items: []record.Receipt{{Request: s.requests, Refusal: receipt}}})
 	s.requests++
 	return block.Party{Account: e.Account, Order: e.Nonce}
 }
@@ -225,4 +225,27 @@ func TestSustainedNeedsAllThree(t *testing.T) {
 			t.Errorf("%+v: got %v", c, p.Sustained)
 		}
 	}
+}
+
+func TestStragglersAreTraced(t *testing.T) {
+	s := newScript(t)
+	quote := s.quote(1000)
+	s.fill(11_500, quote, s.cross(11_000))
+	slow := s.send(12_000, taker, envelope.Action{Kind: envelope.Place, Order: envelope.Order{TimeInForce: envelope.IOC}}, refusal.Overloaded)
+	s.Add(&record.Failover{At: at(14_010), Account: taker, To: 2, Cause: record.TakerUnanswered})
+	s.Add(&record.Receipts{At: at(14_050), Validator: 2, Items: []record.Receipt{{Request: s.requests - 1}}})
+	s.Add(&record.Commit{At: at(14_550), Height: 14_600, Header: &block.Header{Height: 14_600, Time: at(14_200)}})
+	s.Add(&record.Delivery{At: at(14_590), Statements: []block.Statement{ // its outcome overtakes its fill
+		{Account: slow.Account, Outcomes: []block.Outcome{{ID: slow.Order, Status: block.Filled, Filled: 1}}},
+	}})
+	s.fill(14_600, quote, slow)
+	s.send(15_000, maker, envelope.Action{Kind: envelope.Cancel, Target: quote.Order}, refusal.Overloaded)
+	s.cancel(16_000, s.quote(15_500))
+
+	got := s.phases()[0].Stragglers
+	s.equal("the slowest", got.SlowestFills[0].String(), "2600 (admission), account 2 at 12.000 s: 5 sent to validator 0; 30 refused by 0 as overloaded; "+
+		"2010 moved from 0 to 2 for taker_unanswered; 2050 received by 2; 2200 cut of block 14600; 2550 some client held its commit; 2600 fill held, from 0")
+	s.equal("the next", got.SlowestFills[1].MS, Millis(500))
+	s.equal("causes", got.UnansweredCancels.ByCause, map[string]int{"refused_overloaded": 1, "received_but_no_outcome": 1})
+	s.equal("the first unanswered", got.UnansweredCancels.First[0].ScheduledS, 15.0)
 }

@@ -107,6 +107,8 @@ func (a *action) fate() string {
 	switch {
 	case a.settled && a.reason != refusal.None:
 		return "dropped_" + a.reason.String()
+	case a.settled && a.final == 0:
+		return a.status.String()
 	case a.settled:
 		return "fill_not_delivered"
 	case a.received:
