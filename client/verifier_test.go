@@ -34,11 +34,11 @@ func TestACommitNeedsOverTwoThirdsOfThePower(t *testing.T) {
 	}
 }
 
-func TestForgedBlocksAreRefused(t *testing.T) {
-	c, real := ordinaryChain(), contents{fills: []block.Fill{trade(low, trader, 1)}}
+// forgeries are ways to spoil an ordinary chain's block 5, which holds real.
+func forgeries(c *chain, real contents) map[string]func(b *committed) {
 	invented := contents{fills: []block.Fill{trade(low, trader, 1000)}}
 	impostors := newChain("test", "impostor", 1, 1, 1, 1)
-	for name, forge := range map[string]func(b *committed){
+	return map[string]func(b *committed){
 		"of another chain with the same validators": func(b *committed) { *b = *newChain("other", "validator", 1, 1, 1, 1).build(5, real) },
 		"signed for another chain":                  func(b *committed) { b.signed.Commit = c.sign(b.signed.Header, "other") },
 		"of other validators":                       func(b *committed) { *b = *impostors.build(5, real) },
@@ -66,7 +66,12 @@ func TestForgedBlocksAreRefused(t *testing.T) {
 		"passed off as empty":         func(b *committed) { b.proof.Header = nil },
 		"empty, and given a header":   func(b *committed) { b.signed = c.build(5, contents{empty: true}).signed },
 		"with no certificate":         func(b *committed) { b.proof.CertificateHash = nil },
-	} {
+	}
+}
+
+func TestForgedBlocksAreRefused(t *testing.T) {
+	c, real := ordinaryChain(), contents{fills: []block.Fill{trade(low, trader, 1)}}
+	for name, forge := range forgeries(c, real) {
 		b := c.build(5, real)
 		forge(b)
 		b.proof.SignedHeader = encode(b.signed)

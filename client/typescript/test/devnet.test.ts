@@ -1,0 +1,271 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
+import {
+  api,
+  Client,
+  type Config,
+  type Failover,
+  fetchGenesis,
+  type Fill,
+  Key,
+  marketOrder,
+  type Order,
+  parseMicros,
+  subaccount,
+  Verifier,
+} from "../src/index.js";
+import { type Devnet, relay, startDevnet, tampering, through } from "./devnet.js";
+
+const keys = Array.from({ length: 16 }, () => Key.generate());
+let net: Devnet;
+
+/** A client with a funded account of its own, unless config says otherwise, and what it says of failovers. */
+function connect(t: TestContext, config: Partial<Config> = {}) {
+  const failovers: Failover[] = [];
+  const client = new Client({
+    ...net,
+    key: "key" in config ? config.key : keys.pop()!,
+    onFailover: (f) => failovers.push(f),
+    ...config,
+  });
+  t.after(() => client.close());
+  return Object.assign(client, { failovers });
+}
+
+const reasons = (failovers: Failover[], endpoint?: string) =>
+  failovers
+    .filter((f) => f.endpoint === endpoint)
+    .map((f) => String(f.reason))
+    .join("\n");
+
+/** An order for about $100 at the index price. Each test that trades has a market of its own. */
+async function orderIn(client: Client, market: number, side: "buy" | "sell"): Promise<Order> {
+  const m = client.genesis.markets[market]!;
+  const price = m.parsePrice((await client.query.getMarkets({})).markets[market]!.indexPrice);
+  return { kind: "place", market, side, price, size: parseMicros("100") / m.notional(price, 1n) + 1n };
+}
+
+/** A bid too low to trade with any other test's orders. */
+async function lowBid(client: Client): Promise<Order> {
+  const order = await orderIn(client, 2, "buy");
+  return { ...order, price: (order.price * 95n) / 100n };
+}
+
+async function find<T>(stream: AsyncIterable<T>, wanted: (item: T) => unknown): Promise<T> {
+  for await (const item of stream) if (wanted(item)) return item;
+  throw new Error("the stream ended");
+}
+
+/** Answers Submit without passing it on. */
+const answering =
+  (receipt: { received?: boolean; refusal?: { code: string } }): Interceptor =>
+  (next) =>
+  async (request) => {
+    if (request.method.name !== "Submit") return next(request);
+    const message = create(api.SubmitResponseSchema, { receipts: [receipt] });
+    return { ...request, stream: false, message, trailer: new Headers() } as Awaited<ReturnType<typeof next>>;
+  };
+
+describe("on a devnet of four validators", { concurrency: true, timeout: 180_000 }, () => {
+  before(async () => (net = await startDevnet(keys.map((key) => key.address))));
+  after(() => net.stop());
+
+  test("the genesis is known by its hash", async () => {
+    const endpoint = net.endpoints[0]!;
+    const client = new Client(net);
+    const { hash } = await client.query.getGenesis({});
+    client.close();
+    assert.deepEqual(await fetchGenesis(endpoint, { hash }), net.genesis);
+    await assert.rejects(fetchGenesis(endpoint, { hash: "0".repeat(64) }), { code: "bad_genesis" });
+  });
+
+  test("a maker and a taker on different validators trade, and both can prove it", async (t) => {
+    const [maker, taker] = [connect(t), connect(t, { endpoints: net.endpoints.toReversed() })];
+    const { name } = net.genesis.markets[0]!;
+    const heard: string[] = [];
+    maker.onOutcomes((block) => heard.push(...block.outcomes.map((o) => o.status)));
+    const book = maker.book(name);
+    assert.deepEqual((await book.next()).value.asks, []);
+    const untilAsks = async (size?: bigint) => {
+      while ((await book.next()).value.asks[0]?.size !== size);
+    };
+
+    const order = await orderIn(maker, 0, "sell");
+    const { price, size } = order;
+    const [quote] = await maker.send({ ...order, size: 3n * size, clientId: "AB".repeat(16) });
+    await quote.receipt;
+    const rested = await quote.first;
+    assert.deepEqual([rested.status, rested.clientId], ["resting", "ab".repeat(16)]);
+    await untilAsks(3n * size);
+
+    const taken = await taker.do(marketOrder({ market: 0, side: "buy", size, reference: price, slippage: parseMicros("0.01") }));
+    assert.deepEqual([taken.status, taken.filled, taken.inferred], ["filled", size, false]);
+    const { fills } = await find(
+      maker.fills({ from: rested.height, accounts: [maker.account!], markets: [name] }),
+      (b) => b.fills.length,
+    );
+    const fill = fills[0]!;
+    assert.deepEqual(
+      [fill.height, fill.price, fill.size, fill.maker.order, fill.taker.order],
+      [taken.height, price, size, quote.id, taken.id],
+    );
+    assert.deepEqual(await taker.fill(fill), fill);
+    assert.deepEqual(await taker.pastFills({ from: 1, to: fill.height, accounts: [taker.account!] }), [fill]);
+    await untilAsks(2n * size);
+
+    assert.equal((await maker.do({ kind: "cancel", order: quote.id })).status, "cancelled");
+    assert.equal((await quote.final).filled, size);
+    assert.equal((await maker.do({ kind: "cancel", order: quote.id })).reason, "order_closed");
+    await untilAsks(undefined);
+    assert.deepEqual(heard, ["resting", "cancelled", "refused"]);
+  });
+
+  test("money moves to a subaccount and off the exchange, with a receipt", async (t) => {
+    const key = keys.pop()!;
+    const owner = connect(t, { key });
+    assert.equal((await owner.do({ kind: "open_subaccount", number: 1, amount: parseMicros("500") })).status, "done");
+    const sub = connect(t, { key, account: subaccount(key.address, 1) });
+    const { id, status } = await sub.do({ kind: "withdraw", amount: parseMicros("12.5"), destination: "Zürich" });
+    assert.equal(status, "done");
+    const { receipt } = await sub.withdrawalReceipt(sub.account!, id);
+    const paid = await new Verifier(net.genesis).withdrawal(JSON.parse(JSON.stringify(receipt)));
+    assert.deepEqual([paid.account, paid.amount, paid.destination], [sub.account, 12_500_000n, "Zürich"]);
+  });
+
+  test("more orders than one envelope holds each get an outcome", async (t) => {
+    const client = connect(t);
+    const tickets = await client.send(...Array<Order>(200).fill(await lowBid(client)));
+    await Promise.all(tickets.map((ticket) => ticket.first));
+    await client.do({ kind: "cancel_all" });
+    assert.deepEqual(
+      new Set(await Promise.all(tickets.map(async (ticket) => (await ticket.final).status))),
+      new Set(["cancelled"]),
+    );
+  });
+
+  test("a refusal has its code, and stands only when two validators give it", async (t) => {
+    const client = connect(t, {
+      patienceMs: 30_000,
+      transport: through(answering({ refusal: { code: "rate_limited" } }), net.endpoints[0]!),
+    });
+    const bid = await lowBid(client);
+    assert.equal((await client.do(bid)).status, "resting");
+    await assert.rejects(client.do({ ...bid, size: bid.size * 1_000_000n }), { name: "Refusal", code: "insufficient_margin" });
+    await assert.rejects(client.query.getAccount({ account: Key.generate().address }), {
+      name: "Refusal",
+      code: "unknown_account",
+    });
+  });
+
+  test("an order that a validator swallows goes to another", async (t) => {
+    const client = connect(t, { transport: through(answering({ received: true }), net.endpoints[0]!) });
+    assert.equal((await client.do(await lowBid(client))).status, "resting");
+  });
+
+  test("a forged fill is never given, and the true one is", async (t) => {
+    const [maker, taker] = [connect(t), connect(t)];
+    const order = await orderIn(maker, 1, "sell");
+    await maker.do(order);
+    const { height } = await taker.do({ ...order, side: "buy" });
+    const liar = net.endpoints[0]!;
+    const forge = (message: any) => {
+      for (const leaf of message.pages?.flatMap((page: any) => page.leaves) ?? message.leaves ?? [message.leaf])
+        leaf.item[4] ^= 2;
+    };
+    const markets = [net.genesis.markets[1]!.name];
+    const ways: ((c: Client) => Promise<Fill>)[] = [
+      async (c) => (await find(c.fills({ from: height, markets }), () => true)).fills[0]!,
+      async (c) => (await c.pastFills({ from: height, to: height, markets }))[0]!,
+      async (c) => c.fill(await ways[0]!(maker)),
+    ];
+    for (const fetchFill of ways) {
+      const client = connect(t, { key: undefined, patienceMs: 30_000, transport: through(tampering(/Fill/, forge), liar) });
+      const { price, size } = await fetchFill(client);
+      assert.deepEqual([price, size], [order.price, order.size]);
+      assert.match(reasons(client.failovers, liar), /bad_proof/);
+    }
+  });
+
+  test("a hidden outcome is noticed, and had from another validator", async (t) => {
+    const liar = net.endpoints[0]!;
+    const client = connect(t, {
+      patienceMs: 30_000,
+      transport: through(
+        tampering(/StreamOutcomes/, (page) => (page.leaves = [])),
+        liar,
+      ),
+    });
+    assert.equal((await client.do(await lowBid(client))).status, "resting");
+    assert.match(reasons(client.failovers, liar), /left out/);
+  });
+
+  test("streams and orders go on across a crash, with no gap or repeat", async (t) => {
+    const doomed = await relay(net.endpoints[0]!);
+    t.after(doomed.cut);
+    const client = connect(t, { endpoints: [doomed.endpoint, ...net.endpoints.slice(1)], patienceMs: 30_000 });
+    const [bid] = await client.send(await lowBid(client));
+    const { height: from } = await bid.first;
+    const heights: number[] = [];
+    await find(client.blocks({ from }), ({ height }) => {
+      if (heights.push(height - from) === 2) doomed.cut();
+      return client.failovers.length > 0 && heights.length >= 6;
+    });
+    assert.deepEqual(heights, [...heights.keys()]);
+    await client.do({ kind: "cancel", order: bid.id });
+    assert.equal((await bid.final).status, "cancelled");
+    assert.notEqual(client.endpoint, doomed.endpoint);
+  });
+
+  test("a validator that goes silent is left", async (t) => {
+    const mute = net.endpoints[0]!;
+    const hang = (_: unknown, signal: AbortSignal) => signal.aborted || once(signal, "abort");
+    const client = connect(t, { key: undefined, transport: through(tampering(/Stream/, hang), mute) });
+    assert.equal((await find(client.fills({ from: 1 }), () => true)).height, 1);
+    assert.match(reasons(client.failovers, mute), /silent/);
+  });
+
+  test("outcomes that nobody has kept are passed over, and marked", async (t) => {
+    const sender = connect(t);
+    const { height } = await sender.do(await lowBid(sender));
+    const forget = (page: any) => {
+      const refusal = { desc: api.RefusalSchema, value: { code: "not_kept", keptFrom: BigInt(height + 1) } };
+      if (page.height <= height) throw new ConnectError("not_kept", Code.NotFound, undefined, [refusal]);
+    };
+    const client = connect(t, { key: undefined, transport: through(tampering(/StreamOutcomes/, forget), ...net.endpoints) });
+    const seen: [number, boolean][] = [];
+    await find(client.outcomes({ from: height }), (b) => seen.push([b.height - height, b.lost]) === 2);
+    assert.deepEqual(seen, [
+      [0, true],
+      [1, false],
+    ]);
+  });
+
+  test("streams leave a browser connections for orders", async (t) => {
+    const opened: string[] = [];
+    const count: Interceptor = (next) => (request) => (request.stream && opened.push(new URL(request.url).origin), next(request));
+    const client = connect(t, { key: undefined, patienceMs: 30_000, transport: through(count, ...net.endpoints) });
+    await Promise.all(Array.from({ length: 7 }, () => client.blocks({ from: 1 }).next()));
+    assert.deepEqual(
+      net.endpoints.map((endpoint) => opened.filter((origin) => origin === endpoint).length),
+      [3, 3, 1, 0],
+    );
+  });
+
+  test("a stream ends with its signal, and everything with the client", async (t) => {
+    const [client, stop] = [connect(t), new AbortController()];
+    for await (const _ of client.blocks({ signal: stop.signal })) stop.abort();
+    const [bid] = await client.send(await lowBid(client));
+    await bid.first;
+    await assert.rejects(
+      find(client.blocks(), () => client.close()),
+      { code: "closed" },
+    );
+    await assert.rejects(bid.final, { code: "closed" });
+    await assert.rejects(client.send({ kind: "cancel_all" }), { code: "closed" });
+    const cutOff = connect(t, { key: undefined, endpoints: ["http://127.0.0.1:1"] });
+    await assert.rejects(cutOff.head(), { code: "unreachable" });
+  });
+});

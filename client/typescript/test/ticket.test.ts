@@ -1,0 +1,72 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type Action, type Header, type Order, type Outcome, parseGenesis, type Result } from "../src/index.js";
+import { Tracker } from "../src/ticket.js";
+import { vectors } from "./support.js";
+
+const { rules } = parseGenesis(vectors("verdicts").networks.four.genesis);
+const ID = 1_000_000_000;
+const order: Order = { kind: "place", market: 0, side: "buy", price: 1n, size: 5n, expiry: 10 };
+const transfer: Action = { kind: "transfer", to: "", amount: 1n };
+const tooOld = { time: ID + rules.nonceBehind + 10 };
+
+interface Step extends Partial<Header> {
+  outcomes?: Partial<Outcome>[];
+  empty?: boolean;
+  lost?: boolean;
+}
+
+/** Sends actions, shows the tracker some blocks, and describes each ticket's first and final result. */
+async function after(actions: Action[], ...steps: Step[]): Promise<string[]> {
+  const tracker = new Tracker(rules);
+  const tickets = tracker.issue({ account: "", nonce: ID, actions, bytes: new Uint8Array() }, Promise.resolve());
+  for (const { height = 1, time = ID, reset = false, outcomes = [], empty, lost = false } of steps) {
+    const header = empty ? undefined : ({ height, time, reset } as Header);
+    tracker.apply({ height, time, header, lost, outcomes: outcomes.map((o) => ({ id: ID, reason: "", ...o }) as Outcome) });
+  }
+  tracker.abandon({ code: "waiting" });
+  const describe = (result: Promise<Result>) =>
+    result.then(
+      (r) => [r.status, r.reason, r.inferred && "inferred"].filter(Boolean).join(" "),
+      (error) => error.code,
+    );
+  return Promise.all(tickets.map(async (t) => `${await describe(t.first)}, ${await describe(t.final)}`));
+}
+
+const rests: Step = { outcomes: [{ status: "resting" }] };
+const cancel: Action = { kind: "cancel", order: ID };
+
+const scripts: [string, Action[], Step[], string[]][] = [
+  ["an order rests, and then fills", [order], [rests, { outcomes: [{ status: "filled" }] }], ["resting, filled"]],
+  [
+    "a cancel has its order's outcome",
+    [order, cancel],
+    [rests, { outcomes: [{ status: "cancelled" }] }],
+    ["resting, cancelled", "cancelled, cancelled"],
+  ],
+  [
+    "a cancel that comes too late is refused",
+    [order, cancel],
+    [{ outcomes: [{ status: "filled" }] }, { outcomes: [{ id: ID + 1, status: "refused", reason: "order_closed" }] }],
+    ["filled, filled", "refused order_closed, refused order_closed"],
+  ],
+  ["an order may fill at its expiry height", [order], [{ height: 10 }], ["waiting, waiting"]],
+  ["and not after it", [order], [{ height: 11, empty: true }], ["expired inferred, expired inferred"]],
+  ["a resting order's expiry waits for a statement", [order], [rests, { height: 11, empty: true }], ["resting, waiting"]],
+  ["a resting order is never too old", [order], [rests, tooOld], ["resting, waiting"]],
+  ["an empty block's time proves nothing", [transfer], [{ ...tooOld, empty: true }], ["waiting, waiting"]],
+  ["an action grows too old", [transfer], [tooOld], ["refused nonce_too_old inferred, refused nonce_too_old inferred"]],
+  [
+    "but a cancel may always act",
+    [cancel, { kind: "cancel_after", deadline: 0 }],
+    [tooOld],
+    ["no_outcome, no_outcome", "no_outcome, no_outcome"],
+  ],
+  ["a reset drops a resting order", [order], [rests, { reset: true }], ["resting, dropped book_reset inferred"]],
+  ["and spares one signed well after it", [order], [{ reset: true, time: ID - rules.nonceAhead - 1 }], ["waiting, waiting"]],
+  ["nothing is inferred across a lost block", [order], [{ lost: true }, { height: 11 }], ["no_outcome, no_outcome"]],
+];
+
+for (const [name, actions, steps, expected] of scripts) {
+  test(name, async () => assert.deepEqual(await after(actions, ...steps), expected));
+}
