@@ -194,7 +194,7 @@ func (k *tracker) infer(t *Ticket, b *Block) (outcome block.Outcome, over bool) 
 	switch {
 	case b.Header.Reset && t.ID.Time() <= b.Header.Time+k.rules.NonceAhead:
 		outcome.Reason = refusal.BookReset
-	case isOrder && b.Height > t.Action.Order.Expiry && !(taken && b.Empty): // the next block with a cut will say it
+	case isOrder && envelope.Expired(t.Action.Order.Expiry, b.Height, b.Header.Time) && !(taken && b.Empty): // the next block with a cut will say it
 		outcome.Status = block.Expired
 	case !taken && b.Header.Time > t.ID.Time()+k.rules.NonceBehind:
 		outcome.Reason = refusal.NonceTooOld

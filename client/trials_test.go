@@ -45,7 +45,7 @@ type trials struct {
 }
 
 func (v *verdicts) network(name string, c *chain) trials {
-	v.Networks[name] = network{string(must(c.genesis.Marshal())), c.genesis.Hash()}
+	v.Networks[name] = network{string(must(c.genesis.Marshal())), c.genesis.Hash().String()}
 	return trials{c, v, name}
 }
 
@@ -100,6 +100,16 @@ func (n trials) addCommits() {
 	n.addBlock("whose votes name other validators", false, func(b *committed) {
 		b.signed.Commit.Signatures[0].ValidatorAddress = b.signed.Commit.Signatures[3].ValidatorAddress
 	})
+	for name, spoil := range map[string]func(*cmt.CommitSig){
+		"an unknown flag":            func(v *cmt.CommitSig) { v.BlockIDFlag = 4 },
+		"no signature":               func(v *cmt.CommitSig) { v.Signature = nil },
+		"a short address":            func(v *cmt.CommitSig) { v.ValidatorAddress = v.ValidatorAddress[1:] },
+		"a time, though absent":      func(v *cmt.CommitSig) { *v = cmt.CommitSig{BlockIDFlag: cmt.BlockIDFlagAbsent, Timestamp: v.Timestamp} },
+		"a signature, though absent": func(v *cmt.CommitSig) { *v = cmt.CommitSig{BlockIDFlag: cmt.BlockIDFlagAbsent, Signature: v.Signature} },
+	} {
+		n.addBlock("whose spare vote has "+name, false, func(b *committed) { spoil(&b.signed.Commit.Signatures[3]) })
+	}
+	n.addBlock("whose spare vote has a bad signature", true, func(b *committed) { b.signed.Commit.Signatures[3].Signature[0]++ })
 	n.addBlock("whose signed header holds another height's header", false, func(b *committed) {
 		*b = *n.build(6, oneFill)
 		b.signed.Height = 5

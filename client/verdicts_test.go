@@ -32,8 +32,8 @@ type verdicts struct {
 }
 
 type network struct {
-	Genesis string    `json:"genesis"`
-	Hash    unit.Hash `json:"hash"`
+	Genesis string `json:"genesis"`
+	Hash    string `json:"hash"`
 }
 
 // trial is one stream, served to a new client.
@@ -74,7 +74,7 @@ func TestTheClientReachesEveryPublishedVerdict(t *testing.T) {
 	for _, c := range published.Cases {
 		n := published.Networks[c.Network]
 		g, err := genesis.Parse([]byte(n.Genesis))
-		if err != nil || g.Hash() != n.Hash {
+		if err != nil || g.Hash().String() != n.Hash {
 			t.Fatalf("the genesis of %s is invalid, or has another hash: %v", c.Network, err)
 		}
 		if blocks, verdict := c.run(t, g); verdict != c.Verdict || !slices.EqualFunc(blocks, c.Blocks, slices.Equal) {

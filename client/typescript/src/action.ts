@@ -20,6 +20,7 @@ const TIMES_IN_FORCE = ["limit", "post_only", "ioc", "fok"] as const;
 const TRIGGERS = [undefined, "stop", "take_profit"] as const;
 const MAX_UINT16 = 0xffff;
 const MAX_ATTESTATIONS = 16;
+const FIRST_DEADLINE = 2 ** 50; // no chain will reach it as a height, and as a time it is in 2005
 export const MAX_DESTINATION_BYTES = 128;
 
 export type TimeInForce = (typeof TIMES_IN_FORCE)[number];
@@ -35,7 +36,7 @@ export interface Order {
   /** "limit" by default. */
   timeInForce?: TimeInForce;
   reduceOnly?: boolean;
-  /** The last height at which it may fill. Client.send chooses one if it is left out. */
+  /** The last height at which it may fill or, from 2^50 up, the last Time. Client.send chooses one if it is left out. */
   expiry?: number;
   /** Keeps the order out of the book until the index reaches a price. */
   trigger?: { kind: "stop" | "take_profit"; price: Ticks };
@@ -83,6 +84,10 @@ export function marketOrder(terms: { market: number; side: Side; size: Lots; ref
 /** Whether an order may outlive the block that takes it. */
 export const mayWait = (order: Order) =>
   order.trigger !== undefined || (order.timeInForce !== "ioc" && order.timeInForce !== "fok");
+
+/** Whether an order's expiry has passed, for a block of that height and time. */
+export const hasExpired = ({ expiry = Infinity }: Order, height: number, time: Time) =>
+  expiry < (expiry >= FIRST_DEADLINE ? time : height);
 
 /** Whether an action is one of the cancels, which are never too old to act. */
 export const isCancel = ({ kind }: Action) => kind.startsWith("cancel");

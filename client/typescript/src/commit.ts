@@ -17,7 +17,8 @@ const HEADER = { version: 1, chainId: 2, height: 3, time: 4, lastBlockId: 5, dat
 const COMMIT = { height: 1, round: 2, blockId: 3, votes: 4 };
 const VOTE = { flag: 1, address: 2, time: 3, signature: 4 };
 
-const FOR_THE_BLOCK = 2n; // a vote's flag
+const [ABSENT, FOR_THE_BLOCK, FOR_NIL] = [1n, 2n, 3n]; // a vote's flags
+const [YEAR_1, YEAR_10000] = [-62_135_596_800n, 253_402_300_800n]; // in seconds: an absent vote's time, and the end of all
 const PRECOMMIT = 2; // a vote's type
 const NOTHING = new Uint8Array();
 
@@ -67,6 +68,20 @@ function hashOf(header: Fields): Uint8Array {
     return nested || bytes.length === 0 ? bytes : bytesField(new BinaryWriter(), 1, bytes).finish();
   });
   return merkleRoot(items);
+}
+
+/** A vote that does not count must still be one that CometBFT would read, or a receipt might convince us and no custodian. */
+function isWellFormed(vote: Fields): boolean {
+  const [flag, address, signature] = [
+    vote.integer(VOTE.flag),
+    vote.bytes(VOTE.address).length,
+    vote.bytes(VOTE.signature).length,
+  ];
+  const time = vote.message(VOTE.time);
+  const [seconds, nanos] = [BigInt.asIntN(64, time.integer(1)), time.integer(2)];
+  if (flag === ABSENT) return address === 0 && signature === 0 && seconds === YEAR_1 && nanos === 0n;
+  const timely = seconds >= YEAR_1 && seconds < YEAR_10000 && nanos < 1_000_000_000n;
+  return (flag === FOR_THE_BLOCK || flag === FOR_NIL) && address === 20 && signature > 0 && signature <= 64 && timely;
 }
 
 /** A header of the right chain, with the commit that names it. Nothing in it is true until its votes are checked. */
@@ -121,7 +136,7 @@ export class ValidatorSet {
     };
   }
 
-  /** Checks that over two thirds of the power voted for the block. Like CometBFT, it reads no further than that. */
+  /** Checks that over two thirds of the power voted for the block. Like CometBFT, it checks no signature beyond that. */
   async checkVotes({ height, commit }: SignedHeader): Promise<void> {
     const entries = commit.list(COMMIT.votes);
     if (entries.length !== this.#members.length)
@@ -130,6 +145,7 @@ export class ValidatorSet {
     let power = 0n;
     for (const [i, member] of this.#members.entries()) {
       const vote = new Fields(entries[i]!);
+      if (!isWellFormed(vote)) throw badProof(`block ${height}: vote ${i} is malformed`);
       if (power >= this.#quorum || vote.integer(VOTE.flag) !== FOR_THE_BLOCK) continue;
       if (`0x${bytesToHex(vote.bytes(VOTE.address))}` !== member.address)
         throw badProof(`block ${height}: vote ${i} is another validator's`);

@@ -1,6 +1,6 @@
 // What committed blocks say of the actions that were sent. This computes only: the sender brings the blocks.
 
-import { type Action, isCancel } from "./action.js";
+import { type Action, hasExpired, isCancel } from "./action.js";
 import type { Block, Outcome } from "./block.js";
 import { HalyardError } from "./errors.js";
 import type { Rules } from "./genesis.js";
@@ -114,7 +114,8 @@ export class Tracker {
     const status = action.kind === "place" ? "dropped" : "refused";
     if (header?.reset && id <= header.time + this.rules.nonceAhead) return { status, reason: "book_reset" };
     // After an empty block, the next that is not will say in a statement that a resting order has expired.
-    if (action.kind === "place" && height > action.expiry! && (header || !first.given)) return { status: "expired", reason: "" };
+    if (action.kind === "place" && hasExpired(action, height, header?.time ?? 0) && (header || !first.given))
+      return { status: "expired", reason: "" };
     if (!first.given && header && header.time > id + this.rules.nonceBehind) return { status, reason: "nonce_too_old" };
     return undefined;
   }

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
 import {
@@ -13,6 +14,7 @@ import {
   Key,
   marketOrder,
   type Order,
+  pages,
   parseMicros,
   subaccount,
   Verifier,
@@ -57,6 +59,15 @@ async function lowBid(client: Client): Promise<Order> {
 async function find<T>(stream: AsyncIterable<T>, wanted: (item: T) => unknown): Promise<T> {
   for await (const item of stream) if (wanted(item)) return item;
   throw new Error("the stream ended");
+}
+
+/** A validator's history may trail what another has already proved. */
+async function eventually<T>(ask: () => Promise<T>, wanted: (answer: T) => boolean): Promise<T> {
+  for (;;) {
+    const answer = await ask();
+    if (wanted(answer)) return answer;
+    await setTimeout(100);
+  }
 }
 
 /** Answers Submit without passing it on. */
@@ -115,6 +126,11 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     assert.deepEqual(await taker.fill(fill), fill);
     assert.deepEqual(await taker.pastFills({ from: 1, to: fill.height, accounts: [taker.account!] }), [fill]);
     await untilAsks(2n * size);
+    const { fills: listed } = await eventually(
+      () => maker.query.listAccountFills({ account: maker.account }),
+      (page) => page.fills.length > 0,
+    );
+    assert.deepEqual(await maker.fill({ height: Number(listed[0]!.height), sequence: listed[0]!.sequence }), fill);
 
     assert.equal((await maker.do({ kind: "cancel", order: quote.id })).status, "cancelled");
     assert.equal((await quote.final).filled, size);
@@ -135,11 +151,22 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     assert.deepEqual([paid.account, paid.amount, paid.destination], [sub.account, 12_500_000n, "Zürich"]);
   });
 
-  test("more orders than one envelope holds each get an outcome", async (t) => {
+  test("more orders than one envelope holds each get an outcome, and a place in history", async (t) => {
     const client = connect(t);
     const tickets = await client.send(...Array<Order>(200).fill(await lowBid(client)));
     await Promise.all(tickets.map((ticket) => ticket.first));
-    await client.do({ kind: "cancel_all" });
+    const { height } = await client.do({ kind: "cancel_all" });
+    const request = { account: client.account, range: { limit: 64, oldestFirst: true } };
+    await eventually(
+      () => client.query.listOrders(request),
+      (page) => page.coverage!.height >= height && page.orders.length > 0,
+    );
+    const ids = [];
+    for await (const page of pages(client.query.listOrders, request)) ids.push(...page.orders.map((order) => Number(order.id)));
+    assert.deepEqual(
+      ids.sort(),
+      tickets.map((ticket) => ticket.id),
+    );
     assert.deepEqual(
       new Set(await Promise.all(tickets.map(async (ticket) => (await ticket.final).status))),
       new Set(["cancelled"]),

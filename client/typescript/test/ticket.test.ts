@@ -53,6 +53,7 @@ const scripts: [string, Action[], Step[], string[]][] = [
   ["an order may fill at its expiry height", [order], [{ height: 10 }], ["waiting, waiting"]],
   ["and not after it", [order], [{ height: 11, empty: true }], ["expired inferred, expired inferred"]],
   ["a resting order's expiry waits for a statement", [order], [rests, { height: 11, empty: true }], ["resting, waiting"]],
+  ["an expiry may be a time", [{ ...order, expiry: 2 ** 50 }], [rests, { time: 2 ** 50 + 1 }], ["resting, expired inferred"]],
   ["a resting order is never too old", [order], [rests, tooOld], ["resting, waiting"]],
   ["an empty block's time proves nothing", [transfer], [{ ...tooOld, empty: true }], ["waiting, waiting"]],
   ["an action grows too old", [transfer], [tooOld], ["refused nonce_too_old inferred, refused nonce_too_old inferred"]],

@@ -124,7 +124,7 @@ test("streams that bring one commit at once check it once, and a forged copy spo
   assert.equal(verify.mock.callCount(), 3);
 
   const [other, forged] = [recordedVerifier(), proofOf(fill.proof)];
-  forged.signedHeader[forged.signedHeader.length - 120]! ^= 1; // in the third vote's signature
+  forged.signedHeader[forged.signedHeader.length - 1]! ^= 1; // in the last vote's signature, which the quorum needs
   const results = await Promise.allSettled([other.block(forged), other.block(proof)]);
   assert.deepEqual(
     results.map((r) => r.status),
