@@ -1,13 +1,5 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToNumberLE } from "@noble/curves/utils.js";
-import { sha512 } from "@noble/hashes/sha2.js";
-import { concatBytes } from "@noble/hashes/utils.js";
 import { breathe } from "./wait.js";
-
-const { Point } = ed25519;
-const ZIP_215 = true;
-/** Of the table of multiples that is kept for each key. */
-const WINDOW_BITS = 4;
 
 /**
  * A validator's public key, which checks signatures by ZIP-215 as the validators do.
@@ -18,7 +10,6 @@ const WINDOW_BITS = 4;
 export class VoteKey {
   readonly #key: Uint8Array<ArrayBuffer>;
   #native?: Promise<CryptoKey>;
-  #point?: typeof Point.BASE;
 
   constructor(key: Uint8Array) {
     this.#key = Uint8Array.from(key);
@@ -34,21 +25,8 @@ export class VoteKey {
     }
   }
 
-  /** Checks that 8(SB - R - kA) is zero. The library's own `verify` is the same, but starts afresh with the key each time. */
   verify(message: Uint8Array, signature: Uint8Array): boolean {
-    const [r, s] = [signature.subarray(0, 32), bytesToNumberLE(signature.subarray(32))];
-    if (signature.length !== 64 || s >= Point.Fn.ORDER) return false;
-    const k = bytesToNumberLE(sha512(concatBytes(r, this.#key, message))) % Point.Fn.ORDER;
-    try {
-      this.#point ??= Point.fromBytes(this.#key, ZIP_215).precompute(WINDOW_BITS);
-      return Point.BASE.multiplyUnsafe(s)
-        .subtract(Point.fromBytes(r, ZIP_215))
-        .subtract(this.#point.multiplyUnsafe(k))
-        .clearCofactor()
-        .is0();
-    } catch {
-      return false; // R, or the key, is not a point
-    }
+    return signature.length === 64 && ed25519.verify(signature, message, this.#key, { zip215: true });
   }
 }
 
