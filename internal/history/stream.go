@@ -51,6 +51,8 @@ func newStream(x *Index, name string, ready func(context.Context, unit.Height) e
 }
 
 func (s *stream) load() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.progress, s.tail = progress{}, newSegment()
 	value, err := s.index.get(metaKey(s.name))
 	if value != nil {
