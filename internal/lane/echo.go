@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -23,10 +22,9 @@ type echoes struct {
 	buckets [][echoWays]uint32 // each newest first
 }
 
-// echoOf picks a bucket, and a tag that is not zero. A signature's first half is as good as a hash.
+// echoOf picks a bucket, and a tag that is not zero.
 func echoOf(e *envelope.Envelope) (bucket, tag uint32) {
-	le := binary.LittleEndian
-	return le.Uint32(e.Signature[:]) % echoBuckets, max(le.Uint32(e.Signature[4:]), 1)
+	return uint32(e.Tag() % echoBuckets), max(uint32(e.Tag()>>32), 1)
 }
 
 func (f *echoes) add(e *envelope.Envelope) {

@@ -6,7 +6,10 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -191,6 +194,23 @@ func TestNewEnvelopesAreNotTakenForCopies(t *testing.T) {
 	for i := range 100_000 {
 		if err := p.Admits(fresh(i), 0); err != nil {
 			t.Fatalf("new envelope %d: %v", i, err)
+		}
+	}
+}
+
+func TestARequestIsACopyOnlyOfItself(t *testing.T) {
+	g, key := testkit.Genesis(4, 1), signature.WalletKey{31: 1}
+	g.EIP712.Sources = []string{"a"}
+	writer := lane.NewWriter(g, 0, testkit.ValidatorKey(0), 0)
+	for i := range unit.ID(1000) {
+		_, e, err := hyperliquid.Sign(g, &key, key.Address(), 1000*(1_800_000_000_000+i), envelope.Action{Kind: envelope.Cancel, Target: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if i == 0 {
+			writer.Heard([]*envelope.Envelope{e})
+		} else if err := writer.Add(e, 0); err != nil {
+			t.Fatalf("request %d: %v", i, err)
 		}
 	}
 }

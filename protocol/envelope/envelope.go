@@ -12,6 +12,7 @@ package envelope
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
@@ -51,6 +52,14 @@ func (s *Seal) Message(chainID string, root unit.Hash) []byte {
 	var stack [64]byte
 	content := wire.AppendUint(wire.AppendUint(append(stack[:0], s.Account[:]...), s.Nonce), s.Count)
 	return signature.Message("halyard/envelope", chainID, append(content, root[:]...))
+}
+
+// Tag is the start of the signature. Among honest envelopes it is as good as a hash.
+func (s *Seal) Tag() uint64 {
+	if s.Request != nil {
+		return binary.LittleEndian.Uint64(s.Request.signature[:])
+	}
+	return binary.LittleEndian.Uint64(s.Signature[:])
 }
 
 func (s *Seal) append(b []byte) []byte {
