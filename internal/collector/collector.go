@@ -3,7 +3,7 @@
 // By default Go lets garbage grow as large as the live heap, on the assumption
 // that a collection costs in proportion to it. Most of a validator's heap is
 // the book and retained gossip, which hold no pointers and cost nothing to mark.
-// So here garbage may grow only with the part that is scanned.
+// So here garbage may grow only with the part that is scanned, and with the load.
 // journal/validator-cost.md has the measurements.
 package collector
 
@@ -19,6 +19,10 @@ const (
 	// leastHeadroom is some seconds of garbage at the brief's peak. A small heap
 	// gets less, since it never gets more than Go would give it.
 	leastHeadroom = 320 << 20
+	// Beyond that load, it is leastPeriod of garbage, so that collecting takes no
+	// more CPU just when there is none to spare. That earns at most mostHeadroom.
+	leastPeriod  = 3 * time.Second
+	mostHeadroom = 1 << 30
 
 	defaultPercent = 100
 	reviewInterval = time.Second
@@ -33,7 +37,8 @@ func Pace(ctx context.Context) {
 	defer debug.SetGCPercent(defaultPercent)
 	review := time.NewTicker(reviewInterval)
 	defer review.Stop()
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var allocated, rate uint64 // in all, and lately in each reviewInterval
 	current, live := defaultPercent, uint64(0)
 	for {
 		select {
@@ -41,20 +46,23 @@ func Pace(ctx context.Context) {
 			return
 		case <-review.C:
 		}
-		if metrics.Read(heap); heap[0].Value.Uint64() == live {
+		metrics.Read(heap)
+		rate, allocated = (3*rate+heap[2].Value.Uint64()-allocated)/4, heap[2].Value.Uint64()
+		if heap[0].Value.Uint64() == live {
 			continue // no collection since, so the bytes to scan now count garbage too
 		}
 		live = heap[0].Value.Uint64()
-		if next := percent(live, heap[1].Value.Uint64()); worthChanging(current, next) {
+		if next := percent(live, heap[1].Value.Uint64(), rate); worthChanging(current, next) {
 			debug.SetGCPercent(next)
 			current = next
 		}
 	}
 }
 
-// percent is the GOGC for a live heap of which so many bytes may hold pointers.
-func percent(live, scanned uint64) int {
-	headroom := max(leastHeadroom, scanned)
+// percent is the GOGC for a live heap of which so many bytes may hold
+// pointers, when rate bytes are allocated in each reviewInterval.
+func percent(live, scanned, rate uint64) int {
+	headroom := max(leastHeadroom, scanned, min(rate*uint64(leastPeriod/reviewInterval), mostHeadroom))
 	if headroom >= live {
 		return defaultPercent
 	}

@@ -16,8 +16,17 @@ func TestGarbageGrowsOnlyWithWhatIsScanned(t *testing.T) {
 		{"never more than the default", 1000 * mib, 2000 * mib, 100},
 		{"never zero, which would collect without pause", 1 << 40, 0, 1},
 	} {
-		if got := percent(c.live, c.scanned); got != c.want {
+		if got := percent(c.live, c.scanned, 0); got != c.want {
 			t.Errorf("%s: GOGC is %d, want %d", c.name, got, c.want)
+		}
+	}
+}
+
+func TestHeavyLoadEarnsMoreGarbageWithinABound(t *testing.T) {
+	const mib = 1 << 20
+	for rate, want := range map[uint64]int{100 * mib: 10, 320 * mib: 30, 5000 * mib: 32} {
+		if got := percent(3200*mib, 100*mib, rate); got != want {
+			t.Errorf("at %d MiB a second: GOGC is %d, want %d", rate/mib, got, want)
 		}
 	}
 }

@@ -12,6 +12,7 @@ package lane
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -182,9 +183,12 @@ func (b *Batch) decode() *Contents {
 			return nil
 		}
 	}
-	actions := 0
+	count := countEnvelopes(r.Rest(), b.actions)
+	// An action takes at least a byte, so a false count reserves no more than a true one could.
+	decoder, actions := envelope.NewDecoder(count, min(b.actions, len(b.contents))), 0
+	c.Envelopes = slices.Grow(c.Envelopes, count)
 	for len(r.Rest()) > 0 && actions < b.actions {
-		e, err := envelope.Decode(r.Bytes(envelope.MaxBytes))
+		e, err := decoder.Decode(r.Bytes(envelope.MaxBytes))
 		if err != nil {
 			return nil
 		}
@@ -200,4 +204,14 @@ func (b *Batch) decode() *Contents {
 		return nil
 	}
 	return c
+}
+
+// countEnvelopes says how many decode will find if they are well formed, up to a limit.
+func countEnvelopes(encoded []byte, limit int) (count int) {
+	limit = min(limit, len(encoded)/len(signature.Signature{}))
+	for r := wire.NewReader(encoded); len(r.Rest()) > 0 && count < limit; count++ {
+		r.Bytes(envelope.MaxBytes)
+		r.Bytes(len(signature.Hint{}))
+	}
+	return count
 }

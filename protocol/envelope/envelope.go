@@ -49,9 +49,16 @@ type Seal struct {
 
 // Message is what the key signs, given the root of the actions.
 func (s *Seal) Message(chainID string, root unit.Hash) []byte {
+	return s.appendMessage(make([]byte, 0, messageBytes), chainID, root)
+}
+
+// messageBytes holds a message on any chain whose ID is of a usual length.
+const messageBytes = 160
+
+func (s *Seal) appendMessage(b []byte, chainID string, root unit.Hash) []byte {
 	var stack [64]byte
 	content := wire.AppendUint(wire.AppendUint(append(stack[:0], s.Account[:]...), s.Nonce), s.Count)
-	return signature.Message("halyard/envelope", chainID, append(content, root[:]...))
+	return signature.AppendMessage(b, "halyard/envelope", chainID, append(content, root[:]...))
 }
 
 // Tag is the start of the signature. Among honest envelopes it is as good as a hash.
@@ -129,35 +136,6 @@ func Sign(chainID string, key ed25519.PrivateKey, account unit.Address, nonce un
 	return Decode(raw)
 }
 
-// Decode reads an envelope, which keeps raw. Its errors are refusals.
-func Decode(raw []byte) (*Envelope, error) {
-	if len(raw) > MaxBytes {
-		return nil, refusal.Errorf(refusal.TooLarge, "envelope of %d bytes; send at most %d", len(raw), MaxBytes)
-	}
-	e, r := &Envelope{Raw: raw}, wire.NewReader(raw)
-	if e.Seal.read(r); e.Request != nil {
-		e.Actions = e.Request.actions
-	} else {
-		e.readActions(r)
-	}
-	if err := r.Close(); err != nil {
-		return nil, refusal.Errorf(refusal.Malformed, "envelope is %v", err)
-	}
-	return e, nil
-}
-
-func (e *Envelope) readActions(r *wire.Reader) {
-	e.Actions = make([]Action, min(int(e.Count), len(r.Rest())))
-	if len(e.Actions) < int(e.Count) {
-		r.Fail("cut short")
-	}
-	e.Tree = merkle.Build(len(e.Actions), func(i int) unit.Hash {
-		before := r.Rest()
-		e.Actions[i].Read(r)
-		return merkle.Leaf(before[:len(before)-len(r.Rest())])
-	})
-}
-
 // ID is that of action i.
 func (e *Envelope) ID(i int) unit.ID { return e.Nonce + unit.ID(i) }
 
@@ -175,7 +153,8 @@ func (e *Envelope) Enlist(batch *signature.Batch, g *genesis.Genesis) {
 		batch.AddVerdict(e.Request.signed(&e.Seal, g))
 		return
 	}
-	batch.AddHinted(e.Key, e.Message(g.ChainID, e.Tree.Root()), e.Signature, e.Hint)
+	var stack [messageBytes]byte
+	batch.AddHinted(e.Key, e.appendMessage(stack[:0], g.ChainID, e.Tree.Root()), e.Signature, e.Hint)
 }
 
 // Excerpt proves action i.

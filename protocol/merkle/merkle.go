@@ -25,11 +25,21 @@ type Tree struct {
 
 // Build makes the tree of n leaves, asking leaf for each in order.
 func Build(n int, leaf func(i int) unit.Hash) Tree {
+	return BuildIn(make([]unit.Hash, Size(n)), n, leaf)
+}
+
+// Size is how many hashes the tree of n leaves holds.
+func Size(n int) int {
 	size := n
 	for width := n; width > 1; size += width {
 		width = (width + 1) / 2
 	}
-	nodes := make([]unit.Hash, n, size)
+	return size
+}
+
+// BuildIn is Build in room for Size(n) hashes, which the tree keeps.
+func BuildIn(room []unit.Hash, n int, leaf func(i int) unit.Hash) Tree {
+	nodes := room[:n]
 	for i := range nodes {
 		nodes[i] = leaf(i)
 	}

@@ -21,7 +21,11 @@ type Signature [64]byte
 // Message is what gets signed: the purpose and the chain, then the content.
 // So no signature can be reused for another purpose or on another chain.
 func Message(purpose, chainID string, content []byte) []byte {
-	b := make([]byte, 0, 2+len(purpose)+len(chainID)+len(content))
+	return AppendMessage(make([]byte, 0, 2+len(purpose)+len(chainID)+len(content)), purpose, chainID, content)
+}
+
+// AppendMessage appends a Message to b.
+func AppendMessage(b []byte, purpose, chainID string, content []byte) []byte {
 	return append(wire.AppendBytes(wire.AppendBytes(b, purpose), chainID), content...)
 }
 
