@@ -20,6 +20,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -57,7 +58,8 @@ type Config struct {
 	Logger      *slog.Logger // optional
 	// Caught, if set, hears of each forked lane and void batch. It must not block.
 	Caught func(conduct.Lie)
-	Seal   lane.Sealer // optional
+	Known  *signature.Memory // optional; it learns of the signatures that are verified
+	Seal   lane.Sealer       // optional
 }
 
 // Stats counts what gossip has done since it started, and what it holds now.

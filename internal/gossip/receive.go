@@ -120,9 +120,9 @@ func (g *Gossip) verifyRound() (more bool) {
 
 	var verifying sync.WaitGroup
 	for _, pool := range pools[1:] {
-		verifying.Go(func() { lane.Verify(g.cfg.Genesis, pool) })
+		verifying.Go(func() { lane.Verify(g.cfg.Genesis, g.cfg.Known, pool) })
 	}
-	lane.Verify(g.cfg.Genesis, pools[0])
+	lane.Verify(g.cfg.Genesis, g.cfg.Known, pools[0])
 	verifying.Wait()
 	g.tellWriter(deliveries)
 

@@ -50,7 +50,7 @@ func (w *world) parse(b *lane.Batch) *lane.Batch {
 
 func (w *world) check(b *lane.Batch) lane.Checked {
 	c := &lane.Checked{Batch: w.parse(b)}
-	lane.Verify(w.genesis, []*lane.Checked{c})
+	lane.Verify(w.genesis, nil, []*lane.Checked{c})
 	return *c
 }
 

@@ -30,9 +30,9 @@ type Checked struct {
 
 // Verify gives each batch its verdict, checking all their signatures as one
 // pool. A bad signature makes that several times slower, and changes no other
-// batch's verdict. Calls on different batches may run at once.
-func Verify(g *genesis.Genesis, batches []*Checked) {
-	var pool signature.Batch
+// batch's verdict. Calls on different batches may run at once. Known may be nil.
+func Verify(g *genesis.Genesis, known *signature.Memory, batches []*Checked) {
+	pool := signature.Batch{Memory: known}
 	ends := make([]int, len(batches)) // of each batch's signatures in the pool
 	for i, c := range batches {
 		c.enlist(&pool, g)

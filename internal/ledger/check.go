@@ -27,11 +27,12 @@ func (s *State) Check(height unit.Height, b *block.Block) (*Result, error) {
 	if err := b.Certificate.Verify(s.genesis, &b.Header); err != nil {
 		return nil, err
 	}
-	return s.CheckContents(height, b)
+	return s.CheckContents(height, b, nil)
 }
 
 // CheckContents is all of Check but the certificate, so it can be done before there is one.
-func (s *State) CheckContents(height unit.Height, b *block.Block) (*Result, error) {
+// Known, which may be nil, only makes it faster.
+func (s *State) CheckContents(height unit.Height, b *block.Block, known *signature.Memory) (*Result, error) {
 	if b.Header.Height != height || b.Header.Parent != s.root {
 		return nil, fmt.Errorf("block %d on ledger %v is not block %d on %v", b.Header.Height, b.Header.Parent, height, s.root)
 	}
@@ -47,7 +48,7 @@ func (s *State) CheckContents(height unit.Height, b *block.Block) (*Result, erro
 	}
 	// Every vote waits on this, so the two halves run side by side.
 	signed := make(chan error)
-	go func() { signed <- s.checkSignatures(&b.Body) }()
+	go func() { signed <- s.checkSignatures(&b.Body, known) }()
 	r, err := s.execute(b)
 	if forged := <-signed; forged != nil {
 		return nil, forged
@@ -71,12 +72,12 @@ func (s *State) CheckCut(time unit.Time, cut block.Cut) error {
 	return nil
 }
 
-func (s *State) checkSignatures(body *block.Body) error {
+func (s *State) checkSignatures(body *block.Body, known *signature.Memory) error {
 	g := s.genesis
 	var checks errgroup.Group
 	checks.SetLimit(signatureWorkers)
 	checks.Go(func() error {
-		var batch signature.Batch
+		batch := signature.Batch{Memory: known}
 		for i, p := range body.Reports {
 			if int(p.Validator) >= len(g.Validators) {
 				return fmt.Errorf("report %d: unknown validator", i)
@@ -91,7 +92,7 @@ func (s *State) checkSignatures(body *block.Body) error {
 	}
 	for excerpts := range slices.Chunk(signed, signaturesPerBatch) {
 		checks.Go(func() error {
-			var batch signature.Batch
+			batch := signature.Batch{Memory: known}
 			for _, x := range excerpts {
 				x.Enlist(&batch, g)
 			}

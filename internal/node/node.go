@@ -234,8 +234,10 @@ func (n *node) assemble() (err error) {
 		Self: n.self, Validators: len(n.Genesis.Validators), Control: n.control, Blocks: n.archive, Judge: monitor{n}.judge,
 	})
 	n.voter = voter.New(height, state)
+	n.voter.Known = new(signature.Memory)
 	n.gossip = gossip.New(gossip.Config{
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Orders: n.orders, Control: n.control, Logger: n.Logger,
+		Known:        n.voter.Known,
 		SealInterval: n.Settings.Gossip.SealInterval.Duration,
 		RetainFor:    n.Settings.Gossip.RetainFor.Duration,
 		RetainBytes:  n.Settings.Gossip.RetainMiB << 20,

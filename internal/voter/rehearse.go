@@ -29,7 +29,7 @@ func (v *Voter) Rehearse(parent *ledger.State, witnessed *ledger.Result) {
 	go func() {
 		defer v.rehearsing.Unlock()
 		defer close(r.done)
-		_, r.failed = parent.CheckContents(witnessed.Header.Height, &block.Block{Header: witnessed.Header, Body: witnessed.Body})
+		_, r.failed = parent.CheckContents(witnessed.Header.Height, &block.Block{Header: witnessed.Header, Body: witnessed.Body}, v.Known)
 	}()
 }
 
@@ -57,13 +57,13 @@ func (v *Voter) Recall(ctx context.Context, hash [32]byte) (encoded []byte) {
 // check is the ledger's verdict on b. The header names the parent and the body
 // by hash, so a rehearsal of the same header was one of the same block.
 func (v *Voter) check(head Head, b *block.Block) (*ledger.Result, error) {
+	if err := b.Certificate.Verify(head.State.Genesis(), &b.Header); err != nil {
+		return nil, err
+	}
 	height := head.Height + 1
 	r := v.rehearsals[height%2].Load()
 	if r == nil || r.block.Header != b.Header || b.Header.Height != height || b.Header.Parent != head.State.Root() {
-		return head.State.Check(height, b)
-	}
-	if err := b.Certificate.Verify(head.State.Genesis(), &b.Header); err != nil {
-		return nil, err
+		return head.State.CheckContents(height, b, v.Known)
 	}
 	if <-r.done; r.failed != nil {
 		return nil, r.failed

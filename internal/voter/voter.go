@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -34,6 +35,9 @@ func (h Head) Earliest() unit.Time { return h.State.Time() + h.State.Genesis().R
 // Head may be read by any.
 type Voter struct {
 	Head *watch.Value[Head]
+	// Known, if set before the first check, spares it the signatures that this
+	// validator has already found good. It changes no verdict.
+	Known *signature.Memory
 
 	idlers []unit.Validator
 	// The last block that passed at the open height, which is nearly always

@@ -52,7 +52,7 @@ func (j *judge) readCut(h *block.Header, from, to block.Cut) {
 			j.lastCarried[origin] = max(j.lastCarried[origin], j.batches[hash].Stamp)
 		}
 	}
-	lane.Verify(j.genesis, batches)
+	lane.Verify(j.genesis, nil, batches)
 	for _, b := range batches {
 		if b.Verdict == lane.Sound {
 			for _, e := range b.Contents.Envelopes {

@@ -24,17 +24,19 @@ const weightBytes = 16
 // own term in A, the dearer of the two. Here a key has one term however often
 // it signs, and busy traders sign most of what there is.
 type Batch struct {
-	*sum // nil while the batch is empty
+	Memory *Memory // optional
+	*sum           // nil while the batch is empty
 }
 
 // An equation is one signature, parsed.
 type equation struct {
-	vouched    bool // it is of another scheme, and was found good
-	wellFormed bool // else the rest is not set
-	signer     int  // index in sum.signers
-	r          curve.EdwardsPoint
-	s, k       scalar.Scalar
-	weight     scalar.Scalar
+	vouched     bool // it was found good: earlier, or by another scheme
+	wellFormed  bool // else the rest is not set
+	signer      int  // index in sum.signers
+	r           curve.EdwardsPoint
+	s, k        scalar.Scalar
+	weight      scalar.Scalar
+	fingerprint fingerprint // if the batch has a Memory
 }
 
 type signer struct {
@@ -61,7 +63,13 @@ func (b *Batch) Add(key unit.Key, message []byte, sig Signature) { b.AddHinted(k
 // AddHinted is Add, and faster if hint is right. It may be nil.
 func (b *Batch) AddHinted(key unit.Key, message []byte, sig Signature, hint *Hint) {
 	c := b.next()
-	c.wellFormed = b.parse(c, key, message, sig, hint)
+	b.bytes = append(append(append(b.bytes[:0], sig[:32]...), key[:]...), message...)
+	challenge := sha512.Sum512(b.bytes)
+	if b.Memory != nil {
+		c.fingerprint = fingerprintOf(&challenge, &sig)
+		c.vouched = b.Memory.holds(&c.fingerprint)
+	}
+	c.wellFormed = !c.vouched && b.parse(c, key, &challenge, sig, hint)
 }
 
 // AddVerdict gives a place in the batch to a signature of a scheme that cannot be
@@ -95,6 +103,9 @@ func (b *Batch) Verify() (all bool, each []bool) {
 	for i := range b.equations {
 		c := &b.equations[i]
 		each[i] = c.vouched || c.wellFormed && (together || c.holds(b.signers[c.signer].point))
+		if b.Memory != nil && c.wellFormed && each[i] {
+			b.Memory.keep(&c.fingerprint)
+		}
 	}
 	b.equations, b.signers = b.equations[:0], b.signers[:0]
 	clear(b.index)
@@ -104,7 +115,7 @@ func (b *Batch) Verify() (all bool, each []bool) {
 }
 
 // parse follows ZIP-215: any encoding of a point will do, and s must be reduced.
-func (s *sum) parse(c *equation, key unit.Key, message []byte, sig Signature, hint *Hint) bool {
+func (s *sum) parse(c *equation, key unit.Key, challenge *[sha512.Size]byte, sig Signature, hint *Hint) bool {
 	if c.signer = s.enrol(key); s.signers[c.signer].point == nil {
 		return false
 	}
@@ -117,9 +128,7 @@ func (s *sum) parse(c *equation, key unit.Key, message []byte, sig Signature, hi
 	if _, err := c.s.SetCanonicalBytes(sig[32:]); err != nil {
 		return false
 	}
-	s.bytes = append(append(append(s.bytes[:0], r[:]...), key[:]...), message...)
-	hash := sha512.Sum512(s.bytes)
-	_, err := c.k.SetBytesModOrderWide(hash[:])
+	_, err := c.k.SetBytesModOrderWide(challenge[:])
 	return err == nil
 }
 

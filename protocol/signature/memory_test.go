@@ -1,0 +1,34 @@
+package signature
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestAMemoryChangesNoVerdict(t *testing.T) {
+	batch := Batch{Memory: new(Memory)}
+	claims := slices.Concat([]claim{honest(1), honest(2)}, zip215Claims(), invalidClaims())
+	for range 3 { // a bad one must not be remembered for the company that it kept
+		checkBatch(t, &batch, claims)
+	}
+	good := honest(1)
+	for bit := range 8 * (len(good.key) + len(good.sig) + len(good.message)) {
+		all := slices.Concat(good.key[:], good.sig[:], good.message)
+		all[bit/8] ^= 1 << (bit % 8)
+		c := claim{name: "one bit from a remembered signature"}
+		c.message = all[copy(c.key[:], all)+copy(c.sig[:], all[len(c.key):]):]
+		checkBatch(t, &batch, []claim{good, c})
+	}
+}
+
+func TestARememberedSignatureIsNotCheckedAgain(t *testing.T) {
+	batch, c := Batch{Memory: new(Memory)}, honest(1)
+	for _, want := range []int{1, 0} {
+		if batch.Add(c.key, c.message, c.sig); len(batch.signers) != want {
+			t.Errorf("%d keys in the sum, want %d", len(batch.signers), want)
+		}
+		if ok, _ := batch.Verify(); !ok {
+			t.Error("a good signature failed")
+		}
+	}
+}
