@@ -29,9 +29,9 @@ func (a *abciApp) InitChain(context.Context, *abci.RequestInitChain) (*abci.Resp
 func (a *abciApp) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	cfg := a.engine.cfg
 	round := a.engine.schedule.position().round
-	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(round))
-	defer cancel()
 	at := position{req.Height, round}
+	ctx, cancel := context.WithTimeout(a.engine.ctx, cfg.consensus().Propose(a.engine.failedBefore(at)))
+	defer cancel()
 	able := a.engine.signer.ready() && !a.engine.tooLateToPropose(at) && a.engine.roll.awaitTurn(ctx, at)
 	if !able || a.engine.skips(at) {
 		if able {

@@ -38,12 +38,16 @@ type ticker[T any] interface {
 // early to leave it: CometBFT then precommits, and starts the next.
 type timeoutWatcher[T any] struct {
 	ticker[T]
-	engine *Engine
-	set    atomic.Uint64 // counts the waits for a proposal, each of which ends the last
+	engine   *Engine
+	timeouts map[cstypes.RoundStepType]func(round int32) time.Duration
+	set      atomic.Uint64 // counts the waits for a proposal, each of which ends the last
 }
 
 func watchTimeouts[T any](t ticker[T], e *Engine) *timeoutWatcher[T] {
-	return &timeoutWatcher[T]{ticker: t, engine: e}
+	cfg := e.cfg.consensus()
+	return &timeoutWatcher[T]{ticker: t, engine: e, timeouts: map[cstypes.RoundStepType]func(int32) time.Duration{
+		cstypes.RoundStepPropose: cfg.Propose, cstypes.RoundStepPrevoteWait: cfg.Prevote, cstypes.RoundStepPrecommitWait: cfg.Precommit,
+	}}
 }
 
 func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
@@ -55,10 +59,14 @@ func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
 		w.ticker.ScheduleTimeout(timeout)
 	}
 	w.engine.schedule.reach(at)
+	failed := w.engine.failedBefore(at)
+	if grown := w.timeouts[step]; grown != nil {
+		duration.SetInt(int64(grown(failed)))
+	}
 	switch {
 	case step == cstypes.RoundStepPropose:
 		w.engine.roll.seen.open(at.height, w.engine.state.Votes) // only this step is always set under the lock
-		w.engine.exit.Store(&exit{at: at, take: w.endRound(timeout)})
+		w.engine.exit.Store(&exit{at: at, failed: failed, take: w.endRound(timeout)})
 		w.awaitProposal(at, time.Now(), time.Duration(duration.Int()), w.set.Add(1), fire)
 	case step == cstypes.RoundStepPrecommitWait && w.engine.skips(at):
 		fire()

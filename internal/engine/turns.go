@@ -46,9 +46,24 @@ func (e *Engine) awaited(p position) position {
 
 // An exit leads from a round straight to the next.
 type exit struct {
-	at   position
-	open atomic.Bool // the round is given up
-	take func()
+	at     position
+	failed int32       // how many rounds before it were waited for in vain
+	open   atomic.Bool // the round is given up
+	take   func()
+}
+
+// failedBefore counts the rounds before p that were not passed over. Timeouts
+// grow with those alone, or a liar behind a run of the dead could hold its turn
+// for several times as long.
+func (e *Engine) failedBefore(p position) int32 {
+	last := e.exit.Load()
+	switch {
+	case last == nil || last.at.height != p.height || last.at.round > p.round:
+		return p.round
+	case last.at.round < p.round && last.open.Load():
+		return last.failed + p.round - last.at.round - 1
+	}
+	return last.failed + p.round - last.at.round
 }
 
 // giveUp has this validator leave the round at p as soon as it has prevoted.

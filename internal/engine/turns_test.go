@@ -124,3 +124,24 @@ func TestValidatorThatIsCutOffDoesNotVoteRoundsAway(t *testing.T) {
 		t.Error("it left the round")
 	}
 }
+
+func TestTimeoutsGrowOnlyWithRoundsThatWereWaitedFor(t *testing.T) {
+	e := new(Engine)
+	for _, step := range []struct {
+		at      position
+		givenUp bool
+		want    int32
+	}{
+		{position{7, 0}, true, 0},
+		{position{7, 1}, false, 0},
+		{position{7, 2}, true, 1},
+		{position{7, 6}, false, 4}, // drawn here by the others' votes
+		{position{8, 0}, false, 0},
+	} {
+		x := &exit{at: step.at, failed: e.failedBefore(step.at)}
+		x.open.Store(step.givenUp)
+		if e.exit.Store(x); x.failed != step.want || e.failedBefore(step.at) != step.want {
+			t.Errorf("%v: %d rounds failed before it, want %d", step.at, x.failed, step.want)
+		}
+	}
+}
