@@ -26,7 +26,7 @@ type fillCase struct {
 	InitialMargin          int64
 	MaintenanceMargin      int64
 	Fee                    int64
-	MaxPrice, Index, Price unit.Ticks
+	Index, Price unit.Ticks
 	Change                 unit.Lots
 	Allowed                bool
 	Before, After          ledger.AccountView
@@ -101,7 +101,7 @@ func (c *chain) drift(m unit.Market) {
 func (c *chain) fill(m unit.Market) fillCase {
 	spec, side := &c.g.Markets[m], unit.Side(c.IntN(2))
 	f := fillCase{
-		Market: m, StepValue: int64(spec.StepValue()), MaxPrice: spec.MaxPrice(), Index: c.prices[m], Price: c.near(c.prices[m]),
+		Market: m, StepValue: int64(spec.StepValue()), Index: c.prices[m], Price: c.near(c.prices[m]),
 		InitialMargin: int64(spec.InitialMargin), MaintenanceMargin: int64(spec.MaintenanceMargin), Fee: int64(spec.TakerFee),
 	}
 	f.Before, _ = c.state.View(testkit.Address("ana"))

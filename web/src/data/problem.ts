@@ -1,0 +1,34 @@
+import { HalyardError } from "@halyard-exchange/client";
+import { words } from "../parts/format";
+
+/** A failure, in words for a trader. */
+export interface Problem {
+  code: string;
+  text: string;
+}
+
+/** The reasons that a trader at this screen is likely to meet. docs/protocol.md has them all. */
+const REASONS: Record<string, string> = {
+  unreachable: "No validator is answering.",
+  insufficient_margin: "Not enough margin.",
+  would_cross: "Post-only, and it would have traded at once.",
+  no_liquidity: "Too little on the book within its price.",
+  nothing_to_reduce: "Reduce-only, and no position is left to reduce.",
+  outside_band: "Too far from the index price.",
+  self_trade: "A newer order of yours met it.",
+  order_closed: "The order had already ended.",
+  nonce_too_old: "No block took it in time. It can no longer trade.",
+  book_reset: "The network lost its book, and every open order with it.",
+  bad_leverage: "The margin mode cannot change while a position is open.",
+};
+
+export const explain = (code: string) => REASONS[code] ?? `${words(code)}.`;
+
+export function problemOf(error: unknown): Problem {
+  if (!(error instanceof HalyardError)) return { code: "", text: error instanceof Error ? error.message : String(error) };
+  if (error.code === "unreachable") {
+    const { cause } = error;
+    return cause instanceof HalyardError && cause.code === "bad_proof" ? problemOf(cause) : { code: error.code, text: explain(error.code) };
+  }
+  return { code: error.code, text: `${error.detail.charAt(0).toUpperCase()}${error.detail.slice(1)}.` };
+}

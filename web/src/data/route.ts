@@ -1,0 +1,24 @@
+// Pages are named after the "#", so a validator has only "/" to serve.
+
+import { Store, useStore } from "./store";
+
+const read = () => location.hash.split("/").slice(1);
+const route = new Store(read());
+addEventListener("hashchange", () => route.set(read()));
+
+export const useRoute = () => useStore(route);
+
+export const link = {
+  trade: (market = "") => `#/trade/${market}`,
+  network: "#/network",
+  block: (height: number | bigint | string) => `#/block/${height}`,
+  fill: (height: number | bigint | string, sequence: number | string) => `#/fill/${height}/${sequence}`,
+  account: (address: string) => `#/account/${address}`,
+};
+
+/** The page for a block's height, a fill's "height.sequence" or an address. */
+export function search(text: string): string | undefined {
+  if (/^0x[0-9a-f]{40}$/i.test(text)) return link.account(text.toLowerCase());
+  const [, height, sequence] = /^(\d{1,15})(?:[./ ](\d{1,9}))?$/.exec(text.replaceAll(",", "")) ?? [];
+  return height && (sequence ? link.fill(height, sequence) : link.block(height));
+}

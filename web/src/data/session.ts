@@ -1,0 +1,65 @@
+// Which network this page is on, and whose key it holds. Both are kept in localStorage.
+
+import { type Address, Client, fetchGenesis, type Genesis, Key } from "@halyard-exchange/client";
+import { createContext, use } from "react";
+
+const ORDER_LIFETIME_MS = 24 * 3_600_000;
+/** A clock that is out by less than this is left alone: the measurement is no better. */
+const CLOCK_TOLERANCE_MS = 2000;
+const PIN = "halyard.genesis";
+
+/** What the validator that served the page says of its network. */
+export interface Site {
+  genesis: Genesis;
+  endpoints: string[];
+  faucet: boolean;
+  /** Milliseconds since the epoch. Orders are refused if it is seconds from the validators' clocks. */
+  clock: () => number;
+}
+
+export async function loadSite(): Promise<Site> {
+  const [genesis, response] = await Promise.all([fetchGenesis(location.origin), fetch("/site.json")]);
+  const { validators, faucet } = (await response.json()) as { validators: string[]; faucet: boolean };
+  const client = new Client({ genesis, endpoints: [location.origin] });
+  const status = await client.query.getStatus({}).finally(() => client.close());
+  const skew = Number(status.clock) / 1000 - Date.now();
+  const clock = Math.abs(skew) < CLOCK_TOLERANCE_MS ? Date.now : () => Date.now() + skew;
+  return { genesis, endpoints: [...new Set([location.origin, ...validators])], faucet, clock };
+}
+
+/** The hashes that the genesis must have: the first that this browser saw here, and any in the link. */
+export function expectedGenesis(): string[] {
+  const hashes = [new URLSearchParams(location.search).get("genesis")?.toLowerCase(), localStorage.getItem(PIN)];
+  return hashes.filter((hash): hash is string => Boolean(hash));
+}
+
+export const pinGenesis = (genesis: Genesis) => localStorage.setItem(PIN, genesis.hash);
+
+export interface Login {
+  seed: string;
+  /** If the key is a trading key: the account that granted it. */
+  account?: Address;
+}
+
+const loginName = (genesis: Genesis) => `halyard.key.${genesis.hash}`;
+
+export const savedLogin = (genesis: Genesis) => (JSON.parse(localStorage.getItem(loginName(genesis)) ?? "null") as Login | null) ?? undefined;
+
+export function saveLogin(genesis: Genesis, login: Login | undefined) {
+  if (login) localStorage.setItem(loginName(genesis), JSON.stringify(login));
+  else localStorage.removeItem(loginName(genesis));
+}
+
+export function connect({ genesis, endpoints, clock }: Site, login: Login | undefined): Client {
+  const key = login && Key.fromSeed(login.seed);
+  return new Client({ genesis, endpoints, clock, key, account: login?.account, lifetimeMs: ORDER_LIFETIME_MS });
+}
+
+export interface Session extends Site {
+  client: Client;
+  logIn: (login: Login | undefined) => void;
+}
+
+export const SessionContext = createContext<Session | undefined>(undefined);
+
+export const useSession = () => use(SessionContext)!;

@@ -1,0 +1,53 @@
+import { type Fill, formatMicros, type Party } from "@halyard-exchange/client";
+import { ONCE, usePoll } from "../data/poll";
+import { link } from "../data/route";
+import { useSession } from "../data/session";
+import { AccountLink } from "../parts/AccountLink";
+import { Fact, Facts } from "../parts/Facts";
+import { dateTime, fixed, money, priceOf, sizeOf, usd, words } from "../parts/format";
+import { Pending } from "../parts/Table";
+
+/** All that this page shows is read from the proof. */
+export function FillPage({ height, sequence }: { height: number; sequence: number }) {
+  const proved = usePoll(
+    ONCE,
+    (client, options) => Promise.all([client.fill({ height, sequence }, options), client.block(height, options)]),
+    [height, sequence],
+  );
+  return (
+    <main className="page">
+      <h1>{`Fill ${height}.${sequence}`}</h1>
+      {proved.data ? <Proved fill={proved.data[0]} time={proved.data[1].time} /> : <Pending answer={proved} what="a proof of this fill" />}
+    </main>
+  );
+}
+
+function Proved({ fill, time }: { fill: Fill; time: number }) {
+  const market = useSession().genesis.markets[fill.market]!;
+  const party = ({ account, order, fee }: Party, buys: boolean) => (
+    <>
+      <AccountLink address={account} /> <span className={buys ? "buy" : "sell"}>{buys ? "bought" : "sold"}</span> · fee{" "}
+      {usd(formatMicros(fee), 6)} · {order ? `order ${order}` : "no order"}
+    </>
+  );
+  return (
+    <section className="card">
+      <Facts>
+        <Fact label="Status" tone="good">
+          ✓ Final: this browser verified its place in the block, and the block's commit
+        </Fact>
+        <Fact label="Block">
+          <a href={link.block(fill.height)}>{fixed(fill.height)}</a> · {dateTime(time)}
+        </Fact>
+        <Fact label="Kind">{words(fill.kind)}</Fact>
+        <Fact label="Market">
+          <a href={link.trade(market.name)}>{market.name}</a>
+        </Fact>
+        <Fact label="Price">{priceOf(market, fill.price)}</Fact>
+        <Fact label="Size">{`${sizeOf(market, fill.size)} ${market.name} (${money(market.notional(fill.price, fill.size))})`}</Fact>
+        <Fact label="Taker">{party(fill.taker, fill.takerSide === "buy")}</Fact>
+        <Fact label="Maker">{party(fill.maker, fill.takerSide === "sell")}</Fact>
+      </Facts>
+    </section>
+  );
+}

@@ -1,0 +1,4 @@
+import { createRoot } from "react-dom/client";
+import { Start } from "./Start";
+
+createRoot(document.getElementById("app")!).render(<Start />);

@@ -1,0 +1,42 @@
+import type { ReactNode } from "react";
+import type { Answer } from "../data/poll";
+
+/** Says why there is nothing to show yet. */
+export function Pending({ answer, what }: { answer: Answer<unknown>; what: string }) {
+  return (
+    <p className="notice" role="status">
+      {answer.problem ? `Cannot load ${what}. ${answer.problem.text}` : `Loading ${what}…`}
+    </p>
+  );
+}
+
+interface Props<T> {
+  /** What the rows are, as in "Loading open orders…". */
+  what: string;
+  answer: Answer<readonly T[]>;
+  empty: string;
+  /** A heading that starts with "<" is of a column of words, which is set to the left. */
+  headings: string[];
+  children: (item: T) => ReactNode;
+}
+
+export function Table<T>({ what, answer, empty, headings, children }: Props<T>) {
+  if (!answer.data) return <Pending answer={answer} what={what} />;
+  if (answer.data.length === 0) return <p className="notice">{empty}</p>;
+  return (
+    <div className={answer.problem ? "scroll stale" : "scroll"}>
+      <table aria-label={what}>
+        <thead>
+          <tr>
+            {headings.map((heading) => (
+              <th key={heading} className={heading.startsWith("<") ? "left" : undefined}>
+                {heading.replace("<", "")}
+              </th>
+            ))}
+          </tr>
+        </thead>
+        <tbody>{answer.data.map(children)}</tbody>
+      </table>
+    </div>
+  );
+}

@@ -1,0 +1,44 @@
+import type { Level, Lots, Side, Ticks } from "@halyard-exchange/client";
+
+/** A market's best levels, best first. */
+export interface Depth {
+  bids: Level[];
+  asks: Level[];
+}
+
+/** The levels that an order on this side would take. */
+export const against = (depth: Depth, side: Side) => (side === "buy" ? depth.asks : depth.bids);
+
+/** How much of an order would trade at once, and the sum of its lots times their prices. */
+export function sweep(depth: Depth, side: Side, limit: Ticks, size: Lots): { lots: Lots; steps: bigint } {
+  let [lots, steps] = [0n, 0n];
+  for (const level of against(depth, side)) {
+    if (lots === size || (side === "buy" ? level.price > limit : level.price < limit)) break;
+    const taken = level.size < size - lots ? level.size : size - lots;
+    lots += taken;
+    steps += taken * level.price;
+  }
+  return { lots, steps };
+}
+
+export interface Row extends Level {
+  /** With all the better rows. */
+  total: Lots;
+}
+
+/** Joins levels into rows `step` ticks apart, rounding away from the spread. */
+export function group(levels: Level[], step: Ticks, side: Side, most: number): Row[] {
+  const rows: Row[] = [];
+  let total = 0n;
+  for (const level of levels) {
+    const price = ((side === "buy" ? level.price : level.price + step - 1n) / step) * step;
+    if (rows.at(-1)?.price !== price) {
+      if (rows.length === most) break;
+      rows.push({ price, size: 0n, total });
+    }
+    const row = rows.at(-1)!;
+    row.size += level.size;
+    row.total = total += level.size;
+  }
+  return rows;
+}

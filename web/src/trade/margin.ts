@@ -1,0 +1,145 @@
+// What a fill would do to an account, by the ledger's own rules and rounding
+// (docs/trading.md). test/margin.spec.ts holds it against the ledger.
+//
+// Money is in micros, prices in ticks, sizes in lots and rates in millionths.
+
+export const MILLION = 1_000_000n;
+/** It gives each market its highest price. */
+const MAX_LOT_VALUE = 10_000_000n * MILLION;
+
+export interface Terms {
+  /** The value of one lot at a price of one tick. */
+  stepValue: bigint;
+  initialMargin: bigint;
+  maintenanceMargin: bigint;
+}
+
+/** An account as it bears on one market, valued at `index`. */
+export interface Stake {
+  index: bigint;
+  /** Of all pools together. */
+  equity: bigint;
+  cross: Health;
+  position: Position;
+}
+
+export interface Position {
+  size: bigint;
+  cost: bigint;
+  fundingOwed: bigint;
+  /** 0 for the market's own initial margin. */
+  leverage: bigint;
+  isolated: boolean;
+  /** An isolated position's own balance. */
+  margin: bigint;
+}
+
+export interface Health {
+  equity: bigint;
+  unrealised: bigint;
+  initial: bigint;
+  maintenance: bigint;
+}
+
+export interface Preview {
+  /** Whether the margin rule lets the fill happen. */
+  allowed: boolean;
+  value: bigint;
+  fee: bigint;
+  /** These describe the position after the fill. */
+  size: bigint;
+  initialMargin: bigint;
+  /** 0 if no price would liquidate it. */
+  liquidationPrice: bigint;
+}
+
+export const abs = (n: bigint) => (n < 0n ? -n : n);
+const max = (a: bigint, b: bigint) => (a > b ? a : b);
+const floor = (a: bigint, b: bigint) => a / b - (a % b < 0n ? 1n : 0n);
+const ceil = (a: bigint, b: bigint) => -floor(-a, b);
+
+const NOTHING: Health = { equity: 0n, unrealised: 0n, initial: 0n, maintenance: 0n };
+
+function add(a: Health, b: Health, sign = 1n): Health {
+  return {
+    equity: a.equity + sign * b.equity,
+    unrealised: a.unrealised + sign * b.unrealised,
+    initial: a.initial + sign * b.initial,
+    maintenance: a.maintenance + sign * b.maintenance,
+  };
+}
+
+function health(terms: Terms, p: Position, index: bigint): Health {
+  const value = index * terms.stepValue;
+  const unrealised = p.size * value - p.cost;
+  return {
+    equity: p.margin + unrealised - p.fundingOwed,
+    unrealised,
+    initial: abs(p.size) * (p.leverage ? ceil(value, p.leverage) : ceil(value * terms.initialMargin, MILLION)),
+    maintenance: abs(p.size) * ceil(value * terms.maintenanceMargin, MILLION),
+  };
+}
+
+/** The last n from 0 to `most` up to which `holds` is true. It is not asked about 0. */
+export function lastWhere(most: bigint, holds: (n: bigint) => boolean): bigint {
+  let [low, high] = [0n, most];
+  while (low < high) {
+    const middle = (low + high) / 2n + 1n;
+    if (holds(middle)) low = middle;
+    else high = middle - 1n;
+  }
+  return low;
+}
+
+/** It searches as the ledger does, and so agrees with it to the tick. */
+function liquidationPrice(terms: Terms, p: Position, rest: Health): bigint {
+  if (p.size === 0n) return 0n;
+  const long = p.size > 0n;
+  const maxPrice = MAX_LOT_VALUE / terms.stepValue;
+  const low = lastWhere(maxPrice, (index) => {
+    const pool = add(rest, health(terms, p, index));
+    const due = pool.equity < pool.maintenance;
+    return due === long;
+  });
+  if (long) return low;
+  return low === maxPrice ? 0n : low + 1n;
+}
+
+/** Previews a fill of `change` lots, negative to sell, that costs `paid` in all: negative too for a sale. */
+export function preview(terms: Terms, stake: Stake, change: bigint, paid: bigint, feeRate: bigint): Preview {
+  const { index, cross, position: before } = stake;
+  const fee = ceil(abs(paid) * feeRate, MILLION);
+  const reduces = change < 0n === before.size > 0n && abs(change) <= abs(before.size);
+  const rest = before.isolated ? NOTHING : add(cross, health(terms, before, index), -1n);
+
+  // How a fill divides its cost between balance and position never changes equity, so it is all left in the position.
+  const after = { ...before, size: before.size + change, cost: before.cost + paid, margin: before.margin - fee };
+  let funded = true;
+  if (before.isolated && !reduces) {
+    const own = health(terms, after, index);
+    const topUp = max(0n, own.initial - own.equity);
+    funded = topUp <= max(0n, cross.equity - cross.initial - max(0n, cross.unrealised));
+    after.margin += topUp;
+  }
+
+  const was = add(rest, health(terms, before, index));
+  const own = health(terms, after, index);
+  const pool = add(rest, own);
+  const equity = stake.equity + change * index * terms.stepValue - paid - fee;
+  const margined = pool.equity >= pool.initial || (reduces && pool.equity * was.maintenance >= was.equity * pool.maintenance);
+  return {
+    allowed: funded && margined && pool.equity >= 0n && equity >= 0n,
+    value: abs(paid),
+    fee,
+    size: after.size,
+    initialMargin: own.initial,
+    liquidationPrice: liquidationPrice(terms, after, rest),
+  };
+}
+
+/** The same account if the index were to move. */
+export function atIndex(terms: Terms, stake: Stake, index: bigint): Stake {
+  const move = add(health(terms, stake.position, index), health(terms, stake.position, stake.index), -1n);
+  const cross = stake.position.isolated ? stake.cross : add(stake.cross, move);
+  return { ...stake, index, equity: stake.equity + move.equity, cross };
+}

@@ -1,0 +1,96 @@
+// From what is typed in the order form to an order, and what it is likely to do.
+
+import { type api, type Lots, type Market, marketOrder, type Order, parseMicros } from "@halyard-exchange/client";
+import type { Side, Ticks, TimeInForce } from "@halyard-exchange/client";
+import { against, type Depth, sweep } from "./depth";
+import { abs, atIndex, lastWhere, MILLION, type Preview, preview, type Stake, type Terms } from "./margin";
+
+/** How far past the best price a market order may trade, in millionths. */
+export const SLIPPAGE = 10_000n;
+const MAX_ORDER_LOTS = 500_000_000_000n;
+
+/** All that an estimate rests on. It is one validator's word, and a block old. */
+export interface Setting {
+  market: Market;
+  stake: Stake;
+  depth: Depth;
+}
+
+export interface Intent {
+  side: Side;
+  size: Lots;
+  /** A market order has none. */
+  limit?: { price: Ticks; timeInForce: TimeInForce };
+  reduceOnly: boolean;
+}
+
+export interface Estimate extends Preview {
+  /** The size that can fill, and how much of it would at once. */
+  lots: Lots;
+  taken: Lots;
+  /** In micros a contract. */
+  averagePrice: bigint;
+}
+
+export const maxLeverage = (market: Market) => Number(MILLION / market.initialMargin);
+
+const termsOf = (market: Market): Terms => ({ ...market, stepValue: market.notional(1n, 1n) });
+
+export function stakeOf(market: Market, account: api.GetAccountResponse | undefined, index: Ticks): Stake {
+  const micros = (text: string | undefined) => parseMicros(text || "0");
+  const position = account?.positions.find((p) => p.market === market.name);
+  const unrealised = account?.positions.reduce((sum, p) => sum + (p.isolated ? 0n : micros(p.unrealizedPnl)), 0n) ?? 0n;
+  return {
+    // The account was valued at this index, which may be a block away from the other.
+    index: position ? market.parsePrice(position.indexPrice) : index,
+    equity: micros(account?.equity),
+    cross: {
+      equity: micros(account?.crossEquity),
+      unrealised,
+      initial: micros(account?.initialMargin),
+      maintenance: micros(account?.maintenanceMargin),
+    },
+    position: {
+      size: market.parseSize(position?.size ?? "0"),
+      cost: micros(position?.cost),
+      fundingOwed: -micros(position?.funding),
+      leverage: BigInt(position && position.leverage !== maxLeverage(market) ? position.leverage : 0),
+      isolated: position?.isolated ?? false,
+      margin: micros(position?.margin),
+    },
+  };
+}
+
+export function orderOf({ market, stake, depth }: Setting, { side, size, limit, reduceOnly }: Intent): Order {
+  if (limit) return { kind: "place", market: market.index, side, size, ...limit, reduceOnly };
+  const reference = against(depth, side)[0]?.price ?? stake.index;
+  return { ...marketOrder({ market: market.index, side, size, reference, slippage: SLIPPAGE }), reduceOnly };
+}
+
+/** How much of the position an order on this side would close. */
+export const closable = ({ position }: Stake, side: Side) => (position.size < 0n === (side === "buy") ? abs(position.size) : 0n);
+
+/** Supposes that the order fills in full: from the book as far as that goes, and the rest at its own price. */
+export function estimate(setting: Setting, intent: Intent): Estimate | undefined {
+  const { market, stake, depth } = setting;
+  const { side, price, timeInForce } = orderOf(setting, intent);
+  const size = intent.reduceOnly && closable(stake, side) < intent.size ? closable(stake, side) : intent.size;
+  if (size === 0n) return undefined;
+  const terms = termsOf(market);
+  const { lots: taken, steps } = sweep(depth, side, price, size);
+  const value = (steps + (size - taken) * price) * terms.stepValue;
+  const sign = side === "buy" ? 1n : -1n;
+  // An order that rests is met when the market has come to its price.
+  const rests = taken === 0n && (timeInForce === "limit" || timeInForce === "post_only");
+  const [at, fee] = rests ? [atIndex(terms, stake, price), market.makerFee] : [stake, market.takerFee];
+  const after = preview(terms, at, sign * size, sign * value, fee);
+  // But it is accepted only if it could fill now, at the index and with no fee.
+  const accepted = preview(terms, stake, sign * size, sign * size * stake.index * terms.stepValue, 0n).allowed;
+  return { ...after, allowed: after.allowed && accepted, lots: size, taken, averagePrice: (value * MILLION) / (size * market.lot) };
+}
+
+/** The largest order that margin allows, less 1% in case prices move first. */
+export function maxSize(setting: Setting, intent: Omit<Intent, "size">): Lots {
+  if (intent.reduceOnly) return closable(setting.stake, intent.side);
+  return (lastWhere(MAX_ORDER_LOTS, (size) => estimate(setting, { ...intent, size })!.allowed) * 99n) / 100n;
+}
