@@ -20,9 +20,12 @@ OTHER_TESTS = $(filter-out $(shell $(GO) list $(NETWORK_TESTS)),$(shell $(GO) li
 SOURCES = find . \( -name node_modules -o -name .git -o -path ./out \) -prune -o
 NODE_PACKAGES := $(patsubst ./%/package-lock.json,%,$(shell $(SOURCES) -name package-lock.json -print | sort))
 TS_CLIENT = client/typescript/dist/index.js
+WEB_APP = web/dist/app/index.html
+HAVE_NODE = command -v npm >/dev/null && \
+	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: node-packages test-node generate help build devnet test faults model planted sim sim-plants fuzz lint clean go
+.PHONY: node-packages test-node generate help build web devnet test faults model planted sim sim-plants fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -30,8 +33,15 @@ help: ## List these targets
 devnet: build ## Run a network on this machine; pass flags as in ARGS="--validators 7"
 	@exec bin/halyard devnet $(ARGS)
 
-build: go ## Build bin/halyard and bin/halyard-lab
+build: go ## Build bin/halyard, with the trading screen in it if there is Node, and bin/halyard-lab
+	@if $(HAVE_NODE); then $(MAKE) --no-print-directory web; \
+	else echo "Building without the trading screen, which needs Node 20.19 or later and npm: https://nodejs.org/"; fi
 	$(GO) build -o bin/ ./cmd/...
+
+web: $(WEB_APP) ## Build the trading screen, for the next go build to embed
+
+$(WEB_APP): web/node_modules/.installed $(TS_CLIENT) web/index.html web/vite.config.ts $(shell find web/src)
+	cd web && npm run build
 
 test: lint ## Lint, run every test under the race detector, the book's model at full length, and a short simulation
 	@echo $(GO) test -race ...
@@ -89,7 +99,7 @@ $(TS_CLIENT): client/typescript/node_modules/.installed $(shell find client/type
 	cd client/typescript && npm run build
 
 clean: ## Remove the binaries
-	rm -rf bin client/typescript/dist
+	rm -rf bin web/dist/app client/typescript/dist
 
 go:
 	@command -v $(GO) >/dev/null || { echo "Halyard needs Go 1.21 or later: https://go.dev/dl/"; exit 1; }

@@ -35,7 +35,8 @@ function pageAt([page, first = "", second = ""]: string[]) {
   if (!page || page === "trade") return <TradePage name={first} />;
   if (page === "network") return <NetworkPage />;
   if (page === "block" && isNumber(first)) return <BlockPage key={first} height={Number(first)} />;
-  if (page === "fill" && isNumber(first) && isNumber(second)) return <FillPage height={Number(first)} sequence={Number(second)} />;
+  if (page === "fill" && isNumber(first) && isNumber(second))
+    return <FillPage height={Number(first)} sequence={Number(second)} />;
   if (page === "account") return <AccountPage address={first.toLowerCase()} />;
   return <p className="notice">There is no such page.</p>;
 }

@@ -58,7 +58,8 @@ function troubleOf({ data, problem }: Answer<Block>, now: number): string | unde
   if (problem?.code === "fork") return `Stop trading: the validators have signed two different blocks. ${problem.text}`;
   if (problem) return `Disconnected. ${problem.text} What you see is out of date, and open orders can still fill. Reconnecting…`;
   const age = data ? (now - data.time / 1000) / 1000 : 0;
-  if (age > STALE_SECONDS) return `No new block for ${fixed(age)} s. Nothing trades until over two thirds of the validators are voting.`;
+  if (age > STALE_SECONDS)
+    return `No new block for ${fixed(age)} s. Nothing trades until over two thirds of the validators are voting.`;
   return undefined;
 }
 

@@ -37,8 +37,8 @@ function OtherNetwork({ site, expected }: { site: Site; expected: string }) {
     <main className="page narrow" role="alert">
       <h1>This is not the network that you expected</h1>
       <p>
-        The genesis names the validators whose signatures make a fill final. This validator serves another one. That is normal if you
-        have just started a new devnet. Otherwise, do not trade here.
+        The genesis names the validators whose signatures make a fill final. This validator serves another one. That is normal if
+        you have just started a new devnet. Otherwise, do not trade here.
       </p>
       <p>
         Expected: <code>{expected}</code>

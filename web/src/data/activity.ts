@@ -43,7 +43,8 @@ export async function act(client: Client, what: string, action: Action): Promise
 
 function track(ticket: Ticket, market: Market | undefined, show: (progress: Progress) => void): Promise<void> {
   let refused = false;
-  const unknown = (error: unknown) => show({ stage: "Unknown", tone: "bad", detail: `${problemOf(error).text} Check your open orders.` });
+  const unknown = (error: unknown) =>
+    show({ stage: "Unknown", tone: "bad", detail: `${problemOf(error).text} Check your open orders.` });
   const settle = (result: Result) => {
     if (refused && result.inferred) return; // time has only borne the refusal out
     show(describe(result, market));

@@ -61,7 +61,11 @@ async function poll<T>(ask: () => Promise<T>, periodMs: number, answer: Store<An
 }
 
 /** Keeps asking while the component is shown and the tab is in view. A change in `deps` starts afresh. */
-export function usePoll<T>(periodMs: number, ask: (client: Client, options: Abortable) => Promise<T>, deps: DependencyList): Answer<T> {
+export function usePoll<T>(
+  periodMs: number,
+  ask: (client: Client, options: Abortable) => Promise<T>,
+  deps: DependencyList,
+): Answer<T> {
   const { client } = useSession();
   const answer = useMemo(() => new Store<Answer<T>>({}), deps);
   useEffect(() => {

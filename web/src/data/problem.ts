@@ -28,7 +28,9 @@ export function problemOf(error: unknown): Problem {
   if (!(error instanceof HalyardError)) return { code: "", text: error instanceof Error ? error.message : String(error) };
   if (error.code === "unreachable") {
     const { cause } = error;
-    return cause instanceof HalyardError && cause.code === "bad_proof" ? problemOf(cause) : { code: error.code, text: explain(error.code) };
+    return cause instanceof HalyardError && cause.code === "bad_proof"
+      ? problemOf(cause)
+      : { code: error.code, text: explain(error.code) };
   }
   return { code: error.code, text: `${error.detail.charAt(0).toUpperCase()}${error.detail.slice(1)}.` };
 }

@@ -43,7 +43,8 @@ export interface Login {
 
 const loginName = (genesis: Genesis) => `halyard.key.${genesis.hash}`;
 
-export const savedLogin = (genesis: Genesis) => (JSON.parse(localStorage.getItem(loginName(genesis)) ?? "null") as Login | null) ?? undefined;
+export const savedLogin = (genesis: Genesis) =>
+  (JSON.parse(localStorage.getItem(loginName(genesis)) ?? "null") as Login | null) ?? undefined;
 
 export function saveLogin(genesis: Genesis, login: Login | undefined) {
   if (login) localStorage.setItem(loginName(genesis), JSON.stringify(login));

@@ -17,7 +17,11 @@ export function FillPage({ height, sequence }: { height: number; sequence: numbe
   return (
     <main className="page">
       <h1>{`Fill ${height}.${sequence}`}</h1>
-      {proved.data ? <Proved fill={proved.data[0]} time={proved.data[1].time} /> : <Pending answer={proved} what="a proof of this fill" />}
+      {proved.data ? (
+        <Proved fill={proved.data[0]} time={proved.data[1].time} />
+      ) : (
+        <Pending answer={proved} what="a proof of this fill" />
+      )}
     </main>
   );
 }

@@ -86,7 +86,9 @@ function Regions({ network }: { network: api.GetNetworkResponse }) {
 }
 
 function Validator({ v, network }: { v: api.NetworkValidator; network: api.GetNetworkResponse }) {
-  const faults = [v.caughtLying && "Caught lying", v.book === "differs" && "Book differs", v.passedOver && "Passed over"].filter(Boolean);
+  const faults = [v.caughtLying && "Caught lying", v.book === "differs" && "Book differs", v.passedOver && "Passed over"].filter(
+    Boolean,
+  );
   const tone = v.state === "down" || v.caughtLying || v.book === "differs" ? "bad" : v.state === "up" ? "good" : "waiting";
   const silence = v.lastHeard ? `Silent for ${fixed(Number(network.clock - v.lastHeard) / 1e6)} s` : "Never heard from";
   const book = v.bookHeight ? `Book at ${fixed(v.bookHeight)}${v.book === "agrees" ? ", agrees" : ""}` : "No book";

@@ -16,7 +16,7 @@ interface Props<T> {
   answer: Answer<readonly T[]>;
   empty: string;
   /** A heading that starts with "<" is of a column of words, which is set to the left. */
-  headings: string[];
+  headings: ReactNode[];
   children: (item: T) => ReactNode;
 }
 
@@ -28,11 +28,15 @@ export function Table<T>({ what, answer, empty, headings, children }: Props<T>) 
       <table aria-label={what}>
         <thead>
           <tr>
-            {headings.map((heading) => (
-              <th key={heading} className={heading.startsWith("<") ? "left" : undefined}>
-                {heading.replace("<", "")}
-              </th>
-            ))}
+            {headings.map((heading, column) =>
+              typeof heading === "string" && heading.startsWith("<") ? (
+                <th key={column} className="left">
+                  {heading.slice(1)}
+                </th>
+              ) : (
+                <th key={column}>{heading}</th>
+              ),
+            )}
           </tr>
         </thead>
         <tbody>{answer.data.map(children)}</tbody>

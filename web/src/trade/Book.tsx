@@ -45,7 +45,13 @@ export function Book({ market, depth, step, onStep, onPick }: Props) {
   );
 }
 
-function Ladder({ market, depth, step, onPick, stale }: Pick<Props, "market" | "step" | "onPick"> & { depth: Depth; stale: boolean }) {
+function Ladder({
+  market,
+  depth,
+  step,
+  onPick,
+  stale,
+}: Pick<Props, "market" | "step" | "onPick"> & { depth: Depth; stale: boolean }) {
   const [bids, asks] = [group(depth.bids, step, "buy", ROWS), group(depth.asks, step, "sell", ROWS)];
   const deepest = Math.max(1, Number(bids.at(-1)?.total ?? 0), Number(asks.at(-1)?.total ?? 0));
   const [bid, ask] = [depth.bids[0]?.price, depth.asks[0]?.price];

@@ -23,7 +23,12 @@ export function Leverage({ market, position }: { market: Market; position?: Posi
   const disabled = !client.account || !position;
   return (
     <div className="row even" aria-busy={sending}>
-      <select aria-label="Margin mode" disabled={disabled} value={String(isolated)} onChange={(e) => set(leverage, e.target.value === "true")}>
+      <select
+        aria-label="Margin mode"
+        disabled={disabled}
+        value={String(isolated)}
+        onChange={(e) => set(leverage, e.target.value === "true")}
+      >
         <option value="false">Cross</option>
         <option value="true">Isolated</option>
       </select>

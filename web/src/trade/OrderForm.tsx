@@ -50,14 +50,23 @@ function warningFor(intent: Intent, likely: Estimate | undefined): string | unde
   const timeInForce = intent.limit?.timeInForce ?? "ioc";
   if (!likely) return "There is no position for this order to reduce.";
   if (!likely.allowed) return "Not enough margin for this size.";
-  if (timeInForce === "post_only" && likely.taken > 0n) return "This price would trade at once, so a post-only order will be dropped.";
-  if ((timeInForce === "ioc" || timeInForce === "fok") && likely.taken < likely.lots) return "The book in view is too thin to fill it all.";
+  if (timeInForce === "post_only" && likely.taken > 0n)
+    return "This price would trade at once, so a post-only order will be dropped.";
+  if ((timeInForce === "ioc" || timeInForce === "fok") && likely.taken < likely.lots)
+    return "The book in view is too thin to fill it all.";
   return undefined;
 }
 
 export function OrderForm({ market, setting, ref }: { market: Market; setting?: Setting; ref: Ref<OrderFormHandle> }) {
   const { client } = useSession();
-  const [draft, setDraft] = useState<Draft>({ side: "buy", type: "market", price: "", size: "", timeInForce: "limit", reduceOnly: false });
+  const [draft, setDraft] = useState<Draft>({
+    side: "buy",
+    type: "market",
+    price: "",
+    size: "",
+    timeInForce: "limit",
+    reduceOnly: false,
+  });
   const edit = (change: Partial<Draft>) => setDraft((draft) => ({ ...draft, ...change }));
   const sizeField = useRef<HTMLInputElement>(null);
   const begin = (side: Side) => () => {
@@ -118,7 +127,11 @@ export function OrderForm({ market, setting, ref }: { market: Market; setting?: 
           Reduce only
         </label>
         {draft.type === "limit" ? (
-          <select aria-label="Time in force" value={draft.timeInForce} onChange={(e) => edit({ timeInForce: e.target.value as TimeInForce })}>
+          <select
+            aria-label="Time in force"
+            value={draft.timeInForce}
+            onChange={(e) => edit({ timeInForce: e.target.value as TimeInForce })}
+          >
             {Object.entries(TIMES_IN_FORCE).map(([value, name]) => (
               <option key={value} value={value}>
                 {name}
@@ -156,7 +169,14 @@ function Field({ label, unit, value, onChange, ref }: FieldProps) {
   return (
     <label className="field">
       {label}
-      <input aria-label={label} inputMode="decimal" placeholder="0" value={value} onChange={(e) => onChange(e.target.value)} ref={ref} />
+      <input
+        aria-label={label}
+        inputMode="decimal"
+        placeholder="0"
+        value={value}
+        onChange={(e) => onChange(e.target.value)}
+        ref={ref}
+      />
       {unit}
     </label>
   );

@@ -48,8 +48,8 @@ export function Wallet() {
       )}
       {client.account ? <ShowKey /> : <EnterKey />}
       <p className="note caution">
-        Never use a Hyperliquid key or API wallet with Halyard, here or in a bot. Both take the same EIP-712 signatures, so an order
-        signed for one can be replayed on the other.
+        Never use a Hyperliquid key or API wallet with Halyard, here or in a bot. Both take the same EIP-712 signatures, so an
+        order signed for one can be replayed on the other.
       </p>
     </div>
   );
@@ -72,7 +72,14 @@ function EnterKey() {
     <details open={!faucet}>
       <summary>Use a Halyard key</summary>
       <form onSubmit={enter} autoComplete="off">
-        <input name="seed" type="password" autoComplete="off" aria-label="Secret key" placeholder="ed25519 secret, 64 hex digits" required />
+        <input
+          name="seed"
+          type="password"
+          autoComplete="off"
+          aria-label="Secret key"
+          placeholder="ed25519 secret, 64 hex digits"
+          required
+        />
         <input name="account" aria-label="Account" placeholder="Account that granted it, if any" />
         <p className="note">It is stored unencrypted in this browser. Use a trading key, which cannot withdraw.</p>
         {mistake && <p className="warning">{mistake}</p>}
@@ -85,7 +92,8 @@ function EnterKey() {
 function ShowKey() {
   const { genesis, logIn } = useSession();
   const [shown, setShown] = useState(false);
-  const forget = () => confirm("Without a copy of the key, its money is lost. Open orders stay open. Forget it?") && logIn(undefined);
+  const forget = () =>
+    confirm("Without a copy of the key, its money is lost. Open orders stay open. Forget it?") && logIn(undefined);
   return (
     <details onToggle={() => setShown(false)}>
       <summary>Your key</summary>

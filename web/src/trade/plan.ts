@@ -86,7 +86,13 @@ export function estimate(setting: Setting, intent: Intent): Estimate | undefined
   const after = preview(terms, at, sign * size, sign * value, fee);
   // But it is accepted only if it could fill now, at the index and with no fee.
   const accepted = preview(terms, stake, sign * size, sign * size * stake.index * terms.stepValue, 0n).allowed;
-  return { ...after, allowed: after.allowed && accepted, lots: size, taken, averagePrice: (value * MILLION) / (size * market.lot) };
+  return {
+    ...after,
+    allowed: after.allowed && accepted,
+    lots: size,
+    taken,
+    averagePrice: (value * MILLION) / (size * market.lot),
+  };
 }
 
 /** The largest order that margin allows, less 1% in case prices move first. */

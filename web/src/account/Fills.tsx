@@ -1,0 +1,70 @@
+import type { Address, api } from "@halyard-exchange/client";
+import { type Answer, narrow, ONCE, STEADY, usePoll } from "../data/poll";
+import { link } from "../data/route";
+import { useSession } from "../data/session";
+import { dateTime, priceOf, signed, sizeOf, tone, usd, words } from "../parts/format";
+import { Table } from "../parts/Table";
+import { isFinal, textOf } from "./finality";
+import { Gaps, LATEST } from "./History";
+
+export function Fills({ address }: { address: Address }) {
+  const page = usePoll(STEADY, (client, options) => client.query.listAccountFills({ account: address, range: LATEST }, options), [
+    address,
+  ]);
+  // A true fill that is listed twice must not count twice.
+  const fills = narrow(page, ({ fills }) => [...new Map(fills.map((fill) => [textOf(fill), fill])).values()]);
+  return (
+    <>
+      <Table
+        what="fills"
+        answer={fills}
+        empty="No fills yet."
+        headings={["<Market", "<Side", "Price", "Size", "Fee", "Closed P&L", "<Role", "<Time", "Proof"]}
+      >
+        {(fill) => <Row key={textOf(fill)} address={address} fill={fill} />}
+      </Table>
+      <Gaps coverage={page.data?.coverage} />
+    </>
+  );
+}
+
+function Row({ address, fill }: { address: Address; fill: api.AccountFill }) {
+  const market = useSession().client.market(fill.market);
+  const final = usePoll(ONCE, (client, options) => isFinal(client, address, fill, options), [address, textOf(fill)]);
+  const { mark, tone: markTone, hint } = verdict(final);
+  return (
+    <tr className={final.data === false ? "forged" : undefined}>
+      <td className="left">{market.name}</td>
+      <td className={fill.side === "buy" ? "left buy" : "left sell"}>{words(fill.side)}</td>
+      <td>{priceOf(market, fill.price)}</td>
+      <td>{sizeOf(market, fill.size)}</td>
+      <td>{usd(fill.fee)}</td>
+      <td className={tone(fill.closedPnl)}>{Number(fill.closedPnl) ? signed(usd(fill.closedPnl)) : "–"}</td>
+      <td className="left">{`${fill.taker ? "Taker" : "Maker"}${fill.kind === "trade" ? "" : `, ${fill.kind}`}`}</td>
+      <td className="left">{dateTime(fill.time)}</td>
+      <td>
+        <a className={markTone} title={hint} href={link.fill(fill.height, fill.sequence)}>
+          {mark}
+        </a>
+      </td>
+    </tr>
+  );
+}
+
+function verdict({ data, problem }: Answer<boolean>) {
+  if (data)
+    return {
+      mark: "✓ Final",
+      tone: "good",
+      hint: "This browser verified it against its block's commit. The time and P&L are the validator's word.",
+    };
+  if (data === false)
+    return {
+      mark: "✕ Forged",
+      tone: "bad",
+      hint: "The committed block holds another fill. This validator is lying: use another.",
+    };
+  if (problem)
+    return { mark: "Unproven", tone: "bad", hint: `No validator has proved it, so do not count on it. ${problem.text}` };
+  return { mark: "Verifying…", tone: "waiting", hint: "Checking its block's commit" };
+}

@@ -1,0 +1,61 @@
+import type { Address, api, Market } from "@halyard-exchange/client";
+import type { Answer } from "../data/poll";
+import { link } from "../data/route";
+import { useSession } from "../data/session";
+import { dateTime, priceOf, sizeOf, words } from "../parts/format";
+import { Table } from "../parts/Table";
+import { Send } from "./Send";
+
+export const ORDER_HEADINGS = ["<Market", "<Side", "Price", "Size", "Filled", "<Type", "<Signed"];
+
+const TYPES: Record<string, string> = { limit: "Limit", post_only: "Post-only", ioc: "IOC", fok: "FOK" };
+
+/** The cells under ORDER_HEADINGS. */
+export function OrderCells({ market, order }: { market: Market; order: api.OpenOrder | api.Order }) {
+  const trigger = order.trigger && `${words(order.trigger)} at ${priceOf(market, order.triggerPrice)}`;
+  return (
+    <>
+      <td className="left">
+        <a href={link.trade(market.name)}>{market.name}</a>
+      </td>
+      <td className={order.side === "buy" ? "left buy" : "left sell"}>{words(order.side)}</td>
+      <td>{priceOf(market, order.price)}</td>
+      <td>{sizeOf(market, order.size)}</td>
+      <td>{sizeOf(market, order.filled)}</td>
+      <td className="left">
+        {[trigger, TYPES[order.timeInForce], order.reduceOnly && "reduce only"].filter(Boolean).join(", ")}
+      </td>
+      <td className="left">{dateTime(order.id)}</td>
+    </>
+  );
+}
+
+export function OpenOrders({ address, orders }: { address: Address; orders: Answer<api.OpenOrder[]> }) {
+  const { client } = useSession();
+  const own = address === client.account;
+  const cancelAll = own && (
+    <Send what="Cancel all orders" action={() => ({ kind: "cancel_all" })}>
+      Cancel all
+    </Send>
+  );
+  return (
+    <Table what="open orders" answer={orders} empty="No open orders." headings={[...ORDER_HEADINGS, cancelAll]}>
+      {(order) => {
+        const market = client.market(order.market);
+        const what = `Cancel ${order.side} ${sizeOf(market, order.size)} ${market.name} at ${priceOf(market, order.price)}`;
+        return (
+          <tr key={order.id}>
+            <OrderCells market={market} order={order} />
+            <td>
+              {own && (
+                <Send what={what} action={() => ({ kind: "cancel", order: Number(order.id) })}>
+                  Cancel
+                </Send>
+              )}
+            </td>
+          </tr>
+        );
+      }}
+    </Table>
+  );
+}

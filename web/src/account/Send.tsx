@@ -1,0 +1,20 @@
+import type { Action } from "@halyard-exchange/client";
+import { useState } from "react";
+import { act } from "../data/activity";
+import { useSession } from "../data/session";
+
+/** A button that sends an action, and cannot again until that has an outcome. */
+export function Send({ what, action, children }: { what: string; action: () => Action; children: string }) {
+  const { client } = useSession();
+  const [busy, setBusy] = useState(false);
+  const send = async () => {
+    setBusy(true);
+    await act(client, what, action());
+    setBusy(false);
+  };
+  return (
+    <button aria-label={what} title={what} disabled={busy} onClick={send}>
+      {children}
+    </button>
+  );
+}

@@ -1,0 +1,135 @@
+import { expect } from "@playwright/test";
+import { draft, fact, fund, newest, place, quoted, rows, showTable, test } from "./devnet";
+
+test("a trader funds, trades, cancels, is refused, and trades on when the page's own validator dies", async ({ page, devnet, complaints }) => {
+  await fund(page, devnet.url());
+  await expect(page.getByText("Never use a Hyperliquid key")).toBeInViewport();
+  await quoted(page);
+
+  await test.step("an order is sent, and then filled", async () => {
+    await place(page, "Buy", "0.01");
+    await expect(newest(page)).toContainText(/Buy 0.01000 BTC at market.*Filled.*✓ Block/);
+    // Two of four cannot commit, so the next must wait in plain sight.
+    for (const v of [2, 3]) devnet.signal(v, "SIGSTOP");
+    await place(page, "Buy", "0.001", "70000");
+    await expect(newest(page)).toContainText("Sent");
+    await expect(page.getByRole("alert")).toContainText("No new block");
+    for (const v of [2, 3]) devnet.signal(v, "SIGCONT");
+    await expect(newest(page)).toContainText(/Filled.*✓ Block/);
+    await expect(page.getByRole("alert")).toBeHidden();
+    await expect(rows(page, "positions")).toContainText(["Long 0.01100"]);
+  });
+
+  await test.step("its fill is final, and leads to its block and its accounts", async () => {
+    await showTable(page, "Fills");
+    await rows(page, "fills").first().getByRole("link", { name: "✓ Final" }).click();
+    await expect(fact(page, "Taker")).toContainText("(you) bought");
+    await fact(page, "Block").getByRole("link").click();
+    await expect(fact(page, "Commit")).toContainText("Verified");
+    await rows(page, "fills").getByRole("link", { name: "(you)" }).first().click();
+    await expect(rows(page, "positions")).toContainText(["Long 0.01100"]);
+    await page.getByRole("link", { name: "Trade", exact: true }).click();
+  });
+
+  await test.step("an order rests, outlasts a reload, and is cancelled", async () => {
+    await place(page, "Buy", "0.02", "60000");
+    await expect(newest(page)).toContainText("Resting");
+    await page.reload();
+    await showTable(page, "Open orders");
+    await page.getByRole("button", { name: "Cancel buy 0.02000 BTC at 60,000" }).click();
+    await expect(newest(page)).toContainText(/Cancelled.*✓ Block/);
+    await expect(page.getByText("No open orders.")).toBeVisible();
+  });
+
+  await test.step("the form, a validator and a block can each say no", async () => {
+    await page.getByRole("textbox", { name: "Size" }).fill("0.0000001");
+    await expect(page.getByText("is not a multiple of 0.00001")).toBeVisible();
+    await draft(page, "Buy", "100");
+    await expect(page.getByText("Not enough margin for this size.")).toBeVisible();
+    await page.keyboard.press("Enter");
+    await expect(newest(page)).toContainText(/Refused.*The order needs .* of margin/);
+    await draft(page, "Buy", "0.01", "70000");
+    await page.getByRole("combobox", { name: "Time in force" }).selectOption("Post-only");
+    await page.getByRole("button", { name: "Buy BTC" }).click();
+    await expect(newest(page)).toContainText(/Dropped.*would have traded at once.*✓ Block/);
+  });
+  expect(complaints).toEqual([]);
+
+  await test.step("a validator dies", async () => {
+    await page.getByRole("link", { name: "Network" }).click();
+    await expect(fact(page, "Validators up")).toHaveText("4 of 4");
+    devnet.signal(0, "SIGKILL");
+    await expect(page.locator(".validators li")).toContainText(["Down", "Up", "Up", "Up"]);
+    await expect(fact(page, "Books")).toHaveText("3 agree, none differs");
+    await page.getByRole("link", { name: "Trade", exact: true }).click();
+    await page.getByRole("button", { name: "Close BTC" }).click();
+    await expect(newest(page)).toContainText(/Close BTC.*Filled.*✓ Block/);
+    await expect(page.getByText("No open positions.")).toBeVisible();
+  });
+  // Chromium itself logs each request to the dead one, and no page can prevent that.
+  expect(complaints.filter((line) => !(line.startsWith(devnet.url(0)) && line.includes("net::ERR_")))).toEqual([]);
+});
+
+test("it works by keyboard and at phone width, and reconnects by itself", async ({ page, context, devnet, complaints }) => {
+  await fund(page, devnet.url());
+  await page.keyboard.press("Escape");
+  await page.keyboard.type("meth\n");
+  await expect(page.getByRole("heading", { name: "ETH-USD" })).toBeVisible();
+  await quoted(page);
+  await page.keyboard.type("s0.1");
+  await expect(page.getByRole("button", { name: "Sell ETH" })).toBeEnabled();
+  await page.keyboard.press("Enter");
+  await expect(rows(page, "positions")).toContainText(["Short 0.1000"]);
+  await page.keyboard.press("Escape");
+  await page.keyboard.type("/2\n");
+  await expect(fact(page, "Commit")).toContainText("Verified");
+
+  await page.setViewportSize({ width: 360, height: 740 });
+  const overflow = () => page.evaluate(() => document.documentElement.scrollWidth - innerWidth);
+  await page.getByRole("link", { name: "Network" }).click();
+  await expect(fact(page, "Proposer")).toBeVisible();
+  expect(await overflow()).toBe(0);
+  await page.getByRole("link", { name: "Trade", exact: true }).click();
+  await page.getByRole("combobox", { name: "Market" }).selectOption("BTC");
+  await place(page, "Buy", "0.01");
+  await expect(rows(page, "positions")).toHaveCount(2);
+  expect(await overflow()).toBe(0);
+  expect(complaints).toEqual([]);
+
+  await context.setOffline(true);
+  await expect(page.getByRole("alert")).toContainText("Disconnected");
+  await context.setOffline(false);
+  await expect(page.getByRole("alert")).toBeHidden();
+  await page.getByRole("button", { name: "Close ETH" }).click();
+  await expect(rows(page, "positions")).toHaveCount(1);
+  expect(complaints.filter((line) => !line.includes("net::ERR_INTERNET_DISCONNECTED"))).toEqual([]);
+});
+
+test.describe("with empty books", () => {
+  test.use({ bots: false });
+
+  test("the liquidation price that the form shows is the one that the position gets", async ({ page, browser, devnet, complaints }) => {
+    await fund(page, devnet.url());
+    await expect(page.getByText("No asks.")).toBeVisible();
+    await expect(page.getByText("No trades yet, so no candles.")).toBeVisible();
+    const maker = await browser.newPage();
+    await fund(maker, devnet.url(1));
+    await place(maker, "Sell", "1", "65000");
+    await place(maker, "Sell", "1", "65100");
+    await expect(page.locator(".asks .line")).toHaveCount(2);
+
+    // The first opens a position. The second adds to it, at two prices.
+    for (const [size, after] of [["0.5", "0.50000"], ["1.1", "1.60000"]] as const) {
+      await draft(page, "Buy", size);
+      await expect(fact(page, "Position after")).toHaveText(`${after} BTC`);
+      const promised = await fact(page, "Liquidation price").innerText();
+      expect(promised).toMatch(/^\d\d,\d{3}/);
+      await page.keyboard.press("Enter");
+      await expect(rows(page, "positions")).toContainText([`Long ${after}`]);
+      await expect(rows(page, "positions").getByRole("cell").nth(5)).toHaveText(promised);
+      await expect(page.locator(".asks .line").first()).toContainText(size === "0.5" ? "0.50000" : "0.40000");
+    }
+    await maker.close();
+    expect(complaints).toEqual([]);
+  });
+});
