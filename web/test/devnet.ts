@@ -37,7 +37,9 @@ export class Devnet {
 
   signal(validator: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT") {
     const home = new RegExp(`^ *(\\d+) +${this.child.pid} .*validator-0*${validator} `, "m");
-    const pid = home.exec(execFileSync("ps", ["-A", "-ww", "-o", "pid=,ppid=,args="], { encoding: "utf8", maxBuffer: 1 << 26 }))?.[1];
+    const pid = home.exec(
+      execFileSync("ps", ["-A", "-ww", "-o", "pid=,ppid=,args="], { encoding: "utf8", maxBuffer: 1 << 26 }),
+    )?.[1];
     if (!pid) throw new Error(`validator ${validator} is not running`);
     process.kill(Number(pid), signal);
   }

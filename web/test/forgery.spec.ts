@@ -77,7 +77,11 @@ test("a validator that serves a forged fill does not get it marked final", async
     ["the truth", alone, ["✓ Final"]],
     ["another price, beside a true proof", { ...alone, ...history(([fill]) => (fill!.price = "1")) }, ["✕ Forged"]],
     ["the other side", { ...alone, ...history(([fill]) => (fill!.side = "sell")) }, ["✕ Forged"]],
-    ["a fill that no block has", { ...alone, ...history((fills) => fills.push({ ...fills[0]!, sequence: 999 })) }, ["✓ Final", "Unproven"]],
+    [
+      "a fill that no block has",
+      { ...alone, ...history((fills) => fills.push({ ...fills[0]!, sequence: 999 })) },
+      ["✓ Final", "Unproven"],
+    ],
     ["a true fill twice", { ...alone, ...history((fills) => fills.push(fills[0]!)) }, ["✓ Final"]],
     ["a proof altered to match", { ...alone, ...doubled }, ["Unproven"]],
     ["the same, with honest validators in reach", doubled, ["✕ Forged"]],
@@ -100,7 +104,12 @@ test("a validator that serves a forged fill does not get it marked final", async
 
   await test.step("a genesis with the liar's own key in it", async () => {
     const ownKey = `"key": "${"ab".repeat(32)}"`;
-    lies = { GetGenesis: editing(api.GetGenesisResponseSchema, (genesis) => (genesis.json = genesis.json.replace(/"key": "\w+"/, ownKey))) };
+    lies = {
+      GetGenesis: editing(
+        api.GetGenesisResponseSchema,
+        (genesis) => (genesis.json = genesis.json.replace(/"key": "\w+"/, ownKey)),
+      ),
+    };
     await page.reload();
     await expect(page.getByRole("alert")).toContainText("This is not the network that you expected");
   });

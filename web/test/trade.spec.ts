@@ -1,7 +1,11 @@
 import { expect } from "@playwright/test";
 import { draft, fact, fund, newest, place, quoted, rows, showTable, test } from "./devnet";
 
-test("a trader funds, trades, cancels, is refused, and trades on when the page's own validator dies", async ({ page, devnet, complaints }) => {
+test("a trader funds, trades, cancels, is refused, and trades on when the page's own validator dies", async ({
+  page,
+  devnet,
+  complaints,
+}) => {
   await fund(page, devnet.url());
   await expect(page.getByText("Never use a Hyperliquid key")).toBeInViewport();
   await quoted(page);
@@ -108,7 +112,12 @@ test("it works by keyboard and at phone width, and reconnects by itself", async 
 test.describe("with empty books", () => {
   test.use({ bots: false });
 
-  test("the liquidation price that the form shows is the one that the position gets", async ({ page, browser, devnet, complaints }) => {
+  test("the liquidation price that the form shows is the one that the position gets", async ({
+    page,
+    browser,
+    devnet,
+    complaints,
+  }) => {
     await fund(page, devnet.url());
     await expect(page.getByText("No asks.")).toBeVisible();
     await expect(page.getByText("No trades yet, so no candles.")).toBeVisible();
@@ -119,7 +128,10 @@ test.describe("with empty books", () => {
     await expect(page.locator(".asks .line")).toHaveCount(2);
 
     // The first opens a position. The second adds to it, at two prices.
-    for (const [size, after] of [["0.5", "0.50000"], ["1.1", "1.60000"]] as const) {
+    for (const [size, after] of [
+      ["0.5", "0.50000"],
+      ["1.1", "1.60000"],
+    ] as const) {
       await draft(page, "Buy", size);
       await expect(fact(page, "Position after")).toHaveText(`${after} BTC`);
       const promised = await fact(page, "Liquidation price").innerText();

@@ -21,15 +21,15 @@ import (
 const accounts, fillsEach = 100, 30
 
 type fillCase struct {
-	Market                 unit.Market
-	StepValue              int64
-	InitialMargin          int64
-	MaintenanceMargin      int64
-	Fee                    int64
-	Index, Price unit.Ticks
-	Change                 unit.Lots
-	Allowed                bool
-	Before, After          ledger.AccountView
+	Market            unit.Market
+	StepValue         int64
+	InitialMargin     int64
+	MaintenanceMargin int64
+	Fee               int64
+	Index, Price      unit.Ticks
+	Change            unit.Lots
+	Allowed           bool
+	Before, After     ledger.AccountView
 }
 
 // A chain is a ledger in which ana takes from ben.
