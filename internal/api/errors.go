@@ -85,7 +85,7 @@ func connectError(message *pb.Refusal) *connect.Error {
 		status = connect.CodeNotFound
 	case refusal.Overloaded, refusal.CatchingUp:
 		status = connect.CodeUnavailable
-	case refusal.TooLarge:
+	case refusal.TooLarge, refusal.RateLimited:
 		status = connect.CodeResourceExhausted
 	}
 	err := connect.NewError(status, errors.New(message.Code+": "+message.Detail))

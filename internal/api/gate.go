@@ -108,6 +108,7 @@ func (g *gate) admit(from *caller, raws [][]byte) ([]error, unit.Height) {
 	for _, c := range staked {
 		from.settle(c)
 	}
+	countVerdicts(verdicts...)
 	return verdicts, height
 }
 

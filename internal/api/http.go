@@ -13,7 +13,7 @@ import (
 const stallTimeout = 10 * time.Second
 
 // NewServer returns a server for a handler of this package. It speaks HTTP/1
-// and, for gRPC, HTTP/2 without TLS. End it with Close: Shutdown would wait
+// and, for gRPC, HTTP/2, with or without TLS. End it with Close: Shutdown would wait
 // for streams, which never finish.
 func NewServer(handler http.Handler) *http.Server {
 	protocols := new(http.Protocols)

@@ -36,7 +36,8 @@ func (cores recoveryCores) run(ctx context.Context, open func() (*envelope.Envel
 
 // admitRecovered is admit with the signature first. No cheap check can come
 // before it, so a replay or any other refusal loses its credit as a forgery does.
-func (g *gate) admitRecovered(ctx context.Context, from *caller, open func() (*envelope.Envelope, error)) error {
+func (g *gate) admitRecovered(ctx context.Context, from *caller, open func() (*envelope.Envelope, error)) (err error) {
+	defer func() { countVerdicts(err) }()
 	if g.node.CatchingUp() {
 		return errCatchingUp
 	}

@@ -14,6 +14,7 @@ const maxText = 200
 
 // A Bulletin is what a validator says of itself.
 type Bulletin struct {
+	Clock                       unit.Time
 	Height, BookHeight          unit.Height
 	Book                        block.BookSummary
 	HasBook, Voting, Witnessing bool
@@ -23,7 +24,7 @@ type Bulletin struct {
 
 // Append encodes b.
 func (b *Bulletin) Append(out []byte) []byte {
-	out = wire.AppendUint(wire.AppendUint(out, b.Height), b.BookHeight)
+	out = wire.AppendUint(wire.AppendUint(wire.AppendInt(out, b.Clock), b.Height), b.BookHeight)
 	out = wire.AppendUint(wire.AppendUint(out, b.Book.Orders), b.Book.Digest)
 	out = wire.AppendBool(wire.AppendBool(wire.AppendBool(out, b.HasBook), b.Voting), b.Witnessing)
 	return wire.AppendBytes(wire.AppendBytes(out, b.Version), b.API)
@@ -32,7 +33,7 @@ func (b *Bulletin) Append(out []byte) []byte {
 // Read decodes b. Its strings go on to terminals and browsers, so one that is
 // not what it should be is left out.
 func (b *Bulletin) Read(r *wire.Reader) {
-	b.Height, b.BookHeight = wire.Uint[unit.Height](r), wire.Uint[unit.Height](r)
+	b.Clock, b.Height, b.BookHeight = wire.Int[unit.Time](r), wire.Uint[unit.Height](r), wire.Uint[unit.Height](r)
 	b.Book.Orders, b.Book.Digest = wire.Uint[uint64](r), wire.Uint[uint64](r)
 	b.HasBook, b.Voting, b.Witnessing = r.Bool(), r.Bool(), r.Bool()
 	if version := string(r.Bytes(maxText)); printable.MatchString(version) {

@@ -73,8 +73,10 @@ type sample struct {
 func New(cfg Config) *Census {
 	c := &Census{cfg: cfg, reports: make([]report, cfg.Validators)}
 	cfg.Control.Handle(kindBulletin, func(from int, msg []byte) {
-		if b, err := wire.Decode[Bulletin](msg); err == nil {
-			c.hear(unit.Validator(from), *b, time.Now())
+		var b Bulletin
+		r := wire.NewReader(msg) // what is left over is from a later version
+		if b.Read(r); r.Err() == nil {
+			c.hear(unit.Validator(from), b, time.Now())
 		}
 	})
 	return c
@@ -84,6 +86,7 @@ func New(cfg Config) *Census {
 func (c *Census) Run(ctx context.Context, own func() Bulletin) error {
 	for ticks := time.Tick(tellEvery); ; {
 		b, now := own(), time.Now()
+		b.Clock = unit.TimeOf(now)
 		c.hear(c.cfg.Self, b, now)
 		c.sample(now)
 		c.cfg.Control.Broadcast(kindBulletin, b.Append(nil))

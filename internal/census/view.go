@@ -10,8 +10,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxLag is how many blocks a ledger or a book may trail and not be called lagging.
-const maxLag = 8
+// MaxLag is how many blocks a ledger or a book may trail and not be called lagging.
+const MaxLag = 8
 
 // State is how a validator is doing, in a word.
 type State string
@@ -51,6 +51,8 @@ type View struct {
 	Members           []Member          // by validator
 	Blocks            []*archive.Record // the newest, oldest first
 	OutcomesPerSecond float64
+	// ClockAhead is this clock less the median peer's, plus the way from that peer.
+	ClockAhead time.Duration
 }
 
 // View is the network now.
@@ -64,6 +66,7 @@ func (c *Census) View(now time.Time) View {
 	}
 	c.mu.Unlock()
 
+	view.ClockAhead = clockAhead(reports, now)
 	books := booksAfter(view.Blocks)
 	for v, r := range reports {
 		m := Member{Bulletin: r.Bulletin, State: r.state(now), Agreement: Unknown, Heard: r.heard}
@@ -79,7 +82,7 @@ func (c *Census) View(now time.Time) View {
 }
 
 func (r report) state(now time.Time) State {
-	trails := func(height unit.Height) bool { return r.ours > maxLag && height < r.ours-maxLag }
+	trails := func(height unit.Height) bool { return r.ours > MaxLag && height < r.ours-MaxLag }
 	switch {
 	case now.Sub(r.heard) > bulletinLife:
 		return Down
@@ -89,6 +92,20 @@ func (r report) state(now time.Time) State {
 		return Lagging
 	}
 	return Up
+}
+
+// clockAhead counts this validator among the peers, as 0.
+func clockAhead(reports []report, now time.Time) time.Duration {
+	var all []time.Duration
+	for _, r := range reports {
+		if r.state(now) != Down {
+			all = append(all, r.heard.Sub(r.Clock.Clock()))
+		}
+	}
+	if slices.Sort(all); len(all) == 0 {
+		return 0
+	}
+	return all[len(all)/2]
 }
 
 // recent stops early at a height that was jumped over.

@@ -54,7 +54,7 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "trade", "Trading:", traderCommands()...)
 	addGroup(root, "look", "Looking:", queryCommands()...)
 	addGroup(root, "money", "Keys and money:", moneyCommands()...)
-	addGroup(root, "operate", "Running validators:", devnetCommand(), initCommand(), nodeCommand(), reindexCommand())
+	addGroup(root, "operate", "Running validators:", operatorCommands()...)
 	return root
 }
 

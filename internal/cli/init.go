@@ -31,8 +31,9 @@ func initCommand() *cobra.Command {
 	var f initFlags
 	cmd := &cobra.Command{
 		Use:   "init --hosts HOST,HOST,...",
-		Short: "Make the keys, genesis and configs of a new network",
+		Short: "Make the keys, genesis and configs of a network that you run alone",
 		Long: `Make a home folder for a validator on each host, and the genesis that they share.
+That puts every secret key on this machine. Independent operators use "halyard enrol".
 
 Each validator takes five ports, from --port up: the traders' API, the admin API
 (loopback only), consensus, control and orders. A host that is listed again takes
@@ -44,15 +45,24 @@ every home folder before the first start.`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.hosts, "hosts", nil, "the name or IP address of each validator's machine")
-	flags.StringVar(&f.dir, "dir", "halyard-net", "the folder to write")
 	flags.StringVar(&f.chainID, "chain-id", "", "the network's name, which every signature covers (default: a random one)")
 	flags.IntVar(&f.port, "port", 8080, "the first port on each host")
-	flags.StringSliceVar(&f.prices, "prices", []string{"binance", "kraken", "okx"}, "price sources: presets (binance, coinbase, kraken, okx), or URLs that serve {\"BTC\":\"65000.5\",...}")
+	pricesFlag(cmd, &f.prices)
+	f.defineGenesis(cmd)
+	return cmd
+}
+
+func pricesFlag(cmd *cobra.Command, prices *[]string) {
+	cmd.Flags().StringSliceVar(prices, "prices", []string{"binance", "kraken", "okx"}, "price sources: presets (binance, coinbase, kraken, okx), or URLs that serve {\"BTC\":\"65000.5\",...}")
+}
+
+func (f *initFlags) defineGenesis(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", "halyard-net", "the folder to write")
 	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
 	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit (default: a majority)")
 	flags.BoolVar(&f.stockDomains, "stock-domains", false, "accept unmodified Hyperliquid clients, whose signatures are then good on Hyperliquid too")
 	flags.StringArrayVar(&f.funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
-	return cmd
 }
 
 func (f *initFlags) run(out io.Writer) error {
@@ -76,13 +86,18 @@ func (f *initFlags) run(out io.Writer) error {
 		fmt.Fprintf(out, "  %s:  halyard node --home %s\n", host, config.HomeOf(f.dir, i))
 	}
 	fmt.Fprintf(out, "\nTraders need %s and the genesis.json beside it.\n", directory)
+	f.warn(out, g)
+	return nil
+}
+
+// warn says what a new genesis risks.
+func (f *initFlags) warn(out io.Writer, g *genesis.Genesis) {
 	if f.stockDomains {
 		fmt.Fprint(out, "\n"+replayWarning)
 	}
 	if len(g.Accounts) == 0 && len(g.Custodians.Keys) == 0 {
 		fmt.Fprintln(out, "Nobody can ever hold money on this network: it was made without --fund or --custodians.")
 	}
-	return nil
 }
 
 func (f *initFlags) genesis() (*genesis.Genesis, error) {
@@ -123,29 +138,41 @@ func (f *initFlags) configs() (configs []config.Config, apis []string, err error
 	var peers []config.Peer
 	listed := map[string]int{}
 	for _, host := range f.hosts {
-		if host == "" || strings.ContainsAny(host, ":/ ") && net.ParseIP(host) == nil {
+		if !validHost(host) {
 			return nil, nil, fmt.Errorf("%w: --hosts: %q is not a name or an IP address (set ports with --port)", errUsage, host)
 		}
-		first := f.port + portsEach*listed[host]
-		if listed[host]++; first < 1 || first+portsEach > 1<<16 {
-			return nil, nil, fmt.Errorf("%w: --port %d leaves no room for the validators on %s", errUsage, f.port, host)
+		c, peer, err := placed(host, f.port+portsEach*listed[host], f.prices)
+		if err != nil {
+			return nil, nil, err
 		}
-		at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(first+offset)) }
-		bind := ""
-		if ip := net.ParseIP(host); host == "localhost" || ip.IsLoopback() {
-			bind = host
-		}
-		c := config.Default()
-		c.Listen = config.Listen{API: at(bind, 0), Admin: at("127.0.0.1", 1), Consensus: at(bind, 2), Control: at(bind, 3), Orders: at(bind, 4)}
-		c.Prices.Sources = priceSources(f.prices)
-		c.API.PublicURL = "http://" + at(host, 0)
-		configs, apis = append(configs, c), append(apis, c.API.PublicURL)
-		peers = append(peers, config.Peer{Consensus: at(host, 2), Control: at(host, 3), Orders: at(host, 4)})
+		listed[host]++
+		configs, apis, peers = append(configs, c), append(apis, c.API.PublicURL), append(peers, peer)
 	}
 	for i := range configs {
 		configs[i].Peers = peers
 	}
 	return configs, apis, nil
+}
+
+func validHost(host string) bool {
+	return host != "" && !strings.ContainsAny(host, ":/ ") || net.ParseIP(host) != nil
+}
+
+// placed is the config, but for its peers, of a validator whose ports begin at
+// first, and how those peers reach it.
+func placed(host string, first int, prices []string) (config.Config, config.Peer, error) {
+	c := config.Default()
+	if first < 1 || first+portsEach > 1<<16 {
+		return c, config.Peer{}, fmt.Errorf("%w: --port leaves no room for the validators on %s", errUsage, host)
+	}
+	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(first+offset)) }
+	bind := ""
+	if ip := net.ParseIP(host); host == "localhost" || ip.IsLoopback() {
+		bind = host
+	}
+	c.Listen = config.Listen{API: at(bind, 0), Admin: at("127.0.0.1", 1), Consensus: at(bind, 2), Control: at(bind, 3), Orders: at(bind, 4)}
+	c.API.PublicURL, c.Prices.Sources = "http://"+at(host, 0), priceSources(prices)
+	return c, config.Peer{Consensus: at(host, 2), Control: at(host, 3), Orders: at(host, 4)}, nil
 }
 
 func priceSources(names []string) (sources []feed.Source) {

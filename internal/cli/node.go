@@ -18,7 +18,7 @@ func nodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node --home DIR",
 		Short: "Run a validator",
-		Long:  "Run the validator of a home folder made by `halyard init`, until SIGINT or SIGTERM.\nThe log goes to standard error.",
+		Long:  "Run the validator of a home folder made by `halyard init` or `halyard join`, until SIGINT or SIGTERM.\nThe log goes to standard error.",
 		Args:  arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			home, err := config.Load(dir)
@@ -34,11 +34,25 @@ func nodeCommand() *cobra.Command {
 				}()
 			}
 			go collector.Pace(ctx)
-			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: home.Config.LogLevel}))
-			return node.Run(ctx, node.Config{Genesis: home.Genesis, Key: home.Key, Settings: home.Config, Dir: home.DataDir(), Version: version(), Logger: logger})
+			return runNode(ctx, home, home.Config.Logger(cmd.ErrOrStderr()))
 		},
 	}
-	cmd.Flags().StringVar(&dir, "home", ".", "the folder with config.toml, genesis.json and validator.key")
+	homeFlag(cmd, &dir)
 	cmd.Flags().BoolVar(&tethered, "until-stdin-closes", false, "also stop when standard input closes, so as not to outlive a parent process")
 	return cmd
+}
+
+func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error {
+	slog.SetDefault(logger) // so that no library writes in another format
+	defer context.AfterFunc(ctx, func() { logger.Info("stopping") })()
+	err := node.Run(ctx, node.Config{
+		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey,
+		Settings: home.Settings(), Dir: home.DataDir(), Version: version(), Logger: logger,
+	})
+	if err == nil {
+		logger.Info("stopped")
+	} else if home.Config.LogFormat == "json" {
+		logger.Error("failed", "err", err) // whoever collects these would drop the plain line that follows
+	}
+	return err
 }

@@ -37,7 +37,7 @@ func traderCommands() []*cobra.Command {
 }
 
 func queryCommands() []*cobra.Command {
-	return []*cobra.Command{marketsCommand(), bookCommand(), accountCommand(), ordersCommand(), fillsCommand(), historyCommand(), statusCommand()}
+	return []*cobra.Command{marketsCommand(), bookCommand(), accountCommand(), ordersCommand(), fillsCommand(), historyCommand(), withOwnStatus(statusCommand())}
 }
 
 func moneyCommands() []*cobra.Command {

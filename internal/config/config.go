@@ -2,7 +2,9 @@
 //
 //	config.toml    this validator's own settings
 //	genesis.json   the same on every validator
-//	validator.key  its secret key
+//	validator.key  its secret consensus key, unless a remote signer has it
+//	node.key       its secret node key, if genesis gives it one
+//	card.json      what it published in order to be in genesis, if it enrolled
 //	data/          all that it stores while it runs
 package config
 
@@ -11,9 +13,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"net"
+	"net/netip"
 	"strconv"
 	"strings"
 	"time"
@@ -22,7 +26,9 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/feed"
+	"github.com/halyard-exchange/halyard/internal/remotesigner"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // ErrInvalid is wrapped by every complaint about a home folder, but for those
@@ -32,6 +38,7 @@ var ErrInvalid = errors.New("bad_config")
 // Config is config.toml. Validators of one network may differ in all of it.
 type Config struct {
 	LogLevel        slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR. The log goes to standard error."`
+	LogFormat       string     `toml:"log_format" comment:"text or json."`
 	ProposeTimeout  Duration   `toml:"propose_timeout" comment:"How long to wait for a block from a proposer that is not known to be down."`
 	ConsensusDegree int        `toml:"consensus_degree" comment:"0 sends votes and blocks straight to every validator, which is quickest and cheapest.\nAny other number floods them through that many neighbours instead. Use one value throughout a network."`
 	KeepOutcomes    Duration   `toml:"keep_outcomes" comment:"How long the outcomes of orders, and their proofs, can be fetched."`
@@ -39,6 +46,7 @@ type Config struct {
 	StateSyncAfter  uint64     `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
 	Listen          Listen     `toml:"listen" comment:"Where this validator listens, each as host:port."`
 	API             API        `toml:"api"`
+	Signer          Signer     `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
 	History         History    `toml:"history"`
 	Gossip          Gossip     `toml:"gossip"`
 	Prices          Prices     `toml:"prices"`
@@ -58,13 +66,36 @@ type Listen struct {
 type API struct {
 	PublicURL string `toml:"public_url" comment:"Where traders reach this validator, as in 'https://a.example:8080'. Every validator's network page lists it.\nEmpty keeps it unlisted."`
 	Faucet    string `toml:"faucet,omitempty" comment:"Set by a devnet, and refused on any other network: where the trading screen's requests for test money go."`
+
+	TLSCertificate string `toml:"tls_certificate" comment:"With a PEM certificate chain and its key, the port speaks only TLS. Both are read again when they change.\nA relative path is in the home folder."`
+	TLSKey         string `toml:"tls_key"`
+
+	ConnectionsPerAddress int            `toml:"connections_per_address" comment:"What one IPv4 address, or one IPv6 /64, may have: open connections,"`
+	CallsPerAddress       int            `toml:"calls_per_address" comment:"calls and streams in progress,"`
+	RequestsPerSecond     int            `toml:"requests_per_second" comment:"and requests a second. Orders are not counted: a request holds thousands, and a stream any number."`
+	Exempt                []netip.Prefix `toml:"exempt" comment:"Addresses without those three limits. List your proxy, if you have one: headers that name a client are not read."`
+}
+
+// Signer says where a remote signer connects, by CometBFT's protocol.
+type Signer struct {
+	Listen   string `toml:"listen" comment:"tcp://HOST:PORT or unix:///PATH. If empty, votes are signed with validator.key."`
+	Identity string `toml:"identity" comment:"Over TCP, the public key in hex by which the signer is known. If empty, the consensus key, as halyard signer uses."`
+}
+
+// IdentityOr is Identity, or else the key given.
+func (s Signer) IdentityOr(key unit.Key) (unit.Key, error) {
+	if s.Identity == "" {
+		return key, nil
+	}
+	err := key.UnmarshalText([]byte(s.Identity))
+	return key, err
 }
 
 // Peer is the addresses at which to dial another validator.
 type Peer struct {
-	Consensus string `toml:"consensus"`
-	Control   string `toml:"control"`
-	Orders    string `toml:"orders"`
+	Consensus string `toml:"consensus" json:"consensus"`
+	Control   string `toml:"control" json:"control"`
+	Orders    string `toml:"orders" json:"orders"`
 }
 
 // History says how long traders can look back.
@@ -101,7 +132,12 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 // Default is every setting but the peers and the price sources.
 func Default() Config {
 	return Config{
-		LogLevel:       slog.LevelInfo,
+		LogLevel:  slog.LevelInfo,
+		LogFormat: "text",
+		API: API{
+			ConnectionsPerAddress: 512, CallsPerAddress: 4096, RequestsPerSecond: 5000,
+			Exempt: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")},
+		},
 		ProposeTimeout: Duration{3 * time.Second},
 		KeepOutcomes:   Duration{time.Hour},
 		StateSyncAfter: 256,
@@ -150,12 +186,14 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		address("listen.api", c.Listen.API),
 		address("listen.admin", c.Listen.Admin),
 		Peer{c.Listen.Consensus, c.Listen.Control, c.Listen.Orders}.validate("listen"),
+		c.API.validate(),
+		c.Signer.Validate(),
 	}
 	if c.API.Faucet != "" && !strings.HasPrefix(g.ChainID, DevnetPrefix+"-") {
 		problems = append(problems, fmt.Errorf("api.faucet is set, but %s is not a devnet", g.ChainID))
 	}
-	if url := c.API.PublicURL; url != "" && !census.ValidAPI(url) {
-		problems = append(problems, fmt.Errorf("api.public_url is %q; it must be an http or https URL", url))
+	if c.LogFormat != "text" && c.LogFormat != "json" {
+		problems = append(problems, fmt.Errorf("log_format is %q; it must be text or json", c.LogFormat))
 	}
 	for i, source := range c.Prices.Sources {
 		if err := source.Validate(g); err != nil {
@@ -169,6 +207,41 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		problems = append(problems, p.validate(fmt.Sprintf("peers[%d]", i)))
 	}
 	return errors.Join(problems...)
+}
+
+func (a API) validate() error {
+	problems := []error{
+		within("api.connections_per_address", a.ConnectionsPerAddress, 1, math.MaxInt32),
+		within("api.calls_per_address", a.CallsPerAddress, 1, math.MaxInt32),
+		within("api.requests_per_second", a.RequestsPerSecond, 10, 1<<29),
+	}
+	if a.PublicURL != "" && !census.ValidAPI(a.PublicURL) {
+		problems = append(problems, fmt.Errorf("api.public_url is %q; it must be an http or https URL", a.PublicURL))
+	}
+	if (a.TLSCertificate == "") != (a.TLSKey == "") {
+		problems = append(problems, errors.New("api.tls_certificate and api.tls_key go together"))
+	}
+	return errors.Join(problems...)
+}
+
+// Validate reports what is wrong with s.
+func (s Signer) Validate() error {
+	if _, _, err := remotesigner.ParseAddress(s.Listen); err != nil && s.Listen != "" {
+		return fmt.Errorf("signer.listen: %w", err)
+	}
+	if _, err := s.IdentityOr(unit.Key{}); err != nil {
+		return fmt.Errorf("signer.identity: %w", err)
+	}
+	return nil
+}
+
+// Logger writes to w at the level and in the format that c asks for.
+func (c *Config) Logger(w io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(w, options))
+	}
+	return slog.New(slog.NewTextHandler(w, options))
 }
 
 func (p Peer) validate(name string) error {

@@ -88,7 +88,7 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 		"64 hex digits":                key("abc"),
 		"not that of a validator":      key(strings.Repeat("ab", 32)),
 		"chmod 600":                    func(home string) error { return os.Chmod(filepath.Join(home, KeyFile), 0o644) },
-		"halyard init":                 os.RemoveAll,
+		"halyard enrol":                os.RemoveAll,
 	} {
 		dir := t.TempDir()
 		g, configs := network()

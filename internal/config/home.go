@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,6 +22,8 @@ const (
 	ConfigFile  = "config.toml"
 	GenesisFile = "genesis.json"
 	KeyFile     = "validator.key"
+	NodeKeyFile = "node.key"
+	CardFile    = "card.json"
 	dataFolder  = "data"
 )
 
@@ -29,38 +32,85 @@ type Home struct {
 	Dir     string
 	Config  Config
 	Genesis *genesis.Genesis
-	Key     ed25519.PrivateKey
-	Self    unit.Validator // the key's index in genesis
+	Self    unit.Validator // its index in genesis
+	// Key is the node key. ConsensusKey is the same if genesis gives the validator
+	// only one, and nil if a remote signer has it.
+	Key, ConsensusKey ed25519.PrivateKey
 }
 
 // DataDir is where the validator stores things.
 func (h *Home) DataDir() string { return filepath.Join(h.Dir, dataFolder) }
 
 // Load reads the home folder dir.
-func Load(dir string) (*Home, error) {
+func Load(dir string) (h *Home, err error) {
+	h = &Home{Dir: dir}
+	if h.Config, err = ReadConfig(dir); err != nil {
+		return nil, err
+	}
+	if h.Genesis, err = ReadGenesis(filepath.Join(dir, GenesisFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w (halyard join puts it there)", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := h.complete(); err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+// ReadConfig reads the config of the home folder dir, and does not validate it.
+func ReadConfig(dir string) (Config, error) {
 	path := filepath.Join(dir, ConfigFile)
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w (halyard init makes home folders)", ErrInvalid, err)
+		return Config{}, fmt.Errorf("%w: %w (halyard enrol and halyard init make home folders)", ErrInvalid, err)
 	}
-	h := &Home{Dir: dir}
-	if h.Genesis, err = ReadGenesis(filepath.Join(dir, GenesisFile)); err != nil {
-		return nil, err
-	}
-	if h.Config, err = Parse(text); err == nil {
-		err = h.Config.Validate(h.Genesis)
-	}
+	c, err := Parse(text)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrInvalid, path, err)
+		return c, fmt.Errorf("%w: %s: %w", ErrInvalid, path, err)
 	}
-	if h.Key, err = ReadKey(filepath.Join(dir, KeyFile)); err != nil {
-		return nil, err
+	return c, nil
+}
+
+// Settings is Config with its paths made to work from outside the home folder.
+func (h *Home) Settings() Config {
+	c := h.Config
+	for _, path := range []*string{&c.API.TLSCertificate, &c.API.TLSKey} {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(h.Dir, *path)
+		}
+	}
+	return c
+}
+
+// complete checks the config against the genesis, and reads the keys.
+func (h *Home) complete() (err error) {
+	if err := h.Config.Validate(h.Genesis); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrInvalid, filepath.Join(h.Dir, ConfigFile), err)
+	}
+	path := filepath.Join(h.Dir, NodeKeyFile)
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		path = filepath.Join(h.Dir, KeyFile)
+	}
+	if h.Key, err = ReadKey(path); err != nil {
+		return err
 	}
 	var found bool
 	if h.Self, found = h.Genesis.Validators.Find(signature.KeyOf(h.Key)); !found {
-		return nil, fmt.Errorf("%w: the key in %s is not that of a validator in %s", ErrInvalid, filepath.Join(dir, KeyFile), GenesisFile)
+		return fmt.Errorf("%w: the key in %s is not that of a validator in %s", ErrInvalid, path, GenesisFile)
 	}
-	return h, nil
+	self := &h.Genesis.Validators[h.Self]
+	if self.Node() != signature.KeyOf(h.Key) {
+		return fmt.Errorf("%w: %s must hold %s's node key, %v", ErrInvalid, filepath.Join(h.Dir, NodeKeyFile), self.Name, self.Node())
+	}
+	if h.Config.Signer.Listen != "" {
+		return nil
+	}
+	path = filepath.Join(h.Dir, KeyFile)
+	if h.ConsensusKey, err = ReadKey(path); err == nil && signature.KeyOf(h.ConsensusKey) != self.Key {
+		return fmt.Errorf("%w: %s must hold %s's consensus key, %v", ErrInvalid, path, self.Name, self.Key)
+	}
+	return err
 }
 
 // Write makes a new home folder. It never replaces a key.

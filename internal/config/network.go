@@ -2,10 +2,7 @@ package config
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -18,7 +15,7 @@ func HomeOf(dir string, validator int) string {
 }
 
 // Found starts a new network of equal validators, one for each config. It makes
-// their keys, lists them in g, and writes into dir a home folder for each and,
+// one key for each, lists them in g, and writes into dir a home folder for each and,
 // last, the genesis. It writes nothing if any of that is invalid or exists.
 func Found(dir string, g *genesis.Genesis, configs []Config) error {
 	keys := make([]ed25519.PrivateKey, len(configs))
@@ -37,10 +34,8 @@ func Found(dir string, g *genesis.Genesis, configs []Config) error {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
-	for _, path := range paths {
-		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: %s is in the way: use another folder, or remove it", ErrInvalid, path)
-		}
+	if err := refuseExisting(paths...); err != nil {
+		return err
 	}
 	for i, c := range configs {
 		if err := Write(HomeOf(dir, i), c, g, keys[i]); err != nil {

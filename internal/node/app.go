@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/health"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/internal/voter"
@@ -20,8 +21,7 @@ import (
 // app is the validator as the consensus engine sees it.
 type app struct {
 	*node
-	saved   *ledger.State // what the archive holds durably
-	applied time.Time     // when the last block was
+	saved *ledger.State // what the archive holds durably
 }
 
 func (n *node) newApp() *app { return &app{node: n, saved: n.voter.Head.Load().State} }
@@ -83,18 +83,23 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result, Parent: parent,
 	})
 	milestone.Committed.Passed(headerOf(d.Txs).Time)
-	a.noteIfSlow(d)
+	a.note(d)
 	a.standing.Decided(height, result == nil, time.Now())
 	a.gossip.Committed(height, state.Cut(), state.Time())
 	a.replica.Committed(height, proposer, result, state)
 	return state.Root(), nil
 }
 
-// noteIfSlow logs a block that missed the pace of one a second.
-func (a *app) noteIfSlow(d engine.Decided) {
-	last, header := a.applied, headerOf(d.Txs)
-	if a.applied = time.Now(); !last.IsZero() && a.applied.Sub(last) > time.Second {
-		a.Logger.Info("a slow block", "height", d.Height, "after", a.applied.Sub(last).Round(time.Millisecond), "round", d.Round,
+// note counts a block, and logs it if it missed the pace of one a second.
+func (a *app) note(d engine.Decided) {
+	header, now := headerOf(d.Txs), time.Since(a.started)
+	var after time.Duration
+	if last := a.lastApplied.Swap(int64(now)); last != 0 {
+		after = now - time.Duration(last)
+	}
+	health.CountBlock(&header, d.Round, after)
+	if after > time.Second {
+		a.Logger.Info("a slow block", "height", d.Height, "after", after.Round(time.Millisecond), "round", d.Round,
 			"proposer", d.Proposer, "empty", len(d.Txs) == 0, "fills", header.Fills.Count, "cut", header.Time.Clock())
 	}
 }

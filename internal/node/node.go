@@ -18,9 +18,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,8 +40,10 @@ import (
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/recovery"
+	"github.com/halyard-exchange/halyard/internal/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/internal/witness"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -65,8 +67,14 @@ type node struct {
 	Config
 	self    unit.Validator
 	started time.Time
+	signer  *remotesigner.Link // nil if the consensus key is here
+
+	running     *watch.Value[*served] // nil unless every part has started
+	lastApplied atomic.Int64          // when the last block was, as a time.Duration since started
 
 	apiPort, adminPort net.Listener
+	door               *api.Door
+	certificate        *api.Certificate // nil without TLS
 	control, orders    mesh.Network
 	disk               vfs.FS // the archive's; nil is the real one
 
@@ -95,11 +103,17 @@ func Run(ctx context.Context, cfg Config) error {
 	if !ok {
 		return fmt.Errorf("%w: this key is not a validator in genesis", config.ErrInvalid)
 	}
+	signer, err := cfg.listenForSigner(self)
+	if err != nil {
+		return err
+	} else if signer != nil {
+		defer signer.Close()
+	}
 	if err := dataFolder(cfg.Dir).reconsider(); err != nil {
 		return err
 	}
 	for ctx.Err() == nil {
-		err := (&node{Config: cfg, self: self, started: time.Now()}).live(ctx)
+		err := (&node{Config: cfg, self: self, started: time.Now(), signer: signer, running: watch.New[*served](nil)}).live(ctx)
 		switch {
 		case ctx.Err() != nil && errors.Is(err, ctx.Err()), errors.Is(err, errJump):
 		case !damaged(err):
@@ -123,6 +137,7 @@ func (n *node) live(ctx context.Context) error {
 	if err := n.listen(); err != nil {
 		return err
 	}
+	n.serveAdmin()
 	if err := n.assemble(); err != nil {
 		return err
 	}
@@ -164,6 +179,9 @@ func (n *node) listen() (err error) {
 	}
 	defer trial.Close()
 	if n.apiPort, err = n.bind("api", at.API); err != nil {
+		return err
+	}
+	if err := n.guardAPI(); err != nil {
 		return err
 	}
 	if n.adminPort, err = n.bind("admin", at.Admin); err != nil {
@@ -274,11 +292,16 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer consensus.Stop()
-	n.Logger.Info("validator started", "validator", n.self, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
+	n.Logger.Info("validator started", "validator", n.self, "version", n.Version, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
+
+	running := &served{node: n, engine: consensus}
+	running.admin = tapped(n.Taps.Admin, api.AdminHandler(running))
+	n.running.Store(running)
+	defer n.running.Store(nil)
 
 	group, ctx := errgroup.WithContext(ctx)
 	n.startParts(ctx, group, consensus, consensus.Syncing)
-	group.Go(func() error { return n.census.Run(ctx, served{n, consensus}.bulletin) })
+	group.Go(func() error { return n.census.Run(ctx, running.bulletin) })
 	group.Go(func() error { return n.index.Run(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
@@ -287,11 +310,10 @@ func (n *node) run(ctx context.Context) error {
 		prices := n.Settings.Prices
 		return feed.Run(ctx, prices.Sources, n.Genesis, prices.Interval.Duration, n.Logger, n.gossip.Report)
 	})
-	public, admin := api.Handler(served{n, consensus}, n.archive, n.Logger, n.Taps.API...), api.AdminHandler(served{n, consensus})
-	hyperliquid := hlapi.New(hlapi.Config{Node: served{n, consensus}, Port: public, Archive: n.archive, History: n.index, Logger: n.Logger})
+	public := api.Handler(running, n.archive, n.Logger, n.Taps.API...)
+	hyperliquid := hlapi.New(hlapi.Config{Node: running, Port: public, Archive: n.archive, History: n.index, Logger: n.Logger})
 	group.Go(func() error { return hyperliquid.Run(ctx) })
-	group.Go(func() error { return serve(ctx, n.apiPort, n.withScreen(public)) })
-	group.Go(func() error { return serve(ctx, n.adminPort, tapped(n.Taps.Admin, admin)) })
+	n.servePublic(ctx, group, n.withScreen(public))
 	group.Go(func() error {
 		select {
 		case err := <-consensus.Failed():
@@ -313,15 +335,6 @@ func (n *node) startParts(ctx context.Context, group *errgroup.Group, turns witn
 	group.Go(func() error { return n.jury.Run(ctx) })
 }
 
-func serve(ctx context.Context, port net.Listener, handler http.Handler) error {
-	server := api.NewServer(handler)
-	defer context.AfterFunc(ctx, func() { server.Close() })() // not Shutdown: streams never end
-	if err := server.Serve(port); ctx.Err() == nil {
-		return err
-	}
-	return ctx.Err()
-}
-
 func (n *node) engineConfig() engine.Config {
 	cfg := engine.Config{
 		Dir: filepath.Join(n.Dir, engineDir), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
@@ -329,6 +342,9 @@ func (n *node) engineConfig() engine.Config {
 		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes, KeepBlocks: n.Settings.KeepBlocks,
 		Recall: n.voter.Recall,
 		Absent: monitor{n}.absent, Monitor: tapped[engine.Monitor](n.Taps.Monitor, monitor{n}), LostChain: len(dataFolder(n.Dir).asides()) > 0, Tap: n.Taps.Consensus,
+	}
+	if n.signer != nil {
+		cfg.Remote = n.signer
 	}
 	for v := range n.Genesis.Validators {
 		validator := &n.Genesis.Validators[v]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/api"
@@ -24,6 +25,7 @@ import (
 type served struct {
 	*node
 	engine *engine.Engine
+	admin  http.Handler
 }
 
 func (s served) Ledger() (*ledger.State, unit.Height) {
@@ -69,7 +71,7 @@ func (s served) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height
 }
 
 // maxBookLag is how many blocks the book may trail the ledger and still be shown.
-const maxBookLag = 8
+const maxBookLag = census.MaxLag
 
 func (s served) checkBook(height unit.Height) error {
 	if head := s.voter.Head.Load().Height; height+maxBookLag < head {

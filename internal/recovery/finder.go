@@ -65,3 +65,14 @@ func (f *finder) fetch(ctx context.Context, c checkpoint, donors []unit.Validato
 	defer f.download.Store(nil)
 	return read(d)
 }
+
+// fetched is how many chunks of the download have been read, if there is one.
+func (f *finder) fetched() (done, total uint32) {
+	d := f.download.Load()
+	if d == nil {
+		return 0, 0
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.next, d.checkpoint.Chunks.Count
+}

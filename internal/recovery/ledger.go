@@ -59,6 +59,9 @@ func NewLedgers(cfg Config) *Ledgers {
 	return l
 }
 
+// Fetched is how many chunks of a ledger have come, of how many. Both are 0 unless one is coming.
+func (l *Ledgers) Fetched() (done, total uint32) { return l.finder.fetched() }
+
 // Serve writes out the ledger while peers want it, until ctx ends.
 func (l *Ledgers) Serve(ctx context.Context) error {
 	defer l.shelf.close()

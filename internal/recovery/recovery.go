@@ -69,6 +69,9 @@ func (s *Service) Run(ctx context.Context, syncing func() bool) error {
 	return group.Wait()
 }
 
+// Fetched is how many chunks of a book have come, of how many. Both are 0 unless one is coming.
+func (s *Service) Fetched() (done, total uint32) { return s.seeker.fetched() }
+
 // on handles one kind of message. Malformed ones are dropped.
 func on[T any, P wire.Item[T]](m mesh.Network, kind mesh.Kind, handle func(unit.Validator, *T)) {
 	m.Handle(kind, func(from int, msg []byte) {

@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/devnet"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+)
+
+type enrolFlags struct {
+	config.Claims
+	home, host, signer string
+	port               int
+	prices             []string
+}
+
+func enrolCommand() *cobra.Command {
+	var f enrolFlags
+	cmd := &cobra.Command{
+		Use: "enrol --chain-id ID --name NAME --host HOST", Aliases: []string{"enroll"},
+		Short: "Make your validator's keys, and the public card that names them",
+		Long: `Make a home folder with two new keys, a commented config, and card.json.
+
+The card holds no secret. Send it to whoever runs "halyard genesis", and then run
+"halyard join". The validator takes five ports from --port up: the traders' API,
+the admin API (loopback only), consensus, control and orders.`,
+		Example: "  halyard enrol --home /var/lib/halyard --chain-id halyard-1 --name ana --host ana.example",
+		Args:    arguments(0, 0),
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.OutOrStdout()) },
+	}
+	flags := cmd.Flags()
+	homeFlag(cmd, &f.home)
+	flags.StringVar(&f.ChainID, "chain-id", "", "the network's name, as its operators have agreed")
+	flags.StringVar(&f.Name, "name", "", "the validator's name")
+	flags.StringVar(&f.Region, "region", "", "where it is, for people to see")
+	flags.StringVar(&f.host, "host", "", "the name or IP address at which the others reach it")
+	flags.IntVar(&f.port, "port", 8080, "the first of its ports")
+	flags.StringVar(&f.API, "public-url", "", "where traders reach it (default: http://HOST:PORT)")
+	flags.StringVar(&f.signer, "signer", "", "listen for a remote signer at this `ADDRESS`, tcp://HOST:PORT or unix:///PATH")
+	pricesFlag(cmd, &f.prices)
+	return cmd
+}
+
+func (f *enrolFlags) run(out io.Writer) error {
+	if f.ChainID == "" || f.Name == "" || !validHost(f.host) {
+		return fmt.Errorf("%w: give --chain-id, --name, and as --host a name or an IP address", errUsage)
+	}
+	c, peer, err := placed(f.host, f.port, f.prices)
+	if err != nil {
+		return err
+	}
+	f.Peer, f.API = peer, cmp.Or(f.API, c.API.PublicURL)
+	c.API.PublicURL, c.Signer.Listen = f.API, f.signer
+	if err := c.Signer.Validate(); err != nil {
+		return fmt.Errorf("%w: --signer: %w", errUsage, err)
+	}
+	card, err := config.Enrol(f.home, f.Claims, c)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Made the keys of %s for %s.\n\n  consensus key  %v\n  node key       %v\n\n", card.Name, card.ChainID, card.Key, card.NodeKey)
+	fmt.Fprintf(out, "Publish %s, which holds no secret. Back up the two .key files: they cannot be replaced.\n", filepath.Join(f.home, config.CardFile))
+	return nil
+}
+
+func genesisCommand() *cobra.Command {
+	var f initFlags
+	cmd := &cobra.Command{
+		Use: "genesis --chain-id ID CARD...", Short: "Assemble a network's genesis from its validators' cards",
+		Long: `Check each card, and write the folder that every operator needs for "halyard join".
+It needs no secret and makes none. All validators get the same power. To change
+that, or markets or rules, edit genesis.json; "halyard check --genesis" gives its new hash.`,
+		Example: "  halyard genesis --chain-id halyard-1 --custodians KEY,KEY,KEY cards/*.json",
+		Args:    arguments(1, genesis.MaxValidators),
+		RunE:    func(cmd *cobra.Command, paths []string) error { return f.assemble(cmd.OutOrStdout(), paths) },
+	}
+	cmd.Flags().StringVar(&f.chainID, "chain-id", "", "the network's name, as on the cards")
+	f.defineGenesis(cmd)
+	return cmd
+}
+
+func (f *initFlags) assemble(out io.Writer, paths []string) error {
+	if f.chainID == "" {
+		return fmt.Errorf("%w: give --chain-id", errUsage)
+	}
+	g, err := f.genesis()
+	if err != nil {
+		return err
+	}
+	cards := make([]config.Card, len(paths))
+	for i, path := range paths {
+		if cards[i], err = config.ReadCard(path); err != nil {
+			return err
+		}
+	}
+	if cards, err = config.Assemble(f.dir, g, cards); err != nil {
+		return err
+	}
+	var directory devnet.Directory
+	for _, card := range cards {
+		directory.Endpoints = append(directory.Endpoints, card.API)
+	}
+	if _, err := directory.Write(f.dir); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Made %s with %d validators. Publish the folder %s, and this hash:\n\n  %v\n", g.ChainID, len(cards), f.dir, g.Hash())
+	f.warn(out, g)
+	return nil
+}
+
+func joinCommand() *cobra.Command {
+	var home, assembled, hash string
+	cmd := &cobra.Command{
+		Use: "join --network DIR --hash HASH", Short: "Take the assembled genesis and the peers' addresses into your home folder",
+		Long: `Check the folder that "halyard genesis" wrote: that the genesis has the hash that
+the operators have agreed on, that each of its validators signed its card, and
+that your keys are among them. Then copy in the genesis, and list the peers in
+config.toml. Its other settings are kept; comments of your own are not.`,
+		Args: arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if hash == "" {
+				return fmt.Errorf("%w: give --hash", errUsage)
+			}
+			h, err := config.Join(home, assembled, hash)
+			if err == nil {
+				describeHome(cmd.OutOrStdout(), h)
+			}
+			return err
+		},
+	}
+	homeFlag(cmd, &home)
+	cmd.Flags().StringVar(&assembled, "network", "halyard-net", "the folder that halyard genesis wrote")
+	cmd.Flags().StringVar(&hash, "hash", "", "the genesis's hash, from the other operators")
+	return cmd
+}

@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/internal/remotesigner"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+)
+
+var errNotReady = errors.New("not_ready")
+
+func operatorCommands() []*cobra.Command {
+	return []*cobra.Command{
+		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), nodeCommand(), signerCommand(), reindexCommand(),
+	}
+}
+
+func homeFlag(cmd *cobra.Command, dir *string) {
+	cmd.Flags().StringVar(dir, "home", ".", "the validator's folder, with its keys, config.toml and genesis.json")
+}
+
+func checkCommand() *cobra.Command {
+	var dir, genesisFile string
+	cmd := &cobra.Command{
+		Use: "check --home DIR | --genesis FILE", Short: "Check a home folder as a start would, or print a genesis's hash",
+		Long: "Check a home folder's config, genesis, keys and TLS certificate. It changes nothing, so the validator may be running.",
+		Args: arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if genesisFile != "" {
+				g, err := config.ReadGenesis(genesisFile)
+				if err == nil {
+					fmt.Fprintln(cmd.OutOrStdout(), g.Hash())
+				}
+				return err
+			}
+			home, err := config.Load(dir)
+			if err != nil {
+				return err
+			}
+			if settings := home.Settings().API; settings.TLSCertificate != "" {
+				if _, err := api.LoadCertificate(settings.TLSCertificate, settings.TLSKey); err != nil {
+					return fmt.Errorf("%w: api.tls_certificate: %w", config.ErrInvalid, err)
+				}
+			}
+			describeHome(cmd.OutOrStdout(), home)
+			return nil
+		},
+	}
+	homeFlag(cmd, &dir)
+	cmd.Flags().StringVar(&genesisFile, "genesis", "", "check only this genesis `FILE`, and print its hash")
+	return cmd
+}
+
+func describeHome(out io.Writer, h *config.Home) {
+	g := h.Genesis
+	fmt.Fprintf(out, "%s is in order. It is %s, with a power of %d in %d, on %s (genesis %v).\n",
+		h.Dir, g.Validators[h.Self].Name, g.Validators[h.Self].Power, g.Validators.Power(), g.ChainID, g.Hash())
+	if h.Config.Signer.Listen != "" {
+		fmt.Fprintf(out, "It needs a remote signer at %s, and does not need %s.\n", h.Config.Signer.Listen, config.KeyFile)
+	}
+}
+
+func signerCommand() *cobra.Command {
+	var dir, address string
+	cmd := &cobra.Command{
+		Use: "signer --home DIR --validator ADDRESS", Short: "Sign a validator's votes from another machine",
+		Long: `Run a remote signer, until SIGINT or SIGTERM. Its folder holds validator.key and
+genesis.json, and it keeps its last signature there. It dials the validator at that
+one's signer.listen, and over TCP signs only for the node key that genesis names.`,
+		Example: "  halyard signer --home /var/lib/halyard-signer --validator tcp://10.0.0.2:8085",
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if _, _, err := remotesigner.ParseAddress(address); err != nil {
+				return fmt.Errorf("%w: --validator: %w", errUsage, err)
+			}
+			g, err := config.ReadGenesis(filepath.Join(dir, config.GenesisFile))
+			if err != nil {
+				return err
+			}
+			key, err := config.ReadKey(filepath.Join(dir, config.KeyFile))
+			if err != nil {
+				return err
+			}
+			self, found := g.Validators.Find(signature.KeyOf(key))
+			if !found || g.Validators[self].Key != signature.KeyOf(key) {
+				return fmt.Errorf("%w: %s is not the consensus key of a validator in %s", config.ErrInvalid, config.KeyFile, config.GenesisFile)
+			}
+			return remotesigner.Serve(cmd.Context(), remotesigner.ServeConfig{
+				Address: address, ChainID: g.ChainID, Key: key, NodeKey: g.Validators[self].Node(),
+				Record: filepath.Join(dir, "last-signature.json"), Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
+			})
+		},
+	}
+	cmd.Flags().StringVar(&dir, "home", ".", "the folder with validator.key and genesis.json")
+	cmd.Flags().StringVar(&address, "validator", "", "the validator's signer.listen: tcp://HOST:PORT or unix:///PATH")
+	return cmd
+}
+
+// ownStatus is `halyard status --home`.
+type ownStatus struct {
+	home, wait string
+}
+
+// withOwnStatus lets the traders' status command answer an operator as well.
+func withOwnStatus(cmd *cobra.Command) *cobra.Command {
+	var s ownStatus
+	cmd.Long += `
+
+With --home, ask that folder's validator whether it is voting and witnessing, and
+if not, why and how far it has to go. The exit status is then 0 only if it does both.`
+	cmd.Flags().StringVar(&s.home, "home", "", "ask only the validator of this `DIR`, through its admin port")
+	cmd.Flags().StringVar(&s.wait, "wait", "", "with --home, wait up to --timeout until it is `ready`, or until it is spare: the network could do without it")
+	forTraders := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if s.home == "" && s.wait == "" {
+			return forTraders(cmd, args)
+		}
+		asJSON, _ := cmd.Flags().GetBool("json") // define made both
+		timeout, _ := cmd.Flags().GetDuration("timeout")
+		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+		defer cancel()
+		return s.run(ctx, cmd.OutOrStdout(), asJSON)
+	}
+	return cmd
+}
+
+func (s ownStatus) run(ctx context.Context, out io.Writer, asJSON bool) error {
+	if s.home == "" || s.wait != "" && s.wait != "ready" && s.wait != "spare" {
+		return fmt.Errorf("%w: --wait goes with --home, and is ready or spare", errUsage)
+	}
+	settings, err := config.ReadConfig(s.home)
+	if err != nil {
+		return err
+	}
+	host, port, _ := net.SplitHostPort(settings.Listen.Admin) // if it is malformed, so is the request
+	report, err := s.poll(ctx, net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
+	if err != nil {
+		return fmt.Errorf("%w: the validator is not running, or does not answer at listen.admin: %w", errNotReady, err)
+	}
+	if asJSON {
+		err = json.NewEncoder(out).Encode(report)
+	} else {
+		_, err = fmt.Fprint(out, report)
+	}
+	return cmp.Or(err, s.shortfall(report))
+}
+
+// poll returns the last report that it got, or else why it got none.
+func (s ownStatus) poll(ctx context.Context, admin string) (last *health.Report, err error) {
+	const askEvery = 250 * time.Millisecond
+	for {
+		if report, failed := health.Fetch(ctx, admin); failed == nil {
+			last, err = &report, nil
+		} else if ctx.Err() == nil || last == nil && err == nil {
+			last, err = nil, failed
+		}
+		if s.wait == "" || err == nil && s.shortfall(last) == nil || watch.Sleep(ctx, askEvery) != nil {
+			return last, err
+		}
+	}
+}
+
+func (s ownStatus) shortfall(r *health.Report) error {
+	switch {
+	case s.wait == "spare" && !r.CanBeSpared():
+		return fmt.Errorf("%w: the network cannot spare this validator", errNotReady)
+	case s.wait != "spare" && !r.Witnessing():
+		return fmt.Errorf("%w: %s", errNotReady, cmp.Or(r.WhyNotVoting(), r.WhyNotWitnessing()))
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+// Package health tells an operator how its validator is doing: in words, as
+// probes and as Prometheus metrics. All three come from one Report, so they
+// cannot disagree. Nothing that a validator does depends on them.
+package health
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/census"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Report is a validator at one moment. The admin port serves it at /status.
+type Report struct {
+	Name    string `json:"name"`
+	ChainID string `json:"chain_id"`
+	Version string `json:"version"`
+	// Started is false while it reads its disk. Only Machine is then filled in below.
+	Started bool `json:"started"`
+
+	Ledger  Ledger  `json:"ledger"`
+	Book    Book    `json:"book"`
+	Network Network `json:"network"`
+	Machine Machine `json:"machine"`
+	Traffic Traffic `json:"traffic"`
+}
+
+// Ledger is all that decides whether the validator votes.
+type Ledger struct {
+	Voting  bool        `json:"voting"`
+	Height  unit.Height `json:"height"`
+	Proven  unit.Height `json:"proven_height"` // the highest known to be decided
+	Current bool        `json:"current"`
+	// Age is how long ago it applied its last block, or else started.
+	Age            time.Duration `json:"age_ns"`
+	SitsOutTo      unit.Height   `json:"sits_out_to"`
+	AwaitsRollCall bool          `json:"awaits_roll_call"`
+	SignerAway     bool          `json:"signer_away"`
+	Fetched        Progress      `json:"fetched"` // of a recent ledger, in state sync
+	StaleMarkets   int           `json:"stale_markets"`
+}
+
+// Book is all that decides whether the validator witnesses.
+type Book struct {
+	Held    bool        `json:"held"`
+	Height  unit.Height `json:"height"`
+	Orders  uint64      `json:"orders"`
+	Fetched Progress    `json:"fetched"` // of a checkpoint
+}
+
+// Progress is how far a download has come, in chunks. It is zero if there is none.
+type Progress struct {
+	Done  uint32 `json:"done"`
+	Total uint32 `json:"total"`
+}
+
+// Network is the others, mostly on their own word.
+type Network struct {
+	Validators  int                  `json:"validators"`
+	Peers       int                  `json:"peers"` // connected
+	States      map[census.State]int `json:"states"`
+	Versions    map[string]int       `json:"versions"` // of those that are not down
+	Liars       int                  `json:"liars"`
+	BooksDiffer int                  `json:"books_differ"`
+	PassedOver  bool                 `json:"passed_over"` // this validator is
+	QuorumPower int64                `json:"quorum_power"`
+	VotingPower int64                `json:"voting_power"`
+	// OthersPower is that of the others that vote and have a current book.
+	OthersPower int64 `json:"others_power"`
+}
+
+// Machine is what the operator provides.
+type Machine struct {
+	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
+	DiskBytes      uint64 `json:"disk_bytes"`
+	DamagedFolders int    `json:"damaged_folders"`
+	// ClockAhead is against the median peer, and includes the way from it.
+	ClockAhead         time.Duration `json:"clock_ahead_ns"`
+	CertificateExpires time.Time     `json:"certificate_expires,omitzero"`
+}
+
+// Traffic counts from when the validator's parts last started, but for what it holds now.
+type Traffic struct {
+	Outcomes       uint64 `json:"outcomes"`
+	ReceivedBytes  uint64 `json:"received_bytes"`
+	Pulls          uint64 `json:"pulls"`
+	Backlog        int    `json:"backlog"`
+	RetainedBytes  int    `json:"retained_bytes"`
+	APIConnections int    `json:"api_connections"`
+}
+
+// bookLag is how many blocks the book trails the ledger.
+func (r *Report) bookLag() unit.Height { return r.Ledger.Height - min(r.Book.Height, r.Ledger.Height) }
+
+// Witnessing reports whether the validator votes and has a book that keeps up.
+func (r *Report) Witnessing() bool {
+	return r.Ledger.Voting && r.Book.Held && r.bookLag() <= census.MaxLag
+}
+
+// CanBeSpared reports whether the others could decide and witness blocks without it.
+func (r *Report) CanBeSpared() bool {
+	return r.Started && r.Network.OthersPower >= r.Network.QuorumPower
+}
+
+// WhyNotVoting is empty if it is.
+func (r *Report) WhyNotVoting() string {
+	l, n := r.Ledger, r.Network
+	switch {
+	case !r.Started:
+		return "it is reading its disk"
+	case l.Voting:
+		return ""
+	case l.SignerAway:
+		return "its remote signer is not connected"
+	case l.Fetched.Total > 0:
+		return fmt.Sprintf("it is fetching a recent ledger, and has %d of %d chunks", l.Fetched.Done, l.Fetched.Total)
+	case l.Proven > l.Height+1:
+		return fmt.Sprintf("it is catching up: at block %d of %d, with %d to go", l.Height, l.Proven, l.Proven-l.Height)
+	case l.AwaitsRollCall, !l.Current:
+		return fmt.Sprintf("it must hear from over two thirds of the network where the chain is, and reaches %d of its %d peers", n.Peers, n.Validators-1)
+	case l.SitsOutTo > l.Height:
+		return fmt.Sprintf("it sits out to block %d, lest it contradict a vote from before it started: %d to go", l.SitsOutTo, l.SitsOutTo-l.Height)
+	}
+	return "it is about to"
+}
+
+// WhyNotWitnessing is empty if it is.
+func (r *Report) WhyNotWitnessing() string {
+	b := r.Book
+	switch {
+	case r.Witnessing():
+		return ""
+	case b.Fetched.Total > 0:
+		return fmt.Sprintf("it is fetching the order book, and has %d of %d chunks", b.Fetched.Done, b.Fetched.Total)
+	case !r.Ledger.Voting:
+		return "it must vote first"
+	case !b.Held:
+		return "it has no order book, and is waiting for a third of the network to offer the same one"
+	}
+	return fmt.Sprintf("its order book is at block %d of %d, with %d to go", b.Height, r.Ledger.Height, r.bookLag())
+}
+
+// String is the report in plain words.
+func (r *Report) String() string {
+	var out strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&out, "%-12s%s\n", label, fmt.Sprintf(format, args...))
+	}
+	fmt.Fprintf(&out, "%s on %s, version %s\n\n", r.Name, r.ChainID, r.Version)
+	line("Voting:", "%s", yesOr(r.WhyNotVoting()))
+	line("Witnessing:", "%s", yesOr(r.WhyNotWitnessing()))
+	if !r.Started {
+		return out.String()
+	}
+	n := r.Network
+	line("Chain:", "block %d, applied %v ago", r.Ledger.Height, r.Ledger.Age.Round(100*time.Millisecond))
+	line("Network:", "of %d validators, %d up, %d lagging, %d catching up, %d down",
+		n.Validators, n.States[census.Up], n.States[census.Lagging], n.States[census.CatchingUp], n.States[census.Down])
+	verdict := "no"
+	if r.CanBeSpared() {
+		verdict = "yes"
+	}
+	line("May stop:", "%s: the others that are up have a power of %d, and a block needs %d", verdict, n.OthersPower, n.QuorumPower)
+	for _, warning := range r.warnings() {
+		line("Warning:", "%s", warning)
+	}
+	return out.String()
+}
+
+func yesOr(whyNot string) string {
+	if whyNot == "" {
+		return "yes"
+	}
+	return "no: " + whyNot
+}
+
+func (r *Report) warnings() (all []string) {
+	warn := func(applies bool, format string, args ...any) {
+		if applies {
+			all = append(all, fmt.Sprintf(format, args...))
+		}
+	}
+	n := r.Network
+	warn(n.VotingPower < n.QuorumPower, "only a power of %d is known to vote, so the chain may have halted", n.VotingPower)
+	warn(n.PassedOver, "the others do not wait for this validator's turns to propose")
+	warn(n.Liars > 0, "validators caught lying: %d", n.Liars)
+	warn(n.BooksDiffer > 0, "validators that report a book other than the committed one: %d", n.BooksDiffer)
+	warn(len(n.Versions) > 1, "the network runs %d versions", len(n.Versions))
+	warn(r.Ledger.StaleMarkets > 0, "markets with no fresh index price: %d", r.Ledger.StaleMarkets)
+	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-*")
+	return all
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/census"
+	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// readiness is the part of a report that is cheap enough to give to strangers.
+func (n *node) readiness() health.Report {
+	r := health.Report{Name: n.Genesis.Validators[n.self].Name, ChainID: n.Genesis.ChainID, Version: n.Version}
+	s := n.running.Load()
+	if s == nil {
+		return r
+	}
+	status, progress := s.Status(), s.engine.Progress()
+	r.Started = true
+	r.Ledger = health.Ledger{
+		Voting: status.Voting, Height: status.Height, Proven: unit.Height(progress.Proven), Current: progress.Current,
+		Age:       time.Since(n.started) - time.Duration(n.lastApplied.Load()),
+		SitsOutTo: unit.Height(progress.SitsOutTo), AwaitsRollCall: progress.AwaitsRollCall, SignerAway: !progress.HasKey,
+	}
+	r.Book = health.Book{Held: status.HasBook, Height: status.BookHeight, Orders: status.Book.Orders}
+	r.Ledger.Fetched.Done, r.Ledger.Fetched.Total = n.ledgers.Fetched()
+	r.Book.Fetched.Done, r.Book.Fetched.Total = n.recovery.Fetched()
+	r.Network.Validators, r.Network.Peers, r.Traffic.ReceivedBytes = len(n.Genesis.Validators), status.Peers, status.ReceivedBytes
+	return r
+}
+
+// report is all that the operator is told.
+func (n *node) report() health.Report {
+	r := n.readiness()
+	var disk syscall.Statfs_t
+	if syscall.Statfs(n.Dir, &disk) == nil {
+		r.Machine.DiskFreeBytes, r.Machine.DiskBytes = disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
+	}
+	if r.Machine.DamagedFolders = len(dataFolder(n.Dir).asides()); n.certificate != nil {
+		r.Machine.CertificateExpires = n.certificate.Expires()
+	}
+	if !r.Started {
+		return r
+	}
+	view, stats, state := n.census.View(time.Now()), n.gossip.Stats(), n.voter.Head.Load().State
+	n.tally(&r.Network, view)
+	r.Machine.ClockAhead = view.ClockAhead
+	r.Traffic.Outcomes, r.Traffic.APIConnections = n.census.Outcomes(), n.door.Open()
+	r.Traffic.Pulls, r.Traffic.Backlog, r.Traffic.RetainedBytes = stats.Pulls, int(stats.Backlog), stats.RetainedBytes
+	for m := range n.Genesis.Markets {
+		if state.Market(unit.Market(m)).Stale {
+			r.Ledger.StaleMarkets++
+		}
+	}
+	return r
+}
+
+func (n *node) tally(network *health.Network, view census.View) {
+	validators := n.Genesis.Validators
+	network.QuorumPower, network.VotingPower = validators.Quorum(), view.VotingPower(validators)
+	network.PassedOver = view.Members[n.self].PassedOver
+	network.States, network.Versions = map[census.State]int{}, map[string]int{}
+	for v, m := range view.Members {
+		if network.States[m.State]++; m.State != census.Down {
+			network.Versions[m.Version]++
+		}
+		if m.Lied {
+			network.Liars++
+		}
+		if m.Agreement == census.Differs {
+			network.BooksDiffer++
+		}
+		// A closed connection shows a validator that has just stopped before its silence does.
+		if m.State == census.Up && v != int(n.self) && n.control.Connected(v) {
+			network.OthersPower += validators[v].Power
+		}
+	}
+}
