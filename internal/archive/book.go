@@ -46,6 +46,12 @@ func (a *Archive) PublishBook(h unit.Height, statements []block.Statement, terms
 	}
 }
 
+// BookHeight is that of the newest block whose effect on the book has been published.
+func (a *Archive) BookHeight() unit.Height {
+	head, _ := a.books.top()
+	return head
+}
+
 // Book returns what the block of record r did to the book, ErrNotYet or a
 // *NotKeptError.
 func (a *Archive) Book(r *Record) (*Book, error) {

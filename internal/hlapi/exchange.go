@@ -59,7 +59,7 @@ func (s *Server) act(ctx context.Context, body []byte, early bool) (await func()
 		switch {
 		case err != nil:
 			return nil, s.explainRefusal(ctx, e, err)
-		case early && s.wouldRest(e):
+		case early && s.wouldRest(t):
 			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then it guards its IDs
 			return s.describeResults(e, slices.Repeat([]result{{Outcome: block.Outcome{Status: block.Resting}, decided: true}}, len(e.Actions)))
 		}
@@ -90,8 +90,10 @@ func (s *Server) admit(ctx context.Context, r *hyperliquid.Request) (e *envelope
 	return e, t, err
 }
 
-// wouldRest reports whether e holds only plain orders that would rest on the last committed book.
-func (s *Server) wouldRest(e *envelope.Envelope) bool {
+// wouldRest reports whether t holds only plain orders that would rest on the
+// last committed book. A book that may already show their effect does not count.
+func (s *Server) wouldRest(t *ticket) bool {
+	e := t.Envelope
 	p, err := s.now()
 	if err != nil || e.Request.Type != eip712.Order || time.Since(e.Nonce.Time().Clock()) > earlyAge {
 		return false
@@ -101,7 +103,7 @@ func (s *Server) wouldRest(e *envelope.Envelope) bool {
 		if !o.TimeInForce.Rests() || o.Trigger != envelope.NoTrigger || o.ReduceOnly {
 			return false
 		}
-		if d, err := s.depth(p, o.Market, shownLevels); err != nil || d.crossedBy(o.Side, o.Price) {
+		if d, err := s.depth(p, o.Market, shownLevels); err != nil || d.height > t.after || d.crossedBy(o.Side, o.Price) {
 			return false
 		}
 	}
@@ -177,15 +179,10 @@ func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err e
 	if code == refusal.Replayed || (e.Nonce.Time() < state.Time() && s.tookEffect(ctx, e) != 0) {
 		return duplicate(e.Nonce)
 	}
-	rules := &s.genesis.Rules
-	switch code {
-	case refusal.NonceTooOld, refusal.NonceTooNew:
-		return refuse(code, fmt.Sprintf("Invalid nonce: it must be the time in milliseconds, from %v behind this validator's clock to %v ahead. (%v) %s",
-			rules.NonceBehind.Duration(), rules.NonceAhead.Duration(), code, copyCaveat))
-	case refusal.Expired, refusal.BookReset:
-		return refuse(code, s.failureOf(err).Response+". "+copyCaveat)
+	text, rules := s.failureOf(err).Response, &s.genesis.Rules
+	if code == refusal.NonceTooOld || code == refusal.NonceTooNew { // which the gate explains in microseconds
+		text = fmt.Sprintf("Invalid nonce: it must be the time in milliseconds, from %v behind this validator's clock to %v ahead",
+			rules.NonceBehind.Duration(), rules.NonceAhead.Duration())
 	}
-	return err
+	return refuse(code, text+". If this request was sent before, that copy may have taken effect.")
 }
-
-const copyCaveat = "This copy changed nothing; if the request was sent before, it may have taken effect then."

@@ -20,6 +20,10 @@ const (
 	maxSubscriptions = 1 << 16
 )
 
+// accountsBudget is the time that one block spends on valuing accounts, whose cost
+// their owners choose. Those left over, at random, come in a later block.
+const accountsBudget = 25 * time.Millisecond
+
 var (
 	errSocketFull = refusal.Errorf(refusal.BadRequest, "a socket may have %d subscriptions, for %d users", maxSocketTopics, maxSocketUsers)
 	errFeedFull   = refusal.Errorf(refusal.Overloaded, "this validator holds all the subscriptions that it can; try another")
@@ -64,7 +68,10 @@ func (f *feed) subscribe(ctx context.Context, k *socket, t topic, ack []byte) er
 	}
 	var state any
 	if err == nil && c.state != nil {
-		state, err = c.state(f.Server, p, t)
+		err = f.Port.Query(ctx, func() (err error) {
+			state, err = c.state(f.Server, p, t)
+			return err
+		})
 	}
 	if err != nil {
 		return err
@@ -189,43 +196,45 @@ func (f *feed) follow(ctx context.Context, height unit.Height) {
 	}
 	happened := sync.OnceValues(func() (*happenings, error) { return f.happeningsOf(ctx, height) })
 	var broken []*audience
-	texts := make([][][]byte, len(audiences))
+	texts, budget := make([][][]byte, len(audiences)), accountsBudget
 	for i, a := range audiences {
-		messages, err := f.messagesFor(a, record, happened)
-		if err != nil {
-			broken = append(broken, a)
+		var messages []any
+		c := channels[a.topic.kind]
+		switch began := time.Now(); {
+		case c.events != nil:
+			if messages, err = f.events(a, happened); err != nil {
+				broken = append(broken, a)
+			}
+		case c.takes&aUser == 0:
+			messages = f.show(a, record)
+		case budget > 0:
+			messages = f.show(a, record)
+			budget -= time.Since(began)
 		}
 		for _, data := range messages {
-			texts[i] = append(texts[i], message(channels[a.topic.kind].name, data))
+			texts[i] = append(texts[i], message(c.name, data))
 		}
 	}
 	f.evict(broken, height)
 	f.deliver(audiences, texts, height)
 }
 
-func (f *feed) messagesFor(a *audience, record *archive.Record, happened func() (*happenings, error)) ([]any, error) {
-	c := channels[a.topic.kind]
-	if c.events != nil {
-		h, err := happened()
-		if err != nil {
-			return nil, err
-		}
-		return c.events(f.Server, h, a.topic)
+func (f *feed) events(a *audience, happened func() (*happenings, error)) ([]any, error) {
+	h, err := happened()
+	if err != nil {
+		return nil, err
 	}
-	slot := record.Time / max(1, c.pace)
-	if slot == a.slot && (c.takes&aUser == 0 || len(record.FillsOf(a.topic.user)) == 0) {
-		return nil, nil
-	}
-	a.slot = slot
-	return f.show(a), nil
+	return channels[a.topic.kind].events(f.Server, h, a.topic)
 }
 
 // takeUp fixes who gets a block: whoever joins from now on has it in a snapshot.
 func (f *feed) takeUp(height unit.Height, arrived bool) []*audience {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if arrived {
-		f.height = max(f.height, height)
+	if height <= f.height { // all who wanted it have left
+		return nil
+	} else if arrived {
+		f.height = height
 	}
 	for _, a := range f.audiences {
 		if a.joined { // whose snapshot may differ from what the others were shown
@@ -235,16 +244,22 @@ func (f *feed) takeUp(height unit.Height, arrived bool) []*audience {
 	return slices.Collect(maps.Values(f.audiences))
 }
 
-// show gives a topic's present state, if it can. Each replaces the last, so one may be left out.
-func (f *feed) show(a *audience) []any {
+// show gives a topic's present state if that is due. Each replaces the last, so one may be left out.
+func (f *feed) show(a *audience, record *archive.Record) []any {
+	c := channels[a.topic.kind]
+	slot := record.Time / max(1, c.pace)
+	if slot == a.slot && (c.takes&aUser == 0 || len(record.FillsOf(a.topic.user)) == 0) {
+		return nil
+	}
 	p, err := f.now()
 	if err != nil {
 		return nil
 	}
-	state, err := channels[a.topic.kind].state(f.Server, p, a.topic)
+	state, err := c.state(f.Server, p, a.topic)
 	if err != nil {
 		return nil
 	}
+	a.slot = slot
 	if b, ok := state.(*bbo); ok {
 		best := string(encode(b.Best))
 		if a.best == best {

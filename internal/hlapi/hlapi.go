@@ -36,13 +36,11 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Node is the validator behind the API. All but BookHeight are as in api.Node.
+// Node is the validator behind the API. Its methods are as in api.Node.
 type Node interface {
 	Ledger() (*ledger.State, unit.Height)
 	CatchingUp() bool
 	BookLag() time.Duration
-	// BookHeight is the last block that the book has followed. It must not wait for the book.
-	BookHeight() unit.Height
 	Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error)
 	OpenOrders(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
 }

@@ -41,12 +41,10 @@ func (s *Server) now() (present, error) {
 		return present{}, refusal.Errorf(refusal.CatchingUp, "this validator has seen no block for %v; try another", age.Round(time.Second))
 	}
 	state, height := s.Node.Ledger()
-	// Outcomes are published a moment before the book says that it has moved.
-	book, m := max(s.Node.BookHeight(), s.answers.passed.Load()), s.memo.Load()
-	if m == nil || m.ledger < height || m.book < book {
-		fresh := &memo{ledger: height, book: book}
-		s.memo.CompareAndSwap(m, fresh)
-		m = fresh
+	book, m := s.Archive.BookHeight(), s.memo.Load()
+	if m == nil || m.ledger != height || m.book < book {
+		m = &memo{ledger: height, book: book}
+		s.memo.Store(m) // of two that race, either is right for those who match it
 	}
 	return present{state, height, newest.Time, m}, nil
 }

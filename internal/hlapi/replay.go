@@ -1,6 +1,7 @@
 package hlapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -54,7 +55,7 @@ func (s *Server) tookEffect(ctx context.Context, e *envelope.Envelope) (by unit.
 		if kind == envelope.Place {
 			o, found, err := s.History.Order(ctx, e.Account, e.Nonce)
 			if found {
-				by = max(o.Height, s.Node.BookHeight())
+				by = cmp.Or(o.Height, s.Archive.Height()) // an open order has no height
 			}
 			return err
 		}

@@ -37,8 +37,6 @@ func (s served) CatchingUp() bool { return s.engine.Syncing() }
 
 func (s served) BookLag() time.Duration { return s.replica.Lag() }
 
-func (s served) BookHeight() unit.Height { return s.replica.Position.Load().Height }
-
 func (s served) Admits(e *envelope.Envelope) error { return s.gossip.Admits(e) }
 
 func (s served) Publish(envelopes ...*envelope.Envelope) error { return s.gossip.Publish(envelopes...) }

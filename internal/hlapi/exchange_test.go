@@ -1,0 +1,243 @@
+package hlapi
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	statusesAt = "response.data.statuses."
+	first      = statusesAt + "0"
+	neverOpen  = "Order was never placed, already canceled, or filled.…"
+)
+
+func TestAnOrderIsAnsweredByItsBlock(t *testing.T) {
+	v := newChain(t).serve()
+	asks := v.sign(ana, sell(1, 1001, named), sell(2, 1004))
+	answer := v.send(asks)
+	if len(answer) > 0 {
+		t.Fatalf("answered before any block: %s", (<-answer).text)
+	}
+	v.commit()
+	(<-answer).is(http.StatusOK).has("status", "ok", "response.type", "order", "height", 2,
+		first+".resting.oid", asks.ID(0), first+".resting.cloid", name, statusesAt+"1.resting.oid", asks.ID(1))
+
+	batch := v.sign(ben, buy(1, 1001, postOnly), buy(1, 990, ioc), buy(2, 1010), buy(5, 1004, ioc), buy(1, 999))
+	v.trade(batch).has(
+		first+".error", "Post only order would have immediately matched,…",
+		statusesAt+"1.error", "Order could not immediately match against any resting orders.…",
+		statusesAt+"2.filled.totalSz", 2, statusesAt+"2.filled.avgPx", 1002.5, statusesAt+"2.filled.oid", batch.ID(2),
+		statusesAt+"3.filled.totalSz", 1, statusesAt+"3.filled.avgPx", 1004,
+		statusesAt+"4.resting.oid", batch.ID(4))
+}
+
+func TestTheAnswerIsTheOrdersLastWordInItsBlock(t *testing.T) {
+	v := newChain(t).serve()
+	answer := v.send(v.sign(ana, sell(1, 1001), sell(2, 1002)))
+	v.commit(v.sign(ben, buy(2, 1002)).Envelope)
+	(<-answer).has(first+".filled.totalSz", 1, statusesAt+"1.resting.oid", "…")
+
+	order := v.sign(ana, sell(1, 1050))
+	answer = v.send(order)
+	v.commit(v.sign(ana, cancel(order.ID(0))).Envelope)
+	(<-answer).has(first+".code", "order_closed")
+}
+
+func TestACancelSucceedsOnlyIfItEndedAnOrder(t *testing.T) {
+	v := newChain(t).serve()
+	asks := v.rest(ana, sell(1, 1001), sell(1, 1002), sell(1, 1003, named))
+	v.rest(ben, buy(1, 1001))
+	v.trade(v.sign(ana, cancel(asks.ID(0)), cancel(asks.ID(1)))).has("response.type", "cancel", first+".error", neverOpen, statusesAt+"1", "success")
+	v.trade(v.sign(ana, cancelNamed)).has(first, "success")
+	v.trade(v.sign(ana, cancelNamed)).has(first+".error", neverOpen)
+}
+
+func TestAnOrderThatWasReplacedIsNotCalledCancelled(t *testing.T) {
+	v := newChain(t).serve()
+	old := v.rest(ana, sell(1, 1001))
+	replaces := func(o *envelope.Order) { o.Replaces = old.ID(0) }
+	late := v.sign(ana, cancel(old.ID(0)))
+	answer := v.send(late)
+	v.mu.Lock()
+	v.lane = nil // the cancel is slow
+	v.mu.Unlock()
+
+	edit := v.sign(ana, sell(1, 1002, replaces))
+	v.trade(edit).has(first+".resting.oid", edit.ID(0))
+	v.commit(late.Envelope)
+	(<-answer).has(first+".error", neverOpen)
+}
+
+func TestAccountActionsSucceedOrFailWhole(t *testing.T) {
+	v := newChain(t).serve()
+	withdraw := func(dollars unit.Micros) envelope.Action {
+		return envelope.Action{Kind: envelope.Withdraw, Account: &envelope.AccountAction{Amount: dollars * unit.USD, Destination: ana.Address().String()}}
+	}
+	v.trade(v.sign(ana, withdraw(50))).has("status", "ok", "response", `{"type":"default"}`)
+	v.trade(v.sign(ana, withdraw(200_000))).is(http.StatusOK).has("status", "err", "response", "Insufficient balance for withdrawal…")
+	v.about(ana, "userNonFundingLedgerUpdates").has("#", 1, "0.delta.type", "withdraw", "0.delta.usdc", 50)
+}
+
+func TestBadRequestsAreRefusedAndNotGossiped(t *testing.T) {
+	v := newChain(t).serve()
+	good := v.sign(ana, buy(1, 990)).json
+	for body, want := range map[string]string{
+		`{`:                                    "malformed…",
+		strings.Repeat(" ", maxRequestBytes+1): "too_large…",
+		string(bytes.Replace(good, []byte("order"), []byte("twap"), 1)):         "…",
+		string(bytes.Replace(good, []byte(`"990"`), []byte(`"991"`), 1)):        "User or API Wallet 0x…",
+		string(v.sign(nobody, buy(1, 990)).json):                                "User or API Wallet " + nobody.Address().String() + " does not exist.…",
+		string(v.sign(ana, buy(100_000, 990)).json):                             "Insufficient margin to place order.…",
+		string(v.signAt(unit.TimeOf(time.Now())-2*hour, ana, buy(1, 990)).json): "Invalid nonce: it must be the time in milliseconds…",
+	} {
+		v.post("/exchange", []byte(body)).is(http.StatusOK).has("status", "err", "response", want)
+	}
+	if n := v.gossiped(); n != 0 {
+		t.Errorf("%d were gossiped", n)
+	}
+	v.holdsNothing()
+}
+
+func (v *validator) holdsNothing() {
+	v.t.Helper()
+	eventually(v.t, "no ticket or subscription is left", func() bool {
+		a, f := v.server.answers, v.server.feed
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return a.waiting == 0 && len(a.tickets) == 0 && f.subscriptions == 0 && len(f.audiences) == 0
+	})
+}
+
+func TestWithNoBlockTheOutcomeIsUnknown(t *testing.T) {
+	v := newChain(t).serve(func(s *Server) { s.times.suspect, s.times.answer = time.Millisecond, 50*time.Millisecond })
+	order := v.sign(ana, buy(1, 990))
+	v.post("/exchange", order.json).is(http.StatusGatewayTimeout).has("status", "unknown", "response", "Outcome unknown…")
+	v.holdsNothing()
+	v.commit()
+	v.about(ana, "openOrders").has("0.oid", order.ID(0)) // so "failed" would have been a lie
+
+	v.dial().say(`{"method":"post","id":1,"request":{"type":"action","payload":%s}}`, v.sign(ana, cancel(order.ID(0))).json).
+		next().has("data.response.type", "action", "data.response.payload.status", "err", "data.response.payload.code", "unknown_outcome")
+}
+
+func TestAMissedBlockMakesTheOutcomeUnknown(t *testing.T) {
+	v := newChain(t).serve()
+	answer := v.send(v.sign(ana, buy(1, 990)))
+	v.decide()
+	v.commit()
+	(<-answer).is(http.StatusGatewayTimeout).has("code", "unknown_outcome")
+}
+
+func TestAReplayIsCalledOne(t *testing.T) {
+	c := newChain(t)
+	here, there := c.serve(), c.serve(func(s *Server) { s.times.suspect = time.Millisecond })
+	c.rest(ana, sell(5, 1001))
+	transfer := envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: ana.Address(), Amount: 20 * unit.USD}}
+	for _, r := range []signed{c.sign(ben, buy(1, 1001)), c.sign(ben, buy(1, 990)), c.sign(ben, transfer)} {
+		answer := here.send(r)
+		here.post("/exchange", r.json).has("code", "replayed") // while it waits
+		c.commit()
+		(<-answer).has("status", "ok")
+		here.post("/exchange", r.json).has("code", "replayed")
+		there.post("/exchange", r.json).has("status", "err", "code", "replayed")
+		c.commit()
+	}
+	here.about(ben, "userFills").has("#", 1)
+	here.about(ben, "userNonFundingLedgerUpdates").has("#", 1)
+}
+
+func TestARequestThatIsOnlySlowIsNoReplay(t *testing.T) {
+	v := newChain(t).serve(func(s *Server) { s.times.suspect = 0 })
+	for range 20 {
+		v.trade(v.sign(ana, buy(1, 990))).has(first+".resting.oid", "…", first+".error", "<absent>")
+	}
+}
+
+func TestAReplayIsNotToldOfItsOrdersLaterLife(t *testing.T) {
+	v := newChain(t).serve()
+	ask := v.rest(ana, sell(3, 1001))
+	v.rest(ben, buy(1, 1001))
+	answer := v.send(ask)
+	v.commit(v.sign(ben, buy(2, 1001)).Envelope)
+	(<-answer).has(first+".code", "replayed") // not "filled 2"
+}
+
+func TestAReplayIsNotBlamedOnTheAccount(t *testing.T) {
+	v := newChain(t).serve()
+	bid := v.signAt(unit.TimeOf(time.Now())-unit.Second, ben, buy(1000, 1000))
+	v.commit(bid.Envelope)
+	v.rest(ben, envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: ana.Address(), Amount: 90_000 * unit.USD}})
+	v.post("/exchange", bid.json).has("code", "replayed") // not insufficient_margin
+}
+
+func TestARequestIsNotToldTheOutcomeOfAnotherWithItsID(t *testing.T) {
+	v := newChain(t).serve()
+	at := unit.TimeOf(time.Now())
+	byID := map[unit.ID]signed{}
+	var one, other signed
+	for size := int64(1); one.Envelope == nil; size++ {
+		other = v.signAt(at, ana, buy(size, 990))
+		one, byID[other.Nonce] = byID[other.Nonce], other
+	}
+	answer := v.send(one)
+	v.post("/exchange", other.json).has("code", "replayed")
+	v.mu.Lock()
+	v.lane = nil // the other reaches a block first, by another validator
+	v.mu.Unlock()
+	v.commit(other.Envelope, one.Envelope)
+	(<-answer).has(first+".code", "replayed")
+}
+
+func TestEarlyAcknowledgementIsOnlyForOrdersThatWouldRest(t *testing.T) {
+	v := newChain(t).serve()
+	v.rest(ana, sell(1, 1001))
+	bid := v.sign(ben, buy(1, 1000))
+	v.post("/early/exchange", bid.json).has(first+".resting.oid", bid.ID(0), "height", "<absent>")
+	v.commit()
+
+	for _, r := range []signed{
+		v.sign(ben, buy(1, 999), buy(1, 1001)), v.sign(ben, buy(1, 999, ioc)), v.sign(ben, cancel(bid.ID(0))),
+		v.signAt(unit.TimeOf(time.Now())-minute, ben, buy(1, 999)),
+	} {
+		answer := make(chan reading)
+		go func() { answer <- v.post("/early/exchange", r.json) }()
+		eventually(t, "it is gossiped", func() bool { return v.gossiped() > 0 })
+		v.commit()
+		(<-answer).has("height", v.archive.Height())
+	}
+}
+
+func TestAValidatorThatCannotAnswerTakesOnlyCancels(t *testing.T) {
+	v := newChain(t).serve()
+	ask := v.rest(ana, sell(1, 1001))
+	v.bookLag.Store(int64(time.Hour))
+	v.post("/exchange", v.sign(ana, buy(1, 990)).json).is(http.StatusServiceUnavailable).has("status", "unavailable", "code", "catching_up")
+	v.trade(v.sign(ana, cancel(ask.ID(0)))).has(first, "success")
+	v.about(ana, "clearinghouseState").has("marginSummary.accountValue", 100000)
+
+	v.bookLag.Store(0)
+	v.about(ana, "openOrders").has("#", 0)
+	v.catchingUp.Store(true)
+	v.post("/exchange", v.sign(ana, cancel(ask.ID(0))).json).is(http.StatusServiceUnavailable)
+}
+
+func TestWaitingRequestsAreBoundedAndCancelsShedLast(t *testing.T) {
+	v := newChain(t).serve(func(s *Server) { s.answers.limit = 2 })
+	bids := v.sign(ana, buy(1, 990), buy(1, 991))
+	waiting := v.send(bids)
+	v.post("/exchange", v.sign(ben, buy(1, 990)).json).is(http.StatusServiceUnavailable).has("code", "overloaded")
+	cancelling := v.send(v.sign(ana, cancel(bids.ID(0)), cancel(bids.ID(1))))
+	v.post("/exchange", v.sign(ana, cancelNamed).json).is(http.StatusServiceUnavailable)
+	v.commit()
+	<-waiting
+	(<-cancelling).has(first, "success")
+	v.holdsNothing()
+}

@@ -1,0 +1,411 @@
+package hlapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/coder/websocket"
+
+	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// patience ends a wait that should not have been long at all.
+const patience = time.Minute
+
+// chain is a real ledger, book, archive and history. It makes a block when the
+// test says so. Markets are at $1,000, with a tick of $0.01 and a lot of 0.01.
+type chain struct {
+	api.Node // the methods that neither API needs here
+
+	t       testing.TB
+	genesis *genesis.Genesis
+	archive *archive.Archive
+	index   *history.Index
+
+	catchingUp atomic.Bool
+	bookLag    atomic.Int64
+	depthReads atomic.Int64
+	nonce      atomic.Int64
+
+	mu      sync.Mutex
+	state   *ledger.State
+	height  unit.Height
+	matcher *match.Matcher
+	lane    []*envelope.Envelope
+	skew    unit.Time // of the blocks' clock
+}
+
+func wallet(name string) *signature.WalletKey {
+	return new(signature.WalletKey(unit.Sum([]byte(name))))
+}
+
+var ana, ben, nobody = wallet("ana"), wallet("ben"), wallet("nobody")
+
+// newChain gives ana and ben $100,000 each, and makes the first block.
+func newChain(t testing.TB) *chain {
+	g := testkit.Genesis(1, 3)
+	g.Rules.NonceBehind, g.Rules.NonceAhead = hour, hour // however slow the machine
+	for _, key := range []*signature.WalletKey{ana, ben} {
+		g.Accounts = append(g.Accounts, genesis.Account{Address: key.Address(), Collateral: 100_000 * unit.USD})
+	}
+	c := &chain{t: t, genesis: g, matcher: match.New(g), archive: must(archive.Open("data", archive.Options{FS: vfs.NewMem()}))}
+	var err error
+	if c.state, c.height, err = c.archive.LoadLedger(g); err != nil {
+		t.Fatal(err)
+	}
+	c.index = must(history.Open("history", g, c.archive, history.Options{FS: vfs.NewMem(), OpenOrders: c.OpenOrders}))
+	t.Cleanup(func() { _, _ = c.index.Close(), c.archive.Close() })
+	c.run(c.index.Run)
+	c.nonce.Store(time.Now().Add(10 * time.Minute).UnixMilli()) // so that no IOC order expires
+	c.commit()
+	return c
+}
+
+func (c *chain) run(part func(context.Context) error) {
+	var running sync.WaitGroup
+	ctx := c.t.Context()
+	running.Go(func() { _ = part(ctx) })
+	c.t.Cleanup(running.Wait)
+}
+
+func (c *chain) Ledger() (*ledger.State, unit.Height) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state, c.height
+}
+
+func (c *chain) CatchingUp() bool                { return c.catchingUp.Load() }
+func (c *chain) BookLag() time.Duration          { return time.Duration(c.bookLag.Load()) }
+func (c *chain) Admits(*envelope.Envelope) error { return nil }
+func (c *chain) History() *history.Index         { return c.index }
+
+func (c *chain) Publish(envelopes ...*envelope.Envelope) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lane = append(c.lane, envelopes...)
+	return nil
+}
+
+func (c *chain) Depth(m unit.Market, levels int) (bids, asks []block.Level, h unit.Height, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.depthReads.Add(1)
+	bids, asks = c.matcher.Depth(m, levels)
+	return bids, asks, c.height, nil
+}
+
+func (c *chain) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.matcher.OpenOrders(account), c.height, nil
+}
+
+func (c *chain) gossiped() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.lane)
+}
+
+// commit makes a block of the lane, and then of what other validators took.
+func (c *chain) commit(others ...*envelope.Envelope) {
+	r := c.decide(others...)
+	c.archive.PublishBook(r.Header.Height, r.Statements, r.Terms, r.Depth)
+	if err := c.index.Await(c.t.Context(), r.Header.Height); err != nil {
+		c.t.Error(err)
+	}
+	eventually(c.t, "the history has the block's orders", func() bool { _, book := c.index.Height(); return book >= r.Header.Height })
+}
+
+// decide commits a block whose outcomes this validator does not get.
+func (c *chain) decide(others ...*envelope.Envelope) *match.Result {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	parent, now := c.state, max(unit.TimeOf(time.Now())+c.skew, c.state.Time()+1)
+	r := c.matcher.Run(parent, match.Input{
+		Height: c.height + 1, Time: now, Cut: parent.Cut(), Reports: testkit.Reports(c.genesis, now), Envelopes: append(c.lane, others...),
+	})
+	c.matcher.Commit()
+	c.state, c.height, c.lane = r.State, c.height+1, nil
+	txs := testkit.Certify(c.genesis, r.Header, r.Body).Txs()
+	c.archive.PublishBlock(archive.Block{Height: c.height, Txs: txs, Result: r.Result, Parent: parent})
+	if err := c.archive.Save(parent, c.state); err != nil {
+		c.t.Error(err)
+	}
+	return r
+}
+
+// pass moves the blocks' clock on.
+func (c *chain) pass(span unit.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.skew += span
+}
+
+// signed is a request as it is posted, and as it is gossiped.
+type signed struct {
+	json []byte
+	*envelope.Envelope
+}
+
+func (c *chain) sign(key *signature.WalletKey, actions ...envelope.Action) signed {
+	return c.signAt(unit.Time(c.nonce.Add(1))*unit.Millisecond, key, actions...)
+}
+
+func (c *chain) signAt(at unit.Time, key *signature.WalletKey, actions ...envelope.Action) signed {
+	text, e, err := hyperliquid.Sign(c.genesis, key, key.Address(), unit.ID(at), actions...)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return signed{text, e}
+}
+
+// rest commits a request that some other validator took.
+func (c *chain) rest(key *signature.WalletKey, actions ...envelope.Action) signed {
+	r := c.sign(key, actions...)
+	c.commit(r.Envelope)
+	return r
+}
+
+// buy and sell take whole contracts and dollars, in M0.
+func buy(size, price int64, options ...func(*envelope.Order)) envelope.Action {
+	o := envelope.Order{Side: unit.Buy, Size: unit.Lots(100 * size), Price: unit.Ticks(100 * price)}
+	for _, option := range options {
+		option(&o)
+	}
+	return testkit.Place(o)
+}
+
+func sell(size, price int64, options ...func(*envelope.Order)) envelope.Action {
+	return buy(size, price, append(options, func(o *envelope.Order) { o.Side = unit.Sell })...)
+}
+
+func ioc(o *envelope.Order)      { o.TimeInForce = envelope.IOC }
+func postOnly(o *envelope.Order) { o.TimeInForce = envelope.PostOnly }
+func named(o *envelope.Order)    { o.ClientID = unit.ClientID{15: 7} }
+
+const name = "0x00000000000000000000000000000007"
+
+func cancel(id unit.ID) envelope.Action { return envelope.Action{Kind: envelope.Cancel, Target: id} }
+
+var cancelNamed = envelope.Action{Kind: envelope.CancelByClientID, Order: envelope.Order{ClientID: unit.ClientID{15: 7}}}
+
+// validator is one API port on a chain, with a gate of its own.
+type validator struct {
+	*chain
+	server *Server
+	url    string
+}
+
+// serve starts a validator whose timeouts never pass, unless tune says so.
+func (c *chain) serve(tune ...func(*Server)) *validator {
+	logger := slog.New(slog.NewTextHandler(failOnLog{c.t}, nil))
+	port := api.Handler(c, c.archive, logger)
+	s := New(Config{Node: c, Port: port, Archive: c.archive, History: c.index, Logger: logger})
+	s.times = timeouts{answer: patience, suspect: patience, trail: patience, silence: 10 * patience, stall: patience, idle: patience}
+	for _, tune := range tune {
+		tune(s)
+	}
+	c.run(s.Run)
+	listener, server := must(net.Listen("tcp", "127.0.0.1:0")), api.NewServer(port)
+	go func() { _ = server.Serve(listener) }()
+	c.t.Cleanup(func() { _ = server.Close() })
+	return &validator{c, s, "http://" + listener.Addr().String()}
+}
+
+// failOnLog fails the test: this package logs only its own faults.
+type failOnLog struct{ t testing.TB }
+
+func (f failOnLog) Write(line []byte) (int, error) {
+	f.t.Errorf("logged %s", line)
+	return len(line), nil
+}
+
+// reading is some JSON that a client got.
+type reading struct {
+	t      testing.TB
+	status int
+	text   []byte
+}
+
+// at follows keys and indexes, separated by dots. "#" is a list's length.
+func (r reading) at(path string) string {
+	var value any
+	decoder := json.NewDecoder(bytes.NewReader(r.text))
+	decoder.UseNumber()
+	if err := decoder.Decode(&value); err != nil {
+		return fmt.Sprintf("<%v>", err)
+	}
+	for step := range strings.FieldsFuncSeq(path, func(c rune) bool { return c == '.' }) {
+		list, isList := value.([]any)
+		fields, _ := value.(object)
+		if i, err := strconv.Atoi(step); err == nil && i < len(list) {
+			value = list[i]
+		} else if field, ok := fields[step]; ok {
+			value = field
+		} else if step == "#" && isList {
+			value = len(list)
+		} else {
+			return "<absent>"
+		}
+	}
+	if text, ok := value.(string); ok {
+		return text
+	}
+	return string(encode(value))
+}
+
+// has checks pairs of a path and its value. A value that ends in … need only start so.
+func (r reading) has(pairs ...any) reading {
+	r.t.Helper()
+	for i := 0; i < len(pairs); i += 2 {
+		got, want := r.at(pairs[i].(string)), fmt.Sprint(pairs[i+1])
+		if start, open := strings.CutSuffix(want, "…"); got != want && !(open && strings.HasPrefix(got, start)) {
+			r.t.Errorf("%s is %s, want %s, in %s", pairs[i], got, want, r.text)
+		}
+	}
+	return r
+}
+
+func (r reading) is(status int) reading {
+	r.t.Helper()
+	if r.status != status {
+		r.t.Errorf("HTTP status %d, want %d, with %s", r.status, status, r.text)
+	}
+	return r
+}
+
+func (v *validator) post(path string, body []byte) reading {
+	response, err := http.Post(v.url+path, "application/json", bytes.NewReader(body))
+	if err != nil {
+		v.t.Error(err)
+		return reading{t: v.t}
+	}
+	defer response.Body.Close()
+	if kind := response.Header.Get("Content-Type"); kind != "application/json" {
+		v.t.Errorf("the reply is %q", kind)
+	}
+	return reading{v.t, response.StatusCode, must(io.ReadAll(response.Body))}
+}
+
+func (v *validator) info(format string, args ...any) reading {
+	return v.post("/info", fmt.Appendf(nil, format, args...))
+}
+
+// about asks about an account.
+func (v *validator) about(key *signature.WalletKey, kind string, more ...string) reading {
+	return v.info(`{"type":%q,"user":"%v"%s}`, kind, key.Address(), strings.Join(more, ""))
+}
+
+// send posts a request, and returns once it is in the gossip.
+func (v *validator) send(r signed) (answer <-chan reading) {
+	v.t.Helper()
+	answered, before := make(chan reading, 1), v.gossiped()
+	go func() { answered <- v.post("/exchange", r.json) }()
+	eventually(v.t, "the request is gossiped or refused", func() bool { return v.gossiped() > before || len(answered) > 0 })
+	return answered
+}
+
+// trade posts a request and commits it.
+func (v *validator) trade(r signed) reading {
+	v.t.Helper()
+	answer := v.send(r)
+	v.commit()
+	return <-answer
+}
+
+type client struct {
+	t    testing.TB
+	conn *websocket.Conn
+}
+
+func (v *validator) dial() *client {
+	conn, _, err := websocket.Dial(v.t.Context(), v.url+"/ws", nil)
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	conn.SetReadLimit(-1)
+	v.t.Cleanup(func() { _ = conn.CloseNow() })
+	return &client{v.t, conn}
+}
+
+func (c *client) say(format string, args ...any) *client {
+	c.t.Helper()
+	if err := c.conn.Write(c.t.Context(), websocket.MessageText, fmt.Appendf(nil, format, args...)); err != nil {
+		c.t.Fatal(err)
+	}
+	return c
+}
+
+func (c *client) read() ([]byte, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	defer cancel()
+	_, text, err := c.conn.Read(ctx)
+	return text, err
+}
+
+func (c *client) next() reading {
+	c.t.Helper()
+	text, err := c.read()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return reading{t: c.t, text: text}
+}
+
+func (c *client) subscribe(format string, args ...any) *client {
+	c.t.Helper()
+	c.say(`{"method":"subscribe","subscription":`+format+`}`, args...).next().has("channel", "subscriptionResponse")
+	return c
+}
+
+// closes reads to the socket's end, and checks that the client was told to come again.
+func (c *client) closes(reason string) {
+	c.t.Helper()
+	_, err := c.read()
+	for err == nil {
+		_, err = c.read()
+	}
+	if websocket.CloseStatus(err) != websocket.StatusTryAgainLater || !strings.Contains(err.Error(), reason) {
+		c.t.Errorf("the socket ended with %v, want %q", err, reason)
+	}
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
