@@ -107,9 +107,8 @@ type view struct {
 	store    *pebble.Iterator
 	tail     segment // a copy, of those series only
 	floors   floors
-	begun    unit.Time // the chain
-	trailing bool      // the archive has later blocks
-	scanned  int       // bytes so far
+	trailing bool // the archive has later blocks
+	scanned  int  // bytes so far
 }
 
 // read lends use a view, once the stream has reached the newest block or the
@@ -129,7 +128,7 @@ func (s *stream) read(ctx context.Context, until unit.Time, wanted []series, use
 		return err
 	}
 	defer v.store.Close()
-	v.floors, v.begun, v.trailing = *x.floors.Load(), unit.TimeOf(x.genesis.Time), v.height < head
+	v.floors, v.trailing = *x.floors.Load(), v.height < head
 	if err = use(v); errors.Is(err, errUnfit) {
 		x.damage.Store(err)
 		return errUnavailable
@@ -171,11 +170,8 @@ func (s *stream) view(wanted []series) (v *view, err error) {
 // gaps lists those of the series that overlap w.
 func (v *view) gaps(w window, wanted []series) (gaps []Gap) {
 	for _, s := range wanted {
-		t := s.kind.table()
-		if floor := v.floors.of(t); floor > v.begun && t == fleeting {
-			gaps = append(gaps, Gap{0, floor - 1, UnfilledPruned})
-		} else if floor > v.begun {
-			gaps = append(gaps, Gap{0, floor - 1, Pruned})
+		if t := s.kind.table(); v.first != 0 && v.floors.of(t) > v.first {
+			gaps = append(gaps, Gap{0, v.floors.of(t) - 1, t.pruned})
 		}
 	}
 	for _, h := range v.holes {

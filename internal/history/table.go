@@ -32,15 +32,16 @@ func truncate(t, span unit.Time) unit.Time { return t - t%span }
 type table struct {
 	space    byte
 	epoch    unit.Time
-	reversed bool // the newest epoch sorts first
+	pruned   Cause // of the gap below its floor
+	reversed bool  // the newest epoch sorts first
 }
 
 // The tables' newest epochs lie side by side, so that the range of keys that a
 // write spans holds little that is old.
 var (
-	lasting  = &table{space: 'a', epoch: 6 * hour}
+	lasting  = &table{space: 'a', epoch: 6 * hour, pruned: Pruned}
 	eternal  = &table{space: 'b', epoch: 64 * day}
-	fleeting = &table{space: 'd', epoch: minute, reversed: true}
+	fleeting = &table{space: 'd', epoch: minute, pruned: UnfilledPruned, reversed: true}
 )
 
 func metaKey(name string) []byte { return append([]byte{'c'}, name...) }

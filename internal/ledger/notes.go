@@ -13,8 +13,8 @@ import (
 )
 
 // Notes is what a trader's history needs of a block beyond its fills. It is
-// worked out afterwards from the block and the ledger before it, so no vote
-// waits for it, and no header commits to it.
+// worked out afterwards from the block and the ledger before it, so it is no
+// part of matching or checking, and no header commits to it.
 type Notes struct {
 	Fills     []FillNote // by sequence
 	Transfers []Transfer

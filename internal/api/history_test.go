@@ -1,0 +1,52 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func TestHistorySaysWhenItIsNotWhole(t *testing.T) {
+	v := start(t, nil)
+	v.index = must(history.Open("history", v.genesis, v.archive, history.Options{FS: vfs.NewMem(), OpenOrders: v.OpenOrders}))
+	defer v.index.Close()
+	c, ana := v.client(), testkit.Address("ana").String()
+	ask := v.sign("ana", order(unit.Sell, 2, 100_000))
+	submit(t, c, ask.Raw, v.sign("ben", order(unit.Buy, 2, 100_000)).Raw)
+	v.commit()
+	mine, byID := &pb.AccountHistoryRequest{Account: ana}, &pb.GetOrderRequest{Account: ana, Id: uint64(ask.ID(0))}
+
+	gaps := call(t, c.ListAccountFills, mine).Coverage.Gaps
+	equal(t, "the gap before the index has run", fmt.Sprint(len(gaps), gaps[0].Cause, gaps[0].To), "1trailing0")
+	equal(t, "the order by then", refusalIn(failure(t, c.GetOrder, byID)).GetCode(), "catching_up")
+
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- v.index.Run(ctx) }()
+	defer func() { cancel(); <-ended }()
+	for blocks, book := v.index.Height(); min(blocks, book) < 1; blocks, book = v.index.Height() {
+		call(t, c.ListOrders, mine) // which waits a moment
+	}
+	fills := call(t, c.ListAccountFills, mine)
+	equal(t, "gaps", len(fills.Coverage.Gaps), 0)
+	f, o, day := fills.Fills[0], call(t, c.GetOrder, byID).Order, call(t, c.GetDay, &pb.GetDayRequest{}).Markets
+	equal(t, "the fill", fmt.Sprint([]any{f.Side, f.Size, f.Price, f.Taker, f.StartPosition}), "[sell 0.02 1000 false 0]")
+	equal(t, "the order", fmt.Sprint([]any{o.Status, o.Market, o.Filled, o.TimeInForce}), "[filled M0 0.02 limit]")
+	equal(t, "the day", fmt.Sprint([]any{day[0].Open, day[0].Value, day[1].Open, day[1].Value}), "[1000 20  0]")
+
+	for code, err := range map[string]error{
+		"unknown_market": failure(t, c.ListTrades, &pb.MarketHistoryRequest{Market: "nope"}),
+		"bad_request":    failure(t, c.ListFunding, &pb.ListFundingRequest{Market: "M0", Account: ana}),
+	} {
+		equal(t, "the refusal", refusalIn(err).GetCode(), code)
+	}
+	v.catchingUp.Store(true)
+	equal(t, "while the archive trails the chain", refusalIn(failure(t, c.ListAccountFills, mine)).GetCode(), "catching_up")
+}
