@@ -283,7 +283,7 @@ func (r reading) has(pairs ...any) reading {
 	r.t.Helper()
 	for i := 0; i < len(pairs); i += 2 {
 		got, want := r.at(pairs[i].(string)), fmt.Sprint(pairs[i+1])
-		if start, open := strings.CutSuffix(want, "…"); got != want && !(open && strings.HasPrefix(got, start)) {
+		if start, open := strings.CutSuffix(want, "…"); got != want && (!open || got == "<absent>" || !strings.HasPrefix(got, start)) {
 			r.t.Errorf("%s is %s, want %s, in %s", pairs[i], got, want, r.text)
 		}
 	}

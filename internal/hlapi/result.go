@@ -99,8 +99,10 @@ func (n *news) resultOf(id unit.ID, a *envelope.Action) result {
 	ofAnOrder := own.Status < block.Done
 	switch a.Kind {
 	case envelope.Place:
+		// It may have traded more than its outcome says, since a resting order's partial
+		// fills have none. If it traded less, the rest was in an earlier block.
 		terms := n.terms[id] // unknown only if a cancel came first
-		r.foreign = !ofAnOrder || own.Filled != r.traded.size ||
+		r.foreign = !ofAnOrder || own.Filled > r.traded.size ||
 			(terms.Known && (*terms != match.TermsOf(&a.Order) || own.ClientID != a.Order.ClientID))
 	case envelope.Cancel:
 		r.foreign = own.Status != block.Refused
