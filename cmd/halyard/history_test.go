@@ -53,7 +53,9 @@ func TestHistoryOutlivesARestartAndALostIndex(t *testing.T) {
 		}
 		between()
 		signal = u.devnet("--no-bots")
-		u.await("the index", func() bool { return !strings.Contains(u.run("history fills")+u.run("history orders")+u.run("history transfers"), "is behind") })
+		u.await("the index", func() bool {
+			return !strings.Contains(u.run("history fills")+u.run("history orders")+u.run("history transfers"), "is behind")
+		})
 		lookBack()
 	}
 }

@@ -225,6 +225,7 @@ func FuzzCalls(f *testing.F) {
 	h := newHistory(start(f, nil))
 	h.add(20, 8)
 	h.decide(nil)
+	h.openIndex()
 	x := newExchange(h, h.archive)
 	x.gate.verifier.linger = 0
 	handler := x.handler(slog.New(slog.DiscardHandler))
@@ -235,6 +236,7 @@ func FuzzCalls(f *testing.F) {
 		&pb.OutcomesRequest{From: &pb.Cursor{Height: 1, Sequence: 3}, Accounts: names(1, 2), Format: pb.Format_FORMAT_BOTH, Complete: true},
 		&pb.FillsRequest{From: &pb.Cursor{Height: 1<<64 - 1, Sequence: 1<<32 - 1}, Markets: []string{"M1"}},
 		&pb.GetOpenOrdersRequest{Account: ana, Limit: 1},
+		&pb.ListCandlesRequest{Market: "M1", IntervalSeconds: 60, Range: &pb.Range{From: 1, To: 1<<63 - 1, After: make([]byte, 12)}},
 	} {
 		for method := range uint8(methods.Len()) {
 			f.Add(method, must(proto.Marshal(seed)))

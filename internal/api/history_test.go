@@ -13,10 +13,15 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// openIndex opens an index, which does not run yet.
+func (v *validator) openIndex() {
+	v.index = must(history.Open("history", v.genesis, v.archive, history.Options{FS: vfs.NewMem(), OpenOrders: v.OpenOrders}))
+	v.t.Cleanup(func() { _ = v.index.Close() })
+}
+
 func TestHistorySaysWhenItIsNotWhole(t *testing.T) {
 	v := start(t, nil)
-	v.index = must(history.Open("history", v.genesis, v.archive, history.Options{FS: vfs.NewMem(), OpenOrders: v.OpenOrders}))
-	defer v.index.Close()
+	v.openIndex()
 	c, ana := v.client(), testkit.Address("ana").String()
 	ask := v.sign("ana", order(unit.Sell, 2, 100_000))
 	submit(t, c, ask.Raw, v.sign("ben", order(unit.Buy, 2, 100_000)).Raw)
