@@ -223,7 +223,9 @@ func (g *Gossip) Committed(height unit.Height, cut block.Cut, cutTime unit.Time)
 	g.writer.Committed(cut[g.cfg.Self])
 	if !slices.Equal(cut, g.lastCut) { // an empty block says nothing of the load
 		g.lastCut = slices.Clone(cut)
-		g.writer.Pace(cutTime) // not the clock, or slow votes would pass for overload
+		if g.writer.Pace(cutTime) { // not the clock, or slow votes would pass for overload
+			defer g.cfg.Logger.Info("letting in less: blocks are leaving this lane behind", "height", height)
+		}
 	}
 	g.writerMu.Unlock()
 

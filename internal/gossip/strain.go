@@ -30,6 +30,8 @@ func (g *Gossip) gauge() {
 		g.strainedSince = now
 	case now-g.strainedSince >= strainPatience:
 		g.strainedSince = now
-		g.write(func(unit.Time) { g.writer.Strained() })
+		var less bool
+		g.write(func(clock unit.Time) { less = g.writer.Strained(clock) })
+		g.cfg.Logger.Info("strained: batches wait too long to be verified", "letting_in_less", less)
 	}
 }

@@ -1,29 +1,47 @@
 package gossip
 
 import (
+	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// sheds reports whether a validator sheds once the batches of some peers have waited too
+// long, if the last cut left behind a batch of its own of that age.
+func sheds(waiting int, leftBehind unit.Time) bool {
+	network := &genesis.Genesis{Validators: genesis.Validators{{Power: 1}, {Power: 1}, {Power: 1}, {Power: 1}}}
+	writer, clock := lane.NewWriter(network, 0, testkit.ValidatorKey(0), 0), time.Now().Add(time.Hour)
+	writer.Seal(unit.TimeOf(clock)) // stamped ahead, so that a slow test cannot make it old
+	writer.Pace(unit.TimeOf(clock) + leftBehind)
+	g := &Gossip{cfg: Config{Genesis: network, Logger: slog.New(slog.DiscardHandler)}, inbox: newInbox(4), writer: writer, sealWake: newSignal()}
+	for peer := range unit.Validator(waiting) {
+		g.inbox.put(&delivery{from: 1 + peer, served: new(served)}, g.now()-2*maxCheckWait)
+	}
+	g.strainedSince = g.now() - strainPatience
+	g.gauge()
+	var err error
+	for orders, i := lanetest.Orders(1, 100), 0; i < 100 && err == nil; i++ {
+		err = g.Publish(orders)
+	}
+	return err != nil
+}
+
 func TestOnlyAThirdOfThePowerCanStrainAValidator(t *testing.T) {
-	for waiting, sheds := range []bool{false, false, true, true} {
-		network := &genesis.Genesis{Validators: genesis.Validators{{Power: 1}, {Power: 1}, {Power: 1}, {Power: 1}}}
-		g := &Gossip{cfg: Config{Genesis: network}, inbox: newInbox(4), writer: lane.NewWriter(network, 0, nil, 0), sealWake: newSignal()}
-		for peer := range unit.Validator(waiting) {
-			g.inbox.put(&delivery{from: 1 + peer, served: new(served)}, g.now()-2*maxCheckWait)
+	for waiting, want := range []bool{false, false, true, true} {
+		if sheds(waiting, 2*maxCheckWait) != want {
+			t.Errorf("with the batches of %d peers waiting, it should shed: %v", waiting, want)
 		}
-		g.strainedSince = g.now() - strainPatience
-		g.gauge()
-		var err error
-		for orders, i := lanetest.Orders(1, 100), 0; i < 100 && err == nil; i++ {
-			err = g.Publish(orders)
-		}
-		if (err != nil) != sheds {
-			t.Errorf("with the batches of %d peers waiting: %v", waiting, err)
-		}
+	}
+}
+
+func TestAValidatorThatIsStrainedAloneShedsNothing(t *testing.T) {
+	if sheds(3, 100*unit.Millisecond) {
+		t.Error("it shed load, though the cuts keep up with its lane")
 	}
 }

@@ -8,6 +8,8 @@ const (
 	// a stall each block leaves much less than the last; only overload keeps it up.
 	targetDelay = 1500 * unit.Millisecond
 	lateBlocks  = 3
+	// A cut leaves nothing older than promptDelay behind unless its proposer is slow to verify.
+	promptDelay = 250 * unit.Millisecond
 
 	// minWindow is the least that the window for orders shrinks to.
 	minWindow = MaxBatchWork / 4
@@ -93,16 +95,17 @@ func (t *throttle) room(account unit.Address, cancel, stale bool) *window {
 	return nil
 }
 
-// observe takes the age of the oldest batch that a block has left behind.
-func (t *throttle) observe(delay unit.Time) {
+// observe takes the age of the oldest batch that a block has left behind, and reports whether it shrank.
+func (t *throttle) observe(delay unit.Time) (shrank bool) {
 	draining := delay < t.delay-t.delay/8
 	if t.delay = delay; delay <= targetDelay {
 		t.late = 0
 	} else if !draining {
 		t.late++
 	}
+	shrank = t.late >= lateBlocks && !draining
 	switch size := t.orders.size; {
-	case t.late >= lateBlocks && !draining:
+	case shrank:
 		t.shrink()
 	case t.late > 0:
 	case t.peak < size/4:
@@ -111,6 +114,7 @@ func (t *throttle) observe(delay unit.Time) {
 		t.resize(size + size/16)
 	}
 	t.peak = t.orders.held
+	return shrank
 }
 
 // shrink starts from what was used: a window that was never filled bounded nothing.

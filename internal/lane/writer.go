@@ -209,11 +209,18 @@ func (w *Writer) Committed(tip block.Tip) {
 }
 
 // Pace follows Committed for each block that had a cut. It lets in less if the
-// cuts are falling behind this lane, and more if they are not.
-func (w *Writer) Pace(cutTime unit.Time) { w.throttle.observe(w.delay(cutTime)) }
+// cuts are falling behind this lane, which it reports, and more if they are not.
+func (w *Writer) Pace(cutTime unit.Time) (less bool) { return w.throttle.observe(w.delay(cutTime)) }
 
-// Strained lets in less, because this validator cannot verify as fast as its peers send.
-func (w *Writer) Strained() { w.throttle.shrink() }
+// Strained says that this validator cannot verify as fast as its peers send. It lets in
+// less, which it reports, if they too are slow to take its lane. If they are not, the strain is its
+// own: shedding its small part of the load would hurt its clients and relieve nobody.
+func (w *Writer) Strained(now unit.Time) (less bool) {
+	if less = w.throttle.delay > promptDelay || w.delay(now) > targetDelay; less {
+		w.throttle.shrink()
+	}
+	return less
+}
 
 // release forgets the oldest uncommitted batch.
 func (w *Writer) release() {
