@@ -77,3 +77,24 @@ Sizing cuts by matching speed is tested alone, but no run here shows that it hel
 - **A share that halves as the window fills** needs no count of active accounts, and lets one account use a quarter of an idle lane.
 - **A copy is not refused outright.** The lane that has it may be a liar's, shown to this validator alone to defeat failover.
 - **Forgeries are charged to the connection**, not the account, which anyone can name, nor the address, which a proxy shares.
+
+## One strained validator
+
+Each of the three peak runs on real machines had a slowest fill of 2.6 to 3.2 s, and some cancels that were never answered. Each also had 39 to 91
+messages refused as `overloaded` for good, and the two whose progress logs were read had all their refusals within 10 s. The lab's clients do
+not retry a refusal, so such a cancel is lost, and a crossing order waits 2 s for its failover.
+
+The validators' logs did not say why they shed, so the trigger there is inferred. Starving one of 7 validators of CPU for 2 s, twice (scale 0.15,
+a shared machine, one run each), gave the same picture: it found itself strained, cut its window to what it was using, and refused its busiest accounts.
+That relieved nobody, since nearly all that a validator verifies comes from others. It now sheds for strain only if the cuts are also leaving
+its own lane 250 ms behind, or have stopped. It logs both kinds of shedding.
+
+| | Before | After |
+|---|---|---|
+| Slowest fill | 3,077 ms | 1,290 ms |
+| Cancels never answered | 156 | 0 |
+| `overload.toml`: times that strain shed load | 102 of 102 | 78 of 78 |
+| Its fills a second in the last 20 s of overload; longest wait for a block that trades | 225; 2.7 s | 287; 5.5 s |
+| Its fill p99, 10 to 20 s and 20 to 30 s after the load fell | 0.9 s, 0.9 s | 2.6 s, 0.9 s |
+
+When all are strained the new condition held every time, so I take the differences in the last two rows for the machine's noise.
