@@ -36,5 +36,5 @@ func (s *State) Audit() error {
 	if money != wide.Of(s.custody) {
 		return fmt.Errorf("the ledger holds %v micros, but %d are in custody", money, int64(s.custody))
 	}
-	return nil
+	return s.auditWallets()
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -131,4 +132,15 @@ func (d *Draft) forgetWallets() {
 		}
 		d.retired.Delete(key)
 	}
+}
+
+// auditWallets requires each binding that has not retired to be one of its account's keys.
+func (s *State) auditWallets() error {
+	for wallet, w := range s.wallets.Range(nil) {
+		a, ok := s.Account(w.account)
+		if w.retired == 0 && (!ok || !slices.ContainsFunc(a.keys, func(k Key) bool { return k.Address == unit.Address(wallet) })) {
+			return fmt.Errorf("%v is bound to %v, which does not list it", unit.Address(wallet), w.account)
+		}
+	}
+	return nil
 }

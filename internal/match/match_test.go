@@ -21,8 +21,9 @@ import (
 // the model's order, and its outcomes, ledger and book. Meanwhile it is
 // given blocks that never commit, has blocks stacked, and is restored from
 // checkpoints. The first fifth of the traffic is really signed, and its blocks must pass a voter.
+// Four more seeds mix in EIP-712 requests.
 func TestAgreesWithModel(t *testing.T) {
-	const seeds = 10
+	const seeds, walletSeeds = 10, 4
 	actions := 1_000_000
 	if raceDetector || testing.Short() {
 		actions /= 5
@@ -30,10 +31,10 @@ func TestAgreesWithModel(t *testing.T) {
 	var mu sync.Mutex
 	seen := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
-		for seed := range uint64(seeds) {
+		for seed := range uint64(seeds + walletSeeds) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				c := newComparison(t, seed)
+				c := newComparison(t, seed, seed >= seeds)
 				for c.seen["actions"] < actions/seeds {
 					c.traffic.signed = c.seen["actions"] < actions/seeds/5
 					c.block()
@@ -53,6 +54,7 @@ func TestAgreesWithModel(t *testing.T) {
 		"dropped would_cross", "dropped no_liquidity", "dropped self_trade", "dropped nothing_to_reduce",
 		"dropped insufficient_margin", "dropped outside_band", "dropped key_not_allowed", "dropped order_closed",
 		"dropped too_many_orders", "dropped rate_limited", "dropped block_full", "dropped match_limit",
+		"request fills", "API wallet fills", "modified by name fills", "requests shared", "lapsed", "refused expired",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("the traffic never caused %q", what)
@@ -80,8 +82,11 @@ type subjectOf struct {
 	id      unit.ID
 }
 
-func newComparison(t *testing.T, seed uint64) *comparison {
+func newComparison(t *testing.T, seed uint64, wallets bool) *comparison {
 	traffic := newTraffic(seed)
+	if wallets {
+		traffic.addWallets()
+	}
 	g, bounds := traffic.genesis, blockLimits
 	if seed%2 == 1 {
 		bounds = limits{trades: 30, steps: 4, wasted: 6, expiries: 8, stranded: 3, evictions: 1, triggers: 5, strangers: 1}
@@ -161,6 +166,7 @@ func (c *comparison) follow(in Input, r *Result) {
 	for _, e := range in.Envelopes {
 		c.seen["actions"] += len(e.Actions)
 	}
+	c.countRequests(in, r)
 	c.seen["impact"] += len(r.Body.Impacts)
 	for _, f := range r.Fills {
 		c.seen[f.Kind.String()]++

@@ -183,7 +183,7 @@ func (m *model) impacts() (impacts []block.Impact) {
 
 func (m *model) authorised(x *envelope.Excerpt) bool {
 	t := m.draft.Trader(x.Account)
-	return t != nil && t.MayTrade(x.Signer)
+	return t != nil && t.Heeds(&x.Seal)
 }
 
 func (m *model) claim(a unit.Address, id unit.ID) claim {
@@ -231,7 +231,7 @@ func (m *model) act(x *envelope.Excerpt) {
 }
 
 func (m *model) expire() {
-	due := m.where(func(o *modelOrder) bool { return o.Expiry < m.Height })
+	due := m.where(func(o *modelOrder) bool { return m.expired(o) })
 	slices.SortStableFunc(due, func(x, y *modelOrder) int { return cmp.Compare(x.Expiry, y.Expiry) })
 	for _, o := range due[:min(len(due), m.room.expiries)] {
 		m.settle(o, block.Expired, refusal.None)
@@ -240,10 +240,10 @@ func (m *model) expire() {
 
 func (m *model) cancel(x *envelope.Excerpt) {
 	a, o := &x.Action, &modelOrder{Order: x.Action.Order, x: *x}
-	if a.Kind.IsAccount() || !m.authorised(x) {
+	if a.Kind.IsAccount() || !m.authorised(x) || m.lapse(x, o) {
 		return
 	}
-	if a.Kind == envelope.Place && o.Replaces == 0 {
+	if a.Kind == envelope.Place && o.Replaces == 0 && (x.Request == nil || !x.Request.Type.Modifies()) {
 		m.queue = append(m.queue, o)
 		return
 	}
@@ -251,7 +251,7 @@ func (m *model) cancel(x *envelope.Excerpt) {
 	switch {
 	case c == early:
 	case a.Kind == envelope.Place:
-		code := m.cancelOrder(x.Account, o.Replaces, refusal.Replaced)
+		code := m.cancelReplaced(x, c)
 		if code == refusal.None && c == throttled {
 			code = refusal.RateLimited
 		}
@@ -260,7 +260,7 @@ func (m *model) cancel(x *envelope.Excerpt) {
 		} else if c.fresh() {
 			m.settle(o, block.Dropped, code)
 		}
-	case c == repeated:
+	case c == repeated && x.Request == nil:
 	case a.Kind == envelope.Cancel:
 		if code := m.cancelOrder(x.Account, a.Target, refusal.None); code != refusal.None && c.fresh() {
 			m.answer(x, code)
@@ -306,8 +306,11 @@ func (m *model) cancelWide(w wideCancel, c claim) refusal.Code {
 	default:
 		for _, o := range m.ordersOf(w.account) {
 			if w.reaches(o) {
-				m.settle(o, block.Cancelled, refusal.None)
+				m.settle(o, block.Cancelled, w.reason)
 			}
+		}
+		if !c.fresh() {
+			return refusal.None // it reaches no order that is still to come
 		}
 		if c == throttled {
 			w.action.Kind = envelope.CancelAll
@@ -510,7 +513,7 @@ func (m *model) trade(o *modelOrder, makers []*modelOrder) (steps int, stop refu
 
 func (m *model) evict(maker *modelOrder, taker unit.Address) bool {
 	switch {
-	case maker.Expiry < m.Height:
+	case m.expired(maker):
 		m.settle(maker, block.Expired, refusal.None)
 	case maker.x.Account == taker:
 		m.settle(maker, block.Dropped, refusal.SelfTrade)

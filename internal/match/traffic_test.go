@@ -28,9 +28,10 @@ type traffic struct {
 	height   unit.Height
 	time     unit.Time
 	prices   []unit.Ticks
-	placed   [randomAccounts][]unit.ID // recently
-	sent     []*envelope.Envelope      // recently, or held back
+	placed   [randomAccounts + walletAccounts][]unit.ID // recently
+	sent     []*envelope.Envelope                       // recently, or held back
 	deposits uint64
+	wallets  bool // some of it is EIP-712 requests
 	signed   bool // or else the signatures are only the right size, which is much faster
 }
 
@@ -95,6 +96,9 @@ var randomKeys = func() (keys [2 * randomAccounts]ed25519.PrivateKey) {
 func addressOf(key int) unit.Address { return signature.KeyOf(randomKeys[key]).Address() }
 
 func (t *traffic) envelope() *envelope.Envelope {
+	if t.wallets && t.oneIn(3) {
+		return t.request()
+	}
 	account := t.IntN(randomAccounts)
 	key, nonce := account, unit.ID(t.time)-unit.ID(t.IntN(500_000))
 	switch {
@@ -157,7 +161,7 @@ func (t *traffic) accountAction(account int) envelope.Action {
 	case envelope.Transfer:
 		a.Address = other
 	case envelope.GrantKey, envelope.RevokeKey:
-		a.Address, a.Until = addressOf(apiKey+account), t.time+60*unit.Second
+		a.Address, a.Until = addressOf(apiKey+account%randomAccounts), t.time+60*unit.Second
 	case envelope.SetLeverage:
 		a.Market, a.Leverage, a.Isolated = unit.Market(t.IntN(randomMarkets)), uint16(t.IntN(21)), t.oneIn(3)
 	}

@@ -108,7 +108,7 @@ func TestTheLargestBlockFits(t *testing.T) {
 	size := func(item interface{ Append([]byte) []byte }) int { return len(item.Append(nil)) }
 	report := Report{Validator: math.MaxUint16, Time: most, Prices: slices.Repeat([]unit.Ticks{most}, genesis.MaxMarkets)}
 	const headerAndCounts = 1024
-	total := headerAndCounts +
+	total := headerAndCounts + MaxRequestBytes +
 		genesis.MaxValidators*(size(&Tip{Incarnation: math.MaxUint64, Number: math.MaxUint64})+size(&report)+size(&Endorsement{Validator: math.MaxUint16})) +
 		genesis.MaxMarkets*size(&Impact{math.MaxUint16, most, most}) +
 		MaxActions*size(&deposit) +

@@ -66,7 +66,7 @@ func (r *Request) Envelope(g *genesis.Genesis, accountOf func(signer unit.Addres
 			if named, ok := m.Names(signer); ok {
 				account = named
 			}
-			return envelope.Wrap(g, &m, r.Signature, signer, account)
+			return r.wrap(g, &m, signer, account)
 		}
 		if i == 0 {
 			first = signer
@@ -76,5 +76,22 @@ func (r *Request) Envelope(g *genesis.Genesis, accountOf func(signer unit.Addres
 		return nil, &UnknownSignerError{first}
 	}
 	m.Domain = domains[0]
-	return envelope.Wrap(g, &m, r.Signature, first, *m.Vault)
+	return r.wrap(g, &m, first, *m.Vault)
+}
+
+var errChanged = refusal.Errorf(refusal.Malformed, "the request cannot be carried as it was signed")
+
+// wrap checks the envelope as a peer will, since one that failed there would void
+// a whole batch. That costs little, because the recovery is remembered.
+func (r *Request) wrap(g *genesis.Genesis, m *eip712.Message, signer, account unit.Address) (*envelope.Envelope, error) {
+	e, err := envelope.Wrap(g, m, r.Signature, signer, account)
+	if err != nil {
+		return nil, err
+	}
+	var batch signature.Batch
+	e.Enlist(&batch, g)
+	if good, _ := batch.Verify(); !good {
+		return nil, errChanged
+	}
+	return e, nil
 }

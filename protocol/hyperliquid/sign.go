@@ -46,11 +46,11 @@ func SignMessage(key *signature.WalletKey, m *eip712.Message) *Request {
 func MessageOf(g *genesis.Genesis, nonce unit.ID, actions ...envelope.Action) (*eip712.Message, error) {
 	m := &eip712.Message{Nonce: uint64(nonce.Time() / unit.Millisecond)}
 	for i := range actions {
-		if t := express(g, m, &actions[i]); t == "" || i > 0 && (t != m.Type || t.MaxItems() == 0) {
+		t := express(g, m, &actions[i])
+		if t == "" || i > 0 && (t != m.Type || t.MaxItems() == 0) {
 			return nil, refusal.Errorf(refusal.BadRequest, "action %d cannot be in such a request", i)
-		} else {
-			m.Type = t
 		}
+		m.Type = t
 	}
 	domains := g.EIP712.Sources
 	if m.Type.ByOwner() {

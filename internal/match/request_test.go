@@ -1,0 +1,167 @@
+package match
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// What the random traffic and the model know of EIP-712 requests.
+
+const walletAccounts = 6
+
+// A signer is an Ethereum key with its address, which is slow to find.
+type signer struct {
+	key     *signature.WalletKey
+	address unit.Address
+}
+
+// Wallet i owns an account, which may approve wallet walletAccounts+i.
+var randomWallets = func() (wallets [2 * walletAccounts]signer) {
+	for i := range wallets {
+		key := testkit.Wallet(fmt.Sprint("random ", i))
+		wallets[i] = signer{key, key.Address()}
+	}
+	return wallets
+}()
+
+// addWallets makes a third of the traffic requests, whose orders rest for nine seconds.
+func (t *traffic) addWallets() {
+	t.wallets, t.genesis.Rules.MaxLifetime = true, 40
+	for i, w := range randomWallets[:walletAccounts] {
+		t.genesis.Accounts = append(t.genesis.Accounts, genesis.Account{Address: w.address, Collateral: unit.Micros(200<<i) * unit.USD})
+	}
+}
+
+// request draws until it has something that a request can say.
+func (t *traffic) request() *envelope.Envelope {
+	for {
+		owner := t.IntN(walletAccounts)
+		by, account := randomWallets[owner], randomWallets[owner].address
+		m, err := hyperliquid.MessageOf(t.genesis, unit.ID(t.time)-unit.ID(t.IntN(500_000)), t.requestActions(owner)...)
+		if err != nil {
+			continue
+		}
+		if !m.Type.ByOwner() {
+			t.vary(m)
+			if t.oneIn(6) {
+				by = randomWallets[walletAccounts+(owner+t.IntN(8)/7)%walletAccounts]
+			}
+		}
+		var sig signature.Recoverable
+		if t.signed {
+			sig = by.key.Sign(m.Digest())
+		}
+		e, err := envelope.Wrap(t.genesis, m, sig, by.address, account)
+		if err != nil {
+			continue
+		}
+		for i := range e.Actions {
+			if ids := &t.placed[randomAccounts+owner]; m.Type.Places() {
+				*ids = append((*ids)[max(0, len(*ids)-30):], e.ID(i))
+			}
+		}
+		return e
+	}
+}
+
+func (t *traffic) requestActions(owner int) []envelope.Action {
+	if t.oneIn(40) {
+		wallet := randomWallets[walletAccounts+t.IntN(2)*owner].address // the first is fought over
+		return []envelope.Action{{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: wallet}}}
+	}
+	actions := make([]envelope.Action, []int{1, 1, 1, 2, 3, 9, 20}[t.IntN(7)])
+	for i := range actions {
+		a := t.action(randomAccounts + owner)
+		for tries := 0; i > 0 && tries < 50 && (a.Kind != actions[0].Kind || a.Order.TimeInForce == envelope.FOK); tries++ {
+			a = t.action(randomAccounts + owner)
+		}
+		if actions[i] = a; i > 0 {
+			actions[i].Order.Replaces = min(actions[0].Order.Replaces, 1) * t.target(randomAccounts+owner)
+		}
+	}
+	return actions
+}
+
+// vary adds what only a request can ask.
+func (t *traffic) vary(m *eip712.Message) {
+	if t.oneIn(10) {
+		m.ExpiresAfter = m.Nonce + uint64(t.IntN(1000))
+	}
+	if m.Type == eip712.Order && t.oneIn(5) {
+		m.Type = eip712.BatchModify
+		for i := range m.Items {
+			m.Items[i].TargetName = t.name()
+		}
+	}
+	m.Always = m.Type.Modifies() && t.oneIn(4)
+}
+
+// expired reads an expiry from 2^50 as a time.
+func (m *model) expired(o *modelOrder) bool {
+	if o.Expiry >= 1<<50 {
+		return o.Expiry < unit.Height(m.Time)
+	}
+	return o.Expiry < m.Height
+}
+
+// lapse reports whether x came after its expiresAfter, and so only uses its ID.
+func (m *model) lapse(x *envelope.Excerpt, o *modelOrder) bool {
+	if x.Request == nil || x.Request.ExpiresAfter == 0 || m.Time <= unit.Time(x.Request.ExpiresAfter)*unit.Millisecond {
+		return false
+	}
+	if fresh := m.claim(x.Account, x.ID()).fresh(); fresh && x.Action.Kind == envelope.Place {
+		m.settle(o, block.Expired, refusal.None)
+	} else if fresh {
+		m.answer(x, refusal.Expired)
+	}
+	return true
+}
+
+// cancelReplaced is the verdict on the cancel in a replacement.
+func (m *model) cancelReplaced(x *envelope.Excerpt, c claim) (code refusal.Code) {
+	if target := x.Action.Order.Replaces; target != 0 {
+		code = m.cancelOrder(x.Account, target, refusal.Replaced)
+	} else {
+		named := envelope.Order{ClientID: x.Request.Items[x.Index].TargetName}
+		w := wideCancel{x.Account, x.ID(), envelope.Action{Kind: envelope.CancelByClientID, Order: named}, refusal.Replaced}
+		if !slices.ContainsFunc(m.orders, w.reaches) {
+			code = refusal.OrderClosed
+		}
+		m.cancelWide(w, c)
+	}
+	if x.Request != nil && x.Request.Always {
+		return refusal.None
+	}
+	return code
+}
+
+// countRequests notes what the requests of a block came to.
+func (c *comparison) countRequests(in Input, r *Result) {
+	for _, x := range r.Body.Orders {
+		if x.Request != nil {
+			c.seen["request fills"]++
+			if x.Signer != x.Account {
+				c.seen["API wallet fills"]++
+			}
+			if x.Request.Items[x.Index].ByName() && !x.Request.Always {
+				c.seen["modified by name fills"]++
+			}
+		}
+	}
+	c.seen["requests shared"] += len(r.Body.Orders) - len(r.Body.Signed())
+	for _, e := range in.Envelopes {
+		if e.Lapsed(in.Time) {
+			c.seen["lapsed"]++
+		}
+	}
+}
