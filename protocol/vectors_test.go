@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -121,6 +122,20 @@ func TestTheWorkedExample(t *testing.T) {
 	e := sign(t, address, client.Place(bid))
 	want := fmt.Sprintf("seed       %x\nkey        %v\naddress    %v\naction     %x\nroot       %v\nmessage    %x\nsignature  %x\nenvelope   %x\n",
 		key.Seed(), e.Key, address, e.Actions[0].Append(nil), e.Tree.Root(), e.Message(chainID, e.Tree.Root()), e.Signature, e.Raw)
+	if !bytes.Contains(read(t, "protocol.md"), []byte(want)) {
+		t.Errorf("docs/protocol.md lacks:\n%s", want)
+	}
+}
+
+func TestTheWorkedRequest(t *testing.T) {
+	g := &genesis.Genesis{Rules: genesis.DefaultRules(), EIP712: genesis.StockDomains(chainID), Markets: []genesis.Market{{Tick: unit.USD / 10, Lot: 10}}}
+	wallet := signature.WalletKey(key.Seed())
+	body, e, err := hyperliquid.Sign(g, &wallet, wallet.Address(), nonce, client.Place(envelope.Order{Price: 640_000, Size: 1000}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := fmt.Sprintf("request    %s\nsigner     %v\nmsgpack    %x\ndigest     %x\nid         %d\nexpiry     %d\nenvelope   %x\n",
+		body, e.Signer, e.Request.AppendMsgpack(nil), e.Request.Digest(), e.Nonce, e.Actions[0].Order.Expiry, e.Raw)
 	if !bytes.Contains(read(t, "protocol.md"), []byte(want)) {
 		t.Errorf("docs/protocol.md lacks:\n%s", want)
 	}

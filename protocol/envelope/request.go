@@ -28,7 +28,7 @@ type Request struct {
 
 // RequestWeight is what a request counts for against a quota, beyond its actions,
 // because its signature costs more to check. journal/eip712.md has the measurements.
-const RequestWeight = 3
+const RequestWeight = 4
 
 // A millisecond has a thousand IDs. Cancels take the last of them, so that they
 // come after any order with the same nonce.

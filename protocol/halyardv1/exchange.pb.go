@@ -3765,6 +3765,7 @@ type OpenOrder struct {
 	TimeInForce string `protobuf:"bytes,7,opt,name=time_in_force,json=timeInForce,proto3" json:"time_in_force,omitempty"`
 	ReduceOnly  bool   `protobuf:"varint,8,opt,name=reduce_only,json=reduceOnly,proto3" json:"reduce_only,omitempty"`
 	// The last height at which it may fill.
+	// The last height at which it may fill; or, from 2^50, the last time.
 	Expiry uint64 `protobuf:"varint,9,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// "stop", "take_profit" or empty.
 	Trigger      string `protobuf:"bytes,10,opt,name=trigger,proto3" json:"trigger,omitempty"`

@@ -249,13 +249,17 @@ func (p *parser) decode(key string, raw json.RawMessage, into any) {
 
 // decimal takes only the one way of writing a number, since it is the text that is signed.
 func (p *parser) decimal(s string, code refusal.Code) unit.Decimal {
-	n, err := unit.ParseSteps(s, 1)
-	if err != nil {
-		p.fail(code, "%v", err)
-	} else if n < 0 || unit.Decimal(n).String() != s {
-		p.fail(refusal.Malformed, "%q must have no sign and no needless zeros", s)
+	const places = "000000"
+	whole, fraction, _ := strings.Cut(s, ".")
+	n, err := strconv.ParseUint(whole+fraction+places[min(len(fraction), len(places)):], 10, 63)
+	if err == nil && unit.Decimal(n).String() == s {
+		return unit.Decimal(n)
 	}
-	return unit.Decimal(n)
+	if _, err := unit.ParseSteps(s, 1); err != nil { // slower, and says why
+		p.fail(code, "%v", err)
+	}
+	p.fail(refusal.Malformed, "%q must have no sign and no needless zeros", s)
+	return 0
 }
 
 func (p *parser) orderID(id uint64) uint64 {

@@ -20,7 +20,7 @@ import (
 const blocksPerWorld = 100
 
 var (
-	blocks    = flag.Int("blocks", 10*blocksPerWorld, "how many random blocks to run")
+	blocks    = flag.Int("blocks", 12*blocksPerWorld, "how many random blocks to run")
 	firstSeed = flag.Uint64("seed", 1, "the first world's seed; the others count up from it")
 )
 
@@ -29,7 +29,7 @@ var needed = []string{
 	"price: falls 90%", "price: rises tenfold", "price: stale", "funding: longs pay", "funding: shorts pay",
 	"trade: with a rebate", "trade: isolated", "probe: refused: initial margin", "action: refused: not withdrawable",
 	"liquidation: only a part is needed", "liquidation: the fund pays", "liquidation: the book is empty",
-	"deleveraging: of a solvent pool", "deleveraging: with a haircut", "fund: empty",
+	"deleveraging: of a solvent pool", "deleveraging: with a haircut", "fund: empty", "order: filled from a request",
 }
 
 func TestLedgerAgreesWithModel(t *testing.T) {
@@ -102,7 +102,11 @@ func newWorld(t *testing.T, seed uint64) *world {
 		t.Fatal(err)
 	}
 	x := newExchange(g, tally{})
-	return &world{t, seed, x, newTraffic(d, x), ledger.New(g), match.New(g), map[name]unit.Address{}}
+	traffic := newTraffic(d, x)
+	if seed%13 > 10 {
+		traffic.bot = walletKey
+	}
+	return &world{t, seed, x, traffic, ledger.New(g), match.New(g), map[name]unit.Address{}}
 }
 
 func (w *world) failf(format string, args ...any) {
@@ -129,6 +133,9 @@ func (w *world) step() {
 
 	w.followActions(envelopes, made)
 	w.followFills(made)
+	for _, x := range made.Body.Orders {
+		w.x.seen.count(x.Request != nil, "order: filled from a request")
+	}
 	w.x.end()
 	w.compareMarkets()
 	w.compareAccounts()

@@ -77,7 +77,7 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 		return nil, "out of bounds"
 	case !o.ReduceOnly && value.less(of(x.g.Rules.MinOrderValue)):
 		return nil, "too little"
-	case o.Expiry < x.height || o.Expiry > x.height+x.g.Rules.MaxLifetime:
+	case !x.inForce(o.Expiry):
 		return nil, "expiry"
 	case lots < 1 || lots > x.left(e):
 		return nil, "size"
@@ -89,6 +89,15 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 		return nil, "band"
 	}
 	return x.margined(a, o.Market, change, price, fee)
+}
+
+// inForce reads an expiry from 2^50 as a time.
+func (x *exchange) inForce(expiry unit.Height) bool {
+	now, most := x.height, x.g.Rules.MaxLifetime
+	if expiry >= 1<<50 {
+		now, most = unit.Height(x.time), most*unit.Height(x.g.Rules.BlockInterval)
+	}
+	return now <= expiry && expiry <= now+most
 }
 
 func signed(side unit.Side, n num) num {

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -25,6 +26,10 @@ func named(name string) person { return person{testkit.Key(name), testkit.Addres
 var (
 	owners     = []person{named("ana"), named("ben"), named("cy"), named("di"), named("ed"), named("flo"), named("gus"), named("hal")}
 	tradingKey = named("bot")
+
+	// In some worlds the trading key is an Ethereum wallet, which names its account as a vault.
+	wallet    = testkit.Wallet("bot")
+	walletKey = person{address: wallet.Address()}
 )
 
 // dice make a world and its traffic.
@@ -100,11 +105,12 @@ type traffic struct {
 	drought  int          // blocks for which nobody will place an order
 	calm     int          // the mean number of blocks between gaps in a price
 	deposits uint64
+	bot      person             // the trading key
 	last     *envelope.Envelope // account action
 }
 
 func newTraffic(d dice, x *exchange) *traffic {
-	t := &traffic{dice: d, x: x, now: x.time, outages: make([]int, markets), calm: pick(d, 10, 30, 200)}
+	t := &traffic{dice: d, x: x, bot: tradingKey, now: x.time, outages: make([]int, markets), calm: pick(d, 10, 30, 200)}
 	for _, m := range x.markets {
 		t.prices = append(t.prices, m.index)
 	}
@@ -219,15 +225,33 @@ func (t *traffic) address(owner int) unit.Address {
 
 func (t *traffic) sender() (signer person, address unit.Address) {
 	owner := t.IntN(len(owners))
-	if t.oneIn(12) {
-		return tradingKey, t.address(owner)
+	if t.oneIn(12) || t.bot.key == nil && t.oneIn(3) {
+		return t.bot, t.address(owner)
 	}
 	return owners[owner], t.address(owner)
 }
 
 func (t *traffic) sign(signer person, address unit.Address, actions ...envelope.Action) *envelope.Envelope {
+	if signer.key == nil {
+		if e, err := t.request(address, actions); err == nil {
+			return e
+		}
+		signer = tradingKey // which nobody has granted
+	}
 	t.nonce += unit.ID(len(actions))
 	return testkit.SignFor(signer.key, address, t.nonce+1-unit.ID(len(actions)), actions...)
+}
+
+// request fails for what no request can say, or not for a vault.
+func (t *traffic) request(vault unit.Address, actions []envelope.Action) (*envelope.Envelope, error) {
+	const millisecond = unit.ID(unit.Millisecond)
+	t.nonce += 2 * millisecond
+	m, err := hyperliquid.MessageOf(t.x.g, t.nonce-millisecond, actions...)
+	if err != nil {
+		return nil, err
+	}
+	m.Vault = &vault
+	return envelope.Wrap(t.x.g, m, wallet.Sign(m.Digest()), walletKey.address, vault)
 }
 
 func (t *traffic) order(address unit.Address, id unit.Market) envelope.Order {
@@ -277,9 +301,9 @@ func (t *traffic) accountAction() *envelope.Envelope {
 	case envelope.OpenSubaccount:
 		args.Amount, args.Number = t.amount(address, cross), 1
 	case envelope.GrantKey:
-		args.Address, args.Until = tradingKey.address, t.now+unit.Time(t.IntN(300))*unit.Second
+		args.Address, args.Until = t.bot.address, t.now+unit.Time(t.IntN(300))*unit.Second
 	case envelope.RevokeKey:
-		args.Address = tradingKey.address
+		args.Address = t.bot.address
 	case envelope.SetLeverage:
 		most := uint16(unit.Million / t.x.markets[id].InitialMargin)
 		args.Market, args.Leverage, args.Isolated = id, pick(t.dice, 0, 0, 1, 3, most, most+1), t.oneIn(2)

@@ -2046,6 +2046,7 @@ export type OpenOrder = Message<"halyard.v1.OpenOrder"> & {
 
   /**
    * The last height at which it may fill.
+   * The last height at which it may fill; or, from 2^50, the last time.
    *
    * @generated from field: uint64 expiry = 9;
    */
