@@ -12,6 +12,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -256,5 +257,17 @@ func TestHolesAreBoundedAndLoseNoTime(t *testing.T) {
 		if covered := slices.ContainsFunc(p.holes, func(h hole) bool { return h.From <= at && at <= h.To }); !covered && at%10 != 0 || len(p.holes) > maxHoles {
 			t.Fatalf("time %d is in none of the %d holes", at, len(p.holes))
 		}
+	}
+}
+
+// A trader may have seen the order fill in a block that the book has yet to follow.
+func TestNoOrderIsUnknownWhileTheBookTrails(t *testing.T) {
+	c := newChain(t, 14, minute)
+	v := c.validator(forever).run()
+	followed := c.grow(10)
+	v.follow().options.OpenOrders = func(unit.Address) ([]match.OpenOrder, unit.Height, error) { return nil, followed, nil }
+	v.apply(c.grow(3), false)
+	if o, found, err := v.Order(t.Context(), ana, unit.ID(c.state.Time())); refusal.CodeOf(err) != refusal.CatchingUp {
+		t.Errorf("the order is %+v, %v, %v", o, found, err)
 	}
 }
