@@ -4,6 +4,10 @@ import { chromiumPath } from "./test/chromium";
 // Each test waits on what it needs to see. The limits are for a slow, busy machine.
 export default defineConfig({
   testDir: "test",
+  projects: [
+    { name: "test", testMatch: "*.spec.ts" },
+    { name: "measure", testMatch: "*.measure.ts" },
+  ],
   workers: 1,
   timeout: 180_000,
   expect: { timeout: 30_000 },

@@ -21,7 +21,10 @@ const (
 var ladder = []struct {
 	basisPoints unit.Ticks // from the index
 	dollars     float64    // on average
-}{{5, 2_000}, {10, 5_000}, {20, 10_000}, {40, 25_000}, {80, 60_000}}
+}{
+	{2, 2_000}, {3, 3_000}, {5, 4_000}, {7, 5_000}, {10, 6_000}, {14, 8_000},
+	{20, 10_000}, {28, 12_000}, {40, 15_000}, {55, 20_000}, {70, 25_000}, {90, 30_000},
+}
 
 // newMaker quotes its share of the markets. Its quotes are not post-only, so
 // they fill a trader's resting order when the index moves through it.

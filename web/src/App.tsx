@@ -1,12 +1,22 @@
-import { Component, type ReactNode, useMemo, useState } from "react";
+import { useEffect, useMemo, useState } from "react";
 import { activity } from "./data/activity";
 import { useRoute } from "./data/route";
-import { connect, type Login, savedLogin, saveLogin, type Session, SessionContext, type Site } from "./data/session";
+import {
+  connect,
+  followOtherTabs,
+  type Login,
+  savedLogin,
+  saveLogin,
+  type Session,
+  SessionContext,
+  type Site,
+} from "./data/session";
 import { AccountPage } from "./explore/AccountPage";
 import { BlockPage } from "./explore/BlockPage";
 import { FillPage } from "./explore/FillPage";
 import { Footer, Header } from "./Frame";
 import { NetworkPage } from "./network/NetworkPage";
+import { Guard } from "./parts/Guard";
 import { TradePage } from "./trade/TradePage";
 
 export function App({ site }: { site: Site }) {
@@ -20,6 +30,7 @@ export function App({ site }: { site: Site }) {
     };
     return { ...site, client, logIn };
   }, [site, client]);
+  useEffect(() => followOtherTabs(site.genesis), [site]);
   const route = useRoute();
   return (
     <SessionContext value={session}>
@@ -39,22 +50,4 @@ function pageAt([page, first = "", second = ""]: string[]) {
     return <FillPage height={Number(first)} sequence={Number(second)} />;
   if (page === "account") return <AccountPage address={first.toLowerCase()} />;
   return <p className="notice">There is no such page.</p>;
-}
-
-/** Most of what is drawn is a validator's word, which may be nonsense. */
-class Guard extends Component<{ children: ReactNode }, { failure?: string }> {
-  state: { failure?: string } = {};
-
-  static getDerivedStateFromError = (error: unknown) => ({ failure: String(error) });
-
-  render() {
-    if (!this.state.failure) return this.props.children;
-    return (
-      <main className="page narrow" role="alert">
-        <h1>This page could not be drawn</h1>
-        <p>{this.state.failure}. Your orders are not affected. If it happens again, open another validator's address.</p>
-        <button onClick={() => this.setState({ failure: undefined })}>Try again</button>
-      </main>
-    );
-  }
 }

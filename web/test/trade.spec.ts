@@ -138,7 +138,7 @@ test.describe("with empty books", () => {
       expect(promised).toMatch(/^\d\d,\d{3}/);
       await page.keyboard.press("Enter");
       await expect(rows(page, "positions")).toContainText([`Long ${after}`]);
-      await expect(rows(page, "positions").getByRole("cell").nth(5)).toHaveText(promised);
+      await expect(rows(page, "positions").getByRole("cell").nth(3)).toHaveText(promised);
       await expect(page.locator(".asks .line").first()).toContainText(size === "0.5" ? "0.50000" : "0.40000");
     }
     await maker.close();

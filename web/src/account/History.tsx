@@ -41,7 +41,7 @@ export function OrderHistory({ address }: { address: Address }) {
           <tr key={order.id}>
             <OrderCells market={client.market(order.market)} order={order} />
             <td title={order.reason && explain(order.reason)}>
-              {words(order.status)} <small className="wide">{order.reason.replaceAll("_", " ")}</small>
+              {words(order.status)} <small>{order.reason.replaceAll("_", " ")}</small>
             </td>
           </tr>
         )}

@@ -28,7 +28,7 @@ export function Positions({ address, positions }: { address: Address; positions:
       what="positions"
       answer={positions}
       empty="No open positions."
-      headings={["<Market", "Size", "Entry", "Index", "Unrealised", "Liquidation", "Margin", "Funding", ""]}
+      headings={["<Market", "Size", "Unrealised", "Liquidation", "Entry", "Index", "Margin", "Funding", ""]}
     >
       {(p) => {
         const market = client.market(p.market);
@@ -40,10 +40,10 @@ export function Positions({ address, positions }: { address: Address; positions:
             <td
               className={tone(p.size)}
             >{`${Number(p.size) > 0 ? "Long" : "Short"} ${sizeOf(market, p.size.replace("-", ""))}`}</td>
-            <td>{priceOf(market, p.entryPrice)}</td>
-            <td>{priceOf(market, p.indexPrice)}</td>
             <td className={tone(p.unrealizedPnl)}>{signed(usd(p.unrealizedPnl))}</td>
             <td>{p.liquidationPrice ? priceOf(market, p.liquidationPrice) : "None"}</td>
+            <td>{priceOf(market, p.entryPrice)}</td>
+            <td>{priceOf(market, p.indexPrice)}</td>
             <td>{usd(p.isolated ? p.margin : p.initialMargin)}</td>
             <td className={tone(p.funding)}>{signed(usd(p.funding))}</td>
             <td>

@@ -51,6 +51,13 @@ export function saveLogin(genesis: Genesis, login: Login | undefined) {
   else localStorage.removeItem(loginName(genesis));
 }
 
+/** Reloads when another tab changes the key, so that no tab holds one that is no longer saved. */
+export function followOtherTabs(genesis: Genesis): () => void {
+  const follow = (event: StorageEvent) => event.key === loginName(genesis) && location.reload();
+  addEventListener("storage", follow);
+  return () => removeEventListener("storage", follow);
+}
+
 export function connect({ genesis, endpoints, clock }: Site, login: Login | undefined): Client {
   const key = login && Key.fromSeed(login.seed);
   return new Client({ genesis, endpoints, clock, key, account: login?.account, lifetimeMs: ORDER_LIFETIME_MS });

@@ -7,6 +7,7 @@ import { clock, fixed, words } from "../parts/format";
 import { Pending, Table } from "../parts/Table";
 
 const LISTED_BLOCKS = 10;
+const LEAST_SCALE_MS = 1000;
 
 export function NetworkPage() {
   const { genesis } = useSession();
@@ -117,7 +118,7 @@ function Blocks({ blocks }: { blocks: api.Block[] }) {
           <i
             key={block.height}
             className={block.empty ? "empty" : undefined}
-            style={{ height: `${(100 * ms) / longest}%` }}
+            style={{ height: `${(100 * ms) / Math.max(longest, LEAST_SCALE_MS)}%` }}
             title={`Block ${fixed(block.height)}: ${fixed(ms)} ms`}
           />
         ))}

@@ -48,8 +48,8 @@ export function Wallet() {
       )}
       {client.account ? <ShowKey /> : <EnterKey />}
       <p className="note caution">
-        Never use a Hyperliquid key or API wallet with Halyard, here or in a bot. Both take the same EIP-712 signatures, so an
-        order signed for one can be replayed on the other.
+        Never use a Hyperliquid key or API wallet with Halyard, here or in a bot. Their EIP-712 signatures do not name the venue:
+        an order or withdrawal signed for one is good on both.
       </p>
     </div>
   );
