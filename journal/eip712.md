@@ -21,8 +21,9 @@ All times are from one core of a shared, busy Xeon (load 20 to 37 on 32 cores), 
 | found in our cache | 0.04 |
 
 Both are kept: cgo where there is a C compiler, and pure Go otherwise, so `make devnet` still needs only Go. **Run real validators
-with cgo.** The binding's own folder is BSD-licensed and the C library MIT; nothing of go-ethereum's LGPL code is linked. Its price
-is that the module raised fifteen of our other dependencies' versions. Erigon's binding could not be fetched, and was not tried.
+with cgo.** The binding's own folder is BSD-licensed and the C library MIT. I took that to be all, but `go list -deps` shows that the binding
+imports go-ethereum's `common/math`, which is **LGPL-3.0**: whoever distributes a cgo binary must meet its terms, and one built with
+`CGO_ENABLED=0` has none of it. Another binding would replace only `recover_cgo.go`. The module also raised fifteen of our other dependencies' versions. Erigon's binding could not be fetched, and was not tried.
 Mixed builds must never disagree, so the parity and the low-s rule are checked before either is called, a test crosses eleven edge
 values for digest, r and s, and a fuzz target compares them (300,000 inputs, no difference).
 

@@ -25,7 +25,10 @@ type network struct {
 	nodes [4]*exec.Cmd
 }
 
-const portsEach = 5
+const (
+	portsEach      = 5
+	ticksPerDollar = 10 // of BTC
+)
 
 func newNetwork(t *testing.T) *network {
 	n := new(network)
@@ -81,7 +84,7 @@ func TestAClientLearnsThatTheBookWasLost(t *testing.T) {
 	n := newNetwork(t)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	tickets, err := n.connect("alice").Send(ctx, client.Place(envelope.Order{Price: 64_000, Size: 100}))
+	tickets, err := n.connect("alice").Send(ctx, client.Place(envelope.Order{Price: 64_000 * ticksPerDollar, Size: 100}))
 	must(t, err)
 	if r, err := tickets[0].First(ctx); err != nil || r.Status != block.Resting {
 		t.Fatalf("before the crash: %+v, %v", r, err)
@@ -108,7 +111,7 @@ func TestClientsTradeOnWhenTheirValidatorIsKilled(t *testing.T) {
 		size := unit.Lots(100 + round)
 		var tickets []*client.Ticket
 		for side, c := range traders {
-			sent, err := c.Send(ctx, client.Place(envelope.Order{Side: unit.Side(side), Price: 65_000, Size: size}))
+			sent, err := c.Send(ctx, client.Place(envelope.Order{Side: unit.Side(side), Price: 65_000 * ticksPerDollar, Size: size}))
 			must(t, err)
 			tickets = append(tickets, sent...)
 		}

@@ -141,7 +141,7 @@ func TestMoneyComesAndGoes(t *testing.T) {
 func TestMistakesGetStableCodes(t *testing.T) {
 	u, _ := newTraders(t)
 	for line, code := range map[string]string{
-		"order buy 0.01 BTC --price 64000.5":             "off_tick",
+		"order buy 0.01 BTC --price 64000.05":            "off_tick",
 		"order buy 0.01 BTC --price 0":                   "bad_price",
 		"order buy 0.000001 BTC":                         "bad_size",
 		"order buy 0.00001 BTC":                          "below_minimum",
