@@ -50,6 +50,7 @@ test: lint ## Lint, run every test under the race detector, the book's model at 
 	$(GO) test ./internal/match
 	$(MAKE) test-node
 	$(MAKE) sim SEEDS=40 ARGS=-twice
+	$(MAKE) sim SEEDS=20 ARGS='-twice -eip712'
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard
 	$(call NPM_RUN,test)

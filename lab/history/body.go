@@ -2,12 +2,15 @@ package history
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // verify checks every signature in a block. It needs no other block.
@@ -16,32 +19,68 @@ func (b *contents) verify(g *genesis.Genesis) {
 	b.expect(Committed, err == nil, b.height, "%v", err)
 
 	var batch signature.Batch
-	b.excerpts = slices.Concat(b.Body.Orders, b.Body.Actions)
-	for i := range b.excerpts {
-		b.excerpts[i].Enlist(&batch, g)
+	for _, x := range slices.Concat(b.Body.Orders, b.Body.Actions) {
+		if x.Request == nil {
+			x.Enlist(&batch, g)
+			b.carried = append(b.carried, carried{Excerpt: x})
+		}
 	}
 	all, each := batch.Verify()
-	if b.wellSigned = each; all {
-		b.wellSigned = slices.Repeat([]bool{true}, len(b.excerpts))
+	for i := range b.carried {
+		if x := &b.carried[i]; !all && !each[i] || x.Signer != x.Account {
+			x.fault = errors.New("its signature is not its account's")
+		}
 	}
+	b.verifyRequests(g)
 	b.checkMatches()
+}
+
+// carried is an order or action in a block.
+type carried struct {
+	envelope.Excerpt
+	fault        error     // why it is not well signed
+	expiresAfter unit.Time // of its request
+}
+
+func (b *contents) verifyRequests(g *genesis.Genesis) {
+	good := map[string]*request{}
+	for _, x := range slices.Concat(b.Body.Orders, b.Body.Actions) {
+		if x.Request == nil {
+			continue
+		}
+		c, raw := carried{Excerpt: x}, x.Request.Encoding()
+		if good[raw] == nil {
+			good[raw], c.fault = verifyRequest(g, []byte(raw))
+		}
+		if c.fault == nil && !good[raw].carries(&x) {
+			c.fault = errors.New("its request means something else")
+		} else if c.fault == nil {
+			c.expiresAfter = good[raw].expiresAfter
+		}
+		b.carried = append(b.carried, c)
+	}
 }
 
 // checkBody checks that a block carries what traders signed and sent.
 func (c *checker) checkBody(b *contents) {
-	for i := range b.excerpts {
-		x := &b.excerpts[i]
-		if c.fails(Signed, b.wellSigned[i] && x.Signer == x.Account && c.wasSent(x)) {
-			c.broke(Signed, b.height, "%v did not sign and send action %d: %+v", x.Account, x.ID(), x.Action)
+	for i := range b.carried {
+		x := &b.carried[i]
+		if x.Request != nil {
+			c.Requests++
+		}
+		if c.fails(Signed, x.fault == nil && c.wasSent(x)) {
+			c.broke(Signed, b.height, "%v did not sign and send action %d (%v): %+v", x.Account, x.ID(), cmp.Or(x.fault, errNotSent), x.Action)
 		}
 	}
 }
 
-func (c *checker) wasSent(x *envelope.Excerpt) bool {
+var errNotSent = errors.New("it is well signed")
+
+func (c *checker) wasSent(x *carried) bool {
 	t := c.trader(x.Account)
 	if x.Action.Kind == envelope.Place {
 		o := t.order(x.ID())
-		return o != nil && o.signed() == x.Action.Order
+		return o != nil && o.signed() == x.Action.Order && o.expiresAfter == x.expiresAfter
 	}
 	sent := t.transfers[x.ID()]
 	return sent != nil && bytes.Equal(sent.action, x.Action.Append(nil))

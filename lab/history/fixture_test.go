@@ -77,7 +77,7 @@ func (s *story) time(h int) unit.Time { return unit.TimeOf(s.genesis.Time) + uni
 
 func (s *story) at(h int) *match.Result { return s.blocks[h-1] }
 
-func newStory(t *testing.T) *story {
+func newStory(t *testing.T, changes ...func(*genesis.Genesis)) *story {
 	path := filepath.Join(t.TempDir(), "workload.toml")
 	check(os.WriteFile(path, []byte(file), 0o644))
 	s := &story{
@@ -97,6 +97,9 @@ func newStory(t *testing.T) *story {
 	}
 	for _, name := range []string{"ana", "ben", "dee"} {
 		g.Accounts = append(g.Accounts, genesis.Account{Address: s.address(name), Collateral: 100_000 * unit.USD})
+	}
+	for _, change := range changes {
+		change(g)
 	}
 	s.state, s.matcher = ledger.New(g), match.New(g)
 	s.play()
@@ -200,7 +203,11 @@ func (s *story) tell() *telling {
 	check(record.ClearNetwork(r.dir))
 	for i, e := range s.sent {
 		number := slices.IndexFunc(s.genesis.Accounts, func(a genesis.Account) bool { return a.Address == e.Account })
-		r.log = append(r.log, &record.Sent{Request: uint64(i), Account: uint32(number + 1), Address: e.Account, Nonce: e.Nonce, Actions: e.Actions})
+		sent := &record.Sent{Request: uint64(i), Account: uint32(number + 1), Address: e.Account, Nonce: e.Nonce, Actions: slices.Clone(e.Actions)}
+		if sent.Wallet = e.Request != nil; sent.Wallet {
+			sent.ExpiresAfter, sent.Actions[0].Order.Expiry = unit.Time(e.Request.ExpiresAfter)*unit.Millisecond, 0
+		}
+		r.log = append(r.log, sent)
 	}
 	for h := 1; h <= len(s.blocks); h++ {
 		for v := range r.served {

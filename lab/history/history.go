@@ -8,7 +8,7 @@
 // the clients' log and forgets orders that have ended, so that a long run fits in memory.
 //
 // The models cover what workloads send: cross-margined accounts, plain orders, cancels
-// by ID, deposits and withdrawals, in amounts that fit 64 bits. A record in which
+// by ID, deposits and withdrawals, signed natively or as EIP-712 requests, in amounts that fit 64 bits. A record in which
 // clients sent anything else is an error, never a pass.
 package history
 

@@ -16,6 +16,7 @@ type orders struct {
 	open     uint64      // how many rest
 	floor    unit.ID     // of the last reset
 	previous unit.Height // of the last block that was not empty
+	before   unit.Time   // that block's time
 	root     unit.Hash   // the ledger's, after that block
 	loose
 }
@@ -23,6 +24,7 @@ type orders struct {
 // loose is what one block's outcomes and fills leave to be checked at its end.
 type loose struct {
 	height   unit.Height
+	time     unit.Time
 	seen     unit.Time // when a client first held its proof, or 0
 	readings [parts]reading
 	reported []report // of all the readings
@@ -55,7 +57,7 @@ func newOrders(c *checker) *orders { return &orders{checker: c, book: newBook()}
 // the book, so that all that remains must be respected by every fill. Then come the
 // fills. Orders that it rests join last, since outcomes do not say between which fills.
 func (s *orders) apply(b *contents) {
-	s.loose = loose{height: b.height, seen: s.chain.at(b.height).seen, reported: s.reported[:0]}
+	s.loose = loose{height: b.height, time: b.Header.Time, seen: s.chain.at(b.height).seen, reported: s.reported[:0]}
 	s.expect(SameChain, s.previous == 0 || b.Header.Parent == s.root, b.height,
 		"the block starts from ledger %v, but the last one left %v", b.Header.Parent, s.root)
 	if b.Header.Reset {
@@ -78,7 +80,7 @@ func (s *orders) apply(b *contents) {
 		s.checkTraded()
 		s.checkBook(b.Header.Book.Orders)
 	}
-	s.previous, s.root = b.height, b.Header.Ledger
+	s.previous, s.before, s.root = b.height, b.Header.Time, b.Header.Ledger
 }
 
 func (s *orders) reset(floor unit.ID) {
@@ -191,9 +193,11 @@ func (s *orders) objection(o *order, outcome block.Outcome) string {
 		return "its owner sent no cancel"
 	case status == block.Cancelled && s.seen != 0 && o.cancelSent > s.seen:
 		return "its owner sent no cancel until after the block had committed"
-	case status == block.Expired && s.height <= o.expiry:
+	case status == block.Resting && o.lapsed(s.time):
+		return "it arrived after its expiresAfter"
+	case status == block.Expired && !pastExpiry(o.expiry, s.height, s.time) && (o.rested != 0 || !o.lapsed(s.time)):
 		return "its time has not come"
-	case o.rested != 0 && o.expiry < s.previous && s.book != nil:
+	case o.rested != 0 && pastExpiry(o.expiry, s.previous, s.before) && s.book != nil:
 		return "an earlier block should have expired it"
 	}
 	return ""
@@ -234,7 +238,8 @@ func (s *orders) fillSide(sequence int, f *block.Fill, party block.Party, side u
 		!(takes && o.timeInForce == envelope.PostOnly) && f.Maker.Account != f.Taker.Account) {
 		s.broke(WithinOrder, s.height, "fill %d, %+v, is not allowed by %v", sequence, *f, o)
 	}
-	if s.fails(NoDeadFill, s.height <= o.expiry && o.id > s.floor && (o.cancelled == 0 || o.cancelled == s.height) &&
+	if s.fails(NoDeadFill, !pastExpiry(o.expiry, s.height, s.time) && !(takes && o.lapsed(s.time)) &&
+		o.id > s.floor && (o.cancelled == 0 || o.cancelled == s.height) &&
 		(o.ended == 0 || o.ended == s.height)) {
 		s.broke(NoDeadFill, s.height, "fill %d is of %v; cancelled at %d, ended at %d, reset up to ID %d",
 			sequence, o, o.cancelled, o.ended, s.floor)

@@ -6,7 +6,6 @@ import (
 	"github.com/halyard-exchange/halyard/lab/keyring"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
 // Race is how the quotes of one mass cancel ended.
@@ -31,7 +30,7 @@ func (r Race) String() string {
 func (c *checker) quoters() (all []*trader) {
 	for _, a := range c.Workload.Population {
 		if a.Role == workload.Quoter {
-			all = append(all, c.trader(signature.KeyOf(keyring.Account(c.Workload.Seed, a.Number)).Address()))
+			all = append(all, c.trader(keyring.Address(c.Workload.Seed, a.Number, a.Wallet)))
 		}
 	}
 	return all

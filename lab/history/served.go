@@ -10,7 +10,6 @@ import (
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -158,8 +157,7 @@ type contents struct {
 	Verdict
 	whole           bool // some validator served its true lists, and they are well formed
 	statementPrints []uint64
-	excerpts        []envelope.Excerpt // its orders and actions
-	wellSigned      []bool             // by excerpt
+	carried         []carried
 }
 
 // load reads a block, and holds each version of its lists against its commit. Any

@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -37,6 +38,7 @@ type order struct {
 	price        unit.Ticks
 	size, filled unit.Lots
 	expiry       unit.Height
+	expiresAfter unit.Time // the last time at which it may arrive, or 0
 	cancelSent   unit.Time // when its first cancel was signed, or 0
 	// The heights at which it came to rest, at which a cancel of it was committed and at
 	// which it ended, or 0.
@@ -73,6 +75,9 @@ func (o *order) String() string {
 	return fmt.Sprintf("order %d of account %d (%v %d at %d in market %d, expiry %d; filled %d, rested at %d)",
 		o.id, o.owner, o.side, o.size, o.price, o.market, o.expiry, o.filled, o.rested)
 }
+
+// lapsed reports whether o may no longer arrive in a block of that time.
+func (o *order) lapsed(t unit.Time) bool { return o.expiresAfter != 0 && t > o.expiresAfter }
 
 func (o *order) signed() envelope.Order {
 	return envelope.Order{
@@ -117,7 +122,7 @@ func (c *checker) fileSent() error {
 	inParts(func(part int) {
 		for _, s := range c.unfiled[part] {
 			for i := range s.Actions {
-				if !s.trader.add(s.Sent, i) {
+				if !s.trader.add(&c.Genesis.Rules, s.Sent, i) {
 					errs[part] = fmt.Errorf("request %d: the checker has no model of action %+v", s.Request, s.Actions[i])
 				}
 			}
@@ -128,7 +133,7 @@ func (c *checker) fileSent() error {
 }
 
 // add files action i of e, and reports whether it is of a kind that the models cover.
-func (t *trader) add(e *record.Sent, i int) bool {
+func (t *trader) add(rules *genesis.Rules, e *record.Sent, i int) bool {
 	switch a := &e.Actions[i]; a.Kind {
 	case envelope.Place:
 		o := &order{
@@ -137,13 +142,17 @@ func (t *trader) add(e *record.Sent, i int) bool {
 			price: a.Order.Price, size: a.Order.Size, expiry: a.Order.Expiry,
 		}
 		t.orders = append(t.orders, filed{o.id, o})
-		return o.signed() == a.Order && o.timeInForce != envelope.FOK
+		plain := o.signed() == a.Order && o.timeInForce != envelope.FOK
+		if e.Wallet {
+			o.expiry, o.expiresAfter = deadline(rules, o.id, e.ExpiresAfter, o.timeInForce), e.ExpiresAfter
+		}
+		return plain
 	case envelope.Cancel:
 		t.cancels = append(t.cancels, cancel{id: e.ID(i), target: a.Target})
 		if o := t.order(a.Target); o != nil && o.cancelSent == 0 {
 			o.cancelSent = e.Nonce.Time()
 		}
-		return true
+		return e.ExpiresAfter == 0
 	case envelope.Deposit, envelope.Withdraw:
 		t.transfers[e.ID(i)] = &transfer{action: a.Append(nil)}
 		return true

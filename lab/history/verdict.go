@@ -79,6 +79,8 @@ type Finding struct {
 type Verdict struct {
 	Findings [promiseCount]Finding // by Promise
 	Fills    int                   // how many were replayed
+	// Requests counts the orders and actions in blocks that were signed with EIP-712.
+	Requests int
 	Races    []Race
 	Notes    []string // what could not be checked, and why
 }
@@ -105,6 +107,9 @@ func (v *Verdict) String() string {
 		for _, evidence := range f.Evidence {
 			fmt.Fprintf(&b, "      %s\n", evidence)
 		}
+	}
+	if v.Requests > 0 {
+		fmt.Fprintf(&b, "  %d of the signed orders and transfers were in EIP-712 requests\n", v.Requests)
 	}
 	for _, race := range v.Races {
 		fmt.Fprintf(&b, "  %v\n", race)

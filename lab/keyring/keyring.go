@@ -7,10 +7,26 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Account is the key of the account with that number in the population.
 func Account(seed int64, number int) ed25519.PrivateKey { return derive(seed, "account", number) }
+
+// Wallet is that account's key, if it signs with an Ethereum wallet.
+func Wallet(seed int64, number int) *signature.WalletKey {
+	return new(signature.WalletKey(secret(seed, "wallet", number)))
+}
+
+// Address is that of an account, which depends on how it signs.
+func Address(seed int64, number int, wallet bool) unit.Address {
+	if wallet {
+		return Wallet(seed, number).Address()
+	}
+	return signature.KeyOf(Account(seed, number)).Address()
+}
 
 // Validator is the key of the validator with that index in genesis.
 func Validator(seed int64, index int) ed25519.PrivateKey { return derive(seed, "validator", index) }
@@ -19,6 +35,10 @@ func Validator(seed int64, index int) ed25519.PrivateKey { return derive(seed, "
 func Custodian(seed int64) ed25519.PrivateKey { return derive(seed, "custodian", 0) }
 
 func derive(seed int64, role string, n int) ed25519.PrivateKey {
-	secret := sha256.Sum256(fmt.Appendf(nil, "halyard-lab/%d/%s/%d", seed, role, n))
-	return ed25519.NewKeyFromSeed(secret[:])
+	s := secret(seed, role, n)
+	return ed25519.NewKeyFromSeed(s[:])
+}
+
+func secret(seed int64, role string, n int) [sha256.Size]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "halyard-lab/%d/%s/%d", seed, role, n))
 }

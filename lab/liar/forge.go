@@ -15,11 +15,23 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// The accounts that trade for the liars: the busiest, and so the richest.
+// The accounts that trade for the liars are the busiest of each form, and so the richest.
 const (
 	makerAccount = 1
 	takerAccount = 2
 )
+
+// accomplice is the number of the rank-th account that signs with a wallet, or without.
+func (t *turn) accomplice(rank int, wallet bool) int {
+	for i, a := range t.genesis.Accounts { // which are in the workload's order, from account 1
+		if a.Address == keyring.Address(t.plot.Load().Seed, i+1, wallet) {
+			if rank--; rank == 0 {
+				return i + 1
+			}
+		}
+	}
+	panic("the workload has too few funded accounts to trade for its liars")
+}
 
 // order is a plain one at the index of the first market.
 func (t *turn) order(side unit.Side, size unit.Lots) envelope.Order {
@@ -28,7 +40,7 @@ func (t *turn) order(side unit.Side, size unit.Lots) envelope.Order {
 
 // sign signs an order for one of the liars' accounts.
 func (t *turn) sign(account int, o envelope.Order) envelope.Excerpt {
-	key := keyring.Account(t.plot.Load().Seed, account)
+	key := keyring.Account(t.plot.Load().Seed, t.accomplice(account, false))
 	id := unit.ID(t.block.Header.Time + t.genesis.Rules.NonceAhead) // beyond any that its real client has used
 	e, err := envelope.Sign(t.genesis.ChainID, key, signature.KeyOf(key).Address(), id, envelope.Action{Kind: envelope.Place, Order: o})
 	if err != nil {
@@ -75,7 +87,11 @@ func (t *turn) fillExpired() ([][]byte, bool) {
 // fillCancelled takes a real trader's order that an earlier block cancelled. The ledger
 // knows nothing of cancels, so only the certificate stands in the way.
 func (t *turn) fillCancelled() ([][]byte, bool) {
-	for _, maker := range t.lanes.cancelledBy(t.state.Time()) {
+	return t.fillOneOf(t.lanes.cancelledBy(t.state.Time(), false))
+}
+
+func (t *turn) fillOneOf(cancelled []envelope.Excerpt) ([][]byte, bool) {
+	for _, maker := range cancelled {
 		taker := t.take(&maker, 1)
 		if t.isResting(&maker) {
 			continue

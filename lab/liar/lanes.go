@@ -65,7 +65,7 @@ func (s *lanes) Judge(from, to block.Cut) error {
 
 func (s *lanes) Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error) {
 	span, err := s.Lanes.Read(ctx, from, to, source)
-	if err == nil && s.plans(workload.FillDead) {
+	if err == nil && (s.plans(workload.FillDead) || s.plans(workload.FillCancelledRequest)) {
 		s.remember(span.Envelopes)
 	}
 	if err == nil && s.does(workload.FalseStamps) {
@@ -103,12 +103,12 @@ func (s *lanes) remember(envelopes []*envelope.Envelope) {
 }
 
 // cancelledBy is a few of the latest orders whose cancels were in a cut before that time.
-func (s *lanes) cancelledBy(t unit.Time) (orders []envelope.Excerpt) {
+func (s *lanes) cancelledBy(t unit.Time, onlyRequests bool) (orders []envelope.Excerpt) {
 	const few = 8
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range slices.Backward(s.cancelled) {
-		if c.seen < t && len(orders) < few {
+		if c.seen < t && len(orders) < few && (!onlyRequests || c.order.Request != nil) {
 			orders = append(orders, c.order)
 		}
 	}

@@ -20,7 +20,7 @@ import (
 // turnOf is the turn of a coalition of so many among 60, with a true block that has no fills.
 func turnOf(liars int) *turn {
 	const seed, height = 1, 5
-	g := testkit.Genesis(60, 1, "maker", "taker")
+	g := testkit.Genesis(60, 1, "maker", "taker", "maker's wallet", "taker's wallet")
 	spell := Spell{Until: time.Now().Add(time.Hour)}
 	for v := range g.Validators {
 		g.Validators[v].Key = signature.KeyOf(keyring.Validator(seed, v))
@@ -29,7 +29,7 @@ func turnOf(liars int) *turn {
 		spell.Liars = append(spell.Liars, v)
 	}
 	for i := range g.Accounts {
-		g.Accounts[i].Address = signature.KeyOf(keyring.Account(seed, i+1)).Address()
+		g.Accounts[i].Address = keyring.Address(seed, i+1, i >= 2)
 	}
 	l := &liar{genesis: g}
 	l.plot.Store(&Plot{Seed: seed, Spells: []Spell{spell}})
@@ -68,6 +68,31 @@ func TestEachFalseFillFailsOnlyTheCheckThatIsMeantForIt(t *testing.T) {
 		if got, ok := errors.AsType[*refusal.Error](strong.vote(txs)); !ok || got.Code != want {
 			t.Errorf("%v by 20 liars: got %v", want, strong.vote(txs))
 		}
+	}
+}
+
+func TestEachFalseRequestFailsOnlyTheCheckThatIsMeantForIt(t *testing.T) {
+	wants := map[string]refusal.Code{
+		"forge_request signature": refusal.BadSignature, "forge_request account": refusal.KeyNotAllowed,
+		"tamper_request size": refusal.BadSignature, "tamper_request terms": refusal.BadSignature, "tamper_request id": refusal.BadSignature,
+		"overfill_request size": refusal.BadSize, "overfill_request price": refusal.BadPrice,
+		"fill_expired_request deadline": refusal.Expired, "fill_expired_request expires_after": refusal.Expired,
+	}
+	for _, m := range moves {
+		if !m.behaviour.OfRequests() || m.behaviour == workload.FillCancelledRequest { // which only witnesses can refuse
+			continue
+		}
+		name, strong := string(m.behaviour)+" "+m.variant, turnOf(20)
+		txs, _ := m.play(strong)
+		if got, ok := errors.AsType[*refusal.Error](strong.vote(txs)); !ok || got.Code != wants[name] {
+			t.Errorf("%s: got %v, want %v", name, strong.vote(txs), wants[name])
+		}
+	}
+	honest := turnOf(20)
+	asMaker, _ := honest.fillWhole(honest.request(unit.Sell, 10).envelope(), 0)
+	asTaker, _ := honest.sellTo(honest.request(unit.Buy, 10))
+	if err := errors.Join(honest.vote(asMaker), honest.vote(asTaker)); err != nil {
+		t.Errorf("the same requests with no lie in them: %v", err)
 	}
 }
 

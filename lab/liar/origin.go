@@ -82,7 +82,11 @@ func (o *origin) junk(h lane.Header, real []*envelope.Envelope) *lane.Batch {
 	for _, e := range real {
 		copied := *e
 		copied.Raw = slices.Clone(e.Raw)
-		copied.Raw[bytes.Index(e.Raw, e.Signature[:])+len(e.Signature)/2] ^= 1 // still well formed, so it costs a whole check
+		if e.Request != nil {
+			copied.Raw[offsetAt-2] ^= 1 // the last of s
+		} else {
+			copied.Raw[bytes.Index(e.Raw, e.Signature[:])+len(e.Signature)/2] ^= 1 // still well formed, so it costs a whole check
+		}
 		c.Envelopes = append(c.Envelopes, &copied)
 	}
 	h.Number, h.Previous = h.Number+strayOffset, unit.Sum(real[0].Raw)

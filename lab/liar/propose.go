@@ -41,6 +41,16 @@ var moves = []move{
 	{workload.Slow, "", (*turn).slow},
 	{workload.Withhold, "", func(t *turn) ([][]byte, bool) { return t.split(false) }},
 	{workload.Equivocate, "", func(t *turn) ([][]byte, bool) { return t.split(true) }},
+	{workload.ForgeRequest, "signature", (*turn).forgeSignature},
+	{workload.ForgeRequest, "account", (*turn).forgeAccount},
+	{workload.TamperRequest, "size", (*turn).tamperWithSize},
+	{workload.TamperRequest, "terms", (*turn).tamperWithTerms},
+	{workload.TamperRequest, "id", (*turn).tamperWithID},
+	{workload.OverfillRequest, "size", (*turn).fillRequestBeyondSize},
+	{workload.OverfillRequest, "price", (*turn).fillRequestBeyondLimit},
+	{workload.FillCancelledRequest, "", (*turn).fillCancelledRequest},
+	{workload.FillExpiredRequest, "deadline", (*turn).fillPastDeadline},
+	{workload.FillExpiredRequest, "expires_after", (*turn).fillLapsed},
 }
 
 // deal is the move for one liar's turn, counted from 0, or nil if the spell has none.

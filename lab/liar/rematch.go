@@ -22,7 +22,7 @@ func (t *turn) breakPriority() ([][]byte, bool) {
 		}
 		best := &body.Orders[m.Maker]
 		cancel := &envelope.Envelope{Seal: best.Seal, Actions: []envelope.Action{{Kind: envelope.Cancel, Target: best.ID()}}}
-		cancel.Nonce, cancel.Count = unit.ID(t.block.Header.Time+t.genesis.Rules.NonceAhead), 1
+		cancel.Request, cancel.Nonce, cancel.Count = nil, unit.ID(t.block.Header.Time+t.genesis.Rules.NonceAhead), 1
 		return t.rematch(func(all []*envelope.Envelope) []*envelope.Envelope { return append(all, cancel) })
 	}
 	return nil, false

@@ -31,6 +31,9 @@ func Check(w *workload.Workload, outside ...workload.FaultKind) error {
 		if why, ok := unsupported[f.Kind]; ok && !slices.Contains(outside, f.Kind) {
 			problems = append(problems, fmt.Errorf("fault %d: the lab cannot inject %q: %s", i+1, f.Kind, why))
 		}
+		if f.Kind == workload.Lie && !hasAccomplices(w, f) {
+			problems = append(problems, fmt.Errorf("fault %d: liars need two traders of each form that they lie about, and two native ones; see accounts.eip712_share", i+1))
+		}
 	}
 	for a, row := range w.Network.RTT {
 		for b, rtt := range row[:a] {
@@ -41,6 +44,15 @@ func Check(w *workload.Workload, outside ...workload.FaultKind) error {
 		}
 	}
 	return errors.Join(problems...)
+}
+
+// hasAccomplices reports whether there are accounts to trade for the liars of f.
+func hasAccomplices(w *workload.Workload, f workload.Fault) bool {
+	byForm := map[bool]int{}
+	for _, a := range w.Traders() {
+		byForm[a.Wallet]++
+	}
+	return (byForm[false] >= 2 || byForm[true] == 0) && (byForm[true] >= 2 || !slices.ContainsFunc(f.Behaviours, workload.Behaviour.OfRequests))
 }
 
 // A condition is all that is wrong with the network at one time. Faults may

@@ -22,6 +22,9 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 		Rules:      genesis.DefaultRules(),
 		Custodians: genesis.Custodians{Keys: []unit.Key{signature.KeyOf(keyring.Custodian(w.Seed))}, Threshold: 1},
 	}
+	if g.EIP712 = genesis.StockDomains(g.ChainID); w.Book.MaxLife > 0 {
+		g.Rules.MaxLifetime = unit.Height(w.Book.MaxLife / g.Rules.BlockInterval.Duration())
+	}
 	for i, region := range w.Network.RegionOf {
 		g.Validators = append(g.Validators, genesis.Validator{
 			Name: validatorName(i), Key: signature.KeyOf(keyring.Validator(w.Seed, i)), Power: 1, Region: w.Network.Regions[region],
@@ -46,7 +49,7 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 
 func account(seed int64, a workload.Account) genesis.Account {
 	out := genesis.Account{
-		Address:    signature.KeyOf(keyring.Account(seed, a.Number)).Address(),
+		Address:    keyring.Address(seed, a.Number, a.Wallet),
 		Collateral: unit.Micros(a.Collateral),
 	}
 	for _, p := range a.Positions {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/lab/keyring"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -18,7 +19,8 @@ type draft struct {
 	style    workload.FloodStyle
 	nonce    unit.ID
 	actions  []envelope.Action
-	crossing []byte // indexes into actions
+	crossing []byte          // indexes into actions
+	message  *eip712.Message // what a wallet signs
 }
 
 // A composer translates the workload's requests. It must see them in the stream's
@@ -36,9 +38,9 @@ func newComposer(w *workload.Workload, g *genesis.Genesis) composer {
 	return composer{genesis: g, custodian: keyring.Custodian(w.Seed), nextID: make([]unit.ID, len(w.Population))}
 }
 
-// compose drafts r as of the given clock and committed height. Its orders live longer
+// compose drafts r for a to send. Only a deposit may have another owner. It is as of the given clock and committed height. Its orders live longer
 // than the workload says by extraLife.
-func (c *composer) compose(r workload.Request, a *account, clock unit.Time, height unit.Height, extraLife time.Duration) draft {
+func (c *composer) compose(r workload.Request, a, owner *account, clock unit.Time, height unit.Height, extraLife time.Duration) draft {
 	d := draft{
 		request: request{number: c.requests, account: a, source: r.Source},
 		style:   r.Style,
@@ -50,16 +52,21 @@ func (c *composer) compose(r workload.Request, a *account, clock unit.Time, heig
 			d.actions[i] = envelope.Action{Kind: envelope.Cancel, Target: c.orderIDs.get(m.Order)}
 			continue
 		}
-		c.orderIDs.add(d.nonce + unit.ID(i))
+		if !a.Wallet { // now, since a cancel of it may follow in this envelope
+			c.orderIDs.add(d.nonce + unit.ID(i))
+		}
 		d.actions[i] = placement(m, height+c.blocks(m.Expires-r.At+extraLife))
 		if m.Kind == workload.IOC && m.Crossing {
 			d.crossing = append(d.crossing, byte(i))
 		}
 	}
 	if r.Source == workload.FromTransfer {
-		d.actions = append(d.actions, c.transfer(a.address, unit.Micros(r.Amount)))
+		d.actions = append(d.actions, c.transfer(owner.address, unit.Micros(r.Amount)))
 	}
 	d.messages = len(d.actions)
+	if a.Wallet {
+		c.express(&d, r)
+	}
 	c.nextID[a.Number-1] = d.nonce + unit.ID(d.messages)
 	c.requests++
 	return d

@@ -60,6 +60,9 @@ func Warnings(w *workload.Workload) (warnings []string) {
 			fits(fmt.Sprintf("the per_request of event %d", i+1), min(e.PerRequest, e.Quotes))
 		}
 	}
+	if w.Accounts.EIP712Share > 0 && w.Book.MaxLife == 0 {
+		warnings = append(warnings, "a wallet cannot sign an order's expiry, so those of its orders that get no cancel will stay in the book")
+	}
 	return warnings
 }
 
@@ -91,6 +94,7 @@ type Player struct {
 type account struct {
 	*workload.Account
 	key     ed25519.PrivateKey
+	wallet  *signature.WalletKey // in its place, if Wallet
 	address unit.Address
 	region  int
 	played  bool
@@ -118,7 +122,10 @@ func New(c Config) *Player {
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	for i := range w.Population {
 		a := &account{Account: &w.Population[i], key: keyring.Account(w.Seed, i+1)}
-		a.address, a.region = signature.KeyOf(a.key).Address(), w.Network.RegionOf[a.Validators[0]]
+		if a.Wallet {
+			a.wallet = keyring.Wallet(w.Seed, i+1)
+		}
+		a.address, a.region = keyring.Address(w.Seed, i+1, a.Wallet), w.Network.RegionOf[a.Validators[0]]
 		a.places = [feeds]place{{next: 1}, {next: 1}}
 		if a.played = c.Plays == nil || c.Plays(a.Account); a.played {
 			p.accounts = append(p.accounts, a)

@@ -2,7 +2,6 @@ package play
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -66,13 +65,24 @@ func (p *Player) startSigners() {
 // gather drafts a request for the next flush. Waking a signer for each request would
 // cost more than the schedule can spare at 120,000 a second.
 func (p *Player) gather(r workload.Request, scheduled time.Time, extraLife time.Duration) {
-	for len(r.Messages) > envelope.MaxActions {
-		part := r
-		part.Messages, r.Messages = r.Messages[:envelope.MaxActions], r.Messages[envelope.MaxActions:]
-		p.gather(part, scheduled, extraLife)
+	owner := p.population[r.Account-1]
+	sender, parts := owner, [][]workload.Message{r.Messages}
+	switch {
+	case owner.Wallet && r.Amount > 0: // a request cannot carry a deposit, so the idle counterparty brings it
+		sender = p.population[p.Workload.Accounts.Count]
+	case len(r.Messages) == 0:
+	case owner.Wallet:
+		parts = forWallet(r.Messages)
+	case len(r.Messages) > envelope.MaxActions:
+		parts = slices.Collect(slices.Chunk(r.Messages, envelope.MaxActions))
 	}
 	height, _ := p.prover.head()
-	d := p.composer.compose(r, p.population[r.Account-1], now(), height, extraLife)
+	for _, r.Messages = range parts {
+		p.enqueue(p.composer.compose(r, sender, owner, now(), height, extraLife), scheduled)
+	}
+}
+
+func (p *Player) enqueue(d draft, scheduled time.Time) {
 	if !d.account.played {
 		return // composed all the same, to keep count of requests, orders and deposits
 	}
@@ -108,10 +118,10 @@ func (p *Player) sign(d *draft) (raw []byte) {
 		p.locked(func() { raw = p.replays.pick(p.random) })
 		return raw
 	}
-	e, err := envelope.Sign(p.Genesis.ChainID, d.account.key, d.account.address, d.nonce, d.actions...)
-	if err != nil {
-		panic(fmt.Sprintf("a valid workload gave an envelope that cannot be signed: %v", err))
+	if d.message != nil {
+		return p.composer.wrap(d, d.account.wallet.Sign(d.message.Digest())).Raw
 	}
+	e := must(envelope.Sign(p.Genesis.ChainID, d.account.key, d.account.address, d.nonce, d.actions...))
 	if d.style == workload.BadSignature {
 		// The lowest bit of the scalar: the signature stays well formed, so refusing
 		// it takes a full verification.
@@ -127,7 +137,7 @@ func (p *Player) send(d *draft) {
 		Request: r.number, Account: uint32(a.Number), Source: r.source,
 		Scheduled: unit.TimeOf(r.scheduled), At: unit.TimeOf(r.sent), Validator: a.lines[0].validator,
 		Bogus: d.style == workload.BadSignature || d.style == workload.Replay, Crossing: d.crossing,
-		Address: a.address, Nonce: d.nonce, Actions: d.actions,
+		Address: a.address, Nonce: d.nonce, Actions: d.actions, Wallet: a.Wallet, ExpiresAfter: d.expiresAfter(),
 	})
 	a.submit(r)
 	if r.source == workload.FromFlood {

@@ -68,6 +68,10 @@ type Sent struct {
 	Address unit.Address // of the account, whose own key signed
 	Nonce   unit.ID
 	Actions []envelope.Action // none in a copy
+
+	// Wallet marks an EIP-712 request, whose orders have no Expiry: none is signed.
+	Wallet       bool
+	ExpiresAfter unit.Time // or 0
 }
 
 // ID is that of action i.
@@ -82,7 +86,7 @@ func (s *Sent) Append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendUint(b, s.Source), s.Bogus)
 	b = wire.AppendUint(append(wire.AppendUint(b, s.Account), s.Address[:]...), s.Validator)
 	b = wire.AppendUint(wire.AppendInt(wire.AppendBytes(b, s.Crossing), s.At-s.Scheduled), near(s.Nonce, s.At))
-	b = wire.AppendUint(b, uint64(len(s.Actions)))
+	b = wire.AppendUint(wire.AppendInt(wire.AppendBool(b, s.Wallet), s.ExpiresAfter), uint64(len(s.Actions)))
 	for _, a := range s.Actions {
 		a.Target = near(a.Target, s.At)
 		b = a.Append(b)
@@ -97,7 +101,8 @@ func (s *Sent) Read(r *wire.Reader) {
 	r.Fill(s.Address[:])
 	s.Validator, s.Crossing = wire.Uint[unit.Validator](r), r.Bytes(envelope.MaxActions)
 	s.At = s.Scheduled + wire.Int[unit.Time](r)
-	s.Nonce, s.Actions = near(wire.Uint[unit.ID](r), s.At), make([]envelope.Action, r.Count(envelope.MaxActions))
+	s.Nonce, s.Wallet, s.ExpiresAfter = near(wire.Uint[unit.ID](r), s.At), r.Bool(), wire.Int[unit.Time](r)
+	s.Actions = make([]envelope.Action, r.Count(envelope.MaxActions))
 	for i := range s.Actions {
 		a := &s.Actions[i]
 		if a.Read(r); a.Kind == envelope.Cancel {

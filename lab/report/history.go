@@ -15,7 +15,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -98,7 +97,7 @@ func readHistory(ctx context.Context, run *record.Run, entries iter.Seq2[record.
 	}
 	for i := range w.Population {
 		h.accounts[i] = account{Account: &w.Population[i], actions: map[unit.ID]*action{}}
-		h.byAddress[signature.KeyOf(keyring.Account(w.Seed, i+1)).Address()] = &h.accounts[i]
+		h.byAddress[keyring.Address(w.Seed, i+1, w.Population[i].Wallet)] = &h.accounts[i]
 	}
 	for range w.Phases {
 		h.tallies = append(h.tallies, newTally())

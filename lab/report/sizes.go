@@ -10,6 +10,9 @@ import (
 // sizeStep is how many seconds each Size covers.
 const sizeStep = 10
 
+// A book that is more than replayingBehind blocks behind has the size of another time.
+const replayingBehind = 16
+
 // Size is the most that any validator held in the sizeStep seconds from FromS.
 type Size struct {
 	FromS         int `json:"from_s"`
@@ -19,6 +22,9 @@ type Size struct {
 }
 
 func (z *Size) takeWorse(s record.Sample) {
+	if s.BookHeight+replayingBehind < s.Height {
+		s.Resting = 0
+	}
 	z.raise(Size{RSSMiB: int(s.RSS >> 20), LedgerRecords: int(s.LedgerRecords), BookOrders: int(s.Resting)})
 }
 

@@ -17,10 +17,11 @@ import (
 // file holds validators to each other; orders.go holds them to what traders signed.
 type judge struct {
 	*world
-	heights  []*committed // from genesis
-	verdicts map[*proposal]bool
-	batches  map[unit.Hash]*lane.Batch
-	orders   map[unit.ID]*order
+	heights   []*committed // from genesis
+	verdicts  map[*proposal]bool
+	batches   map[unit.Hash]*lane.Batch
+	orders    map[unit.ID]*order
+	envelopes map[string]bool // all that traders signed
 
 	lastCarried []unit.Time // by lane: the stamp of its newest committed batch
 	lastTraded  unit.ID     // the newest order that has rested and then traded
@@ -38,6 +39,7 @@ func newJudge(w *world) *judge {
 	return &judge{
 		world: w, heights: []*committed{{state: ledger.New(w.genesis)}},
 		verdicts: map[*proposal]bool{}, batches: map[unit.Hash]*lane.Batch{}, orders: map[unit.ID]*order{},
+		envelopes:   map[string]bool{},
 		lastCarried: make([]unit.Time, len(w.genesis.Validators)),
 	}
 }
@@ -83,7 +85,7 @@ func (j *judge) decided(height unit.Height, p *proposal) {
 	j.witnessed(height, b.Certificate)
 	j.readCut(&b.Header, before.state.Cut(), b.Body.Cut)
 	for i := range result.Fills {
-		j.filled(height, &result.Fills[i])
+		j.filled(&b.Header, &result.Fills[i])
 	}
 }
 

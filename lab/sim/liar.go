@@ -150,7 +150,11 @@ func (l *liar) twin(raw []byte) *lane.Batch {
 		if chance(0.1) {
 			contents.Report = &block.Report{Validator: l.id, Time: header.Stamp, Prices: make([]unit.Ticks, markets)}
 		} else if chance(0.5) {
-			contents.Envelopes = []*envelope.Envelope{l.traders.compose(rand.IntN(len(traderNames)))}
+			e := l.traders.compose(rand.IntN(len(traderNames)))
+			if e.Request != nil && chance(0.5) {
+				e = l.tampered(e)
+			}
+			contents.Envelopes = []*envelope.Envelope{e}
 		}
 		l.twins[b.Hash] = lane.Seal(l.genesis.ChainID, l.key, header, contents)
 		l.judge.sealed(l.twins[b.Hash].Raw)

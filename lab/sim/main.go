@@ -36,6 +36,7 @@ var (
 	failures = flag.Int("failures", 20, "stop after this many")
 	expect   = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
 	verbose  = flag.Bool("v", false, "print the faults, the blocks and the validators' logs")
+	wallets  = flag.Bool("eip712", false, "have half of the traders sign EIP-712 requests")
 	child    = flag.Bool("child", false, "run the first seed in this process")
 )
 
@@ -102,10 +103,14 @@ func runAll() (ok bool) {
 }
 
 func replayCommand(seed uint64) string {
+	command := fmt.Sprintf("make sim SEED=%d", seed)
 	if planted != "" {
-		return fmt.Sprintf("make sim SEED=%d PLANT=%s", seed, planted)
+		command += " PLANT=" + planted
 	}
-	return fmt.Sprintf("make sim SEED=%d", seed)
+	if *wallets {
+		command += " ARGS=-eip712"
+	}
+	return command
 }
 
 func try(seed uint64) (result, error) {
@@ -132,7 +137,7 @@ func spawn(seed uint64) (r result, err error) {
 	defer os.RemoveAll(dir)
 	ctx, cancel := context.WithTimeout(context.Background(), hangAfter)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, self, "-child", fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose))
+	cmd := exec.CommandContext(ctx, self, "-child", fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-eip712=", *wallets))
 	// Collections would reorder goroutines. The limit is only for a seed that runs away.
 	cmd.Env, cmd.Dir = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=3GiB"}, dir
 	var complaint strings.Builder

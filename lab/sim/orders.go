@@ -27,6 +27,7 @@ func (o *order) kill(height unit.Height, by string) {
 }
 
 func (j *judge) signed(e *envelope.Envelope) {
+	j.envelopes[string(e.Raw)] = true
 	for i, a := range e.Actions {
 		if a.Kind == envelope.Place {
 			j.orders[e.ID(i)] = &order{Order: a.Order, account: e.Account}
@@ -63,6 +64,13 @@ func (j *judge) readCut(h *block.Header, from, to block.Cut) {
 }
 
 func (j *judge) readEnvelope(h *block.Header, e *envelope.Envelope) {
+	if e.Request != nil && !j.envelopes[string(e.Raw)] {
+		j.fail("block %d reads a request that nobody signed", h.Height)
+	}
+	if lapsed(e, h.Time) {
+		j.count("requests that lapsed")
+		return // so its orders have not arrived, and its cancels bind nobody
+	}
 	for i, a := range e.Actions {
 		if e.ID(i).Time() > h.Time+j.genesis.Rules.NonceAhead {
 			return
@@ -84,14 +92,15 @@ func (j *judge) readEnvelope(h *block.Header, e *envelope.Envelope) {
 	}
 }
 
-func (j *judge) filled(height unit.Height, f *block.Fill) {
+func (j *judge) filled(h *block.Header, f *block.Fill) {
 	j.count("fills: " + f.Kind.String())
 	j.lastTraded = max(j.lastTraded, f.Maker.Order)
-	j.filledSide(height, f, f.Maker, f.TakerSide.Opposite())
-	j.filledSide(height, f, f.Taker, f.TakerSide)
+	j.filledSide(h, f, f.Maker, f.TakerSide.Opposite())
+	j.filledSide(h, f, f.Taker, f.TakerSide)
 }
 
-func (j *judge) filledSide(height unit.Height, f *block.Fill, p block.Party, side unit.Side) {
+func (j *judge) filledSide(h *block.Header, f *block.Fill, p block.Party, side unit.Side) {
+	height := h.Height
 	if p.Order == 0 && f.Kind != block.Trade {
 		return
 	}
@@ -100,8 +109,13 @@ func (j *judge) filledSide(height unit.Height, f *block.Fill, p block.Party, sid
 		j.fail("block %d fills order %d, which no cut has carried as such", height, p.Order)
 	}
 	o.filled, o.lastFill = o.filled+f.Size, height
+	expired := height > o.Expiry
+	if o.Expiry >= envelope.FirstDeadline {
+		j.count("fills' sides that were requests")
+		expired = h.Time > unit.Time(o.Expiry)
+	}
 	switch {
-	case o.filled > o.Size || !side.Accepts(o.Price, f.Price) || height > o.Expiry:
+	case o.filled > o.Size || !side.Accepts(o.Price, f.Price) || expired:
 		j.fail("block %d fills order %d beyond its size, price or expiry: %+v", height, p.Order, *o)
 	case o.dead != 0:
 		j.fail("block %d fills order %d after %s in block %d", height, p.Order, o.killer, o.dead)

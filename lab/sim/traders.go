@@ -87,6 +87,9 @@ func (t *traders) submit(e *envelope.Envelope) {
 }
 
 func (t *traders) compose(trader int) *envelope.Envelope {
+	if key := walletOf(trader); key != nil {
+		return t.composeRequest(trader, key)
+	}
 	nonce := max(t.nonce, unit.ID(unit.TimeOf(now())))
 	actions := make([]envelope.Action, between(1, 8))
 	for i := range actions {
@@ -138,7 +141,7 @@ func (t *traders) order() envelope.Order {
 }
 
 func (t *traders) accountAction() envelope.Action {
-	to, amount := testkit.Address(oneOf(traderNames...)), between(10*unit.USD, 20*unit.USD)
+	to, amount := oneOf(t.genesis.Accounts...).Address, between(10*unit.USD, 20*unit.USD)
 	switch rand.IntN(3) {
 	case 0:
 		return testkit.Deposit(1+rand.Uint64N(5), to, amount)

@@ -37,6 +37,9 @@ type world struct {
 }
 
 func newWorld() *world {
+	if *wallets {
+		time.Sleep(requestEra)
+	}
 	w := &world{changed: watch.New(struct{}{}), trace: sha256.New(), counts: map[string]int{}}
 	w.genesis, w.settings = drawGenesis(), config.Default()
 	w.settings.Gossip.RetainFor.Duration = oneOf(4*time.Second, 10*time.Second, 2*time.Minute)
@@ -61,6 +64,9 @@ func drawGenesis() *genesis.Genesis {
 	g.Rules.NonceBehind = oneOf(5*unit.Second, g.Rules.NonceBehind)
 	for i := range gamblers {
 		g.Accounts[i].Collateral = gamblerFunds
+	}
+	if *wallets {
+		giveWallets(g)
 	}
 	if chance(0.4) {
 		for v := range g.Validators {

@@ -1,5 +1,7 @@
 package workload
 
+import "strings"
+
 // Behaviour is one way to lie. workloads/README.md describes each.
 type Behaviour string
 
@@ -22,6 +24,13 @@ const (
 	Stall             Behaviour = "stall"
 	UnlevelCut        Behaviour = "unlevel_cut"
 	ReplayCertificate Behaviour = "replay_certificate"
+
+	// And these are told of orders that are signed as EIP-712 requests.
+	ForgeRequest         Behaviour = "forge_request"
+	TamperRequest        Behaviour = "tamper_request"
+	OverfillRequest      Behaviour = "overfill_request"
+	FillCancelledRequest Behaviour = "fill_cancelled_request"
+	FillExpiredRequest   Behaviour = "fill_expired_request"
 )
 
 // What a liar does all the time.
@@ -49,9 +58,13 @@ const (
 var Behaviours = []Behaviour{
 	InventFill, Overfill, FillDead, Overdraw, BreakPriority, IgnoreCancels, Censor, Empty, Slow, Withhold, Equivocate,
 	FillExpired, Stall, UnlevelCut, ReplayCertificate,
+	ForgeRequest, TamperRequest, OverfillRequest, FillCancelledRequest, FillExpiredRequest,
 	VoteAll, VoteNone, DropOrders, JunkGossip, FalseReport,
 	ForkLane, WithholdBatches, FalseStamps, FalsePrices, FalseWitness, AbsentWitness, WithholdResult, FalseLoan, BadChunk, Twin,
 }
+
+// OfRequests reports whether b needs traders who sign with wallets.
+func (b Behaviour) OfRequests() bool { return strings.HasSuffix(string(b), "_request") }
 
 func behaviourNames() (names []string) {
 	for _, b := range Behaviours {

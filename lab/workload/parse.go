@@ -125,6 +125,7 @@ func readAccounts(t *table, scale float64) Accounts {
 		QuoteCover:      t.number("quote_cover", 0.1, between(0, 1000)),
 		Leverage:        t.weighted("leverage", leverage, between(0, 1000)),
 		LongShare:       t.number("long_share", 0.5, fraction),
+		EIP712Share:     t.number("eip712_share", 0, fraction),
 	}
 	if a.Count > maxAccounts {
 		t.fail("count", "gives over %d accounts at this scale", maxAccounts)
@@ -149,6 +150,7 @@ func readBook(t *table, scale float64) Book {
 		SizeLots:      t.number("size_lots", 50, positive),
 		SizeSigma:     t.number("size_sigma", 1, sigma),
 		ExpiryPad:     t.duration("expiry_pad_s", 10*time.Second, lifetime),
+		MaxLife:       t.duration("max_life_s", 0, nonNegative),
 		Tiers:         readTiers(t),
 	}
 }

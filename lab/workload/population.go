@@ -21,7 +21,8 @@ const (
 type Account struct {
 	Number     int // its index in the population, plus 1
 	Role       Role
-	Event      int // the index in Workload.Events of a Quoter's or Flooder's event
+	Event      int  // the index in Workload.Events of a Quoter's or Flooder's event
+	Wallet     bool // it signs EIP-712 requests, as only a Trader may
 	Collateral Micros
 	// Positions were all entered at StartPrice, and sum to zero in each market.
 	Positions []Position
@@ -76,7 +77,7 @@ func (w *Workload) drawPopulation() []Account {
 }
 
 func (w *Workload) drawTraders() []Account {
-	r := w.random("traders")
+	r, wallets := w.random("traders"), w.random("wallets")
 	markets := newDistribution(zipf(w.Markets.Count, w.Flow.MarketZipf, 0))
 	leverages := newDistribution(weightsOf(w.Accounts.Leverage))
 	weights := w.accountWeights()
@@ -89,6 +90,7 @@ func (w *Workload) drawTraders() []Account {
 		market, side := markets.draw(r)+1, r.side(w.Accounts.LongShare)
 		traders[i] = Account{
 			Collateral:  Micros(math.Round((base + coverPerWeight*weight) * float64(USD))),
+			Wallet:      wallets.chance(w.Accounts.EIP712Share),
 			homeMarket:  market,
 			closingSide: side.Opposite(),
 		}

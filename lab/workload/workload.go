@@ -75,6 +75,8 @@ type Accounts struct {
 	QuoteCover      float64
 	Leverage        []Weighted
 	LongShare       float64
+	// EIP712Share extends the format: the share of traders that sign with Ethereum wallets.
+	EIP712Share float64
 }
 
 // Clients is the file's [clients] table.
@@ -89,6 +91,9 @@ type Clients struct {
 
 // Book is the file's [book] table.
 type Book struct {
+	// MaxLife extends the format: unless 0, the chain lets no order live longer.
+	MaxLife time.Duration
+
 	RestingOrders int
 	SizeLots      float64
 	SizeSigma     float64
