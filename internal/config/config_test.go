@@ -72,8 +72,8 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 			return os.WriteFile(path, []byte(strings.Replace(string(text), old, new, 1)), 0o600)
 		}
 	}
-	key := func(text string) func(string) error {
-		return func(home string) error { return os.WriteFile(filepath.Join(home, KeyFile), []byte(text), 0o600) }
+	key := func(file, text string) func(string) error {
+		return func(home string) error { return os.WriteFile(filepath.Join(home, file), []byte(text), 0o600) }
 	}
 	for want, damage := range map[string]func(home string) error{
 		"no setting gossip.retain_gib": edit(ConfigFile, "retain_mib", "retain_gib"),
@@ -85,8 +85,15 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 		"sources[0]: no preset":        edit(ConfigFile, "'okx'", "'ok'"),
 		"bad_genesis: chain_id":        edit(GenesisFile, `"test"`, `""`),
 		"test is not a devnet":         edit(ConfigFile, "[api]", "[api]\nfaucet = 'http://faucet'"),
-		"64 hex digits":                key("abc"),
-		"not that of a validator":      key(strings.Repeat("ab", 32)),
+		"64 hex digits":                key(KeyFile, "abc"),
+		"not that of a validator":      key(NodeKeyFile, strings.Repeat("ab", 32)),
+		"validator-0's consensus key":  key(KeyFile, strings.Repeat("ab", 32)),
+		"validator-0's node key":       func(home string) error { return os.Remove(filepath.Join(home, NodeKeyFile)) },
+		"must be text or json":         edit(ConfigFile, "'text'", "'xml'"),
+		"go together":                  edit(ConfigFile, "tls_key = ''", "tls_key = 'k'"),
+		"signer.listen":                edit(ConfigFile, "listen = ''", "listen = 'host:1'"),
+		"signer.identity":              edit(ConfigFile, "identity = ''", "identity = 'ab'"),
+		"api.calls_per_address is 0":   edit(ConfigFile, "= 4096", "= 0"),
 		"chmod 600":                    func(home string) error { return os.Chmod(filepath.Join(home, KeyFile), 0o644) },
 		"halyard enrol":                os.RemoveAll,
 	} {

@@ -15,16 +15,18 @@ func HomeOf(dir string, validator int) string {
 }
 
 // Found starts a new network of equal validators, one for each config. It makes
-// one key for each, lists them in g, and writes into dir a home folder for each and,
+// their keys, lists them in g, and writes into dir a home folder for each and,
 // last, the genesis. It writes nothing if any of that is invalid or exists.
 func Found(dir string, g *genesis.Genesis, configs []Config) error {
-	keys := make([]ed25519.PrivateKey, len(configs))
+	keys, nodeKeys := make([]ed25519.PrivateKey, len(configs)), make([]ed25519.PrivateKey, len(configs))
 	paths := []string{filepath.Join(dir, GenesisFile)}
 	g.Validators = nil
 	for i := range keys {
-		keys[i] = NewKey()
+		keys[i], nodeKeys[i] = NewKey(), NewKey()
 		paths = append(paths, HomeOf(dir, i))
-		g.Validators = append(g.Validators, genesis.Validator{Name: filepath.Base(HomeOf(dir, i)), Key: signature.KeyOf(keys[i]), Power: 1})
+		g.Validators = append(g.Validators, genesis.Validator{
+			Name: filepath.Base(HomeOf(dir, i)), Key: signature.KeyOf(keys[i]), NodeKey: signature.KeyOf(nodeKeys[i]), Power: 1,
+		})
 	}
 	if err := g.Validate(); err != nil {
 		return err
@@ -39,6 +41,9 @@ func Found(dir string, g *genesis.Genesis, configs []Config) error {
 	}
 	for i, c := range configs {
 		if err := Write(HomeOf(dir, i), c, g, keys[i]); err != nil {
+			return err
+		}
+		if err := WriteKey(filepath.Join(HomeOf(dir, i), NodeKeyFile), nodeKeys[i]); err != nil {
 			return err
 		}
 	}

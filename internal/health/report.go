@@ -65,8 +65,11 @@ type Network struct {
 	Liars       int                  `json:"liars"`
 	BooksDiffer int                  `json:"books_differ"`
 	PassedOver  bool                 `json:"passed_over"` // this validator is
-	QuorumPower int64                `json:"quorum_power"`
-	VotingPower int64                `json:"voting_power"`
+	// Of the newest Blocks, so many were empty.
+	Blocks      int   `json:"recent_blocks"`
+	EmptyBlocks int   `json:"recent_empty_blocks"`
+	QuorumPower int64 `json:"quorum_power"`
+	VotingPower int64 `json:"voting_power"`
 	// OthersPower is that of the others that vote and have a current book.
 	OthersPower int64 `json:"others_power"`
 }
@@ -184,6 +187,7 @@ func (r *Report) warnings() (all []string) {
 	}
 	n := r.Network
 	warn(n.VotingPower < n.QuorumPower, "only a power of %d is known to vote, so the chain may have halted", n.VotingPower)
+	warn(2*n.EmptyBlocks > n.Blocks, "%d of the last %d blocks were empty: their proposers found no witnesses", n.EmptyBlocks, n.Blocks)
 	warn(n.PassedOver, "the others do not wait for this validator's turns to propose")
 	warn(n.Liars > 0, "validators caught lying: %d", n.Liars)
 	warn(n.BooksDiffer > 0, "validators that report a book other than the committed one: %d", n.BooksDiffer)

@@ -60,6 +60,12 @@ func (n *node) tally(network *health.Network, view census.View) {
 	validators := n.Genesis.Validators
 	network.QuorumPower, network.VotingPower = validators.Quorum(), view.VotingPower(validators)
 	network.PassedOver = view.Members[n.self].PassedOver
+	network.Blocks = len(view.Blocks)
+	for _, record := range view.Blocks {
+		if record.Empty() {
+			network.EmptyBlocks++
+		}
+	}
 	network.States, network.Versions = map[census.State]int{}, map[string]int{}
 	for v, m := range view.Members {
 		if network.States[m.State]++; m.State != census.Down {

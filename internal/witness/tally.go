@@ -43,7 +43,7 @@ func (t *tally) count(from unit.Validator, v *verdict) {
 	}
 	t.heard[from] = true
 	witness := &t.genesis.Validators[from]
-	if !v.Signed || !signature.Verify(witness.Key, block.WitnessMessage(t.genesis.ChainID, v.Header), v.Signature) {
+	if !v.Signed || !signature.Verify(witness.Node(), block.WitnessMessage(t.genesis.ChainID, v.Header), v.Signature) {
 		t.refusing += witness.Power
 		return
 	}

@@ -1,0 +1,188 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/devnet"
+	"github.com/halyard-exchange/halyard/internal/feed"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const guidePath = "../../docs/operating.md"
+
+// A guide is the steps of docs/operating.md that are marked to be run.
+type guide struct {
+	*user
+	steps    map[string]string
+	ran      sync.Map
+	lifeline *os.File // every validator's standard input, which ends with the test
+}
+
+func newGuide(t *testing.T, validators int) *guide {
+	g := &guide{user: newUser(t, validators*portsEach), steps: map[string]string{}}
+	for _, m := range regexp.MustCompile("(?s)<!-- step: ([a-z ]+) -->\n```sh\n(.*?)```").FindAllStringSubmatch(read(t, guidePath), -1) {
+		g.steps[m[1]] = m[2]
+	}
+	r, w, err := os.Pipe()
+	must(t, err)
+	g.lifeline = r
+	t.Cleanup(func() { w.Close(); r.Close() })
+	return g
+}
+
+// A machine is one operator's folder, with its own binary and its own systemctl.
+type machine struct {
+	*guide
+	root string
+	env  []string
+}
+
+func (g *guide) machine(name string, env ...string) *machine {
+	m := &machine{guide: g, root: filepath.Join(g.home, name)}
+	unit, err := filepath.Abs("../../deploy/halyard.service")
+	must(g.t, err)
+	m.env = append(env, "ROOT="+m.root, "PATH="+m.path("bin")+":"+os.Getenv("PATH"), "UNIT="+unit, "HEIGHT_FILE="+filepath.Join(g.home, "height"),
+		"CHAIN=guide-1", "NAME="+name, "REGION=here", "HOST=127.0.0.1",
+		"DIR="+m.path("home"), "BIN="+m.path("bin/halyard"), "NEW="+m.path("new"), "BACKUP="+m.path("backup.tgz"))
+	release := func(name string) string {
+		return fmt.Sprintf("#!/bin/sh\n[ \"$1\" != node ] || echo release %s\n%s=1 GORACE=atexit_sleep_ms=0 exec '%s' \"$@\"\n", name, mainVariable, self(g.t))
+	}
+	must(g.t, os.MkdirAll(m.path("bin"), 0o700))
+	for path, script := range map[string]string{
+		"bin/halyard": release("one"), "new": release("two"), "bin/chown": "#!/bin/sh\n", "bin/systemctl": read(g.t, "testdata/systemctl"),
+	} {
+		install(g.t, m.path(path), script)
+	}
+	g.t.Cleanup(func() {
+		_, _ = m.shell("systemctl kill halyard") // fails if it never started
+		if log, _ := os.ReadFile(m.path("log")); g.t.Failed() || bytes.Contains(log, []byte("DATA RACE")) {
+			g.t.Errorf("the log of %s:\n%s", name, log)
+		}
+	})
+	return m
+}
+
+func (m *machine) path(name string) string { return filepath.Join(m.root, name) }
+
+func (m *machine) shell(script string) (string, error) {
+	cmd := exec.Command("bash", "-euc", script)
+	cmd.Dir, cmd.Env, cmd.ExtraFiles = m.root, m.env, []*os.File{m.lifeline}
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
+
+func (m *machine) do(script string) string {
+	m.t.Helper()
+	out, err := m.shell(script)
+	if err != nil {
+		m.t.Errorf("in %s:\n%s\n%s%v", m.root, script, out, err)
+	}
+	return out
+}
+
+// follow runs a step as it is written, but for how long it is willing to wait.
+func (m *machine) follow(step string) string {
+	m.t.Helper()
+	if m.steps[step] == "" {
+		m.t.Errorf("%s has no step %q", guidePath, step)
+	}
+	m.ran.Store(step, true)
+	return m.do(strings.ReplaceAll(m.steps[step], "--timeout 1h", fmt.Sprint("--timeout ", patience)))
+}
+
+// Four operators found a network, and three start it. While it trades the fourth
+// joins, another loses its disk, and then each upgrades in turn.
+func TestTheOperatingGuide(t *testing.T) {
+	g := newGuide(t, 4)
+	custodian, prices := config.NewKey(), steadyPrices(t)
+	organiser := g.machine("organiser", "CUSTODIANS="+signature.KeyOf(custodian).String())
+	var operators []*machine
+	for i, name := range []string{"ana", "ben", "cy", "di"} {
+		m := g.machine(name, fmt.Sprint("PORT=", g.apiPort+i*portsEach), "PRICES="+prices)
+		m.follow("enrol")
+		organiser.do(fmt.Sprintf("mkdir -p cards; cp '%s' cards/%s.json", m.path("home/card.json"), name))
+		operators = append(operators, m)
+	}
+	hash := regexp.MustCompile("[0-9a-f]{64}").FindString(organiser.follow("assemble"))
+	join := func(m *machine) {
+		m.env = append(m.env, "HASH="+hash)
+		m.do(fmt.Sprintf("cp -r '%s' .", organiser.path("halyard-net")))
+		m.follow("join")
+		m.follow("back up")
+	}
+	var founders sync.WaitGroup
+	for _, m := range operators[:3] {
+		founders.Go(func() { join(m) })
+	}
+	if founders.Wait(); t.Failed() {
+		t.FailNow()
+	}
+	if out, err := operators[0].shell(`halyard status --home "$DIR" --wait spare --timeout 2s`); err == nil || !strings.Contains(out, "May stop:   no") {
+		t.Fatalf("with three of four up, one is told: %s", out)
+	}
+
+	load := startTrading(g.user, organiser.path("halyard-net"), custodian)
+	load.through("the late join", func() { join(operators[3]) })
+	load.through("the restore", func() {
+		operators[1].do(`halyard status --home "$DIR" --wait spare; systemctl kill halyard; rm -r "$DIR"`)
+		operators[1].follow("restore")
+	})
+	for _, m := range operators {
+		load.through("the upgrade of "+filepath.Base(m.root), func() { m.follow("upgrade") })
+		if log := read(t, m.path("log")); !strings.Contains(log, "msg=stopped\nrelease two\n") {
+			t.Errorf("%s did not stop cleanly and go on with the new release", m.root)
+		}
+	}
+	load.finish()
+	for step := range g.steps {
+		if _, ran := g.ran.Load(step); !ran {
+			t.Errorf("the step %q was not run", step)
+		}
+	}
+}
+
+// steadyPrices serves the default markets' starting prices, and returns its URL.
+func steadyPrices(t *testing.T) string {
+	g := &genesis.Genesis{Markets: devnet.Markets()}
+	prices, source := make([]unit.Ticks, len(g.Markets)), feed.NewServer(g)
+	for m := range prices {
+		prices[m] = g.Markets[m].StartPrice()
+	}
+	source.Set(prices)
+	server := httptest.NewServer(source)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func self(t *testing.T) string {
+	path, err := os.Executable()
+	must(t, err)
+	return path
+}
+
+// install writes a script from another process. Were this one to hold it open, a
+// parallel test's fork could inherit it, and running it would fail as "text file busy".
+func install(t *testing.T, path, script string) {
+	cmd := exec.Command("sh", "-c", `cat >"$0" && chmod +x "$0"`, path)
+	cmd.Stdin = strings.NewReader(script)
+	must(t, cmd.Run())
+}
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	must(t, err)
+	return string(text)
+}

@@ -1,0 +1,237 @@
+# promtool test rules alerts_test.yml
+#
+# Each alert sees a validator for which it must fire, and one for which it must not.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: HalyardDown
+    interval: 30s
+    input_series:
+      - {series: 'up{job="halyard", instance="well"}', values: '1x60'}
+      - {series: 'up{job="halyard", instance="ill"}', values: '0x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardDown, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardDown
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "The validator does not answer."}
+
+  - name: HalyardNotVoting
+    interval: 30s
+    input_series:
+      - {series: 'halyard_voting{job="halyard", instance="well"}', values: '1x60'}
+      - {series: 'halyard_voting{job="halyard", instance="ill"}', values: '0x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardNotVoting, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardNotVoting
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "The validator is not voting."}
+
+  - name: HalyardNotWitnessing
+    interval: 30s
+    input_series:
+      - {series: 'halyard_witnessing{job="halyard", instance="well"}', values: '1x60'}
+      - {series: 'halyard_voting{job="halyard", instance="well"}', values: '1x60'}
+      - {series: 'halyard_witnessing{job="halyard", instance="ill"}', values: '0x60'}
+      - {series: 'halyard_voting{job="halyard", instance="ill"}', values: '1x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardNotWitnessing, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardNotWitnessing
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "The validator votes, but its order book is missing or trails."}
+
+  - name: HalyardSignerAway
+    interval: 30s
+    input_series:
+      - {series: 'halyard_signer_away{job="halyard", instance="well"}', values: '0x60'}
+      - {series: 'halyard_signer_away{job="halyard", instance="ill"}', values: '1x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardSignerAway, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardSignerAway
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "The remote signer is not connected."}
+
+  - name: HalyardChainHalted
+    interval: 30s
+    input_series:
+      - {series: 'halyard_block_age_seconds{job="halyard", instance="well"}', values: '20+30x60'}
+      - {series: 'halyard_proven_height{job="halyard", instance="well"}', values: '900x60'}
+      - {series: 'halyard_height{job="halyard", instance="well"}', values: '100x60'}
+      - {series: 'halyard_block_age_seconds{job="halyard", instance="ill"}', values: '20+30x60'}
+      - {series: 'halyard_proven_height{job="halyard", instance="ill"}', values: '100x60'}
+      - {series: 'halyard_height{job="halyard", instance="ill"}', values: '100x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardChainHalted, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardChainHalted
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "No block has been committed for 30 seconds, as far as this validator can tell."}
+
+  - name: HalyardQuorumThin
+    interval: 30s
+    input_series:
+      - {series: 'halyard_voting_power{job="halyard", instance="well"}', values: '46x60'}
+      - {series: 'halyard_quorum_power{job="halyard", instance="well"}', values: '41x60'}
+      - {series: 'halyard_voting_power{job="halyard", instance="ill"}', values: '45x60'}
+      - {series: 'halyard_quorum_power{job="halyard", instance="ill"}', values: '41x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardQuorumThin, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardQuorumThin
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "Few more validators can fail before the chain halts."}
+
+  - name: HalyardBooksDiffer
+    interval: 30s
+    input_series:
+      - {series: 'halyard_books_differing{job="halyard", instance="well"}', values: '0x60'}
+      - {series: 'halyard_books_differing{job="halyard", instance="ill"}', values: '1x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardBooksDiffer, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardBooksDiffer
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "A validator reports an order book other than the committed one."}
+
+  - name: HalyardBookReset
+    interval: 30s
+    input_series:
+      - {series: 'halyard_book_resets_total{job="halyard", instance="well"}', values: '1x60'}
+      - {series: 'halyard_book_resets_total{job="halyard", instance="ill"}', values: '0x50 1x10'}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: HalyardBookReset
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "The order book was lost and reset. Every resting order is gone."}
+
+  - name: HalyardPricesStale
+    interval: 30s
+    input_series:
+      - {series: 'halyard_stale_markets{job="halyard", instance="well"}', values: '0x60'}
+      - {series: 'halyard_stale_markets{job="halyard", instance="ill"}', values: '3x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardPricesStale, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardPricesStale
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "Some markets have no fresh index price."}
+
+  - name: HalyardDiskFilling
+    interval: 30s
+    input_series:
+      - {series: 'halyard_disk_free_bytes{job="halyard", instance="well"}', values: '500000000-1000x60'}
+      - {series: 'halyard_disk_size_bytes{job="halyard", instance="well"}', values: '1000000000x60'}
+      - {series: 'halyard_disk_free_bytes{job="halyard", instance="ill"}', values: '500000000-1000000x60'}
+      - {series: 'halyard_disk_size_bytes{job="halyard", instance="ill"}', values: '1000000000x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardDiskFilling, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: page, job: halyard, instance: ill}
+            exp_annotations: {summary: "The data disk is over 90% full, or will be full within a day."}
+
+  - name: HalyardSlowBlocks
+    interval: 30s
+    input_series:
+      - {series: 'halyard_blocks_total{job="halyard", instance="well"}', values: '0+100x60'}
+      - {series: 'halyard_empty_blocks_total{job="halyard", instance="well"}', values: '0+5x60'}
+      - {series: 'halyard_blocks_total{job="halyard", instance="ill"}', values: '0+100x60'}
+      - {series: 'halyard_empty_blocks_total{job="halyard", instance="ill"}', values: '0+90x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardSlowBlocks, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardSlowBlocks
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "Blocks that trade come less often than every two seconds."}
+
+  - name: HalyardPassedOver
+    interval: 30s
+    input_series:
+      - {series: 'halyard_passed_over{job="halyard", instance="well"}', values: '0x50 1x3 0x6'}
+      - {series: 'halyard_passed_over{job="halyard", instance="ill"}', values: '1x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardPassedOver, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardPassedOver
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "The others do not wait for this validator's turns to propose."}
+
+  - name: HalyardLiarCaught
+    interval: 30s
+    input_series:
+      - {series: 'halyard_liars{job="halyard", instance="well"}', values: '1x60'}
+      - {series: 'halyard_liars{job="halyard", instance="ill"}', values: '0x50 1x10'}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: HalyardLiarCaught
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "This validator has new proof that a validator lied."}
+
+  - name: HalyardClockOff
+    interval: 30s
+    input_series:
+      - {series: 'halyard_clock_ahead_seconds{job="halyard", instance="well"}', values: '0.15x60'}
+      - {series: 'halyard_clock_ahead_seconds{job="halyard", instance="ill"}', values: '-0.3x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardClockOff, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardClockOff
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "This machine's clock differs from its peers'."}
+
+  - name: HalyardDataSetAside
+    interval: 30s
+    input_series:
+      - {series: 'halyard_damaged_folders{job="halyard", instance="well"}', values: '0x60'}
+      - {series: 'halyard_damaged_folders{job="halyard", instance="ill"}', values: '1x60'}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: HalyardDataSetAside
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "The validator found its data damaged, and set it aside."}
+
+  - name: HalyardSheddingOrders
+    interval: 30s
+    input_series:
+      - {series: 'halyard_api_envelopes_total{job="halyard", instance="well", verdict="overloaded"}', values: '0+5x60'}
+      - {series: 'halyard_api_envelopes_total{job="halyard", instance="well", verdict="received"}', values: '0+1000x60'}
+      - {series: 'halyard_api_envelopes_total{job="halyard", instance="ill", verdict="overloaded"}', values: '0+50x60'}
+      - {series: 'halyard_api_envelopes_total{job="halyard", instance="ill", verdict="received"}', values: '0+1000x60'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: HalyardSheddingOrders, exp_alerts: []}
+      - eval_time: 30m
+        alertname: HalyardSheddingOrders
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "Over 1% of envelopes are refused as overloaded."}
+
+  - name: HalyardCertificateExpiring
+    interval: 30s
+    input_series:
+      - {series: 'halyard_certificate_expiry_timestamp_seconds{job="halyard", instance="well"}', values: '2000000x60'}
+      - {series: 'halyard_certificate_expiry_timestamp_seconds{job="halyard", instance="ill"}', values: '1000000x60'}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: HalyardCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: halyard, instance: ill}
+            exp_annotations: {summary: "The API's TLS certificate expires within two weeks."}

@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// forgetful is the worst remote signer: it signs whatever it is asked to.
+type forgetful struct {
+	key    ed25519.PrivateKey
+	away   atomic.Bool
+	missed atomic.Int32
+}
+
+func (f *forgetful) Connected() bool { return !f.away.Load() }
+
+func (f *forgetful) SignVote(v *cmtproto.Vote) error {
+	if f.away.Load() {
+		f.missed.Add(1)
+		return errors.New("away")
+	}
+	v.Signature = ed25519.Sign(f.key, types.VoteSignBytes("test", v))
+	return nil
+}
+
+func (f *forgetful) SignProposal(p *cmtproto.Proposal) error {
+	p.Signature = ed25519.Sign(f.key, types.ProposalSignBytes("test", p))
+	return nil
+}
+
+func TestTheRecordHoldsARemoteSignerToo(t *testing.T) {
+	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}, 0).withDefaults()}
+	e.cfg.Remote = &forgetful{key: testKey(0)}
+	var err error
+	if e.stores, err = openStores(e.cfg.Dir, nil); err != nil {
+		t.Fatal(err)
+	}
+	defer e.stores.close()
+	for i, step := range []struct {
+		kind   cmtproto.SignedMsgType
+		height int64
+		block  byte
+		signs  bool
+	}{
+		{cmtproto.PrevoteType, 5, 'a', true}, {cmtproto.PrevoteType, 5, 'a', true}, {cmtproto.PrevoteType, 5, 'b', false},
+		{cmtproto.PrecommitType, 5, 'b', true}, {cmtproto.PrevoteType, 5, 'a', false}, {cmtproto.PrecommitType, 4, 'a', false},
+	} {
+		if e.signer, err = openSigner(e); err != nil { // a restart
+			t.Fatal(err)
+		}
+		hash := bytes.Repeat([]byte{step.block}, 32)
+		err := e.signer.sign(&cmtproto.Vote{Type: step.kind, Height: step.height, Timestamp: time.Unix(1, 0),
+			BlockID: cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}})
+		if step.signs != (err == nil) {
+			t.Errorf("step %d: %v", i, err)
+		}
+	}
+}
+
+func TestVotesMissedWithoutASignerAreMadeUp(t *testing.T) {
+	w := newNetwork(t, 2, 0) // so every vote is needed
+	remote := &forgetful{key: testKey(0)}
+	w.configs[0].Remote = remote
+	w.start(0, 1)
+	for range 3 {
+		w.reach(w.apps[0].height()+4, 0, 1)
+		missed := remote.missed.Load()
+		remote.away.Store(true)
+		await(t, "a vote to be missed", func() bool { return remote.missed.Load() > missed })
+		if w.engines[0].Voting() {
+			t.Error("it says that it votes")
+		}
+		remote.away.Store(false)
+	}
+	w.reach(w.apps[0].height()+2, 0, 1)
+}
