@@ -1,6 +1,6 @@
-import type { Fill, Market } from "@halyard-exchange/client";
+import type { Market } from "@halyard-exchange/client";
 import { memo } from "react";
-import { useStream } from "../data/stream";
+import { STEADY, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { clock, priceOf, sizeOf } from "../parts/format";
 import { Pending } from "../parts/Table";
@@ -9,15 +9,9 @@ const ROWS = 40;
 
 /** The market's latest trades, on the validator's word. Each leads to its proof. */
 export const Tape = memo(function Tape({ market }: { market: Market }) {
-  const tape = useStream(
-    async function* (client, options) {
-      let trades: (Fill & { time: number })[] = [];
-      yield { trades };
-      for await (const { fills, time } of client.fills({ markets: [market.name], ...options })) {
-        trades = [...fills.map((fill) => ({ ...fill, time })).reverse(), ...trades].slice(0, ROWS);
-        yield { trades };
-      }
-    },
+  const tape = usePoll(
+    STEADY,
+    (client, options) => client.query.listTrades({ market: market.name, range: { limit: ROWS } }, options),
     [market],
   );
   return (

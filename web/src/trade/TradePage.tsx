@@ -3,8 +3,7 @@ import { useEffect, useMemo, useRef, useState } from "react";
 import { useAccount } from "../account/account";
 import { Balances } from "../account/Balances";
 import { Holdings } from "../account/Holdings";
-import type { Answer } from "../data/poll";
-import { useStream } from "../data/stream";
+import { type Answer, FAST, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { Activity } from "./Activity";
@@ -52,8 +51,13 @@ export function TradePage({ name }: { name: string }) {
 function Desk({ market, index, account }: { market: Market; index?: bigint; account: Answer<api.GetAccountResponse | null> }) {
   const [step, setStep] = useState(1n);
   const form = useRef<OrderFormHandle>(null);
-  const depth = useStream(
-    (client, options) => client.book(market.name, { levels: levelsFor(step), ...options }),
+  const depth = usePoll(
+    FAST,
+    async (client, options) => {
+      const { bids, asks } = await client.query.getDepth({ market: market.name, levels: levelsFor(step) }, options);
+      const read = ({ price, size }: api.Level) => ({ price: market.parsePrice(price), size: market.parseSize(size) });
+      return { bids: bids.map(read), asks: asks.map(read) };
+    },
     [levelsFor(step)],
   );
   const known = account.data !== undefined;
