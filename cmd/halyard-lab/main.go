@@ -34,7 +34,7 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("bad_flag: %w (see %s --help)", err, cmd.CommandPath())
 	})
-	root.AddCommand(runCommand(), joinCommand(), checkCommand(), relayCommand(), liarCommand())
+	root.AddCommand(runCommand(), crowdCommand(), joinCommand(), checkCommand(), relayCommand(), liarCommand())
 	return root
 }
 

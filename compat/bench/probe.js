@@ -1,0 +1,48 @@
+// Times unmodified ccxt's orders, from when each is due until createOrder returns its committed answer.
+// `halyard-lab crowd run --probe` starts it beside the load:  node probe.js URL UNTIL_UNIX_MS LIMIT_MS
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import ccxt from "ccxt";
+import { privateKeyToAddress } from "viem/accounts";
+
+const MEAN_GAP_MS = 50;
+const SYMBOL = "BTC/USDC:USDC";
+const [url, until, limit] = process.argv.slice(2);
+
+const privateKey = `0x${createHash("sha256").update("halyard-lab/crowd/-1").digest("hex")}`; // funded by `crowd init`
+const exchange = new ccxt.hyperliquid({
+  walletAddress: privateKeyToAddress(privateKey),
+  privateKey,
+  urls: { api: { public: url, private: url } },
+  enableRateLimit: false, // or ccxt would queue the orders itself
+});
+await exchange.loadMarkets();
+const { markPrice } = await exchange.fetchFundingRate(SYMBOL);
+
+/** Every other order rests and is then cancelled; the rest trade with the crowd's quotes. */
+async function probe(number, due) {
+  const takes = number % 2 === 1;
+  const side = number % 4 === 1 ? "sell" : "buy";
+  const order = takes
+    ? await exchange.createOrder(SYMBOL, "market", side, 0.0002, markPrice)
+    : await exchange.createOrder(SYMBOL, "limit", side, 0.0002, markPrice * 0.98, { postOnly: true });
+  const took = performance.now() - due;
+  if (takes) assert.equal(order.filled, 0.0002);
+  else assert.equal((await exchange.cancelOrder(order.id, SYMBOL)).status, "success");
+  return took;
+}
+
+const probes = [];
+for (let due = performance.now(); Date.now() < until; due -= MEAN_GAP_MS * Math.log(1 - Math.random())) {
+  await sleep(due - performance.now());
+  probes.push(probe(probes.length, due).catch((error) => (console.log(`probe:     ${error}`), Infinity)));
+}
+const times = (await Promise.all(probes)).sort((a, b) => a - b);
+const at = (share) => Math.round(times[Math.ceil(times.length * share) - 1]);
+const met = at(0.99) <= limit && at(1) < Infinity;
+console.log(
+  `ccxt:      ${times.length} orders, p50 ${at(0.5)} ms, p99 ${at(0.99)} ms, max ${at(1)} ms: ${met ? "within" : "MISSES"} ${limit} ms at p99`,
+);
+process.exit(met ? 0 : 1);

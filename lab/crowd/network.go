@@ -1,0 +1,56 @@
+package crowd
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"strconv"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/devnet"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	collateral = 100_000 * unit.USD
+	portsEach  = 5
+	// probe is the number of the key that compat/bench/probe.js signs with.
+	probe = -1
+)
+
+// Found writes a genesis that funds so many bots, and a home folder for a validator on
+// each host. Validator i takes five ports from port+5i, of which the first is its API.
+//
+// Rules and settings are the defaults, but for two. One machine stands in for
+// all the bots, so no address is limited; and no price source moves the indexes.
+func Found(dir string, hosts []string, port, bots int) (*genesis.Genesis, error) {
+	g := &genesis.Genesis{
+		ChainID: devnet.RandomChainID("crowd"), Time: time.Now().UTC().Truncate(time.Second),
+		Rules: genesis.DefaultRules(), Markets: devnet.Markets(),
+	}
+	g.EIP712 = genesis.StockDomains(g.ChainID)
+	for bot := probe; bot < bots; bot++ {
+		g.Accounts = append(g.Accounts, genesis.Account{Address: Key(bot).Address(), Collateral: collateral})
+	}
+	configs, peers := make([]config.Config, len(hosts)), make([]config.Peer, len(hosts))
+	for i, host := range hosts {
+		at := func(host string, offset int) string {
+			return net.JoinHostPort(host, strconv.Itoa(port+portsEach*i+offset))
+		}
+		bind := ""
+		if net.ParseIP(host).IsLoopback() {
+			bind = host
+		}
+		c := config.Default()
+		c.Listen = config.Listen{API: at(bind, 0), Admin: at("127.0.0.1", 1), Consensus: at(bind, 2), Control: at(bind, 3), Orders: at(bind, 4)}
+		c.API.Exempt = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+		c.Peers = peers
+		configs[i], peers[i] = c, config.Peer{Consensus: at(host, 2), Control: at(host, 3), Orders: at(host, 4)}
+	}
+	if err := config.Found(dir, g, configs); err != nil {
+		return nil, fmt.Errorf("writing %s: %w", dir, err)
+	}
+	return g, nil
+}
