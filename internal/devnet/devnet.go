@@ -51,6 +51,9 @@ type Options struct {
 	Bots       bool
 	Out        io.Writer // for progress, and news of validators that stop
 
+	// FundingInterval is that of a new devnet. 0 leaves the default.
+	FundingInterval time.Duration
+
 	// Ready is called once, when every validator is trading.
 	Ready func(*genesis.Genesis, Directory)
 }

@@ -57,6 +57,9 @@ func (o Options) stored() (*genesis.Genesis, error) {
 	if o.Validators != 0 && o.Validators != len(g.Validators) {
 		return nil, fmt.Errorf("%w: the devnet in %s has %d validators, not %d: use another --dir, or remove that one", ErrOptions, o.Dir, len(g.Validators), o.Validators)
 	}
+	if has := g.Rules.FundingInterval.Duration(); o.FundingInterval != 0 && o.FundingInterval != has {
+		return nil, fmt.Errorf("%w: the devnet in %s pays funding every %v: use another --dir, or remove that one", ErrOptions, o.Dir, has)
+	}
 	for _, want := range o.Funds {
 		if !slices.ContainsFunc(g.Accounts, func(a genesis.Account) bool { return a.Address == want.Address && a.Collateral == want.Collateral }) {
 			return nil, fmt.Errorf("%w: the devnet in %s began without --fund %v=%v: leave it out and use halyard faucet", ErrOptions, o.Dir, want.Address, want.Collateral)
@@ -77,6 +80,9 @@ func (o Options) found(s *sites) (*genesis.Genesis, error) {
 		Insurance:  insuranceFund,
 	}
 	g.EIP712 = genesis.StockDomains(g.ChainID)
+	if o.FundingInterval != 0 {
+		g.Rules.FundingInterval = unit.Time(o.FundingInterval.Microseconds())
+	}
 	// The validators share this machine, so a large network is given a slower pace.
 	const intervalEach = 10 * unit.Millisecond
 	g.Rules.BlockInterval = min(max(g.Rules.BlockInterval, unit.Time(len(s.listens))*intervalEach), unit.Second)

@@ -1,0 +1,68 @@
+// The programs in examples/, in BTC and ETH, by the very commands of docs/bots.md.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, it } from "node:test";
+import { devnet, repository, trader } from "./devnet.js";
+import { connect, eventually, has, near } from "./support.js";
+
+const guide = readFileSync(join(repository, "docs/bots.md"), "utf8");
+const blocks = Array.from(guide.matchAll(/```sh\n(.*?)```/gs), (match) => match[1]);
+const commands = (word) => blocks.find((block) => block.includes(word)) ?? assert.fail(`the guide has no ${word}`);
+
+export default function examples() {
+  const taker = connect(trader(), 2);
+  const running = new Set();
+  after(() => running.forEach((shell) => process.kill(-shell.pid, "SIGKILL")));
+
+  /** Types a script into a terminal of its own. */
+  function type(script) {
+    const env = { ...process.env, HALYARD_HOME: devnet.home, HALYARD_URL: devnet.endpoints[1] };
+    const shell = spawn("sh", ["-ec", `trap : INT\n${script}`], { cwd: repository, env, detached: true });
+    const terminal = { output: "", interrupt: () => process.kill(-shell.pid, "SIGINT") };
+    for (const stream of [shell.stdout, shell.stderr]) stream.on("data", (text) => (terminal.output += text));
+    running.add(shell);
+    terminal.closed = once(shell, "close").then(() => running.delete(shell));
+    terminal.shows = (text) => eventually(() => text.exec(terminal.output) ?? assert.fail(`no ${text} in:\n${terminal.output}`));
+    return terminal;
+  }
+
+  /** Waits for a bid and an ask, 0.1% from the index. */
+  const quoted = (symbol) =>
+    eventually(async () => {
+      const { bids, asks } = await taker.fetchOrderBook(symbol);
+      assert.deepEqual([bids.length, asks.length], [1, 1]);
+      near(asks[0][0] / bids[0][0], 1.002, 0.0002);
+      return asks[0];
+    });
+
+  async function stops(maker, symbol) {
+    maker.interrupt();
+    await maker.closed;
+    await maker.shows(/all quotes are cancelled/);
+    await eventually(async () => has(await taker.fetchOrderBook(symbol), { bids: [], asks: [] }));
+  }
+
+  it("gives the guide's first fill, from the Go market maker", async () => {
+    const maker = type(commands("examples/maker"));
+    await maker.shows(/quoting BTC/);
+    await quoted("BTC/USDC:USDC");
+    const [, price] = await type(commands("new-key.js") + commands("first-fill.js")).shows(/bought 0.001 BTC at ([\d.]+)/);
+    near(Number(price), 65_000, 1400);
+    await maker.shows(new RegExp(`sell 0.001 at ${price} .*position -0.001`));
+    await stops(maker, "BTC/USDC:USDC");
+  });
+
+  it("runs the ccxt market maker", async () => {
+    const ETH = "ETH/USDC:USDC";
+    const maker = type(commands("new-key.js") + commands("maker.js"));
+    await maker.shows(/quoting ETH/);
+    const [price] = await quoted(ETH);
+    const { average } = await taker.createOrder(ETH, "market", "buy", 0.01, price);
+    await maker.shows(new RegExp(`sell 0.01 at ${average}\\b`));
+    await stops(maker, ETH);
+  });
+}

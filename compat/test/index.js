@@ -1,0 +1,19 @@
+// One devnet serves all the suites at once: each has its own accounts and market. Within one, the steps run in order.
+
+import { after, describe } from "node:test";
+import ccxtPro from "./ccxt-pro.js";
+import ccxtRest from "./ccxt.js";
+import { devnet } from "./devnet.js";
+import examples from "./examples.js";
+import funding from "./funding.js";
+import hummingbot from "./hummingbot.js";
+import nktkas from "./nktkas.js";
+import replay from "./replay.js";
+import triggers from "./triggers.js";
+
+describe("Hyperliquid's clients on four validators", { concurrency: true }, () => {
+  after(devnet.stop);
+  for (const suite of [ccxtRest, ccxtPro, triggers, funding, nktkas, hummingbot, replay, examples]) {
+    describe(suite.name, { concurrency: 1 }, suite);
+  }
+});
