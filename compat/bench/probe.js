@@ -5,7 +5,6 @@ import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import ccxt from "ccxt";
-import { privateKeyToAddress } from "viem/accounts";
 
 const MEAN_GAP_MS = 50;
 const SYMBOL = "BTC/USDC:USDC";
@@ -13,7 +12,7 @@ const [url, until, limit] = process.argv.slice(2);
 
 const privateKey = `0x${createHash("sha256").update("halyard-lab/crowd/-1").digest("hex")}`; // funded by `crowd init`
 const exchange = new ccxt.hyperliquid({
-  walletAddress: privateKeyToAddress(privateKey),
+  walletAddress: new ccxt.hyperliquid().ethGetAddressFromPrivateKey(privateKey),
   privateKey,
   urls: { api: { public: url, private: url } },
   enableRateLimit: false, // or ccxt would queue the orders itself

@@ -58,7 +58,7 @@ func (s *Server) act(ctx context.Context, body []byte, early bool) (await func()
 		defer cancel()
 		switch {
 		case err != nil:
-			return nil, s.explainRefusal(ctx, e, err)
+			return byItem(e, s.explainRefusal(ctx, e, err))
 		case early && s.wouldRest(t):
 			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then it guards its IDs
 			return s.describeResults(e, slices.Repeat([]result{{Outcome: block.Outcome{Status: block.Resting}, decided: true}}, len(e.Actions)))
@@ -161,6 +161,19 @@ func (s *Server) describeResults(e *envelope.Envelope, results []result) (*succe
 			reply.Response.Data.Statuses[i] = results[i].status(s.genesis, e, i)
 		}
 	}
+	return reply, nil
+}
+
+// byItem gives a lack of margin as each order's own error, as a block would:
+// on a socket, ccxt looks only there for the class of its exception. The gate
+// says so only if every order lacks it. Other refusals are of the whole request.
+func byItem(e *envelope.Envelope, err error) (*success, error) {
+	f, ok := errors.AsType[*failure](err)
+	if !ok || f.refusal != refusal.InsufficientMargin {
+		return nil, err
+	}
+	reply := newSuccess("order")
+	reply.Response.Data = &statuses{slices.Repeat([]any{itemStatus{Error: f.Response, Code: f.Code}}, len(e.Actions))}
 	return reply, nil
 }
 

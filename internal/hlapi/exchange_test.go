@@ -93,11 +93,11 @@ func TestBadRequestsAreRefusedAndNotGossiped(t *testing.T) {
 		string(bytes.Replace(good, []byte("order"), []byte("twap"), 1)):         "…",
 		string(bytes.Replace(good, []byte(`"990"`), []byte(`"991"`), 1)):        "User or API Wallet 0x…",
 		string(v.sign(nobody, buy(1, 990)).json):                                "User or API Wallet " + nobody.Address().String() + " does not exist.…",
-		string(v.sign(ana, buy(100_000, 990)).json):                             "Insufficient margin to place order.…",
 		string(v.signAt(unit.TimeOf(time.Now())-2*hour, ana, buy(1, 990)).json): "Invalid nonce: it must be the time in milliseconds…",
 	} {
 		v.post("/exchange", []byte(body)).is(http.StatusOK).has("status", "err", "response", want)
 	}
+	v.post("/exchange", v.sign(ana, buy(100_000, 990)).json).is(http.StatusOK).has("response.data.statuses.0.error", "Insufficient margin to place order.…")
 	if n := v.gossiped(); n != 0 {
 		t.Errorf("%d were gossiped", n)
 	}
