@@ -29,8 +29,8 @@ const (
 )
 
 var (
-	errTooOften = refusal.Errorf(refusal.RateLimited, "this address sends too many requests; put more envelopes in each, or use SubmitStream")
-	errTooMany  = refusal.Errorf(refusal.RateLimited, "this address has too many calls open; one stream can follow many accounts")
+	errTooOften = refusal.Errorf(refusal.Overloaded, "this address sends too many requests; put more envelopes in each, or use SubmitStream")
+	errTooMany  = refusal.Errorf(refusal.Overloaded, "this address has too many calls open; one stream can follow many accounts")
 )
 
 // Limits is what one address may take of the server's own bounds. The messages
@@ -110,7 +110,8 @@ func (d *Door) locked(f func()) {
 	f()
 }
 
-// Handler refuses a request beyond the limits as rate_limited, with status 429.
+// Handler refuses a request beyond the limits with status 429. Its code is overloaded,
+// on which clients send again or go elsewhere.
 func (d *Door) Handler(next http.Handler) http.Handler {
 	refuser := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -119,7 +120,7 @@ func (d *Door) Handler(next http.Handler) http.Handler {
 		if d.locked(func() { err = d.enter(who, d.calls, d.limits.Calls, 1) }); err != nil {
 			turnedAway.WithLabelValues("request").Inc()
 			w.Header().Set("Access-Control-Allow-Origin", "*")
-			_ = refuser.Write(w, r, connectError(refusalMessage(err))) // fails only if the caller has gone
+			_ = refuser.Write(w, r, withStatus(connect.CodeResourceExhausted, refusalMessage(err))) // fails only if the caller has gone
 			return
 		}
 		defer d.locked(func() { leave(who, d.calls) })

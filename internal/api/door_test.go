@@ -38,7 +38,7 @@ func TestRequestsAreLimitedByAddress(t *testing.T) {
 		equal(t, "from IPv6", passed("[2001:db8::1]:1"), 20)
 		equal(t, "from the same /64", passed("[2001:db8::2]:1"), 0)
 		equal(t, "from the exempt", passed("10.1.2.3:1"), 100)
-		if w := knock(handler, "192.0.2.1:1"); w.Code != http.StatusTooManyRequests || !strings.Contains(w.Body.String(), "rate_limited: ") {
+		if w := knock(handler, "192.0.2.1:1"); w.Code != http.StatusTooManyRequests || !strings.Contains(w.Body.String(), "overloaded: ") {
 			t.Errorf("the refusal is %d %s", w.Code, w.Body)
 		}
 		time.Sleep(time.Second)

@@ -85,9 +85,13 @@ func connectError(message *pb.Refusal) *connect.Error {
 		status = connect.CodeNotFound
 	case refusal.Overloaded, refusal.CatchingUp:
 		status = connect.CodeUnavailable
-	case refusal.TooLarge, refusal.RateLimited:
+	case refusal.TooLarge:
 		status = connect.CodeResourceExhausted
 	}
+	return withStatus(status, message)
+}
+
+func withStatus(status connect.Code, message *pb.Refusal) *connect.Error {
 	err := connect.NewError(status, errors.New(message.Code+": "+message.Detail))
 	if detail, failed := connect.NewErrorDetail(message); failed == nil {
 		err.AddDetail(detail)

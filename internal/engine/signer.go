@@ -32,7 +32,7 @@ type signer struct {
 	declined atomic.Pointer[position] // the last turn to propose that we let go
 	mu       sync.Mutex               // for FilePV and missed
 
-	remote RemoteSigner    // if set, FilePV only keeps the record
+	remote RemoteSigner    // if set, FilePV only keeps the record, and its key is never used
 	missed []cmtproto.Vote // the last that were asked for while remote was away
 }
 

@@ -96,13 +96,16 @@ func (v *validator) status(ctx context.Context) (*halyardv1.GetStatusResponse, e
 	return ask(ctx, statusTimeout, v.api.GetStatus, &halyardv1.GetStatusRequest{})
 }
 
-// ask makes one API call, within timeout.
+// ask makes one API call, within timeout. It slows down if this address is asking too often.
 func ask[Q, A any](ctx context.Context, timeout time.Duration,
 	call func(context.Context, *connect.Request[Q]) (*connect.Response[A], error), question *Q,
 ) (*A, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answer, err := call(ctx, connect.NewRequest(question))
+	for connect.CodeOf(err) == connect.CodeResourceExhausted && watch.Sleep(ctx, 10*time.Millisecond) == nil {
+		answer, err = call(ctx, connect.NewRequest(question))
+	}
 	if err != nil {
 		return nil, err
 	}
