@@ -1,0 +1,39 @@
+package api
+
+import (
+	"testing"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+func TestOnlyAConnectionWithCreditCanForceARecovery(t *testing.T) {
+	v := start(t, nil)
+	gate := newExchange(v, v.archive).gate
+	gate.doubt = rate.NewLimiter(0, recoveryDoubt)
+	recoveries := 0
+	send := func(from *caller, e *envelope.Envelope) refusal.Code {
+		return refusal.CodeOf(gate.admitRecovered(t.Context(), from, func() (*envelope.Envelope, error) {
+			if recoveries++; e == nil {
+				return nil, errBadSignature
+			}
+			return e, nil
+		}))
+	}
+	forger, replayer, honest := new(caller), new(caller), new(caller)
+	equal(t, "on its first credit", send(forger, nil), refusal.BadSignature)
+	equal(t, "on the gate's doubt", send(forger, nil), refusal.BadSignature)
+	equal(t, "on nothing", send(forger, nil), refusal.Overloaded)
+	equal(t, "recoveries", recoveries, 2)
+
+	var last *envelope.Envelope
+	for range 3 {
+		last = v.sign("ana", cancelAll)
+		equal(t, "a newcomer", send(honest, last), refusal.None)
+	}
+	equal(t, "a replay", send(replayer, last), refusal.Replayed)
+	equal(t, "which lost its credit", send(replayer, last), refusal.Overloaded)
+	equal(t, "published", len(v.takeLane()), 3)
+}
