@@ -33,15 +33,16 @@ async function probe(number, due) {
   return took;
 }
 
-const probes = [];
+const [probes, errors] = [[], []];
 for (let due = performance.now(); Date.now() < until; due -= MEAN_GAP_MS * Math.log(1 - Math.random())) {
   await sleep(due - performance.now());
-  probes.push(probe(probes.length, due).catch((error) => (console.log(`probe:     ${error}`), Infinity)));
+  probes.push(probe(probes.length, due).catch((error) => (errors.push(error), Infinity)));
 }
 const times = (await Promise.all(probes)).sort((a, b) => a - b);
 const at = (share) => Math.round(times[Math.ceil(times.length * share) - 1]);
-const met = at(0.99) <= limit && at(1) < Infinity;
+const met = at(0.99) <= limit && errors.length === 0;
 console.log(
   `ccxt:      ${times.length} orders, p50 ${at(0.5)} ms, p99 ${at(0.99)} ms, max ${at(1)} ms: ${met ? "within" : "MISSES"} ${limit} ms at p99`,
 );
+if (errors.length > 0) console.log(`FAULT:     ${errors.length} of them failed, the first with ${errors[0]}`);
 process.exit(met ? 0 : 1);

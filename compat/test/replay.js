@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import ccxt from "ccxt";
 import { trader, wallet } from "./devnet.js";
-import { areProven, connect, eventually, has, post, refused } from "./support.js";
+import { areProven, cloid, connect, eventually, has, post, refused } from "./support.js";
 
 const AVAX = "AVAX/USDC:USDC";
 const CURVE_ORDER = 0xfffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141n;
@@ -75,6 +75,14 @@ export default function replaysAndForgeries() {
     has(await taker.privatePostExchange(request), { status: "ok" }); // the forgeries have not spoilt the original
     await assertBought(3);
     await areProven((await taker.fetchMyTrades()).map((trade) => trade.info), taker.walletAddress); // prettier-ignore
+  });
+
+  it("never fills an order that is held back until its client id has been cancelled", async () => {
+    const params = { clientOrderId: cloid(1) };
+    const request = taker.createOrdersRequest([{ symbol: AVAX, type: "market", side: "buy", amount: 1, price: 28, params }]);
+    await refused(taker.cancelOrder(undefined, AVAX, params), ccxt.OrderNotFound, /never placed/);
+    await refused(taker.privatePostExchange(request), ccxt.ExchangeError, /cancelled in block \d+, with nothing filled/);
+    await assertBought(3);
   });
 
   it("pays a replayed withdrawal once, and a redirected one never", async () => {

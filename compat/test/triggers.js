@@ -40,6 +40,7 @@ export default function triggersAndTheDeadManSwitch() {
 
   it("cancels all at the deadline, and not before", async () => {
     await maker.cancelAllOrdersAfter(3_600_000);
+    await refused(maker.cancelAllOrdersAfter(0), ccxt.ExchangeError, /too early/); // meant to disarm, it must not fire
     const [bid] = await maker.fetchOpenOrders(LINK);
     const deadline = Date.now() + 5000;
     await maker.cancelAllOrdersAfter(5000);

@@ -69,6 +69,10 @@ func (s *Server) act(ctx context.Context, body []byte, early bool) (await func()
 
 // admit returns the envelope, if it got that far, even with an error.
 func (s *Server) admit(ctx context.Context, r *hyperliquid.Request) (e *envelope.Envelope, t *ticket, err error) {
+	// ccxt's cancelAllOrdersAfter(0) means "disarm", and signs this. It must not cancel everything.
+	if r.Type == eip712.ScheduleCancel && r.Time != 0 && r.Time <= r.Nonce {
+		return nil, nil, refuse(refusal.BadRequest, "Scheduled cancel time too early: it must be after the nonce. To disarm the switch, send no time.")
+	}
 	// A validator that could not give the answer takes no order. It still passes on a cancel.
 	if !r.Type.Cancels() {
 		if _, err := s.now(); err != nil {

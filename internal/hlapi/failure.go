@@ -58,8 +58,8 @@ const (
 
 // unknown says that a request went into gossip and no block has spoken of it.
 func unknown(e *envelope.Envelope, why string) *failure {
-	return &failure{Status: "err", Code: unknownOutcome, Response: fmt.Sprintf("Outcome unknown: %s. It may have taken effect, or may yet: "+
-		"look at orderStatus or at the account before you sign it again. Its ids start at %d.", why, e.Nonce)}
+	return &failure{Status: "err", Code: unknownOutcome, Response: fmt.Sprintf("Outcome unknown: %s. It may have taken effect, or may yet, whatever orderStatus says now: "+
+		"do not sign it again, but send the same bytes or cancel it. Its ids start at %d.", why, e.Nonce)}
 }
 
 func (s *Server) failureOf(err error) *failure {
