@@ -21,7 +21,6 @@ var purePackages = strings.Fields(`
 var harmless = strings.Fields(`
 	bufio bytes cmp crypto/ed25519 crypto/sha256 crypto/sha512 encoding/binary encoding/hex encoding/json
 	errors io iter math math/big math/bits regexp slices sort strconv strings sync sync/atomic unsafe
-	filippo.io/edwards25519 filippo.io/edwards25519/field
 	github.com/oasisprotocol/curve25519-voi/curve github.com/oasisprotocol/curve25519-voi/curve/scalar
 	github.com/oasisprotocol/curve25519-voi/primitives/ed25519 github.com/tidwall/btree golang.org/x/sync/errgroup
 	github.com/decred/dcrd/dcrec/secp256k1/v4 github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa

@@ -99,9 +99,6 @@ func (v *verifier) check(p *pool) {
 	v.mu.Unlock()
 
 	for _, c := range p.candidates {
-		if c.Request == nil {
-			c.Hint = signature.HintFor(c.Signature) // found once here, and not by every peer
-		}
 		c.Enlist(batch, v.genesis)
 	}
 	if all, each := batch.Verify(); !all {

@@ -5,7 +5,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxInboxWork bounds what one peer may have waiting to be verified: at most 10 MiB.
+// maxInboxWork bounds what one peer may have waiting to be verified: at most 8 MiB.
 // More is dropped, and pulled later if it is needed.
 const maxInboxWork lane.Work = 1 << 16
 

@@ -23,7 +23,7 @@ import (
 )
 
 // Work measures what batches cost to verify, match and hold: one for each
-// action, and one for each bytesPerWork bytes, which is about one signature and its hint.
+// action, and one for each bytesPerWork bytes, which is about one signature.
 // An EIP-712 request counts as envelope.RequestWeight more actions than it has.
 // The brief's peak is 170,000 to 240,000 a second.
 type Work int
@@ -35,7 +35,7 @@ const (
 
 	emptyBatchWork Work = 8
 
-	bytesPerWork = 160
+	bytesPerWork = 128
 )
 
 func workOf(actions, bytes int) Work { return emptyBatchWork + Work(actions+bytes/bytesPerWork) }
@@ -150,14 +150,9 @@ func (c *Contents) measure() (actions, bytes int) {
 	}
 	for _, e := range c.Envelopes {
 		actions += e.Weight()
-		bytes += carriedBytes(e)
+		bytes += maxLengthBytes + len(e.Raw)
 	}
 	return actions, bytes
-}
-
-// carriedBytes bounds the bytes that e adds to a batch.
-func carriedBytes(e *envelope.Envelope) int {
-	return maxLengthBytes + len(e.Raw) + 1 + len(signature.Hint{})
 }
 
 func (c *Contents) append(b []byte) []byte {
@@ -165,11 +160,7 @@ func (c *Contents) append(b []byte) []byte {
 		b = c.Report.Append(b)
 	}
 	for _, e := range c.Envelopes {
-		var hint []byte
-		if e.Hint != nil {
-			hint = e.Hint[:]
-		}
-		b = wire.AppendBytes(wire.AppendBytes(b, e.Raw), hint)
+		b = wire.AppendBytes(b, e.Raw)
 	}
 	return b
 }
@@ -192,11 +183,6 @@ func (b *Batch) decode() *Contents {
 		if err != nil {
 			return nil
 		}
-		if hint := r.Bytes(len(e.Hint)); len(hint) == len(e.Hint) {
-			e.Hint = (*signature.Hint)(hint)
-		} else if len(hint) > 0 {
-			return nil
-		}
 		c.Envelopes = append(c.Envelopes, e)
 		actions += e.Weight()
 	}
@@ -211,7 +197,6 @@ func countEnvelopes(encoded []byte, limit int) (count int) {
 	limit = min(limit, len(encoded)/len(signature.Signature{}))
 	for r := wire.NewReader(encoded); len(r.Rest()) > 0 && count < limit; count++ {
 		r.Bytes(envelope.MaxBytes)
-		r.Bytes(len(signature.Hint{}))
 	}
 	return count
 }

@@ -132,7 +132,7 @@ func onlyCancels(e *envelope.Envelope) bool {
 
 // envelopeWork is at least what e adds to a batch.
 func envelopeWork(e *envelope.Envelope) Work {
-	return Work(e.Weight() + (carriedBytes(e)+bytesPerWork-1)/bytesPerWork)
+	return Work(e.Weight() + (len(e.Raw)+maxLengthBytes+bytesPerWork-1)/bytesPerWork)
 }
 
 // Report signs prices, one for each market, for the next batch. It replaces a

@@ -110,10 +110,6 @@ type Envelope struct {
 	Actions []Action
 	Tree    merkle.Tree // of Actions; empty for a Request
 	Raw     []byte      // its encoding
-
-	// Hint, if set, makes its signature quicker to check. It is no part of the
-	// encoding, and whoever decodes the envelope may set it before sharing that.
-	Hint *signature.Hint
 }
 
 // Sign makes an envelope. It uses up the IDs from nonce to nonce+len(actions)-1.
@@ -154,7 +150,7 @@ func (e *Envelope) Enlist(batch *signature.Batch, g *genesis.Genesis) {
 		return
 	}
 	var stack [messageBytes]byte
-	batch.AddHinted(e.Key, e.appendMessage(stack[:0], g.ChainID, e.Tree.Root()), e.Signature, e.Hint)
+	batch.Add(e.Key, e.appendMessage(stack[:0], g.ChainID, e.Tree.Root()), e.Signature)
 }
 
 // Excerpt proves action i.

@@ -58,10 +58,7 @@ type sum struct {
 var spareSums = sync.Pool{New: func() any { return &sum{index: map[unit.Key]int{}} }}
 
 // Add queues a signature. It does not keep message.
-func (b *Batch) Add(key unit.Key, message []byte, sig Signature) { b.AddHinted(key, message, sig, nil) }
-
-// AddHinted is Add, and faster if hint is right. It may be nil.
-func (b *Batch) AddHinted(key unit.Key, message []byte, sig Signature, hint *Hint) {
+func (b *Batch) Add(key unit.Key, message []byte, sig Signature) {
 	c := b.next()
 	b.bytes = append(append(append(b.bytes[:0], sig[:32]...), key[:]...), message...)
 	challenge := sha512.Sum512(b.bytes)
@@ -69,7 +66,7 @@ func (b *Batch) AddHinted(key unit.Key, message []byte, sig Signature, hint *Hin
 		c.fingerprint = fingerprintOf(&challenge, &sig)
 		c.vouched = b.Memory.holds(&c.fingerprint)
 	}
-	c.wellFormed = !c.vouched && b.parse(c, key, &challenge, sig, hint)
+	c.wellFormed = !c.vouched && b.parse(c, key, &challenge, sig)
 }
 
 // AddVerdict gives a place in the batch to a signature of a scheme that cannot be
@@ -115,15 +112,13 @@ func (b *Batch) Verify() (all bool, each []bool) {
 }
 
 // parse follows ZIP-215: any encoding of a point will do, and s must be reduced.
-func (s *sum) parse(c *equation, key unit.Key, challenge *[sha512.Size]byte, sig Signature, hint *Hint) bool {
+func (s *sum) parse(c *equation, key unit.Key, challenge *[sha512.Size]byte, sig Signature) bool {
 	if c.signer = s.enrol(key); s.signers[c.signer].point == nil {
 		return false
 	}
 	r := curve.CompressedEdwardsY(sig[:32])
-	if hint == nil || !hintsWork || !hint.decode(&c.r, &r) {
-		if _, err := c.r.SetCompressedY(&r); err != nil {
-			return false
-		}
+	if _, err := c.r.SetCompressedY(&r); err != nil {
+		return false
 	}
 	if _, err := c.s.SetCanonicalBytes(sig[32:]); err != nil {
 		return false

@@ -16,35 +16,28 @@ func BenchmarkBatch(b *testing.B) {
 		key     unit.Key
 		message []byte
 		sig     Signature
-		hint    *Hint
 	}
 	trader := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 21, 19_999)
 	all := make([]signed, 1<<15)
 	for i := range all {
 		seed := unit.Sum(fmt.Append(nil, trader.Uint64()))
 		key, message := ed25519.NewKeyFromSeed(seed[:]), fmt.Appendf(nil, "%90d", i)
-		all[i] = signed{KeyOf(key), message, Sign(key, message), nil}
-		all[i].hint = HintFor(all[i].sig)
+		all[i] = signed{KeyOf(key), message, Sign(key, message)}
 		Verify(all[i].key, message, all[i].sig) // so that the key is known
 	}
 	for _, size := range []int{1, 8, 64, 128, 512, 1024, 2048, 4096} {
-		run := func(b *testing.B, hinted bool) {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			b.ReportAllocs()
 			for i := 0; i < b.N; {
 				var batch Batch
 				for ; batch.Len() < size && i < b.N; i++ {
-					if s := &all[i%len(all)]; hinted {
-						batch.AddHinted(s.key, s.message, s.sig, s.hint)
-					} else {
-						batch.Add(s.key, s.message, s.sig)
-					}
+					s := &all[i%len(all)]
+					batch.Add(s.key, s.message, s.sig)
 				}
 				if ok, _ := batch.Verify(); !ok {
 					b.Fatal("a good signature failed")
 				}
 			}
-		}
-		b.Run(fmt.Sprint(size), func(b *testing.B) { run(b, false) })
-		b.Run(fmt.Sprint(size, "/hinted"), func(b *testing.B) { run(b, true) })
+		})
 	}
 }
