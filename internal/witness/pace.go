@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// matchBudget is how long a cut should take to match. It is half of what a
-	// round allows by default: only the fastest third of the witnesses must finish.
-	matchBudget = time.Second
+	// matchBudget is how long a cut should take to match. Under overload a block then
+	// takes twice that or more, which must stay short of the 2 s at which clients fail over.
+	matchBudget = 600 * time.Millisecond
 	// maxShrink bounds how often the size allowed to a cut is halved, for each reason.
 	maxShrink = 4
 	// Each match counts for 1/paceMemory less with every one that follows it.
