@@ -64,4 +64,6 @@ liquidations apart.
   to 277f304 did move, as `clients.seek_outcomes` now does, which flattered cancels and stale fills under lag. That began because such clients went on without those
   heights, and one crash and restart (7 validators, scale 0.02) left 1.3% of a phase's messages without an outcome. A submit that is
   refused as `catching_up` or `overloaded` is still not retried, since the format has no such rule.
+- How much moving flattered: in `faults-in-brief.toml` on 7 validators, one run each on a shared machine, the phase with lagging gossip has a cancel
+  p50 and p99 of 2.4 and 13.1 s by the format, and 0.6 and 2.4 s with `seek_outcomes`. Fill p99 was 1.8 and 1.6 s.
 - The rest are in the doc comment of `lab/report`.

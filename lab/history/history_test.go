@@ -181,6 +181,7 @@ func TestEveryCorruptionIsCaught(t *testing.T) {
 }
 
 func TestWhatIsAllowedPasses(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*telling){
 		"a liar serves anything": func(r *telling) {
 			fault(r.story, workload.Lie, 0)
@@ -235,6 +236,7 @@ func (s *story) age() {
 }
 
 func TestWhatIsForgottenIsStillChecked(t *testing.T) {
+	t.Parallel()
 	const last = 2*memoryBlocks + 1
 	says := func(s *story, o block.Outcome) {
 		s.at(last).Statements = []block.Statement{{Account: s.address("ana"), Outcomes: []block.Outcome{o}}}
@@ -262,6 +264,7 @@ func TestWhatIsForgottenIsStillChecked(t *testing.T) {
 }
 
 func TestWhatClientsLearnLateIsStillChecked(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.age()
 	r := s.tell()

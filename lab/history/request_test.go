@@ -27,6 +27,7 @@ func workedRequest() (*genesis.Genesis, []byte) {
 }
 
 func TestTheDocumentedRequestIsGoodAndNoBitOfItCanChange(t *testing.T) {
+	t.Parallel()
 	g, raw := workedRequest()
 	q := must(verifyRequest(g, raw))
 	if want := (envelope.Order{Price: 640_000, Size: 1000, Expiry: 1801180800000000}); q.first != 1798761600000427 || q.actions[0].Order != want {
@@ -99,6 +100,7 @@ func alter(change func(raw []byte)) func(*story) {
 }
 
 func TestRequestsAreChecked(t *testing.T) {
+	t.Parallel()
 	if v := must(newWalletStory(t).tell().judge()); v.Violations() > 0 || v.Requests != 3 {
 		t.Fatalf("the true story:\n%v", v)
 	}
