@@ -103,6 +103,10 @@ func (l *accounts) transfer(b *contents) {
 	for i := range b.Body.Actions {
 		x := &b.Body.Actions[i]
 		sent, action := l.trader(x.Account).transfers[x.ID()], x.Action.Account
+		if l.guests[x.Account] {
+			receipts = append(receipts, l.guestAction(b.height, x)...)
+			continue
+		}
 		if sent == nil || action == nil {
 			continue // checkBody has objected
 		}

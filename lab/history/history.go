@@ -29,6 +29,8 @@ type checker struct {
 	samples []record.Sample
 	liar    []bool // by validator: a lie fault had it at some time
 
+	guests guests
+
 	chain    *chain
 	traders  map[unit.Address]*trader
 	unfiled  [parts][]unfiled
@@ -72,6 +74,7 @@ func open(dir string) (*checker, error) {
 	c := &checker{
 		Run: run, Verdict: new(Verdict), network: network, samples: samples,
 		liar:     make([]bool, len(run.Genesis.Validators)),
+		guests:   guestsOf(run.Workload),
 		traders:  map[unit.Address]*trader{},
 		numbered: map[uint32]*trader{},
 		told:     map[unit.Height]*told{},

@@ -41,10 +41,26 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 			g.Accounts = append(g.Accounts, account(w.Seed, a))
 		}
 	}
+	addGuests(g, w)
 	if err := g.Validate(); err != nil {
 		return nil, fmt.Errorf("no chain can run this workload: %w", err)
 	}
 	return g, nil
+}
+
+const guestCollateral = 100_000 * unit.Million
+
+// addGuests funds the accounts of an outside client, and gives them a last market to themselves.
+func addGuests(g *genesis.Genesis, w *workload.Workload) {
+	if w.Accounts.Guests == 0 {
+		return
+	}
+	market := g.Markets[0]
+	market.Name = "GUEST"
+	g.Markets = append(g.Markets, market)
+	for number := range w.Accounts.Guests {
+		g.Accounts = append(g.Accounts, genesis.Account{Address: keyring.Guest(w.Seed, number), Collateral: guestCollateral})
+	}
 }
 
 func account(seed int64, a workload.Account) genesis.Account {
