@@ -1,0 +1,174 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/audit/wire"
+)
+
+func (o *action) accepts(price int64) bool {
+	return o.Sell && price >= o.Price || !o.Sell && price <= o.Price
+}
+
+func (o *action) expiredAt(b *block) bool {
+	return o.Expiry < wire.DeadlineFrom && b.Height > o.Expiry || o.Expiry >= wire.DeadlineFrom && b.Time > o.Expiry
+}
+
+func (o *action) reachedBy(index int64) bool {
+	if rising := o.Sell == (o.Trigger == wire.TakeProfit); rising {
+		return index >= o.TriggerPrice
+	}
+	return index <= o.TriggerPrice
+}
+
+func (o *action) onBook() bool { return o.rested != 0 && o.filled < o.Size }
+
+// fill checks one fill. The orders that this block rests are not yet in the book, and those in leaving are dropped by it.
+func (c *checker) fill(f wire.Fill, reports []report, leaving map[*action]bool) {
+	h := c.last.Height
+	maker, taker := c.actions[name{f.Maker.Account, f.Maker.Order}], c.actions[name{f.Taker.Account, f.Taker.Order}]
+	if !c.expect(Signed, maker != nil && taker != nil && maker.Kind == wire.Place && taker.Kind == wire.Place, "height %d fills what was never signed: %+v", h, f) {
+		return
+	}
+	c.saw("fills")
+	c.expect(WithinOrder, f.Size > 0 && maker.account != taker.account && maker.TimeInForce < wire.IOC && taker.TimeInForce != wire.PostOnly,
+		"height %d matches %v with %v", h, maker, taker)
+	c.expect(Priority, f.Price == maker.Price, "height %d: %+v is not at the price of %v", h, f, maker)
+	for _, o := range c.book {
+		if o == maker || !o.onBook() || o.Sell != maker.Sell || leaving[o] || !o.accepts(f.Price) {
+			continue
+		}
+		if o.Price == f.Price && o.account != maker.account {
+			c.saw("fills: while another account waited at that price")
+		}
+		c.expect(Priority, o.Price == f.Price && maker.rested != 0 && (o.rested > maker.rested || o.rested == maker.rested && o.filled == 0 || o.rested == maker.rested && maker.filled > 0),
+			"height %d fills %v, passing over %v", h, maker, o)
+	}
+	for _, o := range []*action{maker, taker} {
+		c.expect(Outcomes, o.read != 0 && (o.rested != 0 || slices.ContainsFunc(reports, func(r report) bool { return r.action == o })),
+			"height %d fills %v, and says nothing of it", h, o)
+	}
+	c.fillSide(f, maker, !f.TakerSells, f.Maker.Fee, c.market.MakerFee)
+	c.fillSide(f, taker, f.TakerSells, f.Taker.Fee, c.market.TakerFee)
+}
+
+func (c *checker) fillSide(f wire.Fill, o *action, sells bool, fee int64, rate wire.Decimal) {
+	h, owner := c.last.Height, c.accounts[o.account]
+	o.filled += f.Size
+	c.expect(Cancels, !c.isCancelled(o), "height %d fills %v, whose cancel was read at %d", h, o, o.cancelled)
+	c.expect(Expiry, !o.expiredAt(c.last), "height %d fills the expired %v", h, o)
+	c.expect(Once, o.ended == 0, "height %d fills the ended %v", h, o)
+	c.expect(Fees, fee == shareOf(f.Size*c.market.Value(f.Price), rate), "height %d charges %d for %+v", h, fee, f)
+	if h == o.Expiry {
+		c.saw("fills: at the very height of expiry")
+	}
+	if o.envelope.Wallet {
+		c.saw("fills: sides signed with EIP-712")
+	}
+	if signer := o.envelope.Signer; signer != o.account {
+		c.expect(Keys, c.last.Time <= owner.keys[signer], "height %d fills %v, whose key has no grant", h, o)
+	}
+	reduced := c.trade(owner, o, f, sells, fee)
+	c.expect(WithinOrder, o.Market == f.Market && o.Sell == sells && o.filled <= o.Size && o.accepts(f.Price) && (reduced || !o.ReduceOnly),
+		"height %d: %+v is not allowed by %v", h, f, o)
+}
+
+// takeOutcome checks an order's outcome, and moves it on.
+func (c *checker) takeOutcome(r report, all []report) {
+	h, o := c.last.Height, r.action
+	if !c.expect(Once, o.ended == 0 && (r.Status.Ends() || o.rested == 0), "height %d says %v once more of %v", h, r.Status, o) {
+		return
+	}
+	if index, known := c.index[h]; known && o.Trigger != 0 && o.rested == 0 && (r.Status == wire.Resting || o.filled > 0 || r.Reason == noLiquidity) {
+		c.saw("triggers: fired")
+		c.expect(Triggers, o.reachedBy(index), "height %d, with the index at %d, fired %v", h, index, o)
+	}
+	switch r.Status {
+	case wire.Armed:
+		c.expect(Outcomes, o.Trigger != 0 && o.armed == 0, "height %d arms %v", h, o)
+		o.armed, c.book[o.name] = h, o
+	case wire.Resting:
+		c.expect(Outcomes, o.TimeInForce < wire.IOC && r.Filled <= o.filled, "height %d rests %v", h, o)
+		o.rested, c.book[o.name] = h, o
+	case wire.Cancelled:
+		c.expect(Cancels, c.cancelSigned(o, r.Reason), "height %d cancels %v, which its owner did not ask", h, o)
+		c.noteRace(o)
+		o.cancelled = h
+	case wire.Expired:
+		c.expect(Expiry, o.expiredAt(c.last), "height %d is too early to expire %v", h, o)
+	case wire.Dropped:
+		c.expect(FairDrops, c.fairDrop(r, all), "height %d drops %v for reason %d", h, o, r.Reason)
+	}
+	if r.Status != wire.Armed && r.Status != wire.Resting {
+		c.expect(Outcomes, r.Status.Ends() && r.Filled == o.filled && (r.Status == wire.Filled) == (o.filled == o.Size) &&
+			(o.TimeInForce != wire.FOK || o.filled == 0 || o.filled == o.Size), "height %d says %+v of %v", h, r.Outcome, o)
+		o.ended, o.end = h, r.Status
+		c.accounts[o.account].finished = append(c.accounts[o.account].finished, o)
+		delete(c.book, o.name)
+	}
+}
+
+func (c *checker) noteRace(o *action) {
+	if o.onBook() && slices.ContainsFunc(c.last.fills, func(f wire.Fill) bool { return f.TakerSells != o.Sell && o.accepts(f.Price) }) {
+		c.saw("races: a cancel beat a taker of its own block")
+	} else if o.filled > 0 {
+		c.saw("races: a cancel came after part had filled")
+	}
+}
+
+// fairDrop reports whether the reason given for a drop can be true. A false one would be a way round priority.
+func (c *checker) fairDrop(r report, all []report) bool {
+	o, owner := r.action, c.accounts[r.account]
+	crosses := func(other *action) bool {
+		return other.Kind == wire.Place && other.Sell != o.Sell && o.accepts(other.Price)
+	}
+	switch r.Reason {
+	case keyNotAllowed:
+		return o.envelope.Signer != o.account && c.last.Time >= owner.keys[o.envelope.Signer]
+	case insufficientMargin:
+		return owner.equity(c.market.Value(o.Price)) < 10_000*wire.Million || owner.isolated
+	case selfTrade:
+		return slices.ContainsFunc(all, func(other report) bool { return other.account == o.account && crosses(other.action) })
+	case wouldCross:
+		return o.TimeInForce == wire.PostOnly && o.rested == 0
+	case nothingToReduce:
+		return o.ReduceOnly
+	case orderClosed:
+		return o.Target != 0 && o.rested == 0
+	case noLiquidity:
+		for _, other := range c.book {
+			stays := !slices.ContainsFunc(all, func(x report) bool { return x.action == other })
+			if o.TimeInForce == wire.IOC && other.onBook() && stays && crosses(other) {
+				return false
+			}
+		}
+		return o.TimeInForce >= wire.IOC
+	}
+	return o.rested == 0 // a block's limits turn orders away, but take none off the book
+}
+
+// checkBook checks what a block leaves open.
+func (c *checker) checkBook() {
+	h := c.last.Height
+	index, known := c.index[h]
+	var bid, ask *action
+	for _, o := range c.book {
+		c.expect(Outcomes, o.filled < o.Size, "height %d leaves the filled %v open", h, o)
+		if o.expiredAt(c.last) {
+			c.expect(Expiry, false, "height %d leaves the expired %v open", h, o)
+		}
+		if c.isCancelled(o) {
+			c.expect(Cancels, false, "height %d leaves the cancelled %v open", h, o)
+		}
+		switch {
+		case o.rested == 0 && known:
+			c.expect(Triggers, !o.reachedBy(index), "height %d, with the index at %d, did not fire %v", h, index, o)
+		case o.rested == 0:
+		case o.Sell && (ask == nil || o.Price < ask.Price):
+			ask = o
+		case !o.Sell && (bid == nil || o.Price > bid.Price):
+			bid = o
+		}
+	}
+	c.expect(Priority, bid == nil || ask == nil || bid.Price < ask.Price, "height %d leaves the book crossed: %v and %v", h, bid, ask)
+}

@@ -1,0 +1,109 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/audit/record"
+	"github.com/halyard-exchange/halyard/audit/wire"
+)
+
+const (
+	longestWait = 15 * time.Second // docs/lab.md: for a block, and for one that trades
+	step        = 100 * time.Millisecond
+	// docs/recovery.md: an answer may be four blocks behind and four seconds stale. One more is for the asking.
+	staleBlocks = 4
+	staleFor    = 5 * wire.Million
+	// haltMargin is how far from its time a fault that is done by hand may begin or end.
+	haltMargin = 5 * time.Second
+)
+
+type status struct {
+	Height, BookHeight, BookOrders, BookDigest wire.Int
+	LedgerRoot                                 string
+	CatchingUp, HasBook                        bool
+}
+
+func (c *checker) checkStatuses() {
+	heard := map[int64]int64{} // when each height was first heard of
+	for h, b := range c.blocks {
+		heard[h] = b.seen
+	}
+	each(c, SameBook, "GetStatus", func(call *record.Call, _ question, s status) {
+		h := int64(s.Height)
+		if at, ok := heard[h]; !ok || call.Done < at {
+			heard[h] = call.Done
+		}
+		if b := c.blocks[h]; b != nil && !b.Empty {
+			c.expect(NoFork, s.LedgerRoot == b.Ledger, "validator %d has another ledger at height %d", call.Validator, h)
+		}
+		if b := c.blocks[int64(s.BookHeight)]; s.HasBook && b != nil && !b.Empty {
+			c.expect(SameBook, int64(s.BookOrders) == b.BookOrders && int64(s.BookDigest) == b.BookDigest, "validator %d has another book: %+v", call.Validator, s)
+		}
+		if s.CatchingUp {
+			c.saw("validators: said that they were catching up")
+		} else {
+			c.checkCurrent(call, h)
+		}
+	})
+	var all, trading []time.Duration
+	for h, at := range heard {
+		if b := c.blocks[h]; b != nil {
+			all = append(all, time.Duration(at-c.Zero)*time.Microsecond)
+			if !b.Empty {
+				trading = append(trading, all[len(all)-1])
+			}
+		}
+	}
+	c.checkWaits("block", all)
+	c.checkWaits("block that trades", trading)
+	c.checkHalts(all)
+}
+
+func (c *checker) checkCurrent(call *record.Call, height int64) {
+	later := c.blocks[max(height+staleBlocks+1, c.Height)]
+	c.expect(Current, later == nil || call.At-later.seen <= staleFor,
+		"at %.1f s validator %d answered %s as of height %d, long after the chain had left it", c.second(call.At), call.Validator, call.Method, height)
+}
+
+// tooMany reports whether a third or more of the validators suffer faults of those kinds.
+func (c *checker) tooMany(at time.Duration, kinds ...string) bool {
+	struck := map[int]bool{}
+	for _, f := range c.Faults {
+		if f.From <= at && at < f.To && slices.Contains(kinds, f.Kind) {
+			for _, v := range f.Validators {
+				struck[v] = true
+			}
+		}
+	}
+	return 3*len(struck) >= len(c.Endpoints)
+}
+
+func (c *checker) checkWaits(what string, times []time.Duration) {
+	times = append(times, 0, c.Duration)
+	slices.Sort(times)
+	var longest, began time.Duration
+	for i, end := range times[1:] {
+		var wait time.Duration
+		for at := times[i]; at+step < end; at += step {
+			if !c.tooMany(at, "crash", "wipe", "pause", "power_loss", "partition", "lie") {
+				wait += step
+			}
+		}
+		c.expect(Live, wait < longestWait, "no %s from %v to %v", what, times[i], end)
+		if wait > longest {
+			longest, began = wait, times[i]
+		}
+	}
+	c.saw("waits: the longest for a %s, with at most f faulty, was %v from %v", what, longest, began.Round(step))
+}
+
+func (c *checker) checkHalts(times []time.Duration) {
+	down := func(at time.Duration) bool { return c.tooMany(at, "crash", "wipe", "pause", "power_loss") }
+	for at := time.Duration(0); at < c.Duration; at += time.Second {
+		if down(at-haltMargin) && down(at) && down(at+haltMargin) {
+			c.expect(Halts, !slices.ContainsFunc(times, func(t time.Duration) bool { return t.Truncate(time.Second) == at }),
+				"a block came at %v, when a third should have been down", at)
+		}
+	}
+}

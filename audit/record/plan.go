@@ -1,0 +1,67 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A Plan is what `halyard-lab join` says of a run that has guests.
+type Plan struct {
+	Guests    int
+	Seed      int64
+	Duration  time.Duration
+	Endpoints []string // by validator
+	Faults    []Fault
+}
+
+// A Fault is one of a Plan's. Its times count from time 0.
+type Fault struct {
+	Kind       string
+	From, To   time.Duration
+	Validators []int
+}
+
+// ParsePlan reads what `halyard-lab join` prints when it is given no --as.
+func ParsePlan(text string) (p Plan, err error) {
+	for line := range strings.Lines(text) {
+		var errs [2]error
+		switch words := strings.Fields(strings.NewReplacer("[", "", "]", "").Replace(line)); {
+		case len(words) == 7 && words[0] == "guests:":
+			_, errs[0] = fmt.Sscanf(line, "guests: %d with seed %d", &p.Guests, &p.Seed)
+			p.Duration, errs[1] = time.ParseDuration(words[6])
+		case len(words) == 3 && words[0] == "api:":
+			p.Endpoints = append(p.Endpoints, words[2])
+		case len(words) >= 7 && words[0] == "fault:":
+			var f Fault
+			f, errs[0] = parseFault(words)
+			p.Faults = append(p.Faults, f)
+		}
+		if err := errors.Join(errs[:]...); err != nil {
+			return p, fmt.Errorf("%q: %w", line, err)
+		}
+	}
+	if len(p.Endpoints) == 0 {
+		return p, errors.New("this is no plan of `halyard-lab join` for a workload with accounts.guests")
+	}
+	return p, nil
+}
+
+func parseFault(words []string) (Fault, error) {
+	from, err1 := time.ParseDuration(words[3])
+	to, err2 := time.ParseDuration(words[5])
+	f, err := Fault{Kind: words[1], From: from, To: to}, errors.Join(err1, err2)
+	for _, word := range words[7:] {
+		v, problem := strconv.Atoi(word)
+		f.Validators, err = append(f.Validators, v), errors.Join(err, problem)
+	}
+	return f, err
+}
+
+// Liar reports whether a validator lies at any time. Such a one is held to nothing.
+func (p Plan) Liar(validator int) bool {
+	return slices.ContainsFunc(p.Faults, func(f Fault) bool { return f.Kind == "lie" && slices.Contains(f.Validators, validator) })
+}

@@ -1,0 +1,141 @@
+package session
+
+import (
+	"context"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/halyard-exchange/halyard/audit/record"
+	"github.com/halyard-exchange/halyard/audit/wire"
+)
+
+const (
+	pagesPerVisit = 12 // a follower then resumes at another validator
+	historySpan   = 4 * wire.Million
+)
+
+// read follows the chain, and keeps asking random validators about the present and the past.
+func (s *session) read(ctx context.Context) {
+	for _, method := range []string{"StreamFills", "StreamOutcomes"} {
+		s.tasks.Go(func() { s.follow(ctx, method) })
+		s.every(ctx, time.Second, func(ctx context.Context) {
+			s.visit(ctx, s.anyValidator(), method, s.first+rand.N(s.height.Load()-s.first+1), 2)
+		})
+	}
+	s.every(ctx, 50*time.Millisecond, s.askStatus)
+	s.every(ctx, 30*time.Millisecond, s.askAccount)
+	s.every(ctx, 40*time.Millisecond, func(ctx context.Context) {
+		method, request := s.anyQuestion()
+		s.ask(ctx, s.anyValidator(), method, request)
+	})
+}
+
+// follow reads every height in order. It passes over one only if as many validators as there are have not kept it.
+func (s *session) follow(ctx context.Context, method string) {
+	for due, refusals := s.first, 0; sleep(ctx, 10*time.Millisecond); {
+		next, last := s.visit(ctx, s.anyValidator(), method, due, pagesPerVisit)
+		if next > due {
+			due, refusals = next, 0
+		} else if strings.Contains(last.Error, "not_kept") {
+			if refusals++; refusals > 2*len(s.Endpoints) {
+				due, refusals = due+1, 0
+			}
+		}
+	}
+}
+
+func (s *session) visit(ctx context.Context, validator int, method string, from int64, pages int) (int64, *record.Call) {
+	request := fields{"from": wire.Cursor{Height: wire.Int(from)}, "format": "FORMAT_PROVED"}
+	if method == "StreamFills" {
+		request["markets"] = []string{s.market.Name}
+	} else {
+		request["accounts"], request["complete"] = s.addresses, true
+	}
+	c := newCall(validator, method, request)
+	c.Height = from
+	return s.stream(ctx, *c, pages, s.proves)
+}
+
+func (s *session) proves(c *record.Call) bool {
+	var page wire.Page
+	if !decode(c, &page) {
+		return false
+	}
+	if c.Method == "StreamFills" {
+		_, err := s.verifier.ProveFills(page, c.Height)
+		return err == nil
+	}
+	_, err := s.verifier.ProveOutcomes(page, c.Height, s.addresses)
+	if err == nil {
+		raise(&s.followed, c.Height)
+	}
+	return err == nil
+}
+
+func (s *session) askStatus(ctx context.Context) {
+	var status struct{ Height wire.Int }
+	if v := s.anyValidator(); decode(s.ask(ctx, v, "GetStatus", fields{}), &status) && !s.Liar(v) {
+		raise(&s.height, int64(status.Height))
+	}
+}
+
+// askAccount is also how the audit learns the index of each height.
+func (s *session) askAccount(ctx context.Context) {
+	var a struct {
+		Height    wire.Int
+		Positions []struct{ IndexPrice wire.Decimal }
+	}
+	v := s.anyValidator()
+	if decode(s.ask(ctx, v, "GetAccount", fields{"account": oneOf(s.addresses...)}), &a) &&
+		!s.Liar(v) && len(a.Positions) > 0 && int64(a.Height) >= s.height.Load() {
+		s.index.Store(int64(a.Positions[0].IndexPrice / s.market.Tick))
+	}
+}
+
+// anyQuestion draws one. Half of those about history are about its last few seconds.
+func (s *session) anyQuestion() (method string, request fields) {
+	account, zero := oneOf(s.addresses...), s.zero.UnixMicro()
+	from := oneOf(now()-historySpan/2, zero+rand.N(max(1, now()-zero))) / 1000 * 1000
+	span := fields{"from": from, "to": from + historySpan, "limit": 5000, "oldestFirst": true}
+	order, withdrawal := s.anySent(wire.Place), s.anySent(wire.Withdraw)
+	switch rand.N(20) {
+	case 0, 1, 2:
+		return "ListAccountFills", fields{"account": account, "range": span}
+	case 3, 4, 5:
+		return "ListOrders", fields{"account": account, "range": span}
+	case 6, 7:
+		return "ListTransfers", fields{"account": account, "range": span}
+	case 8, 9:
+		return "GetOpenOrders", fields{"account": account}
+	case 10, 11:
+		return "GetDepth", fields{"market": s.market.Name, "levels": 10000}
+	case 12, 13:
+		return "GetOrder", fields{"account": order.account, "id": order.id}
+	case 14:
+		return "GetWithdrawal", fields{"account": withdrawal.account, "id": withdrawal.id}
+	case 15:
+		return "ListLies", fields{}
+	case 16, 17:
+		return "/info", fields{"type": "orderStatus", "user": order.account, "oid": order.id}
+	}
+	return "/info", fields{"type": "userFillsByTime", "user": account, "startTime": from / 1000, "endTime": (from + historySpan) / 1000}
+}
+
+// recount asks one validator for every fill of the guests' market, going on while it has more.
+func (s *session) recount(ctx context.Context, validator int) {
+	for from := (wire.Cursor{Height: wire.Int(s.first)}); ; {
+		var list struct {
+			Next wire.Cursor
+			More bool
+		}
+		request := fields{"from": from, "markets": []string{s.market.Name}, "format": "FORMAT_CANONICAL"}
+		if decode(s.ask(ctx, validator, "ListFills", request), &list) {
+			if from = list.Next; !list.More {
+				return
+			}
+		} else if !sleep(ctx, time.Second) {
+			return
+		}
+	}
+}
