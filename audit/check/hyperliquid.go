@@ -38,6 +38,7 @@ func (c *checker) compareReply(call *record.Call, _ question, r reply) {
 		Data struct{ Statuses [1]json.RawMessage }
 	}
 	var status struct {
+		Code            string
 		Resting, Filled *struct {
 			OID     int64
 			TotalSz wire.Decimal
@@ -48,14 +49,16 @@ func (c *checker) compareReply(call *record.Call, _ question, r reply) {
 	_ = json.Unmarshal(response.Data.Statuses[0], &status)
 	var holds bool
 	switch {
+	case r.Code == "replayed" || status.Code == "replayed":
+		holds = a.copies > 1
 	case r.Status != "ok":
-		holds = r.Code == "replayed" || a.copies > 1 || a.filled == 0 && a.rested == 0 && a.end != wire.Done
+		holds = a.copies > 1 || a.filled == 0 && a.rested == 0 && a.end != wire.Done
 	case a.Kind == wire.Cancel && string(response.Data.Statuses[0]) == `"success"`:
 		target := c.actions[name{a.account, a.Target}]
 		holds = target.end == wire.Cancelled && target.ended <= h
 	case a.Kind == wire.Cancel:
 		target := c.actions[name{a.account, a.Target}]
-		holds = target.rested == 0 || target.ended != 0 && target.ended <= h || a.copies > 1 && h == 0
+		holds = target.rested == 0 || target.ended != 0 && target.ended <= h
 	case a.Kind != wire.Place:
 		holds = a.end == wire.Done && a.ended == h
 	case status.Resting != nil:
@@ -63,7 +66,7 @@ func (c *checker) compareReply(call *record.Call, _ question, r reply) {
 	case status.Filled != nil:
 		holds = status.Filled.OID == a.id && a.ended == h && c.lots(status.Filled.TotalSz) == a.filled
 	default:
-		holds = a.filled == 0 && (a.rested == 0 || a.ended == h) || a.copies > 1 && h == 0
+		holds = a.filled == 0 && (a.rested == 0 || a.ended == h)
 	}
 	c.expect(Hyperliquid, holds, "at %.1f s validator %d answered %s to %v", c.second(call.At), call.Validator, call.Response, a)
 }

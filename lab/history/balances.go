@@ -48,6 +48,10 @@ func (l *accounts) compareAccount(h unit.Height, served *halyardv1.GetAccountRes
 	address, _ := unit.ParseAddress(served.Account) // a bad one has no balance in the model
 	a := l.account(address)
 	s := l.standing(a)
+	if l.guests[address] { // the model does not divide an account into pools
+		l.expect(Conserved, is(served.Equity, s.equity), h, "%v is served with equity %s, but its history gives %v", address, served.Equity, s.equity)
+		return
+	}
 	l.expect(Conserved, is(served.Equity, s.equity) && is(served.Collateral, a.balance), h,
 		"%v is served with equity %s and cash %s, but its history gives %v and %v", address, served.Equity, served.Collateral, s.equity, a.balance)
 	got, want := map[string]string{}, map[string]string{}
