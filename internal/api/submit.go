@@ -88,7 +88,7 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 // maxResent refusals that are no fault of its own come before the streak.
 const (
 	maxStreak    = 64
-	maxResent    = 2048
+	maxResent    = 1 << 16 // 2 s of a gateway that carries half of the peak
 	refusalPause = 5 * time.Millisecond
 	maxPause     = time.Second
 )
