@@ -82,8 +82,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	a.archive.PublishBlock(archive.Block{
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result, Parent: parent,
 	})
-	milestone.Committed.Passed(headerOf(d.Txs).Time)
-	a.note(d)
+	a.note(d, result)
 	a.standing.Decided(height, result == nil, time.Now())
 	a.gossip.Committed(height, state.Cut(), state.Time())
 	a.replica.Committed(height, proposer, result, state)
@@ -91,8 +90,13 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 }
 
 // note counts a block, and logs it if it missed the pace of one a second.
-func (a *app) note(d engine.Decided) {
-	header, now := headerOf(d.Txs), time.Since(a.started)
+func (a *app) note(d engine.Decided, result *ledger.Result) {
+	var header block.Header
+	if result != nil {
+		header = result.Header
+	}
+	milestone.Committed.Passed(header.Time)
+	now := time.Since(a.started)
 	var after time.Duration
 	if last := a.lastApplied.Swap(int64(now)); last != 0 {
 		after = now - time.Duration(last)
