@@ -126,9 +126,9 @@ func New(cfg Config) *Gossip {
 	g.writer.Sealer = cfg.Seal
 	cfg.Orders.Handle(KindPush, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Direct, msg) })
 	cfg.Orders.Handle(KindRelay, func(from int, msg []byte) { g.onBatch(unit.Validator(from), lane.Relayed, msg) })
-	cfg.Orders.Handle(KindServed, decoded(g.onServed))
-	cfg.Control.Handle(KindAdvert, decoded(g.onAdvert))
-	cfg.Control.Handle(KindPull, decoded(g.onPull))
+	cfg.Orders.Handle(KindServed, mesh.Decoded(g.onServed))
+	cfg.Control.Handle(KindAdvert, mesh.Decoded(g.onAdvert))
+	cfg.Control.Handle(KindPull, mesh.Decoded(g.onPull))
 	return g
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -399,9 +400,9 @@ func FuzzMessages(f *testing.F) {
 	ended, cancel := context.WithCancel(context.Background())
 	cancel()
 	f.Fuzz(func(_ *testing.T, msg []byte) {
-		decoded(g.onAdvert)(1, msg)
-		decoded(g.onPull)(1, msg)
-		decoded(g.onServed)(1, msg)
+		mesh.Decoded(g.onAdvert)(1, msg)
+		mesh.Decoded(g.onPull)(1, msg)
+		mesh.Decoded(g.onServed)(1, msg)
 		g.onBatch(1, lane.Direct, msg)
 		g.onBatch(1, lane.Relayed, msg)
 		g.pull()

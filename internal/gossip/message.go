@@ -25,15 +25,6 @@ const (
 // maxWants bounds one pull.
 const maxWants = 256
 
-// decoded is a mesh handler that ignores a message unless it is a well-formed T.
-func decoded[T any, P wire.Item[T]](handle func(unit.Validator, *T)) func(int, []byte) {
-	return func(from int, msg []byte) {
-		if v, err := wire.Decode[T, P](msg); err == nil {
-			handle(unit.Validator(from), v)
-		}
-	}
-}
-
 // An advert is what a validator says that it holds. It may be a lie.
 type advert struct {
 	oldest unit.Height // the first block whose batches it keeps

@@ -1,6 +1,11 @@
 package mesh
 
-import "time"
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
 
 // Network is a Mesh as the protocols above it see it. The simulator has another.
 type Network interface {
@@ -15,4 +20,13 @@ type Network interface {
 	Queued(peer int) int
 	LastHeard(peer int) time.Time
 	Stats() Stats
+}
+
+// Decoded is a handler that drops a message unless it is a well-formed T.
+func Decoded[T any, P wire.Item[T]](handle func(from unit.Validator, m *T)) func(from int, msg []byte) {
+	return func(from int, msg []byte) {
+		if m, err := wire.Decode[T, P](msg); err == nil {
+			handle(unit.Validator(from), m)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -46,8 +47,8 @@ type sentPage struct {
 // NewHistory registers its messages with the meshes, which must not have started.
 func NewHistory(cfg Config, a *archive.Archive) *History {
 	h := &History{cfg, a, make(chan sentPage, 1), watch.New(cfg.Self), make([]time.Time, len(cfg.Genesis.Validators))}
-	on(cfg.Control, kindGetPage, h.onGetPage)
-	on(cfg.Orders, kindPage, h.onPage)
+	cfg.Control.Handle(kindGetPage, mesh.Decoded(h.onGetPage))
+	cfg.Orders.Handle(kindPage, mesh.Decoded(h.onPage))
 	return h
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -49,13 +50,13 @@ type Ledgers struct {
 // NewLedgers registers its messages with the meshes, which must not have started.
 func NewLedgers(cfg Config) *Ledgers {
 	l := &Ledgers{cfg, &shelf{Config: cfg, chunkKind: kindLedgerChunk}, newFinder(cfg, kindLedgerGet), watch.New(time.Time{})}
-	on(cfg.Control, kindLedgerWant, func(from unit.Validator, _ *want) {
+	cfg.Control.Handle(kindLedgerWant, mesh.Decoded(func(from unit.Validator, _ *want) {
 		l.wanted.Store(time.Now())
 		cfg.Control.Send(int(from), kindLedgerOffer, (&offer{Checkpoints: l.shelf.checkpoints()}).Append(nil))
-	})
-	on(cfg.Control, kindLedgerOffer, l.finder.onOffer)
-	on(cfg.Control, kindLedgerGet, l.shelf.onGet)
-	on(cfg.Orders, kindLedgerChunk, l.finder.onChunk)
+	}))
+	cfg.Control.Handle(kindLedgerOffer, mesh.Decoded(l.finder.onOffer))
+	cfg.Control.Handle(kindLedgerGet, mesh.Decoded(l.shelf.onGet))
+	cfg.Orders.Handle(kindLedgerChunk, mesh.Decoded(l.finder.onChunk))
 	return l
 }
 

@@ -26,7 +26,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // Config connects a Service.
@@ -53,11 +52,11 @@ type Service struct {
 func New(cfg Config) *Service {
 	resets := newResets(cfg)
 	s := &Service{resets, newDonor(cfg), newSeeker(cfg, resets)}
-	on(cfg.Control, kindWant, func(from unit.Validator, _ *want) { s.donor.onWant(from) })
-	on(cfg.Control, kindOffer, s.seeker.onOffer)
-	on(cfg.Control, kindGet, s.donor.onGet)
-	on(cfg.Orders, kindChunk, s.seeker.onChunk)
-	on(cfg.Control, kindBookless, resets.onBookless)
+	cfg.Control.Handle(kindWant, mesh.Decoded(func(from unit.Validator, _ *want) { s.donor.onWant(from) }))
+	cfg.Control.Handle(kindOffer, mesh.Decoded(s.seeker.onOffer))
+	cfg.Control.Handle(kindGet, mesh.Decoded(s.donor.onGet))
+	cfg.Orders.Handle(kindChunk, mesh.Decoded(s.seeker.onChunk))
+	cfg.Control.Handle(kindBookless, mesh.Decoded(resets.onBookless))
 	return s
 }
 
@@ -71,12 +70,3 @@ func (s *Service) Run(ctx context.Context, syncing func() bool) error {
 
 // Fetched is how many chunks of a book have come, of how many. Both are 0 unless one is coming.
 func (s *Service) Fetched() (done, total uint32) { return s.seeker.fetched() }
-
-// on handles one kind of message. Malformed ones are dropped.
-func on[T any, P wire.Item[T]](m mesh.Network, kind mesh.Kind, handle func(unit.Validator, *T)) {
-	m.Handle(kind, func(from int, msg []byte) {
-		if decoded, err := wire.Decode[T, P](msg); err == nil {
-			handle(unit.Validator(from), decoded)
-		}
-	})
-}

@@ -79,7 +79,7 @@ type Service struct {
 	desks   []*desk                 // by proposer
 	answers atomic.Pointer[answers] // set while this validator proposes
 	serving atomic.Pointer[serving] // set by Serve
-	handle  map[mesh.Kind]func(from unit.Validator, msg []byte)
+	handle  map[mesh.Kind]func(from int, msg []byte)
 	pace    pace
 
 	proposing sync.Mutex // held by Prepare and Propose
@@ -92,7 +92,7 @@ type Service struct {
 
 // New registers the round's messages with the mesh, which must not have started.
 func New(cfg Config) *Service {
-	s := &Service{Config: cfg, handle: map[mesh.Kind]func(unit.Validator, []byte){}}
+	s := &Service{Config: cfg, handle: map[mesh.Kind]func(int, []byte){}}
 	for v := range cfg.Genesis.Validators {
 		s.desks = append(s.desks, newDesk(s, unit.Validator(v)))
 	}
@@ -121,19 +121,14 @@ func (s *Service) Serve(ctx context.Context, turns Turns) error {
 }
 
 // on handles one kind of message, from a peer or from this validator itself.
-// Malformed ones are dropped.
 func on[T any, P wire.Item[T]](s *Service, kind mesh.Kind, handle func(unit.Validator, *T)) {
-	s.handle[kind] = func(from unit.Validator, msg []byte) {
-		if m, err := wire.Decode[T, P](msg); err == nil {
-			handle(from, m)
-		}
-	}
-	s.Control.Handle(kind, func(from int, msg []byte) { s.handle[kind](unit.Validator(from), msg) })
+	s.handle[kind] = mesh.Decoded[T, P](handle)
+	s.Control.Handle(kind, s.handle[kind])
 }
 
 func (s *Service) send(to unit.Validator, kind mesh.Kind, msg []byte) {
 	if to == s.Self {
-		s.handle[kind](to, msg)
+		s.handle[kind](int(to), msg)
 		return
 	}
 	s.Control.Send(int(to), kind, msg)
