@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halyard-exchange/halyard/lab/history"
+	"github.com/halyard-exchange/halyard/lab/checker"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/report"
 )
@@ -44,7 +44,7 @@ func judge(ctx context.Context, dir string, out io.Writer, figures func() (*repo
 	figures = sync.OnceValues(figures)
 	go figures() // beside the check
 	defer figures()
-	verdict, err := history.Check(ctx, dir)
+	verdict, err := checker.Check(ctx, dir)
 	if err != nil {
 		return errors.Join(failure, fmt.Errorf("the history could not be checked: %w", err))
 	}
@@ -57,7 +57,7 @@ func judge(ctx context.Context, dir string, out io.Writer, figures func() (*repo
 		return errors.Join(failure, err)
 	}
 	r.Violations, r.FillsChecked = verdict.Violations(), verdict.Fills
-	failure = errors.Join(failure, r.AddLies(dir, network.Faults, verdict.Findings[history.Told].Violations))
+	failure = errors.Join(failure, r.AddLies(dir, network.Faults, verdict.Findings[checker.Told].Violations))
 	fmt.Fprintf(out, "\n%s\n%s\n", r.Summary(), describeRelays(network.Relays))
 	return errors.Join(failure, r.Write(dir))
 }

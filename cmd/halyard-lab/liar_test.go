@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/halyard-exchange/halyard/lab/history"
+	"github.com/halyard-exchange/halyard/lab/checker"
 	"github.com/halyard-exchange/halyard/lab/report"
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
@@ -41,7 +41,7 @@ func TestTheCheckerReportsAForkByTooManyLiars(t *testing.T) {
 	if err := lab(t, "run", "testdata/two-liars.toml", "--out", dir, "--halyard", must(os.Executable())); err == nil {
 		t.Error("the run passed")
 	}
-	if verdict := must(history.Check(t.Context(), dir)); verdict.Findings[history.NoFork].Violations == 0 {
+	if verdict := must(checker.Check(t.Context(), dir)); verdict.Findings[checker.NoFork].Violations == 0 {
 		t.Errorf("no fork was found:\n%v", verdict)
 	}
 }

@@ -1,4 +1,4 @@
-package history
+package checker
 
 import (
 	"github.com/halyard-exchange/halyard/lab/keyring"

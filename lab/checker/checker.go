@@ -1,4 +1,4 @@
-// Package history judges the record of a lab run against Halyard's promises, which
+// Package checker judges the record of a lab run against Halyard's promises, which
 // docs/lab.md lists with the check of each.
 //
 // It is a second opinion. It was written from the documents, and shares only the
@@ -10,7 +10,7 @@
 // The models cover what workloads send: cross-margined accounts, plain orders, cancels
 // by ID, deposits and withdrawals, signed natively or as EIP-712 requests, in amounts that fit 64 bits. A record in which
 // clients sent anything else is an error, never a pass.
-package history
+package checker
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package history
+package checker
 
 // This file is "EIP-712 envelopes" of docs/protocol.md over again, for the requests that
 // workloads send. It works from a request's bytes, and uses none of the validator's code for
