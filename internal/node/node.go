@@ -79,14 +79,14 @@ type node struct {
 	disk               vfs.FS // the archive's; nil is the real one
 
 	archive  *archive.Archive
-	index    *history.Index
+	history  *history.Index
 	voter    *voter.Voter
 	gossip   *gossip.Gossip
 	replica  *replica.Replica
 	witness  *witness.Service
 	recovery *recovery.Service
 	ledgers  *recovery.Ledgers
-	history  *recovery.History
+	backfill *recovery.Backfill
 	jump     *recovery.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
 	standing *conduct.Standing
@@ -141,7 +141,7 @@ func (n *node) live(ctx context.Context) error {
 	if err := n.assemble(); err != nil {
 		return err
 	}
-	if err := n.openIndex(); err != nil {
+	if err := n.openHistory(); err != nil {
 		return err
 	}
 	err := n.run(ctx)
@@ -273,7 +273,7 @@ func (n *node) assemble() (err error) {
 		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control, Orders: n.orders,
 		Head: n.voter.Head, Replica: n.replica, Dir: n.Dir, Logger: n.Logger,
 	}
-	n.recovery, n.ledgers, n.history = recovery.New(recovering), recovery.NewLedgers(recovering), recovery.NewHistory(recovering, n.archive)
+	n.recovery, n.ledgers, n.backfill = recovery.New(recovering), recovery.NewLedgers(recovering), recovery.NewBackfill(recovering, n.archive)
 	return nil
 }
 
@@ -302,16 +302,16 @@ func (n *node) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.startParts(ctx, group, consensus, consensus.Syncing)
 	group.Go(func() error { return n.census.Run(ctx, running.bulletin) })
-	group.Go(func() error { return n.index.Run(ctx) })
+	group.Go(func() error { return n.history.Run(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
-	group.Go(func() error { return n.history.Fill(ctx, consensus.Verify) })
+	group.Go(func() error { return n.backfill.Fill(ctx, consensus.Verify) })
 	group.Go(func() error {
 		prices := n.Settings.Prices
 		return feed.Run(ctx, prices.Sources, n.Genesis, prices.Interval.Duration, n.Logger, n.gossip.Report)
 	})
 	public := api.Handler(running, n.archive, n.Logger, n.Taps.API...)
-	hyperliquid := hlapi.New(hlapi.Config{Node: running, Port: public, Archive: n.archive, History: n.index, Logger: n.Logger})
+	hyperliquid := hlapi.New(hlapi.Config{Node: running, Port: public, Archive: n.archive, History: n.history, Logger: n.Logger})
 	group.Go(func() error { return hyperliquid.Run(ctx) })
 	n.servePublic(ctx, group, n.withScreen(public))
 	group.Go(func() error {

@@ -43,7 +43,7 @@ func (s served) Publish(envelopes ...*envelope.Envelope) error { return s.gossip
 
 func (s served) Evidence() *conduct.Evidence { return s.evidence }
 
-func (s served) History() *history.Index { return s.index }
+func (s served) History() *history.Index { return s.history }
 
 func (s served) Txs(height unit.Height) ([][]byte, error) {
 	d, err := s.engine.Block(uint64(height))

@@ -15,11 +15,11 @@ func (c *Config) historyOptions() history.Options {
 	return history.Options{Keep: c.Settings.History.Keep.Duration, KeepUnfilled: c.Settings.History.KeepUnfilled.Duration, Logger: c.Logger}
 }
 
-func (n *node) openIndex() (err error) {
+func (n *node) openHistory() (err error) {
 	options := n.historyOptions()
 	options.OpenOrders = n.replica.OpenOrders
-	if n.index, err = history.Open(dataFolder(n.Dir).path(historyDir), n.Genesis, n.archive, options); err == nil {
-		n.opened = append(n.opened, n.index.Close)
+	if n.history, err = history.Open(dataFolder(n.Dir).path(historyDir), n.Genesis, n.archive, options); err == nil {
+		n.opened = append(n.opened, n.history.Close)
 	}
 	return err
 }

@@ -28,10 +28,10 @@ const (
 // Verify checks a block's commit; see engine.Engine.Verify.
 type Verify func(commit []byte) (d engine.Decided, txsRoot []byte, err error)
 
-// History fetches the fills and withdrawals of the blocks that a jump passed
+// Backfill fetches the fills and withdrawals of the blocks that a jump passed
 // over, newest first and in the background, and serves them to others. Each
 // record carries its block's commit, so any one peer will do as a source.
-type History struct {
+type Backfill struct {
 	Config
 	archive *archive.Archive
 	pages   chan sentPage
@@ -44,55 +44,55 @@ type sentPage struct {
 	from unit.Validator
 }
 
-// NewHistory registers its messages with the meshes, which must not have started.
-func NewHistory(cfg Config, a *archive.Archive) *History {
-	h := &History{cfg, a, make(chan sentPage, 1), watch.New(cfg.Self), make([]time.Time, len(cfg.Genesis.Validators))}
-	cfg.Control.Handle(kindGetPage, mesh.Decoded(h.onGetPage))
-	cfg.Orders.Handle(kindPage, mesh.Decoded(h.onPage))
-	return h
+// NewBackfill registers its messages with the meshes, which must not have started.
+func NewBackfill(cfg Config, a *archive.Archive) *Backfill {
+	b := &Backfill{cfg, a, make(chan sentPage, 1), watch.New(cfg.Self), make([]time.Time, len(cfg.Genesis.Validators))}
+	cfg.Control.Handle(kindGetPage, mesh.Decoded(b.onGetPage))
+	cfg.Orders.Handle(kindPage, mesh.Decoded(b.onPage))
+	return b
 }
 
-func (h *History) onGetPage(from unit.Validator, g *getPage) {
-	if time.Since(h.served[from]) < pageGap/2 || h.Orders.Queued(int(from)) > pageBytes {
+func (b *Backfill) onGetPage(from unit.Validator, g *getPage) {
+	if time.Since(b.served[from]) < pageGap/2 || b.Orders.Queued(int(from)) > pageBytes {
 		return
 	}
-	h.served[from] = time.Now()
+	b.served[from] = time.Now()
 	p, size := page{Top: g.To}, 0
 	for height := g.To; height >= max(g.From, 1) && len(p.Records) < pageRecords && size < pageBytes; height-- {
-		record, err := h.archive.Encoded(height)
+		record, err := b.archive.Encoded(height)
 		if err != nil || record == nil {
 			break
 		}
 		p.Records, size = append(p.Records, record), size+len(record)
 	}
-	h.Orders.Send(int(from), kindPage, p.Append(nil))
+	b.Orders.Send(int(from), kindPage, p.Append(nil))
 }
 
-func (h *History) onPage(from unit.Validator, p *page) {
-	if from == h.asked.Load() {
+func (b *Backfill) onPage(from unit.Validator, p *page) {
+	if from == b.asked.Load() {
 		select {
-		case h.pages <- sentPage{p, from}:
+		case b.pages <- sentPage{p, from}:
 		default:
 		}
 	}
 }
 
 // Fill returns once the archive has no gap. It asks the peers in turn.
-func (h *History) Fill(ctx context.Context, verify Verify) error {
-	count := len(h.Genesis.Validators)
+func (b *Backfill) Fill(ctx context.Context, verify Verify) error {
+	count := len(b.Genesis.Validators)
 	for turn, filled := rand.IntN(count), 0; ; turn++ {
-		gap, found, err := h.archive.Gap()
+		gap, found, err := b.archive.Gap()
 		if err != nil || !found {
 			if filled > 0 && err == nil {
-				h.Logger.Info("fetched the fills of the blocks that were jumped over", "blocks", filled)
+				b.Logger.Info("fetched the fills of the blocks that were jumped over", "blocks", filled)
 			}
 			return err
 		}
 		if err := watch.Sleep(ctx, pageGap); err != nil {
 			return err
 		}
-		if records := h.ask(ctx, unit.Validator(turn%count), gap, verify); len(records) > 0 {
-			if err := h.archive.Fill(gap, records); err != nil {
+		if records := b.ask(ctx, unit.Validator(turn%count), gap, verify); len(records) > 0 {
+			if err := b.archive.Fill(gap, records); err != nil {
 				return err
 			}
 			filled += len(records)
@@ -101,20 +101,20 @@ func (h *History) Fill(ctx context.Context, verify Verify) error {
 }
 
 // ask returns the true records, if any, that a peer gives for the top of a gap.
-func (h *History) ask(ctx context.Context, peer unit.Validator, gap archive.Gap, verify Verify) []*archive.Record {
-	h.asked.Store(peer)
-	if !h.Control.Send(int(peer), kindGetPage, (*getPage)(&gap).Append(nil)) {
+func (b *Backfill) ask(ctx context.Context, peer unit.Validator, gap archive.Gap, verify Verify) []*archive.Record {
+	b.asked.Store(peer)
+	if !b.Control.Send(int(peer), kindGetPage, (*getPage)(&gap).Append(nil)) {
 		return nil
 	}
 	for timeout := time.After(pageWait); ; {
 		select {
-		case p := <-h.pages:
+		case p := <-b.pages:
 			if p.from != peer || p.Top != gap.To {
 				continue
 			}
 			records, err := checkPage(p.page, gap, verify)
 			if err != nil {
-				h.Logger.Warn("a peer sent false history", "validator", peer, "err", err)
+				b.Logger.Warn("a peer sent false history", "validator", peer, "err", err)
 			}
 			return records
 		case <-timeout:
