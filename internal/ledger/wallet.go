@@ -81,9 +81,10 @@ func (s *State) admitWallet(e *envelope.Envelope, account *Account) error {
 // removes it, and t's own address frees t's key from being anyone's wallet.
 func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) refusal.Code {
 	w, bound := d.wallets.Get(a.Address[:])
+	inForce := bound && w.retired == 0
 	kept := slices.DeleteFunc(d.otherKeys(t, a.Address), func(k Key) bool { return k.Name == a.Name })
 	switch {
-	case a.Address == t.address && (!bound || w.retired != 0):
+	case a.Address == t.address && !inForce:
 		return refusal.KeyNotAllowed
 	case a.Address == t.address:
 		holder := d.Trader(w.account)
@@ -92,7 +93,7 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 	case a.Address == unit.Address{}:
 		d.setWallets(t, kept)
 		return refusal.None
-	case bound && w.account != t.address, !bound && d.Trader(a.Address) != nil:
+	case bound && w.account != t.address, !inForce && d.Trader(a.Address) != nil: // or a key that left could be taken back
 		return refusal.KeyNotAllowed
 	case a.Until <= d.time:
 		return refusal.Expired
@@ -100,7 +101,7 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 		return refusal.TooManyKeys
 	}
 	d.setWallets(t, append(kept, Key{a.Address, a.Until, a.Name}))
-	if !bound || w.retired != 0 {
+	if !inForce {
 		d.wallets.Set(a.Address[:], binding{account: t.address, since: id - id%unit.ID(unit.Millisecond)})
 	}
 	return refusal.None

@@ -170,6 +170,18 @@ func TestAKeyCanLeaveAStrangerWhoApprovedItFirst(t *testing.T) {
 	c.tradesOnlyFor(c.quote("new", "new"), "new", "mal")
 }
 
+func TestAStrangerCannotTakeBackAKeyThatLeft(t *testing.T) {
+	c := newWalletChain(t)
+	c.approve("mal", wallet("new"), "")
+	c.pay("eve", "new", 1000)
+	c.want("approving itself", c.approve("new", wallet("new"), ""), refusal.None)
+	c.want("the stranger's approval in that block", c.approve("mal", wallet("new"), ""), refusal.KeyNotAllowed)
+	c.next(0)
+	c.want("one while the binding lasts", c.approve("mal", wallet("new"), ""), refusal.KeyNotAllowed)
+	c.next(60 * unit.Second)
+	c.tradesOnlyFor(c.quote("new", "new"), "new", "mal")
+}
+
 func TestAClosedAccountLeavesNoBinding(t *testing.T) {
 	c := newWalletChain(t)
 	for i := range ledger.MaxKeys {
