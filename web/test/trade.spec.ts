@@ -112,36 +112,47 @@ test("it works by keyboard and at phone width, and reconnects by itself", async 
 test.describe("with empty books", () => {
   test.use({ bots: false });
 
-  test("the liquidation price that the form shows is the one that the position gets", async ({
-    page,
-    browser,
-    devnet,
-    complaints,
-  }) => {
-    await fund(page, devnet.url());
-    await expect(page.getByText("No asks.")).toBeVisible();
-    await expect(page.getByText("No trades yet, so no candles.")).toBeVisible();
-    const maker = await browser.newPage();
-    await fund(maker, devnet.url(1));
-    await place(maker, "Sell", "1", "65000");
-    await place(maker, "Sell", "1", "65100");
-    await expect(page.locator(".asks .line")).toHaveCount(2);
+  for (const mode of ["Cross", "Isolated"]) {
+    test(`${mode}: the liquidation price that the form shows is the one that the position gets`, async ({ page, browser, devnet, complaints }) => {
+      await fund(page, devnet.url());
+      await expect(page.getByText("No asks.")).toBeVisible();
+      await expect(page.getByText("No trades yet, so no candles.")).toBeVisible();
+      const maker = await browser.newPage();
+      await fund(maker, devnet.url(1));
+      await place(maker, "Sell", "1", "65000");
+      await place(maker, "Sell", "1", "65100");
+      await expect(page.locator(".asks .line")).toHaveCount(2);
 
-    // The first opens a position. The second adds to it, at two prices.
-    for (const [size, after] of [
-      ["0.5", "0.50000"],
-      ["1.1", "1.60000"],
-    ] as const) {
-      await draft(page, "Buy", size);
-      await expect(fact(page, "Position after")).toHaveText(`${after} BTC`);
-      const promised = await fact(page, "Liquidation price").innerText();
-      expect(promised).toMatch(/^\d\d,\d{3}/);
-      await page.keyboard.press("Enter");
-      await expect(rows(page, "positions")).toContainText([`Long ${after}`]);
-      await expect(rows(page, "positions").getByRole("cell").nth(3)).toHaveText(promised);
-      await expect(page.locator(".asks .line").first()).toContainText(size === "0.5" ? "0.50000" : "0.40000");
-    }
-    await maker.close();
-    expect(complaints).toEqual([]);
-  });
+      for (const [name, label] of [["Leverage", "10×"], ["Margin mode", mode]] as const) {
+        await page.getByRole("combobox", { name }).selectOption({ label });
+        await expect(page.getByRole("combobox", { name }).locator("option:checked")).toHaveText(label);
+      }
+
+      // The first opens a position. The second adds to it, at two prices.
+      for (const [size, after, left] of [["0.5", "0.50000", "0.50000"], ["0.7", "1.20000", "0.80000"]] as const) {
+        await draft(page, "Buy", size);
+        await expect(fact(page, "Position after")).toHaveText(`${after} BTC`);
+        const promised = dollars(await fact(page, "Liquidation price").innerText());
+        await page.keyboard.press("Enter");
+        await expect(rows(page, "positions")).toContainText([`10× ${mode.toLowerCase()}Long ${after}`]);
+        const given = dollars(await rows(page, "positions").getByRole("cell").nth(3).innerText());
+        // An isolated position's margin is set at the index of its block, and the index keeps moving.
+        expect(Math.abs(given - promised)).toBeLessThanOrEqual(mode === "Cross" ? 0 : promised / 200);
+        await expect(page.locator(".asks .line").first()).toContainText(left);
+      }
+
+      await page.getByRole("button", { name: "Max" }).click();
+      await page.getByRole("button", { name: "Buy BTC" }).click();
+      await expect(newest(page)).toContainText("Filled");
+      await expect.poll(async () => dollars(await fact(page, "Available to trade").innerText())).toBeLessThan(500);
+
+      await showTable(maker, "Open orders");
+      await maker.getByRole("button", { name: "Cancel all" }).click();
+      await expect(page.getByText("No asks.")).toBeVisible();
+      await maker.close();
+      expect(complaints).toEqual([]);
+    });
+  }
 });
+
+const dollars = (text: string) => Number(text.replace(/[$,]/g, ""));
