@@ -54,10 +54,18 @@ own work, such as painting and fetching. `contain: strict` on each panel took th
 
 History gives an account's fills with no proofs. `ListFills` proves them, but by scanning blocks from a cursor, and `GetBlock` sends all
 of a block's. So the API gained `GetFill`, and each row asks for its own proof. A true proof of *some* fill must not bless a false row, so
-the row is compared with what the proof decodes to. `web/test/forgery.spec.ts` tells seven such lies through a proxy.
+the row is compared with what the proof decodes to. `web/test/forgery.spec.ts` tells seven lies about a fill through a proxy.
 
 None of it helps if the page's own code is forged, and the validator serves that too. A page served from elsewhere would only move the
 trust, so [the guide](../docs/web.md#what-you-must-trust) says this plainly, and the page pins the genesis.
+
+## What the browser tests found on two cores
+
+- The list of validators first came from a second request, and could name one that the page's content security policy, sent a
+  moment before, did not. Both now come in one answer, and a devnet is not ready until every validator knows where the others are.
+- The devnet's makers cancelled a whole ladder and placed a new one in one envelope. A block runs cancels first, so an order that came
+  just before met an empty book: a buy limited at $70,000 rested, and filled at that price, with the market at $65,000. They now move
+  half a ladder at a time.
 
 ## The form's arithmetic
 

@@ -7,7 +7,8 @@ package web
 
 import (
 	"embed"
-	"encoding/json"
+	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httputil"
@@ -41,12 +42,10 @@ func Built() bool {
 }
 
 func (s Site) handler(app fs.FS, api http.Handler) http.Handler {
-	files := s.guarded(loadFiles(app))
 	mux := http.NewServeMux()
 	mux.Handle("/", api)
-	mux.Handle("GET /{$}", files)
-	mux.Handle("GET /assets/", files)
-	mux.HandleFunc("GET /site.json", s.describe)
+	mux.Handle("GET /{$}", s.page(app))
+	mux.Handle("GET /assets/", loadAssets(app))
 	if faucet, err := url.Parse(s.Faucet); err == nil && s.Faucet != "" {
 		mux.Handle("POST /faucet", &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 			target := *faucet
@@ -56,36 +55,50 @@ func (s Site) handler(app fs.FS, api http.Handler) http.Handler {
 	return mux
 }
 
-func (s Site) describe(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Cache-Control", "no-cache")
-	json.NewEncoder(w).Encode(map[string]any{"validators": s.origins(), "faucet": s.Faucet != ""})
+const notBuilt = `This validator is running, but its binary was built without the trading screen.
+
+Install Node.js 20.19 or later, and then:
+
+    make devnet     to build it all and start a network, or
+    make build      to build bin/halyard with the screen inside.
+
+The API on this port works as it is: see docs/api.md.
+`
+
+// policy lets the page, which holds a trader's key, run only its own code and
+// talk only to the validators, which are added at its end. Nothing may frame it.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none'; " +
+	"form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; connect-src 'self' "
+
+// settings is the element of index.html that a validator fills in.
+var settings = regexp.MustCompile(`<meta name="site"[^>]*>`)
+
+// page serves index.html. The validators that it may call come in the same
+// answer as the policy that allows them, so the two cannot differ.
+func (s Site) page(app fs.FS) http.HandlerFunc {
+	html, err := fs.ReadFile(app, "index.html")
+	if err != nil {
+		return func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, notBuilt) }
+	}
+	return func(w http.ResponseWriter, _ *http.Request) {
+		validators, header := strings.Join(s.origins(), " "), w.Header()
+		header.Set("Content-Type", "text/html; charset=utf-8")
+		header.Set("Content-Security-Policy", policy+validators)
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("Cache-Control", "no-cache")
+		w.Write(settings.ReplaceAllLiteral(html, fmt.Appendf(nil, `<meta name="site" data-validators="%s" data-faucet="%t" />`, validators, s.Faucet != "")))
+	}
 }
 
-// origin admits nothing that has a meaning in a content security policy: each
+// origin admits nothing that has a meaning in HTML or in the policy: each
 // validator chooses its own URL, and may be a liar.
 var origin = regexp.MustCompile(`^(https?://[a-zA-Z0-9.-]{1,253}(:[0-9]{1,5})?)/?$`)
 
-func (s Site) origins() []string {
-	origins := []string{}
+func (s Site) origins() (origins []string) {
 	for _, address := range s.Validators() {
 		if match := origin.FindStringSubmatch(address); match != nil {
 			origins = append(origins, match[1])
 		}
 	}
 	return origins
-}
-
-// guarded lets the page, which holds a trader's key, run only its own code and
-// talk only to validators. No other page may frame it.
-func (s Site) guarded(next http.Handler) http.Handler {
-	const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none'; " +
-		"form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; connect-src 'self' "
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		header := w.Header()
-		header.Set("Content-Security-Policy", policy+strings.Join(s.origins(), " "))
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Referrer-Policy", "no-referrer")
-		next.ServeHTTP(w, r)
-	})
 }

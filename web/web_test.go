@@ -10,13 +10,13 @@ import (
 	"testing/fstest"
 )
 
-var built = fstest.MapFS{"index.html": {Data: []byte("<!doctype html>")}, "assets/app-1.js": {Data: []byte("start()")}}
+var built = fstest.MapFS{"index.html": {Data: []byte(`<meta name="site" data-faucet="true" />`)}, "assets/app-1.js": {Data: []byte("start()")}}
 
 // ask returns the answer of a validator whose API says "api" to everything.
 func ask(t *testing.T, site Site, app fs.FS, method, path string) (*http.Response, string) {
 	t.Helper()
 	site.Validators = func() []string {
-		return []string{"https://one.example/", "", "http://127.0.0.1:8081", "https://x; script-src *", "https://*", "https://x y", "data:"}
+		return []string{"https://one.example/", "", "http://127.0.0.1:8081", "https://x; script-src *", "https://*", "https://x y", `https://x"><script>`, "data:"}
 	}
 	server := httptest.NewServer(site.handler(app, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "api") })))
 	defer server.Close()
@@ -35,10 +35,9 @@ func ask(t *testing.T, site Site, app fs.FS, method, path string) (*http.Respons
 
 func TestTheAppTakesOnlyItsOwnPaths(t *testing.T) {
 	for call, want := range map[string]string{
-		"GET /":                              "<!doctype html>",
+		"GET /":                              `<meta name="site" data-validators="https://one.example http://127.0.0.1:8081" data-faucet="false" />`,
 		"GET /assets/app-1.js":               "start()",
 		"GET /assets/other.js":               "404 page not found\n",
-		"GET /site.json":                     `{"faucet":false,"validators":["https://one.example","http://127.0.0.1:8081"]}` + "\n",
 		"GET /halyard.v1.Exchange/GetStatus": "api",
 		"POST /":                             "api",
 		"POST /faucet":                       "api",

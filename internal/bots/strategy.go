@@ -26,36 +26,45 @@ var ladder = []struct {
 	{20, 10_000}, {28, 12_000}, {40, 15_000}, {55, 20_000}, {70, 25_000}, {90, 30_000},
 }
 
+// halves are the even and the odd rungs of the ladder.
+const halves = 2
+
 // newMaker quotes its share of the markets. Its quotes are not post-only, so
 // they fill a trader's resting order when the index moves through it.
+//
+// It moves half of a ladder in a turn. A block runs all its cancels first, so a
+// trader whose order came before the new quotes would otherwise meet an empty book.
 func newMaker(g *genesis.Genesis, maker int) strategy {
 	type quoted struct {
 		index unit.Ticks
 		at    time.Time
 	}
-	last := make([]quoted, len(g.Markets))
+	last, half := make([][halves]quoted, len(g.Markets)), halves-1
 	return func(now time.Time, index []unit.Ticks) (actions []envelope.Action) {
+		half = (half + 1) % halves
 		for m := maker; m < len(index); m += makers {
-			moved := max(index[m]-last[m].index, last[m].index-index[m])
-			if moved*10_000 >= requoteMove*index[m] || now.Sub(last[m].at) >= quoteRefresh {
-				last[m] = quoted{index[m], now}
-				actions = append(actions, quotes(g, unit.Market(m), index[m])...)
+			was := &last[m][half]
+			moved := max(index[m]-was.index, was.index-index[m])
+			if moved*10_000 >= requoteMove*index[m] || now.Sub(was.at) >= quoteRefresh {
+				*was = quoted{index[m], now}
+				actions = append(actions, quotes(g, unit.Market(m), half, index[m])...)
 			}
 		}
 		return actions
 	}
 }
 
-// quotes swaps a market's quotes for new ones. The cancel reaches only orders
-// signed before it.
-func quotes(g *genesis.Genesis, m unit.Market, index unit.Ticks) []envelope.Action {
-	actions := []envelope.Action{client.CancelMarket(m)}
-	for i, rung := range ladder {
-		away := max(unit.Ticks(i+1), index*rung.basisPoints/10_000)
+// quotes swaps half of a market's quotes for new ones. The cancel reaches only
+// orders signed before it.
+func quotes(g *genesis.Genesis, m unit.Market, half int, index unit.Ticks) []envelope.Action {
+	name := unit.ClientID{byte(1 + half), byte(m >> 8), byte(m)}
+	actions := []envelope.Action{client.CancelByClientID(name)}
+	for i := half; i < len(ladder); i += halves {
+		away := max(unit.Ticks(i+1), index*ladder[i].basisPoints/10_000)
 		for side, price := range []unit.Ticks{unit.Buy: index - away, unit.Sell: index + away} {
 			if price > 0 {
-				size := lotsWorth(&g.Markets[m], index, rung.dollars*(0.5+rand.Float64()))
-				actions = append(actions, client.Place(envelope.Order{Market: m, Side: unit.Side(side), Price: price, Size: size}))
+				size := lotsWorth(&g.Markets[m], index, ladder[i].dollars*(0.5+rand.Float64()))
+				actions = append(actions, client.Place(envelope.Order{Market: m, Side: unit.Side(side), Price: price, Size: size, ClientID: name}))
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -190,7 +191,14 @@ func trading(ctx context.Context, endpoint string, since time.Time) bool {
 	s := response.Msg
 	// A network that resumes resets its book, and then refuses IDs up to a floor.
 	current := s.Time > max(since.UnixMicro(), int64(s.IdFloor))
-	return s.Voting && s.HasBook && !s.CatchingUp && current && s.BookHeight+1 >= s.Height
+	return s.Voting && s.HasBook && !s.CatchingUp && current && s.BookHeight+1 >= s.Height && knowsAll(ctx, exchange)
+}
+
+// knowsAll reports whether a validator has heard where all the others are. A
+// trading screen that it served sooner could not fail over to them.
+func knowsAll(ctx context.Context, exchange halyardv1connect.ExchangeClient) bool {
+	response, err := exchange.GetNetwork(ctx, connect.NewRequest(&halyardv1.GetNetworkRequest{}))
+	return err == nil && !slices.ContainsFunc(response.Msg.Validators, func(v *halyardv1.NetworkValidator) bool { return v.Api == "" })
 }
 
 // watch carries on when a validator stops: killing one is a thing to try.

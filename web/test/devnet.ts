@@ -92,4 +92,5 @@ export const fact = (page: Page, label: string) => page.locator(`dt:text-is("${l
 export const newest = (page: Page) => page.getByRole("list", { name: "Activity" }).getByRole("listitem").first();
 export const rows = (page: Page, table: string) => page.getByRole("table", { name: table }).locator("tbody tr");
 export const showTable = (page: Page, name: string) => page.getByRole("radio", { name }).check();
-export const quoted = (page: Page) => expect(page.locator(".asks .line").first()).toBeVisible();
+/** Waits for both halves of the bots' ladder. */
+export const quoted = (page: Page) => expect(page.locator(".asks .line").nth(8)).toBeAttached();

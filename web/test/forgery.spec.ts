@@ -41,7 +41,7 @@ const history = (edit: (fills: api.AccountFill[]) => void): Lies => ({
 });
 
 /** Hides the honest validators from the page. */
-const alone: Lies = { "site.json": () => Buffer.from(`{"validators": [], "faucet": true}`) };
+const alone: Lies = { "": (page) => Buffer.from(page.toString().replace(/data-validators="[^"]*"/, "")) };
 
 /** Turns the 10 lots that were bought into 20, in the history and in the fill's canonical bytes alike. */
 const doubled: Lies = {

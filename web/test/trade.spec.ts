@@ -10,18 +10,10 @@ test("a trader funds, trades, cancels, is refused, and trades on when the page's
   await expect(page.getByText("Never use a Hyperliquid key")).toBeInViewport();
   await quoted(page);
 
-  await test.step("an order is sent, and then filled", async () => {
+  await test.step("an order is filled", async () => {
     await place(page, "Buy", "0.01");
     await expect(newest(page)).toContainText(/Buy 0.01000 BTC at market.*Filled.*✓ Block/);
-    // Two of four cannot commit, so the next must wait in plain sight.
-    for (const v of [2, 3]) devnet.signal(v, "SIGSTOP");
-    await place(page, "Buy", "0.001", "70000");
-    await expect(newest(page)).toContainText("Sent");
-    await expect(page.getByRole("alert")).toContainText("No new block");
-    for (const v of [2, 3]) devnet.signal(v, "SIGCONT");
-    await expect(newest(page)).toContainText(/Filled.*✓ Block/);
-    await expect(page.getByRole("alert")).toBeHidden();
-    await expect(rows(page, "positions")).toContainText(["Long 0.01100"]);
+    await expect(rows(page, "positions")).toContainText(["Long 0.01000"]);
   });
 
   await test.step("its fill is final, and leads to its block and its accounts", async () => {
@@ -31,7 +23,7 @@ test("a trader funds, trades, cancels, is refused, and trades on when the page's
     await fact(page, "Block").getByRole("link").click();
     await expect(fact(page, "Commit")).toContainText("Verified");
     await rows(page, "fills").getByRole("link", { name: "(you)" }).first().click();
-    await expect(rows(page, "positions")).toContainText(["Long 0.01100"]);
+    await expect(rows(page, "positions")).toContainText(["Long 0.01000"]);
     await page.getByRole("link", { name: "Trade", exact: true }).click();
   });
 
@@ -74,6 +66,25 @@ test("a trader funds, trades, cancels, is refused, and trades on when the page's
   expect(complaints.filter((line) => !(line.startsWith(devnet.url(0)) && line.includes("net::ERR_")))).toEqual([]);
 });
 
+test("in a halt an order shows as sent, and as filled once blocks come again", async ({ page, devnet, complaints }) => {
+  await fund(page, devnet.url());
+  await quoted(page);
+  await place(page, "Buy", "0.01");
+  await expect(newest(page)).toContainText("Filled");
+    // Two of four cannot commit, so the order must wait in plain sight.
+    for (const v of [2, 3]) devnet.signal(v, "SIGSTOP");
+    await place(page, "Buy", "0.001", "70000");
+    await expect(newest(page)).toContainText("Sent");
+    await expect(page.getByRole("alert")).toContainText("No new block");
+    for (const v of [2, 3]) devnet.signal(v, "SIGCONT");
+    await expect(newest(page)).toContainText(/Filled.*✓ Block/);
+    await expect(page.getByRole("alert")).toBeHidden();
+  await expect(rows(page, "positions")).toContainText(["Long 0.01100"]);
+  // On waking, those two refuse as catching_up whatever was waiting for them, and Chromium logs each refusal.
+  const woken = (line: string) => [2, 3].some((v) => line.startsWith(devnet.url(v))) && line.includes("status of 503");
+  expect(complaints.filter((line) => !woken(line))).toEqual([]);
+});
+
 test("it works by keyboard and at phone width, and reconnects by itself", async ({ page, context, devnet, complaints }) => {
   await fund(page, devnet.url());
   await page.keyboard.press("Escape");
@@ -113,7 +124,12 @@ test.describe("with empty books", () => {
   test.use({ bots: false });
 
   for (const mode of ["Cross", "Isolated"]) {
-    test(`${mode}: the liquidation price that the form shows is the one that the position gets`, async ({ page, browser, devnet, complaints }) => {
+    test(`${mode}: the liquidation price that the form shows is the one that the position gets`, async ({
+      page,
+      browser,
+      devnet,
+      complaints,
+    }) => {
       await fund(page, devnet.url());
       await expect(page.getByText("No asks.")).toBeVisible();
       await expect(page.getByText("No trades yet, so no candles.")).toBeVisible();
@@ -123,13 +139,19 @@ test.describe("with empty books", () => {
       await place(maker, "Sell", "1", "65100");
       await expect(page.locator(".asks .line")).toHaveCount(2);
 
-      for (const [name, label] of [["Leverage", "10×"], ["Margin mode", mode]] as const) {
+      for (const [name, label] of [
+        ["Leverage", "10×"],
+        ["Margin mode", mode],
+      ] as const) {
         await page.getByRole("combobox", { name }).selectOption({ label });
         await expect(page.getByRole("combobox", { name }).locator("option:checked")).toHaveText(label);
       }
 
       // The first opens a position. The second adds to it, at two prices.
-      for (const [size, after, left] of [["0.5", "0.50000", "0.50000"], ["0.7", "1.20000", "0.80000"]] as const) {
+      for (const [size, after, left] of [
+        ["0.5", "0.50000", "0.50000"],
+        ["0.7", "1.20000", "0.80000"],
+      ] as const) {
         await draft(page, "Buy", size);
         await expect(fact(page, "Position after")).toHaveText(`${after} BTC`);
         const promised = dollars(await fact(page, "Liquidation price").innerText());

@@ -18,13 +18,14 @@ export interface Site {
 }
 
 export async function loadSite(): Promise<Site> {
-  const [genesis, response] = await Promise.all([fetchGenesis(location.origin), fetch("/site.json")]);
-  const { validators, faucet } = (await response.json()) as { validators: string[]; faucet: boolean };
+  const { validators = "", faucet } = document.querySelector<HTMLElement>("meta[name=site]")!.dataset;
+  const endpoints = [...new Set([location.origin, ...validators.split(" ").filter(Boolean)])];
+  const genesis = await fetchGenesis(location.origin);
   const client = new Client({ genesis, endpoints: [location.origin] });
   const status = await client.query.getStatus({}).finally(() => client.close());
   const skew = Number(status.clock) / 1000 - Date.now();
   const clock = Math.abs(skew) < CLOCK_TOLERANCE_MS ? Date.now : () => Date.now() + skew;
-  return { genesis, endpoints: [...new Set([location.origin, ...validators])], faucet, clock };
+  return { genesis, endpoints, faucet: faucet === "true", clock };
 }
 
 /** The hashes that the genesis must have: the first that this browser saw here, and any in the link. */

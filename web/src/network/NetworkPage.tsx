@@ -46,11 +46,13 @@ function Summary({ network }: { network: api.GetNetworkResponse }) {
   const name = (index: number) => validators[index]?.name ?? index;
   const count = (test: (v: api.NetworkValidator) => boolean) => validators.filter(test).length;
   const differing = count((v) => v.book === "differs");
+  const liars = count((v) => v.caughtLying);
   const total = validators.reduce((sum, v) => sum + v.power, 0n);
   return (
     <section className="card">
       <Facts layout="strip">
         <Fact label="Validators up">{`${count((v) => v.state === "up")} of ${validators.length}`}</Fact>
+        {liars > 0 && <Fact label="Caught lying" tone="bad">{liars}</Fact>}
         <Fact label="Voting power" tone={network.votingPower < network.quorumPower ? "bad" : undefined}>
           {`${network.votingPower} of ${total}, needs ${network.quorumPower}`}
         </Fact>
