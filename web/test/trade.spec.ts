@@ -71,14 +71,14 @@ test("in a halt an order shows as sent, and as filled once blocks come again", a
   await quoted(page);
   await place(page, "Buy", "0.01");
   await expect(newest(page)).toContainText("Filled");
-    // Two of four cannot commit, so the order must wait in plain sight.
-    for (const v of [2, 3]) devnet.signal(v, "SIGSTOP");
-    await place(page, "Buy", "0.001", "70000");
-    await expect(newest(page)).toContainText("Sent");
-    await expect(page.getByRole("alert")).toContainText("No new block");
-    for (const v of [2, 3]) devnet.signal(v, "SIGCONT");
-    await expect(newest(page)).toContainText(/Filled.*✓ Block/);
-    await expect(page.getByRole("alert")).toBeHidden();
+  // Two of four cannot commit, so the order must wait in plain sight.
+  for (const v of [2, 3]) devnet.signal(v, "SIGSTOP");
+  await place(page, "Buy", "0.001", "70000");
+  await expect(newest(page)).toContainText("Sent");
+  await expect(page.getByRole("alert")).toContainText("No new block");
+  for (const v of [2, 3]) devnet.signal(v, "SIGCONT");
+  await expect(newest(page)).toContainText(/Filled.*✓ Block/);
+  await expect(page.getByRole("alert")).toBeHidden();
   await expect(rows(page, "positions")).toContainText(["Long 0.01100"]);
   // On waking, those two refuse as catching_up whatever was waiting for them, and Chromium logs each refusal.
   const woken = (line: string) => [2, 3].some((v) => line.startsWith(devnet.url(v))) && line.includes("status of 503");

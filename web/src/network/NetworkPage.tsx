@@ -52,7 +52,11 @@ function Summary({ network }: { network: api.GetNetworkResponse }) {
     <section className="card">
       <Facts layout="strip">
         <Fact label="Validators up">{`${count((v) => v.state === "up")} of ${validators.length}`}</Fact>
-        {liars > 0 && <Fact label="Caught lying" tone="bad">{liars}</Fact>}
+        {liars > 0 && (
+          <Fact label="Caught lying" tone="bad">
+            {liars}
+          </Fact>
+        )}
         <Fact label="Voting power" tone={network.votingPower < network.quorumPower ? "bad" : undefined}>
           {`${network.votingPower} of ${total}, needs ${network.quorumPower}`}
         </Fact>

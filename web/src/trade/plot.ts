@@ -36,7 +36,7 @@ export class Plot {
       localization: { locale: "en-US" },
       handleScroll: { vertTouchDrag: false }, // on a phone, that scrolls the page
       rightPriceScale: { ...rule, scaleMargins: { top: 0.08, bottom: 0.2 } },
-      timeScale: { ...rule, timeVisible: true, barSpacing: 11, rightOffset: 3 },
+      timeScale: { ...rule, timeVisible: true, barSpacing: 14, rightOffset: 5 },
     });
     this.#volumes = this.#chart.addSeries(HistogramSeries, {
       priceScaleId: "",
