@@ -10,42 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-func trusted() *caller {
-	c := new(caller)
-	c.earned.Store(maxCredit)
-	return c
-}
-
-func TestForgeriesShutOutOnlyTheirOwnConnection(t *testing.T) {
-	v := start(t, nil)
-	x := newExchange(v, v.archive)
-	x.gate.doubt = rate.NewLimiter(0, 2)
-	send := func(from *caller, count int, forge bool) string {
-		var s submission
-		for range count {
-			raw := v.sign("ana", cancelAll).Raw
-			if forge {
-				raw = flip(raw, inSignature)
-			}
-			s.envelopes = append(s.envelopes, raw)
-		}
-		return verdicts(x.answer(from, s)[0])
-	}
-	forger, honest := new(caller), new(caller)
-	equal(t, "forgeries", send(forger, 4, true), "bad_signature bad_signature bad_signature overloaded")
-	equal(t, "more", send(forger, 1, true), "overloaded")
-	equal(t, "a newcomer", send(honest, 2, false), "received overloaded")
-	equal(t, "which earns credit", send(honest, 2, false), "received received")
-	equal(t, "and more", send(honest, 4, false), "received received received received")
-}
 
 func TestWhatWouldBeShedCostsNoSignatureCheck(t *testing.T) {
 	v := start(t, nil)
@@ -130,7 +100,7 @@ func TestConnectionsLeaveHalfOfTheOpenFiles(t *testing.T) {
 
 func TestResendingAfterAFailoverDoesNotSlowAStream(t *testing.T) {
 	var s streak
-	copies := slices.Repeat([]*pb.Receipt{receipt(errUnverified), receipt(errReplayed)}, maxResent/2)
+	copies := slices.Repeat([]*pb.Receipt{receipt(errBusy), receipt(refusal.Errorf(refusal.Replayed, "a copy"))}, maxResent/2)
 	s.count(copies)
 	equal(t, "the pause after a resend", s.pause(), 0)
 	if s.count(copies); s.pause() == 0 {

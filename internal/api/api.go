@@ -1,8 +1,8 @@
 // Package api serves the trader's API, which proto/halyard/v1 defines and
 // docs/api.md describes, to gRPC, Connect and plain JSON clients.
 //
-// It decides nothing. It turns away envelopes that could never count, hands the
-// rest to gossip, and shows what the ledger, the book and the archive hold.
+// It decides nothing. It hands envelopes to the gate, and shows what the
+// ledger, the book, the archive and the history hold.
 // Every caller is a stranger, so all that a call can cost has a bound.
 package api
 
@@ -20,11 +20,10 @@ import (
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
+	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/history"
-	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
@@ -34,16 +33,7 @@ import (
 // Node is the validator behind the API. All methods are called concurrently.
 // Errors that are refusals reach the client; others are logged.
 type Node interface {
-	// These four are called for every submission, and must not wait for the book.
-
-	// Ledger is the newest committed state.
-	Ledger() (*ledger.State, unit.Height)
-	// CatchingUp reports whether that state is too old to judge envelopes by.
-	CatchingUp() bool
-	// Admits returns the refusal that Publish would now give, or nil.
-	Admits(*envelope.Envelope) error
-	// Publish puts verified envelopes into the validator's lane.
-	Publish(...*envelope.Envelope) error
+	gate.Node
 
 	Status() Status
 	// Network is how this validator sees all of them.
@@ -55,7 +45,7 @@ type Node interface {
 	// Txs is a committed block's transactions.
 	Txs(unit.Height) ([][]byte, error)
 	// BookLag is how long a committed block has been waiting for the book. It
-	// must not wait for the book either.
+	// must not wait for the book.
 	BookLag() time.Duration
 	// Depth and OpenOrders read the committed book, and give its height. The
 	// caller owns the slices. Without a book they refuse with CatchingUp.
@@ -97,7 +87,7 @@ type exchange struct {
 	node    Node
 	archive *archive.Archive
 	genesis *genesis.Genesis
-	gate    *gate
+	gate    *gate.Gate
 	// genesisResponse is built once: with its accounts, a genesis is megabytes.
 	genesisResponse func() (*pb.GetGenesisResponse, error)
 
@@ -109,7 +99,7 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 	state, _ := node.Ledger()
 	g := state.Genesis()
 	return &exchange{
-		node: node, archive: archive, genesis: g, gate: newGate(node, g),
+		node: node, archive: archive, genesis: g, gate: gate.New(node),
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
 		followed:        semaphore.NewWeighted(maxFollowed), queries: semaphore.NewWeighted(maxQueries),
 		stallTimeout: stallTimeout, maxPause: maxPause,

@@ -227,7 +227,6 @@ func FuzzCalls(f *testing.F) {
 	h.decide(nil)
 	h.openIndex()
 	x := newExchange(h, h.archive)
-	x.gate.verifier.linger = 0
 	handler := x.handler(slog.New(slog.DiscardHandler))
 	methods := pb.File_halyard_v1_exchange_proto.Services().ByName("Exchange").Methods()
 	deposit := testkit.Deposit(1, account(1), unit.USD)

@@ -4,9 +4,7 @@ package api
 
 import (
 	"fmt"
-	"net/http"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -26,13 +24,6 @@ const (
 	peakAccounts = 10_000
 )
 
-// cpu is the whole process's, so it includes the benchmark's own clients.
-func cpu() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkHotValidator offers envelopes of one order each at hotRate, open loop.
 // Run it with -benchtime 45000x.
 func BenchmarkHotValidator(b *testing.B) {
@@ -41,47 +32,39 @@ func BenchmarkHotValidator(b *testing.B) {
 		traders[i] = fmt.Sprint("trader ", i)
 	}
 	// open returns a function that sends one envelope, and calls answered with its response.
-	run := func(name string, linger time.Duration, open func(*validator, *exchange, func(*pb.SubmitResponse)) func(*pb.SubmitRequest)) {
+	run := func(name string, open func(*validator, func(*pb.SubmitResponse)) func(*pb.SubmitRequest)) {
 		b.Run(name, func(b *testing.B) {
 			g := testkit.Genesis(1, 1, traders...)
 			g.Rules.NonceBehind = 3600 * unit.Second
-			var server *exchange
-			v := startFrom(b, g, func(x *exchange, _ *http.Server) { server, x.gate.verifier.linger = x, linger })
+			v := startFrom(b, g, nil)
 			requests := make([]*pb.SubmitRequest, b.N)
 			for i := range requests {
 				requests[i] = &pb.SubmitRequest{Envelopes: [][]byte{v.sign(traders[i%hotAccounts], order(unit.Buy, 1, 100_000)).Raw}}
 			}
 			var unanswered sync.WaitGroup
 			unanswered.Add(b.N)
-			send := open(v, server, func(response *pb.SubmitResponse) {
+			send := open(v, func(response *pb.SubmitResponse) {
 				equal(b, "the receipt", response.Receipts[0].Received, true)
 				unanswered.Done()
 			})
 			b.ResetTimer()
-			began, before := time.Now(), cpu()
+			began, before := time.Now(), testkit.CPU()
 			for i, request := range requests {
 				time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / hotRate)))
 				send(request)
 			}
 			unanswered.Wait()
-			b.ReportMetric(float64((cpu()-before).Microseconds())/float64(b.N), "cpu-µs/envelope")
+			b.ReportMetric(float64((testkit.CPU()-before).Microseconds())/float64(b.N), "cpu-µs/envelope")
 		})
 	}
-	for _, linger := range []time.Duration{0, poolLinger, 5 * time.Millisecond, 10 * time.Millisecond} {
-		run(fmt.Sprint("gate/linger=", linger), linger, func(_ *validator, x *exchange, answered func(*pb.SubmitResponse)) func(*pb.SubmitRequest) {
-			return func(request *pb.SubmitRequest) {
-				go func() { answered(x.answer(trusted(), submission{envelopes: request.Envelopes})[0]) }()
-			}
-		})
-	}
-	run("unary", poolLinger, func(v *validator, _ *exchange, answered func(*pb.SubmitResponse)) func(*pb.SubmitRequest) {
+	run("unary", func(v *validator, answered func(*pb.SubmitResponse)) func(*pb.SubmitRequest) {
 		c := v.client()
 		call(v.t, c.GetStatus, &pb.GetStatusRequest{}) // connects
 		return func(request *pb.SubmitRequest) {
 			go func() { answered(must(c.Submit(v.t.Context(), connect.NewRequest(request))).Msg) }()
 		}
 	})
-	run("stream", poolLinger, func(v *validator, _ *exchange, answered func(*pb.SubmitResponse)) func(*pb.SubmitRequest) {
+	run("stream", func(v *validator, answered func(*pb.SubmitResponse)) func(*pb.SubmitRequest) {
 		stream := v.client().SubmitStream(v.t.Context())
 		go func() {
 			for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
@@ -130,11 +113,11 @@ func BenchmarkFanOut(b *testing.B) {
 			}
 		}()
 	}
-	before := cpu()
+	before := testkit.CPU()
 	for b.Loop() {
 		unread.Add(hotAccounts)
 		h.invent(nil, statements, nil)
 		unread.Wait()
 	}
-	b.ReportMetric(float64((cpu()-before).Milliseconds())/float64(b.N), "cpu-ms/block")
+	b.ReportMetric(float64((testkit.CPU()-before).Milliseconds())/float64(b.N), "cpu-ms/block")
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/gate"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -30,7 +31,7 @@ func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.Get
 		return nil, err
 	}
 	if request.Msg.Height == 0 && x.node.CatchingUp() { // the newest block is not here
-		return nil, errCatchingUp
+		return nil, gate.ErrCatchingUp
 	}
 	return query(ctx, x, func() (*pb.GetBlockResponse, error) {
 		height := cmp.Or(unit.Height(request.Msg.Height), x.archive.Height(), 1)

@@ -10,6 +10,8 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -31,6 +33,13 @@ const (
 var (
 	errTooOften = refusal.Errorf(refusal.Overloaded, "this address sends too many requests; put more envelopes in each, or use SubmitStream")
 	errTooMany  = refusal.Errorf(refusal.Overloaded, "this address has too many calls open; one stream can follow many accounts")
+)
+
+var (
+	turnedAway = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "halyard_api_turned_away_total", Help: "Connections and requests beyond the limits of their address.",
+	}, []string{"kind"})
+	connectionsTurnedAway, requestsTurnedAway = turnedAway.WithLabelValues("connection"), turnedAway.WithLabelValues("request")
 )
 
 // Limits is what one address may take of the server's own bounds. The messages
@@ -118,7 +127,7 @@ func (d *Door) Handler(next http.Handler) http.Handler {
 		var err error
 		who := d.visitor(r.RemoteAddr)
 		if d.locked(func() { err = d.enter(who, d.calls, d.limits.Calls, 1) }); err != nil {
-			turnedAway.WithLabelValues("request").Inc()
+			requestsTurnedAway.Inc()
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			_ = refuser.Write(w, r, withStatus(connect.CodeResourceExhausted, refusalMessage(err))) // fails only if the caller has gone
 			return
@@ -145,7 +154,7 @@ func (l doorway) Accept() (net.Conn, error) {
 		if release, ok := l.door.connect(l.door.visitor(conn.RemoteAddr().String())); ok {
 			return &countedConn{conn, release}, nil
 		}
-		turnedAway.WithLabelValues("connection").Inc()
+		connectionsTurnedAway.Inc()
 		conn.Close()
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
+	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
@@ -162,7 +163,7 @@ func (v *validator) Depth(m unit.Market, levels int) (bids, asks []block.Level, 
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.CatchingUp() {
-		return nil, nil, 0, errCatchingUp
+		return nil, nil, 0, gate.ErrCatchingUp
 	}
 	bids, asks = v.matcher.Depth(m, levels)
 	return bids, asks, v.height, nil

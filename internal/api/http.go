@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/internal/gate"
 )
 
 // stallTimeout is how long a stream may leave one message unread, once the
@@ -23,7 +25,7 @@ func NewServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
 		ConnState:         limitConnections(connectionLimit()),
-		ConnContext:       withCaller,
+		ConnContext:       gate.WithCaller,
 		Protocols:         protocols,
 		MaxHeaderBytes:    64 << 10,
 		ReadHeaderTimeout: 10 * time.Second,

@@ -39,5 +39,5 @@ func (p *Port) Query(ctx context.Context, read func() error) error {
 // open, which takes it, runs only on the credit of ctx's connection and on a
 // bounded share of the cores. The envelope that open returns must be verified.
 func (p *Port) Admit(ctx context.Context, open func() (*envelope.Envelope, error)) error {
-	return p.exchange.gate.admitRecovered(ctx, callerOf(ctx), open)
+	return p.exchange.gate.AdmitRecovered(ctx, open)
 }

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -37,7 +38,7 @@ func query[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*c
 // answer. The past, being final, it can serve as far as it has it.
 func queryNow[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
 	if x.node.CatchingUp() {
-		return nil, errCatchingUp
+		return nil, gate.ErrCatchingUp
 	}
 	return query(ctx, x, read)
 }
@@ -75,7 +76,7 @@ func milestones() (all []*pb.Milestone) {
 
 func (x *exchange) GetMarkets(context.Context, *connect.Request[pb.GetMarketsRequest]) (*connect.Response[pb.GetMarketsResponse], error) {
 	if x.node.CatchingUp() {
-		return nil, errCatchingUp
+		return nil, gate.ErrCatchingUp
 	}
 	state, height := x.node.Ledger()
 	funds := state.Funds()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -17,7 +18,7 @@ import (
 
 // Bounds on one submission.
 const (
-	maxSubmitEnvelopes = 4096
+	maxSubmitEnvelopes = gate.MaxEnvelopes
 	maxSubmitBytes     = 4 << 20
 )
 
@@ -37,7 +38,7 @@ func (x *exchange) Submit(ctx context.Context, request *connect.Request[pb.Submi
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(x.answer(callerOf(ctx), s)[0]), nil
+	return connect.NewResponse(x.answer(ctx, s)[0]), nil
 }
 
 // SubmitStream reads on one goroutine and answers on another. Whatever arrives
@@ -56,13 +57,13 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 		for first := range queue {
 			if x.node.CatchingUp() { // the client should move, and send all that is unanswered again
 				call.stopReading()
-				return errCatchingUp
+				return gate.ErrCatchingUp
 			}
 			lot := []submission{first}
 			for more := len(queue); more > 0 && refused.pause() == 0; more-- {
 				lot = append(lot, <-queue)
 			}
-			for i, response := range x.answer(callerOf(ctx), lot...) {
+			for i, response := range x.answer(ctx, lot...) {
 				if err := send(call, stream, response); err != nil {
 					return err
 				}
@@ -169,12 +170,12 @@ func newSubmission(request *pb.SubmitRequest) (submission, error) {
 }
 
 // answer admits the submissions together, and gives a response for each.
-func (x *exchange) answer(from *caller, submissions ...submission) []*pb.SubmitResponse {
+func (x *exchange) answer(ctx context.Context, submissions ...submission) []*pb.SubmitResponse {
 	var all [][]byte
 	for _, s := range submissions {
 		all = append(all, s.envelopes...)
 	}
-	verdicts, height := x.gate.admit(from, all)
+	verdicts, height := x.gate.Admit(ctx, all)
 	receipts := make([]*pb.Receipt, len(verdicts))
 	for i, err := range verdicts {
 		receipts[i] = receipt(err)

@@ -91,7 +91,7 @@ func TestAResendIsAReplayOnlyIfTheFirstWasReceived(t *testing.T) {
 
 func TestConcurrentCopiesEnterTheLaneOnce(t *testing.T) {
 	v := start(t, nil)
-	const count = 2*poolSize + 7
+	const count = 263 // over two of the gate's pools
 	var raws [][]byte
 	for range count {
 		raw := v.sign("ana", cancelAll).Raw
@@ -115,16 +115,6 @@ func TestConcurrentCopiesEnterTheLaneOnce(t *testing.T) {
 	equal(t, "envelopes in the lane", len(v.takeLane()), count)
 }
 
-func TestRecentIsBounded(t *testing.T) {
-	r := newRecent(4)
-	for i := range byte(100) {
-		r.add(fingerprint{i})
-		if !r.has(fingerprint{max(i, 3) - 3}) || len(r.newer)+len(r.older) > 8 {
-			t.Fatalf("after %d: %v and %v", i, r.older, r.newer)
-		}
-	}
-}
-
 func TestAFloodIsLimitedButItsCancelsAndOthersPass(t *testing.T) {
 	v := start(t, nil)
 	c, bids := v.client(), slices.Repeat([]envelope.Action{order(unit.Buy, 1, 100_000)}, envelope.MaxActions)
@@ -133,49 +123,6 @@ func TestAFloodIsLimitedButItsCancelsAndOthersPass(t *testing.T) {
 	}
 	got := submit(t, c, v.sign("poor", bids...).Raw, v.sign("poor", bids...).Raw, v.sign("poor", cancelAll).Raw, v.sign("ana", bids...).Raw)
 	equal(t, "the flood", got, "received rate_limited received received")
-}
-
-func TestAllowanceFollowsTimeAndEquity(t *testing.T) {
-	v := start(t, nil)
-	l, now, poor := newLimiter(), time.Now(), testkit.Address("poor")
-	drain := func(account unit.Address, cancels int) (passed int) {
-		c := candidate{Envelope: &envelope.Envelope{Actions: make([]envelope.Action, 1)}, cancels: cancels}
-		for a := l.allowance(v.state, account, now); a.check(c, now) == nil; a.spend(c, now) {
-			passed++
-		}
-		return passed
-	}
-	orders, rate, _ := v.state.Limits(poor)
-	equal(t, "the burst", drain(poor, 0), burstSeconds*rate)
-	equal(t, "cancels after that", drain(poor, 1), cancelFactor*burstSeconds*rate+orders)
-	v.commit()
-	equal(t, "in the next block", drain(poor, 0), 0)
-	now = now.Add(time.Second)
-	equal(t, "a second later", drain(poor, 0), rate)
-
-	_ = v.Publish(v.sign("poor", testkit.Deposit(1, poor, 100_000*unit.USD)))
-	v.commit()
-	_, richer, _ := v.state.Limits(poor)
-	drain(poor, 0)
-	now = now.Add(time.Second)
-	if got := drain(poor, 0); got != richer || richer <= rate {
-		t.Errorf("%d a second after a deposit; want %d, up from %d", got, richer, rate)
-	}
-	equal(t, "a stranger", drain(unit.Address{1}, 0), burstSeconds*strangersRate)
-	equal(t, "the next stranger", drain(unit.Address{2}, 0), 0)
-}
-
-func TestCancelsAreShedLastWhenSignaturesQueue(t *testing.T) {
-	v := start(t, nil)
-	x := newExchange(v, v.archive)
-	x.gate.verifier.limit = 2
-	buy := order(unit.Buy, 1, 100_000)
-	request := submission{}
-	for _, action := range []envelope.Action{buy, buy, buy, cancelAll, cancelAll, cancelAll} {
-		request.envelopes = append(request.envelopes, v.sign("ana", action).Raw)
-	}
-	equal(t, "at once", verdicts(x.answer(trusted(), request)[0]), "received received overloaded received received overloaded")
-	equal(t, "again", verdicts(x.answer(trusted(), request)[0]), "replayed replayed received replayed replayed received")
 }
 
 func TestSubmitStreamEndsWhileCatchingUp(t *testing.T) {

@@ -1,6 +1,7 @@
-package api
+package gate
 
 import (
+	"context"
 	"testing"
 
 	"golang.org/x/time/rate"
@@ -10,19 +11,19 @@ import (
 )
 
 func TestOnlyAConnectionWithCreditCanForceARecovery(t *testing.T) {
-	v := start(t, nil)
-	gate := newExchange(v, v.archive).gate
+	v := newValidator(traders())
+	gate := New(v)
 	gate.doubt = rate.NewLimiter(0, recoveryDoubt)
 	recoveries := 0
-	send := func(from *caller, e *envelope.Envelope) refusal.Code {
-		return refusal.CodeOf(gate.admitRecovered(t.Context(), from, func() (*envelope.Envelope, error) {
+	send := func(from context.Context, e *envelope.Envelope) refusal.Code {
+		return refusal.CodeOf(gate.AdmitRecovered(from, func() (*envelope.Envelope, error) {
 			if recoveries++; e == nil {
 				return nil, errBadSignature
 			}
 			return e, nil
 		}))
 	}
-	forger, replayer, honest := new(caller), new(caller), new(caller)
+	forger, replayer, honest := connection(t), connection(t), connection(t)
 	equal(t, "on its first credit", send(forger, nil), refusal.BadSignature)
 	equal(t, "on the gate's doubt", send(forger, nil), refusal.BadSignature)
 	equal(t, "on nothing", send(forger, nil), refusal.Overloaded)
@@ -35,5 +36,5 @@ func TestOnlyAConnectionWithCreditCanForceARecovery(t *testing.T) {
 	}
 	equal(t, "a replay", send(replayer, last), refusal.Replayed)
 	equal(t, "which lost its credit", send(replayer, last), refusal.Overloaded)
-	equal(t, "published", len(v.takeLane()), 3)
+	equal(t, "published", len(v.lane), 3)
 }

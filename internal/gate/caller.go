@@ -1,4 +1,4 @@
-package api
+package gate
 
 import (
 	"context"
@@ -15,7 +15,7 @@ const (
 	// Signatures that no credit covers are checked at this rate a second, for
 	// all connections together: about a tenth of a core if all are forged.
 	doubtedRate  = 1000
-	doubtedBurst = 2 * maxSubmitEnvelopes
+	doubtedBurst = 2 * MaxEnvelopes
 )
 
 var errDoubted = refusal.Errorf(refusal.Overloaded,
@@ -31,8 +31,8 @@ type caller struct {
 
 type callerKey struct{}
 
-// withCaller is a server's ConnContext.
-func withCaller(ctx context.Context, _ net.Conn) context.Context {
+// WithCaller is a server's ConnContext: it gives each connection its own credit.
+func WithCaller(ctx context.Context, _ net.Conn) context.Context {
 	return context.WithValue(ctx, callerKey{}, new(caller))
 }
 

@@ -1,6 +1,16 @@
-package api
+// Package gate decides which envelopes enter this validator's lane. Every
+// API that takes orders passes them through the same Gate.
+//
+// Only the signature check is a duty: one bad signature would void a whole
+// batch at every peer. The rest saves the network useless work and tells the
+// trader early; the book checks it all again.
+//
+// Cheap checks come first. Nothing is remembered of an envelope, or charged to
+// its account, until its signature has proved good.
+package gate
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -10,26 +20,36 @@ import (
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// MaxEnvelopes is how many one request may bring.
+const MaxEnvelopes = 4096
+
+// ErrCatchingUp refuses whatever needs a current ledger.
+var ErrCatchingUp = refusal.Errorf(refusal.CatchingUp, "this validator is behind the chain; try another")
+
 var (
-	errCatchingUp   = refusal.Errorf(refusal.CatchingUp, "this validator is behind the chain; try another")
 	errReplayed     = refusal.Errorf(refusal.Replayed, "this validator has already received that very envelope; its outcome will be in a block")
 	errBadSignature = refusal.Errorf(refusal.BadSignature, "the signature is not that key's over these actions; check the chain id")
 )
 
-// gate decides which envelopes enter this validator's lane.
-//
-// Only the signature check is a duty: one bad signature would void a whole
-// batch at every peer. The rest saves the network useless work and tells the
-// trader early; the book checks it all again.
-//
-// Cheap checks come first. Nothing is remembered of an envelope, or charged to
-// its account, until its signature has proved good.
-type gate struct {
+// Node is the validator behind a Gate. Its methods are called concurrently, for
+// every submission, and must not wait for the book.
+type Node interface {
+	// Ledger is the newest committed state.
+	Ledger() (*ledger.State, unit.Height)
+	// CatchingUp reports whether that state is too old to judge envelopes by.
+	CatchingUp() bool
+	// Admits returns the refusal that Publish would now give, or nil.
+	Admits(*envelope.Envelope) error
+	// Publish puts verified envelopes into the validator's lane.
+	Publish(...*envelope.Envelope) error
+}
+
+// Gate is safe for concurrent use.
+type Gate struct {
 	node     Node
 	verifier *verifier
 	doubt    *rate.Limiter // of signatures that no caller's credit covers
@@ -43,9 +63,11 @@ type gate struct {
 	limiter *limiter
 }
 
-func newGate(node Node, g *genesis.Genesis) *gate {
-	return &gate{
-		node: node, verifier: newVerifier(g), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
+// New returns a Gate to node's lane. node.Ledger must already work.
+func New(node Node) *Gate {
+	state, _ := node.Ledger()
+	return &Gate{
+		node: node, verifier: newVerifier(state.Genesis()), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}
 }
@@ -60,6 +82,13 @@ type candidate struct {
 	verdict     *error
 }
 
+func newCandidate(e *envelope.Envelope, state *ledger.State, now unit.Time, verdict *error) candidate {
+	return candidate{
+		Envelope: e, fingerprint: fingerprintOf(e.Raw), cancels: countCancels(e), verdict: verdict,
+		late: e.Nonce.Time() < now-state.Genesis().Rules.NonceBehind,
+	}
+}
+
 func (c candidate) onlyCancels() bool { return c.cancels == c.Weight() }
 func (c candidate) refused() bool     { return *c.verdict != nil }
 
@@ -67,12 +96,13 @@ func (c candidate) hasDeposit() bool {
 	return slices.ContainsFunc(c.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Deposit })
 }
 
-// admit publishes what it can, in order. For each envelope it returns nil or
-// the reason why not, and it gives the height of the ledger that it judged by.
-func (g *gate) admit(from *caller, raws [][]byte) ([]error, unit.Height) {
+// Admit publishes what it can, in order, on the credit of ctx's connection. For
+// each envelope it returns nil or the reason why not, and it gives the height of
+// the ledger that it judged by.
+func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) {
 	state, height := g.node.Ledger()
 	if g.node.CatchingUp() {
-		return slices.Repeat([]error{errCatchingUp}, len(raws)), height
+		return slices.Repeat([]error{ErrCatchingUp}, len(raws)), height
 	}
 	now := unit.TimeOf(time.Now())
 	verdicts, candidates := make([]error, len(raws)), make([]candidate, 0, len(raws))
@@ -80,10 +110,7 @@ func (g *gate) admit(from *caller, raws [][]byte) ([]error, unit.Height) {
 		if e, err := envelope.Decode(raw); err != nil {
 			verdicts[i] = err
 		} else {
-			candidates = append(candidates, candidate{
-				Envelope: e, fingerprint: fingerprintOf(raw), cancels: countCancels(e), verdict: &verdicts[i],
-				late: e.Nonce.Time() < now-state.Genesis().Rules.NonceBehind,
-			})
+			candidates = append(candidates, newCandidate(e, state, now, &verdicts[i]))
 		}
 	}
 	// Replays come before the ledger's checks, which a first copy that has since
@@ -101,6 +128,7 @@ func (g *gate) admit(from *caller, raws [][]byte) ([]error, unit.Height) {
 	candidates = g.siftLocked(candidates, g.checkRoom)
 
 	// From here on an envelope costs signature checks, and a deposit its custodians' too.
+	from := callerOf(ctx)
 	staked := g.stake(from, candidates)
 	candidates = g.verifier.sift(slices.Clone(staked))
 	candidates = sift(candidates, ledgerCheck(true))
@@ -114,7 +142,7 @@ func (g *gate) admit(from *caller, raws [][]byte) ([]error, unit.Height) {
 
 // checkRoom refuses what publish would, were the signature good, and so spares
 // an overloaded validator the check. It changes nothing.
-func (g *gate) checkRoom(c candidate) error {
+func (g *Gate) checkRoom(c candidate) error {
 	if allowance, known := g.limiter.accounts.Peek(c.Account); known && !c.late {
 		if err := allowance.check(c, time.Now()); err != nil {
 			return err
@@ -124,7 +152,7 @@ func (g *gate) checkRoom(c candidate) error {
 }
 
 // stake returns the candidates whose signatures are to be checked.
-func (g *gate) stake(from *caller, candidates []candidate) []candidate {
+func (g *Gate) stake(from *caller, candidates []candidate) []candidate {
 	for i := range candidates {
 		c := &candidates[i]
 		if c.doubted = !from.stake(); c.doubted && !g.doubt.Allow() {
@@ -142,20 +170,20 @@ func sift(candidates []candidate, check func(candidate) error) []candidate {
 	return slices.DeleteFunc(candidates, candidate.refused)
 }
 
-func (g *gate) siftLocked(candidates []candidate, check func(candidate) error) []candidate {
+func (g *Gate) siftLocked(candidates []candidate, check func(candidate) error) []candidate {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return sift(candidates, check)
 }
 
-func (g *gate) checkNew(c candidate) error {
+func (g *Gate) checkNew(c candidate) error {
 	if g.recent.has(c.fingerprint) {
 		return errReplayed
 	}
 	return nil
 }
 
-func (g *gate) publish(c candidate, state *ledger.State) error {
+func (g *Gate) publish(c candidate, state *ledger.State) error {
 	if err := g.checkNew(c); err != nil { // a copy may have passed meanwhile
 		return err
 	}

@@ -1,4 +1,4 @@
-package api
+package gate
 
 import (
 	"context"
@@ -34,13 +34,14 @@ func (cores recoveryCores) run(ctx context.Context, open func() (*envelope.Envel
 	return open()
 }
 
-// admitRecovered is admit with the signature first. No cheap check can come
+// AdmitRecovered is Admit with the signature first. No cheap check can come
 // before it, so a replay or any other refusal loses its credit as a forgery does.
-func (g *gate) admitRecovered(ctx context.Context, from *caller, open func() (*envelope.Envelope, error)) (err error) {
+func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelope, error)) (err error) {
 	defer func() { countVerdicts(err) }()
 	if g.node.CatchingUp() {
-		return errCatchingUp
+		return ErrCatchingUp
 	}
+	from := callerOf(ctx)
 	doubted := !from.stake()
 	if doubted && !g.doubt.AllowN(time.Now(), recoveryDoubt) {
 		return errDoubted
@@ -51,10 +52,8 @@ func (g *gate) admitRecovered(ctx context.Context, from *caller, open func() (*e
 	}
 	state, height := g.node.Ledger()
 	now := unit.TimeOf(time.Now())
-	c := candidate{
-		Envelope: e, fingerprint: fingerprintOf(e.Raw), cancels: countCancels(e), verdict: &err,
-		late: e.Nonce.Time() < now-state.Genesis().Rules.NonceBehind, doubted: doubted,
-	}
+	c := newCandidate(e, state, now, &err)
+	c.doubted = doubted
 	passed := g.siftLocked([]candidate{c}, g.checkNew)
 	passed = sift(passed, func(c candidate) error { return state.Admit(c.Envelope, height, now) })
 	if passed = g.siftLocked(passed, func(c candidate) error { return g.publish(c, state) }); len(passed) > 0 {
