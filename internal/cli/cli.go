@@ -1,9 +1,9 @@
-// Package cli is the halyard command.
+// Package cli is the halyard command: the operator's commands, and with them
+// those of package trader.
 package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,10 +12,10 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-)
 
-// errUsage is wrapped by every complaint about an operator's flags.
-var errUsage = errors.New("bad_flag")
+	"github.com/halyard-exchange/halyard/internal/cli/trader"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
+)
 
 // Main runs the command line and exits. The first interrupt ends the command's
 // context, and a second kills the process.
@@ -47,13 +47,13 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.Args, root.RunE = cobra.ArbitraryArgs, helpOrComplain
+	root.Args, root.RunE = cobra.ArbitraryArgs, usage.HelpOrComplain
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w: %w (see %s --help)", errUsage, err, cmd.CommandPath())
+		return fmt.Errorf("%w: %w (see %s --help)", usage.Err, err, cmd.CommandPath())
 	})
-	addGroup(root, "trade", "Trading:", traderCommands()...)
-	addGroup(root, "look", "Looking:", queryCommands()...)
-	addGroup(root, "money", "Keys and money:", moneyCommands()...)
+	addGroup(root, "trade", "Trading:", trader.OrderCommands()...)
+	addGroup(root, "look", "Looking:", append(trader.QueryCommands(), withOwnStatus(trader.StatusCommand()))...)
+	addGroup(root, "money", "Keys and money:", trader.MoneyCommands()...)
 	addGroup(root, "operate", "Running validators:", operatorCommands()...)
 	return root
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/internal/cli/trader"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/web"
@@ -24,10 +26,10 @@ func devnetCommand() *cobra.Command {
 		Long: `Run validator processes on loopback, with a simulated price feed, a faucet and a few
 trading bots, until Ctrl-C. A folder that holds a devnet already is resumed; remove
 it to start afresh.`,
-		Args: arguments(0, 0),
+		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if cmd.Flags().Changed("validators") && o.Validators == 0 {
-				return fmt.Errorf("%w: --validators must be from 1 to %d", errUsage, devnet.MaxValidators)
+				return fmt.Errorf("%w: --validators must be from 1 to %d", usage.Err, devnet.MaxValidators)
 			}
 			if o.Funds, err = parseFunds(funds); err != nil {
 				return err
@@ -56,7 +58,7 @@ it to start afresh.`,
 
 // devnetFolder is dir, or by default the place where trader commands look.
 func devnetFolder(dir string) (string, error) {
-	return filepath.Abs(cmp.Or(dir, filepath.Join(homeDir(), "devnet")))
+	return filepath.Abs(cmp.Or(dir, filepath.Join(trader.Home(), "devnet")))
 }
 
 const replayWarning = `Hyperliquid's clients work here, but use a key that you never use on Hyperliquid. Their

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -31,7 +32,7 @@ The card holds no secret. Send it to whoever runs "halyard genesis", and then ru
 "halyard join". The validator takes five ports from --port up: the traders' API,
 the admin API (loopback only), consensus, control and orders.`,
 		Example: "  halyard enrol --home /var/lib/halyard --chain-id halyard-1 --name ana --host ana.example",
-		Args:    arguments(0, 0),
+		Args:    usage.Arguments(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.OutOrStdout()) },
 	}
 	flags := cmd.Flags()
@@ -49,7 +50,7 @@ the admin API (loopback only), consensus, control and orders.`,
 
 func (f *enrolFlags) run(out io.Writer) error {
 	if f.ChainID == "" || f.Name == "" || !validHost(f.host) {
-		return fmt.Errorf("%w: give --chain-id, --name, and as --host a name or an IP address", errUsage)
+		return fmt.Errorf("%w: give --chain-id, --name, and as --host a name or an IP address", usage.Err)
 	}
 	c, peer, err := placed(f.host, f.port, f.prices)
 	if err != nil {
@@ -58,7 +59,7 @@ func (f *enrolFlags) run(out io.Writer) error {
 	f.Peer, f.API = peer, cmp.Or(f.API, c.API.PublicURL)
 	c.API.PublicURL, c.Signer.Listen = f.API, f.signer
 	if err := c.Signer.Validate(); err != nil {
-		return fmt.Errorf("%w: --signer: %w", errUsage, err)
+		return fmt.Errorf("%w: --signer: %w", usage.Err, err)
 	}
 	card, err := config.Enrol(f.home, f.Claims, c)
 	if err != nil {
@@ -77,7 +78,7 @@ func genesisCommand() *cobra.Command {
 It needs no secret and makes none. All validators get the same power. To change
 that, or markets or rules, edit genesis.json; "halyard check --genesis" gives its new hash.`,
 		Example: "  halyard genesis --chain-id halyard-1 --custodians KEY,KEY,KEY cards/*.json",
-		Args:    arguments(1, genesis.MaxValidators),
+		Args:    usage.Arguments(1, genesis.MaxValidators),
 		RunE:    func(cmd *cobra.Command, paths []string) error { return f.assemble(cmd.OutOrStdout(), paths) },
 	}
 	cmd.Flags().StringVar(&f.chainID, "chain-id", "", "the network's name, as on the cards")
@@ -87,7 +88,7 @@ that, or markets or rules, edit genesis.json; "halyard check --genesis" gives it
 
 func (f *initFlags) assemble(out io.Writer, paths []string) error {
 	if f.chainID == "" {
-		return fmt.Errorf("%w: give --chain-id", errUsage)
+		return fmt.Errorf("%w: give --chain-id", usage.Err)
 	}
 	g, err := f.genesis()
 	if err != nil {
@@ -122,10 +123,10 @@ func joinCommand() *cobra.Command {
 the operators have agreed on, that each of its validators signed its card, and
 that your keys are among them. Then copy in the genesis, and list the peers in
 config.toml. Its other settings are kept; comments of your own are not.`,
-		Args: arguments(0, 0),
+		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if hash == "" {
-				return fmt.Errorf("%w: give --hash", errUsage)
+				return fmt.Errorf("%w: give --hash", usage.Err)
 			}
 			h, err := config.Join(home, assembled, hash)
 			if err == nil {

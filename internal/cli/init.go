@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/internal/feed"
@@ -40,7 +41,7 @@ Each validator takes five ports, from --port up: the traders' API, the admin API
 the next five. To change markets or rules, edit genesis.json and copy it into
 every home folder before the first start.`,
 		Example: "  halyard init --dir net --hosts a.example,b.example,c.example,d.example",
-		Args:    arguments(0, 0),
+		Args:    usage.Arguments(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.OutOrStdout()) },
 	}
 	flags := cmd.Flags()
@@ -121,7 +122,7 @@ func (f *initFlags) genesis() (*genesis.Genesis, error) {
 	}
 	for i, text := range f.custodians {
 		if err := g.Custodians.Keys[i].UnmarshalText([]byte(text)); err != nil {
-			return nil, fmt.Errorf("%w: --custodians: %w", errUsage, err)
+			return nil, fmt.Errorf("%w: --custodians: %w", usage.Err, err)
 		}
 	}
 	if f.threshold == 0 && len(f.custodians) > 0 {
@@ -133,13 +134,13 @@ func (f *initFlags) genesis() (*genesis.Genesis, error) {
 // configs returns each validator's config and the URL of its API.
 func (f *initFlags) configs() (configs []config.Config, apis []string, err error) {
 	if len(f.hosts) == 0 {
-		return nil, nil, fmt.Errorf("%w: --hosts must list a machine for each validator", errUsage)
+		return nil, nil, fmt.Errorf("%w: --hosts must list a machine for each validator", usage.Err)
 	}
 	var peers []config.Peer
 	listed := map[string]int{}
 	for _, host := range f.hosts {
 		if !validHost(host) {
-			return nil, nil, fmt.Errorf("%w: --hosts: %q is not a name or an IP address (set ports with --port)", errUsage, host)
+			return nil, nil, fmt.Errorf("%w: --hosts: %q is not a name or an IP address (set ports with --port)", usage.Err, host)
 		}
 		c, peer, err := placed(host, f.port+portsEach*listed[host], f.prices)
 		if err != nil {
@@ -163,7 +164,7 @@ func validHost(host string) bool {
 func placed(host string, first int, prices []string) (config.Config, config.Peer, error) {
 	c := config.Default()
 	if first < 1 || first+portsEach > 1<<16 {
-		return c, config.Peer{}, fmt.Errorf("%w: --port leaves no room for the validators on %s", errUsage, host)
+		return c, config.Peer{}, fmt.Errorf("%w: --port leaves no room for the validators on %s", usage.Err, host)
 	}
 	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(first+offset)) }
 	bind := ""
@@ -192,14 +193,14 @@ func parseFunds(funds []string) ([]genesis.Account, error) {
 	for i, fund := range funds {
 		address, usd, ok := strings.Cut(fund, "=")
 		if !ok {
-			return nil, fmt.Errorf("%w: --fund %s must be ADDRESS=USD", errUsage, fund)
+			return nil, fmt.Errorf("%w: --fund %s must be ADDRESS=USD", usage.Err, fund)
 		}
 		var err error
 		if accounts[i].Address, err = unit.ParseAddress(address); err == nil {
 			accounts[i].Collateral, err = unit.ParseMicros(usd)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%w: --fund: %w", errUsage, err)
+			return nil, fmt.Errorf("%w: --fund: %w", usage.Err, err)
 		}
 	}
 	return accounts, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/collector"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/node"
@@ -19,7 +20,7 @@ func nodeCommand() *cobra.Command {
 		Use:   "node --home DIR",
 		Short: "Run a validator",
 		Long:  "Run the validator of a home folder made by `halyard init` or `halyard join`, until SIGINT or SIGTERM.\nThe log goes to standard error.",
-		Args:  arguments(0, 0),
+		Args:  usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			home, err := config.Load(dir)
 			if err != nil {

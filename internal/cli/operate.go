@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/health"
 	"github.com/halyard-exchange/halyard/internal/remotesigner"
@@ -39,7 +40,7 @@ func checkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "check --home DIR | --genesis FILE", Short: "Check a home folder as a start would, or print a genesis's hash",
 		Long: "Check a home folder's config, genesis, keys and TLS certificate. It changes nothing, so the validator may be running.",
-		Args: arguments(0, 0),
+		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if genesisFile != "" {
 				g, err := config.ReadGenesis(genesisFile)
@@ -83,10 +84,10 @@ func signerCommand() *cobra.Command {
 genesis.json, and it keeps its last signature there. It dials the validator at that
 one's signer.listen, and over TCP signs only for the node key that genesis names.`,
 		Example: "  halyard signer --home /var/lib/halyard-signer --validator tcp://10.0.0.2:8085",
-		Args:    arguments(0, 0),
+		Args:    usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if _, _, err := remotesigner.ParseAddress(address); err != nil {
-				return fmt.Errorf("%w: --validator: %w", errUsage, err)
+				return fmt.Errorf("%w: --validator: %w", usage.Err, err)
 			}
 			g, err := config.ReadGenesis(filepath.Join(dir, config.GenesisFile))
 			if err != nil {
@@ -130,7 +131,7 @@ if not, why and how far it has to go. The exit status is then 0 only if it does 
 		if s.home == "" && s.wait == "" {
 			return forTraders(cmd, args)
 		}
-		asJSON, _ := cmd.Flags().GetBool("json") // define made both
+		asJSON, _ := cmd.Flags().GetBool("json") // every command that reaches a network has both
 		timeout, _ := cmd.Flags().GetDuration("timeout")
 		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 		defer cancel()
@@ -141,7 +142,7 @@ if not, why and how far it has to go. The exit status is then 0 only if it does 
 
 func (s ownStatus) run(ctx context.Context, out io.Writer, asJSON bool) error {
 	if s.home == "" || s.wait != "" && s.wait != "ready" && s.wait != "spare" {
-		return fmt.Errorf("%w: --wait goes with --home, and is ready or spare", errUsage)
+		return fmt.Errorf("%w: --wait goes with --home, and is ready or spare", usage.Err)
 	}
 	settings, err := config.ReadConfig(s.home)
 	if err != nil {

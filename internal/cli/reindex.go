@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/node"
 )
@@ -18,7 +19,7 @@ func reindexCommand() *cobra.Command {
 		Long: "Throw away a stopped validator's history index, and build it from its archive. Orders that ended longer ago\n" +
 			"than keep_outcomes are not in the archive, and will be reported as missed.\n\n" +
 			"A validator that finds its index missing or damaged does the same by itself, while it runs.",
-		Args: arguments(0, 0),
+		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			home, err := config.Load(dir)
 			if err != nil {

@@ -3,23 +3,15 @@ package gossip
 import (
 	"fmt"
 	"math/rand/v2"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-func cpuTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // peakEnvelopes has the brief's mix of messages to a signature, 2.5 on average.
 func peakEnvelopes() (envelopes []*envelope.Envelope) {
@@ -54,7 +46,7 @@ func BenchmarkBlock(b *testing.B) {
 	for _, c := range []struct{ validators, rate int }{{13, 6_000}, {4, 120_000}} {
 		b.Run(fmt.Sprintf("validators=%d/rate=%d", c.validators, c.rate), func(b *testing.B) {
 			net := newNetwork(b, c.validators, atDefaults)
-			cpu := cpuTime(b)
+			cpu := testkit.CPU()
 			for b.Loop() {
 				net.offer(envelopes, c.rate)
 				net.commit(0, net.nodes[0].Choose(net.cut(), lane.MaxBlockWork))
@@ -62,7 +54,7 @@ func BenchmarkBlock(b *testing.B) {
 					net.follow(i)
 				}
 			}
-			b.ReportMetric(float64(cpuTime(b)-cpu)/float64(b.Elapsed())/float64(c.validators), "cores/validator")
+			b.ReportMetric(float64(testkit.CPU()-cpu)/float64(b.Elapsed())/float64(c.validators), "cores/validator")
 			s := net.nodes[1].Stats()
 			b.ReportMetric(float64(s.ReceivedBytes)/float64(s.ReceivedBytes-s.DuplicateBytes), "copies")
 		})

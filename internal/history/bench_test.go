@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -128,12 +127,6 @@ func (p *peak) publish(b *testing.B, a *archive.Archive) {
 	}
 }
 
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail for this process
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 func (p *peak) play(b *testing.B, indexed bool) {
 	dir := b.TempDir()
 	a := must(archive.Open(filepath.Join(dir, "archive"), archive.Options{KeepOutcomes: 5 * time.Second}))
@@ -151,7 +144,7 @@ func (p *peak) play(b *testing.B, indexed bool) {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	began := cpuTime()
+	began := testkit.CPU()
 	for b.Loop() {
 		for range peakBlocks {
 			if p.publish(b, a); indexed {
@@ -162,7 +155,7 @@ func (p *peak) play(b *testing.B, indexed bool) {
 		}
 	}
 	seconds, stored := float64(b.N), x.db.Metrics()
-	b.ReportMetric((cpuTime()-began).Seconds()/seconds, "cores")
+	b.ReportMetric((testkit.CPU()-began).Seconds()/seconds, "cores")
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/seconds/1e6, "MB-allocated/s")
 	if indexed {

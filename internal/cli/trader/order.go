@@ -1,4 +1,4 @@
-package cli
+package trader
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -45,7 +46,7 @@ has been checked against the validators' signatures.`,
   halyard order sell 0.5 ETH --price 3300 --post-only --lifetime 2h
   halyard order sell 0.01 BTC --stop 60000 --reduce-only
   halyard order buy 0.02 BTC --price 64100 --replace 1798761600000000`,
-		Args: arguments(3, 3),
+		Args: usage.Arguments(3, 3),
 	}, needsSigner, f.run)
 	flags := cmd.Flags()
 	flags.StringVar(&f.price, "price", "", "the worst `PRICE` at which to trade, in dollars")
@@ -94,7 +95,7 @@ func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
 func (s *session) atMostOne(flags ...string) error {
 	given := slices.DeleteFunc(flags, func(name string) bool { return !s.cmd.Flags().Changed(name) })
 	if len(given) > 1 {
-		return fmt.Errorf("%w: --%s and --%s do not go together", errUsage, given[0], given[1])
+		return fmt.Errorf("%w: --%s and --%s do not go together", usage.Err, given[0], given[1])
 	}
 	return nil
 }
@@ -104,7 +105,7 @@ func (f *orderFlags) order(ctx context.Context, s *session, side, size, market s
 	if side = strings.ToLower(side); side == "sell" {
 		o.Side = unit.Sell
 	} else if side != "buy" {
-		return o, fmt.Errorf("%w: %q is neither buy nor sell; try `halyard order buy 0.01 BTC`", errUsage, side)
+		return o, fmt.Errorf("%w: %q is neither buy nor sell; try `halyard order buy 0.01 BTC`", usage.Err, side)
 	}
 	if _, _, err := s.market(size); err == nil { // "buy BTC 0.01" can only mean one thing
 		size, market = market, size
@@ -161,12 +162,12 @@ func parsePrice(m *genesis.Market, text string) (unit.Ticks, error) {
 // slippageBound is the limit price of a market order.
 func (f *orderFlags) slippageBound(ctx context.Context, s *session, o *envelope.Order) (unit.Ticks, error) {
 	if f.postOnly {
-		return 0, fmt.Errorf("%w: --post-only needs a --price", errUsage)
+		return 0, fmt.Errorf("%w: --post-only needs a --price", usage.Err)
 	}
 	number, isPercent := strings.CutSuffix(f.slippage, "%")
 	slippage, err := unit.ParseSteps(number, 100)
 	if !isPercent || err != nil || slippage < 0 || slippage > unit.Million {
-		return 0, fmt.Errorf("%w: --slippage is a percentage from 0%% to 100%%, such as 0.5%%", errUsage)
+		return 0, fmt.Errorf("%w: --slippage is a percentage from 0%% to 100%%, such as 0.5%%", usage.Err)
 	}
 	reference := o.TriggerPrice
 	if o.Trigger == envelope.NoTrigger {
@@ -252,7 +253,7 @@ cannot fill. A cancel that loses a race with a fill removes what is left.`,
 		}
 		switch {
 		case (len(args) > 0) == (all || market != "" || clientID != ""):
-			return fmt.Errorf("%w: give orders' IDs, or else one of --market, --client-id and --all; `halyard orders` lists what is open", errUsage)
+			return fmt.Errorf("%w: give orders' IDs, or else one of --market, --client-id and --all; `halyard orders` lists what is open", usage.Err)
 		case all:
 			return s.cancelMany(ctx, client.CancelAll())
 		case market != "":
@@ -335,14 +336,14 @@ func deadManCommand() *cobra.Command {
 		Use:     "deadman DURATION|off",
 		Short:   "Cancel all your orders after a time, unless you run this again",
 		Example: "  halyard deadman 30s\n  halyard deadman off",
-		Args:    arguments(1, 1),
+		Args:    usage.Arguments(1, 1),
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 		if args[0] == "off" {
 			return s.announce(ctx, client.CancelAfter(time.Time{}), "The dead-man switch is off")
 		}
 		wait, err := time.ParseDuration(args[0])
 		if err != nil || wait <= 0 {
-			return fmt.Errorf("%w: %q is neither off nor a time such as 30s or 5m", errUsage, args[0])
+			return fmt.Errorf("%w: %q is neither off nor a time such as 30s or 5m", usage.Err, args[0])
 		}
 		deadline := time.Now().Add(wait)
 		return s.announce(ctx, client.CancelAfter(deadline), "All your orders will be cancelled at %s, unless you renew this", clock(unit.TimeOf(deadline)))

@@ -1,4 +1,4 @@
-package cli
+package trader
 
 import (
 	"cmp"
@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -31,21 +32,6 @@ var (
 	errFaucet    = errors.New("faucet_failed")
 	errTimeout   = errors.New("timeout")
 )
-
-func traderCommands() []*cobra.Command {
-	return []*cobra.Command{orderCommand(), cancelCommand(), deadManCommand(), leverageCommand(), marginCommand()}
-}
-
-func queryCommands() []*cobra.Command {
-	return []*cobra.Command{marketsCommand(), bookCommand(), accountCommand(), ordersCommand(), fillsCommand(), historyCommand(), withOwnStatus(statusCommand())}
-}
-
-func moneyCommands() []*cobra.Command {
-	return []*cobra.Command{
-		keysCommand(), faucetCommand(), transferCommand(), subaccountCommand(), apiKeyCommand(),
-		withdrawCommand(), receiptCommand(), depositCommand(),
-	}
-}
 
 // session is one run of a trader's command: its flags, and what they lead to.
 type session struct {
@@ -109,35 +95,10 @@ func define(cmd *cobra.Command, level needs, run func(ctx context.Context, s *se
 	return cmd
 }
 
-// arguments accepts from least to most arguments, and shows the usage otherwise.
-func arguments(least, most int) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if len(args) < least || len(args) > most {
-			return fmt.Errorf("%w: usage: %s (see --help)", errUsage, cmd.UseLine())
-		}
-		return nil
-	}
-}
-
-// family is a command that only holds others.
-func family(use, short, long string, members ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{Use: use, Short: short, Long: long, RunE: helpOrComplain}
-	cmd.AddCommand(members...)
-	return cmd
-}
-
-// helpOrComplain runs for a command that was given none of its members.
-func helpOrComplain(cmd *cobra.Command, args []string) error {
-	if len(args) > 0 {
-		return fmt.Errorf("%w: there is no `%s %s` (see --help)", errUsage, cmd.CommandPath(), args[0])
-	}
-	return cmd.Help()
-}
-
 func (s *session) connect(signs bool) (err error) {
 	if n, err := strconv.Atoi(s.viaFlag); err == nil {
 		if n < 0 || n >= len(s.directory.Endpoints) {
-			return fmt.Errorf("%w: --via %d: the validators are numbered from 0 to %d", errUsage, n, len(s.directory.Endpoints)-1)
+			return fmt.Errorf("%w: --via %d: the validators are numbered from 0 to %d", usage.Err, n, len(s.directory.Endpoints)-1)
 		}
 		s.directory.Endpoints = s.directory.Endpoints[n : n+1]
 	} else if s.viaFlag != "" {
@@ -165,8 +126,8 @@ func (s *session) loadNetwork() error {
 	}
 	path := cmp.Or(s.networkFlag, os.Getenv("HALYARD_NETWORK"))
 	if path == "" {
-		if path = filepath.Join(homeDir(), "network.json"); !exists(path) {
-			path = filepath.Join(homeDir(), "devnet")
+		if path = filepath.Join(Home(), "network.json"); !exists(path) {
+			path = filepath.Join(Home(), "devnet")
 		}
 	}
 	if filepath.Ext(path) != ".json" {
@@ -205,11 +166,6 @@ func (s *session) advise(err error) error {
 	return err
 }
 
-func homeDir() string {
-	user, _ := os.UserHomeDir() // with none, the folder is in the current one
-	return cmp.Or(os.Getenv("HALYARD_HOME"), filepath.Join(user, ".halyard"))
-}
-
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
@@ -229,7 +185,7 @@ func (s *session) account(text string) (unit.Address, error) {
 	if address, err := unit.ParseAddress(text); err == nil {
 		return address, nil
 	} else if strings.HasPrefix(text, "0x") {
-		return address, fmt.Errorf("%w: %w", errUsage, err)
+		return address, fmt.Errorf("%w: %w", usage.Err, err)
 	}
 	key, err := loadKey(cmp.Or(text, s.keyFlag))
 	if err != nil {
@@ -250,7 +206,7 @@ func (s *session) market(name string) (unit.Market, *genesis.Market, error) {
 func parseNumber[N ~uint8 | ~uint16 | ~uint64](text, what string) (N, error) {
 	n, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || n > uint64(^N(0)) {
-		return 0, fmt.Errorf("%w: %q is not %s", errUsage, text, what)
+		return 0, fmt.Errorf("%w: %q is not %s", usage.Err, text, what)
 	}
 	return N(n), nil
 }

@@ -1,4 +1,4 @@
-package cli
+package trader
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -22,7 +23,7 @@ const keySuffix = ".key"
 // A name starts with a letter and is too short to be mistaken for an address.
 var keyNameSyntax = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,31}$`)
 
-func keysDir() string            { return filepath.Join(homeDir(), "keys") }
+func keysDir() string            { return filepath.Join(Home(), "keys") }
 func keyPath(name string) string { return filepath.Join(keysDir(), name+keySuffix) }
 func defaultKeyPath() string     { return filepath.Join(keysDir(), "default") }
 func isKeyFile(text string) bool { return strings.HasSuffix(text, keySuffix) }
@@ -69,19 +70,19 @@ func viewKey(name string) (keyView, error) {
 }
 
 func keysCommand() *cobra.Command {
-	return family("keys", "Make and list signing keys",
+	return usage.Family("keys", "Make and list signing keys",
 		`Keys are files in $HALYARD_HOME/keys (by default ~/.halyard/keys) that only you can
 read. They are not encrypted. A key's name can stand for its address in any command.`,
 		define(&cobra.Command{
 			Use: "new NAME", Short: "Make a key; the first becomes the default",
-			Example: "  halyard keys new alice", Args: arguments(1, 1),
+			Example: "  halyard keys new alice", Args: usage.Arguments(1, 1),
 		}, needsKeys, newKey),
-		define(&cobra.Command{Use: "list", Short: "List your keys", Args: arguments(0, 0)}, needsKeys, listKeys),
+		define(&cobra.Command{Use: "list", Short: "List your keys", Args: usage.Arguments(0, 0)}, needsKeys, listKeys),
 		define(&cobra.Command{
 			Use: "show [NAME]", Short: "Print a key's address, or a subaccount's",
-			Example: "  halyard devnet --fund $(halyard keys show alice)=50000\n  halyard keys show alice/1", Args: arguments(0, 1),
+			Example: "  halyard devnet --fund $(halyard keys show alice)=50000\n  halyard keys show alice/1", Args: usage.Arguments(0, 1),
 		}, needsKeys, showKey),
-		define(&cobra.Command{Use: "use NAME", Short: "Make a key the default", Args: arguments(1, 1)}, needsKeys, useKey),
+		define(&cobra.Command{Use: "use NAME", Short: "Make a key the default", Args: usage.Arguments(1, 1)}, needsKeys, useKey),
 	)
 }
 

@@ -1,4 +1,4 @@
-package cli
+package trader
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -17,7 +18,7 @@ func transferCommand() *cobra.Command {
 	var open bool
 	cmd := define(&cobra.Command{
 		Use: "transfer USD ACCOUNT", Short: "Move money to another account",
-		Example: "  halyard transfer 250 bob\n  halyard transfer 100 alice --account alice/1", Args: arguments(2, 2),
+		Example: "  halyard transfer 250 bob\n  halyard transfer 100 alice --account alice/1", Args: usage.Arguments(2, 2),
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 		amount, err := parseUSD(args[0])
 		if err != nil {
@@ -30,7 +31,7 @@ func transferCommand() *cobra.Command {
 		// An address has no checksum, and money sent to a mistyped one is gone.
 		if _, unnamed := unit.ParseAddress(args[1]); unnamed == nil && !open {
 			if _, err := s.client.Holdings(ctx, to); refusal.CodeOf(err) == refusal.UnknownAccount {
-				return fmt.Errorf("%w: there is no account %v yet: check the address, and add --open if it is right", errUsage, to)
+				return fmt.Errorf("%w: there is no account %v yet: check the address, and add --open if it is right", usage.Err, to)
 			} else if err != nil {
 				return err
 			}
@@ -42,12 +43,12 @@ func transferCommand() *cobra.Command {
 }
 
 func subaccountCommand() *cobra.Command {
-	return family("subaccount", "Open subaccounts",
+	return usage.Family("subaccount", "Open subaccounts",
 		`A subaccount has its own money, positions and orders, under its owner's key.
 Name it as OWNER/NUMBER: halyard order buy 1 SOL --account alice/1`,
 		define(&cobra.Command{
 			Use: "open NUMBER USD", Short: "Open a subaccount, and move money into it",
-			Example: "  halyard subaccount open 1 500", Args: arguments(2, 2),
+			Example: "  halyard subaccount open 1 500", Args: usage.Arguments(2, 2),
 		}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 			n, err := parseNumber[uint16](args[0], "a subaccount's number, from 0 to 65535")
 			if err != nil {
@@ -64,7 +65,7 @@ Name it as OWNER/NUMBER: halyard order buy 1 SOL --account alice/1`,
 func apiKeyCommand() *cobra.Command {
 	var lifetime time.Duration
 	grant := define(&cobra.Command{
-		Use: "grant KEY", Short: "Let a key, given by name or address, trade for the account", Args: arguments(1, 1),
+		Use: "grant KEY", Short: "Let a key, given by name or address, trade for the account", Args: usage.Arguments(1, 1),
 		Example: "  halyard keys new bot\n  halyard apikey grant bot --lifetime 168h\n  halyard order buy 1 SOL --key bot --account alice",
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 		key, err := s.account(args[0])
@@ -72,14 +73,14 @@ func apiKeyCommand() *cobra.Command {
 			return err
 		}
 		if lifetime <= 0 {
-			return fmt.Errorf("%w: --lifetime must be above zero", errUsage)
+			return fmt.Errorf("%w: --lifetime must be above zero", usage.Err)
 		}
 		until := time.Now().Add(lifetime)
 		return s.announce(ctx, client.GrantKey(key, until), "%v may trade for %v until %s", key, s.client.Account(), clock(unit.TimeOf(until)))
 	})
 	grant.Flags().DurationVar(&lifetime, "lifetime", 30*24*time.Hour, "how long the key may trade")
 	revoke := define(&cobra.Command{
-		Use: "revoke KEY", Short: "Stop a key from trading, and its resting orders from filling", Args: arguments(1, 1),
+		Use: "revoke KEY", Short: "Stop a key from trading, and its resting orders from filling", Args: usage.Arguments(1, 1),
 		Long: "Stop a key from trading. Its resting orders cannot fill while it is revoked, but are\nlisted until something meets them; `halyard cancel --all` removes them for good.",
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 		key, err := s.account(args[0])
@@ -88,7 +89,7 @@ func apiKeyCommand() *cobra.Command {
 		}
 		return s.announce(ctx, client.RevokeKey(key), "%v may no longer trade for %v", key, s.client.Account())
 	})
-	return family("apikey", "Grant and revoke keys that can trade but not move money",
+	return usage.Family("apikey", "Grant and revoke keys that can trade but not move money",
 		"An API key can place and cancel an account's orders, and cannot move its money.\n`halyard account` lists them.", grant, revoke)
 }
 
@@ -98,7 +99,7 @@ func leverageCommand() *cobra.Command {
 		Use: "leverage MARKET TIMES", Short: "Set your leverage and margin mode in a market",
 		Long: `Set the most leverage that you use in a market. A cross position draws on the whole
 account. An isolated one has margin of its own, and can lose no more than that.`,
-		Example: "  halyard leverage BTC 5\n  halyard leverage SOL 3 --isolated", Args: arguments(2, 2),
+		Example: "  halyard leverage BTC 5\n  halyard leverage SOL 3 --isolated", Args: usage.Arguments(2, 2),
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 		index, m, err := s.market(args[0])
 		if err != nil {
@@ -124,7 +125,7 @@ account. An isolated one has margin of its own, and can lose no more than that.`
 func marginCommand() *cobra.Command {
 	move := func(verb, short, done string, sign unit.Micros) *cobra.Command {
 		return define(&cobra.Command{
-			Use: verb + " USD MARKET", Short: short, Example: "  halyard margin " + verb + " 100 SOL", Args: arguments(2, 2),
+			Use: verb + " USD MARKET", Short: short, Example: "  halyard margin " + verb + " 100 SOL", Args: usage.Arguments(2, 2),
 		}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 			amount, err := parseUSD(args[0])
 			if err != nil {
@@ -137,7 +138,7 @@ func marginCommand() *cobra.Command {
 			return s.announce(ctx, client.MoveMargin(index, sign*amount), "Moved %v USD %s the %s position", amount, done, m.Name)
 		})
 	}
-	return family("margin", "Move money into or out of an isolated position", "",
+	return usage.Family("margin", "Move money into or out of an isolated position", "",
 		move("add", "Move money into an isolated position", "into", 1),
 		move("remove", "Move money out of an isolated position", "out of", -1))
 }

@@ -1,4 +1,4 @@
-package cli
+package trader
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -115,7 +116,7 @@ func parseClientID(text string) (id unit.ClientID, err error) {
 		b = []byte(text)
 	}
 	if len(b) > len(id) {
-		return id, fmt.Errorf("%w: --client-id is up to 16 bytes of text, or 32 hex digits", errUsage)
+		return id, fmt.Errorf("%w: --client-id is up to 16 bytes of text, or 32 hex digits", usage.Err)
 	}
 	copy(id[:], b)
 	return id, nil

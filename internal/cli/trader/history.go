@@ -1,4 +1,4 @@
-package cli
+package trader
 
 import (
 	"cmp"
@@ -13,12 +13,13 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func historyCommand() *cobra.Command {
-	return family("history", "Look back at fills, orders, trades, candles, funding and transfers",
+	return usage.Family("history", "Look back at fills, orders, trades, candles, funding and transfers",
 		"Look back, newest first, on one validator's word. A list that may be short says so.\n`halyard fills` gives fills with proof.",
 		accountHistory("fills", "List an account's fills, with the profit that each closed", listFillHistory),
 		accountHistory("orders", "List an account's finished orders", listOrderHistory),
@@ -39,11 +40,11 @@ type historyPage interface {
 type lister[Subject any] func(context.Context, *session, Subject, *halyardv1.Range) (historyPage, *table, error)
 
 func accountHistory(name, short string, list lister[unit.Address]) *cobra.Command {
-	return defineHistory(&cobra.Command{Use: name + " [ACCOUNT]", Short: short, Args: arguments(0, 1)}, (*session).account, list)
+	return defineHistory(&cobra.Command{Use: name + " [ACCOUNT]", Short: short, Args: usage.Arguments(0, 1)}, (*session).account, list)
 }
 
 func marketHistory(name, short string, list lister[string]) *cobra.Command {
-	return defineHistory(&cobra.Command{Use: name + " MARKET", Short: short, Args: arguments(1, 1)}, func(s *session, name string) (string, error) {
+	return defineHistory(&cobra.Command{Use: name + " MARKET", Short: short, Args: usage.Arguments(1, 1)}, func(s *session, name string) (string, error) {
 		_, m, err := s.market(name)
 		if err != nil {
 			return "", err
@@ -86,7 +87,7 @@ func parseMoment(text string, at *int64) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: %q is not a time such as 2025-06-01, 2025-06-01T12:00:00Z or 2h", errUsage, text)
+	return fmt.Errorf("%w: %q is not a time such as 2025-06-01, 2025-06-01T12:00:00Z or 2h", usage.Err, text)
 }
 
 var gapCauses = map[string]string{
@@ -139,12 +140,12 @@ func orderTable(orders ...*halyardv1.Order) *table {
 }
 
 func findOrderCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "order [ID]", Short: "Show what became of one order", Args: arguments(0, 1)}
+	cmd := &cobra.Command{Use: "order [ID]", Short: "Show what became of one order", Args: usage.Arguments(0, 1)}
 	name := cmd.Flags().String("client-id", "", "find it by this `NAME` in place of its ID")
 	owner := cmd.Flags().String("account", "", "whose it is: an `ACCOUNT` (default: the key's)")
 	return define(cmd, needsNetwork, func(ctx context.Context, s *session, args []string) error {
 		if (len(args) == 0) == (*name == "") {
-			return fmt.Errorf("%w: give either an ID or --client-id", errUsage)
+			return fmt.Errorf("%w: give either an ID or --client-id", usage.Err)
 		}
 		account, badAccount := s.account(*owner)
 		id, badID := parseNumber[uint64](cmp.Or(optional(args, 0), "0"), "an order's ID")

@@ -1,4 +1,4 @@
-package cli
+package trader
 
 import (
 	"cmp"
@@ -12,13 +12,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func marketsCommand() *cobra.Command {
 	return define(&cobra.Command{
-		Use: "markets [MARKET]", Short: "List the markets, with their prices and rules", Args: arguments(0, 1),
+		Use: "markets [MARKET]", Short: "List the markets, with their prices and rules", Args: usage.Arguments(0, 1),
 	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
 		response, err := s.client.Markets(ctx)
 		if err != nil {
@@ -43,7 +44,7 @@ func marketsCommand() *cobra.Command {
 func bookCommand() *cobra.Command {
 	var levels uint32
 	cmd := define(&cobra.Command{
-		Use: "book MARKET", Short: "Show a market's order book", Example: "  halyard book BTC --levels 5", Args: arguments(1, 1),
+		Use: "book MARKET", Short: "Show a market's order book", Example: "  halyard book BTC --levels 5", Args: usage.Arguments(1, 1),
 	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
 		_, m, err := s.market(args[0])
 		if err != nil {
@@ -73,7 +74,7 @@ func accountCommand() *cobra.Command {
 	return define(&cobra.Command{
 		Use: "account [ACCOUNT]", Short: "Show an account's money, positions and API keys",
 		Long:    "Show an account, by default your own. Give an address, a key's name, or a subaccount such as alice/1.",
-		Example: "  halyard account\n  halyard account alice/1 --json", Args: arguments(0, 1),
+		Example: "  halyard account\n  halyard account alice/1 --json", Args: usage.Arguments(0, 1),
 	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
 		address, err := s.account(optional(args, 0))
 		if err != nil {
@@ -109,7 +110,7 @@ func positionTable(positions []*halyardv1.Position) *table {
 func ordersCommand() *cobra.Command {
 	var request halyardv1.GetOpenOrdersRequest
 	cmd := define(&cobra.Command{
-		Use: "orders [ACCOUNT]", Short: "List an account's open orders", Example: "  halyard orders --market BTC", Args: arguments(0, 1),
+		Use: "orders [ACCOUNT]", Short: "List an account's open orders", Example: "  halyard orders --market BTC", Args: usage.Arguments(0, 1),
 	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
 		address, err := s.account(optional(args, 0))
 		if err != nil {
@@ -139,9 +140,10 @@ func ordersCommand() *cobra.Command {
 	return cmd
 }
 
-func statusCommand() *cobra.Command {
+// StatusCommand asks every validator how it is doing.
+func StatusCommand() *cobra.Command {
 	return define(&cobra.Command{
-		Use: "status", Short: "Show how each validator is doing", Args: arguments(0, 0),
+		Use: "status", Short: "Show how each validator is doing", Args: usage.Arguments(0, 0),
 		Long: "Show the newest block that the validators have signed, and what each says of itself.",
 	}, needsNetwork, showStatus)
 }

@@ -1,4 +1,4 @@
-package cli
+package trader
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -85,7 +86,7 @@ func fillsCommand() *cobra.Command {
 		Long: `List an account's latest fills, oldest first. Each has been checked against the
 validators' signatures, and has the same height and sequence at all of them.`,
 		Example: "  halyard fills\n  halyard fills bob --via 2 --json\n  halyard fills --all --market BTC --follow",
-		Args:    arguments(0, 1),
+		Args:    usage.Arguments(0, 1),
 	}, needsNetwork, f.run)
 	flags := cmd.Flags()
 	flags.BoolVar(&f.all, "all", false, "everyone's fills")
@@ -116,7 +117,7 @@ func (f *fillsFlags) run(ctx context.Context, s *session, args []string) error {
 
 func (f *fillsFlags) choose(s *session, who string) error {
 	if f.limit < 1 || (f.all && who != "") {
-		return fmt.Errorf("%w: --limit must be above zero, and --all takes no account", errUsage)
+		return fmt.Errorf("%w: --limit must be above zero, and --all takes no account", usage.Err)
 	}
 	if !f.all {
 		account, err := s.account(who)

@@ -1,4 +1,4 @@
-package cli
+package trader
 
 import (
 	"bytes"
@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -27,7 +28,7 @@ func faucetCommand() *cobra.Command {
 	return define(&cobra.Command{
 		Use: "faucet [USD] [ACCOUNT]", Short: "Get play money on a devnet",
 		Long:    "Have a devnet's faucet deposit money: by default 10,000 USD, to your own account.",
-		Example: "  halyard faucet\n  halyard faucet 50000 bob", Args: arguments(0, 2),
+		Example: "  halyard faucet\n  halyard faucet 50000 bob", Args: usage.Arguments(0, 2),
 	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
 		amount, err := parseUSD(cmp.Or(optional(args, 0), "10000"))
 		if err != nil {
@@ -99,7 +100,7 @@ func (s *session) saveReceipt(ctx context.Context, account unit.Address, id unit
 	path = cmp.Or(path, fmt.Sprintf("withdrawal-%d.json", id))
 	text, _ := json.MarshalIndent(receipt, "", "  ") // bytes always marshal
 	if err := os.WriteFile(path, append(text, '\n'), 0o644); err != nil {
-		return fmt.Errorf("%w: --out: %w", errUsage, err)
+		return fmt.Errorf("%w: --out: %w", usage.Err, err)
 	}
 	return s.reportWithdrawal(w, path, "Give the receipt in "+path+" to a custodian.")
 }
@@ -113,14 +114,14 @@ func withdrawCommand() *cobra.Command {
 		Long: `Debit the account, and save a receipt on which a custodian pays. Halyard itself pays
 nothing: the destination is any text, of up to 128 bytes, that the custodian understands.
 If losses have left custody short, the receipt is for the amount less its share of them.`,
-		Example: `  halyard withdraw 500 "IBAN DE89 3704 0044 0532 0130 00"`, Args: arguments(2, 2),
+		Example: `  halyard withdraw 500 "IBAN DE89 3704 0044 0532 0130 00"`, Args: usage.Arguments(2, 2),
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 		amount, err := parseUSD(args[0])
 		if err != nil {
 			return err
 		}
 		if args[1] == "" || len(args[1]) > envelope.MaxDestinationLen {
-			return fmt.Errorf("%w: a destination has from 1 to %d bytes", errUsage, envelope.MaxDestinationLen)
+			return fmt.Errorf("%w: a destination has from 1 to %d bytes", usage.Err, envelope.MaxDestinationLen)
 		}
 		result, err := s.perform(ctx, client.Withdraw(amount, args[1]))
 		if err != nil {
@@ -138,7 +139,7 @@ If losses have left custody short, the receipt is for the amount less its share 
 func receiptCommand() *cobra.Command {
 	var path string
 	get := define(&cobra.Command{
-		Use: "get ID [ACCOUNT]", Short: "Fetch the receipt of an earlier withdrawal", Args: arguments(1, 2),
+		Use: "get ID [ACCOUNT]", Short: "Fetch the receipt of an earlier withdrawal", Args: usage.Arguments(1, 2),
 	}, needsNetwork, func(ctx context.Context, s *session, args []string) error {
 		id, err := parseNumber[unit.ID](args[0], "a withdrawal's ID")
 		if err != nil {
@@ -153,15 +154,15 @@ func receiptCommand() *cobra.Command {
 	get.Flags().StringVar(&path, "out", "", outUsage)
 	verify := define(&cobra.Command{
 		Use: "verify FILE", Short: "Check a receipt against the genesis, with no network",
-		Example: "  halyard receipt verify withdrawal.json --genesis genesis.json", Args: arguments(1, 1),
+		Example: "  halyard receipt verify withdrawal.json --genesis genesis.json", Args: usage.Arguments(1, 1),
 	}, needsGenesis, verifyReceipt)
-	return family("receipt", "Fetch and check withdrawal receipts", "", get, verify)
+	return usage.Family("receipt", "Fetch and check withdrawal receipts", "", get, verify)
 }
 
 func verifyReceipt(_ context.Context, s *session, args []string) error {
 	text, err := os.ReadFile(args[0])
 	if err != nil {
-		return fmt.Errorf("%w: %w", errUsage, err)
+		return fmt.Errorf("%w: %w", usage.Err, err)
 	}
 	var receipt client.WithdrawalReceipt
 	if err := json.Unmarshal(text, &receipt); err != nil {
@@ -175,18 +176,18 @@ func verifyReceipt(_ context.Context, s *session, args []string) error {
 }
 
 func depositCommand() *cobra.Command {
-	return family("deposit", "Attest and credit deposits, as a custodian",
+	return usage.Family("deposit", "Attest and credit deposits, as a custodian",
 		`A deposit is credited once enough of the custodians named in genesis attest it. Each
 signs its number, account and amount, offline; then anyone sends the attestations.
 Deposits are numbered from 1, and each number is credited once.`,
 		define(&cobra.Command{
 			Use: "sign NUMBER ACCOUNT USD", Short: "Print a custodian's attestation, with no network",
-			Example: "  halyard deposit sign 7 bob 1000 --key custodian", Args: arguments(3, 3),
+			Example: "  halyard deposit sign 7 bob 1000 --key custodian", Args: usage.Arguments(3, 3),
 		}, needsGenesis, signDeposit),
 		define(&cobra.Command{
 			Use: "send NUMBER ACCOUNT USD ATTESTATION...", Short: "Credit a deposit",
 			Example: "  halyard deposit send 7 bob 1000 $(halyard deposit sign 7 bob 1000 --key custodian)",
-			Args:    arguments(4, 3+envelope.MaxAttestations),
+			Args:    usage.Arguments(4, 3+envelope.MaxAttestations),
 		}, needsSigner, sendDeposit))
 }
 
@@ -229,7 +230,7 @@ func sendDeposit(ctx context.Context, s *session, args []string) error {
 		index, badIndex := parseNumber[uint8](number, "")
 		sig, badDigits := hex.DecodeString(digits)
 		if badIndex != nil || badDigits != nil || len(sig) != len(signature.Signature{}) {
-			return fmt.Errorf("%w: %.20q is not what `halyard deposit sign` prints", errUsage, text)
+			return fmt.Errorf("%w: %.20q is not what `halyard deposit sign` prints", usage.Err, text)
 		}
 		d.Attestations = append(d.Attestations, envelope.Attestation{Custodian: index, Signature: signature.Signature(sig)})
 	}

@@ -1,0 +1,35 @@
+// Package trader is the part of the halyard command that a trader uses. It
+// reaches validators only through package traderent, as any other program would.
+package trader
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+)
+
+// OrderCommands change orders and positions.
+func OrderCommands() []*cobra.Command {
+	return []*cobra.Command{orderCommand(), cancelCommand(), deadManCommand(), leverageCommand(), marginCommand()}
+}
+
+// QueryCommands only look.
+func QueryCommands() []*cobra.Command {
+	return []*cobra.Command{marketsCommand(), bookCommand(), accountCommand(), ordersCommand(), fillsCommand(), historyCommand()}
+}
+
+// MoneyCommands manage keys and move money.
+func MoneyCommands() []*cobra.Command {
+	return []*cobra.Command{
+		keysCommand(), faucetCommand(), transferCommand(), subaccountCommand(), apiKeyCommand(),
+		withdrawCommand(), receiptCommand(), depositCommand(),
+	}
+}
+
+// Home is the folder of the trader's keys, and of the default network.
+func Home() string {
+	user, _ := os.UserHomeDir() // with none, the folder is in the current one
+	return cmp.Or(os.Getenv("HALYARD_HOME"), filepath.Join(user, ".halyard"))
+}
