@@ -1,0 +1,153 @@
+package check
+
+import (
+	"encoding/json"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/audit/record"
+	"github.com/halyard-exchange/halyard/audit/wire"
+)
+
+// good is a real run's record. It keeps every page and one in four of the other calls, for speed.
+var good = sync.OnceValues(func() ([]record.Entry, error) {
+	entries, err := record.Read("testdata/short.zst")
+	n := 0
+	return slices.DeleteFunc(entries, func(e record.Entry) bool {
+		n++
+		return e.Call != nil && e.Call.Height == 0 && e.Call.ID == 0 && e.Call.Method != "ListFills" && n%4 != 0
+	}), err
+})
+
+// A corruption changes the record's entries or, where only a quorum could forge the lie, the chain that they prove.
+type corruption struct {
+	name   string
+	breaks Promise
+	start  func(*record.Start)
+	signed func(*record.Signed, *wire.Action)
+	call   func(*record.Call)
+	block  func(*block)
+}
+
+func (x corruption) judge(t *testing.T) *Verdict {
+	entries, err := good()
+	if err != nil {
+		t.Fatal(err)
+	}
+	entries = slices.Clone(entries)
+	for i := range entries {
+		switch e := &entries[i]; {
+		case e.Start != nil && x.start != nil:
+			e.Start = new(*e.Start)
+			x.start(e.Start)
+		case e.Signed != nil && x.signed != nil:
+			e.Signed = new(*e.Signed)
+			e.Signed.Actions = slices.Clone(e.Signed.Actions)
+			x.signed(e.Signed, &e.Signed.Actions[0])
+		case e.Call != nil && x.call != nil:
+			e.Call = new(*e.Call)
+			x.call(e.Call)
+		}
+	}
+	c, err := load(entries)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range c.blocks {
+		if x.block != nil {
+			x.block(b)
+		}
+	}
+	c.judge()
+	return c.Verdict
+}
+
+func answers(method, pattern, replacement string) func(*record.Call) {
+	re := regexp.MustCompile(pattern)
+	return func(c *record.Call) {
+		if c.Method == method && c.Response != nil {
+			c.Response = re.ReplaceAll(c.Response, []byte(replacement))
+		}
+	}
+}
+
+func pages(method string, change func(*wire.Page)) func(*record.Call) {
+	return func(c *record.Call) {
+		var page wire.Page
+		if c.Method == method && c.Height%8 == 0 && json.Unmarshal(c.Response, &page) == nil {
+			change(&page)
+			c.Response, _ = json.Marshal(page)
+		}
+	}
+}
+
+func outcomes(change func(*wire.Outcome)) func(*block) {
+	return func(b *block) {
+		for i := range b.outcomes {
+			change(&b.outcomes[i])
+		}
+	}
+}
+
+func TestARealRecordKeepsEveryPromise(t *testing.T) {
+	if v := (corruption{}).judge(t); v.Err() != nil {
+		t.Fatal(v)
+	}
+}
+
+var corruptions = []corruption{
+	{name: "a vote is spoilt", breaks: Committed, call: pages("StreamFills", func(p *wire.Page) {
+		p.Block.Proof.SignedHeader = p.Block.Proof.SignedHeader[:len(p.Block.Proof.SignedHeader)-250]
+	})},
+	{name: "a statement is hidden", breaks: Committed, call: pages("StreamOutcomes", func(p *wire.Page) { p.Leaves = nil })},
+	{name: "the liar was honest", breaks: Committed, start: func(s *record.Start) { s.Faults = s.Faults[1:] }},
+	{name: "a block is replaced", breaks: NoFork, block: func(b *block) { b.Hash += "0" }},
+	{name: "fills are reverted", breaks: SameFills, call: answers("ListFills", `"leaves"`, `"lost"`)},
+	{name: "a book drifts", breaks: SameBook, call: answers("GetStatus", `"bookOrders":\s*"`, `"bookOrders":"1`)},
+	{name: "an order was never signed", breaks: Signed, signed: func(e *record.Signed, _ *wire.Action) { e.ID += 500 }},
+	{name: "a stranger signed", breaks: Signed, signed: func(e *record.Signed, _ *wire.Action) { e.Attack = "a stranger signs it" }},
+	{name: "less was signed", breaks: WithinOrder, signed: func(_ *record.Signed, a *wire.Action) { a.Size-- }},
+	{name: "a better price was signed", breaks: WithinOrder, signed: func(_ *record.Signed, a *wire.Action) { a.Price++ }},
+	{name: "a cancel that won is said to have lost", breaks: Cancels, block: outcomes(func(o *wire.Outcome) {
+		if o.Status == wire.Cancelled {
+			o.Status = wire.Resting
+		}
+	})},
+	{name: "an order fills a block late", breaks: Expiry, signed: func(_ *record.Signed, a *wire.Action) { a.Expiry-- }},
+	{name: "a deposit is credited twice", breaks: Once, signed: func(_ *record.Signed, a *wire.Action) { a.Number = 1 }},
+	{name: "a replay takes effect", breaks: Once, block: func(b *block) { b.outcomes = append(b.outcomes, b.outcomes...) }},
+	{name: "a fill is hidden", breaks: Outcomes, block: func(b *block) { b.fills = b.fills[:len(b.fills)/2] }},
+	{name: "the newest order fills first", breaks: Priority, block: func(b *block) { slices.Reverse(b.fills) }},
+	{name: "a rich maker is dropped for margin", breaks: FairDrops, block: outcomes(func(o *wire.Outcome) { o.Reason = insufficientMargin })},
+	{name: "a key trades with no grant", breaks: Keys, signed: func(_ *record.Signed, a *wire.Action) { a.Until = 0 }},
+	{name: "a trigger fires early", breaks: Triggers, signed: func(_ *record.Signed, a *wire.Action) { a.TriggerPrice += 15 }},
+	{name: "an account is overdrawn", breaks: Solvent, signed: func(_ *record.Signed, a *wire.Action) { a.Amount += a.Amount / 400 }},
+	{name: "isolated margin leaks", breaks: Isolated, call: answers("GetAccount", `"margin":\s*"([1-9])`, `"margin":"1$1`)},
+	{name: "another fee was published", breaks: Fees, start: func(s *record.Start) {
+		s.Genesis = regexp.MustCompile(`0\.00035`).ReplaceAll(s.Genesis, []byte("0.00034"))
+	}},
+	{name: "a millionth is lost", breaks: Balances, signed: func(_ *record.Signed, a *wire.Action) { a.Amount++ }},
+	{name: "a receipt pays another", breaks: Receipts, signed: func(_ *record.Signed, a *wire.Action) { a.Destination = "thief" }},
+	{name: "bids vanish", breaks: OpenOrders, call: answers("GetDepth", `"bids"`, `"lost"`)},
+	{name: "history has a silent gap", breaks: History, call: answers("ListAccountFills", `"fills"`, `"lost"`)},
+	{name: "a reply overstates a fill", breaks: Hyperliquid, call: answers("/exchange", `"totalSz":"`, `"totalSz":"1`)},
+	{name: "old answers pass as current", breaks: Current, call: answers("GetStatus", `"height":\s*"1(\d\d)"`, `"height":"$1"`)},
+	{name: "an honest validator is accused", breaks: NoSlander, start: func(s *record.Start) { s.Faults = s.Faults[1:] }},
+	{name: "the chain stops early", breaks: Live, start: func(s *record.Start) { s.Duration += longestWait }},
+	{name: "half of the validators commit", breaks: Halts, start: func(s *record.Start) {
+		s.Faults = append(slices.Clone(s.Faults), record.Fault{Kind: "crash", To: s.Duration, Validators: []int{0, 1}})
+	}},
+}
+
+func TestACorruptRecordBreaksItsPromise(t *testing.T) {
+	for _, x := range corruptions {
+		t.Run(x.name, func(t *testing.T) {
+			t.Parallel()
+			if v := x.judge(t); v.Findings[x.breaks].Violations == 0 {
+				t.Errorf("%s was not noticed to be broken:\n%v", x.breaks, v)
+			}
+		})
+	}
+}
