@@ -144,7 +144,11 @@ func checkCommitted(t *testing.T, b *Book, list []listed) {
 			}
 		}
 		slices.SortFunc(want, func(x, y OpenOrder) int { return cmp.Compare(x.ID, y.ID) })
-		same(t, "open orders", b.OpenOrders(unit.Address{i}), want)
+		var got []OpenOrder
+		for _, o := range b.OpenOrders(unit.Address{i}) {
+			got = append(got, OpenOrder{o.Order, b.AppendEvidence(nil, o.Handle)})
+		}
+		same(t, "open orders", got, want)
 	}
 }
 

@@ -93,7 +93,7 @@ const (
 	deadlineFrame            // after all marks
 	endFrame
 
-	checkpointVersion = 3
+	checkpointVersion = 4
 	maxFrameBytes     = MaxEvidence + 256
 )
 

@@ -176,39 +176,43 @@ func (b *Book) free(g garbage) {
 	b.freeEvidence(g.evidence)
 }
 
-// OpenOrder is an order in the committed book.
-type OpenOrder struct {
+// A Committed is an order as the last commit left it. Its Handle is good for
+// ClientID and AppendEvidence, until the book next changes.
+type Committed struct {
 	Order
-	Evidence []byte
+	Handle Handle
 }
 
 // OpenOrders returns an account's orders in the committed book, by ID.
-func (b *Book) OpenOrders(address unit.Address) []OpenOrder {
+func (b *Book) OpenOrders(address unit.Address) []Committed {
 	a := b.accounts.byAddress[address]
 	if a == nil {
 		return nil
 	}
-	var open []OpenOrder
-	for r, left := range b.committedSizes(a) {
+	changed := b.committedSizes(a)
+	open := make([]Committed, 0, int(a.open)+len(changed))
+	list := func(r ref, left unit.Lots) {
 		if rec := b.orders.at(r); rec.arrival <= b.committed.arrivals {
-			o := OpenOrder{rec.Order, b.AppendEvidence(nil, Handle(r))}
-			o.Left = left
-			open = append(open, o)
+			open = append(open, Committed{rec.Order, Handle(r)})
+			open[len(open)-1].Left = left
 		}
 	}
-	slices.SortFunc(open, func(x, y OpenOrder) int { return cmp.Compare(x.ID, y.ID) })
+	for e := range a.ids.all() {
+		if _, since := changed[e.order]; e.order != 0 && !since {
+			list(e.order, b.orders.at(e.order).Left)
+		}
+	}
+	for r, left := range changed {
+		list(r, left)
+	}
+	slices.SortFunc(open, func(x, y Committed) int { return cmp.Compare(x.ID, y.ID) })
 	return open
 }
 
-// committedSizes returns what was left at the last commit of each order that
-// the account had then. It also lists the orders added since.
+// committedSizes returns what was left at the last commit of each of the
+// account's orders that has changed since.
 func (b *Book) committedSizes(a *Account) map[ref]unit.Lots {
-	sizes := make(map[ref]unit.Lots, a.open)
-	for e := range a.ids.all() {
-		if e.order != 0 {
-			sizes[e.order] = b.orders.at(e.order).Left
-		}
-	}
+	sizes := map[ref]unit.Lots{}
 	for n := a.lastChange; n > b.journal.base; {
 		c := b.journal.changes[n-b.journal.base-1]
 		sizes[c.order], n = c.left, c.previous

@@ -13,6 +13,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
+// OpenOrder is an order in a checkpoint.
+type OpenOrder struct {
+	Order
+	Evidence []byte
+}
+
 // Restore reads a checkpoint to its end. It is safe on hostile bytes, but only
 // their source can vouch that they are true. It asks check about every order,
 // which also says what Add would have been told of its evidence.

@@ -29,8 +29,7 @@ func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
 	x, evidence := new(envelope.Excerpt), new(wire.Reader) // reused, for millions of orders
 	b, err := book.Restore(r, func(account unit.Address, o book.OpenOrder) (book.Ends, error) {
 		*x, *evidence = envelope.Excerpt{Path: x.Path[:0]}, *wire.NewReader(o.Evidence)
-		x.Read(evidence)
-		switch err := evidence.Close(); {
+		switch err := readEvidence(evidence, x); {
 		case err != nil:
 			return book.Ends{}, err
 		case int(o.Market) >= len(g.Markets):

@@ -2,6 +2,7 @@ package match
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/halyard-exchange/halyard/internal/book"
@@ -19,12 +20,12 @@ const (
 	leastToShare = 8 // actions
 )
 
-// commonEnds is what x's encoding has in common with its neighbours'.
+// commonEnds is what x's evidence has in common with its neighbours'.
 func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
 	if x.Request != nil && x.Count > 1 {
-		return book.Ends{Front: len(x.Request.Encoding())} // all but the index
+		return book.Ends{Front: len(x.Request.Encoding())} // all that comes before the index
 	}
-	if x.Count < leastToShare {
+	if x.Count < leastToShare || x.Action.Order.Trigger != envelope.NoTrigger {
 		return book.Ends{}
 	}
 	place := int(x.Index) % neighbours
@@ -35,16 +36,43 @@ func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
 	}
 }
 
-// excerpt returns a resting order with its proof, in memory of its own.
-func (r *run) excerpt(h book.Handle) *envelope.Excerpt {
-	r.evidence = r.book.AppendEvidence(r.evidence[:0], h)
-	return mustDecode(r.evidence)
+// pricesBytes end the evidence of an order with a trigger, which has two prices
+// where the book knows one. They spare its excerpt, which may be a whole request,
+// from being decoded for each of the many orders that one query lists or one cancel ends.
+const pricesBytes = 16
+
+// appendEvidence appends what the book keeps with an order.
+func appendEvidence(b []byte, x *envelope.Excerpt) []byte {
+	return appendPrices(x.Append(b), &x.Action.Order)
 }
 
-// mustDecode reads evidence that this package encoded, or that Restore checked.
-func mustDecode(evidence []byte) *envelope.Excerpt {
-	x, err := wire.Decode[envelope.Excerpt](evidence)
-	if err != nil {
+func appendPrices(b []byte, o *envelope.Order) []byte {
+	if o.Trigger == envelope.NoTrigger {
+		return b
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(o.Price)), uint64(o.TriggerPrice))
+}
+
+func pricesIn(evidence []byte) (price, trigger unit.Ticks) {
+	both := evidence[len(evidence)-pricesBytes:]
+	return unit.Ticks(binary.BigEndian.Uint64(both)), unit.Ticks(binary.BigEndian.Uint64(both[pricesBytes/2:]))
+}
+
+// readEvidence is the inverse of appendEvidence, for all of r.
+func readEvidence(r *wire.Reader, x *envelope.Excerpt) error {
+	var stack [pricesBytes]byte
+	if x.Read(r); r.Err() == nil && !bytes.Equal(r.Rest(), appendPrices(stack[:0], &x.Action.Order)) {
+		r.Fail("the excerpt is not followed by just its prices")
+	}
+	return r.Err()
+}
+
+// excerpt returns a resting order with its proof, in memory of its own. This
+// package encoded the evidence, or Restore checked it.
+func (r *run) excerpt(h book.Handle) *envelope.Excerpt {
+	r.evidence = r.book.AppendEvidence(r.evidence[:0], h)
+	x := new(envelope.Excerpt)
+	if err := readEvidence(wire.NewReader(r.evidence), x); err != nil {
 		panic(fmt.Sprintf("match: a resting order's evidence is damaged: %v", err))
 	}
 	return x

@@ -9,6 +9,7 @@ package match
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/book"
@@ -135,17 +136,25 @@ func (m *Matcher) Depth(market unit.Market, levels int) (bids, asks []block.Leve
 // OpenOrder is an order that can still fill.
 type OpenOrder struct {
 	ID     unit.ID
-	Order  envelope.Order // as signed
+	Order  envelope.Order // as signed, but for Replaces
 	Filled unit.Lots
 	Armed  bool // it waits for its trigger
 }
 
-// OpenOrders returns an account's orders, by ID.
+// OpenOrders returns an account's orders, by ID. Anyone may ask, and matching
+// waits meanwhile, so it decodes no evidence.
 func (m *Matcher) OpenOrders(account unit.Address) []OpenOrder {
 	defer runtime.KeepAlive(m)
-	var open []OpenOrder
-	for _, o := range m.book.OpenOrders(account) {
-		open = append(open, OpenOrder{o.ID, mustDecode(o.Evidence).Action.Order, o.Filled(), o.Ladder.Waits()})
+	committed := m.book.OpenOrders(account)
+	open := slices.Grow([]OpenOrder(nil), len(committed))
+	var scratch []byte
+	for i := range committed {
+		o := &committed[i]
+		t := termsAt(m.book, o.Handle, &o.Order, &scratch)
+		open = append(open, OpenOrder{ID: o.ID, Filled: o.Filled(), Armed: o.Ladder.Waits(), Order: envelope.Order{
+			Market: t.Market, Side: t.Side, TimeInForce: t.TimeInForce, ReduceOnly: t.ReduceOnly, Trigger: t.Trigger,
+			Price: t.Price, Size: t.Size, Expiry: o.Expiry, TriggerPrice: t.TriggerPrice, ClientID: m.book.ClientID(o.Handle),
+		}})
 	}
 	return open
 }

@@ -616,6 +616,7 @@ func (m *model) depth(market unit.Market, side unit.Side) (depth []block.Level) 
 func (m *model) openOrders(a unit.Address) (open []OpenOrder) {
 	for _, o := range m.ordersOf(a) {
 		open = append(open, OpenOrder{o.x.ID(), o.Order, o.filled, o.armed})
+		open[len(open)-1].Order.Replaces = 0
 	}
 	return open
 }

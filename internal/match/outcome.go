@@ -41,7 +41,7 @@ func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.
 	if status == block.Filled {
 		filled = o.Size
 	}
-	r.report(t, block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason}, r.termsAt(h, &o))
+	r.report(t, block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason}, termsAt(r.book, h, &o, &r.evidence))
 	r.book.Remove(h)
 }
 

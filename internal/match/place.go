@@ -116,7 +116,7 @@ func (r *run) rest(t *trader, x *envelope.Excerpt, ladder book.Ladder, price uni
 		return block.Dropped, refusal.TooManyOrders
 	}
 	o := &x.Action.Order
-	r.evidence = x.Append(r.evidence[:0])
+	r.evidence = appendEvidence(r.evidence[:0], x)
 	r.book.Add(t.Account, book.Order{
 		ID: x.ID(), Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry, Tag: tagOf(o),
 	}, o.ClientID, r.evidence, commonEnds(x, r.evidence))

@@ -63,13 +63,14 @@ func tagged(tag uint8) Terms {
 	}
 }
 
-// termsAt is the terms of a resting order.
-func (r *run) termsAt(h book.Handle, o *book.Order) Terms {
+// termsAt is the terms of a resting order. It may overwrite scratch.
+func termsAt(b *book.Book, h book.Handle, o *book.Order, scratch *[]byte) Terms {
 	terms := tagged(o.Tag)
-	if terms.Trigger != envelope.NoTrigger { // it has two prices, of which the book knows one
-		return TermsOf(&r.excerpt(h).Action.Order)
-	}
 	terms.Market, terms.Price, terms.Size = o.Market, o.Price, o.Size
+	if terms.Trigger != envelope.NoTrigger {
+		*scratch = b.AppendEvidence((*scratch)[:0], h)
+		terms.Price, terms.TriggerPrice = pricesIn(*scratch)
+	}
 	return terms
 }
 

@@ -1,0 +1,125 @@
+package match
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A hoard is a book that one account has filled from the largest requests, each
+// of whose orders has the whole request for its evidence.
+type hoard struct {
+	*Matcher
+	state  *ledger.State
+	height unit.Height
+	owner  unit.Address
+	nonce  uint64
+}
+
+var hoardedStop = envelope.Order{Side: unit.Sell, Trigger: envelope.Stop, TriggerPrice: 50_000, Price: 49_000, Size: 1, ClientID: unit.ClientID{1}}
+
+func newHoard(tb testing.TB, requests int, o envelope.Order) *hoard {
+	g, owner := testkit.Genesis(1, 1, "ana"), testkit.Wallet("hoarder").Address()
+	g.Accounts = append(g.Accounts, genesis.Account{Address: owner, Collateral: 2_000_000 * unit.USD})
+	h := &hoard{Matcher: New(g), state: ledger.New(g), owner: owner}
+	for left := requests; left > 0; left -= 50 {
+		var envelopes []*envelope.Envelope
+		for range min(left, 50) {
+			envelopes = append(envelopes, h.largest(tb, o))
+		}
+		h.state = h.Run(h.state, h.input(envelopes...)).State
+		h.height++
+		h.Commit()
+	}
+	if got := int(h.Summary().Orders); got != requests*eip712.MaxOrders {
+		tb.Fatalf("%d orders rest", got)
+	}
+	return h
+}
+
+// largest is a batch that modifies orders which do not exist, and places its own all the same.
+func (h *hoard) largest(tb testing.TB, o envelope.Order) *envelope.Envelope {
+	m, err := hyperliquid.MessageOf(h.genesis, unit.ID(h.state.Time()), slices.Repeat([]envelope.Action{testkit.Place(o)}, eip712.MaxOrders)...)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	h.nonce = max(h.nonce+1, m.Nonce+1)
+	m.Type, m.Always, m.Nonce = eip712.BatchModify, true, h.nonce
+	for i := range m.Items {
+		m.Items[i].TargetName = unit.ClientID{2}
+	}
+	e, err := envelope.Wrap(h.genesis, m, signature.Recoverable{}, h.owner, h.owner)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return e
+}
+
+func (h *hoard) input(envelopes ...*envelope.Envelope) Input {
+	now := h.state.Time() + h.genesis.Rules.BlockInterval
+	return Input{Height: h.height + 1, Time: now, Cut: h.state.Cut(), Reports: testkit.Reports(h.genesis, now), Envelopes: envelopes}
+}
+
+// cancelAll matches a block in which one small request ends every order.
+func (h *hoard) cancelAll() *Result {
+	cancel := envelope.Action{Kind: envelope.CancelByClientID, Order: envelope.Order{ClientID: hoardedStop.ClientID}}
+	return h.Run(h.state, h.input(testkit.Request(h.genesis, testkit.Wallet("hoarder"), h.owner, unit.ID(h.state.Time()+unit.Second), nil, cancel)))
+}
+
+func allocated(f func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// Anyone may list an account's orders, and matching waits meanwhile. One cancel
+// may end them all. So neither can afford to decode a request for each order.
+func TestListingAndEndingOrdersDoNotCostTheirRequestsSize(t *testing.T) {
+	const requests, bytesEach = 100, 2000
+	const orders = requests * eip712.MaxOrders
+	h := newHoard(t, requests, hoardedStop)
+	var open []OpenOrder
+	if cost := allocated(func() { open = h.OpenOrders(h.owner) }) / orders; cost > bytesEach {
+		t.Errorf("listing an order allocates %d bytes", cost)
+	}
+	var r *Result
+	if cost := allocated(func() { r = h.cancelAll() }) / orders; cost > bytesEach {
+		t.Errorf("ending an order allocates %d bytes", cost)
+	}
+	if want := TermsOf(&hoardedStop); len(open) != orders || TermsOf(&open[0].Order) != want || len(r.Terms) != orders+1 || r.Terms[0] != want {
+		t.Errorf("%d orders were listed as %+v, and %d ended as %+v", len(open), open[0], len(r.Terms)-1, r.Terms[0])
+	}
+}
+
+func BenchmarkHoard(b *testing.B) {
+	stops := newHoard(b, ledger.MaxOpenOrders/eip712.MaxOrders, hoardedStop)
+	b.Run("list", func(b *testing.B) {
+		for b.Loop() {
+			stops.OpenOrders(stops.owner)
+		}
+	})
+	b.Run("cancel", func(b *testing.B) {
+		for b.Loop() {
+			stops.cancelAll()
+		}
+	})
+	b.Run("fill-or-kills that fail", func(b *testing.B) {
+		h := newHoard(b, blockLimits.steps/eip712.MaxOrders, envelope.Order{Side: unit.Sell, Price: 100_000, Size: 1, ClientID: unit.ClientID{1}})
+		tooMuch := testkit.Place(envelope.Order{TimeInForce: envelope.FOK, Price: 100_000, Size: unit.Lots(blockLimits.steps + 1), Expiry: h.height + 1})
+		in := h.input(testkit.Sign(testkit.Key("ana"), unit.ID(h.state.Time()), slices.Repeat([]envelope.Action{tooMuch}, blockLimits.wasted/blockLimits.steps)...))
+		for b.Loop() {
+			h.Run(h.state, in)
+		}
+	})
+}
