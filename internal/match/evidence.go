@@ -67,12 +67,37 @@ func readEvidence(r *wire.Reader, x *envelope.Excerpt) error {
 	return r.Err()
 }
 
-// excerpt returns a resting order with its proof, in memory of its own. This
-// package encoded the evidence, or Restore checked it.
+// A block remembers so many of the requests that it has decoded, of those whose
+// evidence is longer than any native order's. Takers meet their orders one after
+// another, and a fill-or-kill that fails can meet them again for nothing.
+const (
+	rememberedRequests = 4096
+	longEvidence       = 512
+)
+
+// excerpt returns a resting order with its proof, in memory that nothing will change.
 func (r *run) excerpt(h book.Handle) *envelope.Excerpt {
-	r.evidence = r.book.AppendEvidence(r.evidence[:0], h)
+	if r.evidence = r.book.AppendEvidence(r.evidence[:0], h); len(r.evidence) < longEvidence {
+		return mustDecode(r.evidence)
+	}
+	end := len(r.evidence) - 1 // where a request's order has its index, which fits one byte
+	if o, _ := r.book.Order(h); tagged(o.Tag).Trigger != envelope.NoTrigger {
+		end -= pricesBytes
+	}
+	if known := r.requests[string(r.evidence[:end])]; known != nil {
+		return new(known.Sibling(r.evidence[end]))
+	}
+	x := mustDecode(r.evidence)
+	if x.Request != nil && len(r.requests) < rememberedRequests {
+		r.requests[x.Request.Encoding()] = new(*x)
+	}
+	return x
+}
+
+// mustDecode reads evidence that this package encoded, or that Restore checked.
+func mustDecode(evidence []byte) *envelope.Excerpt {
 	x := new(envelope.Excerpt)
-	if err := readEvidence(wire.NewReader(r.evidence), x); err != nil {
+	if err := readEvidence(wire.NewReader(evidence), x); err != nil {
 		panic(fmt.Sprintf("match: a resting order's evidence is damaged: %v", err))
 	}
 	return x

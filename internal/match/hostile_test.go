@@ -1,6 +1,7 @@
 package match
 
 import (
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -102,6 +103,38 @@ func TestListingAndEndingOrdersDoNotCostTheirRequestsSize(t *testing.T) {
 	}
 }
 
+// futileTakers is a block that wastes all the steps that it may, and pays no fee.
+func futileTakers(tb testing.TB) (*hoard, Input) {
+	h := newHoard(tb, blockLimits.steps/eip712.MaxOrders, envelope.Order{Side: unit.Sell, Price: 100_000, Size: 1, ClientID: unit.ClientID{1}})
+	tooMuch := testkit.Place(envelope.Order{TimeInForce: envelope.FOK, Price: 100_000, Size: unit.Lots(blockLimits.steps + 1), Expiry: h.height + 1})
+	return h, h.input(testkit.Sign(testkit.Key("ana"), unit.ID(h.state.Time()), slices.Repeat([]envelope.Action{tooMuch}, blockLimits.wasted/blockLimits.steps)...))
+}
+
+func TestABlockDecodesALargeRequestOnce(t *testing.T) {
+	h, in := futileTakers(t)
+	if cost := allocated(func() { h.Run(h.state, in) }) / uint64(blockLimits.wasted); cost > 4000 {
+		t.Errorf("meeting an order allocates %d bytes", cost)
+	}
+	if fills := len(h.Run(h.state, in).Fills); fills != 0 {
+		t.Errorf("%d fills", fills)
+	}
+}
+
+func TestRememberedRequestsGiveEachOrderItsOwnExcerpt(t *testing.T) {
+	for _, o := range []envelope.Order{hoardedStop, {Side: unit.Sell, Price: 100_000, Size: 1}} {
+		h := newHoard(t, 2, o)
+		r := h.begin(h.state, h.input())
+		for _, open := range h.book.OpenOrders(h.owner) {
+			if got, want := r.excerpt(open.Handle), mustDecode(h.book.AppendEvidence(nil, open.Handle)); !reflect.DeepEqual(got, want) {
+				t.Fatalf("order %d is read as %d", want.ID(), got.ID())
+			}
+		}
+		if len(r.requests) != 2 {
+			t.Errorf("%d requests are remembered", len(r.requests))
+		}
+	}
+}
+
 func BenchmarkHoard(b *testing.B) {
 	stops := newHoard(b, ledger.MaxOpenOrders/eip712.MaxOrders, hoardedStop)
 	b.Run("list", func(b *testing.B) {
@@ -115,9 +148,7 @@ func BenchmarkHoard(b *testing.B) {
 		}
 	})
 	b.Run("fill-or-kills that fail", func(b *testing.B) {
-		h := newHoard(b, blockLimits.steps/eip712.MaxOrders, envelope.Order{Side: unit.Sell, Price: 100_000, Size: 1, ClientID: unit.ClientID{1}})
-		tooMuch := testkit.Place(envelope.Order{TimeInForce: envelope.FOK, Price: 100_000, Size: unit.Lots(blockLimits.steps + 1), Expiry: h.height + 1})
-		in := h.input(testkit.Sign(testkit.Key("ana"), unit.ID(h.state.Time()), slices.Repeat([]envelope.Action{tooMuch}, blockLimits.wasted/blockLimits.steps)...))
+		h, in := futileTakers(b)
 		for b.Loop() {
 			h.Run(h.state, in)
 		}

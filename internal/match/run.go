@@ -19,8 +19,9 @@ type run struct {
 	evicted int     // resting orders that takers have removed without a fill
 	room    limits  // what the block has left
 
-	overflow  map[subject]struct{} // IDs used beyond their account's message rate
-	replacing map[subject]int      // the placements whose ID is used already, by index
+	overflow  map[subject]struct{}         // IDs used beyond their account's message rate
+	replacing map[subject]int              // the placements whose ID is used already, by index
+	requests  map[string]*envelope.Excerpt // an order of each that excerpt remembers, by encoding
 	buffers
 }
 
@@ -57,7 +58,7 @@ func (m *Matcher) begin(state *ledger.State, in Input) *run {
 	r := &run{
 		genesis: m.genesis, book: m.book, draft: state.Begin(in.Height, in.Time, in.Cut),
 		height: in.Height, time: in.Time, newest: unit.ID(max(in.Time+rules.NonceAhead, 0)), room: m.limits,
-		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, buffers: m.spare,
+		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, requests: map[string]*envelope.Excerpt{}, buffers: m.spare,
 	}
 	if r.traders == nil {
 		r.traders = map[unit.Address]*trader{}
