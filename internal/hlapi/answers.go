@@ -63,7 +63,7 @@ func (a *answers) issue(e *envelope.Envelope) (*ticket, error) {
 	t := &ticket{Envelope: e, done: make(chan struct{}), results: make([]result, len(e.Actions))}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.waiting >= 2*a.limit || (a.waiting >= a.limit && !onlyCancels(e)) {
+	if a.waiting >= 2*a.limit || (a.waiting >= a.limit && !e.OnlyCancels()) {
 		return nil, errTooManyWaiting
 	}
 	own := a.tickets[e.Account]
@@ -190,15 +190,6 @@ func (a *answers) miss(height unit.Height) {
 			}
 		}
 	}
-}
-
-func onlyCancels(e *envelope.Envelope) bool {
-	for i := range e.Actions {
-		if !e.Actions[i].Kind.IsCancel() {
-			return false
-		}
-	}
-	return true
 }
 
 // signal wakes whoever waits on a channel with room for one, now or next.

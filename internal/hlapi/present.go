@@ -4,15 +4,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 var (
-	errCatchingUp = refusal.Errorf(refusal.CatchingUp, "this validator is behind the chain; try another")
-	errNoBook     = refusal.Errorf(refusal.CatchingUp, "this validator's book is missing or behind its blocks; try another")
-	errNoHistory  = refusal.Errorf(refusal.CatchingUp, "this validator's history is behind its blocks; try another")
+	errNoBook    = refusal.Errorf(refusal.CatchingUp, "this validator's book is missing or behind its blocks; try another")
+	errNoHistory = refusal.Errorf(refusal.CatchingUp, "this validator's history is behind its blocks; try another")
 )
 
 // present is the newest committed state, as far as this validator knows.
@@ -35,7 +35,7 @@ type memo struct {
 func (s *Server) now() (present, error) {
 	newest, err := s.Archive.Block(s.Archive.Height())
 	if err != nil || s.Node.CatchingUp() {
-		return present{}, errCatchingUp
+		return present{}, gate.ErrCatchingUp
 	}
 	if age := time.Since(newest.Time.Clock()); age > s.times.silence {
 		return present{}, refusal.Errorf(refusal.CatchingUp, "this validator has seen no block for %v; try another", age.Round(time.Second))

@@ -99,7 +99,7 @@ func (w *Writer) room(e *envelope.Envelope, now unit.Time) *window {
 	switch {
 	case w.Backlog() >= w.limits.cancels:
 	case !w.echoes.has(e):
-		return w.throttle.room(e.Account, onlyCancels(e), w.Backlog() > reserveSize && w.delay(now) > maxBacklogAge)
+		return w.throttle.room(e.Account, e.OnlyCancels(), w.Backlog() > reserveSize && w.delay(now) > maxBacklogAge)
 	case w.throttle.copies.admits(e.Account):
 		return w.throttle.copies
 	}
@@ -119,15 +119,6 @@ func (w *Writer) delay(now unit.Time) unit.Time {
 		return 0
 	}
 	return now - w.uncommitted[0].Stamp
-}
-
-func onlyCancels(e *envelope.Envelope) bool {
-	for i := range e.Actions {
-		if !e.Actions[i].Kind.IsCancel() {
-			return false
-		}
-	}
-	return true
 }
 
 // envelopeWork is at least what e adds to a batch.

@@ -28,7 +28,8 @@ const MaxMessage = 32 << 20
 // tendInterval paces the one timer that looks after all of a mesh's connections.
 const tendInterval = 250 * time.Millisecond
 
-// Kind says which handler a message is for.
+// Kind says which handler a message is for. Each protocol has a range:
+// gossip from 1, witness from 16, recovery from 32, conduct from 48, census from 56.
 type Kind byte
 
 // Config describes one validator's place in a mesh.

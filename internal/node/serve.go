@@ -68,11 +68,9 @@ func (s served) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height
 	return orders, height, err
 }
 
-// maxBookLag is how many blocks the book may trail the ledger and still be shown.
-const maxBookLag = census.MaxLag
-
+// checkBook refuses to show a book that the census would call lagging.
 func (s served) checkBook(height unit.Height) error {
-	if head := s.voter.Head.Load().Height; height+maxBookLag < head {
+	if head := s.voter.Head.Load().Height; height+census.MaxLag < head {
 		return refusal.Errorf(refusal.CatchingUp, "this validator's book is %d blocks behind; ask another", head-height)
 	}
 	return nil

@@ -143,6 +143,16 @@ func (e *Envelope) Weight() int {
 	return len(e.Actions)
 }
 
+// OnlyCancels reports whether every action is a cancel. Such envelopes are shed last.
+func (e *Envelope) OnlyCancels() bool {
+	for i := range e.Actions {
+		if !e.Actions[i].Kind.IsCancel() {
+			return false
+		}
+	}
+	return true
+}
+
 // Enlist adds the envelope's one signature to a batch.
 func (e *Envelope) Enlist(batch *signature.Batch, g *genesis.Genesis) {
 	if e.Request != nil {
