@@ -42,7 +42,7 @@ const (
 	OrderClosed
 	Replaced
 	DeadMan
-	Liquidated
+	reserved // never sent
 	StalePrices
 	InsufficientFunds
 	BadAmount
@@ -67,7 +67,7 @@ var names = [...]string{
 	OutsideBand: "outside_band", WouldCross: "would_cross", NoLiquidity: "no_liquidity",
 	NothingToReduce: "nothing_to_reduce", SelfTrade: "self_trade", TooManyOrders: "too_many_orders",
 	RateLimited: "rate_limited", BlockFull: "block_full", OrderClosed: "order_closed", Replaced: "replaced",
-	DeadMan: "dead_man", Liquidated: "liquidated", StalePrices: "stale_prices",
+	DeadMan: "dead_man", reserved: "reserved", StalePrices: "stale_prices",
 	InsufficientFunds: "insufficient_funds", BadAmount: "bad_amount", BadLeverage: "bad_leverage",
 	BadDeposit: "bad_deposit", TooManyKeys: "too_many_keys", BookReset: "book_reset",
 	Overloaded: "overloaded", CatchingUp: "catching_up", NotKept: "not_kept", BadRequest: "bad_request",

@@ -28,7 +28,7 @@ export const REASONS: readonly string[] = [
   "order_closed",
   "replaced",
   "dead_man",
-  "liquidated",
+  "reserved",
   "stale_prices",
   "insufficient_funds",
   "bad_amount",
