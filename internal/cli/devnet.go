@@ -49,7 +49,7 @@ it to start afresh.`,
 	flags := cmd.Flags()
 	flags.IntVar(&o.Validators, "validators", 0, fmt.Sprintf("how many, from 1 to %d (default %d, or as many as the folder holds)", devnet.MaxValidators, devnet.DefaultValidators))
 	flags.StringVar(&o.Dir, "dir", "", "the devnet's folder (default $HALYARD_HOME/devnet, or ~/.halyard/devnet)")
-	flags.IntVar(&o.APIPort, "api-port", 8080, "validator i serves its API on this port plus i")
+	flags.IntVar(&o.APIPort, "api-port", 8080, "validator i serves its API on this port plus i; 0 for any free ports, which network.json lists")
 	flags.DurationVar(&o.FundingInterval, "funding-interval", 0, "how often a new devnet pays funding, from 1s to 8h (default 1h)")
 	flags.BoolVar(&noBots, "no-bots", false, "leave the books empty")
 	flags.StringArrayVar(&funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")

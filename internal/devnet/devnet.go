@@ -47,7 +47,7 @@ type Options struct {
 	Dir        string            // resumed if it holds a devnet
 	Binary     string            // the halyard executable
 	Validators int               // 0 for as many as Dir holds, or else DefaultValidators
-	APIPort    int               // validator i serves traders on APIPort+i
+	APIPort    int               // validator i serves traders on APIPort+i; 0 for any free ports
 	Funds      []genesis.Account // in the genesis of a new devnet
 	Bots       bool
 	Out        io.Writer // for progress, and news of validators that stop

@@ -9,7 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/ports"
 )
 
-// sites are the addresses of one run. Only the API ports are the user's choice;
+// sites are the addresses of one run. Only the API ports may be the user's choice;
 // the rest are found afresh, so that several devnets can share a machine.
 type sites struct {
 	pool     ports.Pool
@@ -19,7 +19,7 @@ type sites struct {
 }
 
 func findSites(validators, apiPort int) (_ *sites, err error) {
-	if apiPort < 1 || apiPort+validators > 1<<16 {
+	if apiPort < 0 || apiPort+validators > 1<<16 {
 		return nil, fmt.Errorf("%w: --api-port %d leaves no room for %d validators", ErrOptions, apiPort, validators)
 	}
 	s := &sites{listens: make([]config.Listen, validators)}
@@ -28,7 +28,7 @@ func findSites(validators, apiPort int) (_ *sites, err error) {
 			s.release()
 		}
 	}()
-	for i := range s.listens {
+	for i := 0; apiPort != 0 && i < validators; i++ {
 		// Held until the others are found, lest the pool hand out the same port.
 		api, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", apiPort+i))
 		if err != nil {
@@ -39,7 +39,10 @@ func findSites(validators, apiPort int) (_ *sites, err error) {
 	}
 	for i := range s.listens {
 		l := &s.listens[i]
-		for _, field := range []*string{&l.Admin, &l.Consensus, &l.Control, &l.Orders} {
+		for _, field := range []*string{&l.API, &l.Admin, &l.Consensus, &l.Control, &l.Orders} {
+			if *field != "" {
+				continue
+			}
 			address, err := s.pool.Take()
 			if err != nil {
 				return nil, err

@@ -1,42 +1,21 @@
 // A real devnet of bin/halyard for each test, and the steps that tests share.
 
-import { type ChildProcess, execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { execFileSync } from "node:child_process";
 import { join } from "node:path";
+import { type Devnet as Running, startDevnet } from "@halyard-exchange/client/devnet";
 import { test as base, expect, type Page } from "@playwright/test";
 
 const BINARY = join(import.meta.dirname, "../../bin/halyard");
-const PORT_ATTEMPTS = 5;
 
 export class Devnet {
-  private constructor(
-    private readonly child: ChildProcess,
-    private readonly dir: string,
-    private readonly port: number,
-  ) {}
+  private constructor(private readonly running: Running) {}
 
-  static async start(flags: string[], attempts = PORT_ATTEMPTS): Promise<Devnet> {
-    const [dir, port] = [mkdtempSync(join(tmpdir(), "halyard-web-")), 12_000 + Math.floor(Math.random() * 8000)];
-    const child = spawn(BINARY, ["devnet", "--dir", dir, "--api-port", String(port), ...flags]);
-    process.once("exit", () => child.kill());
-    let output = "";
-    const ready = new Promise<boolean>((resolve) => {
-      child.stderr.on("data", (text) => (output += text));
-      child.stdout.on("data", (text) => (output += text).includes("Ctrl-C stops") && resolve(true));
-      child.once("close", () => resolve(false));
-    });
-    if (await ready) return new Devnet(child, dir, port);
-    rmSync(dir, { recursive: true });
-    if (output.includes("port_in_use") && attempts > 1) return Devnet.start(flags, attempts - 1);
-    throw new Error(`the devnet did not start:\n${output}`);
-  }
+  static start = async (flags: string[]) => new Devnet(await startDevnet(BINARY, flags));
 
-  url = (validator = 0) => `http://127.0.0.1:${this.port + validator}`;
+  url = (validator = 0) => this.running.endpoints[validator]!;
 
   signal(validator: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT") {
-    const home = new RegExp(`^ *(\\d+) +${this.child.pid} .*validator-0*${validator} `, "m");
+    const home = new RegExp(`^ *(\\d+) +${this.running.pid} .*validator-0*${validator} `, "m");
     const pid = home.exec(
       execFileSync("ps", ["-A", "-ww", "-o", "pid=,ppid=,args="], { encoding: "utf8", maxBuffer: 1 << 26 }),
     )?.[1];
@@ -44,10 +23,7 @@ export class Devnet {
     process.kill(Number(pid), signal);
   }
 
-  async stop() {
-    if (this.child.kill("SIGINT")) await once(this.child, "close");
-    rmSync(this.dir, { recursive: true });
-  }
+  stop = () => this.running.stop();
 }
 
 export const test = base.extend<{ bots: boolean; devnet: Devnet; complaints: string[] }>({

@@ -1,13 +1,10 @@
 // A real network for the tests, and ways to put a bad validator in front of it.
 
-import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import type { Interceptor, Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
+import * as devnet from "@halyard-exchange/client/devnet";
 import { type Address, type Genesis, parseGenesis } from "../src/index.js";
 import { inRepository } from "./support.js";
 
@@ -19,42 +16,9 @@ export interface Devnet {
 
 /** Starts four validators of bin/halyard, which `make build` makes, with empty books and $100,000 for each account. */
 export async function startDevnet(accounts: Address[]): Promise<Devnet> {
-  const home = mkdtempSync(join(tmpdir(), "halyard-"));
-  const dir = join(home, "devnet");
-  const port = await freePorts(4);
-  const flags = ["--dir", dir, "--api-port", `${port}`, "--no-bots", ...accounts.flatMap((a) => ["--fund", `${a}=100000`])];
-  const child = spawn(inRepository("bin/halyard"), ["devnet", ...flags], {
-    env: { ...process.env, HALYARD_HOME: home },
-    stdio: ["ignore", "pipe", "inherit"],
-  });
-  const exited = once(child, "exit").finally(() => rmSync(home, { recursive: true }));
-  process.once("exit", () => child.kill());
-  process.once("SIGTERM", () => process.exit(1));
-
-  let output = "";
-  const ready = new Promise((resolve) =>
-    child.stdout.on("data", (text) => (output += text).includes("Ctrl-C stops") && resolve(true)),
-  );
-  if ((await Promise.race([ready, exited])) !== true) throw new Error(`the devnet stopped:\n${output}`);
-  return {
-    genesis: parseGenesis(readFileSync(join(dir, "genesis.json"), "utf8")),
-    endpoints: JSON.parse(readFileSync(join(dir, "network.json"), "utf8")).endpoints,
-    async stop() {
-      child.kill();
-      await exited;
-    },
-  };
-}
-
-/** The first of so many free ports in a row, below those that the kernel hands out. */
-async function freePorts(count: number): Promise<number> {
-  for (;;) {
-    const first = 10_000 + Math.floor(Math.random() * 10_000);
-    const servers = Array.from({ length: count }, (_, i) => createServer().listen(first + i, "127.0.0.1"));
-    const results = await Promise.allSettled(servers.map((server) => once(server, "listening")));
-    await Promise.all(servers.map((server) => new Promise((closed) => server.close(closed))));
-    if (results.every((r) => r.status === "fulfilled")) return first;
-  }
+  const funds = accounts.flatMap((account) => ["--fund", `${account}=100000`]);
+  const { genesis, endpoints, stop } = await devnet.startDevnet(inRepository("bin/halyard"), ["--no-bots", ...funds]);
+  return { genesis: parseGenesis(genesis), endpoints, stop };
 }
 
 /** Relays to a validator until it is cut, which looks to a client as a crash does. */

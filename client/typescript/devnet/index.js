@@ -1,0 +1,40 @@
+// See index.d.ts. This is apart from src/, which must also run in a browser.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+
+const running = new Set();
+process.once("exit", () => running.forEach((child) => child.kill()));
+process.once("SIGTERM", () => process.exit(1));
+
+export async function startDevnet(binary, flags = []) {
+  const home = mkdtempSync(join(tmpdir(), "halyard-"));
+  const child = spawn(binary, ["devnet", "--api-port", "0", ...flags], { env: { ...process.env, HALYARD_HOME: home } });
+  running.add(child);
+  const exited = once(child, "close").finally(() => {
+    running.delete(child);
+    rmSync(home, { recursive: true });
+  });
+
+  let output = "";
+  child.stderr.on("data", (text) => (output += text));
+  const ready = new Promise((resolve) =>
+    child.stdout.on("data", (text) => (output += text).includes("Ctrl-C stops") && resolve(true)),
+  );
+  if ((await Promise.race([ready, exited])) !== true) throw new Error(`the devnet did not start:\n${output}`);
+
+  const read = (file) => readFileSync(join(home, "devnet", file), "utf8");
+  return {
+    home,
+    genesis: read("genesis.json"),
+    endpoints: JSON.parse(read("network.json")).endpoints,
+    pid: child.pid,
+    async stop() {
+      child.kill();
+      await exited;
+    },
+  };
+}
