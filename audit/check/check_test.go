@@ -11,13 +11,13 @@ import (
 	"github.com/halyard-exchange/halyard/audit/wire"
 )
 
-// good is a real run's record. It keeps every page and one in four of the other calls, for speed.
+// good is a real run's record. For speed, it keeps only one in four of the commonest questions.
 var good = sync.OnceValues(func() ([]record.Entry, error) {
 	entries, err := record.Read("testdata/short.zst")
 	n := 0
 	return slices.DeleteFunc(entries, func(e record.Entry) bool {
 		n++
-		return e.Call != nil && e.Call.Height == 0 && e.Call.ID == 0 && e.Call.Method != "ListFills" && n%4 != 0
+		return e.Call != nil && e.Call.Height == 0 && e.Call.ID == 0 && e.Call.Method != "ListFills" && e.Call.Method != "/info" && n%4 != 0
 	}), err
 })
 
@@ -115,6 +115,8 @@ var corruptions = []corruption{
 			o.Status = wire.Resting
 		}
 	})},
+	{name: "the dead-man switch gives no reason", breaks: Reasons, block: outcomes(func(o *wire.Outcome) { o.Reason = 0 })},
+	{name: "an order is forgotten", breaks: OrderStatus, call: answers("/info", `"status":"order"`, `"status":"unknownOid"`)},
 	{name: "an order fills a block late", breaks: Expiry, signed: func(_ *record.Signed, a *wire.Action) { a.Expiry-- }},
 	{name: "a deposit is credited twice", breaks: Once, signed: func(_ *record.Signed, a *wire.Action) { a.Number = 1 }},
 	{name: "a replay takes effect", breaks: Once, block: func(b *block) { b.outcomes = append(b.outcomes, b.outcomes...) }},

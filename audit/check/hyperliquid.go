@@ -85,7 +85,11 @@ func (c *checker) compareOrderStatus(call *record.Call, o *action, raw []byte) {
 	default:
 		holds = holds && o.ended != 0 && (answer.Order.Status == "filled") == (o.end == wire.Filled)
 	}
-	c.expect(Hyperliquid, holds, "at %.1f s validator %d says %s of %v", c.second(call.At), call.Validator, raw, o)
+	promise := Hyperliquid
+	if o.filled == 0 && o.rested == 0 { // kept apart, so that evidence about these cannot crowd out the worse
+		promise = OrderStatus
+	}
+	c.expect(promise, holds, "at %.1f s validator %d says %s of %v", c.second(call.At), call.Validator, raw, o)
 }
 
 // compareUserFills checks that a list has only true fills, and every one up to its newest or that is settled.

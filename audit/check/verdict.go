@@ -20,6 +20,7 @@ const (
 	Signed       Promise = "signed"
 	WithinOrder  Promise = "within_order"
 	Cancels      Promise = "cancels"
+	Reasons      Promise = "reasons"
 	Expiry       Promise = "expiry"
 	Once         Promise = "once"
 	Outcomes     Promise = "outcomes"
@@ -35,6 +36,7 @@ const (
 	OpenOrders   Promise = "open_orders"
 	History      Promise = "history"
 	Hyperliquid  Promise = "hyperliquid"
+	OrderStatus  Promise = "order_status"
 	Current      Promise = "current"
 	NoSlander    Promise = "no_slander"
 	Live         Promise = "live"
@@ -42,8 +44,8 @@ const (
 )
 
 var promises = []Promise{
-	Committed, NoFork, SameFills, SameOutcomes, SameBook, Signed, WithinOrder, Cancels, Expiry, Once, Outcomes, Priority, FairDrops,
-	Keys, Triggers, Solvent, Isolated, Fees, Balances, Receipts, OpenOrders, History, Hyperliquid, Current, NoSlander, Live, Halts,
+	Committed, NoFork, SameFills, SameOutcomes, SameBook, Signed, WithinOrder, Cancels, Reasons, Expiry, Once, Outcomes, Priority, FairDrops,
+	Keys, Triggers, Solvent, Isolated, Fees, Balances, Receipts, OpenOrders, History, Hyperliquid, OrderStatus, Current, NoSlander, Live, Halts,
 }
 
 const maxEvidence = 4
