@@ -108,8 +108,8 @@ func (d *direct) Receive(e p2p.Envelope) {
 		d.onSketch(from, e)
 		return
 	}
-	if _, ok := e.Message.(*cmtcons.NewRoundStep); ok && e.ChannelID == consensus.StateChannel {
-		d.repair.help(&d.links[from], e)
+	if step, ok := e.Message.(*cmtcons.NewRoundStep); ok && e.ChannelID == consensus.StateChannel {
+		d.repair.help(&d.links[from], e, position{step.Height, step.Round})
 		return
 	}
 	m, ok := newMessage(e)

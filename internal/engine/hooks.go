@@ -40,14 +40,27 @@ type timeoutWatcher[T any] struct {
 	ticker[T]
 	engine   *Engine
 	timeouts map[cstypes.RoundStepType]func(round int32) time.Duration
+	unlogged reflect.Value // CometBFT's queue of this validator's own messages
 	set      atomic.Uint64 // counts the waits for a proposal, each of which ends the last
 }
 
 func watchTimeouts[T any](t ticker[T], e *Engine) *timeoutWatcher[T] {
 	cfg := e.cfg.consensus()
-	return &timeoutWatcher[T]{ticker: t, engine: e, timeouts: map[cstypes.RoundStepType]func(int32) time.Duration{
+	unlogged := reflect.ValueOf(e.state).Elem().FieldByName("internalMsgQueue")
+	return &timeoutWatcher[T]{ticker: t, engine: e, unlogged: unlogged, timeouts: map[cstypes.RoundStepType]func(int32) time.Duration{
 		cstypes.RoundStepPropose: cfg.Propose, cstypes.RoundStepPrevoteWait: cfg.Prevote, cstypes.RoundStepPrecommitWait: cfg.Precommit,
 	}}
+}
+
+// Chan is asked for at each turn of CometBFT's loop. It holds timeouts back until
+// this validator's own messages are in the log. Otherwise one that passes over
+// rounds signs faster than it logs, and a crash loses votes that the signer will
+// not sign again and that a round may need.
+func (w *timeoutWatcher[T]) Chan() <-chan T {
+	if w.unlogged.Len() > 0 {
+		return nil
+	}
+	return w.ticker.Chan()
 }
 
 func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
@@ -67,7 +80,7 @@ func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
 	case step == cstypes.RoundStepPropose:
 		w.engine.roll.seen.open(at.height, w.engine.state.Votes) // only this step is always set under the lock
 		w.engine.exit.Store(&exit{at: at, failed: failed, take: w.endRound(timeout)})
-		w.awaitProposal(at, time.Now(), time.Duration(duration.Int()), w.set.Add(1), fire)
+		w.awaitProposal(newWait(at, failed, time.Duration(duration.Int()), time.Now()), w.set.Add(1), fire)
 	case step == cstypes.RoundStepPrecommitWait && w.engine.skips(at):
 		fire()
 	default:
@@ -86,11 +99,12 @@ func (w *timeoutWatcher[T]) endRound(timeout T) func() {
 // awaitProposal fires at the timeout, or as soon as the proposer is not worth
 // waiting for. To fire late is harmless: CometBFT ignores a timeout for a step
 // that it has left.
-func (w *timeoutWatcher[T]) awaitProposal(at position, began time.Time, timeout time.Duration, number uint64, fire func()) {
-	e, waited := w.engine, time.Since(began)
+func (w *timeoutWatcher[T]) awaitProposal(wait *wait, number uint64, fire func()) {
+	e, at, timeout := w.engine, wait.at, wait.timeout
 	if e.ctx.Err() != nil || w.set.Load() != number || e.signer.votedAt(at) {
 		return
 	}
+	waited := wait.elapsed(time.Now(), e.roll.seen.quorumReached(at))
 	proposer := e.schedule.proposer(at)
 	other := proposer >= 0 && proposer != e.self
 	switch {
@@ -106,7 +120,7 @@ func (w *timeoutWatcher[T]) awaitProposal(at position, began time.Time, timeout 
 		if other {
 			e.cfg.Monitor.Awaiting(proposer, uint64(at.height), waited)
 		}
-		time.AfterFunc(min(timeout-waited, absencePoll), func() { w.awaitProposal(at, began, timeout, number, fire) })
+		time.AfterFunc(min(timeout-waited, absencePoll), func() { w.awaitProposal(wait, number, fire) })
 	}
 }
 
@@ -146,8 +160,8 @@ func (d *direct) admitEarlyVote(e p2p.Envelope) bool {
 	if !ok || e.ChannelID != consensus.VoteChannel {
 		return false
 	}
-	round := m.Vote.GetRound()
-	if round <= d.open().round+1 || round > lastSkippable(len(d.links))+1 {
+	round, next := m.Vote.GetRound(), d.open().round+1
+	if round <= next || round > next+lastSkippable(len(d.links)) {
 		return false
 	}
 	vote, err := types.VoteFromProto(m.Vote)

@@ -159,16 +159,20 @@ func (f *fleet) record(v int, s sighting) {
 	f.seen[v] = append(f.seen[v], s)
 }
 
+func (f *fleet) height() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.blocks)
+}
+
 // advance waits until every running validator is that many blocks past the newest.
 func (f *fleet) advance(blocks int) {
-	f.mu.Lock()
-	target := len(f.blocks) + blocks
-	f.mu.Unlock()
+	target := f.height() + blocks
 	for v := range f.specs {
 		await(f.t, fmt.Sprintf("validator %d to reach height %d", v, target), func() bool {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			return f.stops[v] == nil || len(f.seen[v]) >= target
+			return f.stops[v] == nil || len(f.seen[v]) > 0 && f.seen[v][len(f.seen[v])-1].Height >= uint64(target)
 		})
 	}
 }
@@ -191,6 +195,34 @@ func TestKilledValidatorsResumeWithoutForking(t *testing.T) {
 	}
 	f.advance(3)
 }
+
+// Every vote is needed, and all are killed as they pass over a run of the dead.
+func TestValidatorsKilledWhilePassingOverResume(t *testing.T) {
+	t.Parallel()
+	const n, up = 7, 5
+	w := &network{t: t, configs: slices.Repeat([]Config{testConfig(t.TempDir(), 0, freeAddresses(t, n), 0)}, n)}
+	order := w.rotation()
+	f := newFleet(t, n, spec{Timeout: 500 * time.Millisecond, Down: order[up:]})
+	for range *kills {
+		for _, v := range order[:up] {
+			f.start(v)
+		}
+		f.advance(3)
+		for deadline := time.Now().Add(patience); f.height()%n != up; time.Sleep(100 * time.Microsecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("timed out waiting for the turn of the dead")
+			}
+		}
+		time.Sleep(rand.N(20 * time.Millisecond))
+		var killing sync.WaitGroup
+		for _, v := range order[:up] {
+			killing.Go(func() { f.stops[v](true) })
+		}
+		killing.Wait()
+	}
+}
+
+var kills = flag.Int("kills", 3, "TestValidatorsKilledWhilePassingOverResume: starts")
 
 var (
 	benchValidators = flag.Int("validators", 4, "BenchmarkBlock: processes")

@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // A recollection is what this validator has seen the others sign, kept to be
@@ -61,6 +62,42 @@ func (r *recollection) gaveUp(proposer int, p position) bool {
 	defer r.mu.Unlock()
 	vote := r.highest[proposer].prevote
 	return vote.GetHeight() == p.height && (vote.Round > p.round || vote.Round == p.round && len(vote.BlockID.Hash) == 0)
+}
+
+// quorumIn returns votes of one kind that a quorum has cast at p, if there are such. It needs r.mu.
+func (r *recollection) quorumIn(p position) *types.VoteSet {
+	if r.height != p.height || r.ballots == nil {
+		return nil
+	}
+	for _, votes := range []*types.VoteSet{r.ballots.Precommits(p.round), r.ballots.Prevotes(p.round)} {
+		if votes.HasTwoThirdsAny() {
+			return votes
+		}
+	}
+	return nil
+}
+
+// quorumReached reports whether a quorum is known to have come as far as p.
+func (r *recollection) quorumReached(p position) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return p.round == 0 || r.height != p.height || r.ballots.Precommits(p.round-1).HasTwoThirdsAny() || r.quorumIn(p) != nil
+}
+
+// quorumBeyond returns the votes of the first round after p in which a quorum has voted.
+func (r *recollection) quorumBeyond(p position) (cast []*types.Vote) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.ballots != nil && p.round >= 0 && p.round < r.ballots.Round() {
+		p.round++
+		if votes := r.quorumIn(p); votes != nil {
+			for i := range int32(votes.Size()) { // List takes no lock
+				cast = append(cast, votes.GetByIndex(i))
+			}
+			return slices.DeleteFunc(cast, func(v *types.Vote) bool { return v == nil })
+		}
+	}
+	return nil
 }
 
 // roundOf is the position of a vote or proposal, and zero for a nil one.

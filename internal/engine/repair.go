@@ -143,9 +143,10 @@ func (r *repair) askNext(now time.Time) {
 	}
 }
 
-// help answers a peer's announcement of its step by letting CometBFT gossip to
-// it. A new session starts with a blank record of what the peer holds.
-func (r *repair) help(l *link, e p2p.Envelope) {
+// help answers a peer's announcement that it is at a position by letting CometBFT
+// gossip to it. A new session starts with a blank record of what the peer holds.
+func (r *repair) help(l *link, e p2p.Envelope, at position) {
+	defer r.drawOn(l, at)
 	reactor := r.direct.Reactor
 	if s := l.session.Load(); s != nil && s.Peer == e.Src && s.renew() {
 		reactor.Receive(e)
@@ -158,12 +159,36 @@ func (r *repair) help(l *link, e p2p.Envelope) {
 	reactor.AddPeer(s)
 }
 
+// drawOn sends a peer the votes that let it skip to a later round. CometBFT
+// gossips only those of the peer's own, and a round that some passed over and
+// others skipped may never have a quorum's.
+func (r *repair) drawOn(l *link, at position) {
+	if !l.session.Load().mayDraw() {
+		return
+	}
+	for _, vote := range r.direct.engine.roll.seen.quorumBeyond(at) {
+		l.send(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()}})
+	}
+}
+
 // A session is a peer as CometBFT's gossip sees it: one that leaves for good
 // when its lease runs out.
 type session struct {
 	p2p.Peer
 	mu    sync.Mutex
 	until time.Time
+	drawn time.Time
+}
+
+// mayDraw bounds the votes that a peer's announcements can have us send.
+func (s *session) mayDraw() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.drawn) < busyPatience {
+		return false
+	}
+	s.drawn = time.Now()
+	return true
 }
 
 func (s *session) renew() bool {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"sync/atomic"
+	"time"
 )
 
 // A validator passes over a round whose proposer is down, in disgrace or not
@@ -11,7 +12,8 @@ import (
 //
 // That is Tendermint with some timeouts of zero, and so is safe whatever the
 // judgement. It stays live because a round is never left without both votes,
-// which those who judged otherwise need in order to follow.
+// which those who judged otherwise need in order to follow, unless a quorum has
+// voted in a later one, which repair then shows them.
 
 // lastSkippable is the last round that may be passed over. A network that can
 // decide has at most a third of its validators down, so if that many rounds have
@@ -64,6 +66,28 @@ func (e *Engine) failedBefore(p position) int32 {
 		return last.failed + p.round - last.at.round - 1
 	}
 	return last.failed + p.round - last.at.round
+}
+
+// A wait is for one round's proposal. Its clock starts only when a quorum has
+// reached the round. Otherwise a liar could have some pass it over while the
+// next proposer still waited for it, and they would find that one overdue.
+type wait struct {
+	at      position
+	timeout time.Duration
+	began   time.Time
+	latest  time.Time // to begin, since the quorum's votes may have been lost
+}
+
+// newWait allows the others a timeout for each round that was passed over here.
+func newWait(at position, failed int32, timeout time.Duration, now time.Time) *wait {
+	return &wait{at: at, timeout: timeout, began: now, latest: now.Add(timeout * time.Duration(at.round-failed))}
+}
+
+func (w *wait) elapsed(now time.Time, quorumReached bool) time.Duration {
+	if !quorumReached && now.Before(w.latest) {
+		w.began = now
+	}
+	return now.Sub(w.began)
 }
 
 // giveUp has this validator leave the round at p as soon as it has prevoted.

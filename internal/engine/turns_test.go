@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
 )
 
 // rotation lists the validators in the order in which they first propose.
@@ -72,6 +75,73 @@ func TestValidatorsThatJudgeDifferentlyStayTogether(t *testing.T) {
 	}
 	w.start(live...)
 	w.reach(2*n, live...)
+}
+
+// whisper gives one validator a liar's nil prevote.
+func (w *network) whisper(liar, to int, at position) {
+	e := w.engines[to]
+	index, _ := e.validators.GetByAddress(e.addresses[liar])
+	vote := &types.Vote{
+		Type: cmtproto.PrevoteType, Height: at.height, Round: at.round, Timestamp: time.Now(),
+		ValidatorAddress: e.addresses[liar], ValidatorIndex: index,
+	}
+	vote.Signature = ed25519.Sign(testKey(liar), types.VoteSignBytes(e.cfg.ChainID, vote.ToProto()))
+	_, _ = e.state.AddVote(vote, "liar")
+}
+
+// Three pass the liars over. The liars draw a fourth after them, which so never
+// votes in round 0, and fall silent. The fifth can gather no quorum in that round.
+func TestLiarsCannotStrandAValidatorInARoundThatOthersLeft(t *testing.T) {
+	const height = 6
+	w := newNetwork(t, 7, 0)
+	order := w.rotation()
+	stranded, drawn, hasty, liars := order[0], order[1], order[2:5], order[5:]
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = 3 * time.Second
+		w.configs[i].Absent = func(v int) bool { return slices.Contains(hasty, i) && slices.Contains(liars, v) }
+	}
+	w.start(order[:5]...)
+	w.reach(height-1, stranded, drawn)
+	await(t, "one to be drawn on", func() bool {
+		for _, liar := range liars {
+			w.whisper(liar, drawn, position{height, 1})
+		}
+		return w.engines[drawn].schedule.position().after(position{height, 0})
+	})
+	w.reach(height, order[:5]...)
+}
+
+// blaming counts how often one proposer is reported overdue.
+type blaming struct {
+	trusting
+	proposer int
+	times    *atomic.Int32
+}
+
+func (b blaming) Overdue(v int) {
+	if v == b.proposer {
+		b.times.Add(1)
+	}
+}
+
+// A liar can have some pass it over while the rest, with the next proposer, wait for it.
+func TestProposerIsNotTimedWhileAQuorumIsStillInTheRoundBefore(t *testing.T) {
+	const height = 4
+	w, blamed := newNetwork(t, 4, 0), new(atomic.Int32)
+	order := w.rotation()
+	next, hasty, liar := order[0], order[1:3], order[3]
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = 4 * time.Second
+		w.configs[i].Absent = func(v int) bool { return slices.Contains(hasty, i) && v == liar }
+		w.configs[i].Monitor = blaming{proposer: next, times: blamed}
+	}
+	w.start(order[:3]...)
+	w.reach(1, order[:3]...)
+	blamed.Store(0)
+	w.reach(height, order[:3]...)
+	if d, _ := w.apps[next].block(height); d.Proposer != next || blamed.Load() > 0 {
+		t.Errorf("the honest proposer lost its turn to validator %d, and was blamed %d times", d.Proposer, blamed.Load())
+	}
 }
 
 type prejudiced struct {
