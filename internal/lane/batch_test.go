@@ -146,7 +146,7 @@ func TestWriterShedsOrdersBeforeCancels(t *testing.T) {
 		tips = append(tips, writer.Seal(0).Tip())
 	}
 	writer.Committed(tips[len(tips)/2])
-	if writer.Add(orders, 9*unit.Second) == nil || writer.Add(cancels, 9*unit.Second) != nil {
+	if writer.Add(orders, 6*unit.Second) == nil || writer.Add(cancels, 6*unit.Second) != nil {
 		t.Error("a lane that has waited six seconds should take cancels alone")
 	}
 	if err := writer.Add(orders, unit.Second); err != nil {

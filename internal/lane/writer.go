@@ -14,7 +14,7 @@ import (
 
 // maxBacklogAge is how long a lane with more than reserveSize uncommitted may
 // wait for a block before it closes the window for orders. They would only be stale.
-const maxBacklogAge = 8 * unit.Second
+const maxBacklogAge = 5 * unit.Second
 
 // limits are the bounds on one lane, which depend on how many there are.
 type limits struct {
