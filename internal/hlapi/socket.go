@@ -27,6 +27,9 @@ const (
 	chatBurst = 2 * maxSocketTopics
 )
 
+// maxIDBytes bounds a post's id, which is held outside any budget until its block comes.
+const maxIDBytes = 128
+
 var (
 	errTooManySockets = refusal.Errorf(refusal.Overloaded, "this validator holds all the sockets that it can; try another")
 	errSlowReader     = refusal.Errorf(refusal.Overloaded, "this socket reads too slowly")
@@ -172,6 +175,8 @@ func (k *socket) handle(ctx context.Context, text []byte) (admitted bool) {
 		k.subscription(ctx, &c)
 	case c.Method != "post":
 		k.complain("bad_request: the methods are subscribe, unsubscribe, post and ping", nil)
+	case len(c.ID) > maxIDBytes:
+		k.complain("bad_request: a post's id is too long", nil)
 	case c.Request.Type == "action":
 		return k.postAction(ctx, &c)
 	case c.Request.Type == "info":

@@ -112,6 +112,14 @@ func TestPostsAreAnsweredByTheirID(t *testing.T) {
 	c.say(post, 4, "info", `{}`).next().has("data.id", 4, "data.response.type", "error")
 }
 
+func TestAWaitingPostCannotHoldALargeID(t *testing.T) {
+	v := newChain(t).serve()
+	c := v.dial().say(`{"method":"post","id":"%060000d","request":{"type":"action","payload":%s}}`, 1, v.sign(ana, sell(1, 1001)).json).say(ping)
+	if c.next().has("channel", "error"); v.gossiped() != 0 {
+		t.Error("the order was taken")
+	}
+}
+
 func TestAMistakeLeavesTheSocketOpen(t *testing.T) {
 	c := newChain(t).serve().dial()
 	c.say(`nonsense`).next().has("channel", "error", "data", "malformed…")

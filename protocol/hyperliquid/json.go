@@ -1,6 +1,7 @@
 package hyperliquid
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"slices"
@@ -15,6 +16,10 @@ import (
 
 // MaxRequestBytes bounds a request's JSON.
 const MaxRequestBytes = 64 << 10
+
+// maxCommas bounds a request's values before any is decoded, since "{}," takes
+// three bytes to send and hundreds to hold. The largest batch has about 650.
+const maxCommas = 1024
 
 // ethereumV is what Ethereum adds to a signature's parity.
 const ethereumV = 27
@@ -81,6 +86,9 @@ type orderJSON struct {
 func ParseRequest(body []byte) (*Request, error) {
 	if len(body) > MaxRequestBytes {
 		return nil, refusal.Errorf(refusal.TooLarge, "request of %d bytes; send at most %d", len(body), MaxRequestBytes)
+	}
+	if bytes.Count(body, []byte(",")) > maxCommas {
+		return nil, refusal.Errorf(refusal.TooLarge, "the request has too many values; send at most %d orders or %d cancels", eip712.MaxOrders, eip712.MaxCancels)
 	}
 	var j requestJSON
 	p, r := new(parser), new(Request)
