@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
@@ -23,6 +24,9 @@ const (
 	// more CPU just when there is none to spare. That earns at most mostHeadroom.
 	leastPeriod  = 3 * time.Second
 	mostHeadroom = 1 << 30
+
+	// hugeFrom is the live heap from which it is worth asking for huge pages.
+	hugeFrom = 128 << 20
 
 	defaultPercent = 100
 	reviewInterval = time.Second
@@ -40,6 +44,11 @@ func Pace(ctx context.Context) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var allocated, rate uint64 // in all, and lately in each reviewInterval
 	current, live := defaultPercent, uint64(0)
+	goHuge := sync.OnceFunc(func() {
+		preferHugePages()
+		metrics.Read(heap) // what that allocated is no sign of load
+		allocated = heap[2].Value.Uint64()
+	})
 	for {
 		select {
 		case <-ctx.Done():
@@ -51,7 +60,9 @@ func Pace(ctx context.Context) {
 		if heap[0].Value.Uint64() == live {
 			continue // no collection since, so the bytes to scan now count garbage too
 		}
-		live = heap[0].Value.Uint64()
+		if live = heap[0].Value.Uint64(); live >= hugeFrom {
+			goHuge()
+		}
 		if next := percent(live, heap[1].Value.Uint64(), rate); worthChanging(current, next) {
 			debug.SetGCPercent(next)
 			current = next

@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/gossip"
@@ -94,20 +95,32 @@ var ErrMoved = errors.New("the book is elsewhere")
 
 // Try matches a block without committing it. Its parent, named by the ledger's
 // root, is the committed book or the block being tried on top of that. If the
-// block is then committed, following it costs nothing more.
+// block is then committed, or tried again, that costs nothing more.
 func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch at := r.Position.Load(); {
 	case at.At(in.Height-1) && r.state.Root() == parent:
+		if r.isTrying(0, in) {
+			return r.trials[0], nil
+		}
 		r.trials = []*match.Result{r.matcher.Run(r.state, in)}
 	case at.Expects(in.Height-1, parent):
+		if r.isTrying(1, in) {
+			return r.trials[1], nil
+		}
 		r.trials = []*match.Result{r.trials[0], r.matcher.Stack(at.Next, in)}
 	default:
 		return nil, ErrMoved
 	}
 	r.announce(r.Position.Load().Height)
 	return r.trials[len(r.trials)-1], nil
+}
+
+// isTrying reports whether that trial is the match of in. After one parent, a
+// time and a cut fix all the rest.
+func (r *Replica) isTrying(trial int, in match.Input) bool {
+	return trial < len(r.trials) && r.trials[trial].State.Time() == in.Time && slices.Equal(r.trials[trial].State.Cut(), in.Cut)
 }
 
 // announce publishes the position of a book that is at that height.

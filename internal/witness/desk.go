@@ -136,7 +136,12 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *request) {
 		return
 	}
 	matched, took, err := d.match(ctx, head, q, asked)
-	if errors.Is(err, errAbstain) {
+	if errors.Is(err, replica.ErrMoved) { // the parent's trial was undone, but it may still commit
+		if head, ok = d.parentOf(ctx, q.slot); ok {
+			matched, took, err = d.match(ctx, head, q, asked)
+		}
+	}
+	if errors.Is(err, errAbstain) || errors.Is(err, replica.ErrMoved) {
 		return
 	}
 	if err != nil {
@@ -201,15 +206,19 @@ func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked uni
 			return nil, 0, err
 		}
 	}
+	last := d.matched.Swap(q)
+	again := last != nil && last.slot == q.slot && last.Time == q.Time
 	began := time.Now()
 	matched, err := d.Replica.Try(q.Parent, match.Input{
 		Height: q.Height, Time: q.Time, Cut: q.Cut, Reports: span.Reports, Envelopes: span.Envelopes,
 	})
 	if err != nil {
-		return nil, 0, errAbstain
+		return nil, 0, err
 	}
 	took := time.Since(began)
-	d.pace.observe(span.Work, took)
+	if !again {
+		d.pace.observe(span.Work, took)
+	}
 	milestone.Matched.Passed(q.Time)
 	return matched, took, nil
 }

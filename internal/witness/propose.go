@@ -33,6 +33,8 @@ const (
 	// earlyShelfLife, after which a fresh cut serves traders better.
 	earlyLife      = 3 * time.Second
 	earlyShelfLife = 1500 * time.Millisecond
+	// An earlier round's cut is taken over for so long. Witnesses allow maxBehind.
+	inheritLife = 2500 * time.Millisecond
 )
 
 // answer is a *loan, *verdict or *result, and its sender.
@@ -137,11 +139,21 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	s.answers.Store(a)
 	defer s.answers.Store(nil)
 
+	// If an earlier proposer had this block witnessed and then failed, the books still
+	// hold its match. A fresher cut would have them undo that and match more, and
+	// each failure would make the next round slower.
+	if q := s.matched.Load(); q != nil && q.slot == slotAfter(head) && time.Since(q.Time.Clock()) < inheritLife {
+		if txs, err := s.gather(ctx, &request{q.slot, q.Time, s.Self, q.Cut}, a.queue); err == nil {
+			return txs, nil
+		}
+	}
+
 	var failures error
 	for attempt := 0; attempt < maxAttempts && ctx.Err() == nil; attempt++ {
 		source, cut := s.findCut(ctx, head, attempt, a.queue)
 		began := time.Now()
-		txs, err := s.gather(ctx, head, source, cut, a.queue)
+		s.lastRequest = max(unit.TimeOf(began), head.Earliest(), s.lastRequest+1)
+		txs, err := s.gather(ctx, &request{slotAfter(head), s.lastRequest, source, cut}, a.queue)
 		switch {
 		case source == s.Self, ctx.Err() != nil && time.Since(began) < refusalWait: // the cut had no fair trial
 		case err == nil:
@@ -204,13 +216,12 @@ func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan an
 }
 
 // gather asks everyone to witness a cut, and collects the block.
-func (s *Service) gather(ctx context.Context, head voter.Head, source unit.Validator, cut block.Cut, answers <-chan answer) ([][]byte, error) {
-	s.lastRequest = max(unit.TimeOf(time.Now()), head.Earliest(), s.lastRequest+1)
-	msg := (&request{slotAfter(head), s.lastRequest, source, cut}).Append(nil)
+func (s *Service) gather(ctx context.Context, q *request, answers <-chan answer) ([][]byte, error) {
+	msg := q.Append(nil)
 	s.Control.Broadcast(kindRequest, msg)
 	s.send(s.Self, kindRequest, msg)
 
-	t, began := newTally(s.Genesis, s.lastRequest), time.Now()
+	t, began := newTally(s.Genesis, q.Time), time.Now()
 	askNext := func() {
 		if witness, ok := t.nextToAsk(); ok {
 			s.send(witness, kindFetch, (&fetch{t.leader.header}).Append(nil))

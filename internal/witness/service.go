@@ -81,6 +81,7 @@ type Service struct {
 	serving atomic.Pointer[serving] // set by Serve
 	handle  map[mesh.Kind]func(from int, msg []byte)
 	pace    pace
+	matched atomic.Pointer[request] // the last that this validator took up as a witness
 
 	proposing sync.Mutex // held by Prepare and Propose
 	early     *early

@@ -1,0 +1,29 @@
+package collector
+
+import (
+	"bytes"
+	"os"
+	"runtime/debug"
+	"syscall"
+)
+
+// mostHuge bounds the heap that is given huge pages. It is twice what the brief's peak needs.
+const mostHuge = 8 << 30
+
+// preferHugePages has the heap grow into huge pages from now on, where the
+// kernel gives them only to those who ask. On a virtual machine a new gigabyte
+// of small pages can take seconds, and the heap grows just when blocks are late.
+//
+// Go has no setting for it. But it never unmaps its heap, so advice on a large
+// object, which is never touched, outlasts the object.
+func preferHugePages() {
+	policy, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	overcommit, _ := os.ReadFile("/proc/sys/vm/overcommit_memory")
+	var machine syscall.Sysinfo_t
+	if !bytes.Contains(policy, []byte("[madvise]")) || bytes.HasPrefix(overcommit, []byte("2")) || syscall.Sysinfo(&machine) != nil {
+		return
+	}
+	size := min(uint64(machine.Totalram)*uint64(machine.Unit)/2, mostHuge)
+	_ = syscall.Madvise(make([]byte, size), syscall.MADV_HUGEPAGE) // refused, it leaves small pages
+	debug.FreeOSMemory()
+}
