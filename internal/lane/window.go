@@ -108,7 +108,7 @@ func (t *throttle) observe(delay unit.Time) (shrank bool) {
 	case shrank:
 		t.shrink()
 	case t.late > 0:
-	case t.peak < size/4:
+	case t.peak < size/4, delay <= promptDelay: // unused, or the cuts take all that there is
 		t.resize(size + size/4)
 	default: // in use, so near the limit, which takes some blocks to show
 		t.resize(size + size/16)

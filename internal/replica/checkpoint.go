@@ -81,12 +81,15 @@ func (r *Replica) CanAdopt(height unit.Height) bool {
 }
 
 // Adopt reads a checkpoint, for which the caller vouches, and makes it the
-// book. It leaves alone a book that has got as far in the meantime.
+// book. It leaves alone a book that has got as far. The old book stands still
+// meanwhile: to replay what it missed would cost it and its peers as much again.
 func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
 	s, _ := r.backlog.get(height)
 	if s.after == nil {
 		return fmt.Errorf("the ledger of height %d is not at hand", height)
 	}
+	r.adopting.Store(true)
+	defer r.adopting.Store(false)
 	matcher, err := match.Restore(s.after.Genesis(), checkpoint)
 	if err != nil {
 		return fmt.Errorf("restoring the book of height %d: %w", height, err)

@@ -62,6 +62,9 @@ func (r *Replica) reset(height unit.Height, after *ledger.State) {
 // Follow applies committed blocks to the book until ctx ends or the book drifts.
 func (r *Replica) Follow(ctx context.Context) error {
 	for {
+		if _, err := r.adopting.Await(ctx, func(adopting bool) bool { return !adopting }); err != nil {
+			return err
+		}
 		at, err := r.Position.Await(ctx, func(p Position) bool { return p.HasBook })
 		if err != nil {
 			return err

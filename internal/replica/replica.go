@@ -62,8 +62,9 @@ func (p Position) At(height unit.Height) bool { return p.HasBook && p.Height == 
 type Replica struct {
 	Position *watch.Value[Position]
 
-	cfg     Config
-	backlog *backlog
+	cfg      Config
+	backlog  *backlog
+	adopting *watch.Value[bool]
 
 	mu       sync.RWMutex
 	matcher  *match.Matcher  // nil with no book
@@ -75,7 +76,7 @@ type Replica struct {
 // New starts from the ledger at that height. The book lived in memory, so
 // there is one only if the ledger shows that it was empty.
 func New(cfg Config, height unit.Height, state *ledger.State) *Replica {
-	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height)}
+	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height), adopting: watch.New(false)}
 	if StartsEmpty(state) {
 		r.matcher = match.New(state.Genesis())
 		r.arrive(height, state)
