@@ -142,7 +142,7 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	// If an earlier proposer had this block witnessed and then failed, the books still
 	// hold its match. A fresher cut would have them undo that and match more, and
 	// each failure would make the next round slower.
-	if q := s.matched.Load(); q != nil && q.slot == slotAfter(head) && time.Since(q.Time.Clock()) < inheritLife {
+	if q := s.lastMatched(slotAfter(head)).Load(); q != nil && q.slot == slotAfter(head) && time.Since(q.Time.Clock()) < inheritLife {
 		if txs, err := s.gather(ctx, &request{q.slot, q.Time, s.Self, q.Cut}, a.queue); err == nil {
 			return txs, nil
 		}

@@ -248,13 +248,13 @@ func TestAFailedRoundsCutIsTakenOverAndNotMatchedAgain(t *testing.T) {
 	// On a slow machine the cut can go stale first, which is then no test of this.
 	meshtest.Eventually(t, "a block is inherited", func() bool {
 		failed := n.propose(0)
-		held, q := next.Replica.Position.Load().Next, next.matched.Load()
+		held, q := next.Replica.Position.Load().Next, next.lastMatched(n.first()).Load()
 		n.send(2, "ben", order(unit.Sell), 1)
 		return q != nil && bytes.Equal(n.propose(1)[0], failed[0]) && next.Replica.Position.Load().Next == held
 	})
-	stale := *next.matched.Load()
+	stale := *next.lastMatched(n.first()).Load()
 	stale.Time -= unit.Time(inheritLife.Microseconds())
-	next.matched.Store(&stale)
+	next.lastMatched(n.first()).Store(&stale)
 	if r := n.commit(1); len(r.Fills) != 1 {
 		t.Fatalf("%d fills; a stale cut was taken over", len(r.Fills))
 	}
