@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/margin"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -64,7 +65,7 @@ func (d *Draft) Trade(maker, taker *envelope.Excerpt, size unit.Lots) (makerCode
 		return refusal.None, refusal.BadSize
 	}
 
-	d.undo = append(roomy(d.undo), tradeUndo{before, d.funds, len(d.body.Orders)})
+	d.undo = grow.Append(d.undo, tradeUndo{before, d.funds, len(d.body.Orders)})
 	d.record(
 		block.Match{Kind: block.Trade, Size: size, Maker: d.settle(&resting, size), Taker: d.settle(&arriving, size)},
 		block.Fill{Market: t.Market, TakerSide: t.Side, Price: price, Maker: resting.party(), Taker: arriving.party()},
@@ -171,7 +172,7 @@ func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
 	if !ok {
 		index = uint32(len(d.body.Orders))
 		d.orders[orderKey{x.Account, x.ID()}] = index
-		d.body.Orders = append(roomy(d.body.Orders), cloneExcerpt(x))
+		d.body.Orders = grow.Append(d.body.Orders, cloneExcerpt(x))
 		d.requests.add(x.Request)
 	}
 	return index
@@ -186,16 +187,7 @@ func cloneExcerpt(x *envelope.Excerpt) envelope.Excerpt {
 // record adds a match and its fill, which has the same kind and size.
 func (d *Draft) record(match block.Match, fill block.Fill) {
 	fill.Kind, fill.Size = match.Kind, match.Size
-	d.body.Matches, d.fills = append(roomy(d.body.Matches), match), append(roomy(d.fills), fill)
-}
-
-// roomy doubles a full slice. Left to append, a long one grows by a quarter, and
-// is copied four times as much.
-func roomy[T any](s []T) []T {
-	if len(s) < cap(s) {
-		return s
-	}
-	return slices.Grow(s, len(s))
+	d.body.Matches, d.fills = grow.Append(d.body.Matches, match), grow.Append(d.fills, fill)
 }
 
 // collect splits trading fees between the insurance fund and the treasury.
