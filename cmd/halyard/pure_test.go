@@ -10,13 +10,6 @@ import (
 	"testing"
 )
 
-// purePackages are those of docs/architecture.md. Whatever they import from
-// this module is held to the same rules.
-var purePackages = strings.Fields(`
-	internal/match internal/book internal/ledger internal/lane internal/trie
-	protocol/block protocol/genesis protocol/envelope protocol/eip712 protocol/hyperliquid protocol/refusal
-	protocol/signature protocol/merkle protocol/wire protocol/unit`)
-
 // harmless are the libraries that only compute.
 var harmless = strings.Fields(`
 	bufio bytes cmp crypto/ed25519 crypto/sha256 crypto/sha512 encoding/binary encoding/hex encoding/json
@@ -41,24 +34,25 @@ var excused = map[string][]string{
 
 // A clock, a disk or the consensus engine in the core could make honest validators disagree.
 func TestThePurePackagesOnlyCompute(t *testing.T) {
-	queue := slices.Clone(purePackages)
-	for i := 0; i < len(queue); i++ {
-		names, _ := filepath.Glob(filepath.Join("..", "..", queue[i], "*.go"))
+	entries := readMap(t)
+	first := slices.IndexFunc(entries, func(e entry) bool { return e.layer == "Pure core" })
+	if first < 0 {
+		t.Fatal("the map has no pure core")
+	}
+	for _, e := range entries[first:] {
+		names, _ := filepath.Glob(filepath.Join("..", "..", e.path, "*.go"))
 		if len(names) == 0 {
-			t.Errorf("there is no package %s", queue[i])
+			t.Errorf("there is no package %s", e.path)
 		}
 		for _, name := range slices.DeleteFunc(names, func(n string) bool { return strings.HasSuffix(n, "_test.go") }) {
-			for _, own := range checkPure(t, name, excused[queue[i]]) {
-				if !slices.Contains(queue, own) {
-					queue = append(queue, own)
-				}
-			}
+			checkPure(t, name, excused[e.path])
 		}
 	}
 }
 
-// checkPure checks one file, and returns the packages of this module that it imports.
-func checkPure(t *testing.T, name string, excused []string) (own []string) {
+// checkPure checks one file. What it imports from this module is pure too, as
+// the pure layers are the lowest.
+func checkPure(t *testing.T, name string, excused []string) {
 	positions := token.NewFileSet()
 	file, err := parser.ParseFile(positions, name, nil, parser.SkipObjectResolution)
 	if err != nil {
@@ -67,11 +61,9 @@ func checkPure(t *testing.T, name string, excused []string) (own []string) {
 	limited := map[string][]string{}
 	for _, spec := range file.Imports {
 		imported := strings.Trim(spec.Path.Value, `"`)
-		if rest, ours := strings.CutPrefix(imported, module); ours {
-			own = append(own, rest)
-		} else if names := harmlessNames[imported]; names != nil && spec.Name == nil {
+		if names := harmlessNames[imported]; names != nil && spec.Name == nil {
 			limited[imported] = names
-		} else if !slices.Contains(harmless, imported) && !slices.Contains(excused, imported) {
+		} else if !strings.HasPrefix(imported, module) && !slices.Contains(harmless, imported) && !slices.Contains(excused, imported) {
 			t.Errorf("%s imports %s", name, imported)
 		}
 	}
@@ -87,5 +79,4 @@ func checkPure(t *testing.T, name string, excused []string) (own []string) {
 			}
 		}
 	}
-	return own
 }

@@ -1,0 +1,19 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. Each says how
+things stood when it was written; [docs/](../docs/architecture.md) says how they stand now. Begin with
+[the starting design](design-starting-point.md).
+
+| Theme | Entries |
+|---|---|
+| Gossip and cuts | [spreading batches](spreading-batches.md), [repairing lanes](gossip-repair.md), [level cuts](level-cuts.md), [slow links and dead ones](mesh-links.md) |
+| Consensus | [how votes travel](consensus-gossip.md), [overlapping the witness round](overlapping-the-witness-round.md), [passing over proposers](passing-over-proposers.md) |
+| The book | [its layout](book-layout.md), [order ids](order-ids.md), [bounds on matching](matching-bounds.md), [the speed of matching](matching-speed.md) |
+| The ledger | [its state](ledger-state.md), [liquidation](liquidation.md) |
+| Coming back | [restarts](consensus-restarts.md), [lost disks](lost-disks.md), [a lost book](book-recovery.md), [a book that trails](trailing-book.md) |
+| Speed and overload | [the baseline](baseline.md), [what a validator costs](validator-cost.md), [past the limit](overload.md) |
+| The API | [admission](api-admission.md), [streams](api-streams.md), [history](history-index.md) |
+| Hyperliquid's clients | [their signatures](eip712.md), [answering them](hyperliquid-answers.md), [a crowd of them](crowd-benchmark.md) |
+| Traders and operators | [a client that trusts no validator](client-trust.md), [the TypeScript client](typescript-client.md), [the trading screen](web-screen.md), [operators](operators.md) |
+| The lab | [its load](lab-load.md), [its relays](lab-relays.md), [across machines](lab-across-machines.md), [long runs](lab-long-runs.md), [its checker](history-checker.md) |
+| Finding bugs | [the simulator](simulator.md), [the ledger's model](ledger-model.md), [liars](liars.md), [planted bugs](planted-bugs.md), [an audit of the promises](fault-audit.md), [every bug found](bugs.md) |
