@@ -2,7 +2,7 @@
 
 ## The problem
 
-dYdX v4 has the shape that Halyard's brief asks for: books in memory, orders by gossip, only fills in blocks. But each of its
+dYdX v4 has the shape that Halyard needs: books in memory, orders by gossip, only fills in blocks. But each of its
 nodes builds a book from whatever it happened to hear. So books differ, nobody can check price-time priority, and a cancel is
 only a hope. Measured on 4 validators of 2 cores, it sustained 1,250 messages/s, and its blocks all but stopped from 1,750/s.
 Halyard needs 120,000/s, with final cancels.
@@ -47,7 +47,7 @@ consensus (450 ms) and commit (80 ms) in series: p99 near 2 s.
 |---|---|
 | Independent books, as in dYdX | Nobody can tell a proposer that skips an order from one that missed it, and drift cannot even be defined. |
 | Voters reject what their own book disagrees with (the first plan) | Laggards must vote blind or stall, and a verdict that differs between honest voters can wedge a height. |
-| Writing cancels, or a per-account cancel mark, into the ledger | The brief forbids it, and a witnessed cut makes every cancel final for a few bytes a lane. |
+| Writing cancels, or a per-account cancel mark, into the ledger | The requirements forbid it, and a witnessed cut makes every cancel final for a few bytes a lane. |
 | An availability certificate per batch, as in Narwhal or Autobahn | 1,200 signatures a block at 60 validators and 7,500 at 150, and it says nothing of the match. |
 | A quorum of witnesses instead of f+1 | With 19 down, one laggard would stop all trading. |
 | Checking a signature only where it enters, or when it fills | A liar could forge cancels. Batch verification proved cheap enough to check them all. |

@@ -1,6 +1,6 @@
 # An independent audit of the promises
 
-An independent reviewer, who wrote none of the code, listed the promises from the brief, the README and `docs/`, reviewed the judge and the
+An independent reviewer, who wrote none of the code, listed the promises from the requirements, the README and `docs/`, reviewed the judge and the
 safety-critical code, and ran new fault schedules with new seeds. It had one hour. All runs were of real processes on one shared 32-core
 machine, most beside a fuzzer that took ten cores, so the times are rough. Each was judged by `halyard-lab check`.
 

@@ -1,6 +1,6 @@
 # The ledger against a model of its document
 
-**Problem.** The ledger's scripts and its document have one author, so they can share a mistake. Issue 3 asks for a second opinion.
+**Problem.** The ledger's scripts and its document have one author, so they can share a mistake. They need a second opinion.
 
 **What was built.** [internal/ledger/model](../internal/ledger/model) is `docs/trading.md` in `math/big` rationals. It was written
 before reading the ledger's code (4e4ef89), and changed afterwards only where the document was. The document gives every rounding,

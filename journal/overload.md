@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every queue had a bound, and the network still collapsed. A lane's bound was a constant sized for the brief's peak, so small
+Every queue had a bound, and the network still collapsed. A lane's bound was a constant sized for the design peak, so small
 validators took far more than they could verify. Then:
 
 1. Peers' batches waited seconds for their signatures, while a validator's own counted at once.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// leastHeadroom is some seconds of garbage at the brief's peak. A small heap
+	// leastHeadroom is some seconds of garbage at the design peak. A small heap
 	// gets less, since it never gets more than Go would give it.
 	leastHeadroom = 320 << 20
 	// Beyond that load, it is leastPeriod of garbage, so that collecting takes no

@@ -13,7 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// peakEnvelopes has the brief's mix of messages to a signature, 2.5 on average.
+// peakEnvelopes has the peak's mix of messages to a signature, 2.5 on average.
 func peakEnvelopes() (envelopes []*envelope.Envelope) {
 	for size, share := range map[int]int{1: 65, 2: 15, 4: 12, 10: 7, 40: 1} {
 		for range share {

@@ -25,7 +25,7 @@ import (
 // Work measures what batches cost to verify, match and hold: one for each
 // action, and one for each bytesPerWork bytes, which is about one signature.
 // An EIP-712 request counts as envelope.RequestWeight more actions than it has.
-// The brief's peak is 170,000 to 240,000 a second.
+// The design peak is 170,000 to 240,000 a second.
 type Work int
 
 // All validators must agree on these.

@@ -7,7 +7,7 @@ import (
 )
 
 // These take 16 MiB. Of envelopes that 2 million others have followed, which is
-// 17 s of the brief's peak with a signature for every message, 99% are remembered.
+// 17 s of the design peak with a signature for every message, 99% are remembered.
 const (
 	echoBuckets = 1 << 18
 	echoWays    = 16 // one cache line

@@ -44,7 +44,7 @@ const (
 	peakTrades   = 2400
 )
 
-// A crowd is the brief's 20,000 accounts, the last few of which balance the markets.
+// A crowd is the peak's 20,000 accounts, the last few of which balance the markets.
 type crowd struct {
 	*chain
 	*rand.Rand

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// memorySlots take 32 MiB. At the brief's peak, nine signatures in ten are
+	// memorySlots take 32 MiB. At the design peak, nine signatures in ten are
 	// still there two seconds later.
 	memorySlots = 1 << 20
 	memoryLocks = 1 << 8
