@@ -18,9 +18,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// portsEach is how many consecutive ports a validator takes.
-const portsEach = 5
-
 type initFlags struct {
 	stockDomains                     bool
 	dir, chainID                     string
@@ -142,7 +139,7 @@ func (f *initFlags) configs() (configs []config.Config, apis []string, err error
 		if !validHost(host) {
 			return nil, nil, fmt.Errorf("%w: --hosts: %q is not a name or an IP address (set ports with --port)", usage.Err, host)
 		}
-		c, peer, err := placed(host, f.port+portsEach*listed[host], f.prices)
+		c, peer, err := placed(host, f.port+config.PortsEach*listed[host], f.prices)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -163,17 +160,12 @@ func validHost(host string) bool {
 // first, and how those peers reach it.
 func placed(host string, first int, prices []string) (config.Config, config.Peer, error) {
 	c := config.Default()
-	if first < 1 || first+portsEach > 1<<16 {
+	if first < 1 || first+config.PortsEach > 1<<16 {
 		return c, config.Peer{}, fmt.Errorf("%w: --port leaves no room for the validators on %s", usage.Err, host)
 	}
-	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(first+offset)) }
-	bind := ""
-	if ip := net.ParseIP(host); host == "localhost" || ip.IsLoopback() {
-		bind = host
-	}
-	c.Listen = config.Listen{API: at(bind, 0), Admin: at("127.0.0.1", 1), Consensus: at(bind, 2), Control: at(bind, 3), Orders: at(bind, 4)}
-	c.API.PublicURL, c.Prices.Sources = "http://"+at(host, 0), priceSources(prices)
-	return c, config.Peer{Consensus: at(host, 2), Control: at(host, 3), Orders: at(host, 4)}, nil
+	listen, peer := config.Place(host, first)
+	c.Listen, c.API.PublicURL, c.Prices.Sources = listen, "http://"+net.JoinHostPort(host, strconv.Itoa(first)), priceSources(prices)
+	return c, peer, nil
 }
 
 func priceSources(names []string) (sources []feed.Source) {

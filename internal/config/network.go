@@ -3,7 +3,9 @@ package config
 import (
 	"crypto/ed25519"
 	"fmt"
+	"net"
 	"path/filepath"
+	"strconv"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -12,6 +14,21 @@ import (
 // HomeOf is the home folder of a validator in a folder written by Found.
 func HomeOf(dir string, validator int) string {
 	return filepath.Join(dir, fmt.Sprint("validator-", validator))
+}
+
+// PortsEach is how many consecutive ports Place gives a validator.
+const PortsEach = 5
+
+// Place is where a validator on host listens if its ports begin at first, and
+// how its peers reach it. The first is the API's.
+func Place(host string, first int) (Listen, Peer) {
+	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(first+offset)) }
+	bind := ""
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		bind = host
+	}
+	return Listen{API: at(bind, 0), Admin: at("127.0.0.1", 1), Consensus: at(bind, 2), Control: at(bind, 3), Orders: at(bind, 4)},
+		Peer{Consensus: at(host, 2), Control: at(host, 3), Orders: at(host, 4)}
 }
 
 // Found starts a new network of equal validators, one for each config. It makes

@@ -25,7 +25,7 @@ func startValidator(t *testing.T) Options {
 	var pool ports.Pool
 	t.Cleanup(pool.Release)
 	first := 0
-	for consecutive := 0; consecutive < portsEach; consecutive++ {
+	for consecutive := 0; consecutive < config.PortsEach; consecutive++ {
 		address, err := pool.Take()
 		if err != nil {
 			t.Fatal(err)

@@ -2,9 +2,7 @@ package crowd
 
 import (
 	"fmt"
-	"net"
 	"net/netip"
-	"strconv"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/config"
@@ -15,7 +13,6 @@ import (
 
 const (
 	collateral = 100_000 * unit.USD
-	portsEach  = 5
 	// probe is the number of the key that compat/bench/probe.js signs with.
 	probe = -1
 )
@@ -36,18 +33,11 @@ func Found(dir string, hosts []string, port, bots int) (*genesis.Genesis, error)
 	}
 	configs, peers := make([]config.Config, len(hosts)), make([]config.Peer, len(hosts))
 	for i, host := range hosts {
-		at := func(host string, offset int) string {
-			return net.JoinHostPort(host, strconv.Itoa(port+portsEach*i+offset))
-		}
-		bind := ""
-		if net.ParseIP(host).IsLoopback() {
-			bind = host
-		}
 		c := config.Default()
-		c.Listen = config.Listen{API: at(bind, 0), Admin: at("127.0.0.1", 1), Consensus: at(bind, 2), Control: at(bind, 3), Orders: at(bind, 4)}
+		c.Listen, peers[i] = config.Place(host, port+config.PortsEach*i)
 		c.API.Exempt = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
 		c.Peers = peers
-		configs[i], peers[i] = c, config.Peer{Consensus: at(host, 2), Control: at(host, 3), Orders: at(host, 4)}
+		configs[i] = c
 	}
 	if err := config.Found(dir, g, configs); err != nil {
 		return nil, fmt.Errorf("writing %s: %w", dir, err)
