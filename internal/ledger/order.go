@@ -22,16 +22,15 @@ func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Cod
 	if code := d.checkForm(o, d.height, d.time); code != refusal.None || o.Trigger != envelope.NoTrigger {
 		return code
 	}
-	m, size := &d.markets[o.Market], o.Size
+	m, p, size := &d.markets[o.Market], t.account.position(o.Market), o.Size
 	if o.ReduceOnly {
-		p := t.account.position(o.Market)
 		if p.Size == 0 || p.ClosingSide() != o.Side {
 			return refusal.NothingToReduce
 		}
 		size = min(size, p.Lots())
 	}
 	free := t.cross.Free()
-	if leverage, isolated := t.Settings(o.Market); !isolated && !t.isolated.Negative() && !free.Less(wide.Product(size, m.mark.InitialAt(leverage))) {
+	if !p.Isolated && !t.isolated.Negative() && !free.Less(wide.Product(size, m.mark.InitialAt(p.Leverage))) {
 		return refusal.None // the usual case, and a sufficient condition for the next
 	}
 	if s := t.stake(o.Market); !s.tryFill(o.Side.Signed(size), m.index, wide.Zero) {

@@ -23,8 +23,6 @@ type Trader struct {
 	address unit.Address
 	account *Account
 	owned   bool // account is this Draft's own copy
-	// hasSettings is false only if every market has the default leverage and margin mode.
-	hasSettings bool
 	standing
 }
 
@@ -42,25 +40,8 @@ func (d *Draft) Trader(address unit.Address) *Trader {
 
 func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
 	t := &Trader{draft: d, address: address, account: a, standing: d.standing(a)}
-	for i := range a.positions {
-		t.noteSettings(&a.positions[i])
-	}
 	d.traders[address] = t
 	return t
-}
-
-func (t *Trader) noteSettings(p *margin.Position) {
-	t.hasSettings = t.hasSettings || p.Leverage != 0 || p.Isolated
-}
-
-// Settings returns the account's leverage and margin mode in m. Most accounts
-// have set none, and are spared the search, which every order would make.
-func (t *Trader) Settings(m unit.Market) (leverage uint16, isolated bool) {
-	if !t.hasSettings {
-		return 0, false
-	}
-	p := t.account.position(m)
-	return p.Leverage, p.Isolated
 }
 
 // MayTrade reports whether signer may place and cancel the account's orders.
@@ -195,6 +176,5 @@ func (s *stake) store() {
 	s.market.openInterest += s.longsAdded()
 	a := s.trader.edit()
 	a.setPosition(s.position)
-	s.trader.noteSettings(&s.position)
 	a.balance, s.trader.standing = s.balance, s.standing()
 }

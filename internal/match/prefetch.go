@@ -78,8 +78,7 @@ func (r *run) prefetchPlacements(placements []placement) {
 		r.path = p.envelope.Tree.AppendPath(r.path[:0], p.index)
 	}
 	for i := range placements {
-		leverage, _ := placements[i].trader.funds.Settings(r.hints[i].Market)
-		sum += uint32(leverage)
+		sum += uint32(placements[i].trader.funds.Position(r.hints[i].Market))
 	}
 	r.book.PrefetchAdds(r.hints)
 	r.prefetched += sum
