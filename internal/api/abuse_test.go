@@ -103,7 +103,7 @@ func TestResendingAfterAFailoverDoesNotSlowAStream(t *testing.T) {
 	copies := slices.Repeat([]*pb.Receipt{receipt(errBusy), receipt(refusal.Errorf(refusal.Replayed, "a copy"))}, maxResent/2)
 	s.count(copies)
 	equal(t, "the pause after a resend", s.pause(), 0)
-	if s.count(copies); s.pause() == 0 {
+	if s.count(append([]*pb.Receipt{received}, copies...)); s.pause() == 0 {
 		t.Error("an endless replay is not slowed")
 	}
 }

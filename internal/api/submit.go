@@ -86,7 +86,8 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 //
 // A client that fails over resends all its recent requests, and most are refused
 // because another lane has them. So that its new ones do not wait behind a pause,
-// maxResent refusals that are no fault of its own come before the streak.
+// a stream is excused maxResent refusals that are no fault of its own. Each
+// envelope received earns back two, which a mere replayer cannot live on.
 const (
 	maxStreak    = 64
 	maxResent    = 1 << 16 // 2 s of a gateway that carries half of the peak
@@ -103,7 +104,7 @@ func (s *streak) count(receipts []*pb.Receipt) {
 	for _, r := range receipts {
 		switch {
 		case r.Received:
-			*s = streak{}
+			*s = streak{excused: max(s.excused-2, 0)}
 		case s.excused < maxResent && excusable(r.Refusal):
 			s.excused++
 		default:
