@@ -66,3 +66,7 @@ Each bug found by a test, a fault run or a review, with its regression test.
   Lateness is now measured at the cut's time. `TestSlowVotesAreNotOverload`.
 - **One validator's suspicion failed the round for all.** With exactly 41 up, a proposer that anyone passed over got no block, and
   blocks came 6.5 s apart. Now a majority must suspect it. `TestOnlyAMajorityPassesAProposerOver`.
+- **A client that failed over was slowed for resending.** Its copies were refused, 64 refusals in a row paused its stream, and its new
+  requests came late or were refused ([figures](large-blocks.md)). `TestResendingAfterAFailoverDoesNotSlowAStream`.
+- **New envelopes could be taken for copies and refused**: a few by a Bloom filter's errors, and every EIP-712 request, whose signature it did
+  not read. Both found by reading. `TestNewEnvelopesAreNotTakenForCopies`, `TestARequestIsACopyOnlyOfItself`.
