@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -78,8 +79,8 @@ func (k *socket) serve(ctx context.Context) {
 	ctx, k.end = context.WithCancelCause(ctx)
 	defer context.AfterFunc(k.stopped, func() { k.end(context.Canceled) })()
 	k.conn.SetReadLimit(maxRequestBytes)
-	k.work.Go(func() { k.end(k.read(ctx)) })
-	k.end(k.write(ctx))
+	k.work.Go(k.contained(func() { k.end(k.read(ctx)) }))
+	k.contained(func() { k.end(k.write(ctx)) })()
 	k.outbox.close()
 	if e, ok := errors.AsType[*refusal.Error](context.Cause(ctx)); ok {
 		const maxReason = 123 // that a close frame can carry
@@ -88,6 +89,20 @@ func (k *socket) serve(ctx context.Context) {
 	_ = k.conn.CloseNow() // and so the reader ends
 	k.work.Wait()
 	k.feed.leave(k)
+}
+
+// contained has a panic end only this socket, as net/http has one end only its
+// call. Otherwise one message could stop every validator that it was sent to.
+func (k *socket) contained(work func()) func() {
+	return func() {
+		defer func() {
+			if cause := recover(); cause != nil {
+				k.Logger.Error("panic serving a socket", "panic", cause, "stack", string(debug.Stack()))
+				k.end(context.Canceled)
+			}
+		}()
+		work()
+	}
 }
 
 // queue adds a message for the writer's next turn.
@@ -215,14 +230,14 @@ func (k *socket) postAction(ctx context.Context, c *command) (admitted bool) {
 	}
 	await, admitted := k.act(ctx, c.Request.Payload, k.early)
 	id := c.ID
-	k.work.Go(func() {
+	k.work.Go(k.contained(func() {
 		defer k.posts.Release(1)
 		if reply, err := await(); err != nil {
 			k.answer(id, "action", k.failureOf(err)) // both clients take any other shape for a success
 		} else {
 			k.answer(id, "action", reply)
 		}
-	})
+	}))
 	return admitted
 }
 

@@ -3,6 +3,7 @@ package hlapi
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/coder/websocket"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -118,6 +120,19 @@ func TestAWaitingPostCannotHoldALargeID(t *testing.T) {
 	if c.next().has("channel", "error"); v.gossiped() != 0 {
 		t.Error("the order was taken")
 	}
+}
+
+// panicky is a validator with a bug in one query.
+type panicky struct{ Node }
+
+func (panicky) OpenOrders(unit.Address) ([]match.OpenOrder, unit.Height, error) { panic("a bug") }
+
+func TestABugEndsTheSocketAndNotTheValidator(t *testing.T) {
+	v := newChain(t).serve(func(s *Server) { s.Node, s.Logger = panicky{s.Node}, slog.New(slog.DiscardHandler) })
+	if _, err := v.dial().say(`{"method":"post","id":1,"request":{"type":"info","payload":%s}}`, anyQuery("openOrders")).read(); err == nil {
+		t.Error("the socket stays open")
+	}
+	v.dial().say(ping).next().has("channel", "pong")
 }
 
 func TestAMistakeLeavesTheSocketOpen(t *testing.T) {
