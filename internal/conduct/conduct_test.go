@@ -38,6 +38,30 @@ func TestOnlyAMajorityPassesAProposerOver(t *testing.T) {
 	}
 }
 
+func TestAValidatorWhoseBookTrailsStandsAside(t *testing.T) {
+	var lag time.Duration
+	j := &Jury{standing: newStanding(), self: 59, opinions: make([]opinion, 60), bookLag: func() time.Duration { return lag }}
+	passedOver := func(after, trailing time.Duration, fit unit.Validator) bool {
+		lag = trailing
+		at := now.Add(after)
+		for juror := range fit {
+			j.hear(juror, j.standing.suspects(at), at)
+		}
+		j.hear(59, j.ownOpinion(at), at)
+		return j.PassOver(59, at)
+	}
+	switch {
+	case passedOver(0, 2*asideLag, 19):
+		t.Error("it stood aside though too few others could witness")
+	case !passedOver(time.Second, 2*asideLag, 20):
+		t.Error("it did not stand aside")
+	case !passedOver(3*time.Second, asideLag*3/4, 20), !passedOver(5*time.Second, 0, 20):
+		t.Error("it came back before its book had stayed current")
+	case passedOver(7*time.Second, 0, 20), passedOver(8*time.Second, asideLag*3/4, 20):
+		t.Error("it did not come back")
+	}
+}
+
 func newStanding() *Standing { return NewStanding(testkit.Genesis(60, 1).Validators) }
 
 func TestASilentProposerIsPassedOverUntilItAsksAgain(t *testing.T) {

@@ -19,6 +19,11 @@ const (
 	tellWithin  = 50 * time.Millisecond
 	tellEvery   = 2 * time.Second
 	opinionLife = 5 * time.Second
+
+	// A validator stands aside from when its book trails by asideLag, until that
+	// has stayed under half as much for asideRest. Each change may cost a round.
+	asideLag  = time.Second
+	asideRest = 3 * time.Second
 )
 
 // A Jury passes a proposer over only when most validators suspect it.
@@ -27,10 +32,16 @@ const (
 // validator that gave up on a proposer alone would fail the round for all, and
 // the slow blocks would breed more suspicion. A majority includes honest
 // validators, and looks much the same from everywhere.
+//
+// A validator whose book trails suspects itself, and that is enough: it stands
+// aside. It could borrow a cut, but would be the last to learn when to begin.
 type Jury struct {
 	standing *Standing
 	self     unit.Validator
 	control  mesh.Network
+	bookLag  func() time.Duration
+
+	asideUntil time.Time // only Run uses it
 
 	mu       sync.Mutex
 	opinions []opinion // by validator
@@ -42,8 +53,8 @@ type opinion struct {
 }
 
 // NewJury registers its message with the mesh, which must not have started.
-func NewJury(standing *Standing, self unit.Validator, control mesh.Network) *Jury {
-	j := &Jury{standing: standing, self: self, control: control, opinions: make([]opinion, len(standing.validators))}
+func NewJury(standing *Standing, self unit.Validator, control mesh.Network, bookLag func() time.Duration) *Jury {
+	j := &Jury{standing: standing, self: self, control: control, bookLag: bookLag, opinions: make([]opinion, len(standing.validators))}
 	control.Handle(kindSuspects, func(from int, msg []byte) { j.hear(unit.Validator(from), msg, time.Now()) })
 	return j
 }
@@ -56,7 +67,7 @@ func (j *Jury) Run(ctx context.Context) error {
 	for {
 		select {
 		case now := <-ticker.C:
-			if own := j.standing.suspects(now); !bytes.Equal(own, told.suspects) || now.Sub(told.heard) >= tellEvery {
+			if own := j.ownOpinion(now); !bytes.Equal(own, told.suspects) || now.Sub(told.heard) >= tellEvery {
 				told = opinion{own, now}
 				j.hear(j.self, own, now)
 				j.control.Broadcast(kindSuspects, own)
@@ -67,6 +78,17 @@ func (j *Jury) Run(ctx context.Context) error {
 	}
 }
 
+func (j *Jury) ownOpinion(now time.Time) []byte {
+	if lag := j.bookLag(); lag > asideLag || lag > asideLag/2 && now.Before(j.asideUntil) {
+		j.asideUntil = now.Add(asideRest)
+	}
+	own := j.standing.suspects(now)
+	if now.Before(j.asideUntil) {
+		own[j.self/8] |= 1 << (j.self % 8)
+	}
+	return own
+}
+
 func (j *Jury) hear(from unit.Validator, suspects []byte, now time.Time) {
 	if len(suspects) == (len(j.opinions)+7)/8 {
 		j.mu.Lock()
@@ -75,15 +97,26 @@ func (j *Jury) hear(from unit.Validator, suspects []byte, now time.Time) {
 	}
 }
 
-// PassOver reports whether over half of the power suspects v.
+// PassOver reports whether over half of the power suspects v, or v stands aside.
+// Nobody may unless enough to witness a block do not.
 func (j *Jury) PassOver(v unit.Validator, now time.Time) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	var power int64
-	for juror, o := range j.opinions {
-		if now.Sub(o.heard) < opinionLife && o.suspects[v/8]>>(v%8)&1 == 1 {
-			power += j.standing.validators[juror].Power
+	var against, fit int64
+	aside := false
+	for i, o := range j.opinions {
+		if now.Sub(o.heard) >= opinionLife {
+			continue
+		}
+		juror, power := unit.Validator(i), j.standing.validators[i].Power
+		if o.names(v) {
+			against, aside = against+power, aside || juror == v
+		}
+		if !o.names(juror) {
+			fit += power
 		}
 	}
-	return 2*power > j.standing.validators.Power()
+	return 2*against > j.standing.validators.Power() || aside && fit >= j.standing.validators.OneHonest()
 }
+
+func (o opinion) names(v unit.Validator) bool { return o.suspects[v/8]>>(v%8)&1 == 1 }

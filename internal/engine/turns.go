@@ -16,9 +16,9 @@ import (
 // voted in a later one, which repair then shows them.
 
 // lastSkippable is the last round that may be passed over. A network that can
-// decide has at most a third of its validators down, so if that many rounds have
+// trade has a third of its validators fit to propose, so if two thirds of them have
 // failed the judgement is wrong, and the ordinary, growing timeouts return.
-func lastSkippable(validators int) int32 { return int32(validators / 3) }
+func lastSkippable(validators int) int32 { return int32(2 * validators / 3) }
 
 // skips reports whether the round at p should not be waited for.
 func (e *Engine) skips(p position) bool {

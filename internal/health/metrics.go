@@ -75,7 +75,7 @@ func (e exporter) network(n Network) {
 	e.gauge("voting_power", "The power of the validators that say that they vote.", float64(n.VotingPower))
 	e.gauge("liars", "Validators against which this one holds proof of a lie.", float64(n.Liars))
 	e.gauge("books_differing", "Validators that report a book other than the committed one.", float64(n.BooksDiffer))
-	e.gauge("passed_over", "1 if most validators do not wait for this one's turns to propose.", oneIf(n.PassedOver))
+	e.gauge("passed_over", "1 if most validators do not wait for this one's turns to propose: they suspect it, or its book trails.", oneIf(n.PassedOver))
 }
 
 func (e exporter) machine(m Machine) {

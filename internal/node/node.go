@@ -247,7 +247,7 @@ func (n *node) assemble() (err error) {
 		return err
 	}
 	n.standing = conduct.NewStanding(n.Genesis.Validators)
-	n.jury = conduct.NewJury(n.standing, n.self, n.control)
+	n.jury = conduct.NewJury(n.standing, n.self, n.control, func() time.Duration { return n.replica.Lag() })
 	n.census = census.New(census.Config{
 		Self: n.self, Validators: len(n.Genesis.Validators), Control: n.control, Blocks: n.archive, Judge: monitor{n}.judge,
 	})

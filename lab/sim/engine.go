@@ -55,7 +55,7 @@ func (e *engine) OpensNext(validator int, height uint64) bool {
 func (e *engine) PassesOver(validator int) bool { return e.skips(validator, e.round) }
 
 func (e *engine) skips(proposer, round int) bool {
-	return round <= len(e.machines)/3 && (e.Absent(proposer) || e.Monitor.PassOver(proposer))
+	return round <= 2*len(e.machines)/3 && (e.Absent(proposer) || e.Monitor.PassOver(proposer))
 }
 
 // awaited is the first round of a height, from that one on, that is not passed over.
