@@ -1,5 +1,7 @@
 # Clients of a validator whose book trails
 
+The first option below was built later, and has replaced the last for outcomes: see [outcomes-from-peers.md](outcomes-from-peers.md).
+
 ## The problem
 
 Fills come from the ledger, and outcomes from the book. A validator whose book was missing or behind went on giving its clients

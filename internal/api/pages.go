@@ -95,15 +95,19 @@ func split(at cursor, sequences []uint32, size int) iter.Seq2[[]uint32, cursor] 
 }
 
 func (s subscription) outcomePages(at cursor) (iter.Seq[*pb.OutcomesPage], error) {
-	record, book, err := s.book(at.height)
+	record, err := s.archive.Block(at.height)
+	if err != nil {
+		return nil, err
+	}
+	outcomes, err := s.archive.Outcomes(record)
 	if err != nil {
 		return nil, err
 	}
 	return func(yield func(*pb.OutcomesPage) bool) {
-		header, rest := s.render.block(record), s.filter.statements(book.Statements, at.sequence)
+		header, rest := s.render.block(record), s.filter.statements(outcomes.Statements, at.sequence)
 		for next := at; next.height == at.height; header = nil {
 			page := &pb.OutcomesPage{Height: uint64(at.height), Block: header}
-			rest, next = s.addOutcomes(page, book, rest, next)
+			rest, next = s.addOutcomes(page, outcomes, rest, next)
 			if page.Next = next.message(); !yield(page) {
 				return
 			}
@@ -113,14 +117,14 @@ func (s subscription) outcomePages(at cursor) (iter.Seq[*pb.OutcomesPage], error
 
 // addOutcomes fills a page from the statements at the given indexes. It returns
 // those not finished, and the cursor after the page.
-func (s subscription) addOutcomes(page *pb.OutcomesPage, book *archive.Book, indexes []int, at cursor) ([]int, cursor) {
+func (s subscription) addOutcomes(page *pb.OutcomesPage, outcomes *archive.Outcomes, indexes []int, at cursor) ([]int, cursor) {
 	for size := 0; len(indexes) > 0; indexes = indexes[1:] {
-		statement := &book.Statements[indexes[0]]
+		statement := &outcomes.Statements[indexes[0]]
 		if at.sequence = max(at.sequence, statement.First); size >= outcomePageBytes {
 			return indexes, at
 		}
 		if s.render.leaves {
-			leaf := s.render.statement(book, indexes[0])
+			leaf := s.render.statement(outcomes, indexes[0])
 			page.Leaves = append(page.Leaves, leaf)
 			size += len(leaf.Item) + len(leaf.Path)
 		}

@@ -111,10 +111,10 @@ func (r renderer) withdrawals(record *archive.Record, from, to int) (withdrawals
 	return withdrawals, leaves
 }
 
-func (r renderer) statement(book *archive.Book, index int) *pb.Leaf {
+func (r renderer) statement(outcomes *archive.Outcomes, index int) *pb.Leaf {
 	const accountBytes, usualOutcomeBytes = 32, 16
-	s := &book.Statements[index]
-	return r.leaf(index, s.Append(make([]byte, 0, accountBytes+usualOutcomeBytes*len(s.Outcomes))), book.StatementTree)
+	s := &outcomes.Statements[index]
+	return r.leaf(index, s.Append(make([]byte, 0, accountBytes+usualOutcomeBytes*len(s.Outcomes))), outcomes.StatementTree)
 }
 
 func outcome(height unit.Height, sequence uint32, account string, o *block.Outcome) *pb.Outcome {

@@ -35,7 +35,7 @@ func (x *exchange) StreamOutcomes(ctx context.Context, request *connect.Request[
 	if err != nil {
 		return err
 	}
-	return follow(ctx, x, stream, s, request.Msg.From, x.awaitBook, s.outcomePages)
+	return follow(ctx, x, stream, s, request.Msg.From, x.awaitOutcomes, s.outcomePages)
 }
 
 func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.DepthRequest], stream *connect.ServerStream[pb.DepthPage]) error {
@@ -71,6 +71,23 @@ func (x *exchange) awaitBook(ctx context.Context, height unit.Height) error {
 	}
 	if errors.Is(err, archive.ErrNotYet) {
 		return errBookBehind
+	}
+	return err
+}
+
+var errNoOutcomes = refusal.Errorf(refusal.CatchingUp, "neither this validator's book nor its peers have given it the outcomes yet; resume at another")
+
+// awaitOutcomes waits for a block's statements, which come from a peer if the
+// book trails. It refuses if that fails too.
+func (x *exchange) awaitOutcomes(ctx context.Context, height unit.Height) error {
+	if err := x.archive.AwaitBlock(ctx, height); err != nil {
+		return err
+	}
+	patience, cancel := context.WithTimeout(ctx, maxBookLag)
+	defer cancel()
+	err := x.archive.AwaitOutcomes(patience, height)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return errNoOutcomes
 	}
 	return err
 }

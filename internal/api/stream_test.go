@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/client"
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
@@ -271,11 +272,17 @@ func TestTheVerifyingClientAcceptsEveryProof(t *testing.T) {
 	}
 }
 
+// withStatements makes a block's header claim some, so that they cannot be told from it alone.
+func withStatements(r *ledger.Result) *ledger.Result {
+	r.Header.Statements.Count = 1
+	return r
+}
+
 func TestAGapInOutcomesIsReportedAndNeverSkipped(t *testing.T) {
 	h := newHistory(start(t, nil))
 	h.add(2, 2)
 	now := h.state.Time() + unit.Second
-	h.decide(h.state.Begin(2, now, h.state.Cut()).Seal()) // which the book never follows
+	h.decide(withStatements(h.state.Begin(2, now, h.state.Cut()).Seal())) // which the book never follows
 	h.add(2, 2)
 	c, request := h.client(), &pb.OutcomesRequest{From: &pb.Cursor{Height: 1}}
 
@@ -298,7 +305,7 @@ func TestAGapInOutcomesIsReportedAndNeverSkipped(t *testing.T) {
 func TestASubscriberIsNotKeptWaitingForTheBook(t *testing.T) {
 	h := newHistory(start(t, nil))
 	h.add(2, 2)
-	h.decide(h.state.Begin(2, h.state.Time()+unit.Second, h.state.Cut()).Seal()) // which the book has yet to follow
+	h.decide(withStatements(h.state.Begin(2, h.state.Time()+unit.Second, h.state.Cut()).Seal())) // which the book has yet to follow
 	h.bookLag.Store(int64(maxBookLag - time.Millisecond))
 	open := func() *connect.ServerStreamForClient[pb.OutcomesPage] {
 		stream := must(h.client().StreamOutcomes(t.Context(), connect.NewRequest(&pb.OutcomesRequest{From: &pb.Cursor{Height: 1}})))

@@ -25,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -76,12 +77,14 @@ type Archive struct {
 	ledgerStore, bookStore *store
 	blocks                 *shelf[*Record]
 	books                  *shelf[*Book]
+	fetched                *shelf[*Outcomes]
+	sought                 *watch.Value[func(unit.Height) bool]
 
 	mu      sync.Mutex
 	unsaved []*Record // published since the last Save
 	failure error     // of the books' writer
 
-	unwritten chan *Book
+	unwritten chan unwritten
 	closing   chan struct{}
 	writer    sync.WaitGroup
 	close     func() error
@@ -93,7 +96,8 @@ func Open(dir string, options Options) (*Archive, error) {
 		keepOutcomes: cmp.Or(options.KeepOutcomes, DefaultKeepOutcomes),
 		keepBlocks:   unit.Height(options.KeepBlocks),
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		unwritten:    make(chan *Book, unwrittenBooks),
+		unwritten:    make(chan unwritten, unwrittenBooks),
+		sought:       watch.New(func(unit.Height) bool { return false }),
 		closing:      make(chan struct{}),
 	}
 	var err error
@@ -111,11 +115,13 @@ func Open(dir string, options Options) (*Archive, error) {
 
 	lastBlock, blockErr := a.savedHeight()
 	lastBook, bookErr := a.bookStore.lastHeight(bookSpace)
-	if err := errors.Join(blockErr, bookErr); err != nil {
+	lastFetched, fetchedErr := a.bookStore.lastHeight(fetchedSpace)
+	if err := errors.Join(blockErr, bookErr, fetchedErr); err != nil {
 		return nil, errors.Join(err, a.close())
 	}
 	a.blocks = newShelf(lastBlock, recentBlocks, a.readBlock)
 	a.books = newShelf(lastBook, recentBooks, a.readBook)
+	a.fetched = newShelf(lastFetched, recentBooks, a.readFetched)
 	a.writer.Go(a.writeBooks)
 	return a, nil
 }
@@ -138,7 +144,8 @@ const (
 	withdrawalIDSpace = 'i' // + account + ID: a number
 
 	// In the books' store.
-	bookSpace = 'o' // + height + part
+	bookSpace    = 'o' // + height + part
+	fetchedSpace = 'f' // likewise, for statements from peers
 )
 
 // numbered makes a key that sorts by n.

@@ -266,7 +266,7 @@ func TestOnlyOldOutcomesAreDropped(t *testing.T) {
 	between := unit.TimeOf(time.Now())
 	c.trade(2, true)
 	c.reopen(options)
-	if err := c.prune(between); err != nil {
+	if err := c.prune(bookSpace, between); err != nil {
 		t.Fatal(err)
 	}
 	c.checkNotKept(1, 4)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -21,27 +21,29 @@ const prunesPerKeep = 16
 
 // Book is what one block did to the book. It is immutable.
 type Book struct {
-	Height     unit.Height
-	Statements []block.Statement
-	Terms      []match.Terms // of each outcome, by its sequence
-	Depth      []block.Level
-
-	tree lazy[merkle.Tree]
-}
-
-// StatementTree proves Statements.
-func (b *Book) StatementTree() merkle.Tree {
-	return b.tree.get(func() merkle.Tree { return merkle.Of(b.Statements) })
+	Outcomes
+	Terms []match.Terms // of each outcome, by its sequence
+	Depth []block.Level
 }
 
 // PublishBook shows readers what a block did to the book, and has it written
 // in the background. It waits only if the disk is unwrittenBooks behind.
 // Heights may skip or repeat after a recovery; those skipped are not kept.
 func (a *Archive) PublishBook(h unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level) {
-	book := &Book{Height: h, Statements: statements, Terms: terms, Depth: depth}
+	book := &Book{Outcomes: Outcomes{Height: h, Statements: statements}, Terms: terms, Depth: depth}
 	a.books.put(h, book)
+	a.writeLater(unwritten{book: book})
+}
+
+// unwritten is one or the other, on its way to the disk.
+type unwritten struct {
+	book    *Book
+	fetched *Outcomes
+}
+
+func (a *Archive) writeLater(u unwritten) {
 	select {
-	case a.unwritten <- book:
+	case a.unwritten <- u:
 	case <-a.closing:
 	}
 }
@@ -56,7 +58,7 @@ func (a *Archive) BookHeight() unit.Height {
 // *NotKeptError.
 func (a *Archive) Book(r *Record) (*Book, error) {
 	if r.needsNoBook() {
-		return &Book{Height: r.Height}, nil
+		return &Book{Outcomes: Outcomes{Height: r.Height}}, nil
 	}
 	return a.books.get(r.Height)
 }
@@ -81,27 +83,27 @@ func (r *Record) needsNoBook() bool {
 
 // A book's keys lie side by side, so that the store only ever appends.
 const (
-	stampPart   = iota // when it was written
-	contentPart        // statements, terms and depth
+	stampPart      = iota // when it was written
+	statementsPart        // apart, so that a peer can be sent them as they are
+	restPart              // terms and depth; not in fetchedSpace
 )
 
-func bookKey(h unit.Height, part byte) []byte { return append(numbered(bookSpace, h), part) }
+func partKey(space byte, h unit.Height, part byte) []byte { return append(numbered(space, h), part) }
 
 func (a *Archive) readBook(h unit.Height) (*Book, error) {
-	value, err := a.bookStore.get(bookKey(h, contentPart))
+	rest, err := a.bookStore.get(partKey(bookSpace, h, restPart))
 	if err != nil {
 		return nil, err
-	} else if value == nil {
+	} else if rest == nil {
 		return nil, a.books.notKept(h, a.bookStore, bookSpace)
 	}
-	book, r := &Book{Height: h}, wire.NewReader(value)
-	book.Statements = wire.List[block.Statement](r, math.MaxInt32)
+	book, r := new(Book), wire.NewReader(rest)
 	book.Terms = wire.List[match.Terms](r, math.MaxInt32)
 	book.Depth = wire.List[block.Level](r, math.MaxInt32)
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("archive: outcomes of block %d on disk: %w", h, err)
 	}
-	return book, nil
+	return book, a.readStatements(&book.Outcomes, bookSpace, h, a.books.notKept)
 }
 
 // writeBooks runs from Open to Close.
@@ -109,56 +111,76 @@ func (a *Archive) writeBooks() {
 	var scratch []byte
 	var pruned time.Time
 	for {
-		books := a.nextUnwritten()
-		if len(books) == 0 {
+		queued := a.nextUnwritten()
+		if len(queued) == 0 {
 			return
 		}
 		now := time.Now()
 		err := a.bookStore.write(func(b *batch) {
-			for _, book := range books {
-				scratch = wire.AppendList(wire.AppendList(wire.AppendList(scratch[:0], book.Statements), book.Terms), book.Depth)
-				b.put(bookKey(book.Height, stampPart), wire.AppendInt(nil, unit.TimeOf(now)))
-				b.put(bookKey(book.Height, contentPart), scratch)
+			for _, u := range queued {
+				scratch = u.put(b, unit.TimeOf(now), scratch)
 			}
 		})
-		newest := books[len(books)-1].Height
-		a.books.stored(newest)
+		for _, u := range queued {
+			if u.book != nil {
+				a.books.stored(u.book.Height)
+			} else {
+				a.fetched.storedOne(u.fetched.Height)
+			}
+		}
 		if err == nil && now.Sub(pruned) >= a.keepOutcomes/prunesPerKeep {
-			err, pruned = a.prune(unit.TimeOf(now.Add(-a.keepOutcomes))), now
+			cutoff := unit.TimeOf(now.Add(-a.keepOutcomes))
+			err, pruned = errors.Join(a.prune(bookSpace, cutoff), a.prune(fetchedSpace, cutoff)), now
 		}
 		if err != nil {
 			a.mu.Lock()
-			a.failure = fmt.Errorf("archive: write the outcomes of block %d: %w", newest, err)
+			a.failure = fmt.Errorf("archive: write outcomes: %w", err)
 			a.mu.Unlock()
 		}
 	}
 }
 
-// nextUnwritten waits for a book, and takes all that are queued, to share one
+// put returns scratch, for the next to use.
+func (u unwritten) put(b *batch, now unit.Time, scratch []byte) []byte {
+	if o := u.fetched; o != nil {
+		b.put(partKey(fetchedSpace, o.Height, stampPart), wire.AppendInt(nil, now))
+		b.put(partKey(fetchedSpace, o.Height, statementsPart), o.bytes())
+		return scratch
+	}
+	h := u.book.Height
+	b.put(partKey(bookSpace, h, stampPart), wire.AppendInt(nil, now))
+	scratch = u.book.append(scratch[:0])
+	b.put(partKey(bookSpace, h, statementsPart), scratch)
+	scratch = wire.AppendList(wire.AppendList(scratch[:0], u.book.Terms), u.book.Depth)
+	b.put(partKey(bookSpace, h, restPart), scratch)
+	return scratch
+}
+
+// nextUnwritten waits for one, and takes all that are queued, to share one
 // sync. It returns none once the archive is closing and all are taken.
-func (a *Archive) nextUnwritten() (books []*Book) {
+func (a *Archive) nextUnwritten() (queued []unwritten) {
 	select {
-	case book := <-a.unwritten:
-		books = append(books, book)
+	case u := <-a.unwritten:
+		queued = append(queued, u)
 	case <-a.closing:
 	}
 	for range len(a.unwritten) {
-		books = append(books, <-a.unwritten)
+		queued = append(queued, <-a.unwritten)
 	}
-	return books
+	return queued
 }
 
-// prune drops the books below the first that was written since cutoff.
-func (a *Archive) prune(cutoff unit.Time) error {
+// prune drops the heights of a space below the first that was written since cutoff.
+func (a *Archive) prune(space byte, cutoff unit.Time) error {
 	var lastOld unit.Height
-	err := a.bookStore.scan(bookSpace, func(it *pebble.Iterator) {
+	err := a.bookStore.scan(space, func(it *pebble.Iterator) {
 		for it.First(); it.Valid() && wire.Int[unit.Time](wire.NewReader(it.Value())) < cutoff; {
 			lastOld = heightOf(it.Key())
-			it.SeekGE(bookKey(lastOld+1, stampPart))
+			it.SeekGE(partKey(space, lastOld+1, stampPart))
 		}
 	})
 	if err != nil || lastOld == 0 {
 		return err
 	}
-	return a.bookStore.write(func(b *batch) { b.deleteRange([]byte{bookSpace}, bookKey(lastOld+1, stampPart)) })
+	return a.bookStore.write(func(b *batch) { b.deleteRange([]byte{space}, partKey(space, lastOld+1, stampPart)) })
 }

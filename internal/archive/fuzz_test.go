@@ -25,10 +25,15 @@ func FuzzRecords(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add(saved)
-	f.Add(wire.AppendList(wire.AppendList(nil, []block.Statement{{Outcomes: make([]block.Outcome, 2)}}), make([]block.Level, 1)))
+	f.Add((&Outcomes{Height: 1, Statements: []block.Statement{{Outcomes: make([]block.Outcome, 2)}}}).bytes())
+	f.Add(wire.AppendList(wire.AppendUint(nil, uint8(0)), make([]block.Level, 1)))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if a.ledgerStore.write(func(b *batch) { b.put(numbered(blockSpace, record.Height), value) }) != nil ||
-			a.bookStore.write(func(b *batch) { b.put(bookKey(record.Height, contentPart), value) }) != nil {
+			a.bookStore.write(func(b *batch) {
+				b.put(partKey(bookSpace, record.Height, statementsPart), value)
+				b.put(partKey(bookSpace, record.Height, restPart), value)
+				b.put(partKey(fetchedSpace, record.Height, statementsPart), value)
+			}) != nil {
 			t.Fatal("cannot write")
 		}
 		if r, err := a.readBlock(record.Height); err == nil && r.FillTree().Len() != len(r.Fills) {
@@ -36,6 +41,9 @@ func FuzzRecords(f *testing.F) {
 		}
 		if r, err := DecodeRecord(record.Height, value); err == nil && r.Matches(make([]byte, 32)) {
 			t.Errorf("%x passes for a block that it is not", value)
+		}
+		if o, err := a.readFetched(record.Height); err == nil && o.StatementTree().Len() != len(o.Statements) {
+			t.Errorf("cannot prove the fetched statements of %x", value)
 		}
 		if b, err := a.readBook(record.Height); err == nil && b.StatementTree().Len() != len(b.Statements) {
 			t.Errorf("cannot prove the statements of %x", value)

@@ -22,10 +22,11 @@ type shelf[R any] struct {
 	older *lru.Cache[unit.Height, R]
 	reads singleflight.Group
 
-	mu     sync.RWMutex
-	head   unit.Height
-	recent map[unit.Height]R
-	raised chan struct{} // closed when head rises
+	mu      sync.RWMutex
+	head    unit.Height
+	recent  map[unit.Height]R
+	written []unit.Height // those of recent that storedOne has heard of
+	raised  chan struct{} // closed when head rises
 }
 
 func newShelf[R any](head, keep unit.Height, read func(unit.Height) (R, error)) *shelf[R] {
@@ -50,6 +51,36 @@ func (s *shelf[R]) stored(h unit.Height) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.recent, func(held unit.Height, _ R) bool { return held+s.keep <= h })
+}
+
+// storedOne is stored for a shelf whose records come in any order. It keeps
+// those that were stored last.
+func (s *shelf[R]) storedOne(h unit.Height) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.written = append(s.written, h); len(s.written) > int(s.keep) {
+		delete(s.recent, s.written[0])
+		s.written = s.written[1:]
+	}
+}
+
+// held returns a record if it is among the newest.
+func (s *shelf[R]) held(h unit.Height) (R, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	record, ok := s.recent[h]
+	return record, ok
+}
+
+// has reports whether a record is here, without reading it. key is a small part of it.
+func (s *shelf[R]) has(h unit.Height, disk *store, key []byte) bool {
+	if head, _ := s.top(); h > head {
+		return false
+	} else if _, ok := s.held(h); ok {
+		return true
+	}
+	value, _ := disk.get(key) // whoever reads the record meets the error
+	return value != nil
 }
 
 func (s *shelf[R]) top() (unit.Height, <-chan struct{}) {

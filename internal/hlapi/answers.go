@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -29,38 +30,54 @@ var (
 // A ticket is a request that waits for a block.
 type ticket struct {
 	*envelope.Envelope
-	after unit.Height // no block up to this one can hold it
-	done  chan struct{}
+	after  unit.Height // no block up to this one can hold it
+	done   chan struct{}
+	reader *reader
 
 	// These belong to the lock of answers until the ticket is done or withdrawn.
 	results []result // for each action
 	blind   bool     // a block that might hold it could not be read
 }
 
-// answers reads each block's outcomes once, for all tickets.
+// answers reads each block's outcomes for all tickets at once.
 type answers struct {
 	archive *archive.Archive
 	genesis *genesis.Genesis
 	limit   int
-	passed  *watch.Value[unit.Height] // the last block read
-	wake    chan struct{}
+	// Only an order's terms tell it from another with its ID, and only this validator's
+	// book has those. All else, cancels above all, needs just the statements.
+	orders, others *reader
 
 	mu      sync.Mutex
 	tickets map[unit.Address]map[unit.ID]*ticket // under each ID that they use
 	waiting int                                  // actions
 }
 
+// A reader goes through the blocks for its own tickets.
+type reader struct {
+	needsBook bool
+	passed    *watch.Value[unit.Height] // the last block read
+	wake      chan struct{}
+}
+
+func newReader(needsBook bool) *reader {
+	return &reader{needsBook, watch.New[unit.Height](0), make(chan struct{}, 1)}
+}
+
 func newAnswers(a *archive.Archive, g *genesis.Genesis) *answers {
 	return &answers{
-		archive: a, genesis: g, limit: maxWaitingActions, passed: watch.New[unit.Height](0),
-		wake: make(chan struct{}, 1), tickets: map[unit.Address]map[unit.ID]*ticket{},
+		archive: a, genesis: g, limit: maxWaitingActions,
+		orders: newReader(true), others: newReader(false), tickets: map[unit.Address]map[unit.ID]*ticket{},
 	}
 }
 
 // issue must come before the envelope is published, so that its block cannot be
 // missed. No two tickets share an ID: one would be told the other's outcome.
 func (a *answers) issue(e *envelope.Envelope) (*ticket, error) {
-	t := &ticket{Envelope: e, done: make(chan struct{}), results: make([]result, len(e.Actions))}
+	t := &ticket{Envelope: e, done: make(chan struct{}), reader: a.others, results: make([]result, len(e.Actions))}
+	if slices.ContainsFunc(e.Actions, func(action envelope.Action) bool { return action.Kind == envelope.Place }) {
+		t.reader = a.orders
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.waiting >= 2*a.limit || (a.waiting >= a.limit && !e.OnlyCancels()) {
@@ -79,9 +96,7 @@ func (a *answers) issue(e *envelope.Envelope) (*ticket, error) {
 	for i := range e.Actions {
 		own[e.ID(i)] = t
 	}
-	if a.waiting == 0 {
-		signal(a.wake)
-	}
+	signal(t.reader.wake)
 	a.waiting += len(e.Actions)
 	t.after = a.archive.Height()
 	return t, nil
@@ -107,48 +122,65 @@ func (a *answers) remove(t *ticket) {
 	}
 }
 
-func (a *answers) run(ctx context.Context) {
+func (a *answers) run(ctx context.Context, r *reader) {
 	for ctx.Err() == nil {
-		height, wanted := a.next()
+		height, wanted := a.next(r)
 		if !wanted {
 			select {
-			case <-a.wake:
+			case <-r.wake:
 			case <-ctx.Done():
 			}
 			continue
 		}
-		if err := a.read(ctx, height); errors.Is(err, archive.ErrClosed) {
+		if err := a.read(ctx, r, height); errors.Is(err, archive.ErrClosed) {
 			return
 		} else if err != nil {
-			a.miss(height)
+			a.miss(r, height)
 		}
-		a.passed.Store(height)
+		r.passed.Store(height)
 	}
 }
 
 // next is the first block not yet read that could hold a ticket.
-func (a *answers) next() (height unit.Height, wanted bool) {
+func (a *answers) next(r *reader) (height unit.Height, wanted bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, own := range a.tickets {
 		for _, t := range own {
-			if !wanted || t.after < height {
+			if t.reader == r && (!wanted || t.after < height) {
 				height, wanted = t.after, true
 			}
 		}
 	}
-	return max(height, a.passed.Load()) + 1, wanted
+	return max(height, r.passed.Load()) + 1, wanted
 }
 
-func (a *answers) read(ctx context.Context, height unit.Height) error {
-	if err := a.archive.AwaitBook(ctx, height); err != nil {
-		return err
+// load waits for what r needs of a block. There are terms only if it needs the book.
+func (a *answers) load(ctx context.Context, r *reader, height unit.Height) (*archive.Record, *archive.Outcomes, []match.Terms, error) {
+	await := a.archive.AwaitOutcomes
+	if r.needsBook {
+		await = a.archive.AwaitBook
+	}
+	if err := await(ctx, height); err != nil {
+		return nil, nil, nil, err
 	}
 	record, err := a.archive.Block(height)
 	if err != nil {
-		return err
+		return nil, nil, nil, err
+	}
+	if !r.needsBook {
+		outcomes, err := a.archive.Outcomes(record)
+		return record, outcomes, nil, err
 	}
 	book, err := a.archive.Book(record)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	return record, &book.Outcomes, book.Terms, nil
+}
+
+func (a *answers) read(ctx context.Context, r *reader, height unit.Height) error {
+	record, outcomes, terms, err := a.load(ctx, r, height)
 	if err != nil {
 		return err
 	}
@@ -156,21 +188,21 @@ func (a *answers) read(ctx context.Context, height unit.Height) error {
 	accounts := slices.Collect(maps.Keys(a.tickets))
 	a.mu.Unlock()
 	for _, account := range accounts {
-		i, found := slices.BinarySearchFunc(book.Statements, account, func(s block.Statement, account unit.Address) int {
+		i, found := slices.BinarySearchFunc(outcomes.Statements, account, func(s block.Statement, account unit.Address) int {
 			return bytes.Compare(s.Account[:], account[:])
 		})
 		if found {
-			a.settle(newNews(a.genesis, record, &book.Statements[i], book.Terms))
+			a.settle(r, newNews(a.genesis, record, &outcomes.Statements[i], terms))
 		}
 	}
 	return nil
 }
 
-func (a *answers) settle(n *news) {
+func (a *answers) settle(r *reader, n *news) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for id, t := range a.tickets[n.account] {
-		if id == t.ID(0) && t.after < n.height && n.decide(t.Envelope, t.results) {
+		if t.reader == r && id == t.ID(0) && t.after < n.height && n.decide(t.Envelope, t.results) {
 			a.remove(t)
 			close(t.done)
 		}
@@ -178,12 +210,12 @@ func (a *answers) settle(n *news) {
 }
 
 // miss notes a block whose outcomes this validator does not have, as after a lost book.
-func (a *answers) miss(height unit.Height) {
+func (a *answers) miss(r *reader, height unit.Height) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, own := range a.tickets {
 		for id, t := range own {
-			if id == t.ID(0) && t.after < height {
+			if t.reader == r && id == t.ID(0) && t.after < height {
 				t.blind = true
 				a.remove(t)
 				close(t.done)

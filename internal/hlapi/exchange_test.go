@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 const (
@@ -227,6 +228,25 @@ func TestAValidatorThatCannotAnswerTakesOnlyCancels(t *testing.T) {
 	v.about(ana, "openOrders").has("#", 0)
 	v.catchingUp.Store(true)
 	v.post("/exchange", v.sign(ana, cancel(ask.ID(0))).json).is(http.StatusServiceUnavailable)
+}
+
+func TestACancelIsAnsweredFromAPeersStatementsAndAnOrderOnlyFromTheBook(t *testing.T) {
+	v := newChain(t).serve()
+	ask := v.rest(ana, sell(1, 1001))
+	ordering, cancelling := v.send(v.sign(ana, buy(1, 990))), v.send(v.sign(ana, cancel(ask.ID(0))))
+	r := v.decide()
+	height := r.Header.Height
+	if err := v.archive.PublishFetched(must(v.archive.Block(height)), wire.AppendList(wire.AppendUint(nil, height), r.Statements)); err != nil {
+		t.Fatal(err)
+	}
+	v.archive.Seek(func(unit.Height) bool { return false })
+	(<-cancelling).has(first, "success", "height", height)
+	if len(ordering) > 0 {
+		t.Fatal("an order was answered without its terms")
+	}
+	v.archive.PublishBook(height, r.Statements, r.Terms, r.Depth)
+	(<-ordering).has("height", height)
+	v.holdsNothing()
 }
 
 func TestWaitingRequestsAreBoundedAndCancelsShedLast(t *testing.T) {

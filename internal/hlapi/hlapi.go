@@ -6,8 +6,8 @@
 // blocks. What no block has said is called unknown, and a validator that is
 // behind says so instead of showing an old state.
 //
-// Two loops follow the blocks, and both sleep while nobody needs them: one
-// answers the requests that wait for an outcome, the other feeds the sockets.
+// Three loops follow the blocks, and all sleep while nobody needs them: two
+// answer the requests that wait for an outcome, the other feeds the sockets.
 // They are apart so that no number of subscribers can delay an answer.
 package hlapi
 
@@ -118,7 +118,8 @@ func New(cfg Config) *Server {
 func (s *Server) Run(ctx context.Context) error {
 	defer s.stop()
 	var loops sync.WaitGroup
-	loops.Go(func() { s.answers.run(ctx) })
+	loops.Go(func() { s.answers.run(ctx, s.answers.orders) })
+	loops.Go(func() { s.answers.run(ctx, s.answers.others) })
 	loops.Go(func() { s.feed.run(ctx) })
 	loops.Wait()
 	return ctx.Err()

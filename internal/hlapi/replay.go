@@ -40,7 +40,7 @@ func (s *Server) isReplay(ctx context.Context, t *ticket) bool {
 		case <-ctx.Done():
 		}
 	}()
-	_, err := s.answers.passed.Await(ctx, func(h unit.Height) bool { return h >= by })
+	_, err := t.reader.passed.Await(ctx, func(h unit.Height) bool { return h >= by })
 	return err == nil
 }
 

@@ -48,7 +48,9 @@ func newNews(g *genesis.Genesis, record *archive.Record, s *block.Statement, ter
 	}
 	for i := range s.Outcomes {
 		o := &s.Outcomes[i]
-		n.last[o.ID], n.terms[o.ID] = o, &terms[int(s.First)+i]
+		if n.last[o.ID] = o; terms != nil {
+			n.terms[o.ID] = &terms[int(s.First)+i]
+		}
 		if cancelledForGood(o) && o.ClientID != (unit.ClientID{}) {
 			if lowest, ok := n.cancelled[o.ClientID]; !ok || o.ID < lowest {
 				n.cancelled[o.ClientID] = o.ID

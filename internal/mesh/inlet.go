@@ -21,7 +21,7 @@ const (
 )
 
 func (m *Mesh) accept() {
-	config := m.identity.accepting()
+	config := m.accepting()
 	for {
 		conn, err := m.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -42,33 +42,38 @@ func (m *Mesh) serve(conn *tls.Conn, seat *list.Element) {
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 
-	peer, err := m.greet(conn)
+	in, err := m.greet(conn)
 	m.lobby.leave(seat)
 	if err != nil {
 		m.log.Debug("connection refused", "remote", conn.RemoteAddr(), "err", err)
 		return
 	}
-	if err := m.inlets[peer].serve(ctx, hangUp, conn); ctx.Err() == nil {
-		m.log.Debug("incoming connection lost", "peer", peer, "err", err)
+	if err := in.serve(ctx, hangUp, conn); ctx.Err() == nil {
+		m.log.Debug("incoming connection lost", "peer", in.peer, "err", err)
 	}
 }
 
 // greet learns who has dialled, then waits for the first keepalive. A peer may
 // race several dials, and sends that only on the one that it keeps.
-func (m *Mesh) greet(conn *tls.Conn) (peer int, err error) {
+func (m *Mesh) greet(conn *tls.Conn) (*inlet, error) {
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if err := conn.Handshake(); err != nil {
-		return 0, err
+		return nil, err
 	}
-	if peer, err = m.identity.peerOf(conn.ConnectionState()); err != nil {
-		return 0, err
+	dialled, state := m, conn.ConnectionState()
+	if state.NegotiatedProtocol == m.annex.identity.protocol {
+		dialled = m.annex
+	}
+	peer, err := dialled.identity.peerOf(state)
+	if err != nil {
+		return nil, err
 	}
 	if err := readKeepalive(conn); err != nil {
-		return 0, err
+		return nil, err
 	}
-	return peer, conn.SetDeadline(time.Time{})
+	return dialled.inlets[peer], conn.SetDeadline(time.Time{})
 }
 
 // A lobby holds the connections that have yet to say who they are. When it is

@@ -29,6 +29,7 @@ type link struct {
 	peer    int
 	address string
 	current atomic.Pointer[session] // nil while the link is down
+	wanted  instant                 // in an annex: when there was last something to send
 
 	mu        sync.Mutex
 	dials     context.Context // of the dials under way; nil if none has begun
@@ -45,6 +46,10 @@ func (l *link) tend(now time.Time) {
 		s.tend(now)
 	}
 	switch {
+	case l.unwanted(now):
+		if l.abandonDials(); s != nil {
+			s.close(nil)
+		}
 	case s != nil && !s.suspect(now):
 		l.abandonDials()
 		if s.confirmed.Load() {

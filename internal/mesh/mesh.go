@@ -72,6 +72,8 @@ type Mesh struct {
 	links    []*link  // outgoing, by peer; nil for Self
 	inlets   []*inlet // incoming, by peer; nil for Self
 	lobby    lobby
+	annex    *Mesh // nil in an annex
+	onDemand bool  // it is an annex
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -93,8 +95,6 @@ func Listen(cfg Config) (*Mesh, error) {
 		identity: id,
 		listener: cfg.Listener,
 		log:      cfg.Logger,
-		links:    make([]*link, len(cfg.Keys)),
-		inlets:   make([]*inlet, len(cfg.Keys)),
 		lobby:    lobby{limit: lobbySeatsPerPeer * len(cfg.Keys)},
 	}
 	if m.listener == nil {
@@ -106,13 +106,19 @@ func Listen(cfg Config) (*Mesh, error) {
 		m.log = slog.New(slog.DiscardHandler)
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	for peer, address := range cfg.Addresses {
-		if peer != cfg.Self {
+	m.addPeers(cfg.Addresses)
+	m.annex = newAnnex(m, cfg.Addresses)
+	return m, nil
+}
+
+func (m *Mesh) addPeers(addresses []string) {
+	m.links, m.inlets = make([]*link, len(addresses)), make([]*inlet, len(addresses))
+	for peer, address := range addresses {
+		if peer != m.identity.self {
 			m.links[peer] = &link{mesh: m, peer: peer, address: address}
 			m.inlets[peer] = newInlet(m, peer)
 		}
 	}
-	return m, nil
 }
 
 // Addr is the address that the mesh listens on.
@@ -139,6 +145,9 @@ func (m *Mesh) Start() {
 func (m *Mesh) Send(to int, kind Kind, msg []byte) bool {
 	if !m.isPeer(to) {
 		return false
+	}
+	if m.onDemand {
+		m.links[to].want(time.Now())
 	}
 	if s := m.links[to].current.Load(); s != nil && len(msg) <= MaxMessage && s.enqueue(kind, msg) {
 		return true
@@ -194,6 +203,7 @@ func (m *Mesh) Close() error {
 	m.cancel()
 	err := m.listener.Close()
 	m.running.Wait()
+	m.annex.running.Wait()
 	if errors.Is(err, net.ErrClosed) {
 		return nil
 	}
@@ -215,6 +225,8 @@ func (m *Mesh) tend() {
 			if l != nil {
 				l.tend(now)
 				m.inlets[peer].tend(now)
+				m.annex.links[peer].tend(now)
+				m.annex.inlets[peer].tend(now)
 			}
 		}
 		select {

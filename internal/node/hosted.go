@@ -34,8 +34,8 @@ type Hosted struct {
 }
 
 // Host assembles validator self on these networks and this disk.
-func Host(cfg Config, self unit.Validator, control, orders mesh.Network, disk vfs.FS) (*Hosted, error) {
-	n := &node{Config: cfg, self: self, started: time.Now(), control: control, orders: orders, disk: disk}
+func Host(cfg Config, self unit.Validator, control, annex, orders mesh.Network, disk vfs.FS) (*Hosted, error) {
+	n := &node{Config: cfg, self: self, started: time.Now(), control: control, annex: annex, orders: orders, disk: disk}
 	if err := n.assemble(); err != nil {
 		n.close()
 		return nil, err

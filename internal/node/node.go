@@ -39,6 +39,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/hlapi"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/outcomes"
 	"github.com/halyard-exchange/halyard/internal/recovery"
 	"github.com/halyard-exchange/halyard/internal/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/replica"
@@ -76,7 +77,8 @@ type node struct {
 	door               *api.Door
 	certificate        *api.Certificate // nil without TLS
 	control, orders    mesh.Network
-	disk               vfs.FS // the archive's; nil is the real one
+	annex              mesh.Network // of control
+	disk               vfs.FS       // the archive's; nil is the real one
 
 	archive  *archive.Archive
 	history  *history.Index
@@ -87,6 +89,7 @@ type node struct {
 	recovery *recovery.Service
 	ledgers  *recovery.Ledgers
 	backfill *recovery.Backfill
+	outcomes *outcomes.Service
 	jump     *recovery.Snapshot // where to start again, once the engine has stopped
 	evidence *conduct.Evidence
 	standing *conduct.Standing
@@ -187,9 +190,11 @@ func (n *node) listen() (err error) {
 	if n.adminPort, err = n.bind("admin", at.Admin); err != nil {
 		return err
 	}
-	if n.control, err = n.newMesh("control", at.Control, func(p config.Peer) string { return p.Control }); err != nil {
+	control, err := n.newMesh("control", at.Control, func(p config.Peer) string { return p.Control })
+	if err != nil {
 		return err
 	}
+	n.control, n.annex = control, control.Annex()
 	if n.orders, err = n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders }); err != nil {
 		return err
 	}
@@ -210,7 +215,7 @@ func (n *node) bind(name, address string) (net.Listener, error) {
 	return port, nil
 }
 
-func (n *node) newMesh(name, listen string, address func(config.Peer) string) (mesh.Network, error) {
+func (n *node) newMesh(name, listen string, address func(config.Peer) string) (*mesh.Mesh, error) {
 	port, err := n.bind(name, listen)
 	if err != nil {
 		return nil, err
@@ -274,6 +279,10 @@ func (n *node) assemble() (err error) {
 		Head: n.voter.Head, Replica: n.replica, Dir: n.Dir, Logger: n.Logger,
 	}
 	n.recovery, n.ledgers, n.backfill = recovery.New(recovering), recovery.NewLedgers(recovering), recovery.NewBackfill(recovering, n.archive)
+	n.outcomes = outcomes.New(outcomes.Config{
+		Self: n.self, Validators: len(n.Genesis.Validators), Control: n.control, Annex: n.annex, Archive: n.archive,
+		BookLag: n.replica.Lag, PeerBook: n.gossip.BookHeight, Logger: n.Logger,
+	})
 	return nil
 }
 
@@ -331,6 +340,7 @@ func (n *node) startParts(ctx context.Context, group *errgroup.Group, turns witn
 	group.Go(func() error { return n.replica.Follow(ctx) })
 	group.Go(func() error { return n.witness.Serve(ctx, turns) })
 	group.Go(func() error { return n.recovery.Run(ctx, syncing) })
+	group.Go(func() error { return n.outcomes.Run(ctx, syncing) })
 	group.Go(func() error { return n.evidence.Run(ctx) })
 	group.Go(func() error { return n.jury.Run(ctx) })
 }

@@ -93,7 +93,7 @@ func (s served) Status() api.Status {
 		BookHeight:    book.Height,
 		Book:          book.Book,
 		Voting:        s.engine.Voting(),
-		ReceivedBytes: s.control.Stats().BytesReceived + s.orders.Stats().BytesReceived + s.engine.BytesReceived(),
+		ReceivedBytes: s.control.Stats().BytesReceived + s.annex.Stats().BytesReceived + s.orders.Stats().BytesReceived + s.engine.BytesReceived(),
 	}
 	heard := s.gossip.Stats()
 	status.Gossip = &halyardv1.GossipTotals{

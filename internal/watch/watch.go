@@ -27,6 +27,12 @@ func New[T any](first T) *Value[T] {
 // Load is the latest value.
 func (v *Value[T]) Load() T { return v.latest.Load().value }
 
+// Watch is the latest value, and a channel that is closed when it is replaced.
+func (v *Value[T]) Watch() (T, <-chan struct{}) {
+	latest := v.latest.Load()
+	return latest.value, latest.replaced
+}
+
 // Store replaces the value and wakes the waiters.
 func (v *Value[T]) Store(value T) {
 	close(v.latest.Swap(&version[T]{value, make(chan struct{})}).replaced)

@@ -51,9 +51,9 @@ type ServedBlock struct {
 	Txs         Ref `json:"txs"`         // for block.Decode; none if the block is empty; NotKept if a state sync passed over it
 	Fills       Ref `json:"fills"`       // each a block.Fill, whose Index is its sequence
 	Withdrawals Ref `json:"withdrawals"` // each a block.Withdrawal
-	// Statements are every account's block.Statement, as this validator's own book
-	// gave them. They are NotKept at the heights that its book never followed,
-	// as after a restart.
+	// Statements are every account's block.Statement, from this validator's own book
+	// or a peer's. They are NotKept at the heights that its book never followed,
+	// if no peer gave them.
 	Statements Ref `json:"statements"`
 }
 

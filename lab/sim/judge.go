@@ -145,30 +145,34 @@ func (j *judge) watchBook(p *process) {
 // watchOutcomes reads what a trader who streams from p would.
 func (j *judge) watchOutcomes(p *process) {
 	for height := p.Archive.Height() + 1; ; height++ {
-		book, err := outcomesAt(p.Archive, height)
+		outcomes, err := outcomesAt(p.Archive, height)
 		if _, skipped := errors.AsType[*archive.NotKeptError](err); skipped {
+			j.count("outcomes not kept")
 			continue
 		} else if err != nil {
 			j.fail("%v's outcomes of block %d: %v", p, height, err)
 		}
 		truth := j.heights[height]
-		if truth.statements.Count > 0 && block.ListOf(book.StatementTree()) != truth.statements {
+		if truth.statements.Count > 0 && block.ListOf(outcomes.StatementTree()) != truth.statements {
 			j.fail("%v serves outcomes that are not block %d's", p, height)
+		}
+		if len(outcomes.Statements) > 0 && p.Archive.BookHeight() < height {
+			j.count("outcomes served ahead of the book")
 		}
 		if !truth.told {
 			truth.told = true
-			j.told(height, book.Statements)
+			j.told(height, outcomes.Statements)
 		}
 	}
 }
 
-func outcomesAt(a *archive.Archive, height unit.Height) (*archive.Book, error) {
-	if err := a.AwaitBook(context.Background(), height); err != nil {
+func outcomesAt(a *archive.Archive, height unit.Height) (*archive.Outcomes, error) {
+	if err := a.AwaitOutcomes(context.Background(), height); err != nil {
 		return nil, err
 	}
 	record, err := a.Block(height)
 	if err != nil {
 		return nil, err
 	}
-	return a.Book(record)
+	return a.Outcomes(record)
 }

@@ -13,6 +13,7 @@ import (
 const (
 	control = iota
 	orders
+	annex
 	meshes
 )
 

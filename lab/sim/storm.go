@@ -26,9 +26,11 @@ func (w *world) faults() []fault {
 	}
 	return []fault{
 		{"late orders", slowed(orders), cure},
-		{"late messages", slowed(control, orders), cure},
+		{"late messages", slowed(control, orders, annex), cure},
 		{"no orders", func(m *machine) { m.ailing.loss[orders] = 1 }, cure},
-		{"loss", func(m *machine) { m.ailing.loss = [meshes]float64{rand.Float64() / 2, rand.Float64()} }, cure},
+		{"loss", func(m *machine) {
+			m.ailing.loss = [meshes]float64{rand.Float64() / 2, rand.Float64(), rand.Float64() / 2}
+		}, cure},
 		{"late blocks", func(m *machine) { m.ailing.lateBlocks = between(0, 3*time.Second) }, cure},
 		{"slow disk", func(m *machine) { m.ailing.slowSync = between(0, 800*time.Millisecond) }, cure},
 		{"partition", func(m *machine) { m.side++ }, func(m *machine) { m.side-- }},

@@ -1,0 +1,48 @@
+package mesh
+
+import (
+	"crypto/tls"
+	"slices"
+	"time"
+)
+
+// annexIdle is how long an annex keeps a connection on which nothing is sent.
+const annexIdle = time.Minute
+
+// Annex is a second mesh on the same port, for large messages that must not hold
+// up this one's. It starts and closes with m; do not call its Start or Close.
+//
+// It dials a peer only once there is something to send, so it costs nothing while
+// unused, and Send reports false until that connection is up.
+func (m *Mesh) Annex() *Mesh { return m.annex }
+
+func newAnnex(m *Mesh, addresses []string) *Mesh {
+	id := *m.identity
+	id.protocol += "/annex"
+	annex := &Mesh{identity: &id, log: m.log.With("annex", true), ctx: m.ctx, onDemand: true}
+	annex.addPeers(addresses)
+	return annex
+}
+
+// accepting lets in the peers of both meshes.
+func (m *Mesh) accepting() *tls.Config {
+	config, annex := m.identity.accepting(), m.annex.identity.accepting()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, m.annex.identity.protocol) {
+			return annex, nil
+		}
+		return nil, nil
+	}
+	return config
+}
+
+// want notes that there is something to send, and dials at once if need be.
+func (l *link) want(now time.Time) {
+	if l.wanted.set(now); l.current.Load() == nil && l.mesh.ctx.Err() == nil {
+		l.tend(now)
+	}
+}
+
+func (l *link) unwanted(now time.Time) bool {
+	return l.mesh.onDemand && now.Sub(l.wanted.get()) > annexIdle
+}

@@ -1,0 +1,151 @@
+package outcomes
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// grace is how long a block may wait for this validator's own book before peers are asked.
+	grace = 300 * time.Millisecond
+	// maxSought is how far below the newest block statements are still sought.
+	maxSought = 512
+	// The newest liveHeights are fetched at once, liveFetches at a time. Older ones,
+	// as after a restart, must not hold those up nor swamp the donors: one starts each tick.
+	liveHeights = 16
+	liveFetches = 8
+	oldFetches  = 4
+	tick        = 100 * time.Millisecond
+)
+
+// fetcher decides which heights to fetch, and when.
+type fetcher struct {
+	Config
+	checking sync.Mutex // one answer is decoded at a time, which bounds what liars can make it allocate
+
+	mu       sync.Mutex
+	seen     unit.Height              // the newest block considered
+	missing  map[unit.Height]bool     // up to seen
+	requests map[unit.Height]*request // those of missing that are being fetched
+	peers    ranking
+}
+
+func newFetcher(cfg Config) *fetcher {
+	f := &fetcher{
+		Config: cfg, seen: cfg.Archive.BookHeight(), missing: map[unit.Height]bool{},
+		requests: map[unit.Height]*request{}, peers: newRanking(cfg.Validators),
+	}
+	f.seen = min(f.seen, cfg.Archive.Height())
+	f.review(cfg.Archive.Height())
+	return f
+}
+
+func (f *fetcher) run(ctx context.Context, syncing func() bool) error {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	var lastOld time.Time
+	for ctx.Err() == nil {
+		head := f.Archive.Height()
+		waiting := f.review(head)
+		due := f.BookLag() >= grace
+		for _, h := range waiting {
+			live := h+liveHeights > head && !syncing()
+			if (!due && h > f.Archive.BookHeight()) || (!live && time.Since(lastOld) < tick) {
+				continue
+			}
+			if r := f.open(h, live); r != nil {
+				fetching.Go(func() { f.fetch(ctx, r) })
+				if !live {
+					lastOld = time.Now()
+				}
+			}
+		}
+		f.awaitChange(ctx, head, len(waiting) > 0)
+	}
+	return ctx.Err()
+}
+
+// awaitChange waits for the next block, or for a tick if there is work left.
+func (f *fetcher) awaitChange(ctx context.Context, head unit.Height, workLeft bool) {
+	if workLeft {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, tick)
+		defer cancel()
+	}
+	_ = f.Archive.AwaitBlock(ctx, head+1) // the caller looks at ctx
+}
+
+// review takes in the blocks up to head, drops the heights that are no longer
+// sought, and returns in order those for which nobody has been asked.
+func (f *fetcher) review(head unit.Height) (waiting []unit.Height) {
+	oldest := max(head, maxSought) - maxSought + 1
+	var added []unit.Height
+	for h := max(f.seen+1, oldest); h <= head; h++ { // only this goroutine changes seen
+		if !f.Archive.HasOutcomes(h) {
+			added = append(added, h)
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, h := range added {
+		f.missing[h] = true
+	}
+	f.seen = head
+	maps.DeleteFunc(f.missing, func(h unit.Height, _ bool) bool { return h < oldest || f.Archive.JustFollowed(h) })
+	f.announce()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.missing)), func(h unit.Height) bool { return f.requests[h] != nil })
+}
+
+// announce tells the archive which heights its readers should wait for.
+func (f *fetcher) announce() {
+	seen, missing := f.seen, maps.Clone(f.missing)
+	f.Archive.Seek(func(h unit.Height) bool { return h > seen || missing[h] })
+}
+
+// open returns a new request, unless there is no room, no need or no header yet.
+func (f *fetcher) open(h unit.Height, live bool) *request {
+	if !f.hasRoom(live) {
+		return nil
+	}
+	record, err := f.Archive.Block(h)
+	if err != nil {
+		return nil // it was jumped over, and its header is being fetched
+	}
+	if record.Header.Statements.Count == 0 || !f.needs(h) {
+		f.finish(h)
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.requests[h] = newRequest(record, live)
+	return f.requests[h]
+}
+
+func (f *fetcher) hasRoom(live bool) bool {
+	room := oldFetches
+	if live {
+		room = liveFetches
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, r := range f.requests {
+		if r.live == live {
+			room--
+		}
+	}
+	return room > 0
+}
+
+// finish ends the search for a height, found or not.
+func (f *fetcher) finish(h unit.Height) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.missing, h)
+	delete(f.requests, h)
+	f.announce()
+}
