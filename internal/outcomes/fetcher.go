@@ -58,11 +58,12 @@ func (f *fetcher) run(ctx context.Context, syncing func() bool) error {
 			if (!due && h > f.Archive.BookHeight()) || (!live && time.Since(lastOld) < tick) {
 				continue
 			}
-			if r := f.open(h, live); r != nil {
+			r, settled := f.open(h, live)
+			if r != nil {
 				fetching.Go(func() { f.fetch(ctx, r) })
-				if !live {
-					lastOld = time.Now()
-				}
+			}
+			if !live && !settled {
+				lastOld = time.Now()
 			}
 		}
 		f.awaitChange(ctx, head, len(waiting) > 0)
@@ -107,23 +108,24 @@ func (f *fetcher) announce() {
 	f.Archive.Seek(func(h unit.Height) bool { return h > seen || missing[h] })
 }
 
-// open returns a new request, unless there is no room, no need or no header yet.
-func (f *fetcher) open(h unit.Height, live bool) *request {
+// open returns a new request, unless there is no room or no header yet, or the
+// height is settled without one.
+func (f *fetcher) open(h unit.Height, live bool) (r *request, settled bool) {
 	if !f.hasRoom(live) {
-		return nil
+		return nil, false
 	}
 	record, err := f.Archive.Block(h)
 	if err != nil {
-		return nil // it was jumped over, and its header is being fetched
+		return nil, false // it was jumped over, and its header is being fetched
 	}
 	if record.Header.Statements.Count == 0 || !f.needs(h) {
 		f.finish(h)
-		return nil
+		return nil, true
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.requests[h] = newRequest(record, live)
-	return f.requests[h]
+	return f.requests[h], false
 }
 
 func (f *fetcher) hasRoom(live bool) bool {
