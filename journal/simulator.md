@@ -37,7 +37,7 @@ On a shared machine of 32 cores with a load average of 60 to 190, eight seeds at
   once liars served a well-formed checkpoint of the wrong book. Random bytes find panics; broken promises need liars who know the format.
 - Three early failures were the stand-in's own: the judge calls `ledger.Check`, which waits for goroutines, and a round was closed
   twice meanwhile.
-- The reset check first counted the genesis book of a validator that had signed and was then wiped. It now counts a signer's book only
+- The reset check first counted the genesis book of a validator that had signed and was then wiped. It now counts such a signer's book only
   if that is current, and every other book however far it trails.
 
 The three bugs that it found in the validator are in [bugs.md](bugs.md).

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"crypto/ed25519"
+	"flag"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -61,6 +63,69 @@ func TestPassingOverWaitsForNobodysVotes(t *testing.T) {
 		t.Errorf("the height that falls to the first of %d dead was decided in round %d", down, d.Round)
 	}
 }
+
+// A vote counts only once it is in the log, so a validator's own ballots show what a crash would leave.
+func TestVotesAreLoggedBeforeTheNextRound(t *testing.T) {
+	const n, up, settled = 7, 5, 4
+	w := newNetwork(t, n, 0)
+	order := w.rotation()
+	var engines [n]atomic.Pointer[Engine]
+	var unlogged atomic.Int32
+	for i := range w.configs {
+		w.configs[i].Absent = func(v int) bool {
+			if e := engines[i].Load(); e != nil && e.schedule.position().height > settled && e.lacksLastPrevote() {
+				unlogged.Add(1)
+			}
+			return slices.Contains(order[up:], v)
+		}
+	}
+	w.start(order[:up]...)
+	for _, v := range order[:up] {
+		engines[v].Store(w.engines[v])
+	}
+	w.reach(3*n, order[:up]...)
+	if unlogged.Load() > 0 {
+		t.Error("a validator left a round before its prevote was in the log")
+	}
+}
+
+func (e *Engine) lacksLastPrevote() bool {
+	at, seen := e.schedule.position(), &e.roll.seen
+	seen.mu.Lock()
+	defer seen.mu.Unlock()
+	return at.round > 0 && seen.height == at.height && seen.ballots.Prevotes(at.round-1).GetByAddress(e.addresses[e.self]) == nil
+}
+
+// Every vote is needed, opinions change at random, and so do the votes that a validator cannot hear.
+func TestChainOutlivesSplitOpinionsAndPartitions(t *testing.T) {
+	const n, up = 7, 5
+	w := newNetwork(t, n, 0)
+	order := w.rotation()
+	var deaf [n]atomic.Bool
+	var suspects [n]atomic.Uint32 // a bit for each validator
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = 300 * time.Millisecond
+		w.configs[i].Absent = func(v int) bool { return suspects[i].Load()>>v&1 == 1 }
+		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor {
+			return voteFilter{r, func(position) bool { return deaf[i].Load() }}
+		}
+	}
+	w.start(order[:up]...)
+	for range *storms {
+		for _, v := range order[:up] {
+			deaf[v].Store(rand.N(3) == 0)
+			suspects[v].Store(rand.Uint32N(2)<<order[up] | rand.Uint32N(2)<<order[up+1] | 1<<rand.N(2*n))
+		}
+		time.Sleep(rand.N(time.Second))
+		for v := range deaf {
+			deaf[v].Store(false)
+			suspects[v].And(1<<order[up] | 1<<order[up+1])
+		}
+		w.reach(w.apps[order[0]].height()+2, order[:up]...)
+	}
+}
+
+var storms = flag.Int("storms", 3, "TestChainOutlivesSplitOpinionsAndPartitions: partitions")
 
 // Every vote is needed here, so those who leave a round must take the rest along.
 func TestValidatorsThatJudgeDifferentlyStayTogether(t *testing.T) {

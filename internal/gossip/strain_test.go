@@ -13,11 +13,11 @@ import (
 )
 
 // sheds reports whether a validator sheds once the batches of some peers have waited too
-// long, if the last cut left behind a batch of its own of that age.
-func sheds(waiting int, leftBehind unit.Time) bool {
+// long, if the last cut left behind a batch of its own of that age, which is stamped so far ahead.
+func sheds(waiting int, leftBehind unit.Time, ahead time.Duration) bool {
 	network := &genesis.Genesis{Validators: genesis.Validators{{Power: 1}, {Power: 1}, {Power: 1}, {Power: 1}}}
-	writer, clock := lane.NewWriter(network, 0, testkit.ValidatorKey(0), 0), time.Now().Add(time.Hour)
-	writer.Seal(unit.TimeOf(clock)) // stamped ahead, so that a slow test cannot make it old
+	writer, clock := lane.NewWriter(network, 0, testkit.ValidatorKey(0), 0), time.Now().Add(ahead)
+	writer.Seal(unit.TimeOf(clock))
 	writer.Pace(unit.TimeOf(clock) + leftBehind)
 	g := &Gossip{cfg: Config{Genesis: network, Logger: slog.New(slog.DiscardHandler)}, inbox: newInbox(4), writer: writer, sealWake: newSignal()}
 	for peer := range unit.Validator(waiting) {
@@ -34,14 +34,20 @@ func sheds(waiting int, leftBehind unit.Time) bool {
 
 func TestOnlyAThirdOfThePowerCanStrainAValidator(t *testing.T) {
 	for waiting, want := range []bool{false, false, true, true} {
-		if sheds(waiting, 2*maxCheckWait) != want {
+		if sheds(waiting, 2*maxCheckWait, time.Hour) != want { // so that a slow test cannot make it old
 			t.Errorf("with the batches of %d peers waiting, it should shed: %v", waiting, want)
 		}
 	}
 }
 
+func TestAStrainedValidatorShedsWhenNoCutComes(t *testing.T) {
+	if !sheds(2, 0, -2*time.Second) {
+		t.Error("it shed nothing, though its lane has waited two seconds")
+	}
+}
+
 func TestAValidatorThatIsStrainedAloneShedsNothing(t *testing.T) {
-	if sheds(3, 100*unit.Millisecond) {
+	if sheds(3, 100*unit.Millisecond, time.Hour) {
 		t.Error("it shed load, though the cuts keep up with its lane")
 	}
 }

@@ -23,6 +23,7 @@ func TestTheFilesGiveTheirStatedFigures(t *testing.T) {
 		// traders, its formula gives 7,350 and 333 for the sweep, plus 5 to 20%: 8,070 to 9,220.
 		// A smaller scale has too few accounts for so narrow a range.
 		{"price-jump.toml", 0.05, 2, 8645, 0, 575.0 / 8645},
+		{"price-jump.toml", 0.01, 2, 9000, 0, 0.2},
 	} {
 		t.Run(c.file, func(t *testing.T) {
 			t.Parallel()

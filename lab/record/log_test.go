@@ -47,14 +47,26 @@ func TestTheLogGivesBackEveryEntryAndReportsATornOne(t *testing.T) {
 	}
 
 	path := filepath.Join(run.Dir, clientsFile)
-	info, err := os.Stat(path)
+	readAs := func(contents []byte) ([]Entry, error) {
+		if err := os.WriteFile(path, contents, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return read()
+	}
+	packed, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := os.Truncate(path, info.Size()-1); err != nil {
+	for size := len(packed) - 1; size > 0; size-- {
+		if got, err := readAs(packed[:size]); err == nil || len(got) > 0 && !reflect.DeepEqual(got, want[:len(got)]) {
+			t.Errorf("the log's first %d bytes gave %v and error %v", size, got, err)
+		}
+	}
+	plain, err := listUnpacker.DecodeAll(packed, nil)
+	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := read(); err == nil {
-		t.Errorf("a torn log gave %d entries and error %v", len(got), err)
+	if got, err := readAs(listPacker.EncodeAll(plain[:len(plain)-1], nil)); err == nil || len(got) != len(want)-1 {
+		t.Errorf("a log with a torn entry gave %d entries and error %v", len(got), err)
 	}
 }

@@ -100,7 +100,7 @@ func (j *judge) witnessed(height unit.Height, certificate block.Certificate) {
 }
 
 // reset requires that fewer than f+1 honest books live. A book that trails counts
-// unless its validator signed: that one has since been wiped, and is at genesis.
+// unless its validator signed and was wiped while that signature could be on its way.
 func (j *judge) reset(height unit.Height, certificate block.Certificate) {
 	j.note("block %d resets the book", height)
 	j.count("resets")
@@ -109,7 +109,8 @@ func (j *judge) reset(height unit.Height, certificate block.Certificate) {
 	}
 	live := j.power(func(m *machine) bool {
 		signed := slices.ContainsFunc(certificate, func(e block.Endorsement) bool { return e.Validator == m.id })
-		return m.liar == nil && m.hasBook() && (!signed || j.heights[m.process.Replica.Position.Load().Height].state == j.heights[height-1].state)
+		wiped := m.wipedAt > 0 && m.wipedAt+1 >= height // a round may begin a block early
+		return m.liar == nil && m.hasBook() && (!signed || !wiped || j.heights[m.process.Replica.Position.Load().Height].state == j.heights[height-1].state)
 	})
 	if live >= j.genesis.Validators.OneHonest() {
 		j.fail("block %d resets the book, but honest validators of power %d have one", height, live)

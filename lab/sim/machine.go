@@ -30,6 +30,7 @@ type machine struct {
 	stored  int // blocks in the engine's store, which is durable
 	saved   int // the height that the validator has said is durable
 	clock   clock
+	wipedAt unit.Height // the open one when it last lost its disk, or 0
 
 	paused bool
 	doomed bool // it will crash in its next sync
@@ -88,6 +89,7 @@ func (m *machine) crash() {
 
 func (m *machine) wipe() {
 	m.crash()
+	m.wipedAt = unit.Height(len(m.judge.heights))
 	m.disk, m.stored, m.saved = vfs.NewCrashableMem(), 0, 0
 	if err := os.RemoveAll(m.String()); err != nil {
 		m.fail("wiping %v: %v", m, err)

@@ -1,0 +1,48 @@
+# A review of passing over, and of changes to fault tests
+
+By a reader who wrote none of the code. Runs were on one shared, busy machine.
+
+## Passing over without waiting (f5ef45a, eb0cc04)
+
+No fork or double signature was found. A nil precommit without a quorum's prevotes is always allowed, the lock is CometBFT's own, and
+every vote still passes the fence and the signer's record. The "round N" pseudo-peers open a bounded number of rounds, and CometBFT
+verifies their votes like any others. But three faults of liveness were real. Each was reproduced, and e17f8c0 fixes them.
+
+| Fault | Fix | Test |
+|---|---|---|
+| **A crash could halt the chain for good.** CometBFT picks at random between a timeout and logging its own last vote, so a validator that ran through rounds signed faster than it logged. The signer refuses to sign a lost vote again, and with f down the round needs it. Three loops that killed 5 of 7, with 2 down, all halted, by heights 29, 36 and 71. After the fix four loops of 60 starts passed | Timeouts wait until the validator's own messages are logged | `TestVotesAreLoggedBeforeTheNextRound`; `TestValidatorsKilledWhilePassingOverResume` (`-kills 60`) |
+| **f liars could halt it.** They let f+1 pass them over, draw one more validator to the later round with their own votes, and fall silent. The first round then has no quorum, and CometBFT gossips only the votes of a peer's own round | A helper also sends the votes of the next round that has a quorum | `TestLiarsCannotStrandAValidatorInARoundThatOthersLeft` |
+| **A liar could cost the next proposer its turn and its standing.** Those who passed the liar over timed that proposer while it still waited for the liar | The clock starts when a quorum has reached the round, or after a timeout for each round passed over | `TestProposerIsNotTimedWhileAQuorumIsStillInTheRoundBefore` |
+
+`TestChainOutlivesSplitOpinionsAndPartitions` changes opinions and cuts votes off at random. Three runs with `-storms 40` passed.
+
+**What is left**, from reading and not seen in a run. A proposer signs its proposal before its precommit of the round before is logged. If it
+dies in that moment, and every peer loses that precommit too, and f others stay down, the round before may lack a quorum until one of them returns.
+The remote signer was read against these changes, but not run in a series of passed rounds.
+
+## Changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| 2fe6dea: actions in the log, not envelopes | As strict. Signatures are verified in the blocks, and the actions are compared as before |
+| 2fe6dea: ended orders are forgotten | As strict. A later fill or outcome is still a violation (`TestWhatIsForgottenIsStillChecked`). The 0.2% fewer cases of `cancels_first` are of ended orders, for which it cannot fail |
+| 2fe6dea: `told` checked as it comes; votes compared by their fields | As strict, and outcomes out of order now fail too. The fields and the step are all that a vote signs |
+| 2fe6dea: when clients move; two tests set `seek_outcomes` | As strict. Clients now follow the workload format, those tests keep their assertions, and a new one covers the default. Clients that stay learn fewer outcomes, and record each gap |
+| 2fe6dea: histograms | As strict. The same ranks, at the precision that reports already had |
+| 2fe6dea: the torn log | **Weaker**: it no longer counted the entries before the tear. Restored, and every length is now tried. Passes |
+| 5a32aa0: parallel replay | As strict. Every check is kept, and parts share no trader or side of a book. A check of a 13-validator record under the race detector was clean |
+| 108cb2f: the strain test needs a late lane | Follows an intended change, and tests both sides of it. Its other new condition, that no cut comes, had no test and now has one |
+| 243477b: the shedding test | **Weaker**: its 6 s became 9 s when the limit went from 5 s to 8 s. The restored test fails at 8 s. No test needed 8 s, so 2fa8634 puts back 5 s. That was not measured under load |
+| 243477b: the pace test | Stricter: exact room in place of halvings, and empty blocks are covered |
+| 20e41e4: deadlines; the liars' accounts | As strict. For native orders the rules are the same, and with no wallets the liars use accounts 1 and 2 as before |
+| c54469e: `requests.toml` | **Weaker**: it dropped the only `break_priority` among wallets' orders. Restored as `requests-reordered.toml`: 4 attempts, all refused, no violation |
+| 67b9b5a: prices in `failover_test.go` | As strict. The same dollars under ticks a tenth the size; no wait or assertion changed |
+| 0c4ea45: planted patches | As strict. The same two bugs, on the new lines |
+| f5ef45a: the simulator's engine | As strict: no check changed. But its rounds are shared by all, so it cannot show any of the three faults above |
+| f5ef45a: the liars' monitor | As strict. With 13 validators at scale 0.02, `false-fills.toml` had each of its 4 false blocks read and refused. `wasted-turns.toml` had 13 `slow`, 14 `withhold`, 23 `empty` and 16 `unlevel_cut` (12 committed, 4 without a certificate). No violation |
+| dec6167: the lab retries on HTTP 429 | As strict. Only the lab's own questions retry, within their old timeouts; traders' requests do not use that path |
+| 0aa9db3, 4d069ec: lies reordered, `withhold_result` removed from `always-on.toml` | As strict. The order lets each lie be heard before the liars are passed over. `lying-and-lagging.toml` has `withhold_result`, among validators that lag and so need results |
+| 758b253: a cancel must predate its block | Stricter |
+| e7f830b: the simulator's reset check | **Weaker than it had to be**: it excused any signer whose book trailed. It now excuses only one that was just wiped. 150 seeds pass, with 32 resets |
+| 44b5894: the ideal price jump | A narrower range, but at another scale. The old case is back beside it, and passes |
+| dcb0304 | Stricter: two new checks |
