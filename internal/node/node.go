@@ -1,10 +1,10 @@
 // Package node wires the parts of a validator together and runs them.
 //
-//	api -> gossip -> witness -> engine -> voter -> archive -> api
-//	                    |                   |
-//	                    +----- replica <----+
-//	                              |
-//	                           recovery
+//	api, hlapi -> gate -> gossip -> witness -> engine -> voter -> archive -> api, hlapi
+//	                                   |                   |         |
+//	                                   +----- replica <----+      history
+//	                                             |
+//	                                          recovery
 //
 // It holds no rule of its own. If any part fails, the whole validator stops:
 // that costs the network one of its f, where carrying on could cost a wrong answer.
@@ -18,10 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,7 +34,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/hlapi"
-	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/outcomes"
 	"github.com/halyard-exchange/halyard/internal/recovery"
@@ -46,7 +42,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/internal/witness"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -173,124 +168,6 @@ func (n *node) close() {
 	}
 }
 
-// listen binds the ports before anything is written, so that one in use changes nothing.
-func (n *node) listen() (err error) {
-	at := n.Settings.Listen
-	trial, err := n.bind("consensus", at.Consensus) // the engine binds it again, much later
-	if err != nil {
-		return err
-	}
-	defer trial.Close()
-	if n.apiPort, err = n.bind("api", at.API); err != nil {
-		return err
-	}
-	if err := n.guardAPI(); err != nil {
-		return err
-	}
-	if n.adminPort, err = n.bind("admin", at.Admin); err != nil {
-		return err
-	}
-	control, err := n.newMesh("control", at.Control, func(p config.Peer) string { return p.Control })
-	if err != nil {
-		return err
-	}
-	n.control, n.annex = control, control.Annex()
-	if n.orders, err = n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders }); err != nil {
-		return err
-	}
-	n.control, n.orders = tapped(n.Taps.Control, n.control), tapped(n.Taps.Orders, n.orders)
-	return nil
-}
-
-func (n *node) bind(name, address string) (net.Listener, error) {
-	port, err := net.Listen("tcp", address)
-	if err != nil {
-		code := config.ErrInvalid.Error() // such as an address that is not this machine's
-		if errors.Is(err, syscall.EADDRINUSE) {
-			code = "port_in_use"
-		}
-		return nil, fmt.Errorf("%s: listen.%s: %w", code, name, err)
-	}
-	n.opened = append(n.opened, port.Close)
-	return port, nil
-}
-
-func (n *node) newMesh(name, listen string, address func(config.Peer) string) (*mesh.Mesh, error) {
-	port, err := n.bind(name, listen)
-	if err != nil {
-		return nil, err
-	}
-	cfg := mesh.Config{
-		Self: int(n.self), Key: n.Key, ChainID: n.Genesis.ChainID + "/" + name,
-		Listener: port, Logger: n.Logger.With("mesh", name),
-	}
-	for v, peer := range n.Settings.Peers {
-		key := n.Genesis.Validators[v].Node()
-		cfg.Keys = append(cfg.Keys, key[:])
-		cfg.Addresses = append(cfg.Addresses, address(peer))
-	}
-	return mesh.Listen(cfg)
-}
-
-// assemble loads the ledger, and builds every part but the engine on it.
-func (n *node) assemble() (err error) {
-	if err := os.MkdirAll(n.Dir, 0o700); err != nil {
-		return err
-	}
-	n.archive, err = archive.Open(filepath.Join(n.Dir, archiveDir), archive.Options{
-		KeepOutcomes: n.Settings.KeepOutcomes.Duration, KeepBlocks: n.Settings.KeepBlocks, Logger: n.Logger, FS: n.disk,
-	})
-	if err != nil {
-		return err
-	}
-	n.opened = append(n.opened, n.archive.Close)
-	state, height, err := n.archive.LoadLedger(n.Genesis)
-	if err != nil {
-		return err
-	}
-	if n.evidence, err = conduct.OpenEvidence(filepath.Join(n.Dir, "evidence"), len(n.Genesis.Validators), n.Logger); err != nil {
-		return err
-	}
-	n.standing = conduct.NewStanding(n.Genesis.Validators)
-	n.jury = conduct.NewJury(n.standing, n.self, n.control, func() time.Duration { return n.replica.Lag() })
-	n.census = census.New(census.Config{
-		Self: n.self, Validators: len(n.Genesis.Validators), Control: n.control, Blocks: n.archive, Judge: monitor{n}.judge,
-	})
-	n.voter = voter.New(height, state)
-	n.voter.Known = new(signature.Memory)
-	n.gossip = gossip.New(gossip.Config{
-		Genesis: n.Genesis, Self: n.self, Key: n.Key, Orders: n.orders, Control: n.control, Logger: n.Logger,
-		Known:        n.voter.Known,
-		SealInterval: n.Settings.Gossip.SealInterval.Duration,
-		RetainFor:    n.Settings.Gossip.RetainFor.Duration,
-		RetainBytes:  n.Settings.Gossip.RetainMiB << 20,
-		Caught:       monitor{n}.Caught,
-		Seal:         n.Taps.Seal,
-	})
-	n.gossip.Committed(height, state.Cut(), state.Time())
-	n.replica = replica.New(replica.Config{Lanes: n.gossip, Publish: n.publishBook, Logger: n.Logger}, height, state)
-	n.witness = witness.New(witness.Config{
-		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control,
-		Lanes: tapped[witness.Lanes](n.Taps.Lanes, n.gossip), Head: n.voter.Head, Replica: n.replica,
-		Standing: n.standing, Rehearse: n.voter.Rehearse, Logger: n.Logger,
-	})
-	recovering := recovery.Config{
-		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control, Orders: n.orders,
-		Head: n.voter.Head, Replica: n.replica, Dir: n.Dir, Logger: n.Logger,
-	}
-	n.recovery, n.ledgers, n.backfill = recovery.New(recovering), recovery.NewLedgers(recovering), recovery.NewBackfill(recovering, n.archive)
-	n.outcomes = outcomes.New(outcomes.Config{
-		Self: n.self, Validators: len(n.Genesis.Validators), Control: n.control, Annex: n.annex, Archive: n.archive,
-		BookLag: n.replica.Lag, PeerBook: n.gossip.BookHeight, Logger: n.Logger,
-	})
-	return nil
-}
-
-func (n *node) publishBook(height unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level) {
-	n.census.Followed(statements)
-	n.archive.PublishBook(height, statements, terms, depth)
-}
-
 func (n *node) run(ctx context.Context) error {
 	for _, m := range []mesh.Network{n.control, n.orders} {
 		m.Start()
@@ -343,30 +220,4 @@ func (n *node) startParts(ctx context.Context, group *errgroup.Group, turns witn
 	group.Go(func() error { return n.outcomes.Run(ctx, syncing) })
 	group.Go(func() error { return n.evidence.Run(ctx) })
 	group.Go(func() error { return n.jury.Run(ctx) })
-}
-
-func (n *node) engineConfig() engine.Config {
-	cfg := engine.Config{
-		Dir: filepath.Join(n.Dir, engineDir), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
-		Key: n.Key, ConsensusKey: n.ConsensusKey, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
-		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes, KeepBlocks: n.Settings.KeepBlocks,
-		Recall: n.voter.Recall,
-		Absent: monitor{n}.absent, Monitor: tapped[engine.Monitor](n.Taps.Monitor, monitor{n}), LostChain: len(dataFolder(n.Dir).asides()) > 0, Tap: n.Taps.Consensus,
-	}
-	if n.signer != nil {
-		cfg.Remote = n.signer
-	}
-	for v := range n.Genesis.Validators {
-		validator := &n.Genesis.Validators[v]
-		nodeKey := validator.Node()
-		cfg.Validators = append(cfg.Validators, engine.Validator{PubKey: validator.Key[:], Power: validator.Power, NodeKey: nodeKey[:]})
-	}
-	count, degree := len(cfg.Validators), n.Settings.ConsensusDegree
-	if degree == 0 {
-		degree = count
-	}
-	for _, v := range engine.Neighbours(count, int(n.self), degree) {
-		cfg.Peers = append(cfg.Peers, engine.Peer{Index: v, Address: n.Settings.Peers[v].Consensus})
-	}
-	return cfg
 }

@@ -2,20 +2,82 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/remotesigner"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// listen binds the ports before anything is written, so that one in use changes nothing.
+func (n *node) listen() (err error) {
+	at := n.Settings.Listen
+	trial, err := n.bind("consensus", at.Consensus) // the engine binds it again, much later
+	if err != nil {
+		return err
+	}
+	defer trial.Close()
+	if n.apiPort, err = n.bind("api", at.API); err != nil {
+		return err
+	}
+	if err := n.guardAPI(); err != nil {
+		return err
+	}
+	if n.adminPort, err = n.bind("admin", at.Admin); err != nil {
+		return err
+	}
+	control, err := n.newMesh("control", at.Control, func(p config.Peer) string { return p.Control })
+	if err != nil {
+		return err
+	}
+	n.control, n.annex = control, control.Annex()
+	if n.orders, err = n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders }); err != nil {
+		return err
+	}
+	n.control, n.orders = tapped(n.Taps.Control, n.control), tapped(n.Taps.Orders, n.orders)
+	return nil
+}
+
+func (n *node) bind(name, address string) (net.Listener, error) {
+	port, err := net.Listen("tcp", address)
+	if err != nil {
+		code := config.ErrInvalid.Error() // such as an address that is not this machine's
+		if errors.Is(err, syscall.EADDRINUSE) {
+			code = "port_in_use"
+		}
+		return nil, fmt.Errorf("%s: listen.%s: %w", code, name, err)
+	}
+	n.opened = append(n.opened, port.Close)
+	return port, nil
+}
+
+func (n *node) newMesh(name, listen string, address func(config.Peer) string) (*mesh.Mesh, error) {
+	port, err := n.bind(name, listen)
+	if err != nil {
+		return nil, err
+	}
+	cfg := mesh.Config{
+		Self: int(n.self), Key: n.Key, ChainID: n.Genesis.ChainID + "/" + name,
+		Listener: port, Logger: n.Logger.With("mesh", name),
+	}
+	for v, peer := range n.Settings.Peers {
+		key := n.Genesis.Validators[v].Node()
+		cfg.Keys = append(cfg.Keys, key[:])
+		cfg.Addresses = append(cfg.Addresses, address(peer))
+	}
+	return mesh.Listen(cfg)
+}
 
 // guardAPI puts the limits by address, and TLS if there is a certificate, on the public port.
 func (n *node) guardAPI() (err error) {

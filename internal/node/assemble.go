@@ -1,0 +1,107 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/census"
+	"github.com/halyard-exchange/halyard/internal/conduct"
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/outcomes"
+	"github.com/halyard-exchange/halyard/internal/recovery"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/witness"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// assemble loads the ledger, and builds every part but the engine on it.
+func (n *node) assemble() (err error) {
+	if err := os.MkdirAll(n.Dir, 0o700); err != nil {
+		return err
+	}
+	n.archive, err = archive.Open(filepath.Join(n.Dir, archiveDir), archive.Options{
+		KeepOutcomes: n.Settings.KeepOutcomes.Duration, KeepBlocks: n.Settings.KeepBlocks, Logger: n.Logger, FS: n.disk,
+	})
+	if err != nil {
+		return err
+	}
+	n.opened = append(n.opened, n.archive.Close)
+	state, height, err := n.archive.LoadLedger(n.Genesis)
+	if err != nil {
+		return err
+	}
+	if n.evidence, err = conduct.OpenEvidence(filepath.Join(n.Dir, "evidence"), len(n.Genesis.Validators), n.Logger); err != nil {
+		return err
+	}
+	n.standing = conduct.NewStanding(n.Genesis.Validators)
+	n.jury = conduct.NewJury(n.standing, n.self, n.control, func() time.Duration { return n.replica.Lag() })
+	n.census = census.New(census.Config{
+		Self: n.self, Validators: len(n.Genesis.Validators), Control: n.control, Blocks: n.archive, Judge: monitor{n}.judge,
+	})
+	n.voter = voter.New(height, state)
+	n.voter.Known = new(signature.Memory)
+	n.gossip = gossip.New(gossip.Config{
+		Genesis: n.Genesis, Self: n.self, Key: n.Key, Orders: n.orders, Control: n.control, Logger: n.Logger,
+		Known:        n.voter.Known,
+		SealInterval: n.Settings.Gossip.SealInterval.Duration,
+		RetainFor:    n.Settings.Gossip.RetainFor.Duration,
+		RetainBytes:  n.Settings.Gossip.RetainMiB << 20,
+		Caught:       monitor{n}.Caught,
+		Seal:         n.Taps.Seal,
+	})
+	n.gossip.Committed(height, state.Cut(), state.Time())
+	n.replica = replica.New(replica.Config{Lanes: n.gossip, Publish: n.publishBook, Logger: n.Logger}, height, state)
+	n.witness = witness.New(witness.Config{
+		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control,
+		Lanes: tapped[witness.Lanes](n.Taps.Lanes, n.gossip), Head: n.voter.Head, Replica: n.replica,
+		Standing: n.standing, Rehearse: n.voter.Rehearse, Logger: n.Logger,
+	})
+	recovering := recovery.Config{
+		Genesis: n.Genesis, Self: n.self, Key: n.Key, Control: n.control, Orders: n.orders,
+		Head: n.voter.Head, Replica: n.replica, Dir: n.Dir, Logger: n.Logger,
+	}
+	n.recovery, n.ledgers, n.backfill = recovery.New(recovering), recovery.NewLedgers(recovering), recovery.NewBackfill(recovering, n.archive)
+	n.outcomes = outcomes.New(outcomes.Config{
+		Self: n.self, Validators: len(n.Genesis.Validators), Control: n.control, Annex: n.annex, Archive: n.archive,
+		BookLag: n.replica.Lag, PeerBook: n.gossip.BookHeight, Logger: n.Logger,
+	})
+	return nil
+}
+
+func (n *node) publishBook(height unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level) {
+	n.census.Followed(statements)
+	n.archive.PublishBook(height, statements, terms, depth)
+}
+
+func (n *node) engineConfig() engine.Config {
+	cfg := engine.Config{
+		Dir: filepath.Join(n.Dir, engineDir), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
+		Key: n.Key, ConsensusKey: n.ConsensusKey, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
+		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes, KeepBlocks: n.Settings.KeepBlocks,
+		Recall: n.voter.Recall,
+		Absent: monitor{n}.absent, Monitor: tapped[engine.Monitor](n.Taps.Monitor, monitor{n}), LostChain: len(dataFolder(n.Dir).asides()) > 0, Tap: n.Taps.Consensus,
+	}
+	if n.signer != nil {
+		cfg.Remote = n.signer
+	}
+	for v := range n.Genesis.Validators {
+		validator := &n.Genesis.Validators[v]
+		nodeKey := validator.Node()
+		cfg.Validators = append(cfg.Validators, engine.Validator{PubKey: validator.Key[:], Power: validator.Power, NodeKey: nodeKey[:]})
+	}
+	count, degree := len(cfg.Validators), n.Settings.ConsensusDegree
+	if degree == 0 {
+		degree = count
+	}
+	for _, v := range engine.Neighbours(count, int(n.self), degree) {
+		cfg.Peers = append(cfg.Peers, engine.Peer{Index: v, Address: n.Settings.Peers[v].Consensus})
+	}
+	return cfg
+}
