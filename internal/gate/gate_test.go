@@ -170,6 +170,19 @@ func TestAllowanceFollowsTimeAndEquity(t *testing.T) {
 	equal(t, "the next stranger", drain(unit.Address{2}, 0), 0)
 }
 
+func TestAStolenKeyCannotSpendTheAllowanceForRevokingIt(t *testing.T) {
+	v, now := newValidator(traders()), time.Now()
+	a := newLimiter().allowance(v.state, testkit.Address("poor"), now)
+	drain := func(kind envelope.Kind) (passed int) {
+		for c := (candidate{Envelope: &envelope.Envelope{Actions: []envelope.Action{{Kind: kind}}}}); a.check(c, now) == nil; a.spend(c, now) {
+			passed++
+		}
+		return passed
+	}
+	drain(envelope.Place)
+	equal(t, "revocations after a flood", drain(envelope.RevokeKey), keysBurst)
+}
+
 // BenchmarkLinger offers envelopes of one order each at a hot validator's rate,
 // open loop. Run it with -benchtime 45000x.
 func BenchmarkLinger(b *testing.B) {

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -24,6 +25,9 @@ const (
 	// cancel is never too old, so anyone can replay one. Were it charged to its
 	// account, that would be a way to stop a trader from cancelling.
 	latecomersRate = 100
+	// Changes of an account's keys, which only its owner can sign, have a small
+	// allowance too: a stolen key must not spend what it takes to revoke it.
+	keysRate, keysBurst = 1, ledger.MaxKeys
 	// limitedAccounts bounds the accounts whose spending is remembered. The one
 	// that has been silent longest is forgotten, and starts afresh.
 	limitedAccounts = 1 << 16
@@ -40,8 +44,8 @@ type limiter struct {
 }
 
 type allowance struct {
-	ledger          unit.Hash // the state that the rates are from
-	cancels, others *rate.Limiter
+	ledger                unit.Hash // the state that the rates are from
+	cancels, others, keys *rate.Limiter
 }
 
 func newLimiter() *limiter {
@@ -54,6 +58,7 @@ func newAllowance(openOrders, perSecond int) *allowance {
 	return &allowance{
 		others:  rate.NewLimiter(rate.Limit(perSecond), others),
 		cancels: rate.NewLimiter(rate.Limit(cancelFactor*perSecond), cancels),
+		keys:    rate.NewLimiter(keysRate, keysBurst),
 	}
 }
 
@@ -90,7 +95,16 @@ func bursts(openOrders, perSecond int) (others, cancels int) {
 	return burstSeconds * perSecond, cancelFactor*burstSeconds*perSecond + openOrders
 }
 
+// coversKey reports whether c is one change of a key, and the allowance for those has room.
+func (a *allowance) coversKey(c candidate, now time.Time) bool {
+	kind := c.Actions[0].Kind
+	return len(c.Actions) == 1 && (kind == envelope.GrantKey || kind == envelope.RevokeKey) && a.keys.TokensAt(now) >= 1
+}
+
 func (a *allowance) check(c candidate, now time.Time) error {
+	if a.coversKey(c, now) {
+		return nil
+	}
 	tooManyCancels, tooManyOthers := a.cancels.TokensAt(now) < float64(c.cancels), a.others.TokensAt(now) < float64(c.Weight()-c.cancels)
 	if c.late && (tooManyCancels || tooManyOthers) {
 		return errLate
@@ -106,6 +120,10 @@ func (a *allowance) check(c candidate, now time.Time) error {
 }
 
 func (a *allowance) spend(c candidate, now time.Time) {
+	if a.coversKey(c, now) {
+		a.keys.AllowN(now, 1)
+		return
+	}
 	a.cancels.AllowN(now, c.cancels)
 	a.others.AllowN(now, c.Weight()-c.cancels)
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/margin"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -52,6 +54,17 @@ func (t *Trader) MayTrade(signer unit.Address) bool {
 // Heeds reports whether the actions under a seal may place and cancel the account's orders.
 func (t *Trader) Heeds(seal *envelope.Seal) bool {
 	return t.MayTrade(seal.Signer) && (seal.Request == nil || isFor(seal, t.draft.wallets))
+}
+
+// Revokes reports whether x would do nothing but remove one of the account's keys.
+func (t *Trader) Revokes(x *envelope.Excerpt) bool {
+	a := x.Action.Account
+	return slices.ContainsFunc(t.account.keys, func(k Key) bool {
+		if x.Action.Kind == envelope.GrantKey && x.Request != nil {
+			return a.Address == unit.Address{} && k.Name == a.Name
+		}
+		return x.Action.Kind == envelope.RevokeKey && k.Address == a.Address
+	})
 }
 
 // Equity is that of all the account's pools.

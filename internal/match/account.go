@@ -26,15 +26,19 @@ func (r *run) act(e *envelope.Envelope, i int) {
 	if t == nil {
 		return
 	}
-	switch r.claim(t, e.ID(i)) {
-	case throttled:
-		r.answer(t, e.ID(i), refusal.RateLimited)
-	case granted:
-		x := e.Excerpt(i)
+	x := e.Excerpt(i)
+	// A stolen key can use up the account's rate, which must not save it from being
+	// revoked. The ledger refuses replays itself, and each key was granted within the rate.
+	switch c := r.claim(t, x.ID()); {
+	case c == granted, (c == throttled || c == stale) && r.funds(t) != nil && t.funds.Revokes(&x):
 		code := r.draft.Act(&x)
-		r.answer(t, e.ID(i), code)
+		if c.fresh() {
+			r.answer(t, x.ID(), code)
+		}
 		if code == refusal.None && (kind == envelope.Withdraw || kind == envelope.Transfer || kind == envelope.OpenSubaccount) {
 			t.mayBePoorer = true
 		}
+	case c == throttled:
+		r.answer(t, x.ID(), refusal.RateLimited)
 	}
 }

@@ -37,9 +37,7 @@ func newHoard(tb testing.TB, requests int, o envelope.Order) *hoard {
 		for range min(left, 50) {
 			envelopes = append(envelopes, h.largest(tb, o))
 		}
-		h.state = h.Run(h.state, h.input(envelopes...)).State
-		h.height++
-		h.Commit()
+		h.commit(envelopes...)
 	}
 	if got := int(h.Summary().Orders); got != requests*eip712.MaxOrders {
 		tb.Fatalf("%d orders rest", got)
@@ -68,6 +66,13 @@ func (h *hoard) largest(tb testing.TB, o envelope.Order) *envelope.Envelope {
 func (h *hoard) input(envelopes ...*envelope.Envelope) Input {
 	now := h.state.Time() + h.genesis.Rules.BlockInterval
 	return Input{Height: h.height + 1, Time: now, Cut: h.state.Cut(), Reports: testkit.Reports(h.genesis, now), Envelopes: envelopes}
+}
+
+func (h *hoard) commit(envelopes ...*envelope.Envelope) *Result {
+	r := h.Run(h.state, h.input(envelopes...))
+	h.Commit()
+	h.state, h.height = r.State, h.height+1
+	return r
 }
 
 // cancelAll matches a block in which one small request ends every order.
@@ -131,6 +136,44 @@ func TestRememberedRequestsGiveEachOrderItsOwnExcerpt(t *testing.T) {
 		}
 		if len(r.requests) != 2 {
 			t.Errorf("%d requests are remembered", len(r.requests))
+		}
+	}
+}
+
+// A thief with a trading key spends the account's rate, with IDs from the future
+// so that all of the owner's count as used.
+func TestAStolenKeyCannotKeepItselfFromBeingRevoked(t *testing.T) {
+	ana, eve, thief := testkit.Address("ana"), testkit.Wallet("hoarder"), testkit.Wallet("thief")
+	key := func(kind envelope.Kind, address unit.Address, until unit.Time) envelope.Action {
+		return envelope.Action{Kind: kind, Account: &envelope.AccountAction{Address: address, Until: until}}
+	}
+	for _, sameBlock := range []bool{false, true} {
+		h := newHoard(t, 0, hoardedStop)
+		h.genesis.Rules.NonceBehind, h.genesis.Rules.EquityPerMessage = 2*unit.Second, genesis.MaxMoney
+		now, ahead := unit.ID(h.state.Time()), unit.ID(h.state.Time()+4*unit.Second)
+		h.commit(testkit.Sign(testkit.Key("ana"), now, key(envelope.GrantKey, testkit.Address("thief"), unit.Time(2*now))),
+			testkit.Request(h.genesis, eve, h.owner, now, nil, key(envelope.GrantKey, thief.Address(), 0)))
+
+		junk := slices.Repeat([]envelope.Action{{Kind: envelope.SetLeverage, Account: &envelope.AccountAction{Leverage: 2}}}, 50)
+		flood := []*envelope.Envelope{testkit.SignFor(testkit.Key("thief"), ana, ahead, junk...)}
+		for i := range junk {
+			flood = append(flood, testkit.Request(h.genesis, thief, h.owner, ahead+unit.ID(1000*i), nil, junk[i]))
+		}
+		if !sameBlock {
+			h.commit(flood...)
+			flood = nil
+		}
+		now = unit.ID(h.state.Time())
+		r := h.commit(append(flood, testkit.Sign(testkit.Key("ana"), now, key(envelope.RevokeKey, testkit.Address("thief"), 0)),
+			testkit.Request(h.genesis, eve, h.owner, now, nil, key(envelope.GrantKey, unit.Address{}, 0)))...)
+		for _, account := range []unit.Address{ana, h.owner} {
+			if view, _ := r.State.View(account); len(view.Keys) != 0 {
+				t.Errorf("in the flood's block: %v; %v still has the key", sameBlock, account)
+			}
+		}
+		// With no key left to remove, the rate holds.
+		if r = h.commit(testkit.Request(h.genesis, eve, h.owner, now+1000, nil, key(envelope.GrantKey, unit.Address{}, 0))); len(r.Body.Actions) != 0 {
+			t.Error("a removal of nothing passes the rate")
 		}
 	}
 }

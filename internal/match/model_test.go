@@ -218,10 +218,13 @@ func (m *model) act(x *envelope.Excerpt) {
 		}
 		m.room.strangers--
 	}
-	switch m.claim(x.Account, x.ID()) {
-	case throttled:
+	t := m.draft.Trader(x.Account)
+	switch c, revokes := m.claim(x.Account, x.ID()), t != nil && t.Revokes(x); {
+	case c == stale && revokes:
+		m.draft.Act(x)
+	case c == throttled && !revokes:
 		m.answer(x, refusal.RateLimited)
-	case granted:
+	case c == throttled, c == granted:
 		code := m.draft.Act(x)
 		m.answer(x, code)
 		if code == refusal.None && kind >= envelope.Withdraw && kind <= envelope.OpenSubaccount {
