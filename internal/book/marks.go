@@ -22,6 +22,7 @@ var (
 	Everything = Scope{kind: 1} // a cancel of all orders
 	Throttle   = Scope{kind: 2} // the IDs that came too fast to be remembered one by one
 	Renewal    = Scope{kind: 3} // the last setting of the dead-man switch
+	DeadMan    = Scope{kind: 6} // the deadline at which that switch last fired
 )
 
 // InMarket is the scope of a cancel of one market.

@@ -197,7 +197,11 @@ func (r *run) cancelAll(t *trader, id unit.ID, reason refusal.Code) {
 	if s := t.sweepBelow(id); id > s.all {
 		s.all, s.reason = id, reason
 	}
-	r.mark(t, book.Everything, id)
+	if reason == refusal.DeadMan {
+		r.mark(t, book.DeadMan, id)
+	} else {
+		r.mark(t, book.Everything, id)
+	}
 }
 
 func (r *run) carryOut(t *trader, s *sweep) {
@@ -217,11 +221,16 @@ func (r *run) mark(t *trader, scope book.Scope, id unit.ID) {
 }
 
 // overtaken reports whether a wide cancel that came first reaches this order.
-func (r *run) overtaken(t *trader, id unit.ID, o *envelope.Order) bool {
+// As in a sweep, the latest cancel of everything gives the reason.
+func (r *run) overtaken(t *trader, id unit.ID, o *envelope.Order) (reason refusal.Code, reached bool) {
 	if id >= t.marked {
-		return false
+		return refusal.None, false
 	}
-	return id < r.book.Marked(t.Account, book.Everything) ||
+	all := r.book.Marked(t.Account, book.Everything)
+	if r.book.Marked(t.Account, book.DeadMan) > max(id, all) {
+		return refusal.DeadMan, true
+	}
+	return refusal.None, id < all ||
 		id < r.book.Marked(t.Account, book.InMarket(o.Market)) ||
 		id < r.book.Marked(t.Account, book.Named(o.ClientID))
 }

@@ -65,6 +65,15 @@ func (w wideCancel) reaches(o *modelOrder) bool {
 		w.action.Kind == envelope.CancelByClientID && w.action.Order.ClientID == o.ClientID)
 }
 
+// byPrecedence puts first the cancel that gives its reason to an order that several
+// reach: the latest cancel of everything, and the trader's own in a tie.
+func byPrecedence(x, y wideCancel) int {
+	rank := func(w wideCancel) int {
+		return slices.Index([]envelope.Kind{envelope.CancelMarket, envelope.CancelAll}, w.action.Kind)
+	}
+	return cmp.Or(cmp.Compare(rank(y), rank(x)), cmp.Compare(y.id, x.id), cmp.Compare(x.reason, y.reason))
+}
+
 func (m *model) person(a unit.Address) *person {
 	if m.people[a] == nil {
 		m.people[a] = new(person)
@@ -345,10 +354,7 @@ func (m *model) sweep() {
 			p.deadline = 0
 		}
 	}
-	// An order that several reach takes its reason from the latest cancel of everything.
-	slices.SortStableFunc(m.sweeps, func(x, y wideCancel) int {
-		return cmp.Or(cmp.Compare(y.action.Kind, x.action.Kind), cmp.Compare(y.id, x.id))
-	})
+	slices.SortStableFunc(m.sweeps, byPrecedence)
 	for _, swept := range m.sweeps {
 		for _, o := range m.ordersOf(swept.account) {
 			if i := slices.IndexFunc(m.sweeps, func(w wideCancel) bool { return w.reaches(o) }); i >= 0 {
@@ -384,9 +390,12 @@ func (m *model) place(o *modelOrder) {
 	if !o.claimed {
 		c, o.claimed = m.claim(o.x.Account, o.x.ID()), true
 	}
+	reaching := slices.DeleteFunc(slices.Clone(m.person(o.x.Account).cancels), func(w wideCancel) bool { return !w.reaches(o) })
 	switch {
 	case !c.fresh():
-	case slices.ContainsFunc(m.person(o.x.Account).cancels, func(w wideCancel) bool { return w.reaches(o) }):
+	case len(reaching) > 0 && slices.MinFunc(reaching, byPrecedence).reason == refusal.DeadMan:
+		m.settle(o, block.Cancelled, refusal.DeadMan)
+	case len(reaching) > 0:
 		m.settle(o, block.Cancelled, refusal.None)
 	case c == throttled:
 		m.settle(o, block.Dropped, refusal.RateLimited)

@@ -45,10 +45,10 @@ func (r *run) placeOne(p *placement) {
 	if !p.claimed {
 		c = r.claim(p.trader, p.id())
 	}
-	switch {
+	switch reason, overtaken := r.overtaken(p.trader, p.id(), p.order()); {
 	case !c.fresh():
-	case r.overtaken(p.trader, p.id(), p.order()):
-		r.conclude(p, block.Cancelled, refusal.None)
+	case overtaken:
+		r.conclude(p, block.Cancelled, reason)
 	case c == throttled:
 		r.conclude(p, block.Dropped, refusal.RateLimited)
 	default:
