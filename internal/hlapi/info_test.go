@@ -80,6 +80,16 @@ func TestOrderStatuses(t *testing.T) {
 	v.about(ana, "historicalOrders").has("#", 5, "2.status", "canceled")
 }
 
+func TestAnOrderThatItsCancelOvertookIsCanceled(t *testing.T) {
+	v := newChain(t).serve()
+	id := v.sign(ana, buy(1, 990)).ID(0)
+	v.rest(ana, cancel(id))
+	oid := fmt.Sprintf(`,"oid":%d`, id)
+	v.about(ana, "orderStatus", oid).has("status", "order", "order.status", "canceled", "order.order.oid", id,
+		"order.order.coin", "", "order.order.side", "", "order.order.sz", 0, "order.order.origSz", 0)
+	v.about(ben, "orderStatus", oid).has("", `{"status":"unknownOid"}`)
+}
+
 func TestFunding(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ana, sell(10, 1000))

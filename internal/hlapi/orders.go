@@ -48,7 +48,12 @@ var (
 	triggerNames = map[envelope.Trigger]string{envelope.Stop: "Stop ", envelope.TakeProfit: "Take Profit "}
 )
 
+// describeOrder gives every field even of an order that a cancel ended before it
+// was heard of, since typed clients need them all. Its terms are then empty or zero.
 func (s *Server) describeOrder(o *history.Order) order {
+	if !o.Known {
+		return order{Oid: o.ID, Timestamp: millis(o.ID.Time()), LimitPx: "0", Sz: "0", OrigSz: "0", TriggerPx: "0"}
+	}
 	m, kind := &s.genesis.Markets[o.Market], "Limit"
 	if o.Trigger != envelope.NoTrigger && !o.TimeInForce.Rests() {
 		kind = "Market"
@@ -138,7 +143,7 @@ func (s *Server) orderStatus(ctx context.Context, r request) (any, error) {
 	switch {
 	case err != nil && !errors.Is(err, history.ErrForgotten):
 		return nil, err
-	case !found || !o.Known:
+	case !found:
 		return object{"status": "unknownOid"}, nil
 	}
 	return object{"status": "order", "order": s.describeUpdate(&o)}, nil
