@@ -162,6 +162,15 @@ func TestARequestThatIsOnlySlowIsNoReplay(t *testing.T) {
 	}
 }
 
+func TestARequestThatACancelOvertookIsNoReplay(t *testing.T) {
+	v := newChain(t).serve(func(s *Server) { s.times.suspect, s.times.answer = 0, 200*time.Millisecond })
+	orders := v.sign(ana, buy(1, 990), buy(1, 991))
+	v.rest(ana, cancel(orders.ID(0)))
+	v.post("/exchange", orders.json).has("code", "unknown_outcome") // not "this copy changed nothing"
+	v.commit()
+	v.about(ana, "openOrders").has("#", 1, "0.oid", orders.ID(1))
+}
+
 func TestAReplayIsNotToldOfItsOrdersLaterLife(t *testing.T) {
 	v := newChain(t).serve()
 	ask := v.rest(ana, sell(3, 1001))

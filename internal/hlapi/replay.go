@@ -54,7 +54,7 @@ func (s *Server) tookEffect(ctx context.Context, e *envelope.Envelope) (by unit.
 	_ = s.Port.Query(ctx, func() error { // if it fails, nothing is known
 		if kind == envelope.Place {
 			o, found, err := s.History.Order(ctx, e.Account, e.Nonce)
-			if found {
+			if found && o.Known { // else a cancel used the ID, and e may be on its first way
 				by = cmp.Or(o.Height, s.Archive.Height()) // an open order has no height
 			}
 			return err
