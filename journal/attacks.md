@@ -10,7 +10,7 @@ Each test but the gate's was seen to fail before its fix.
 
 | Attack | What it did | Fix | Test |
 |---|---|---|---|
-| **Stop trading with a query.** List the open orders of an account that has many from EIP-712 batches. It need not be your own | Each order's whole request was decoded while the matcher waited for the book. With 104,896 orders and 16 callers the devnet made 7 blocks in 15 s and acknowledged no order | 7e6a210: terms come from the book's record, and a trigger order's two prices from the end of its evidence. The same attack then left 60 blocks and 58 orders, against 60 and 60 with no attack | `TestListingAndEndingOrdersDoNotCostTheirRequestsSize` |
+| **Stop trading with a query.** List the open orders of an account that has many from EIP-712 batches. It need not be your own | Each order's whole request was decoded while the matcher waited for the book. With 104,896 orders and 16 callers the devnet made 7 blocks in 15 s and acknowledged no order | 7e6a210: terms come from the book's record, and a trigger order's two prices from the end of its evidence. The same attack then left 60 blocks and 58 orders (52 and 49 in a second run, beside other tests), against 60 and 60 with no attack | `TestListingAndEndingOrdersDoNotCostTheirRequestsSize` |
 | **Stall a block with one cancel** of 200,000 such trigger orders | The same decoding, in the match | The same | The same |
 | **Keep a stolen trading key alive.** Use up the account's rate, with IDs 4 s ahead | Every ID of the owner's counted as used, so its revocation was ignored for as long as the thief went on. The gate's allowance was shared too | bcaae21: removing a key works beyond the rate, and has its own allowance at the gate | `TestAStolenKeyCannotKeepItselfFromBeingRevoked`, `TestAStolenKeyCannotSpendTheAllowanceForRevokingIt` |
 | **Hold a stranger's key for ever.** Approve an address before it has an account, and again whenever it frees itself | The way out that the docs promised did not work: its orders went on trading the attacker's account | 039b5d6: a removed wallet that has an account cannot be approved again | `TestAStrangerCannotTakeBackAKeyThatLeft` |
