@@ -30,14 +30,20 @@ export default function examples() {
     return terminal;
   }
 
-  /** Waits for a bid and an ask, 0.1% from the index. */
-  const quoted = (symbol) =>
+  /** Waits for two bids and two asks of one size, 0.1% from the index. */
+  const quoted = (symbol, size) =>
     eventually(async () => {
       const { bids, asks } = await taker.fetchOrderBook(symbol);
-      assert.deepEqual([bids.length, asks.length], [1, 1]);
+      const total = (levels) => levels.reduce((sum, [, amount]) => sum + amount, 0);
+      assert.deepEqual([total(bids), total(asks)], [2 * size, 2 * size]);
       near(asks[0][0] / bids[0][0], 1.002, 0.0002);
       return asks[0];
     });
+
+  /** Each order follows the last one's block at once, and so comes ahead of any new quotes in its own. All must fill. */
+  async function neverEmpty(symbol, size, price) {
+    for (let i = 0; i < 10; i++) await taker.createOrder(symbol, "market", i % 2 ? "sell" : "buy", size, price);
+  }
 
   async function stops(maker, symbol) {
     maker.interrupt();
@@ -49,10 +55,11 @@ export default function examples() {
   it("gives the guide's first fill, from the Go market maker", async () => {
     const maker = type(commands("examples/maker"));
     await maker.shows(/quoting BTC/);
-    await quoted("BTC/USDC:USDC");
+    await quoted("BTC/USDC:USDC", 0.01);
     const [, price] = await type(commands("new-key.js") + commands("first-fill.js")).shows(/bought 0.001 BTC at ([\d.]+)/);
     near(Number(price), 65_000, 1400);
     await maker.shows(new RegExp(`sell 0.001 at ${price} .*position -0.001`));
+    await neverEmpty("BTC/USDC:USDC", 0.001, Number(price));
     await stops(maker, "BTC/USDC:USDC");
   });
 
@@ -60,9 +67,10 @@ export default function examples() {
     const ETH = "ETH/USDC:USDC";
     const maker = type(commands("new-key.js") + commands("maker.js"));
     await maker.shows(/quoting ETH/);
-    const [price] = await quoted(ETH);
+    const [price] = await quoted(ETH, 0.1);
     const { average } = await taker.createOrder(ETH, "market", "buy", 0.01, price);
     await maker.shows(new RegExp(`sell 0.01 at ${average}\\b`));
+    await neverEmpty(ETH, 0.01, price);
     await stops(maker, ETH);
   });
 }

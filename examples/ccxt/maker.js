@@ -1,13 +1,14 @@
-// A market maker on unmodified ccxt. It keeps a bid and an ask around the index, and leans them against its position.
+// A market maker on unmodified ccxt. It keeps two bids and two asks around the index, and leans them against its position.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { exchange } from "./exchange.js";
 
 const SYMBOL = "ETH/USDC:USDC";
 const SIZE = 0.1;
+const QUOTES = 2; // on each side
 const MAX_POSITION = 5 * SIZE;
 const HALF_SPREAD = 0.001;
-const REFRESH_MS = 1000;
+const REFRESH_MS = 500;
 const DEAD_MAN_MS = 15_000;
 
 let running = true;
@@ -29,18 +30,21 @@ async function quote() {
   const held = positions.reduce((sum, p) => sum + (p.side === "long" ? p.contracts : -p.contracts), 0);
   const centre = markPrice * (1 - (HALF_SPREAD * held) / MAX_POSITION);
 
-  const [edits, fresh] = [[], []];
+  // A block runs all its cancels first, an edit's included. So only the older quote of a side moves in a round:
+  // if both did, an order that came just before them would meet an empty book.
+  const [edits, fresh, surplus] = [[], [], []];
   for (const [side, sign] of Object.entries({ buy: 1, sell: -1 })) {
-    if (sign * held + SIZE > MAX_POSITION) continue;
+    const wanted = sign * held + QUOTES * SIZE <= MAX_POSITION ? QUOTES : 0;
+    const own = open.filter((o) => o.side === side).sort((a, b) => b.timestamp - a.timestamp);
+    surplus.push(...own.slice(wanted).map((o) => o.id));
+    if (wanted === 0) continue;
     const price = centre * (1 - sign * HALF_SPREAD);
     const order = { symbol: SYMBOL, type: "limit", side, amount: SIZE, price, params: { postOnly: true } };
-    const old = open.find((o) => o.side === side);
+    const old = own[QUOTES - 1];
     if (old) edits.push({ ...order, id: old.id });
     else fresh.push(order);
   }
-  const surplus = open.map((o) => o.id).filter((id) => !edits.some((edit) => edit.id === id));
 
-  // An edit takes one block, in which the old order ends and the new one rests: the book is never without a quote.
   if (surplus.length > 0) await exchange.cancelOrders(surplus, SYMBOL);
   if (edits.length > 0) await exchange.editOrders(edits);
   if (fresh.length > 0) await exchange.createOrders(fresh);

@@ -1,5 +1,5 @@
-// Command maker is a small market maker on the native client. It keeps a bid and
-// an ask around the index, and leans them against its position, which it follows
+// Command maker is a small market maker on the native client. It keeps two bids and
+// two asks around the index, and leans them against its position, which it follows
 // by proven fills. The client moves on by itself from a validator that fails or lies.
 //
 //	go run ./examples/maker -key ~/.halyard/keys/maker.key -genesis ~/.halyard/devnet/genesis.json
@@ -28,7 +28,8 @@ import (
 )
 
 const (
-	refresh = time.Second
+	refresh = 500 * time.Millisecond
+	pairs   = 2 // of a bid and an ask; one pair moves at each refresh
 	// lifetime is signed into each quote, so none outlives this process for long.
 	lifetime    = 10 * time.Second
 	spreadParts = 1000 // each quote is the index divided by this from the centre
@@ -63,6 +64,7 @@ type maker struct {
 	terms    *genesis.Market
 	size     unit.Lots
 	position atomic.Int64 // in lots
+	pair     byte         // the last to move
 }
 
 func newMaker() (*maker, error) {
@@ -104,7 +106,7 @@ func (m *maker) run(ctx context.Context) error {
 	log.Printf("quoting %s; Ctrl-C stops", m.terms.Name)
 	for ticks := time.Tick(refresh); ctx.Err() == nil; <-ticks {
 		if err := m.quote(ctx); err != nil && ctx.Err() == nil {
-			log.Print(err) // the next round cancels whatever became of this one
+			log.Print(err) // this pair's next turn cancels whatever became of it
 		}
 	}
 	log.Print("stopping: ", context.Cause(ctx))
@@ -152,8 +154,8 @@ func (m *maker) followFills(ctx context.Context, from unit.Height) error {
 	return nil
 }
 
-// quote cancels and places under one signature, and so in one block: the book
-// never has both the old quotes and the new, and never neither.
+// quote moves one pair, and waits for its block. A block runs all its cancels first,
+// so if both pairs moved, an order that came just before them would meet an empty book.
 func (m *maker) quote(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lifetime)
 	defer cancel()
@@ -171,10 +173,12 @@ func (m *maker) quote(ctx context.Context) error {
 	half := max(1, index/spreadParts)
 	centre := index - half*unit.Ticks(position)/unit.Ticks(limit)
 
-	actions := []envelope.Action{client.CancelMarket(m.market)}
+	m.pair = (m.pair + 1) % pairs
+	name := unit.ClientID{1 + m.pair, byte(m.market >> 8), byte(m.market)}
+	actions := []envelope.Action{client.CancelByClientID(name)}
 	for side, price := range []unit.Ticks{unit.Buy: centre - half, unit.Sell: centre + half} {
-		if side := unit.Side(side); side.Signed(position)+m.size <= limit {
-			actions = append(actions, client.Place(envelope.Order{Market: m.market, Side: side, Price: price, Size: m.size, TimeInForce: envelope.PostOnly}))
+		if side := unit.Side(side); side.Signed(position)+pairs*m.size <= limit {
+			actions = append(actions, client.Place(envelope.Order{Market: m.market, Side: side, Price: price, Size: m.size, TimeInForce: envelope.PostOnly, ClientID: name}))
 		}
 	}
 	tickets, err := m.client.Send(ctx, actions...)
