@@ -80,7 +80,7 @@ func (c *checker) judge() {
 
 func (c *checker) addCall(call *record.Call) {
 	if a := c.actions[name{call.Account, call.ID}]; a != nil {
-		a.copies++
+		a.copies = append(a.copies, call)
 	}
 	switch {
 	case call.Status != http.StatusOK || call.Response == nil:

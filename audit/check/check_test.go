@@ -116,6 +116,13 @@ var corruptions = []corruption{
 		}
 	})},
 	{name: "the dead-man switch gives no reason", breaks: Reasons, block: outcomes(func(o *wire.Outcome) { o.Reason = 0 })},
+	{name: "a cancel is blamed on the dead-man switch", breaks: Reasons, block: outcomes(func(o *wire.Outcome) {
+		if o.Status == wire.Cancelled {
+			o.Reason = deadMan
+		}
+	})},
+	{name: "a cancelled order is called rejected", breaks: Hyperliquid, call: answers("/info", `"canceled"`, `"rejected"`)},
+	{name: "a first copy is called a replay", breaks: Hyperliquid, call: answers("/exchange", `\{"resting":`, `{"code":"replayed","resting":`)},
 	{name: "an order is forgotten", breaks: OrderStatus, call: answers("/info", `"status":"order"`, `"status":"unknownOid"`)},
 	{name: "an order fills a block late", breaks: Expiry, signed: func(_ *record.Signed, a *wire.Action) { a.Expiry-- }},
 	{name: "a deposit is credited twice", breaks: Once, signed: func(_ *record.Signed, a *wire.Action) { a.Number = 1 }},

@@ -2,6 +2,8 @@ package check
 
 import (
 	"encoding/json"
+	"math"
+	"net/http"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/audit/record"
@@ -49,10 +51,12 @@ func (c *checker) compareReply(call *record.Call, _ question, r reply) {
 	_ = json.Unmarshal(response.Data.Statuses[0], &status)
 	var holds bool
 	switch {
-	case r.Code == "replayed" || status.Code == "replayed":
-		holds = a.copies > 1
+	case r.Code == "replayed":
+		holds = c.anotherCopy(a, call, call.Done)
+	case status.Code == "replayed": // the block that answers must not be the one that took it
+		holds = c.anotherCopy(a, call, call.Done) && a.read != 0 && a.read < h
 	case r.Status != "ok":
-		holds = a.copies > 1 || a.filled == 0 && a.rested == 0 && a.end != wire.Done
+		holds = c.anotherCopy(a, call, math.MaxInt64) || a.filled == 0 && a.rested == 0 && a.end != wire.Done
 	case a.Kind == wire.Cancel && string(response.Data.Statuses[0]) == `"success"`:
 		target := c.actions[name{a.account, a.Target}]
 		holds = target.end == wire.Cancelled && target.ended <= h
@@ -71,6 +75,17 @@ func (c *checker) compareReply(call *record.Call, _ question, r reply) {
 	c.expect(Hyperliquid, holds, "at %.1f s validator %d answered %s to %v", c.second(call.At), call.Validator, call.Response, a)
 }
 
+// anotherCopy reports whether some other call, made before a time, can have brought a to the chain.
+// One that an honest validator said had changed nothing cannot, unless it was a block that refused it.
+func (c *checker) anotherCopy(a *action, call *record.Call, before int64) bool {
+	return slices.ContainsFunc(a.copies, func(other *record.Call) bool {
+		var r reply
+		refused := other.Status == http.StatusOK && json.Unmarshal(other.Response, &r) == nil && r.Status == "err"
+		byBlock := a.end == wire.Refused && r.Code != "replayed"
+		return other != call && other.At < before && (!refused || byBlock || c.Liar(other.Validator))
+	})
+}
+
 func (c *checker) compareOrderStatus(call *record.Call, o *action, raw []byte) {
 	var answer struct {
 		Status string
@@ -82,6 +97,8 @@ func (c *checker) compareOrderStatus(call *record.Call, o *action, raw []byte) {
 		holds = holds && !c.settled(o.read, call)
 	case answer.Order.Status == "open":
 		holds = holds && o.read != 0 && !c.settled(o.ended, call)
+	case o.end == wire.Cancelled:
+		holds = holds && answer.Order.Status == "canceled"
 	default:
 		holds = holds && o.ended != 0 && (answer.Order.Status == "filled") == (o.end == wire.Filled)
 	}

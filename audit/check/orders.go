@@ -91,8 +91,8 @@ func (c *checker) takeOutcome(r report, all []report) {
 		c.expect(Outcomes, o.TimeInForce < wire.IOC && r.Filled <= o.filled, "height %d rests %v", h, o)
 		o.rested, c.book[o.name] = h, o
 	case wire.Cancelled:
-		if c.expect(Cancels, c.cancelSigned(o, r.Reason) || c.cancelSigned(o, deadMan), "height %d cancels %v, which its owner did not ask", h, o) {
-			c.expect(Reasons, c.cancelSigned(o, r.Reason), "height %d gives reason %d, but only the dead-man switch can have cancelled %v", h, r.Reason, o)
+		if c.expect(Cancels, c.cancelSigned(o, 0) || c.cancelSigned(o, deadMan), "height %d cancels %v, which its owner did not ask", h, o) {
+			c.expect(Reasons, c.cancelSigned(o, r.Reason), "height %d gives reason %d, which is not what can have cancelled %v", h, r.Reason, o)
 		}
 		c.noteRace(o)
 		o.cancelled = h

@@ -32,7 +32,7 @@ type action struct {
 	name
 	wire.Action
 	envelope *record.Signed
-	copies   int // how often it was sent, if it is its envelope's first
+	copies   []*record.Call // each time it was sent, if it is its envelope's first
 
 	read, armed, rested, ended int64
 	end                        wire.Status
@@ -78,7 +78,7 @@ func (c *checker) replay(snapshots map[int64][]func()) {
 			c.expect(Signed, a.ended == 0 && a.read == 0 || a.end == wire.Refused, "%s, yet it had an effect: %v", attack, a)
 		} else if a.Kind == wire.Place && a.read == 0 {
 			c.saw("orders: no outcome, which is allowed")
-		} else if a.copies > 1 && a.read != 0 {
+		} else if len(a.copies) > 1 && a.read != 0 {
 			c.saw("envelopes: read, and sent more than once")
 		}
 	}
@@ -180,6 +180,8 @@ func (c *checker) cancelSigned(o *action, reason int64) bool {
 			return false
 		case x.Kind == wire.CancelAfter:
 			return reason == deadMan && o.id < x.Until && x.Until <= c.last.Time
+		case reason == deadMan:
+			return false
 		case x.Target != 0:
 			return x.Target == o.id
 		}
