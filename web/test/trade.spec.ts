@@ -71,11 +71,15 @@ test("in a halt an order shows as sent, and as filled once blocks come again", a
   await quoted(page);
   await place(page, "Buy", "0.01");
   await expect(newest(page)).toContainText("Filled");
+  expect(complaints).toEqual([]);
+  const refusals: Promise<string>[] = [];
+  page.on("response", (response) => response.status() === 503 && refusals.push(response.text()));
   // Two of four cannot commit, so the order must wait in plain sight.
   for (const v of [2, 3]) devnet.signal(v, "SIGSTOP");
   await place(page, "Buy", "0.001", "70000");
   await expect(newest(page)).toContainText("Sent");
   await expect(page.getByRole("alert")).toContainText("No new block");
+  expect(complaints).toEqual([]);
   for (const v of [2, 3]) devnet.signal(v, "SIGCONT");
   await expect(newest(page)).toContainText(/Filled.*✓ Block/);
   await expect(page.getByRole("alert")).toBeHidden();
@@ -83,6 +87,20 @@ test("in a halt an order shows as sent, and as filled once blocks come again", a
   // On waking, those two refuse as catching_up whatever was waiting for them, and Chromium logs each refusal.
   const woken = (line: string) => [2, 3].some((v) => line.startsWith(devnet.url(v))) && line.includes("status of 503");
   expect(complaints.filter((line) => !woken(line))).toEqual([]);
+
+  // They must be back for good: with a third dead, no block commits and no request is served without them.
+  await page.getByRole("link", { name: "Network" }).click();
+  await expect(fact(page, "Validators up")).toHaveText("4 of 4");
+  devnet.signal(0, "SIGKILL");
+  await expect(page.locator(".validators li")).toContainText(["Down", "Up", "Up", "Up"]);
+  await expect(fact(page, "Books")).toHaveText("3 agree, none differs");
+  const earlier = complaints.length;
+  await page.getByRole("link", { name: "Trade", exact: true }).click();
+  await page.getByRole("button", { name: "Close BTC" }).click();
+  await expect(newest(page)).toContainText(/Close BTC.*Filled.*✓ Block/);
+  const dead = (line: string) => line.startsWith(devnet.url(0)) && line.includes("net::ERR_");
+  expect(complaints.filter((line, i) => !dead(line) && !(woken(line) && i < earlier))).toEqual([]);
+  for (const text of await Promise.all(refusals)) expect(text).toContain("catching_up");
 });
 
 test("it works by keyboard and at phone width, and reconnects by itself", async ({ page, context, devnet, complaints }) => {
