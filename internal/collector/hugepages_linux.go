@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"os"
 	"runtime/debug"
+	"strings"
 	"syscall"
+	"unsafe"
 )
 
-// mostHuge bounds the heap that is given huge pages. It is twice what the brief's peak needs.
+// mostHuge bounds the heap that is given huge pages. It is twice what the design peak needs.
 const mostHuge = 8 << 30
 
 // preferHugePages has the heap grow into huge pages from now on, where the
@@ -24,6 +26,15 @@ func preferHugePages() {
 		return
 	}
 	size := min(uint64(machine.Totalram)*uint64(machine.Unit)/2, mostHuge)
-	_ = syscall.Madvise(make([]byte, size), syscall.MADV_HUGEPAGE) // refused, it leaves small pages
+	_ = syscall.Madvise(untouched(int(size)), syscall.MADV_HUGEPAGE) // refused, it leaves small pages
 	debug.FreeOSMemory()
+}
+
+// untouched allocates without clearing, as only a strings.Builder does. If an
+// object begins in pages that have been used, make writes to every byte of it.
+func untouched(size int) []byte {
+	var b strings.Builder
+	b.Grow(size)
+	b.WriteByte(0) // an empty string has no address
+	return unsafe.Slice(unsafe.StringData(b.String()), size)
 }
