@@ -1,6 +1,6 @@
 # The audit from outside
 
-Every other check of Halyard shares its formats, and was written beside it. This one was written from the brief, the README, `docs/`
+Every other check of Halyard shares its formats, and was written beside it. This one was written from the requirements, the README, `docs/`
 and `proto/` by someone who had not read the validator or its clients. (They read `lab/` to add [guests](../docs/lab.md#guests) to it, its
 checker included, and afterwards took the order of EIP-712 keys for the documents from the published test requests.)
 [audit/README.md](../audit/README.md) says how to repeat it.
