@@ -26,10 +26,16 @@ import (
 
 // Defaults for what a Config leaves zero.
 const (
-	DefaultSealInterval = 40 * time.Millisecond
-	DefaultRetainBytes  = 512 << 20
-	DefaultRetainFor    = 2 * time.Minute
+	DefaultRetainBytes = 512 << 20
+	DefaultRetainFor   = 2 * time.Minute
 )
+
+// defaultSealInterval grows with the network, so that a validator gets no more
+// than so many batches a second. Each costs it a packet and a signature.
+func defaultSealInterval(validators int) time.Duration {
+	const least, batchesPerSecond = 25 * time.Millisecond, 1500
+	return max(least, time.Duration(validators)*time.Second/batchesPerSecond)
+}
 
 // tickInterval paces adverts and repair.
 const tickInterval = 50 * time.Millisecond
@@ -109,7 +115,7 @@ type Gossip struct {
 
 // New registers gossip's handlers, so call it before starting the meshes.
 func New(cfg Config) *Gossip {
-	cfg.SealInterval = cmp.Or(cfg.SealInterval, DefaultSealInterval)
+	cfg.SealInterval = cmp.Or(cfg.SealInterval, defaultSealInterval(len(cfg.Genesis.Validators)))
 	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, DefaultRetainBytes)
 	cfg.RetainFor = cmp.Or(cfg.RetainFor, DefaultRetainFor)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
