@@ -16,7 +16,7 @@ var now = testkit.Start
 
 // Suspects is the validator's own opinion, once v's block has been due for so long.
 func (s *Standing) Suspects(v unit.Validator, height unit.Height, due time.Duration, now time.Time) bool {
-	s.Awaiting(v, height, due)
+	s.Awaiting(v, height, due, now)
 	return s.suspects(now)[v/8]>>(v%8)&1 == 1
 }
 
@@ -75,6 +75,51 @@ func TestASilentProposerIsPassedOverUntilItAsksAgain(t *testing.T) {
 	}
 	if s.Asked(2, 71); s.Suspects(2, 131, 0, now) {
 		t.Fatal("a proposer that recovered was not let back in")
+	}
+}
+
+func TestAProposerCannotWasteItsTurnsAndThenGiveThemUp(t *testing.T) {
+	for _, held := range []time.Duration{2900 * time.Millisecond, askWithin + 1, emptyLateAfter / 2} {
+		s, wasted := newStanding(), time.Duration(0)
+		for h := unit.Height(1); !s.Suspects(1, h, 0, now); h++ {
+			if wasted > lateAfter {
+				t.Fatalf("still waited for, after wasting %v in turns of %v", wasted, held)
+			}
+			s.Awaiting(1, h, held, now)
+			s.Awaiting(2, h, 0, now)
+			s.Asked(1, h)
+			s.Decided(h, false, now)
+			wasted += held
+		}
+	}
+}
+
+func TestABlockMakesUpForATurnThatWasLost(t *testing.T) {
+	s := newStanding()
+	for h := unit.Height(1); h < 20; h += 2 {
+		s.Asked(1, h)
+		s.Awaiting(1, h, askWithin, now)
+		s.Awaiting(2, h, 0, now)
+		s.Decided(h, false, now)
+		if s.Suspects(1, h+1, 0, now) {
+			t.Fatalf("suspected at height %d", h)
+		}
+		s.Decided(h+1, false, now)
+	}
+}
+
+func TestSuspicionAndNilVotesAddUpToAMajority(t *testing.T) {
+	j := &Jury{standing: newStanding(), opinions: make([]opinion, 60)}
+	j.standing.Overdue(59, now)
+	for juror := range unit.Validator(20) {
+		j.hear(juror, j.standing.suspects(now), now)
+	}
+	below := func(n int) func(int) bool { return func(v int) bool { return v < n } }
+	if j.PassOver(59, now) || j.Deserted(59, below(30), now) || !j.Deserted(59, below(31), now) {
+		t.Error("a proposer is not deserted by exactly a majority")
+	}
+	if !j.Deserted(59, func(v int) bool { return v >= 20 && v < 31 }, now) {
+		t.Error("those who suspect it and those who have left were not added up")
 	}
 }
 

@@ -119,4 +119,18 @@ func (j *Jury) PassOver(v unit.Validator, now time.Time) bool {
 	return 2*against > j.standing.validators.Power() || aside && fit >= j.standing.validators.OneHonest()
 }
 
+// Deserted reports whether over half of the power suspects v or has left its round.
+// A liar can have some pass it over, who then find no fault with it, and stall the rest.
+func (j *Jury) Deserted(v unit.Validator, left func(validator int) bool, now time.Time) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	var against int64
+	for i, o := range j.opinions {
+		if now.Sub(o.heard) < opinionLife && o.names(v) || left(i) {
+			against += j.standing.validators[i].Power
+		}
+	}
+	return 2*against > j.standing.validators.Power()
+}
+
 func (o opinion) names(v unit.Validator) bool { return o.suspects[v/8]>>(v%8)&1 == 1 }

@@ -47,6 +47,7 @@ type turn struct {
 
 type record struct {
 	took         time.Duration // how long its last block was due before it came
+	wasted       time.Duration // on its turns that gave no block, since its last that traded
 	asked        unit.Height   // the last height for which it asked for witnesses
 	silent       bool          // it let its last turn pass without asking
 	overdueUntil time.Time
@@ -96,8 +97,12 @@ func (s *Standing) Overdue(v unit.Validator, now time.Time) {
 func (s *Standing) Decided(height unit.Height, empty bool, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if v := s.awaited.proposer; s.awaited.height == height && s.late(s.records[v].took, empty) {
+	switch v := s.awaited.proposer; {
+	case s.awaited.height != height:
+	case s.late(s.records[v].took, empty):
 		s.overdue(v, now)
+	case !empty:
+		s.records[v].wasted = 0
 	}
 }
 
@@ -114,7 +119,7 @@ func (s *Standing) late(took time.Duration, empty bool) bool {
 }
 
 func (s *Standing) overdue(v unit.Validator, now time.Time) {
-	s.records[v].overdueUntil = now.Add(overduePenalty)
+	s.records[v].overdueUntil, s.records[v].wasted = now.Add(overduePenalty), 0
 	var power int64
 	for i, r := range s.records {
 		if now.Before(r.overdueUntil) {
@@ -129,15 +134,27 @@ func (s *Standing) overdue(v unit.Validator, now time.Time) {
 }
 
 // Awaiting notes that v's block of that height has been due for so long.
-func (s *Standing) Awaiting(v unit.Validator, height unit.Height, due time.Duration) {
+func (s *Standing) Awaiting(v unit.Validator, height unit.Height, due time.Duration, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if last := s.awaited; last.height == height && last.proposer != v {
+		s.lostTurn(last.proposer, now)
+	}
 	r := &s.records[v]
 	if this := (turn{v, height}); s.awaited != this || due > r.took {
 		s.awaited, r.took = this, due
 	}
 	if r.asked < height && due > askWithin {
 		r.silent = true
+	}
+}
+
+// lostTurn notes that v was awaited in vain. Such waits add up, or a liar could
+// hold every turn until just short of the timeout, and then give it up.
+func (s *Standing) lostTurn(v unit.Validator, now time.Time) {
+	r := &s.records[v]
+	if r.wasted += max(r.took, 0); r.wasted > lateAfter {
+		s.overdue(v, now)
 	}
 }
 

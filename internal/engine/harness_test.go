@@ -23,6 +23,7 @@ type chainApp struct {
 	pace       time.Duration
 	onApply    func(Decided) error
 	onCheck    func(height uint64) error
+	onPropose  func(round int32)
 
 	mu      sync.Mutex
 	roots   [][32]byte // after each applied block
@@ -45,6 +46,9 @@ func (a *chainApp) root() (root [32]byte) {
 }
 
 func (a *chainApp) Propose(ctx context.Context, height uint64, round int32) [][]byte {
+	if a.onPropose != nil {
+		a.onPropose(round)
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(a.pace):

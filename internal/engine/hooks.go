@@ -34,7 +34,7 @@ type ticker[T any] interface {
 
 // A timeoutWatcher sees every timeout that CometBFT sets. Since each round
 // begins with one, they tell the schedule where consensus is. It cuts short the
-// two that would wait for an absent proposer, and sets the last of a round
+// two that would wait for an absent proposer, and sets the last two of a round
 // early to leave it: CometBFT then precommits, and starts the next.
 type timeoutWatcher[T any] struct {
 	ticker[T]
@@ -79,7 +79,10 @@ func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
 	switch {
 	case step == cstypes.RoundStepPropose:
 		w.engine.roll.seen.open(at.height, w.engine.state.Votes) // only this step is always set under the lock
-		w.engine.exit.Store(&exit{at: at, failed: failed, take: w.endRound(timeout)})
+		w.engine.exit.Store(&exit{
+			at: at, failed: failed,
+			precommit: w.firing(timeout, cstypes.RoundStepPrevoteWait), leave: w.firing(timeout, cstypes.RoundStepPrecommitWait),
+		})
 		w.awaitProposal(newWait(at, failed, time.Duration(duration.Int()), time.Now()), w.set.Add(1), fire)
 	case step == cstypes.RoundStepPrecommitWait && w.engine.skips(at):
 		fire()
@@ -88,10 +91,10 @@ func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
 	}
 }
 
-// endRound returns what fires the last timeout of the round that began with this one.
-func (w *timeoutWatcher[T]) endRound(timeout T) func() {
+// firing returns what fires a later timeout of the round that began with this one.
+func (w *timeoutWatcher[T]) firing(timeout T, step cstypes.RoundStepType) func() {
 	fields := reflect.ValueOf(&timeout).Elem()
-	fields.FieldByName("Step").SetUint(uint64(cstypes.RoundStepPrecommitWait))
+	fields.FieldByName("Step").SetUint(uint64(step))
 	fields.FieldByName("Duration").SetInt(0)
 	return func() { w.ticker.ScheduleTimeout(timeout) }
 }
@@ -115,6 +118,8 @@ func (w *timeoutWatcher[T]) awaitProposal(wait *wait, number uint64, fire func()
 		fire()
 	case e.skips(at):
 		e.giveUp(at)
+		fire()
+	case other && e.deserted(proposer, at):
 		fire()
 	default:
 		if other {

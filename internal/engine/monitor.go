@@ -16,6 +16,8 @@ import (
 type Monitor interface {
 	// PassOver reports whether a validator's block is not worth waiting for.
 	PassOver(proposer int) bool
+	// Deserted reports whether to stop waiting for one, given who has left its round.
+	Deserted(proposer int, left func(validator int) bool) bool
 	// Awaiting is called repeatedly while another validator's block is awaited.
 	Awaiting(proposer int, height uint64, waited time.Duration)
 	// NextUp says that the rounds before this validator's own are being passed over.
@@ -32,6 +34,7 @@ type Monitor interface {
 type trusting struct{}
 
 func (trusting) PassOver(int) bool                   { return false }
+func (trusting) Deserted(int, func(int) bool) bool   { return false }
 func (trusting) Awaiting(int, uint64, time.Duration) {}
 func (trusting) PassedOver()                         {}
 func (trusting) NextUp()                             {}

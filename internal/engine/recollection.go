@@ -56,11 +56,11 @@ func (r *recollection) note(from int, address []byte, e p2p.Envelope, proposer f
 	}
 }
 
-// gaveUp reports whether a proposer's own prevotes show that it has nothing to offer at p.
-func (r *recollection) gaveUp(proposer int, p position) bool {
+// gaveUp reports whether a validator's own prevotes show that it expects no block at p.
+func (r *recollection) gaveUp(validator int, p position) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	vote := r.highest[proposer].prevote
+	vote := r.highest[validator].prevote
 	return vote.GetHeight() == p.height && (vote.Round > p.round || vote.Round == p.round && len(vote.BlockID.Hash) == 0)
 }
 

@@ -74,9 +74,7 @@ func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if direct := s.engine.direct; direct != nil {
 		direct.sendVote(*vote)
 	}
-	if vote.Type == cmtproto.PrevoteType {
-		s.engine.prevoted(roundOf(vote))
-	}
+	s.engine.voted(vote)
 	return nil
 }
 

@@ -3,6 +3,8 @@ package engine
 import (
 	"sync/atomic"
 	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
 
 // A validator passes over a round whose proposer is down, in disgrace or not
@@ -30,6 +32,13 @@ func (e *Engine) skips(p position) bool {
 		(e.passedOver(proposer, p.height) || e.roll.seen.gaveUp(proposer, p))
 }
 
+// deserted reports whether so many have left the round at p that it is not worth
+// waiting for any longer. Unlike one that is passed over, it counts as failed.
+func (e *Engine) deserted(proposer int, p position) bool {
+	return p.round <= lastSkippable(len(e.cfg.Validators)) &&
+		e.cfg.Monitor.Deserted(proposer, func(v int) bool { return e.roll.seen.gaveUp(v, p) })
+}
+
 func (e *Engine) passedOver(validator int, height int64) bool {
 	return e.cfg.Monitor.PassOver(validator) || validator != e.self && (e.unreachable(validator) || e.roll.excused(validator, height))
 }
@@ -51,7 +60,9 @@ type exit struct {
 	at     position
 	failed int32       // how many rounds before it were waited for in vain
 	open   atomic.Bool // the round is given up
-	take   func()
+	// It is taken in two steps, so that the precommit is in the log before the next
+	// round's proposal is signed. After that the signer would not sign it again.
+	precommit, leave func()
 }
 
 // failedBefore counts the rounds before p that were not passed over. Timeouts
@@ -105,10 +116,14 @@ func (e *Engine) giveUp(p position) {
 	}
 }
 
-// prevoted is told that this validator's prevote at p is signed and sent.
-func (e *Engine) prevoted(p position) {
-	if x := e.exit.Load(); x != nil && x.at == p && x.open.Load() {
-		x.take()
+// voted is told that a vote of this validator's is signed and sent.
+func (e *Engine) voted(vote *cmtproto.Vote) {
+	switch x := e.exit.Load(); {
+	case x == nil || x.at != roundOf(vote) || !x.open.Load():
+	case vote.Type == cmtproto.PrevoteType:
+		x.precommit()
+	default:
+		x.leave()
 	}
 }
 

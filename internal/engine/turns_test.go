@@ -209,6 +209,60 @@ func TestProposerIsNotTimedWhileAQuorumIsStillInTheRoundBefore(t *testing.T) {
 	}
 }
 
+// Once it has signed a proposal, the signer will not sign that precommit again.
+func TestAProposerLogsItsLastPrecommitFirst(t *testing.T) {
+	w, proposals := newNetwork(t, 4, 0), new(atomic.Int32)
+	order := w.rotation()
+	next, dead := order[0], order[3]
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+		w.configs[i].Absent = func(v int) bool { return v == dead }
+	}
+	w.apps[next].onPropose = func(round int32) {
+		if round == 0 {
+			return
+		}
+		// CometBFT counts a vote of its own only once it has logged it.
+		if e := w.engines[next]; e.state.Votes.Precommits(round-1).GetByAddress(e.addresses[next]) == nil {
+			t.Error("it proposes, and a crash would lose its precommit of the round before")
+		}
+		proposals.Add(1)
+	}
+	w.start(order[:3]...)
+	await(t, "proposals after the dead one's turn", func() bool { return proposals.Load() >= 3 })
+}
+
+// wary suspects one proposer, and needs three others to have left it.
+type wary struct {
+	trusting
+	of, validators int
+}
+
+func (m wary) Deserted(proposer int, left func(int) bool) bool {
+	gone := 0
+	for v := range m.validators {
+		if left(v) {
+			gone++
+		}
+	}
+	return proposer == m.of && gone >= 3
+}
+
+// The liar is absent to some and present to the rest, so neither side is a quorum.
+func TestThoseWhoSuspectAProposerLeaveItWithThoseWhoPassedItOver(t *testing.T) {
+	const n = 7
+	w := newNetwork(t, n, 0)
+	order := w.rotation()
+	hasty, liar := order[:3], order[n-1]
+	for i := range w.configs {
+		w.configs[i].ProposeTimeout = time.Hour
+		w.configs[i].Absent = func(v int) bool { return slices.Contains(hasty, i) && v == liar }
+		w.configs[i].Monitor = wary{of: liar, validators: n}
+	}
+	w.start(order[:n-1]...)
+	w.reach(n, order[:n-1]...)
+}
+
 type prejudiced struct {
 	trusting
 	against    map[int]bool

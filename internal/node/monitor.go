@@ -22,9 +22,13 @@ func (m monitor) PassOver(proposer int) bool {
 	return m.jury.PassOver(unit.Validator(proposer), time.Now())
 }
 
+func (m monitor) Deserted(proposer int, left func(validator int) bool) bool {
+	return m.jury.Deserted(unit.Validator(proposer), left, time.Now())
+}
+
 func (m monitor) Awaiting(proposer int, height uint64, waited time.Duration) {
 	due := min(waited, time.Since(m.voter.Head.Load().Earliest().Clock()))
-	m.standing.Awaiting(unit.Validator(proposer), unit.Height(height), due)
+	m.standing.Awaiting(unit.Validator(proposer), unit.Height(height), due, time.Now())
 }
 
 func (m monitor) PassedOver() { m.witness.Announce() }
