@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -175,6 +176,18 @@ func TestAStolenKeyCannotKeepItselfFromBeingRevoked(t *testing.T) {
 		if r = h.commit(testkit.Request(h.genesis, eve, h.owner, now+1000, nil, key(envelope.GrantKey, unit.Address{}, 0))); len(r.Body.Actions) != 0 {
 			t.Error("a removal of nothing passes the rate")
 		}
+	}
+}
+
+func TestRevokingAKeyThatIsNotHeldDoesNotPassTheRate(t *testing.T) {
+	h := newHoard(t, 0, hoardedStop)
+	h.genesis.Rules.NonceBehind, h.genesis.Rules.EquityPerMessage = 2*unit.Second, genesis.MaxMoney
+	now := unit.ID(h.state.Time())
+	grant := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: testkit.Address("bot"), Until: unit.Time(2 * now)}}
+	revoke := envelope.Action{Kind: envelope.RevokeKey, Account: &envelope.AccountAction{Address: testkit.Address("stranger")}}
+	r := h.commit(testkit.Sign(testkit.Key("ana"), now, append([]envelope.Action{grant}, slices.Repeat([]envelope.Action{revoke}, 50)...)...))
+	if last := r.Statements[len(r.Statements)-1].Outcomes; last[len(last)-1].Reason != refusal.RateLimited {
+		t.Errorf("the last of 50 got %+v", last[len(last)-1])
 	}
 }
 

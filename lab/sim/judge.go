@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -154,8 +155,11 @@ func (j *judge) watchOutcomes(p *process) {
 			j.fail("%v's outcomes of block %d: %v", p, height, err)
 		}
 		truth := j.heights[height]
-		if truth.statements.Count > 0 && block.ListOf(outcomes.StatementTree()) != truth.statements {
-			j.fail("%v serves outcomes that are not block %d's", p, height)
+		// The archive's tree gives the proofs, but it may be older than the statements beside it.
+		for _, tree := range []merkle.Tree{outcomes.StatementTree(), merkle.Of(outcomes.Statements)} {
+			if truth.statements.Count > 0 && block.ListOf(tree) != truth.statements {
+				j.fail("%v serves outcomes that are not block %d's", p, height)
+			}
 		}
 		if len(outcomes.Statements) > 0 && p.Archive.BookHeight() < height {
 			j.count("outcomes served ahead of the book")
