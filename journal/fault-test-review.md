@@ -18,7 +18,7 @@ verifies their votes like any others. But three faults of liveness were real. Ea
 
 **What is left**, from reading and not seen in a run. A proposer signs its proposal before its precommit of the round before is logged. If it
 dies in that moment, and every peer loses that precommit too, and f others stay down, the round before may lack a quorum until one of them returns.
-The remote signer was read against these changes, but not run in a series of passed rounds.
+(It was real: see [the second review](#a-second-review).) The remote signer was read against these changes, but not run in a series of passed rounds.
 
 ## Changes to fault tests
 
@@ -46,3 +46,37 @@ The remote signer was read against these changes, but not run in a series of pas
 | e7f830b: the simulator's reset check | **Weaker than it had to be**: it excused any signer whose book trailed. It now excuses only one that was just wiped. 150 seeds pass, with 32 resets |
 | 44b5894: the ideal price jump | A narrower range, but at another scale. The old case is back beside it, and passes |
 | dcb0304 | Stricter: two new checks |
+
+## A second review
+
+By another reader who wrote none of the code, of e17f8c0, 13dfd16 (standing aside), ab97798 (taking over a cut), 6da3ada (the book that
+stands still) and c2d992e (outcomes from peers). No wrong answer or fork was found. Three faults of liveness were, by reading, and 8888ba2
+fixes them. The lab has no liar that plays the first two, so they are shown by these tests alone.
+
+| Fault | Fix | Test |
+|---|---|---|
+| **A liar could waste every turn unblamed.** It held the round for 2.9 s, and then stood aside or voted nil. No timeout ran out, and only the last proposer awaited at a height was judged late | Waits that give no block add up, and at 1.5 s the proposer is overdue. A timely block that trades clears the account | `TestAProposerCannotWasteItsTurnsAndThenGiveThemUp`, `TestABlockMakesUpForATurnThatWasLost` |
+| **So could one that told peers different things.** If 11 of 60 passed it over, they found no fault with it, and the 30 who waited were no majority | Those who suspect it and those who have voted nil are added up. That round counts as failed, so timeouts still grow | `TestThoseWhoSuspectAProposerLeaveItWithThoseWhoPassedItOver`, which hung before; `TestSuspicionAndNilVotesAddUpToAMajority` |
+| **A proposer signed before its last precommit was logged**, every time that it followed a round passed over. The halt that this allows was not reproduced | A round is left in two steps, and the precommit is logged between them | `TestAProposerLogsItsLastPrecommitFirst`, which failed 3 times of 3 before; 30 starts of `TestValidatorsKilledWhilePassingOverResume` |
+
+**Sound, by reading.** If everyone loses their books, fewer than f+1 are fit and nobody stands aside, so a reset has a proposer. Liars that
+claim to be fit can keep all the honest aside, but only until two thirds of the rounds have gone by. A trial is reused only for the same parent,
+time and cut, and a cut names its batches by hash. A peer's outcomes are hashed against the committed header before anyone sees them.
+
+**Left as it is**, from reading and not seen in a run:
+
+- A liar whose turn fails can leave the next proposer a cut that only that one finds level. It then loses 0.9 s before it tries its own, and
+  its whole turn if so many lag that fewer than f+1 refuse. Each further attempt costs the liar a turn in which it is awaited.
+- Donors cannot keep a book still for ever, but the bound is poor: 20 s for each chunk. Honest donors keep three checkpoints, so if a
+  download outlasts those, liars alone have the rest and can drip it. The victim was already 20 s behind, and still votes. A restart ends it.
+
+| Change to a test | Verdict |
+|---|---|
+| 2fa8634: the shedding test at 6 s | As strict as it first was. It fails with the limit at 8 s |
+| 8630578: the torn log, the price jump, the strain test, `requests-reordered.toml` | Stricter: cases are added, and none is relaxed |
+| 8630578: the simulator's reset check | Stricter: it excuses a subset of those that it did |
+| 8630578: two tests of the engine | New. `TestVotesAreLoggedBeforeTheNextRound` fails without the fix that it guards |
+| bcaae21: revocation in the matcher's model | Follows the documented rule, and the random traffic reaches it: with either the throttled or the stale case taken out of the matcher, `TestAgreesWithModel` fails. **A gap**: the model shares `Trader.Revokes`, so letting any revocation pass the rate failed nothing. `TestRevokingAKeyThatIsNotHeldDoesNotPassTheRate` now does |
+| 7e6a210: the model's open orders omit `Replaces` | One field fewer, by intent: no API serves it. It must now be 0, and all else is compared as before |
+| aabb6d6: the dead-man reason in the model | Stricter: it requires a reason where there was none |
+| c2d992e: the judge reads fetched outcomes | As strict, but **with an old gap that now mattered**: it compared the archive's cached tree, and not the statements. An archive that dropped a fetched statement passed 6 seeds of 6. The judge now hashes the statements too: that archive fails all 6, and the real one passes 40. No simulated donor lies; `internal/outcomes` tests that |
