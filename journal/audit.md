@@ -92,6 +92,18 @@ In the documents, all mended:
 - guarantees.md said that nothing is limited by network address, and operating.md gave those limits.
 - A replayed order can be answered `ok` with the `error` `replayed`, though it filled. The reference said that `error` means refused.
 
+## Afterwards
+
+aabb6d6 and a1dd0db fix the two findings. The schedule was then run once at 13 validators and scale 0.02, on f42d83e, in the same way.
+**All 29 promises were kept**, over 1,145 blocks and 5,402 fills, also when judged again by [the stricter checker](fault-test-review.md#a-second-review).
+The lab's checker found no violation in 20,006 fills. The run at 60 was not repeated on one machine. Two more faults came to light:
+
+- **A first copy could be called a replay**, if a cancel had overtaken its first order. The answer said that it had changed nothing,
+  while its other orders could still be placed. It was found by reading, and f42d83e fixes it.
+- **Two validators each took over 7 GiB and a core for four seconds**, which no promise covers. To ask for huge pages the collector
+  allocated 8 GiB that it meant never to touch, but Go clears all of an object that begins in used pages. 199369d allocates without
+  clearing. In its test a 1 GiB object took 1,023 MiB before. A second run of the audit, on that commit, was cut short and has no verdict.
+
 ## Changes to the checker after it first ran
 
 - It took that last answer for a violation. It now accepts `replayed` in either place, but only of a request that was sent more than once.

@@ -80,3 +80,17 @@ time and cut, and a cut names its batches by hash. A peer's outcomes are hashed 
 | 7e6a210: the model's open orders omit `Replaces` | One field fewer, by intent: no API serves it. It must now be 0, and all else is compared as before |
 | aabb6d6: the dead-man reason in the model | Stricter: it requires a reason where there was none |
 | c2d992e: the judge reads fetched outcomes | As strict, but **with an old gap that now mattered**: it compared the archive's cached tree, and not the statements. An archive that dropped a fetched statement passed 6 seeds of 6. The judge now hashes the statements too: that archive fails all 6, and the real one passes 40. No simulated donor lies; `internal/outcomes` tests that |
+
+## A second review
+
+By another reader, who wrote none of these three changes. The tightenings are that reader's, and nobody else has checked them.
+
+| Change | Verdict |
+|---|---|
+| c4c0acf: the audit accepts `replayed` as an order's own error | **The answer is honest**: it says that this copy changed nothing and that the first may have traded. The change was stricter than what it replaced elsewhere, but **any request sent twice could be called a replay, even by every validator, and even its first copy**. Since ed7dcd5 another copy must have been sent before the answer, and not have been turned away; and for an order's own error, an earlier block than the answer's must have taken it. The old records at 13 and 60 validators keep this. My first version wrongly discounted a copy that a block had refused |
+| `accounts.guests` | **No effect without the key**, by reading: the set is then empty, each exemption is a lookup in it, and the genesis, index and plan are unchanged. Only the audit's workloads set it. With it, the lab does not check guests' signatures, orders or pools; the audit's `signed`, `within_order`, `balances` and `isolated` do, so such a run needs both verdicts. Left as it is. The lab has no test of its own for guests |
+| 4f6a388: the screen's halt became its own test, and allows 503s | The allowance is fair, since a validator that wakes is behind. But it was **weaker**: it excused any 503 from those two at any time, and no longer showed that both could carry the chain afterwards. Since 7741361 there may be none before they wake, each must say `catching_up`, and the test goes on to kill a third validator and trade, with no 503 once the three agree. 3 runs of 3 pass |
+| f94f0d7: `books-drift.patch` | The same bug on the new line. Still caught: `same_book` broke 3 times |
+
+Two more gaps in the audit were closed in ed7dcd5: it accepted `dead_man` for an order that only a plain cancel had reached, and
+`rejected` for a cancelled one. Reading the replay path also found a false `replayed` in the system: see [the audit](audit.md#afterwards).
