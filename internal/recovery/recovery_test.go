@@ -194,3 +194,18 @@ func FuzzMessages(f *testing.F) {
 		testkit.Canonical[page](t, b)
 	})
 }
+
+func TestABookThatKeepsFallingBehindIsReplacedLessAndLessOften(t *testing.T) {
+	var r rest
+	now := time.Now()
+	for i := range 8 {
+		r.begin(now)
+		if got, want := r.until.Sub(now), min(firstRest<<i, longestRest); got != want {
+			t.Fatalf("checkpoint %d must last %v, want %v", i, got, want)
+		}
+		now = r.until.Add(leapAfter)
+	}
+	if r.begin(now.Add(time.Hour)); r.span != firstRest {
+		t.Errorf("after a good hour, the next must last %v", r.span)
+	}
+}

@@ -22,15 +22,35 @@ const (
 	// leapAfter is the lag beyond which a checkpoint is quicker than verifying and
 	// matching all that was missed. The old book is kept until the new one is whole.
 	leapAfter = 20 * time.Second
+	// Every peer writes a checkpoint for whoever asks. So that a machine which cannot
+	// keep up does not drag the others behind too, a book must last for firstRest
+	// before it is replaced, and twice as long each time that it has to be.
+	firstRest, longestRest = 30 * time.Second, 16 * time.Minute
 )
 
 // seeker finds a book whenever the replica has none, or one that is far behind.
 type seeker struct {
 	*finder
 	resets *resets
+	rest   rest
 }
 
-func newSeeker(cfg Config, resets *resets) *seeker { return &seeker{newFinder(cfg, kindGet), resets} }
+func newSeeker(cfg Config, resets *resets) *seeker {
+	return &seeker{finder: newFinder(cfg, kindGet), resets: resets}
+}
+
+// A rest is the time after a checkpoint in which its book is not given up for lagging.
+type rest struct {
+	until time.Time
+	span  time.Duration
+}
+
+func (r *rest) begin(now time.Time) {
+	if r.span = min(2*r.span, longestRest); now.Sub(r.until) > r.span {
+		r.span = firstRest // the last book lasted well
+	}
+	r.until = now.Add(r.span)
+}
 
 func (s *seeker) run(ctx context.Context, syncing func() bool) error {
 	for ctx.Err() == nil {
@@ -52,7 +72,9 @@ func (s *seeker) run(ctx context.Context, syncing func() bool) error {
 	return ctx.Err()
 }
 
-func (s *seeker) needed() bool { return s.Replica.Lag() > leapAfter }
+func (s *seeker) needed() bool {
+	return !s.Replica.Position.Load().HasBook || s.Replica.Lag() > leapAfter && time.Now().After(s.rest.until)
+}
 
 // seek returns once there is a recent book, however that came about. The
 // ledger goes first: votes need it, and a checkpoint would only age meanwhile.
@@ -92,6 +114,7 @@ func (s *seeker) adopt(ctx context.Context, c checkpoint, donors []unit.Validato
 		s.Logger.Warn("could not fetch a checkpoint", "height", c.Height, "err", err)
 		return
 	}
+	s.rest.begin(time.Now())
 	s.Logger.Info("recovered the book", "height", c.Height, "chunks", c.Chunks.Count, "took", time.Since(began))
 }
 
