@@ -59,8 +59,8 @@ fixes them. The lab has no liar that plays the first two, so they are shown by t
 | **So could one that told peers different things.** If 11 of 60 passed it over, they found no fault with it, and the 30 who waited were no majority | Those who suspect it and those who have voted nil are added up. That round counts as failed, so timeouts still grow | `TestThoseWhoSuspectAProposerLeaveItWithThoseWhoPassedItOver`, which hung before; `TestSuspicionAndNilVotesAddUpToAMajority` |
 | **A proposer signed before its last precommit was logged**, every time that it followed a round passed over. The halt that this allows was not reproduced | A round is left in two steps, and the precommit is logged between them | `TestAProposerLogsItsLastPrecommitFirst`, which failed 3 times of 3 before; 30 starts of `TestValidatorsKilledWhilePassingOverResume` |
 
-**Sound, by reading.** If everyone loses their books, fewer than f+1 are fit and nobody stands aside, so a reset has a proposer. Liars that
-claim to be fit can keep all the honest aside, but only until two thirds of the rounds have gone by. A trial is reused only for the same parent,
+**Sound, by reading.** If everyone loses their books, fewer than f+1 are fit and nobody stands aside, so a reset has a proposer. Liars
+alone cannot make up those f+1, so some honest proposer is always awaited. A trial is reused only for the same parent,
 time and cut, and a cut names its batches by hash. A peer's outcomes are hashed against the committed header before anyone sees them.
 
 **Left as it is**, from reading and not seen in a run:
