@@ -191,7 +191,13 @@ func trading(ctx context.Context, endpoint string, since time.Time) bool {
 	s := response.Msg
 	// A network that resumes resets its book, and then refuses IDs up to a floor.
 	current := s.Time > max(since.UnixMicro(), int64(s.IdFloor))
-	return s.Voting && s.HasBook && !s.CatchingUp && current && s.BookHeight+1 >= s.Height && knowsAll(ctx, exchange)
+	return s.Voting && s.HasBook && !s.CatchingUp && current && s.BookHeight+1 >= s.Height && knowsAll(ctx, exchange) && priced(ctx, exchange)
+}
+
+// priced reports whether every index is fresh. Until then no money can move.
+func priced(ctx context.Context, exchange halyardv1connect.ExchangeClient) bool {
+	response, err := exchange.GetMarkets(ctx, connect.NewRequest(&halyardv1.GetMarketsRequest{}))
+	return err == nil && !slices.ContainsFunc(response.Msg.Markets, (*halyardv1.Market).GetStale)
 }
 
 // knowsAll reports whether a validator has heard where all the others are. A
