@@ -57,6 +57,8 @@ A second run of `overload.toml`, at ee5d844, gave a longest wait of 1.4 s, 95 fi
 **Faults are not mistaken for overload.** Seven validators on four cores, at 6,000 messages a second, went through gossip delay,
 a gossip cut, crashes, a partition and a pause (ee5d844). The report counts one message in a million refused as `overloaded`.
 
+Later code does [worse on some of these](new-user.md#a-figure-that-had-gone-stale).
+
 ## What was tried, in order
 
 | Step | Result |

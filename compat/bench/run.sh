@@ -6,7 +6,7 @@ cd "$(dirname "$0")/../.."
 port=${PORT:-18080}
 dir=$(mktemp -d)
 pids=
-trap 'kill $pids; wait; rm -r "$dir"' EXIT
+trap 'kill $pids 2>/dev/null || :; wait; rm -r "$dir"' EXIT
 trap exit INT TERM
 
 bin/halyard-lab crowd init "$dir" --port "$port" >/dev/null
