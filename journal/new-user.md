@@ -7,6 +7,7 @@ machine of 32 cores, shared and busy, with Go 1.26.8, Node 20.20 and a fast way 
 |---|---|---|
 | `make devnet`, from empty caches to "ready" | 7741361 | 46 s |
 | `make test`, from empty caches | 2c6b51d | 7 min 23 s, and no test failed |
+| `make test`, with the builds cached but no test's result | 6de3471 | 5 min 10 s, and no test failed |
 
 The first `make test` used 43 minutes of processor time and left 4 GB of caches, so **a laptop will take well over ten minutes**. That was not
 measured. The longest part is `cmd/halyard-lab`, at 162 s, which runs networks in real time.
