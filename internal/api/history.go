@@ -105,15 +105,23 @@ func (x *exchange) ListOrders(ctx context.Context, request *connect.Request[pb.A
 	})
 }
 
+// errMayHaveEnded stands in for an open order, which has no height to tell how old the news is.
+var errMayHaveEnded = refusal.Errorf(refusal.CatchingUp, "this validator's book is behind its blocks, and the order may have ended since; ask another")
+
 func (x *exchange) GetOrder(ctx context.Context, request *connect.Request[pb.GetOrderRequest]) (*connect.Response[pb.GetOrderResponse], error) {
 	account, err := parseAddress(request.Msg.Account)
 	if err != nil {
 		return nil, err
 	}
 	return queryNow(ctx, x, func() (*pb.GetOrderResponse, error) {
+		// Taken first: a book that catches up during the search may have been read before it did.
+		lag := x.node.BookLag()
 		order, found, err := x.findOrder(ctx, account, request.Msg)
 		if !found {
 			return new(pb.GetOrderResponse), err
+		}
+		if !order.Status.Ends() && lag >= maxBookLag {
+			return nil, errMayHaveEnded
 		}
 		return &pb.GetOrderResponse{Order: x.describePastOrder(&order)}, nil
 	})

@@ -55,3 +55,26 @@ func TestHistorySaysWhenItIsNotWhole(t *testing.T) {
 	v.catchingUp.Store(true)
 	equal(t, "while the archive trails the chain", refusalIn(failure(t, c.ListAccountFills, mine)).GetCode(), "catching_up")
 }
+
+func TestABookThatTrailsCallsNoOrderOpen(t *testing.T) {
+	v := start(t, nil)
+	v.openIndex()
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- v.index.Run(ctx) }()
+	defer func() { cancel(); <-ended }()
+	c, ana := v.client(), testkit.Address("ana").String()
+	filled, open := v.sign("ana", order(unit.Sell, 2, 100_000)), v.sign("ana", order(unit.Sell, 2, 100_100))
+	submit(t, c, filled.Raw, open.Raw, v.sign("ben", order(unit.Buy, 2, 100_000)).Raw)
+	v.commit()
+	for _, book := v.index.Height(); book < 1; _, book = v.index.Height() {
+		call(t, c.ListOrders, &pb.AccountHistoryRequest{Account: ana}) // which waits a moment
+	}
+	byID := func(id unit.ID) *pb.GetOrderRequest { return &pb.GetOrderRequest{Account: ana, Id: uint64(id)} }
+
+	v.bookLag.Store(int64(maxBookLag - 1))
+	equal(t, "while the book keeps pace", call(t, c.GetOrder, byID(open.ID(0))).Order.Status, "resting")
+	v.bookLag.Store(int64(maxBookLag))
+	equal(t, "once it trails", refusalIn(failure(t, c.GetOrder, byID(open.ID(0)))).GetCode(), "catching_up")
+	equal(t, "an order that has ended", call(t, c.GetOrder, byID(filled.ID(0))).Order.Status, "filled")
+}
