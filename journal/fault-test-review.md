@@ -94,3 +94,8 @@ By another reader, who wrote none of these three changes. The tightenings are th
 
 Two more gaps in the audit were closed in ed7dcd5: it accepted `dead_man` for an order that only a plain cancel had reached, and
 `rejected` for a cancelled one. Reading the replay path also found a false `replayed` in the system: see [the audit](audit.md#afterwards).
+
+**`faults-in-brief.toml` with 13 validators** went 16.8 s without a trading block at f76b323, and that is rounding. Its last third is 5 of 13, so
+with 4 down only 4 books are current, and a certificate needs 5. The gap is that of the two faults' overlap, empty blocks kept committing, and a
+proposer logged "power 4 signed and 0 refused". A copy with 4 lagging, run only as a control, waited at most 0.44 s in that phase. At 60 there are
+21 books for the 20 needed. The file is unchanged.

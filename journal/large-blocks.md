@@ -26,10 +26,10 @@ seconds. They were then refused too, probably as a burst that the connection had
 **The price:** a replay flood is slowed later. In one run of `floods.toml` at 608fc86, at a load average of 171, honest fills under `replay` took
 2.8 s at the median, against 1.1 s in [overload.md](overload.md), and 70% of honest messages were accepted under `dust`. That run is too noisy to
 blame the change, or to clear it. Since then an envelope received earns back two excuses and not all. With that, on the busy Xeon and 100,000
-resting, the gap shed 89,776 in a run where the lab itself was 4 s late, and nothing in the next two. The floods were not run again.
+resting, the gap shed 89,776 in a run where the lab itself was 4 s late, and nothing in the next two. The floods were [run again later](overload.md#measured-again).
 
 Changed by reasoning, with unit tests but no run that shows a gain: the busiest of 60 lanes has a window 40% larger; a window does not
-shrink while each block leaves less behind; orders are refused after 8 s without a block, not 5; one empty block does not halve the next
+shrink while each block leaves less behind; orders are refused after 8 s without a block, not 5 (since undone); one empty block does not halve the next
 cut; copies are known by 32-bit tags, not a Bloom filter; and a backlog of over two blocks is held undecoded, to bound its memory.
 
 ## Larger cuts made overload worse

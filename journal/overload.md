@@ -100,3 +100,32 @@ its own lane 250 ms behind, or have stopped. It logs both kinds of shedding.
 | Its fill p99, 10 to 20 s and 20 to 30 s after the load fell | 0.9 s, 0.9 s | 2.6 s, 0.9 s |
 
 When all are strained the new condition held every time, so I take the differences in the last two rows for the machine's noise.
+
+## Measured again
+
+At f76b323, set up as above, at a load average of 2 to 25. Most flood runs were made seven at once, each on cores of its own.
+
+`overload.toml`, one run: the longest wait for a block that trades was 5.7 s in the first 10 s and 1.9 s in the next 20, with 151 fills a second.
+Fill p99 was 0.8 s from 10 s after the load fell.
+
+**The replay flood has not regressed.** Honest fill p50 was 0.82, 0.87 and 0.88 s, against 1.46 and 1.57 s for the code of a7791c3. The 2.8 s
+in [large-blocks.md](large-blocks.md) did not recur.
+
+**Funded floods have.** During `dust` and `churn`, a figure for each run:
+
+| Code | Longest wait for a block that trades | Honest messages accepted under `dust` |
+|---|---|---|
+| a7791c3 | 1.8 s, 1.5 s | 96%, 97% |
+| Just before 243477b | 1.7 s | 96% |
+| Just before 108cb2f | 2.3 s | 93% |
+| Just before 608fc86 | 3.8 s | 89% |
+| 608fc86, which slows a refused stream much later | 6.6 s, 7.3 s | 62%, 78% |
+| Just before ab97798, which takes over a failed round's cut | 6.8 s | 80% |
+| Just before 6da3ada | 11.0 s | 57% |
+| **f76b323** | **10.8 s, 7.4 s, 7.1 s** | 56%, 64%, 61% |
+| f76b323, never taking over a cut | 2.4 s, 3.8 s | 94%, 94% |
+| f76b323, shedding at every strain as before 108cb2f | 6.1 s, 2.8 s | 91%, 90% |
+
+No one commit explains it. It was already there at 608fc86, before cuts were taken over, and yet not taking them over undoes most of it.
+In the logs that were read, verification fell seconds behind, and witnesses refused cut after cut as not level. A proposer that takes over such a cut
+would spend its turn on it. None of this is fixed, and neither variant was run at the peak, for which those changes were made.
