@@ -50,7 +50,7 @@ func (e *Engine) reportInvalid(why error) {
 	if proposer < 0 {
 		return
 	}
-	e.giveUp(roundOf(proposal))
+	defer e.giveUp(roundOf(proposal)) // last, so that the next proposer knows why
 	signed, _ := proposal.Marshal() // cannot fail: both were decoded from these forms
 	encoded, _ := block.Marshal()
 	e.cfg.Monitor.Caught(conduct.Lie{

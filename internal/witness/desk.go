@@ -206,7 +206,7 @@ func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked uni
 			return nil, 0, err
 		}
 	}
-	last := d.lastMatched(q.slot).Swap(q)
+	last := d.lastMatched(q.slot).Swap(&takenUp{*q, d.proposer})
 	again := last != nil && last.slot == q.slot && last.Time == q.Time
 	began := time.Now()
 	matched, err := d.Replica.Try(q.Parent, match.Input{

@@ -139,10 +139,12 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	s.answers.Store(a)
 	defer s.answers.Store(nil)
 
-	// If an earlier proposer had this block witnessed and then failed, the books still
+	// If an earlier proposer had this block witnessed and then lied, the books still
 	// hold its match. A fresher cut would have them undo that and match more, and
-	// each failure would make the next round slower.
-	if q := s.lastMatched(slotAfter(head)).Load(); q != nil && q.slot == slotAfter(head) && time.Since(q.Time.Clock()) < inheritLife {
+	// each lie would make the next round slower. After any other failure, the cut
+	// itself may be to blame.
+	if q := s.lastMatched(slotAfter(head)).Load(); q != nil && q.slot == slotAfter(head) &&
+		s.Standing.IsLiar(q.proposer, time.Now()) && time.Since(q.Time.Clock()) < inheritLife {
 		if txs, err := s.gather(ctx, &request{q.slot, q.Time, s.Self, q.Cut}, a.queue); err == nil {
 			return txs, nil
 		}

@@ -81,7 +81,7 @@ type Service struct {
 	serving atomic.Pointer[serving] // set by Serve
 	handle  map[mesh.Kind]func(from int, msg []byte)
 	pace    pace
-	matched [2]atomic.Pointer[request] // see lastMatched
+	matched [2]atomic.Pointer[takenUp] // see lastMatched
 
 	proposing sync.Mutex // held by Prepare and Propose
 	early     *early
@@ -135,9 +135,15 @@ func (s *Service) send(to unit.Validator, kind mesh.Kind, msg []byte) {
 	s.Control.Send(int(to), kind, msg)
 }
 
+// takenUp is a request that a witness has agreed to match, and who made it.
+type takenUp struct {
+	request
+	proposer unit.Validator
+}
+
 // lastMatched holds the last request that this validator took up as a witness for a
 // slot, or one for another slot. Two heights can be under way at once.
-func (s *Service) lastMatched(of slot) *atomic.Pointer[request] { return &s.matched[of.Height%2] }
+func (s *Service) lastMatched(of slot) *atomic.Pointer[takenUp] { return &s.matched[of.Height%2] }
 
 // choose is the cut that this validator would propose after head: no more than
 // it can match in time, and less after empty blocks, so that a backlog too

@@ -241,10 +241,16 @@ func TestTheNextRoundCanBeginOnABlockThatIsOnlyWitnessed(t *testing.T) {
 	}
 }
 
-func TestAFailedRoundsCutIsTakenOverAndNotMatchedAgain(t *testing.T) {
+func TestALiarsCutIsTakenOverAndNotMatchedAgain(t *testing.T) {
 	n := newNetwork(t)
 	n.send(0, "ana", order(unit.Buy), 0, 1, 2, 3)
 	next := n.validators[1]
+	honest := n.propose(0)
+	meshtest.Eventually(t, "the next proposer has matched", func() bool { return next.lastMatched(n.first()).Load() != nil })
+	if bytes.Equal(n.propose(1)[0], honest[0]) {
+		t.Fatal("the cut of an honest failure was taken over")
+	}
+	next.Standing.Lied(0, time.Now())
 	// On a slow machine the cut can go stale first, which is then no test of this.
 	meshtest.Eventually(t, "a block is inherited", func() bool {
 		failed := n.propose(0)
