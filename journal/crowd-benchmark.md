@@ -52,3 +52,14 @@ keeps cores for consensus. That does not settle what happens at 10,000, which ne
 
 Two things looked like faults and were the clients' own: nktkas reads a client id such as `0x00…01` as the order number 1, and
 ccxt.pro turns long numbers in a message into strings.
+
+## On separate machines
+
+Commit 98d5d77: four validators on their own 4-core virtual machines in one region, and the load and ccxt on a fifth of 8 cores. All 2,000
+sockets and 5,000 requests a second went to one validator, for 60 s, three times in a row. Every request was committed, and no answer was wrong.
+
+| Run | ccxt p50 | **ccxt p99** (target 800) | ccxt, slowest | The crowd's p99 |
+|---|---|---|---|---|
+| 1 | 254 | **614** | 1,973 | 757 |
+| 2 | 235 | **557** | 632 | 567 |
+| 3 | 250 | **576** | 959 | 563 |

@@ -129,3 +129,7 @@ in [large-blocks.md](large-blocks.md) did not recur.
 No one commit explains it. It was already there at 608fc86, before cuts were taken over, and yet not taking them over undoes most of it.
 In the logs that were read, verification fell seconds behind, and witnesses refused cut after cut as not level. A proposer that takes over such a cut
 would spend its turn on it. None of this is fixed, and neither variant was run at the peak, for which those changes were made.
+
+Afterwards, taking over was narrowed to a liar's cut (46dfa9b), so that it never happens in this workload. Three runs then gave 8.3, 10.3 and 8.2 s.
+So the two good runs without it were luck, and the first suspect is 608fc86: slowing a refused stream had also kept a flood from being
+admitted faster than peers could verify it.
