@@ -51,7 +51,7 @@ func (e *Engine) reportInvalid(why error) {
 		return
 	}
 	defer e.giveUp(roundOf(proposal)) // last, so that the next proposer knows why
-	signed, _ := proposal.Marshal() // cannot fail: both were decoded from these forms
+	signed, _ := proposal.Marshal()   // cannot fail: both were decoded from these forms
 	encoded, _ := block.Marshal()
 	e.cfg.Monitor.Caught(conduct.Lie{
 		Validator: unit.Validator(proposer), Kind: conduct.InvalidProposal, Time: unit.TimeOf(time.Now()),
