@@ -83,7 +83,7 @@ time and cut, and a cut names its batches by hash. A peer's outcomes are hashed 
 
 ## A second review
 
-By another reader, who wrote none of these three changes. The tightenings are that reader's, and nobody else has checked them.
+By another reader, who wrote none of these three changes. The tightenings are that reader's, and are checked [below](#a-third-review).
 
 | Change | Verdict |
 |---|---|
@@ -93,9 +93,20 @@ By another reader, who wrote none of these three changes. The tightenings are th
 | f94f0d7: `books-drift.patch` | The same bug on the new line. Still caught: `same_book` broke 3 times |
 
 Two more gaps in the audit were closed in ed7dcd5: it accepted `dead_man` for an order that only a plain cancel had reached, and
-`rejected` for a cancelled one. Reading the replay path also found a false `replayed` in the system: see [the audit](audit.md#afterwards).
+`rejected` for a cancelled one. Reading the replay path also found a false `replayed` in the system: see [the audit](audit.md#what-it-found).
 
 **`faults-in-brief.toml` with 13 validators** went 16.8 s without a trading block at f76b323, and that is rounding. Its last third is 5 of 13, so
 with 4 down only 4 books are current, and a certificate needs 5. The gap is that of the two faults' overlap, empty blocks kept committing, and a
 proposer logged "power 4 signed and 0 refused". A copy with 4 lagging, run only as a control, waited at most 0.44 s in that phase. At 60 there are
 21 books for the 20 needed. The file is unchanged.
+
+## A third review
+
+By a reader who wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| ed7dcd5: the audit on replays, reasons and cancelled orders' status | Stricter. Each new condition for `replayed` implies the old one, `cancels` accepts just what it did, and `reasons` and `hyperliquid` accept less. Three corruptions are added, and all 36 are noticed |
+| 7741361: the screen's halt test | Stricter, by reading; not run again. Assertions are added, and none is removed or given longer |
+| 75e0520: the simulator's judge; a key that is not held | Stricter. The judge keeps its comparison and adds one (read, not run again). The new test passes |
+| 46dfa9b: only a liar's cut is taken over | It follows an intended change, and its new check fails 3 times of 3 if any cut is taken over. But **its last check became weaker**: the stale cut is by then an honest validator's, so is never taken over anyway. With the `inheritLife` condition removed, the old test failed 3 times of 3, and the new one passes 5 of 5. Setting `stale.proposer = 0` restores it: it then passes, and fails 3 of 3 without the condition. That line was not yet in the test at this review |
