@@ -109,4 +109,4 @@ By a reader who wrote none of these changes.
 | ed7dcd5: the audit on replays, reasons and cancelled orders' status | Stricter. Each new condition for `replayed` implies the old one, `cancels` accepts just what it did, and `reasons` and `hyperliquid` accept less. Three corruptions are added, and all 36 are noticed |
 | 7741361: the screen's halt test | Stricter, by reading; not run again. Assertions are added, and none is removed or given longer |
 | 75e0520: the simulator's judge; a key that is not held | Stricter. The judge keeps its comparison and adds one (read, not run again). The new test passes |
-| 46dfa9b: only a liar's cut is taken over | It follows an intended change, and its new check fails 3 times of 3 if any cut is taken over. But **its last check became weaker**: the stale cut is by then an honest validator's, so is never taken over anyway. With the `inheritLife` condition removed, the old test failed 3 times of 3, and the new one passes 5 of 5. Setting `stale.proposer = 0` restores it: it then passes, and fails 3 of 3 without the condition. That line was not yet in the test at this review |
+| 46dfa9b: only a liar's cut is taken over | It follows an intended change, and its new check fails 3 times of 3 if any cut is taken over. But **its last check became weaker**: the stale cut is by then an honest validator's, so is never taken over anyway. With the `inheritLife` condition removed, the old test failed 3 times of 3, and the new one passes 5 of 5. Setting `stale.proposer = 0` restores it: it then passes, and fails 3 of 3 without the condition. That line has since been added |

@@ -30,7 +30,8 @@ A shorter schedule with the same faults (seed 22, 170 s) was run twice on the sa
 | Also the still book, the windows and the API's fix; without the hints of [large blocks](large-blocks.md) | 1,113 | 1,686 | 3,831 | 4,279 | 2,978 | 1,367 |
 
 That is one run each, with several changes between, so it does not say which mattered. A third run of the healing alone, on the first
-row's code, did not collapse either. [performance.md](../docs/performance.md) has the whole file on the last code.
+row's code, did not collapse either. [performance.md](../docs/performance.md) has the whole file on the last code,
+which had only slower machines to run on, and **still misses four phases of seven**.
 
 ## What did not work
 

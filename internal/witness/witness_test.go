@@ -260,6 +260,7 @@ func TestALiarsCutIsTakenOverAndNotMatchedAgain(t *testing.T) {
 	})
 	stale := *next.lastMatched(n.first()).Load()
 	stale.Time -= unit.Time(inheritLife.Microseconds())
+	stale.proposer = 0
 	next.lastMatched(n.first()).Store(&stale)
 	if r := n.commit(1); len(r.Fills) != 1 {
 		t.Fatalf("%d fills; a stale cut was taken over", len(r.Fills))
