@@ -96,26 +96,27 @@ var ErrMoved = errors.New("the book is elsewhere")
 
 // Try matches a block without committing it. Its parent, named by the ledger's
 // root, is the committed book or the block being tried on top of that. If the
-// block is then committed, or tried again, that costs nothing more.
-func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
+// block is then committed, or tried again, that costs nothing more: again
+// reports that the book held this match already.
+func (r *Replica) Try(parent unit.Hash, in match.Input) (matched *match.Result, again bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch at := r.Position.Load(); {
 	case at.At(in.Height-1) && r.state.Root() == parent:
 		if r.isTrying(0, in) {
-			return r.trials[0], nil
+			return r.trials[0], true, nil
 		}
 		r.trials = []*match.Result{r.matcher.Run(r.state, in)}
 	case at.Expects(in.Height-1, parent):
 		if r.isTrying(1, in) {
-			return r.trials[1], nil
+			return r.trials[1], true, nil
 		}
 		r.trials = []*match.Result{r.trials[0], r.matcher.Stack(at.Next, in)}
 	default:
-		return nil, ErrMoved
+		return nil, false, ErrMoved
 	}
 	r.announce(r.Position.Load().Height)
-	return r.trials[len(r.trials)-1], nil
+	return r.trials[len(r.trials)-1], false, nil
 }
 
 // isTrying reports whether that trial is the match of in. After one parent, a

@@ -42,7 +42,7 @@ var errAbstain = errors.New("abstaining")
 type desk struct {
 	*Service
 	proposer unit.Validator
-	inbox    *watch.Value[any]            // the newest *borrow or *request
+	inbox    *watch.Value[any]            // the newest *presence, *borrow or *request
 	signed   atomic.Pointer[match.Result] // until it is fetched or its height is decided
 
 	turn      turn // only serve uses these
@@ -72,6 +72,8 @@ func (d *desk) serve(ctx context.Context, turns Turns) error {
 			stop()
 		}()
 		switch q := question.(type) {
+		case *presence:
+			d.awaitTurn(work, turns, q.Height) // which gives the credit
 		case *borrow:
 			d.lend(work, turns, q)
 		case *request:
@@ -206,10 +208,9 @@ func (d *desk) match(ctx context.Context, head voter.Head, q *request, asked uni
 			return nil, 0, err
 		}
 	}
-	last := d.lastMatched(q.slot).Swap(&takenUp{*q, d.proposer})
-	again := last != nil && last.slot == q.slot && last.Time == q.Time
+	d.lastMatched(q.slot).Store(&takenUp{*q, d.proposer})
 	began := time.Now()
-	matched, err := d.Replica.Try(q.Parent, match.Input{
+	matched, again, err := d.Replica.Try(q.Parent, match.Input{
 		Height: q.Height, Time: q.Time, Cut: q.Cut, Reports: span.Reports, Envelopes: span.Envelopes,
 	})
 	if err != nil {

@@ -13,12 +13,13 @@ import (
 // The messages of a round. Each question from the proposer is followed by its
 // answer. All travel on the control mesh.
 const (
-	kindBorrow  mesh.Kind = 16 + iota // borrow
-	kindLoan                          // loan
-	kindRequest                       // request
-	kindVerdict                       // verdict
-	kindFetch                         // fetch
-	kindResult                        // result
+	kindBorrow   mesh.Kind = 16 + iota // borrow
+	kindLoan                           // loan
+	kindRequest                        // request
+	kindVerdict                        // verdict
+	kindFetch                          // fetch
+	kindResult                         // result
+	kindPresence                       // presence, which has no answer
 )
 
 // slot names a block yet to be made: its height, and the ledger's root before
@@ -36,6 +37,9 @@ func (m *slot) Read(r *wire.Reader) {
 	m.Height = wire.Uint[unit.Height](r)
 	r.Fill(m.Parent[:])
 }
+
+// presence says that its sender is there for its turn to propose that block.
+type presence struct{ slot }
 
 // borrow asks for a cut on which to build that block.
 type borrow struct{ slot }

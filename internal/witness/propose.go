@@ -98,10 +98,9 @@ func (s *Service) Prepare(expected voter.Head) {
 	}()
 }
 
-// Announce shows the others that this validator is there, in a turn that they
-// pass over. A question is all that they need to hear, and this is the cheapest.
+// Announce shows the others that this validator is there, in a turn that they pass over.
 func (s *Service) Announce() {
-	s.Control.Broadcast(kindBorrow, (&borrow{slotAfter(s.Head.Load())}).Append(nil))
+	s.Control.Broadcast(kindPresence, (&presence{slotAfter(s.Head.Load())}).Append(nil))
 }
 
 func (s *Service) abandon() {

@@ -97,6 +97,7 @@ func New(cfg Config) *Service {
 	for v := range cfg.Genesis.Validators {
 		s.desks = append(s.desks, newDesk(s, unit.Validator(v)))
 	}
+	on(s, kindPresence, func(from unit.Validator, m *presence) { s.desks[from].inbox.Store(m) })
 	on(s, kindBorrow, func(from unit.Validator, m *borrow) { s.desks[from].inbox.Store(m) })
 	on(s, kindRequest, func(from unit.Validator, m *request) { s.desks[from].inbox.Store(m) })
 	on(s, kindFetch, func(from unit.Validator, m *fetch) { s.desks[from].deliver(m.Header) })

@@ -2,10 +2,13 @@ package witness
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/voter"
@@ -118,6 +121,30 @@ func TestAWitnessWorksOnlyForTheProposer(t *testing.T) {
 	n.proposer.Store(2)
 	if v := n.ask(request{slot: n.first(), Time: unit.TimeOf(time.Now()), Cut: make(block.Cut, 4)}, 500*time.Millisecond); v != nil {
 		t.Fatalf("got %+v out of turn", v)
+	}
+}
+
+// suspicions takes what a jury would tell the other validators.
+type suspicions struct {
+	mesh.Network
+	bits atomic.Int32
+}
+
+func (*suspicions) Handle(mesh.Kind, func(int, []byte)) {}
+func (s *suspicions) Broadcast(_ mesh.Kind, msg []byte) { s.bits.Store(int32(msg[0])) }
+
+func TestAnAnnouncementEndsASilenceAndAsksForNoWork(t *testing.T) {
+	n, told, answers := newNetwork(t), new(suspicions), newAnswers(4)
+	announcer, hearer := n.validators[0], n.validators[1]
+	go conduct.NewJury(hearer.Standing, 1, told, func() time.Duration { return 0 }).Run(t.Context())
+	hearer.Standing.Awaiting(0, 1, time.Minute, time.Now())
+	meshtest.Eventually(t, "the silent proposer is suspected", func() bool { return told.bits.Load() == 1 })
+
+	announcer.answers.Store(answers)
+	announcer.Announce()
+	meshtest.Eventually(t, "it is cleared", func() bool { return told.bits.Load() == 0 })
+	if len(answers.queue) > 0 {
+		t.Fatalf("it was answered: %+v", <-answers.queue)
 	}
 }
 

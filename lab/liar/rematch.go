@@ -66,7 +66,7 @@ func (t *turn) rematch(doctor func([]*envelope.Envelope) []*envelope.Envelope) (
 	if err != nil {
 		return nil, false
 	}
-	r, err := t.Replica.Try(t.state.Root(), match.Input{
+	r, _, err := t.Replica.Try(t.state.Root(), match.Input{
 		Height: t.height, Time: t.block.Header.Time, Cut: cut, Reports: span.Reports, Envelopes: doctor(slices.Clone(span.Envelopes)),
 	})
 	if err != nil || r.Header == t.block.Header {
