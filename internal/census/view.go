@@ -10,8 +10,17 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// MaxLag is how many blocks a ledger or a book may trail and not be called lagging.
-const MaxLag = 8
+// maxLag is how many blocks a ledger or a book may be behind and still be said to keep up.
+const maxLag = 8
+
+// Trails reports whether a ledger or a book at that height does not keep up with head.
+func Trails(height, head unit.Height) bool { return head > maxLag && height < head-maxLag }
+
+// Witnessing is what that word means in every status: the validator votes, and has a
+// book that keeps up with its ledger. It may still be too late for any one block.
+func Witnessing(voting, hasBook bool, book, ledger unit.Height) bool {
+	return voting && hasBook && !Trails(book, ledger)
+}
 
 // State is how a validator is doing, in a word.
 type State string
@@ -82,13 +91,12 @@ func (c *Census) View(now time.Time) View {
 }
 
 func (r report) state(now time.Time) State {
-	trails := func(height unit.Height) bool { return r.ours > MaxLag && height < r.ours-MaxLag }
 	switch {
 	case now.Sub(r.heard) > bulletinLife:
 		return Down
-	case !r.Voting || trails(r.Height):
+	case !r.Voting || Trails(r.Height, r.ours):
 		return CatchingUp
-	case !r.HasBook || trails(r.BookHeight):
+	case !Witnessing(r.Voting, r.HasBook, r.BookHeight, r.ours):
 		return Lagging
 	}
 	return Up

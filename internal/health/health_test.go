@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestWordsProbesAndMetricsAgree(t *testing.T) {
@@ -40,6 +41,15 @@ func TestWordsProbesAndMetricsAgree(t *testing.T) {
 		}
 		if metrics := get("/metrics").Body.String(); !strings.Contains(metrics, map[bool]string{true: "\nhalyard_witnessing 1", false: "\nhalyard_witnessing 0"}[ready]) {
 			t.Errorf("%s: the metrics are\n%s", want, metrics)
+		}
+	}
+}
+
+func TestAHaltIsSuspectedOnlyOnceBlocksAreMissed(t *testing.T) {
+	for age, want := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		r := Report{Started: true, Ledger: Ledger{Age: age}, Network: Network{QuorumPower: 3, VotingPower: 1}}
+		if strings.Contains(r.String(), "may have halted") != want {
+			t.Errorf("%v after the start:\n%s", age, &r)
 		}
 	}
 }

@@ -99,7 +99,7 @@ func (r *Report) bookLag() unit.Height { return r.Ledger.Height - min(r.Book.Hei
 
 // Witnessing reports whether the validator votes and has a book that keeps up.
 func (r *Report) Witnessing() bool {
-	return r.Ledger.Voting && r.Book.Held && r.bookLag() <= census.MaxLag
+	return census.Witnessing(r.Ledger.Voting, r.Book.Held, r.Book.Height, r.Ledger.Height)
 }
 
 // CanBeSpared reports whether the others could decide and witness blocks without it.
@@ -179,6 +179,10 @@ func yesOr(whyNot string) string {
 	return "no: " + whyNot
 }
 
+// haltAfter is how long there must have been no block before a halt is suspected. A
+// validator that has just started has yet to hear who votes.
+const haltAfter = 3 * time.Second
+
 func (r *Report) warnings() (all []string) {
 	warn := func(applies bool, format string, args ...any) {
 		if applies {
@@ -186,7 +190,7 @@ func (r *Report) warnings() (all []string) {
 		}
 	}
 	n := r.Network
-	warn(n.VotingPower < n.QuorumPower, "only a power of %d is known to vote, so the chain may have halted", n.VotingPower)
+	warn(n.VotingPower < n.QuorumPower && r.Ledger.Age > haltAfter, "only a power of %d is known to vote, so the chain may have halted", n.VotingPower)
 	warn(2*n.EmptyBlocks > n.Blocks, "%d of the last %d blocks were empty: their proposers found no witnesses", n.EmptyBlocks, n.Blocks)
 	warn(n.PassedOver, "the others do not wait for this validator's turns to propose")
 	warn(n.Liars > 0, "validators caught lying: %d", n.Liars)

@@ -70,7 +70,7 @@ func (s served) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height
 
 // checkBook refuses to show a book that the census would call lagging.
 func (s served) checkBook(height unit.Height) error {
-	if head := s.voter.Head.Load().Height; height+census.MaxLag < head {
+	if head := s.voter.Head.Load().Height; census.Trails(height, head) {
 		return refusal.Errorf(refusal.CatchingUp, "this validator's book is %d blocks behind; ask another", head-height)
 	}
 	return nil
@@ -99,8 +99,7 @@ func (s served) Status() api.Status {
 	status.Gossip = &halyardv1.GossipTotals{
 		Batches: heard.Received, Bytes: s.orders.Stats().BytesReceived, DistinctBatches: heard.Kept, DistinctBytes: heard.KeptBytes,
 	}
-	// A book one block behind is in the middle of following it.
-	status.Witnessing = status.Voting && book.HasBook && book.Height+1 >= head.Height
+	status.Witnessing = census.Witnessing(status.Voting, book.HasBook, book.Height, head.Height)
 	for v := range s.Genesis.Validators {
 		if s.control.Connected(v) {
 			status.Peers++
