@@ -134,6 +134,21 @@ func TestAForkThatOneHasSeenIsShownToTheOthers(t *testing.T) {
 	}
 }
 
+// An origin that knew nothing of its twin would refuse every cut that left its lane for later.
+func TestAForkIsShownToItsOrigin(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, 4, nil)
+	twin := net.liar(3)
+	twin.Tip.Incarnation = net.choose(0, net.publish(3)...)[3].Incarnation
+	net.hand(twin.Next(1, lanetest.Orders(20, 1)), 0)
+	origin := net.nodes[3]
+	meshtest.Eventually(t, "the origin knows of the fork", func() bool {
+		origin.mu.Lock()
+		defer origin.mu.Unlock()
+		return origin.store.Forked(3)
+	})
+}
+
 func TestForkedLaneFollowsTheCommittedCut(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t, 4, nil)

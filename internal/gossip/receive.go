@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -216,7 +217,8 @@ func (g *Gossip) accept(d *delivery, now unit.Time) {
 }
 
 // expose passes on both branches of a fork. A proposer may leave a forked lane out,
-// and the witnesses that were given only one branch must know why.
+// and the witnesses that were given only one branch must know why. So must the origin,
+// which may be one of two copies run by mistake, or honest again.
 func (g *Gossip) expose(b, rival *lane.Batch, now unit.Time) {
 	g.store.NoteFork(b.Origin)
 	origin := &g.peers[b.Origin]
@@ -224,8 +226,9 @@ func (g *Gossip) expose(b, rival *lane.Batch, now unit.Time) {
 		return
 	}
 	origin.exposedUntil = now + exposeEvery
-	for _, i := range rand.Perm(len(g.peers))[:min(exposeFanout, len(g.peers))] {
-		if to := unit.Validator(i); to != g.cfg.Self && to != b.Origin && g.canServe(to) {
+	others := slices.DeleteFunc(rand.Perm(len(g.peers)), func(i int) bool { return i == int(b.Origin) })
+	for _, i := range append(others[:min(exposeFanout, len(others))], int(b.Origin)) {
+		if to := unit.Validator(i); to != g.cfg.Self && g.canServe(to) {
 			g.cfg.Orders.Send(i, KindRelay, rival.Raw)
 			g.cfg.Orders.Send(i, KindRelay, b.Raw)
 			g.stats.ServedBytes += uint64(len(rival.Raw) + len(b.Raw))

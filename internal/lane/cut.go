@@ -17,6 +17,14 @@ import (
 // pull to catch up. It is also the most for which a proposer can hide a cancel.
 const LevelTolerance = 1250 * unit.Millisecond
 
+// After a fork a proposer reads the lane last for forkDeferred blocks, and a witness
+// excuses that for forkExcused. The margin is for a witness that learned of it
+// earlier: while it holds both branches, it takes no notice of being shown them again.
+const (
+	forkDeferred = strayLife
+	forkExcused  = 2*forkDeferred + strayLife
+)
+
 const never unit.Time = math.MaxInt64
 
 // ErrNotLevel is a witness's own judgement, with which others may differ.
@@ -46,7 +54,7 @@ func (s *Store) Choose(from block.Cut, room Work) block.Cut {
 	room = min(max(room, MaxBatchWork), MaxBlockWork)
 	var sound, forked []candidate
 	for i, l := range s.lanes {
-		if s.Forked(unit.Validator(i)) {
+		if l.forkedWithin(forkDeferred, s.height) {
 			forked = l.appendCandidates(forked, from[i], s.limits.quota, room)
 		} else {
 			sound = l.appendCandidates(sound, from[i], s.limits.quota, room)

@@ -37,7 +37,8 @@ type lane struct {
 	head      block.Tip // the end of the gapless chain from committed
 	chainWork Work      // of that chain
 
-	forkedUntil unit.Height
+	forked   bool
+	forkedAt unit.Height // the ledger's height when a fork was last seen
 }
 
 func newLane() *lane {
@@ -80,7 +81,7 @@ func (l *lane) insert(e *entry) {
 	l.loose = append(l.loose, e)
 	l.looseWork += e.Work()
 	if l.byParent[e.Parent()] != nil {
-		l.forkedUntil = e.touched + strayLife
+		l.noteFork(e.touched)
 		return
 	}
 	l.byParent[e.Parent()] = e
@@ -89,6 +90,12 @@ func (l *lane) insert(e *entry) {
 		l.starts = slices.Insert(l.starts, i, e)
 	}
 	l.advanceHead(e.touched)
+}
+
+func (l *lane) noteFork(height unit.Height) { l.forked, l.forkedAt = true, height }
+
+func (l *lane) forkedWithin(blocks, height unit.Height) bool {
+	return l.forked && height < l.forkedAt+blocks
 }
 
 func (l *lane) remove(e *entry) {

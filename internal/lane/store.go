@@ -100,10 +100,12 @@ func (s *Store) Rival(b *Batch) *Batch {
 }
 
 // NoteFork records that a Rival was found, even for a batch that is of no more use.
-func (s *Store) NoteFork(origin unit.Validator) { s.lanes[origin].forkedUntil = s.height + strayLife }
+func (s *Store) NoteFork(origin unit.Validator) { s.lanes[origin].noteFork(s.height) }
 
 // Forked reports whether an origin has lately been seen to sign two batches for one place.
-func (s *Store) Forked(origin unit.Validator) bool { return s.height < s.lanes[origin].forkedUntil }
+func (s *Store) Forked(origin unit.Validator) bool {
+	return s.lanes[origin].forkedWithin(forkExcused, s.height)
+}
 
 // LooseWork is the work held that is not known to be committed.
 func (s *Store) LooseWork() (total Work) {

@@ -234,6 +234,36 @@ func TestJudge(t *testing.T) {
 	}
 }
 
+func TestWitnessesExcuseAForkedLaneForAsLongAsAProposerDefersIt(t *testing.T) {
+	for late := range 21 { // blocks between the witness's learning of the fork and the proposer's
+		witness, proposer := newWorld(t, 4), newWorld(t, 4)
+		for _, w := range []*world{witness, proposer} {
+			w.add(0, w.origins[0].Next(1, lanetest.Cancels(1, 1)))
+			for range 3 {
+				w.addFull(&w.origins[1], 10*unit.Second)
+			}
+		}
+		witness.store.NoteFork(0)
+		for height := range 100 {
+			if height == late {
+				proposer.store.NoteFork(0)
+			}
+			cut := proposer.store.Choose(proposer.cut, 2*proposer.store.LooseWork()/3)
+			if deferred := cut[0].Number == 0; deferred != (height >= late && height < late+20) {
+				t.Fatalf("%d late, at height %d: the lane is deferred: %v", late, height, deferred)
+			}
+			if err := witness.store.Judge(witness.cut, cut); err != nil {
+				t.Fatalf("%d late, at height %d: %v", late, height, err)
+			}
+			witness.commit(witness.cut, 0)
+			proposer.commit(proposer.cut, 0)
+		}
+		if witness.store.Forked(0) {
+			t.Fatal("a fork is excused for ever")
+		}
+	}
+}
+
 func TestBlockSpaceIsSharedFairlyAndStaysLevel(t *testing.T) {
 	w := newWorld(t, 8)
 	now := unit.Time(0)
