@@ -167,7 +167,13 @@ func (d *desk) witness(ctx context.Context, turns Turns, q *request) {
 // prepareNext begins the round after a block that has only been witnessed, if
 // that is this validator's. It waits for the block before to commit, since a
 // book holds only two that have not.
+//
+// Behind proposers that are passed over, one validator has several heights in a row.
+// It does not begin on its own block here, since that would drop the block unproposed.
 func (d *desk) prepareNext(ctx context.Context, turns Turns, witnessed voter.Head) {
+	if d.proposer == d.Self {
+		return
+	}
 	for open, _ := turns.Round(); open < uint64(witnessed.Height); open, _ = turns.Round() {
 		if watch.Sleep(ctx, turnPoll) != nil {
 			return

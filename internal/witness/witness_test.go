@@ -268,6 +268,24 @@ func TestTheNextRoundCanBeginOnABlockThatIsOnlyWitnessed(t *testing.T) {
 	}
 }
 
+func TestAProposerWithTwoHeightsInARowKeepsTheBlockThatItHasReady(t *testing.T) {
+	n := newNetwork(t)
+	n.send(1, "ana", order(unit.Sell), 0)
+	first := n.propose(0)
+	ready, v := n.prepare(1, first), n.validators[1]
+	n.decide(0, first)
+	var own voter.Head
+	meshtest.Eventually(t, "it has matched its own block", func() bool {
+		at := v.Replica.Position.Load()
+		own = voter.Head{Height: 2, State: at.Next}
+		return at.At(1) && at.Next != nil
+	})
+	v.desks[1].prepareNext(t.Context(), n, own)
+	if proposed := n.propose(1); !bytes.Equal(proposed[0], ready[0]) {
+		t.Error("the block that was ready was dropped, and another witnessed")
+	}
+}
+
 func TestALiarsCutIsTakenOverAndNotMatchedAgain(t *testing.T) {
 	n := newNetwork(t)
 	n.send(0, "ana", order(unit.Buy), 0, 1, 2, 3)
