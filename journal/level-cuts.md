@@ -21,3 +21,21 @@ about 0.9 s at the workloads' longest round trip, by arithmetic. `LevelTolerance
 So a lying proposer can hide a cancel for up to 1.25 s, and can hold a lane to 1/n of a full block's work if it holds all lanes
 to that. Networks of a few validators get adverts less often (one every 600 ms from each peer), so there the margin is thin. A lane
 that seals a bad signature into every batch advances one batch a block, and hurts only the traders who use it.
+
+## Forked lanes, and a stall of 38 s
+
+When not everything fits, a proposer reads a forked lane last, and a witness excuses that. It works only if the witness knows of every fork
+that the proposer does. [The audit](audit.md) found 19 validators that did not: nobody told an origin of its own fork, on the reasoning that it
+must know. One that is honest again, or one of two copies run by mistake, does not. Each refused every cut that left its lane for later, and
+each empty block halved the next cut, so their lanes never fitted. In the logs the refusals run from height 453 to 472, which is the 20 blocks
+for which a fork was remembered. Heights stand still in a halt, and validators that restart find old forks again as they pull.
+
+| Option | |
+|---|---|
+| A witness excuses its own lane | No: 19 liars and the victim itself would then make a certificate for a cut that censors the victim |
+| Defer a lane only while its fork is uncommitted | No: a liar that forks anew in each block would fail the first cut of each, whenever there is a backlog |
+| Send the proof with the cut | Two whole batches for each of 19 lanes to 59 peers, at the liars' wish. A short proof would be good for ever, against an operator's one mistake |
+| Shrink the share that excuses a lane after each empty block | No: liars in a row could then hide any cancel that is not near the head of its lane |
+| **Tell the origin too, and excuse for 60 blocks what is deferred for 20** | Chosen. The margin covers a witness that learned first, and ignores batches that it holds |
+
+A validator that restarts still forgets. If its signature is needed then it has a book, and so also proposes, with no lane deferred.
