@@ -43,7 +43,7 @@ func openStore(dir string, disk vfs.FS, logger *slog.Logger) (s *store, err erro
 // found; by default Pebble would end the process, and meet the same in the next.
 func PebbleOptions(disk vfs.FS, logger *slog.Logger, found func(damage error)) *pebble.Options {
 	return &pebble.Options{
-		FS:                 orderedFS{cmp.Or(disk, vfs.Default)},
+		FS:                 pebbleDisk{cmp.Or(disk, vfs.Default)},
 		Logger:             pebbleLogger{logger},
 		MemTableSize:       memTableBytes,
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
