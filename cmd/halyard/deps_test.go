@@ -18,7 +18,7 @@ func TestNoTestRigIsLinkedIn(t *testing.T) {
 		t.Fatalf("these are not the validator's packages:\n%s", out)
 	}
 	for path := range strings.FieldsSeq(string(out)) {
-		if own, ours := strings.CutPrefix(path, module); ours && (strings.HasPrefix(own, "lab/") || strings.HasSuffix(own, "test") || strings.HasSuffix(own, "testkit")) {
+		if own, ours := strings.CutPrefix(path, module); ours && (strings.HasPrefix(own, "lab/") || strings.HasSuffix(own, "test") || strings.Contains(own, "testkit")) {
 			t.Errorf("halyard depends on %s", own)
 		}
 	}

@@ -19,10 +19,10 @@ import (
 
 func TestWhatWouldBeShedCostsNoSignatureCheck(t *testing.T) {
 	v := start(t, nil)
-	v.laneFull.Store(true)
+	v.LaneFull.Store(true)
 	equal(t, "a forgery", submit(t, v.client(), flip(v.sign("ana", cancelAll).Raw, inSignature)), "overloaded")
 
-	v.laneFull.Store(false)
+	v.LaneFull.Store(false)
 	deposit := testkit.Deposit(1, testkit.Address("nobody"), 100*unit.USD)
 	deposit.Account.Amount++
 	raw := v.sign("nobody", deposit).Raw
@@ -79,7 +79,7 @@ func TestAStreamOfNothingButRefusalsIsSlowed(t *testing.T) {
 	if took := time.Since(began); took < maxStreak*refusalPause {
 		t.Errorf("the message after the junk was answered in %v", took)
 	}
-	equal(t, "envelopes in the lane", len(v.takeLane()), 1)
+	equal(t, "envelopes in the lane", len(v.TakeLane()), 1)
 
 	var s streak
 	s.count(append(slices.Repeat([]*pb.Receipt{{}}, 10*maxStreak), received, new(pb.Receipt)))

@@ -47,7 +47,7 @@ func TestATradeInEveryProtocol(t *testing.T) {
 			fills := must(c.StreamFills(t.Context(), connect.NewRequest(&pb.FillsRequest{From: &pb.Cursor{Height: 1}, Accounts: []string{ana}})))
 			sell, buy := v.sign("ana", order(unit.Sell, 250, 100_050)), v.sign("ben", order(unit.Buy, 100, 100_100))
 			equal(t, "receipts", submit(t, c, sell.Raw, buy.Raw), "received received")
-			v.commit()
+			v.Commit()
 
 			if !fills.Receive() {
 				t.Fatal(fills.Err())
@@ -78,7 +78,7 @@ func TestAccountAndMarketViews(t *testing.T) {
 	until := unit.Time(v.nonce.Load()) + 7200*unit.Second
 	grant := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: bot, Until: until}}
 	submit(t, c, v.sign("ana", order(unit.Sell, 100, 100_100)).Raw, v.sign("poor", grant, order(unit.Buy, 100, 100_100)).Raw)
-	v.commit()
+	v.Commit()
 
 	// One contract bought at 1001 with the index at 1000, for a fee of 0.035%.
 	got := call(t, c.GetAccount, &pb.GetAccountRequest{Account: poor})
@@ -100,7 +100,7 @@ func TestAccountAndMarketViews(t *testing.T) {
 	equal(t, "the status's root", status.LedgerRoot, call(t, c.GetBlock, &pb.GetBlockRequest{Height: status.Height}).Block.LedgerRoot)
 	served := call(t, c.GetGenesis, &pb.GetGenesisRequest{})
 	equal(t, "genesis", must(genesis.Parse([]byte(served.Json))).Hash().String(), served.Hash)
-	equal(t, "its hash", served.Hash, v.genesis.Hash().String())
+	equal(t, "its hash", served.Hash, v.Genesis.Hash().String())
 }
 
 func TestOpenOrdersArePaged(t *testing.T) {
@@ -111,7 +111,7 @@ func TestOpenOrdersArePaged(t *testing.T) {
 	}
 	c, e := v.client(), v.sign("ana", actions...)
 	submit(t, c, e.Raw)
-	v.commit()
+	v.Commit()
 	var pages [][]uint64
 	for request := (&pb.GetOpenOrdersRequest{Account: ana, Market: "M1", Limit: 3}); len(pages) == 0 || request.AfterId != 0; {
 		response := call(t, c.GetOpenOrders, request)
@@ -132,13 +132,13 @@ func TestAWithdrawalsReceiptVerifies(t *testing.T) {
 	const notUTF8 = "bank\xff"
 	e := v.sign("ana", withdraw("bank"), withdraw(notUTF8))
 	submit(t, v.client(), e.Raw)
-	v.commit()
+	v.Commit()
 	v.restart()
 	c := v.client()
 	receipt := call(t, c.GetWithdrawal, &pb.GetWithdrawalRequest{Account: ana, Id: uint64(e.ID(1))})
 	same(t, call(t, c.GetWithdrawal, &pb.GetWithdrawalRequest{Number: 2}), receipt)
 	same(t, receipt.Withdrawal, &pb.Withdrawal{Height: 1, Number: 2, Account: ana, Id: uint64(e.ID(1)), Amount: "12.5", Destination: "bank\uFFFD"})
-	proved := must(client.NewVerifier(v.genesis).Block(receipt.Block.Proof))
+	proved := must(client.NewVerifier(v.Genesis).Block(receipt.Block.Proof))
 	equal(t, "the proved destination", must(proved.Withdrawal(receipt.Leaf)).Destination, notUTF8)
 
 	whole := call(t, c.GetBlock, &pb.GetBlockRequest{Height: 1, Format: pb.Format_FORMAT_BOTH, WithTxs: true})
@@ -148,7 +148,7 @@ func TestAWithdrawalsReceiptVerifies(t *testing.T) {
 
 func TestBadQueriesGetStableCodes(t *testing.T) {
 	v := start(t, nil)
-	v.decide(nil)
+	v.Apply(nil)
 	c := v.client()
 	for want, errs := range map[string][]error{
 		"bad_request": {
@@ -177,7 +177,7 @@ func TestBadQueriesGetStableCodes(t *testing.T) {
 	if err := failure(t, c.GetBlock, &pb.GetBlockRequest{WithTxs: true}); connect.CodeOf(err) != connect.CodeInternal || strings.Contains(err.Error(), "secret") {
 		t.Errorf("the node's own failure was told as %v", err)
 	}
-	v.catchingUp.Store(true)
+	v.Behind.Store(true)
 	equal(t, "depth with no book", connect.CodeOf(failure(t, c.GetDepth, &pb.GetDepthRequest{Market: "M0"})), connect.CodeUnavailable)
 	equal(t, "old prices", refusalIn(failure(t, c.GetMarkets, &pb.GetMarketsRequest{})).GetCode(), "catching_up")
 	equal(t, "the newest block", refusalIn(failure(t, c.GetBlock, &pb.GetBlockRequest{})).GetCode(), "catching_up")
@@ -201,7 +201,7 @@ func TestPlainJSONAsFromCurlOrABrowser(t *testing.T) {
 	sell, buy := base64.StdEncoding.EncodeToString(v.sign("ana", order(unit.Sell, 3, 100_001)).Raw), base64.StdEncoding.EncodeToString(v.sign("ben", order(unit.Buy, 2, 100_001)).Raw)
 	expect("OPTIONS", "Submit", "", 204, "")
 	expect("POST", "Submit", fmt.Sprintf(`{"envelopes":[%q,%q,""]}`, sell, buy), 200, `[{"received":true},{"received":true},{"received":false,"refusal":{"code":"malformed"`)
-	v.commit()
+	v.Commit()
 	expect("POST", "ListFills", `{}`, 200, `"sequence":0,"kind":"trade","market":"M0","takerSide":"buy","price":"1000.01","size":"0.02"`)
 	expect("GET", `GetDepth?encoding=json&message={"market":"M0"}`, "", 200, `"bids":[],"asks":[{"price":"1000.01","size":"0.01"}]`)
 	expect("POST", "GetDepth", `{"market":"DOGE"}`, 404, `"message":"unknown_market: `)
@@ -211,7 +211,7 @@ func TestPlainJSONAsFromCurlOrABrowser(t *testing.T) {
 
 func TestAuditIsOnTheAdminPortAlone(t *testing.T) {
 	v := start(t, nil)
-	v.commit()
+	v.Commit()
 	admin := halyardv1connect.NewAdminClient(http.DefaultClient, serve(t, NewServer(AdminHandler(v))))
 	equal(t, "the hash", call(t, admin.AuditBook, &pb.AuditBookRequest{Height: 7}).Hash, unit.Hash{7}.String())
 	equal(t, "a past height", refusalIn(failure(t, admin.AuditBook, &pb.AuditBookRequest{})).GetCode(), "bad_request")
@@ -224,9 +224,9 @@ func TestAuditIsOnTheAdminPortAlone(t *testing.T) {
 func FuzzCalls(f *testing.F) {
 	h := newHistory(start(f, nil))
 	h.add(20, 8)
-	h.decide(nil)
+	h.Apply(nil)
 	h.openIndex()
-	x := newExchange(h, h.archive)
+	x := newExchange(h, h.Archive)
 	handler := x.handler(slog.New(slog.DiscardHandler))
 	methods := pb.File_halyard_v1_exchange_proto.Services().ByName("Exchange").Methods()
 	deposit := testkit.Deposit(1, account(1), unit.USD)
@@ -258,7 +258,7 @@ func FuzzCalls(f *testing.F) {
 		if response.Code == http.StatusInternalServerError && method.Name() != "GetBlock" { // the harness lacks some blocks' transactions
 			t.Fatalf("%s: %s", method.Name(), response.Body)
 		}
-		for _, e := range h.takeLane() {
+		for _, e := range h.TakeLane() {
 			if !signature.Verify(e.Key, e.Message(testkit.ChainID, e.Tree.Root()), e.Signature) {
 				t.Fatalf("published %x", e.Raw)
 			}

@@ -81,7 +81,7 @@ func BenchmarkOutcomeFormats(b *testing.B) {
 	h.add(peakOutcomes-peakAccounts, peakAccounts)
 	for format := range pb.Format(len(pb.Format_name)) {
 		b.Run(format.String(), func(b *testing.B) {
-			s, size := must(newExchange(h, h.archive).subscribe(nil, nil, format)), 0
+			s, size := must(newExchange(h, h.Archive).subscribe(nil, nil, format)), 0
 			for b.Loop() {
 				for page := range must(s.outcomePages(cursor{height: 1})) {
 					size += len(must(proto.Marshal(page)))
@@ -97,7 +97,7 @@ func BenchmarkOutcomeFormats(b *testing.B) {
 func BenchmarkFanOut(b *testing.B) {
 	h := newHistory(start(b, nil))
 	h.add(peakOutcomes-peakAccounts, peakAccounts)
-	statements := must(h.archive.Book(must(h.archive.Block(1)))).Statements
+	statements := must(h.Archive.Book(must(h.Archive.Block(1)))).Statements
 	var unread sync.WaitGroup
 	c := h.client()
 	for i := range hotAccounts {

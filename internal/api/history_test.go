@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -15,8 +12,7 @@ import (
 
 // openIndex opens an index, which does not run yet.
 func (v *validator) openIndex() {
-	v.index = must(history.Open("history", v.genesis, v.archive, history.Options{FS: vfs.NewMem(), OpenOrders: v.OpenOrders}))
-	v.t.Cleanup(func() { _ = v.index.Close() })
+	v.OpenHistory()
 }
 
 func TestHistorySaysWhenItIsNotWhole(t *testing.T) {
@@ -25,7 +21,7 @@ func TestHistorySaysWhenItIsNotWhole(t *testing.T) {
 	c, ana := v.client(), testkit.Address("ana").String()
 	ask := v.sign("ana", order(unit.Sell, 2, 100_000))
 	submit(t, c, ask.Raw, v.sign("ben", order(unit.Buy, 2, 100_000)).Raw)
-	v.commit()
+	v.Commit()
 	mine, byID := &pb.AccountHistoryRequest{Account: ana}, &pb.GetOrderRequest{Account: ana, Id: uint64(ask.ID(0))}
 
 	gaps := call(t, c.ListAccountFills, mine).Coverage.Gaps
@@ -34,9 +30,9 @@ func TestHistorySaysWhenItIsNotWhole(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- v.index.Run(ctx) }()
+	go func() { ended <- v.History().Run(ctx) }()
 	defer func() { cancel(); <-ended }()
-	for blocks, book := v.index.Height(); min(blocks, book) < 1; blocks, book = v.index.Height() {
+	for blocks, book := v.History().Height(); min(blocks, book) < 1; blocks, book = v.History().Height() {
 		call(t, c.ListOrders, mine) // which waits a moment
 	}
 	fills := call(t, c.ListAccountFills, mine)
@@ -52,7 +48,7 @@ func TestHistorySaysWhenItIsNotWhole(t *testing.T) {
 	} {
 		equal(t, "the refusal", refusalIn(err).GetCode(), code)
 	}
-	v.catchingUp.Store(true)
+	v.Behind.Store(true)
 	equal(t, "while the archive trails the chain", refusalIn(failure(t, c.ListAccountFills, mine)).GetCode(), "catching_up")
 }
 
@@ -61,20 +57,20 @@ func TestABookThatTrailsCallsNoOrderOpen(t *testing.T) {
 	v.openIndex()
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- v.index.Run(ctx) }()
+	go func() { ended <- v.History().Run(ctx) }()
 	defer func() { cancel(); <-ended }()
 	c, ana := v.client(), testkit.Address("ana").String()
 	filled, open := v.sign("ana", order(unit.Sell, 2, 100_000)), v.sign("ana", order(unit.Sell, 2, 100_100))
 	submit(t, c, filled.Raw, open.Raw, v.sign("ben", order(unit.Buy, 2, 100_000)).Raw)
-	v.commit()
-	for _, book := v.index.Height(); book < 1; _, book = v.index.Height() {
+	v.Commit()
+	for _, book := v.History().Height(); book < 1; _, book = v.History().Height() {
 		call(t, c.ListOrders, &pb.AccountHistoryRequest{Account: ana}) // which waits a moment
 	}
 	byID := func(id unit.ID) *pb.GetOrderRequest { return &pb.GetOrderRequest{Account: ana, Id: uint64(id)} }
 
-	v.bookLag.Store(int64(maxBookLag - 1))
+	v.Lag.Store(int64(maxBookLag - 1))
 	equal(t, "while the book keeps pace", call(t, c.GetOrder, byID(open.ID(0))).Order.Status, "resting")
-	v.bookLag.Store(int64(maxBookLag))
+	v.Lag.Store(int64(maxBookLag))
 	equal(t, "once it trails", refusalIn(failure(t, c.GetOrder, byID(open.ID(0)))).GetCode(), "catching_up")
 	equal(t, "an order that has ended", call(t, c.GetOrder, byID(filled.ID(0))).Order.Status, "filled")
 }

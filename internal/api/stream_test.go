@@ -181,7 +181,7 @@ func names(numbers ...int) (accounts []string) {
 func TestStreamsResumeFromEveryPointAcrossARestart(t *testing.T) {
 	h := newHistory(start(t, nil))
 	h.add(16, 16)
-	h.decide(nil)
+	h.Apply(nil)
 	h.add(0, 1)
 	h.add(5, 2)
 	h.restart()
@@ -239,11 +239,11 @@ func TestLiveStreamsMissNothing(t *testing.T) {
 func TestTheVerifyingClientAcceptsEveryProof(t *testing.T) {
 	h := newHistory(start(t, nil))
 	h.add(fillsPerPage+5, 2000)
-	h.decide(nil)
+	h.Apply(nil)
 	h.add(1, 3)
 	h.add(0, 1)
 	h.restart()
-	conn := must(client.NewConn(h.url, client.NewVerifier(h.genesis)))
+	conn := must(client.NewConn(h.url, client.NewVerifier(h.Genesis)))
 	// Odd accounts never have a statement, and 9999 sorts after all that do.
 	for _, numbers := range [][]int{nil, {0}, {1}, {9999}, {2, 3, 5, 6, 700, 701, 3998}} {
 		sub := client.Subscription{From: client.Cursor{Height: 1}, Complete: true}
@@ -281,8 +281,9 @@ func withStatements(r *ledger.Result) *ledger.Result {
 func TestAGapInOutcomesIsReportedAndNeverSkipped(t *testing.T) {
 	h := newHistory(start(t, nil))
 	h.add(2, 2)
-	now := h.state.Time() + unit.Second
-	h.decide(withStatements(h.state.Begin(2, now, h.state.Cut()).Seal())) // which the book never follows
+	state, _ := h.Ledger()
+	now := state.Time() + unit.Second
+	h.Apply(withStatements(state.Begin(2, now, state.Cut()).Seal())) // which the book never follows
 	h.add(2, 2)
 	c, request := h.client(), &pb.OutcomesRequest{From: &pb.Cursor{Height: 1}}
 
@@ -305,15 +306,16 @@ func TestAGapInOutcomesIsReportedAndNeverSkipped(t *testing.T) {
 func TestASubscriberIsNotKeptWaitingForTheBook(t *testing.T) {
 	h := newHistory(start(t, nil))
 	h.add(2, 2)
-	h.decide(withStatements(h.state.Begin(2, h.state.Time()+unit.Second, h.state.Cut()).Seal())) // which the book has yet to follow
-	h.bookLag.Store(int64(maxBookLag - time.Millisecond))
+	state, _ := h.Ledger()
+	h.Apply(withStatements(state.Begin(2, state.Time()+unit.Second, state.Cut()).Seal())) // which the book has yet to follow
+	h.Lag.Store(int64(maxBookLag - time.Millisecond))
 	open := func() *connect.ServerStreamForClient[pb.OutcomesPage] {
 		stream := must(h.client().StreamOutcomes(t.Context(), connect.NewRequest(&pb.OutcomesRequest{From: &pb.Cursor{Height: 1}})))
 		read(t, stream, cursor{height: 1}, 1)
 		return stream
 	}
 	waiting := open()
-	h.bookLag.Store(math.MaxInt64)
+	h.Lag.Store(math.MaxInt64)
 	for _, stream := range []*connect.ServerStreamForClient[pb.OutcomesPage]{waiting, open()} {
 		if stream.Receive() {
 			t.Fatalf("the stream went on with %v", stream.Msg())
@@ -326,9 +328,10 @@ func TestASubscriberIsNotKeptWaitingForTheBook(t *testing.T) {
 
 func TestAStreamRunsThroughAResetWithNoBook(t *testing.T) {
 	v := start(t, nil)
-	v.bookLag.Store(math.MaxInt64)
-	v.decide(nil)
-	v.decide(v.state.Reset(2))
+	v.Lag.Store(math.MaxInt64)
+	v.Apply(nil)
+	state, _ := v.Ledger()
+	v.Apply(state.Reset(2))
 	from := cursor{height: 1}
 	pages := read(t, must(v.client().StreamDepth(t.Context(), connect.NewRequest(&pb.DepthRequest{From: from.message()}))), from, 2)
 	if !pages[0].block.Empty || !pages[1].block.BookReset {
@@ -339,7 +342,7 @@ func TestAStreamRunsThroughAResetWithNoBook(t *testing.T) {
 func TestListsPageThroughHistory(t *testing.T) {
 	h := newHistory(start(t, nil))
 	h.add(3, 3)
-	h.decide(nil)
+	h.Apply(nil)
 	h.add(3*fillsPerPage, 3)
 	h.add(3, 3)
 	c, calls := h.client(), 0
@@ -394,7 +397,7 @@ func TestStreamsOutliveTheServersTimeouts(t *testing.T) {
 		streams = append(streams, must(c.StreamBlocks(t.Context(), connect.NewRequest(&pb.StreamBlocksRequest{FromHeight: 1}))))
 	}
 	time.Sleep(2 * timeout)
-	v.decide(nil)
+	v.Apply(nil)
 	for i, stream := range streams {
 		if !stream.Receive() || stream.Msg().Height != 1 {
 			t.Errorf("stream %d: %v", i, stream.Err())
@@ -408,7 +411,7 @@ func TestFollowedAccountsAreBounded(t *testing.T) {
 		x.followed = semaphore.NewWeighted(3)
 		server.Handler = then(server.Handler, func() { ended <- struct{}{} })
 	})
-	v.decide(nil)
+	v.Apply(nil)
 	open := func(ctx context.Context) error {
 		stream := must(v.client().StreamFills(ctx, connect.NewRequest(&pb.FillsRequest{From: &pb.Cursor{Height: 1}, Accounts: names(1, 2)})))
 		stream.Receive()

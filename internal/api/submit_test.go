@@ -24,7 +24,7 @@ const inSignature = 60
 
 func TestBadEnvelopesAreRefusedAndChangeNothing(t *testing.T) {
 	v := start(t, nil)
-	v.commit()
+	v.Commit()
 	c, ana, buy := v.client(), testkit.Key("ana"), order(unit.Buy, 1, 100_000)
 	now := unit.ID(time.Now().UnixMicro())
 	changed := func(change func(*envelope.Order)) []byte {
@@ -63,20 +63,20 @@ func TestBadEnvelopesAreRefusedAndChangeNothing(t *testing.T) {
 		equal(t, "alone", submit(t, c, bad.raw), bad.want.String())
 		all, want = append(all, bad.raw), append(want, bad.want.String())
 	}
-	equal(t, "envelopes in the lane", len(v.takeLane()), 0)
+	equal(t, "envelopes in the lane", len(v.TakeLane()), 0)
 	equal(t, "with a good one", submit(t, c, append(all, good)...), strings.Join(append(want, "received"), " "))
-	equal(t, "envelopes in the lane", len(v.takeLane()), 1)
+	equal(t, "envelopes in the lane", len(v.TakeLane()), 1)
 }
 
 func TestAResendIsAReplayOnlyIfTheFirstWasReceived(t *testing.T) {
 	v := start(t, nil)
 	c, raw := v.client(), v.sign("ana", cancelAll).Raw
-	v.catchingUp.Store(true)
+	v.Behind.Store(true)
 	equal(t, "while behind", submit(t, c, raw), "catching_up")
-	v.catchingUp.Store(false)
-	v.laneFull.Store(true)
+	v.Behind.Store(false)
+	v.LaneFull.Store(true)
 	equal(t, "with the lane full", submit(t, c, raw, raw), "overloaded overloaded")
-	v.laneFull.Store(false)
+	v.LaneFull.Store(false)
 	equal(t, "twice in a request", submit(t, c, raw, raw), "received replayed")
 	equal(t, "again", submit(t, c, raw), "replayed")
 
@@ -85,7 +85,7 @@ func TestAResendIsAReplayOnlyIfTheFirstWasReceived(t *testing.T) {
 	short.Order.Expiry = 1
 	raw = v.sign("ana", short).Raw
 	equal(t, "a short-lived order", submit(t, c, raw), "received")
-	v.commit()
+	v.Commit()
 	equal(t, "its resend after expiry", submit(t, c, raw), "replayed")
 }
 
@@ -112,7 +112,7 @@ func TestConcurrentCopiesEnterTheLaneOnce(t *testing.T) {
 	equal(t, "received", strings.Count(all, "received"), count)
 	equal(t, "replayed", strings.Count(all, "replayed"), 3*count)
 	equal(t, "bad signatures", strings.Count(all, "bad_signature"), 4*count)
-	equal(t, "envelopes in the lane", len(v.takeLane()), count)
+	equal(t, "envelopes in the lane", len(v.TakeLane()), count)
 }
 
 func TestAFloodIsLimitedButItsCancelsAndOthersPass(t *testing.T) {
@@ -127,7 +127,7 @@ func TestAFloodIsLimitedButItsCancelsAndOthersPass(t *testing.T) {
 
 func TestSubmitStreamEndsWhileCatchingUp(t *testing.T) {
 	v := start(t, nil)
-	v.catchingUp.Store(true)
+	v.Behind.Store(true)
 	stream := v.client().SubmitStream(t.Context())
 	_ = stream.Send(&pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})
 	_, err := stream.Receive()
@@ -159,7 +159,7 @@ func TestSubmitStreamAnswersAndPublishesInOrder(t *testing.T) {
 	if _, err := stream.Receive(); !errors.Is(err, io.EOF) {
 		t.Fatalf("the stream ended with %v", err)
 	}
-	if !slices.EqualFunc(v.takeLane(), sent, func(e *envelope.Envelope, nonce unit.ID) bool { return e.Nonce == nonce }) {
+	if !slices.EqualFunc(v.TakeLane(), sent, func(e *envelope.Envelope, nonce unit.ID) bool { return e.Nonce == nonce }) {
 		t.Error("the lane is not what was sent, in order")
 	}
 }
@@ -179,7 +179,7 @@ func TestOversizedRequestsAreRefusedWhole(t *testing.T) {
 		_, err := stream.Receive()
 		equal(t, "a stream", refusalIn(err).GetCode(), "too_large")
 	}
-	equal(t, "envelopes in the lane", len(v.takeLane()), 0)
+	equal(t, "envelopes in the lane", len(v.TakeLane()), 0)
 }
 
 func TestASenderThatNeverReadsItsReceiptsIsDropped(t *testing.T) {

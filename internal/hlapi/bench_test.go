@@ -27,7 +27,7 @@ func BenchmarkFeed(b *testing.B) {
 	}
 	for b.Loop() {
 		unread.Add(4 * sockets)
-		v.pass(unit.Second)
+		v.Pass(unit.Second)
 		v.commit()
 		unread.Wait()
 	}

@@ -65,9 +65,7 @@ func TestAnOrderThatWasReplacedIsNotCalledCancelled(t *testing.T) {
 	replaces := func(o *envelope.Order) { o.Replaces = old.ID(0) }
 	late := v.sign(ana, cancel(old.ID(0)))
 	answer := v.send(late)
-	v.mu.Lock()
-	v.lane = nil // the cancel is slow
-	v.mu.Unlock()
+	v.TakeLane() // the cancel is slow
 
 	edit := v.sign(ana, sell(1, 1002, replaces))
 	v.trade(edit).has(first+".resting.oid", edit.ID(0))
@@ -99,7 +97,7 @@ func TestBadRequestsAreRefusedAndNotGossiped(t *testing.T) {
 		v.post("/exchange", []byte(body)).is(http.StatusOK).has("status", "err", "response", want)
 	}
 	v.post("/exchange", v.sign(ana, buy(100_000, 990)).json).is(http.StatusOK).has("response.data.statuses.0.error", "Insufficient margin to place order.…")
-	if n := v.gossiped(); n != 0 {
+	if n := v.Gossiped(); n != 0 {
 		t.Errorf("%d were gossiped", n)
 	}
 	v.holdsNothing()
@@ -132,7 +130,7 @@ func TestWithNoBlockTheOutcomeIsUnknown(t *testing.T) {
 func TestAMissedBlockMakesTheOutcomeUnknown(t *testing.T) {
 	v := newChain(t).serve()
 	answer := v.send(v.sign(ana, buy(1, 990)))
-	v.decide()
+	v.Decide()
 	v.commit()
 	(<-answer).is(http.StatusGatewayTimeout).has("code", "unknown_outcome")
 }
@@ -199,9 +197,7 @@ func TestARequestIsNotToldTheOutcomeOfAnotherWithItsID(t *testing.T) {
 	}
 	answer := v.send(one)
 	v.post("/exchange", other.json).has("code", "replayed")
-	v.mu.Lock()
-	v.lane = nil // the other reaches a block first, by another validator
-	v.mu.Unlock()
+	v.TakeLane() // the other reaches a block first, by another validator
 	v.commit(other.Envelope, one.Envelope)
 	(<-answer).has(first+".code", "replayed")
 }
@@ -219,23 +215,23 @@ func TestEarlyAcknowledgementIsOnlyForOrdersThatWouldRest(t *testing.T) {
 	} {
 		answer := make(chan reading)
 		go func() { answer <- v.post("/early/exchange", r.json) }()
-		eventually(t, "it is gossiped", func() bool { return v.gossiped() > 0 })
+		eventually(t, "it is gossiped", func() bool { return v.Gossiped() > 0 })
 		v.commit()
-		(<-answer).has("height", v.archive.Height())
+		(<-answer).has("height", v.Archive.Height())
 	}
 }
 
 func TestAValidatorThatCannotAnswerTakesOnlyCancels(t *testing.T) {
 	v := newChain(t).serve()
 	ask := v.rest(ana, sell(1, 1001))
-	v.bookLag.Store(int64(time.Hour))
+	v.Lag.Store(int64(time.Hour))
 	v.post("/exchange", v.sign(ana, buy(1, 990)).json).is(http.StatusServiceUnavailable).has("status", "unavailable", "code", "catching_up")
 	v.trade(v.sign(ana, cancel(ask.ID(0)))).has(first, "success")
 	v.about(ana, "clearinghouseState").has("marginSummary.accountValue", 100000)
 
-	v.bookLag.Store(0)
+	v.Lag.Store(0)
 	v.about(ana, "openOrders").has("#", 0)
-	v.catchingUp.Store(true)
+	v.Behind.Store(true)
 	v.post("/exchange", v.sign(ana, cancel(ask.ID(0))).json).is(http.StatusServiceUnavailable)
 }
 
@@ -243,17 +239,17 @@ func TestACancelIsAnsweredFromAPeersStatementsAndAnOrderOnlyFromTheBook(t *testi
 	v := newChain(t).serve()
 	ask := v.rest(ana, sell(1, 1001))
 	ordering, cancelling := v.send(v.sign(ana, buy(1, 990))), v.send(v.sign(ana, cancel(ask.ID(0))))
-	r := v.decide()
+	r := v.Decide()
 	height := r.Header.Height
-	if err := v.archive.PublishFetched(must(v.archive.Block(height)), wire.AppendList(wire.AppendUint(nil, height), r.Statements)); err != nil {
+	if err := v.Archive.PublishFetched(must(v.Archive.Block(height)), wire.AppendList(wire.AppendUint(nil, height), r.Statements)); err != nil {
 		t.Fatal(err)
 	}
-	v.archive.Seek(func(unit.Height) bool { return false })
+	v.Archive.Seek(func(unit.Height) bool { return false })
 	(<-cancelling).has(first, "success", "height", height)
 	if len(ordering) > 0 {
 		t.Fatal("an order was answered without its terms")
 	}
-	v.archive.PublishBook(height, r.Statements, r.Terms, r.Depth)
+	v.Archive.PublishBook(height, r.Statements, r.Terms, r.Depth)
 	(<-ordering).has("height", height)
 	v.holdsNothing()
 }

@@ -16,16 +16,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/coder/websocket"
 
 	"github.com/halyard-exchange/halyard/internal/api"
-	"github.com/halyard-exchange/halyard/internal/archive"
-	"github.com/halyard-exchange/halyard/internal/history"
-	"github.com/halyard-exchange/halyard/internal/ledger"
-	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
@@ -36,28 +31,18 @@ import (
 // patience ends a wait that should not have been long at all.
 const patience = time.Minute
 
-// chain is a real ledger, book, archive and history. It makes a block when the
-// test says so. Markets are at $1,000, with a tick of $0.01 and a lot of 0.01.
+// chain is a network of one with a history. Markets are at $1,000, with a tick of
+// $0.01 and a lot of 0.01.
 type chain struct {
-	api.Node // the methods that neither API needs here
+	*solo.Chain
+	unneeded
 
-	t       testing.TB
-	genesis *genesis.Genesis
-	archive *archive.Archive
-	index   *history.Index
-
-	catchingUp atomic.Bool
-	bookLag    atomic.Int64
-	depthReads atomic.Int64
-	nonce      atomic.Int64
-
-	mu      sync.Mutex
-	state   *ledger.State
-	height  unit.Height
-	matcher *match.Matcher
-	lane    []*envelope.Envelope
-	skew    unit.Time // of the blocks' clock
+	t     testing.TB
+	nonce atomic.Int64
 }
+
+// unneeded stands for the methods that only the native API calls.
+type unneeded struct{ api.Node }
 
 func wallet(name string) *signature.WalletKey {
 	return new(signature.WalletKey(unit.Sum([]byte(name))))
@@ -72,14 +57,8 @@ func newChain(t testing.TB) *chain {
 	for _, key := range []*signature.WalletKey{ana, ben} {
 		g.Accounts = append(g.Accounts, genesis.Account{Address: key.Address(), Collateral: 100_000 * unit.USD})
 	}
-	c := &chain{t: t, genesis: g, matcher: match.New(g), archive: must(archive.Open("data", archive.Options{FS: vfs.NewMem()}))}
-	var err error
-	if c.state, c.height, err = c.archive.LoadLedger(g); err != nil {
-		t.Fatal(err)
-	}
-	c.index = must(history.Open("history", g, c.archive, history.Options{FS: vfs.NewMem(), OpenOrders: c.OpenOrders}))
-	t.Cleanup(func() { _, _ = c.index.Close(), c.archive.Close() })
-	c.run(c.index.Run)
+	c := &chain{Chain: solo.New(t, g), t: t}
+	c.run(c.OpenHistory().Run)
 	c.nonce.Store(time.Now().Add(10 * time.Minute).UnixMilli()) // so that no IOC order expires
 	c.commit()
 	return c
@@ -92,77 +71,13 @@ func (c *chain) run(part func(context.Context) error) {
 	c.t.Cleanup(running.Wait)
 }
 
-func (c *chain) Ledger() (*ledger.State, unit.Height) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.state, c.height
-}
-
-func (c *chain) CatchingUp() bool                { return c.catchingUp.Load() }
-func (c *chain) BookLag() time.Duration          { return time.Duration(c.bookLag.Load()) }
-func (c *chain) Admits(*envelope.Envelope) error { return nil }
-func (c *chain) History() *history.Index         { return c.index }
-
-func (c *chain) Publish(envelopes ...*envelope.Envelope) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.lane = append(c.lane, envelopes...)
-	return nil
-}
-
-func (c *chain) Depth(m unit.Market, levels int) (bids, asks []block.Level, h unit.Height, err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.depthReads.Add(1)
-	bids, asks = c.matcher.Depth(m, levels)
-	return bids, asks, c.height, nil
-}
-
-func (c *chain) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.matcher.OpenOrders(account), c.height, nil
-}
-
-func (c *chain) gossiped() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.lane)
-}
-
-// commit makes a block of the lane, and then of what other validators took.
+// commit is Commit, and waits until the history has the block.
 func (c *chain) commit(others ...*envelope.Envelope) {
-	r := c.decide(others...)
-	c.archive.PublishBook(r.Header.Height, r.Statements, r.Terms, r.Depth)
-	if err := c.index.Await(c.t.Context(), r.Header.Height); err != nil {
+	r := c.Commit(others...)
+	if err := c.History().Await(c.t.Context(), r.Header.Height); err != nil {
 		c.t.Error(err)
 	}
-	eventually(c.t, "the history has the block's orders", func() bool { _, book := c.index.Height(); return book >= r.Header.Height })
-}
-
-// decide commits a block whose outcomes this validator does not get.
-func (c *chain) decide(others ...*envelope.Envelope) *match.Result {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	parent, now := c.state, max(unit.TimeOf(time.Now())+c.skew, c.state.Time()+1)
-	r := c.matcher.Run(parent, match.Input{
-		Height: c.height + 1, Time: now, Cut: parent.Cut(), Reports: testkit.Reports(c.genesis, now), Envelopes: append(c.lane, others...),
-	})
-	c.matcher.Commit()
-	c.state, c.height, c.lane = r.State, c.height+1, nil
-	txs := testkit.Certify(c.genesis, r.Header, r.Body).Txs()
-	c.archive.PublishBlock(archive.Block{Height: c.height, Txs: txs, Result: r.Result, Parent: parent})
-	if err := c.archive.Save(parent, c.state); err != nil {
-		c.t.Error(err)
-	}
-	return r
-}
-
-// pass moves the blocks' clock on.
-func (c *chain) pass(span unit.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.skew += span
+	eventually(c.t, "the history has the block's orders", func() bool { _, book := c.History().Height(); return book >= r.Header.Height })
 }
 
 // signed is a request as it is posted, and as it is gossiped.
@@ -176,7 +91,7 @@ func (c *chain) sign(key *signature.WalletKey, actions ...envelope.Action) signe
 }
 
 func (c *chain) signAt(at unit.Time, key *signature.WalletKey, actions ...envelope.Action) signed {
-	text, e, err := hyperliquid.Sign(c.genesis, key, key.Address(), unit.ID(at), actions...)
+	text, e, err := hyperliquid.Sign(c.Genesis, key, key.Address(), unit.ID(at), actions...)
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -223,8 +138,8 @@ type validator struct {
 // serve starts a validator whose timeouts never pass, unless tune says so.
 func (c *chain) serve(tune ...func(*Server)) *validator {
 	logger := slog.New(slog.NewTextHandler(failOnLog{c.t}, nil))
-	port := api.Handler(c, c.archive, logger)
-	s := New(Config{Node: c, Port: port, Archive: c.archive, History: c.index, Logger: logger})
+	port := api.Handler(c, c.Archive, logger)
+	s := New(Config{Node: c, Port: port, Archive: c.Archive, History: c.History(), Logger: logger})
 	s.times = timeouts{answer: patience, suspect: patience, trail: patience, silence: 10 * patience, stall: patience, idle: patience}
 	for _, tune := range tune {
 		tune(s)
@@ -323,9 +238,9 @@ func (v *validator) about(key *signature.WalletKey, kind string, more ...string)
 // send posts a request, and returns once it is in the gossip.
 func (v *validator) send(r signed) (answer <-chan reading) {
 	v.t.Helper()
-	answered, before := make(chan reading, 1), v.gossiped()
+	answered, before := make(chan reading, 1), v.Gossiped()
 	go func() { answered <- v.post("/exchange", r.json) }()
-	eventually(v.t, "the request is gossiped or refused", func() bool { return v.gossiped() > before || len(answered) > 0 })
+	eventually(v.t, "the request is gossiped or refused", func() bool { return v.Gossiped() > before || len(answered) > 0 })
 	return answered
 }
 

@@ -33,7 +33,7 @@ func TestTheBookIsReadOnceABlock(t *testing.T) {
 		for _, kind := range []string{"l2Book", "allMids", "metaAndAssetCtxs", "l2Book"} {
 			v.post("/info", []byte(anyQuery(kind))).is(http.StatusOK)
 		}
-		if reads := v.depthReads.Load(); reads != 3*block {
+		if reads := v.DepthReads.Load(); reads != 3*block {
 			t.Errorf("%d reads of 3 markets in %d blocks", reads, block)
 		}
 		v.commit()
@@ -94,7 +94,7 @@ func TestFunding(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ana, sell(10, 1000))
 	v.rest(ben, buy(10, 1000), buy(20, 1008))
-	v.pass(hour)
+	v.Pass(hour)
 	events := v.dial().subscribe(`{"type":"user","user":"%v"}`, ana.Address())
 	v.commit()
 	events.next().has("channel", "user", "data.funding.usdc", 10, "data.funding.szi", -10)
@@ -127,18 +127,18 @@ func TestAValidatorThatIsBehindSaysSo(t *testing.T) {
 		v.post("/info", []byte(anyQuery(kind))).is(http.StatusOK)
 		cutOff.post("/info", []byte(anyQuery(kind))).is(http.StatusServiceUnavailable).has("code", "catching_up")
 	}
-	c.bookLag.Store(int64(time.Hour)) // and what is cached must not be served
+	c.Lag.Store(int64(time.Hour)) // and what is cached must not be served
 	for _, kind := range []string{"l2Book", "allMids", "metaAndAssetCtxs", "openOrders", "orderStatus", "historicalOrders"} {
 		v.post("/info", []byte(anyQuery(kind))).is(http.StatusServiceUnavailable).has("code", "catching_up")
 	}
-	c.catchingUp.Store(true)
+	c.Behind.Store(true)
 	v.about(ana, "clearinghouseState").is(http.StatusServiceUnavailable)
 }
 
 func TestAnOrderInAGapIsNotCalledUnknown(t *testing.T) {
 	v := newChain(t).serve()
 	order := v.sign(ana, buy(1, 990, ioc))
-	v.decide(order.Envelope)
+	v.Decide(order.Envelope)
 	v.commit()
 	v.about(ana, "orderStatus", fmt.Sprintf(`,"oid":%d`, order.ID(0))).is(http.StatusServiceUnavailable).has("code", "not_kept")
 }

@@ -25,7 +25,7 @@ func TestSubscriptionsAreEchoedAndThenServed(t *testing.T) {
 	c := v.dial().say(`{"method":"subscribe","subscription":` + book + `}`)
 	c.next().has("channel", "subscriptionResponse", "data.method", "subscribe", "data.subscription", book)
 	c.next().has("channel", "l2Book", "data.levels", "[[],[]]")
-	v.pass(unit.Second)
+	v.Pass(unit.Second)
 	v.rest(ana, sell(1, 1001))
 	c.next().has("channel", "l2Book", "data.levels.1.0.px", 1001, "data.height", 2)
 
@@ -117,7 +117,7 @@ func TestPostsAreAnsweredByTheirID(t *testing.T) {
 func TestAWaitingPostCannotHoldALargeID(t *testing.T) {
 	v := newChain(t).serve()
 	c := v.dial().say(`{"method":"post","id":"%060000d","request":{"type":"action","payload":%s}}`, 1, v.sign(ana, sell(1, 1001)).json).say(ping)
-	if c.next().has("channel", "error"); v.gossiped() != 0 {
+	if c.next().has("channel", "error"); v.Gossiped() != 0 {
 		t.Error("the order was taken")
 	}
 }
@@ -147,7 +147,7 @@ func TestAMistakeLeavesTheSocketOpen(t *testing.T) {
 func TestAFeedWithAGapIsEnded(t *testing.T) {
 	v := newChain(t).serve()
 	c := v.dial().subscribe(`{"type":"orderUpdates","user":"%v"}`, ana.Address())
-	v.decide(v.sign(ana, sell(1, 1001)).Envelope)
+	v.Decide(v.sign(ana, sell(1, 1001)).Envelope)
 	v.commit()
 	c.closes("catching_up")
 	v.holdsNothing()
@@ -155,14 +155,14 @@ func TestAFeedWithAGapIsEnded(t *testing.T) {
 
 func TestAFeedWithNoBlocksIsEnded(t *testing.T) {
 	c := newChain(t)
-	c.pass(minute) // so that the last block is not too old to subscribe
+	c.Pass(minute) // so that the last block is not too old to subscribe
 	c.commit()
 	c.serve(func(s *Server) { s.times.silence = 20 * time.Millisecond }).dial().subscribe(`{"type":"trades","coin":"M0"}`).closes("catching_up")
 }
 
 func TestAValidatorWithNoBookTakesNoSubscription(t *testing.T) {
 	v := newChain(t).serve()
-	v.bookLag.Store(int64(time.Hour))
+	v.Lag.Store(int64(time.Hour))
 	v.dial().say(`{"method":"subscribe","subscription":{"type":"trades","coin":"M0"}}`).next().has("channel", "error", "data", "Invalid subscription: catching_up…")
 }
 

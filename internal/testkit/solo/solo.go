@@ -1,0 +1,237 @@
+// Package solo is a network of one for the APIs' tests: the real ledger, book and
+// archive, with no gossip or consensus. It makes a block when the test says so.
+package solo
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmt "github.com/cometbft/cometbft/types"
+	"github.com/cometbft/cometbft/version"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/gate"
+	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Chain has the methods of api.Node that concern the ledger, the lane and the book.
+// All but Restart and OpenHistory are safe for concurrent use.
+type Chain struct {
+	Genesis *genesis.Genesis
+	Archive *archive.Archive
+
+	// A test sets these to have the validator say that it is catching up, that its
+	// lane is full, or that its book trails by so many nanoseconds.
+	Behind, LaneFull atomic.Bool
+	Lag              atomic.Int64
+	// DepthReads counts the calls of Depth.
+	DepthReads atomic.Int64
+
+	t     testing.TB
+	disk  vfs.FS
+	index *history.Index
+
+	mu      sync.Mutex
+	state   *ledger.State
+	height  unit.Height
+	matcher *match.Matcher
+	lane    []*envelope.Envelope
+	txs     map[unit.Height][][]byte
+	skew    unit.Time // of the blocks' clock
+}
+
+// New starts a chain that lasts until the test ends.
+func New(t testing.TB, g *genesis.Genesis) *Chain {
+	c := &Chain{Genesis: g, t: t, disk: vfs.NewMem(), matcher: match.New(g), txs: map[unit.Height][][]byte{}}
+	c.load()
+	t.Cleanup(func() { _ = c.Archive.Close() })
+	return c
+}
+
+func (c *Chain) load() {
+	var err error
+	if c.Archive, err = archive.Open("data", archive.Options{FS: c.disk}); err != nil {
+		c.t.Fatal(err)
+	}
+	if c.state, c.height, err = c.Archive.LoadLedger(c.Genesis); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Restart opens the archive anew, and reads the ledger from it.
+func (c *Chain) Restart() {
+	if err := c.Archive.Close(); err != nil {
+		c.t.Fatal(err)
+	}
+	c.load()
+}
+
+// OpenHistory gives the chain an index, which is the caller's to run.
+func (c *Chain) OpenHistory() *history.Index {
+	index, err := history.Open("history", c.Genesis, c.Archive, history.Options{FS: vfs.NewMem(), OpenOrders: c.OpenOrders})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { _ = index.Close() })
+	c.index = index
+	return index
+}
+
+func (c *Chain) History() *history.Index { return c.index }
+func (c *Chain) CatchingUp() bool        { return c.Behind.Load() }
+func (c *Chain) BookLag() time.Duration  { return time.Duration(c.Lag.Load()) }
+
+func (c *Chain) Ledger() (*ledger.State, unit.Height) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state, c.height
+}
+
+// Txs fails, for a block that it lacks, with what no client should be shown.
+func (c *Chain) Txs(h unit.Height) ([][]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if txs, ok := c.txs[h]; ok {
+		return txs, nil
+	}
+	return nil, errors.New("read /secret/path: input/output error")
+}
+
+func (c *Chain) Admits(*envelope.Envelope) error {
+	if c.LaneFull.Load() {
+		return refusal.Errorf(refusal.Overloaded, "the lane is full")
+	}
+	return nil
+}
+
+func (c *Chain) Publish(envelopes ...*envelope.Envelope) error {
+	if err := c.Admits(nil); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lane = append(c.lane, envelopes...)
+	return nil
+}
+
+// Gossiped is how many envelopes wait for a block.
+func (c *Chain) Gossiped() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.lane)
+}
+
+// TakeLane removes those envelopes.
+func (c *Chain) TakeLane() []*envelope.Envelope {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	lane := c.lane
+	c.lane = nil
+	return lane
+}
+
+func (c *Chain) Book() block.BookSummary {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.matcher.Summary()
+}
+
+func (c *Chain) Depth(m unit.Market, levels int) (bids, asks []block.Level, h unit.Height, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.DepthReads.Add(1); c.CatchingUp() {
+		return nil, nil, 0, gate.ErrCatchingUp
+	}
+	bids, asks = c.matcher.Depth(m, levels)
+	return bids, asks, c.height, nil
+}
+
+func (c *Chain) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.matcher.OpenOrders(account), c.height, nil
+}
+
+// Pass moves the blocks' clock on.
+func (c *Chain) Pass(span unit.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.skew += span
+}
+
+// Commit makes a block of the lane, and then of what other validators took.
+func (c *Chain) Commit(others ...*envelope.Envelope) *match.Result {
+	r := c.Decide(others...)
+	c.Archive.PublishBook(r.Header.Height, r.Statements, r.Terms, r.Depth)
+	return r
+}
+
+// Decide is Commit, but this validator does not get the block's outcomes.
+func (c *Chain) Decide(others ...*envelope.Envelope) *match.Result {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := max(unit.TimeOf(time.Now())+c.skew, c.state.Time()+1)
+	r := c.matcher.Run(c.state, match.Input{
+		Height: c.height + 1, Time: now, Cut: c.state.Cut(), Reports: testkit.Reports(c.Genesis, now), Envelopes: append(c.lane, others...),
+	})
+	c.matcher.Commit()
+	c.lane = nil
+	c.apply(r.Result, c.state)
+	return r
+}
+
+// Apply commits a made-up block, or an empty one if r is nil. The book does not follow.
+func (c *Chain) Apply(r *ledger.Result) unit.Height {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.apply(r, nil) // it has no body to take notes from
+	return c.height
+}
+
+func (c *Chain) apply(r *ledger.Result, parent *ledger.State) {
+	saved := c.state
+	var txs [][]byte
+	if c.height++; r != nil {
+		c.state, txs = r.State, testkit.Certify(c.Genesis, r.Header, r.Body).Txs()
+		c.txs[c.height] = txs
+	}
+	c.Archive.PublishBlock(archive.Block{Height: c.height, Commit: c.signedHeader(c.height, txs), Txs: txs, Result: r, Parent: parent})
+	if err := c.Archive.Save(saved, c.state); err != nil {
+		c.t.Error(err)
+	}
+}
+
+// signedHeader is what CometBFT would have made for a block with these transactions.
+func (c *Chain) signedHeader(height unit.Height, txs [][]byte) []byte {
+	key := cmted25519.PrivKey(testkit.ValidatorKey(0))
+	address := key.PubKey().Address()
+	header := &cmt.Header{
+		ChainID: testkit.ChainID, Height: int64(height), Time: testkit.Start, DataHash: cmt.ToTxs(txs).Hash(), ProposerAddress: address,
+		ValidatorsHash: cmt.NewValidatorSet([]*cmt.Validator{cmt.NewValidator(key.PubKey(), 1)}).Hash(),
+	}
+	header.Version.Block = version.BlockProtocol
+	id := cmt.BlockID{Hash: header.Hash(), PartSetHeader: cmt.PartSetHeader{Total: 1, Hash: header.Hash()}}
+	vote := &cmt.Vote{Type: cmtproto.PrecommitType, Height: header.Height, BlockID: id, Timestamp: testkit.Start, ValidatorAddress: address}
+	vote.Signature = ed25519.Sign(ed25519.PrivateKey(key), cmt.VoteSignBytes(testkit.ChainID, vote.ToProto()))
+	commit := &cmt.Commit{Height: header.Height, BlockID: id, Signatures: []cmt.CommitSig{vote.CommitSig()}}
+	encoded, err := (&cmt.SignedHeader{Header: header, Commit: commit}).ToProto().Marshal()
+	if err != nil {
+		c.t.Error(err)
+	}
+	return encoded
+}
