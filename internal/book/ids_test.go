@@ -49,3 +49,24 @@ func TestIDListAgreesWithAMap(t *testing.T) {
 		t.Errorf("only %d runs were tested", len(list.older)+1)
 	}
 }
+
+func TestAnyOpenAgreesWithAList(t *testing.T) {
+	b, random := New(), rand.New(rand.NewPCG(3, 4))
+	a := b.Account(unit.Address{1})
+	var open []unit.ID
+	for _, i := range random.Perm(2000) {
+		e := entry{id: unit.ID(10 + 2*i)}
+		if random.IntN(200) == 0 {
+			e.order, open = 1, append(open, e.id)
+			a.open++
+		}
+		a.ids.set(e)
+	}
+	for first := range unit.ID(4100) {
+		last := first + unit.ID(random.IntN(800))
+		want := slices.ContainsFunc(open, func(id unit.ID) bool { return first <= id && id <= last })
+		if b.AnyOpen(a.address, first, last) != want || b.AnyOpen(a.address, first, first) != slices.Contains(open, first) || b.AnyOpen(unit.Address{2}, first, last) {
+			t.Fatalf("wrong from %d to %d", first, last)
+		}
+	}
+}

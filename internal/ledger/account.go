@@ -18,10 +18,11 @@ const MaxKeys = 16
 // Account is one trader's money, positions and keys. State.View values it.
 type Account struct {
 	owner     unit.Address      // of a subaccount; otherwise zero
+	overdue   uint32            // blocks in a row in which it was due for liquidation
 	balance   wide.Int          // the cross pool's
 	positions []margin.Position // by market
 	keys      []Key             // in the order granted
-	overdue   uint32            // blocks in a row in which it was due for liquidation
+	since     unit.ID           // orders with lower IDs are from before it was opened, and their records may be gone
 }
 
 // Key lets a signer trade for an account, but not take money out of it.
@@ -113,14 +114,14 @@ func (a *Account) empty() bool { return a.flat() && a.balance == wide.Zero }
 
 // AppendTo encodes a.
 func (a *Account) AppendTo(b []byte) []byte {
-	b = wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), a.overdue)
+	b = wire.AppendUint(wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), a.overdue), a.since)
 	return wire.AppendList(wire.AppendList(b, a.positions), a.keys)
 }
 
 func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
 	a := new(Account)
 	r.Fill(a.owner[:])
-	a.balance, a.overdue = wide.Read(r), wire.Uint[uint32](r)
+	a.balance, a.overdue, a.since = wide.Read(r), wire.Uint[uint32](r), wire.Uint[unit.ID](r)
 	a.positions, a.keys = wire.List[margin.Position](r, len(g.Markets)), wire.List[Key](r, MaxKeys)
 	for i, p := range a.positions {
 		if int(p.Market) >= len(g.Markets) || i > 0 && p.Market <= a.positions[i-1].Market {

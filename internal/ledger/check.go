@@ -115,6 +115,7 @@ func verify(batch *signature.Batch, what string) error {
 func (s *State) execute(b *block.Block) (*Result, error) {
 	d := s.Begin(b.Header.Height, b.Header.Time, b.Body.Cut)
 	d.Open(b.Body.Reports, b.Body.Impacts)
+	d.Fold(b.Body.Closed)
 	for i := range b.Body.Actions {
 		if code := d.Act(&b.Body.Actions[i]); code != refusal.None {
 			return nil, refusal.Errorf(code, "account action %d", i)
@@ -177,7 +178,7 @@ func (d *Draft) checkFillOrKill() error {
 	for i := range d.body.Orders {
 		x := &d.body.Orders[i]
 		if o := &x.Action.Order; o.TimeInForce == envelope.FOK && !o.ReduceOnly {
-			if filled, _ := d.filled.Get(filledKey(x.Account, x.ID(), o.Expiry)); unit.Lots(filled) != o.Size {
+			if r, _ := d.recordOf(x); r.filled != o.Size {
 				return refusal.Errorf(refusal.NoLiquidity, "fill-or-kill order %d fills in part", i)
 			}
 		}

@@ -183,7 +183,7 @@ func TestFilledSizeIsKeptUntilTheExpiry(t *testing.T) {
 	c.commit(c.seal())
 	c.open(0, nil)
 	c.commit(c.seal())
-	if len(c.disk) != before-2 || c.state.Filled(maker.Account, maker.ID(), 100) != 0 {
+	if len(c.disk) != before-2 || c.state.Filled(maker.Account, maker.ID()) != 0 {
 		t.Errorf("%d records are left of %d, two of which have expired", len(c.disk), before)
 	}
 }

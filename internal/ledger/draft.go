@@ -7,7 +7,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/trie"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -17,9 +16,9 @@ import (
 // what a block can add, so a backlog drains.
 const maxPruned = 4 * block.MaxMatches
 
-// A Draft is one block in the making. Call Open, then Act for each account
-// action, then Trade for each match, then Liquidate, then Seal; a voter will
-// take the steps in that order. To undo the block, drop the Draft.
+// A Draft is one block in the making. Call Open, then Fold, then Act for each
+// account action, then Trade for each match, then Liquidate, then Seal; a voter
+// will take the steps in that order. To undo the block, drop the Draft.
 //
 // A Draft belongs to one goroutine. It checks no signature of an envelope or of
 // a report, and copies what it keeps of its arguments.
@@ -30,7 +29,7 @@ type Draft struct {
 	height unit.Height
 
 	reports  *trie.Editor[*report]
-	filled   *trie.Editor[number]
+	filled   *trie.Editor[orderRecord]
 	acted    *trie.Editor[number]
 	deposits *trie.Editor[number]
 	wallets  *trie.Editor[binding]
@@ -41,6 +40,7 @@ type Draft struct {
 	suspects func() []unit.Address // see survey
 	emptied  []*Trader             // by a withdrawal or transfer; Seal closes those that stay so
 	orders   map[orderKey]uint32   // indexes in body.Orders
+	spans    []Span                // see review
 	undo     []tradeUndo           // one for each Trade since the first Mark
 
 	requests requests
@@ -92,19 +92,18 @@ func (d *Draft) Open(reports []block.Report, impacts []block.Impact) {
 	}
 	go d.suspects() // prices are set, so it can run beside the trading
 	d.forgetWallets()
-	prune(d.parent.filled, d.filled, 0, uint64(d.height))
-	prune(d.parent.filled, d.filled, envelope.FirstDeadline, uint64(d.time))
-	prune(d.parent.acted, d.acted, 0, uint64(max(d.time-d.rules.NonceBehind, 0)))
+	d.forgetActions()
+	d.review()
 }
 
-// prune deletes the records whose keys start with a number from first to below limit.
-func prune(records trie.Trie[number], draft *trie.Editor[number], first, limit uint64) {
-	end, pruned := numberKey(limit), 0
-	for key := range records.Range(numberKey(first)) {
+// forgetActions deletes the records of those that are too old to replay.
+func (d *Draft) forgetActions() {
+	end, pruned := numberKey(uint64(d.horizon())), 0
+	for key := range d.parent.acted.Range(nil) {
 		if pruned++; pruned > maxPruned || bytes.Compare(key, end) >= 0 {
 			return
 		}
-		draft.Delete(key)
+		d.acted.Delete(key)
 	}
 }
 

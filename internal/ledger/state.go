@@ -27,13 +27,13 @@ import (
 // an empty block leaves it as it is.
 type State struct {
 	head
-	accounts trie.Trie[*Account] // by address
-	reports  trie.Trie[*report]  // each validator's latest
-	filled   trie.Trie[number]   // lots, by filledKey, until the order expires
-	acted    trie.Trie[number]   // account actions, by actedKey, until they are too old to replay
-	deposits trie.Trie[number]   // runs of credited numbers: the first, by the last
-	wallets  trie.Trie[binding]  // by the API wallet's address
-	retired  trie.Trie[number]   // the wallets that are no longer approved, by time and address
+	accounts trie.Trie[*Account]    // by address
+	reports  trie.Trie[*report]     // each validator's latest
+	filled   trie.Trie[orderRecord] // by orderKey
+	acted    trie.Trie[number]      // account actions, by actedKey, until they are too old to replay
+	deposits trie.Trie[number]      // runs of credited numbers: the first, by the last
+	wallets  trie.Trie[binding]     // by the API wallet's address
+	retired  trie.Trie[number]      // the wallets that are no longer approved, by time and address
 	root     unit.Hash
 
 	directory directory // of accounts
@@ -44,11 +44,12 @@ type head struct {
 	genesis     *genesis.Genesis
 	genesisHash unit.Hash
 
-	time    unit.Time
-	cut     block.Cut
-	floor   unit.ID
-	resets  uint64
-	markets []market
+	time     unit.Time
+	cut      block.Cut
+	floor    unit.ID
+	resets   uint64
+	reviewed orderKey // where the next review of order records begins
+	markets  []market
 	funds
 	withdrawals uint64
 }
@@ -122,19 +123,7 @@ func (h *head) Stale(m unit.Market) bool { return h.markets[m].stale }
 // Account finds an account.
 func (s *State) Account(address unit.Address) (*Account, bool) { return s.directory.find(address) }
 
-// Filled is how much of an order has filled. It is 0 again some time after the expiry.
-func (s *State) Filled(account unit.Address, id unit.ID, expiry unit.Height) unit.Lots {
-	lots, _ := s.filled.Get(filledKey(account, id, expiry))
-	return unit.Lots(lots)
-}
-
-// filledKey starts with the expiry, so that the records to prune come first.
-func filledKey(account unit.Address, id unit.ID, expiry unit.Height) []byte {
-	key := binary.BigEndian.AppendUint64(make([]byte, 0, 36), uint64(expiry))
-	return binary.BigEndian.AppendUint64(append(key, account[:]...), uint64(id))
-}
-
-// actedKey starts with the ID, for the same reason.
+// actedKey starts with the ID, so that the records to forget come first.
 func actedKey(account unit.Address, id unit.ID) []byte {
 	return append(numberKey(uint64(id)), account[:]...)
 }

@@ -27,7 +27,7 @@ const (
 )
 
 // keyLengths is that of the rest of a record's key, by table.
-var keyLengths = [...]int{headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 36, actedTable: 28, depositsTable: 8, walletsTable: 20, retiredTable: 28}
+var keyLengths = [...]int{headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 28, actedTable: 28, depositsTable: 8, walletsTable: 20, retiredTable: 28}
 
 // number is a plain integer in a trie.
 type number uint64
@@ -36,7 +36,7 @@ func (n number) AppendTo(b []byte) []byte { return wire.AppendUint(b, n) }
 
 // Records is how many the state holds: as many as Changes gives since nil.
 func (s *State) Records() int {
-	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.Len() + s.acted.Len() + s.deposits.Len()
+	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.Len() + s.acted.Len() + s.deposits.Len() + s.wallets.Len() + s.retired.Len()
 }
 
 // Changes calls put, in key order, with each record that differs from since's.
@@ -74,9 +74,9 @@ func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key,
 // not be used until the caller has compared its Root with one that it trusts.
 func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error) {
 	s := new(State)
-	accounts, reports, wallets := s.accounts.Edit(), s.reports.Edit(), s.wallets.Edit()
+	accounts, reports, filled, wallets := s.accounts.Edit(), s.reports.Edit(), s.filled.Edit(), s.wallets.Edit()
 	numbers := map[byte]*trie.Editor[number]{
-		filledTable: s.filled.Edit(), actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
+		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
 	}
 	for key, value := range records {
 		if len(key) == 0 || int(key[0]) >= len(keyLengths) || len(key) != 1+keyLengths[key[0]] {
@@ -92,6 +92,8 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 			p := new(report)
 			p.Read(r)
 			reports.Set(rest, p)
+		case filledTable:
+			filled.Set(rest, readOrderRecord(r))
 		case walletsTable:
 			wallets.Set(rest, readBinding(r))
 		default:
@@ -106,13 +108,14 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	}
 	s.setAccounts(accounts, new(State))
 	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
-	s.filled, s.acted, s.deposits = numbers[filledTable].Freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
+	s.filled, s.acted, s.deposits = filled.Freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
 	return s.seal(), nil
 }
 
 func (h *head) append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendInt(append(b, h.genesisHash[:]...), h.time), h.cut)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.floor), h.resets), h.withdrawals)
+	b = wire.AppendUint(append(b, h.reviewed.account[:]...), h.reviewed.id)
 	b = h.treasury.Append(h.insurance.Append(wire.AppendInt(b, h.custody)))
 	for i := range h.markets {
 		b = h.markets[i].append(b)
@@ -126,6 +129,8 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	}
 	h.genesis, h.time, h.cut = g, wire.Int[unit.Time](r), wire.List[block.Tip](r, len(g.Validators))
 	h.floor, h.resets, h.withdrawals = wire.Uint[unit.ID](r), wire.Uint[uint64](r), wire.Uint[uint64](r)
+	r.Fill(h.reviewed.account[:])
+	h.reviewed.id = wire.Uint[unit.ID](r)
 	h.custody, h.insurance, h.treasury = wire.Int[unit.Micros](r), wide.Read(r), wide.Read(r)
 	h.markets = make([]market, len(g.Markets))
 	for i := range h.markets {

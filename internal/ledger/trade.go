@@ -17,17 +17,12 @@ import (
 // liquidation, which no amount of trading can then crowd out.
 const MaxTrades = block.MaxMatches * 3 / 4
 
-type orderKey struct {
-	account unit.Address
-	id      unit.ID
-}
-
 // A leg is one order's side of a fill that is being tried.
 type leg struct {
 	stake
-	excerpt *envelope.Excerpt
-	filled  unit.Lots // before this fill
-	fee     wide.Int
+	excerpt     *envelope.Excerpt
+	orderRecord // before this fill
+	fee         wide.Int
 }
 
 // Trade fills size between two orders at the maker's price, after every check
@@ -112,9 +107,12 @@ func (d *Draft) checkLeg(l *leg, x *envelope.Excerpt, size unit.Lots, arriving b
 		return code
 	}
 	o := &x.Action.Order
-	filled, _ := d.filled.Get(filledKey(x.Account, x.ID(), o.Expiry))
-	*l = leg{stake: d.Trader(x.Account).stake(o.Market), excerpt: x, filled: unit.Lots(filled)}
+	t := d.Trader(x.Account)
+	record, closed := d.recordOf(x)
+	*l = leg{stake: t.stake(o.Market), excerpt: x, orderRecord: record}
 	switch {
+	case closed || x.ID() < t.account.since:
+		return refusal.OrderClosed
 	case size < 1 || size > o.Size-l.filled:
 		return refusal.BadSize
 	case o.ReduceOnly && !l.position.ReducedBy(o.Side.Signed(size)):
@@ -167,7 +165,7 @@ func (l *leg) party() block.Party {
 func (d *Draft) settle(l *leg, size unit.Lots) uint32 {
 	x := l.excerpt
 	l.store()
-	d.filled.Set(filledKey(x.Account, x.ID(), x.Action.Order.Expiry), number(l.filled+size))
+	d.setFilled(x, l.orderRecord, l.filled+size)
 	index, ok := d.orders[orderKey{x.Account, x.ID()}]
 	if !ok {
 		index = uint32(len(d.body.Orders))
@@ -231,10 +229,6 @@ func (d *Draft) Rollback(mark Mark) {
 }
 
 func (d *Draft) unfill(x *envelope.Excerpt, size unit.Lots) {
-	key := filledKey(x.Account, x.ID(), x.Action.Order.Expiry)
-	if filled, _ := d.filled.Get(key); filled > number(size) {
-		d.filled.Set(key, filled-number(size))
-	} else {
-		d.filled.Delete(key)
-	}
+	r, _ := d.recordOf(x)
+	d.setFilled(x, r, r.filled-size)
 }

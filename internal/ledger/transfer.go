@@ -174,7 +174,7 @@ func (d *Draft) mayReceive(address unit.Address, amount unit.Micros) bool {
 // receiver finds an account, or opens it.
 func (d *Draft) receiver(address unit.Address) *Trader {
 	if d.Trader(address) == nil {
-		d.newTrader(address, new(Account)).edit()
+		d.newTrader(address, &Account{since: d.horizon()}).edit()
 	}
 	return d.Trader(address)
 }

@@ -204,11 +204,11 @@ func TestADeadlineEndsAnOrderAndThenItsRecord(t *testing.T) {
 	expiry := e.Actions[0].Order.Expiry
 	c.next(unit.Time(expiry) - c.draft.Time())
 	c.want("the order at its deadline", c.fill(e), refusal.None)
-	if c.next(0); c.state.Filled(e.Account, e.Nonce, expiry) != 1 {
+	if c.next(0); c.state.Filled(e.Account, e.Nonce) != 1 {
 		t.Error("the fill is forgotten too soon")
 	}
 	c.want("the order after it", c.fill(e), refusal.Expired)
-	if c.next(0); c.state.Filled(e.Account, e.Nonce, expiry) != 0 {
+	if c.next(0); c.state.Filled(e.Account, e.Nonce) != 0 {
 		t.Error("the fill is never forgotten")
 	}
 }

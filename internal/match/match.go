@@ -81,6 +81,7 @@ func (m *Matcher) Stack(state *ledger.State, in Input) *Result {
 func (m *Matcher) match(state *ledger.State, in Input) *Result {
 	r := m.begin(state, in)
 	r.draft.Open(in.Reports, r.impacts())
+	r.draft.Fold(r.closedSpans())
 	r.actOnAccounts(in.Envelopes)
 	r.expire()
 	r.cancel(in.Envelopes)

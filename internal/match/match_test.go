@@ -49,7 +49,7 @@ func TestAgreesWithModel(t *testing.T) {
 	})
 	t.Log(seen)
 	for _, what := range []string{
-		"trade", "liquidation", "impact", "undo", "stack", "restore", "resting", "armed", "filled", "expired", "done",
+		"trade", "liquidation", "impact", "fold", "undo", "stack", "restore", "resting", "armed", "filled", "expired", "done",
 		"cancelled", "cancelled replaced", "cancelled dead_man", "refused order_closed",
 		"dropped would_cross", "dropped no_liquidity", "dropped self_trade", "dropped nothing_to_reduce",
 		"dropped insufficient_margin", "dropped outside_band", "dropped key_not_allowed", "dropped order_closed",
@@ -168,6 +168,7 @@ func (c *comparison) follow(in Input, r *Result) {
 	}
 	c.countRequests(in, r)
 	c.seen["impact"] += len(r.Body.Impacts)
+	c.seen["fold"] += len(r.Body.Closed)
 	for _, f := range r.Fills {
 		c.seen[f.Kind.String()]++
 		if c.ended[subjectOf{f.Maker.Account, f.Maker.Order}] || c.ended[subjectOf{f.Taker.Account, f.Taker.Order}] {

@@ -93,6 +93,7 @@ func (m *model) run(state *ledger.State, in Input) (*ledger.Result, []block.Stat
 	}
 
 	m.draft.Open(in.Reports, m.impacts())
+	m.draft.Fold(m.closedSpans())
 	for i := range actions {
 		m.act(&actions[i])
 	}
@@ -168,6 +169,15 @@ func (m *model) side(market unit.Market, side unit.Side) []*modelOrder {
 	found := m.where(func(o *modelOrder) bool { return o.Market == market && o.Side == side && !o.armed })
 	slices.SortStableFunc(found, func(x, y *modelOrder) int { return int(side.Signed(unit.Lots(y.Price - x.Price))) })
 	return found
+}
+
+func (m *model) closedSpans() (closed block.Bits) {
+	for i, s := range m.draft.Spans() {
+		if !slices.ContainsFunc(m.orders, func(o *modelOrder) bool { return o.x.Account == s.Account && s.First <= o.x.ID() && o.x.ID() <= s.Last }) {
+			closed.Set(i)
+		}
+	}
+	return closed
 }
 
 func (m *model) impacts() (impacts []block.Impact) {

@@ -49,6 +49,7 @@ func sample(t testing.TB) *Block {
 		Cut:     Cut{{1, 2, unit.Hash{3}}, {}},
 		Reports: []Report{{Validator: 1, Time: 2, Prices: []unit.Ticks{3, 0}, Signature: signature.Signature{4}}},
 		Impacts: []Impact{{1, 2, 3}},
+		Closed:  Bits{5},
 		Actions: []envelope.Excerpt{excerpt(t, envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Amount: 1}})},
 		Orders:  []envelope.Excerpt{excerpt(t, envelope.Action{Kind: envelope.Place})},
 		Matches: []Match{

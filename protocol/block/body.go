@@ -13,6 +13,7 @@ import (
 const (
 	MaxMatches = 16384
 	MaxActions = 2048
+	MaxSpans   = 4 * MaxMatches
 	MaxBytes   = 32 << 20
 )
 
@@ -21,6 +22,7 @@ type Body struct {
 	Cut     Cut
 	Reports []Report           // by validator, at most one each
 	Impacts []Impact           // by market, at most one each
+	Closed  Bits               // which spans of the ledger's records hold no open order: see ledger.Draft.Fold
 	Actions []envelope.Excerpt // the account actions that succeeded
 	Orders  []envelope.Excerpt // the orders behind Matches, each once, in order of first use
 	Matches []Match
@@ -28,7 +30,7 @@ type Body struct {
 
 // Append encodes y.
 func (y *Body) Append(b []byte) []byte {
-	b = wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts)
+	b = wire.AppendBytes(wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts), y.Closed)
 	return wire.AppendList(appendOrders(wire.AppendList(b, y.Actions), y.Orders), y.Matches)
 }
 
@@ -37,9 +39,24 @@ func (y *Body) Read(r *wire.Reader) {
 	y.Cut = wire.List[Tip](r, genesis.MaxValidators)
 	y.Reports = wire.List[Report](r, genesis.MaxValidators)
 	y.Impacts = wire.List[Impact](r, genesis.MaxMarkets)
+	y.Closed = append(Bits(nil), r.Bytes(MaxSpans/8)...)
 	y.Actions = wire.List[envelope.Excerpt](r, MaxActions)
 	y.Orders = readOrders(r)
 	y.Matches = wire.List[Match](r, MaxMatches)
+}
+
+// Bits is a set of small numbers, eight to a byte, the lowest in the lowest bit.
+type Bits []byte
+
+// Has reports whether i is in s.
+func (s Bits) Has(i int) bool { return i/8 < len(s) && s[i/8]>>(i%8)&1 == 1 }
+
+// Set adds i.
+func (s *Bits) Set(i int) {
+	for len(*s) <= i/8 {
+		*s = append(*s, 0)
+	}
+	(*s)[i/8] |= 1 << (i % 8)
 }
 
 // Cut says how far a block reads into each lane: one Tip for each validator.

@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// The ledger keeps a record of each order that has had a fill, so that a voter
+// can refuse an overfill from the block alone. Orders may live for weeks, and
+// the records must not.
+//
+// So each block reviews some of them, going round the table, and asks the book
+// about each two neighbours: is any of the account's orders open, from the first
+// to the second? If none is, the two are folded into one record, which refuses
+// every ID in that span. An account is left with at most two records for each
+// open order, and one more.
+//
+// A fold only ever takes away the right to fill. So witnesses who lie about it
+// can end an open order, which they could as well ignore, but never overfill one.
+
+// A block reviews minReviewed records and one in reviewLap more, up to
+// block.MaxSpans. That is twice what a block can add, so a backlog drains.
+const (
+	minReviewed = 256
+	reviewLap   = 128
+)
+
+// never is a deadline that does not come.
+const never = unit.Height(unit.MaxID)
+
+type orderKey struct {
+	account unit.Address
+	id      unit.ID
+}
+
+// bytes sort by account and then by ID.
+func (k orderKey) bytes() []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 28), k.account[:]...), uint64(k.id))
+}
+
+func readOrderKey(key []byte) orderKey {
+	return orderKey{unit.Address(key), unit.ID(binary.BigEndian.Uint64(key[len(unit.Address{}):]))}
+}
+
+// An orderRecord covers an account's IDs from first to the one in its key: a
+// single order, or a span that has been folded.
+type orderRecord struct {
+	first  unit.ID
+	filled unit.Lots   // of a single order; 0 for a span
+	expiry unit.Height // after which none of the fills that it stands for can be repeated
+}
+
+func (r orderRecord) folded() bool { return r.filled == 0 }
+
+func (r orderRecord) AppendTo(b []byte) []byte {
+	return wire.AppendUint(wire.AppendInt(wire.AppendUint(b, r.first), r.filled), r.expiry)
+}
+
+func readOrderRecord(r *wire.Reader) orderRecord {
+	return orderRecord{wire.Uint[unit.ID](r), wire.Int[unit.Lots](r), wire.Uint[unit.Height](r)}
+}
+
+// laterExpiry is one that outlasts both. A height and a deadline cannot be compared.
+func laterExpiry(a, b unit.Height) unit.Height {
+	if (a < envelope.FirstDeadline) != (b < envelope.FirstDeadline) {
+		return never
+	}
+	return max(a, b)
+}
+
+// covering finds the record that covers k, given the records from k on.
+func covering(k orderKey, from iter.Seq2[[]byte, orderRecord]) (orderRecord, bool) {
+	for key, r := range from {
+		if unit.Address(key) == k.account && r.first <= k.id {
+			return r, true
+		}
+		break
+	}
+	return orderRecord{}, false
+}
+
+// recordOf is the record that covers x. Its first fill would make the one returned if there is none.
+func (d *Draft) recordOf(x *envelope.Excerpt) (r orderRecord, closed bool) {
+	k, expiry := orderKey{x.Account, x.ID()}, x.Action.Order.Expiry
+	r, found := covering(k, d.filled.Range(k.bytes()))
+	if !found {
+		return orderRecord{first: k.id, expiry: expiry}, false
+	}
+	r.expiry = laterExpiry(r.expiry, expiry) // they differ only if the account signed two orders with one ID
+	return r, r.folded()
+}
+
+// setFilled stores x's record, with that much filled in all.
+func (d *Draft) setFilled(x *envelope.Excerpt, r orderRecord, filled unit.Lots) {
+	key := orderKey{x.Account, x.ID()}.bytes()
+	if r.filled = filled; filled > 0 {
+		d.filled.Set(key, r)
+	} else {
+		d.filled.Delete(key)
+	}
+}
+
+// Filled is how much of an order has filled. It is 0 again some time after the order has ended.
+func (s *State) Filled(account unit.Address, id unit.ID) unit.Lots {
+	r, _ := s.filled.Get(orderKey{account, id}.bytes())
+	return r.filled
+}
+
+// A Span is an account's IDs from one record to the next, both included. All are too old to arrive.
+type Span struct {
+	Account     unit.Address
+	First, Last unit.ID
+
+	middle unit.ID // in the key of the first record
+	expiry unit.Height
+}
+
+// horizon is the lowest ID that is not too old to arrive.
+func (h *head) horizon() unit.ID { return unit.ID(max(h.time-h.genesis.Rules.NonceBehind, 0)) }
+
+// review goes through this block's share of the records. It forgets those that
+// guard nothing any more, and lists the spans between the others.
+func (d *Draft) review() {
+	left := min(minReviewed+d.parent.filled.Len()/reviewLap, block.MaxSpans)
+	horizon, from := d.horizon(), d.reviewed
+	var (
+		since    unit.ID // of the account in d.reviewed
+		previous Span    // the account's last record that was kept, if any
+		started  bool
+	)
+	for key, r := range d.parent.filled.Range(from.bytes()) {
+		k := readOrderKey(key)
+		if !started || k.account != d.reviewed.account {
+			started, previous, since = true, Span{}, horizon // what it would have if it were opened now
+			if a, ok := d.parent.Account(k.account); ok {
+				since = a.since
+			}
+		}
+		switch d.reviewed = k; {
+		case k.id < since || envelope.Expired(r.expiry, d.height, d.time):
+			d.filled.Delete(key)
+		case k.id < horizon:
+			if previous.Last != 0 {
+				d.spans = append(d.spans, Span{k.account, previous.First, k.id, previous.Last, laterExpiry(previous.expiry, r.expiry)})
+			}
+			previous = Span{First: r.first, Last: k.id, expiry: r.expiry}
+		}
+		if left--; left == 0 {
+			return // the next block begins with this record, and so sees the span after it
+		}
+	}
+	d.reviewed = orderKey{}
+}
+
+// Spans lists what this block asks the book about, in order of account and ID. Call it after Open.
+func (d *Draft) Spans() []Span { return d.spans }
+
+// Fold takes the book's answers, as the last block left it: which of the Spans
+// hold no open order. It may be called once, before any Trade.
+func (d *Draft) Fold(closed block.Bits) {
+	var joined Span // those that have followed each other without a break
+	store := func() {
+		if joined.Last != 0 {
+			d.filled.Set(orderKey{joined.Account, joined.Last}.bytes(), orderRecord{first: joined.First, expiry: joined.expiry})
+		}
+	}
+	for i, s := range d.spans {
+		if !closed.Has(i) {
+			continue
+		}
+		d.body.Closed.Set(i)
+		d.filled.Delete(orderKey{s.Account, s.middle}.bytes())
+		if s.Account == joined.Account && s.middle == joined.Last {
+			joined.Last, joined.expiry = s.Last, laterExpiry(joined.expiry, s.expiry)
+		} else {
+			store()
+			joined = s
+		}
+	}
+	store()
+}
