@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"iter"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -73,22 +72,11 @@ func laterExpiry(a, b unit.Height) unit.Height {
 	return max(a, b)
 }
 
-// covering finds the record that covers k, given the records from k on.
-func covering(k orderKey, from iter.Seq2[[]byte, orderRecord]) (orderRecord, bool) {
-	for key, r := range from {
-		if unit.Address(key) == k.account && r.first <= k.id {
-			return r, true
-		}
-		break
-	}
-	return orderRecord{}, false
-}
-
-// recordOf is the record that covers x. Its first fill would make the one returned if there is none.
+// recordOf is the record that covers x, or else a blank one for its first fill.
 func (d *Draft) recordOf(x *envelope.Excerpt) (r orderRecord, closed bool) {
 	k, expiry := orderKey{x.Account, x.ID()}, x.Action.Order.Expiry
-	r, found := covering(k, d.filled.Range(k.bytes()))
-	if !found {
+	key, r, found := d.filled.First(k.bytes())
+	if !found || unit.Address(key) != k.account || k.id < r.first {
 		return orderRecord{first: k.id, expiry: expiry}, false
 	}
 	r.expiry = laterExpiry(r.expiry, expiry) // they differ only if the account signed two orders with one ID

@@ -34,6 +34,17 @@ func (e *Editor[V]) Range(from []byte) iter.Seq2[[]byte, V] {
 	return func(yield func([]byte, V) bool) { e.draft.Range(from)(yield) }
 }
 
+// First is the entry that Range would yield first, if there is one. It allocates nothing.
+func (e *Editor[V]) First(from []byte) (key []byte, value V, ok bool) {
+	if root := e.draft.root; root != nil {
+		root.walkFrom(from, firstDifference(from, root.nearest(from).key), func(k []byte, v V) bool {
+			key, value, ok = k, v, true
+			return false
+		})
+	}
+	return key, value, ok
+}
+
 // Set stores value at key. It keeps no reference to key.
 func (e *Editor[V]) Set(key []byte, value V) {
 	e.edits++
