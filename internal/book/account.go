@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -15,7 +16,7 @@ type Account struct {
 	ids        idList
 	hash       uint64
 	lastChange uint64 // see journal.base
-	slot       uint32
+	slot       uint32 // its place in its section, times shard.Count, plus its shard
 	open       int32
 	prefix     prefix
 	hasPrefix  bool
@@ -79,25 +80,25 @@ func (a *Account) FirstNamed(name unit.ClientID, limit unit.ID) (h Handle) {
 // attach lists an order as open in its account.
 func (b *Book) attach(r ref) {
 	rec := b.orders.at(r)
-	a := b.accounts.slots[rec.account]
+	a := b.owner(rec.account)
 	a.ids.set(entry{id: rec.ID, order: r, market: rec.Market})
 	a.open++
 	if rec.evidence.named {
 		if a.names == nil {
 			a.names = btree.NewBTreeGOptions(naming.less, btree.Options{NoLocks: true})
 		}
-		a.names.Set(naming{rec.evidence.name(&b.evidence), rec.ID})
+		a.names.Set(naming{b.ClientID(Handle(r)), rec.ID})
 	}
 }
 
 // detach reverses attach, but leaves the ID used.
 func (b *Book) detach(r ref) {
 	rec := b.orders.at(r)
-	a := b.accounts.slots[rec.account]
+	a := b.owner(rec.account)
 	a.ids.set(entry{id: rec.ID})
 	a.open--
 	if rec.evidence.named {
-		a.names.Delete(naming{rec.evidence.name(&b.evidence), rec.ID})
+		a.names.Delete(naming{b.ClientID(Handle(r)), rec.ID})
 	}
 }
 
@@ -133,11 +134,15 @@ func (b *Book) Use(a *Account, id unit.ID) {
 		a.ids.compact(b.committed.horizon)
 	}
 	a.ids.set(entry{id: id})
-	b.history += mix(a.hash, uint64(id))
-	b.journal.uses = append(b.journal.uses, use{id, a.slot})
+	history, uses := &b.history, &b.journal.uses
+	if s := b.sectionOf(a.slot); b.apart {
+		history, uses = &s.history, &s.uses
+	}
+	*history += mix(a.hash, uint64(id))
+	*uses = append(*uses, use{id, a.slot})
 }
 
-// accounts is the table of accounts that have orders or recent IDs.
+// accounts is the table of a shard's accounts that have orders or recent IDs.
 type accounts struct {
 	byAddress map[unit.Address]*Account
 	slots     []*Account // nil where vacant
@@ -146,17 +151,22 @@ type accounts struct {
 	made      int // since the last tidy
 }
 
+// find returns the account with that address, or nil if the book holds nothing for it.
+func (b *Book) find(address unit.Address) *Account {
+	return b.sections[shard.Of(address)].byAddress[address]
+}
+
 // Account returns the account with that address, which is empty if it is new.
 func (b *Book) Account(address unit.Address) *Account {
-	t := &b.accounts
+	t := &b.sections[shard.Of(address)].accounts
 	a := t.byAddress[address]
 	if a != nil {
 		return a
 	}
-	a = &Account{address: address, hash: mixAddress(address), slot: uint32(len(t.slots))}
+	a = &Account{address: address, hash: mixAddress(address), slot: uint32(len(t.slots)*shard.Count + shard.Of(address))}
 	if n := len(t.vacant); n > 0 {
 		a.slot, t.vacant = t.vacant[n-1], t.vacant[:n-1]
-		t.slots[a.slot] = a
+		t.slots[a.slot/shard.Count] = a
 	} else {
 		t.slots = append(t.slots, a)
 	}
@@ -165,9 +175,9 @@ func (b *Book) Account(address unit.Address) *Account {
 	return a
 }
 
-// tidyPerCommit is how many accounts each commit looks at, beyond two for each
-// that it made. A busy account needs no such visit: Use compacts it.
-const tidyPerCommit = 256
+// tidyPerCommit is how many accounts each commit looks at in a shard, beyond two
+// for each that it made. A busy account needs no such visit: Use compacts it.
+const tidyPerCommit = 256 / shard.Count
 
 // tidy gives back the memory of accounts that have gone quiet. Nothing that a
 // caller can observe depends on how far it has got.
@@ -179,7 +189,7 @@ func (t *accounts) tidy(horizon unit.ID, committedChanges uint64) {
 		case a == nil || a.ids.last >= horizon || a.lastChange > committedChanges:
 		case a.open == 0:
 			delete(t.byAddress, a.address)
-			t.slots[a.slot], t.vacant = nil, append(t.vacant, a.slot)
+			t.slots[a.slot/shard.Count], t.vacant = nil, append(t.vacant, a.slot)
 		case a.ids.len > 2*int(a.open):
 			a.ids.compact(horizon)
 		}

@@ -4,7 +4,7 @@ import "github.com/halyard-exchange/halyard/protocol/unit"
 
 // AnyOpen reports whether the account has an open order with an ID from first to last.
 func (b *Book) AnyOpen(address unit.Address, first, last unit.ID) bool {
-	a := b.accounts.byAddress[address]
+	a := b.find(address)
 	if a == nil || a.open == 0 {
 		return false
 	}

@@ -9,7 +9,8 @@
 // the committed book even while changes are outstanding.
 //
 // A Book is not safe for concurrent use, except that those three may run beside
-// each other, and that a [Checkpoint] may be written out at any time.
+// each other, that a [Checkpoint] may be written out at any time, and as
+// [Book.ByShard] and [Book.FileExpiries] say.
 //
 // A large Book keeps its orders outside the heap, and that memory goes when the
 // Book and its checkpoints are unreachable. So a caller whose last use of a Book
@@ -17,8 +18,12 @@
 package book
 
 import (
+	"sync"
+
 	"github.com/tidwall/btree"
 
+	"github.com/halyard-exchange/halyard/internal/grow"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -27,11 +32,13 @@ import (
 type Book struct {
 	orders   slab[record]
 	evidence arena
-	common   span // the latest string that orders may share, unless it is freed
 	levels   slab[level]
-	ladders  []*ladder // by market and kind
-	expiries btree.Map[unit.Height, *queue]
-	accounts accounts
+	ladders  []*ladder                      // by market and kind
+	expiries btree.Map[unit.Height, *queue] // see FileExpiries
+	sections [shard.Count]section
+
+	apart  bool       // within ByShard
+	shared sync.Mutex // guards the marks, the deadlines and the arena between shards
 
 	head
 	committed head
@@ -66,7 +73,10 @@ func (h *head) summary() block.BookSummary {
 
 // New returns an empty book.
 func New() *Book {
-	b := &Book{accounts: accounts{byAddress: map[unit.Address]*Account{}}}
+	b := new(Book)
+	for i := range b.sections {
+		b.sections[i].byAddress = map[unit.Address]*Account{}
+	}
 	b.marks, b.deadlines = newTimetable(), newTimetable()
 	b.committed = b.clone()
 	return b
@@ -106,7 +116,7 @@ type record struct {
 	links    [queueKinds]links
 	account  uint32
 	level    ref
-	evidence stored
+	evidence Evidence
 }
 
 // Handle names a resting order until it is removed. The zero Handle names none.
@@ -115,43 +125,42 @@ type Handle ref
 // Order returns a resting order and its owner.
 func (b *Book) Order(h Handle) (Order, *Account) {
 	rec := b.orders.at(ref(h))
-	return rec.Order, b.accounts.slots[rec.account]
+	return rec.Order, b.owner(rec.account)
 }
 
 // Add rests an order behind all others at its price. The account must have
-// used its ID, and have no other order under it. The evidence is opaque, but
-// costs less if it starts with the signer's key.
-func (b *Book) Add(a *Account, o Order, name unit.ClientID, evidence []byte, ends Ends) {
-	if o.Left <= 0 || len(evidence) > MaxEvidence {
-		panic("book: an order has no size or too much evidence")
+// used its ID, and have no other order under it. The evidence must have been kept
+// for this account, and now belongs to the order.
+func (b *Book) Add(a *Account, o Order, evidence Evidence) {
+	if o.Left <= 0 {
+		panic("book: an order has no size")
 	}
 	b.arrivals++
-	r := b.store(a, o, b.arrivals, name, evidence, ends)
+	r := b.store(a, o, b.arrivals, evidence)
 	b.enqueue(r)
 	b.journal.log(a, change{kind: added, order: r})
 }
 
 // store makes an order's record, and gives it to its account.
-func (b *Book) store(a *Account, o Order, arrival uint64, name unit.ClientID, evidence []byte, ends Ends) ref {
-	stored := b.putEvidence(a, name, evidence, ends)
+func (b *Book) store(a *Account, o Order, arrival uint64, evidence Evidence) ref {
+	b.prefetchRecords()
 	r, rec := b.orders.alloc()
-	*rec = record{Order: o, arrival: arrival, account: a.slot, evidence: stored}
+	*rec = record{Order: o, arrival: arrival, account: a.slot, evidence: evidence}
 	b.attach(r)
 	b.count++
 	b.digest += rec.mix(a)
 	return r
 }
 
-// enqueue puts a stored order at the back of its two queues.
+// enqueue puts a stored order at the back of its level.
 func (b *Book) enqueue(r ref) {
 	rec := b.orders.at(r)
 	rec.level = b.levelAt(rec.Market, rec.Ladder, rec.Price)
 	b.ladder(rec.Market, rec.Ladder).orders++
 	b.push(&b.resize(rec, rec.Left).queue, byPrice, r)
-	b.push(b.expiring(rec.Expiry), byExpiry, r)
 }
 
-// dequeue takes an order out of its two queues, and returns its level if that is now empty.
+// dequeue takes an order out of its level, and returns its level if that is now empty.
 func (b *Book) dequeue(r ref) (emptied ref) {
 	rec := b.orders.at(r)
 	l := b.resize(rec, -rec.Left)
@@ -161,7 +170,6 @@ func (b *Book) dequeue(r ref) (emptied ref) {
 		d.levels.delete(d.rank(rec.Price))
 		emptied = rec.level
 	}
-	b.unlinkExpiry(r)
 	return emptied
 }
 
@@ -174,7 +182,6 @@ func (b *Book) requeue(r ref) {
 		*d.levels.make(d.rank(rec.Price)) = rec.level
 	}
 	b.link(&l.queue, byPrice, r)
-	b.link(b.expiring(rec.Expiry), byExpiry, r)
 }
 
 // Reduce takes size off an order, which keeps its place. Some must be left.
@@ -183,7 +190,7 @@ func (b *Book) Reduce(h Handle, by unit.Lots) {
 	if by <= 0 || by >= rec.Left {
 		panic("book: a reduction is out of range")
 	}
-	a := b.accounts.slots[rec.account]
+	a := b.owner(rec.account)
 	b.journal.log(a, change{kind: reduced, order: ref(h), left: rec.Left})
 	b.digest -= rec.mix(a)
 	b.setLeft(ref(h), rec.Left-by)
@@ -193,10 +200,20 @@ func (b *Book) Reduce(h Handle, by unit.Lots) {
 // Remove takes an order out of the book. Its ID stays used.
 func (b *Book) Remove(h Handle) {
 	rec := b.orders.at(ref(h))
-	a := b.accounts.slots[rec.account]
-	emptied := b.dequeue(ref(h))
-	b.journal.log(a, change{kind: removed, order: ref(h), left: rec.Left, evidence: rec.evidence, emptied: emptied})
+	a := b.owner(rec.account)
 	b.detach(ref(h))
+	r := removal{change{kind: removed, order: ref(h), left: rec.Left, evidence: rec.evidence}, a, b.ladder(rec.Market, rec.Ladder), rec.mix(a)}
+	if b.apart {
+		s := b.sectionOf(a.slot)
+		s.removals = grow.Append(s.removals, r)
+		return
+	}
+	r.emptied = b.dequeue(ref(h))
+	b.logRemoval(&r)
+}
+
+func (b *Book) logRemoval(r *removal) {
+	b.journal.log(r.owner, r.change)
 	b.count--
-	b.digest -= rec.mix(a)
+	b.digest -= r.mix
 }

@@ -72,7 +72,7 @@ func (d *driver) add(books []*Book) {
 			return
 		}
 		b.Use(a, o.ID)
-		b.Add(a, o.Order, o.name, o.Evidence, Ends{Front: int(o.ID % 3), Back: int(o.ID % 5 / 4 * 9)})
+		b.Add(a, o.Order, b.Keep(a, o.name, o.Evidence, Ends{Front: int(o.ID % 3), Back: int(o.ID % 5 / 4 * 9)}))
 		b.Mark(a, Named(o.name), o.ID)
 		b.SetDeadline(a, unit.Time(o.Expiry))
 	}
@@ -275,20 +275,23 @@ func TestMemoryIsReused(t *testing.T) {
 			b.Checkpoint().Release()
 		}
 	}
-	ids := 0
-	for _, a := range b.accounts.byAddress {
-		ids += a.ids.len
+	ids, accounts := 0, 0
+	for i := range b.sections {
+		accounts += len(b.sections[i].slots)
+		for _, a := range b.sections[i].byAddress {
+			ids += a.ids.len
+		}
 	}
-	if b.orders.last > 500 || len(b.evidence.pages) > 1 || b.levels.last > 300 || len(b.accounts.slots) > 20 || ids > 1000 {
+	if b.orders.last > 500 || len(b.evidence.pages) > 2 || b.levels.last > 300 || accounts > 20 || ids > 1000 {
 		t.Errorf("for %d orders: %d records, %d pages of evidence, %d levels, %d accounts and %d IDs",
-			b.count, b.orders.last, len(b.evidence.pages), b.levels.last, len(b.accounts.slots), ids)
+			b.count, b.orders.last, len(b.evidence.pages), b.levels.last, accounts, ids)
 	}
 }
 
 func TestAQuietAccountOutlivesAStackedRemoval(t *testing.T) {
 	b, address := New(), unit.Address{1}
 	b.Use(b.Account(address), 1)
-	b.Add(b.Account(address), Order{ID: 1, Price: 5, Size: 1, Left: 1}, unit.ClientID{}, nil, Ends{})
+	b.Add(b.Account(address), Order{ID: 1, Price: 5, Size: 1, Left: 1}, b.Keep(b.Account(address), unit.ClientID{}, nil, Ends{}))
 	b.Forget(10)
 	b.Stack()
 	b.Remove(b.Account(address).Find(1))
@@ -304,7 +307,7 @@ func TestDigestCoversQueuePosition(t *testing.T) {
 		for _, id := range ids {
 			a := b.Account(unit.Address{1})
 			b.Use(a, id)
-			b.Add(a, Order{ID: id, Price: 5, Size: 1, Left: 1}, unit.ClientID{}, nil, Ends{})
+			b.Add(a, Order{ID: id, Price: 5, Size: 1, Left: 1}, b.Keep(a, unit.ClientID{}, nil, Ends{}))
 		}
 		return b.Summary()
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -43,11 +44,12 @@ func (b *Book) Checkpoint() *Checkpoint {
 	c := &Checkpoint{
 		head: b.clone(), released: new(atomic.Bool), left: map[ref]unit.Lots{},
 		orders: b.orders.view(), evidence: b.evidence.view(),
-		accounts: make([]capturedAccount, 0, len(b.accounts.byAddress)),
 	}
-	for _, a := range b.accounts.slots {
-		if a != nil {
-			c.accounts = append(c.accounts, capturedAccount{a.address, a.prefix, a.ids.lend(c.released)})
+	for i := range b.sections {
+		for _, a := range b.sections[i].slots {
+			if a != nil {
+				c.accounts = grow.Append(c.accounts, capturedAccount{a.address, a.prefix, a.ids.lend(c.released)})
+			}
 		}
 	}
 	b.captures = append(b.captures, c)

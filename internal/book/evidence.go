@@ -20,9 +20,9 @@ type prefix [1 + len(unit.Key{})]byte
 // are kept once. It affects nothing but memory, and the zero value shares nothing.
 type Ends struct{ Front, Back int }
 
-// stored locates an order's evidence, which is in up to four parts: the account's
+// Evidence locates an order's evidence, which is in up to four parts: the account's
 // prefix, the front of a common string, its own bytes, and the rest of the common string.
-type stored struct {
+type Evidence struct {
 	own      span // its client ID, if it has one, and then its own bytes
 	common   span // a count of its users, and then both ends; or empty
 	front    uint16
@@ -37,13 +37,44 @@ func (s span) at() ref { return ref(s.high)<<16 | ref(s.low) }
 
 func (s span) in(a *arena) []byte { return a.bytes(s.at(), s.length) }
 
-func (b *Book) newSpan(length int) span {
-	b.prefetchRoom(uint16(length))
-	at := b.evidence.alloc(uint16(length))
+// A locker is a shard's access to the arena. It takes rooms a few at a time, so
+// that shards seldom meet there, and so that their cache misses overlap.
+type locker struct {
+	view   arena // covers all that the locker has been given
+	rooms  [sizeClasses][]ref
+	common span // the latest string that orders may share, unless it is freed
+}
+
+func (b *Book) newSpan(s *section, length int) span {
+	class, _ := sizeClass(uint16(length))
+	rooms := &s.rooms[class]
+	if len(*rooms) == 0 {
+		*rooms = b.takeRooms(s, (*rooms)[:0], uint16(length))
+	}
+	at := (*rooms)[len(*rooms)-1]
+	*rooms = (*rooms)[:len(*rooms)-1]
 	return span{uint16(at >> 16), uint16(at), uint16(length)}
 }
 
-func (b *Book) putEvidence(a *Account, name unit.ClientID, evidence []byte, ends Ends) (s stored) {
+func (b *Book) takeRooms(s *section, rooms []ref, length uint16) []ref {
+	b.shared.Lock()
+	for len(rooms) == 0 || len(rooms) < reuseAhead && length <= fineBytes {
+		rooms = append(rooms, b.evidence.alloc(length))
+	}
+	s.view = b.evidence.view()
+	b.shared.Unlock()
+	s.prefetchRooms(rooms, length)
+	return rooms
+}
+
+// Keep stores the client ID and the evidence of an order that the account may be
+// about to add. The evidence is opaque, but costs less if it starts with the
+// signer's key. The caller must pass the result to Add or to Discard.
+func (b *Book) Keep(a *Account, name unit.ClientID, evidence []byte, ends Ends) (s Evidence) {
+	if len(evidence) > MaxEvidence {
+		panic("book: an order has too much evidence")
+	}
+	home := b.sectionOf(a.slot)
 	if len(evidence) >= len(prefix{}) {
 		if !a.hasPrefix {
 			a.prefix, a.hasPrefix = prefix(evidence), true
@@ -53,36 +84,37 @@ func (b *Book) putEvidence(a *Account, name unit.ClientID, evidence []byte, ends
 		}
 	}
 	if back := len(evidence) - ends.Back; ends != (Ends{}) && ends.Front <= back {
-		s.common, s.front = b.share(evidence[:ends.Front], evidence[back:]), uint16(ends.Front)
+		s.common, s.front = b.share(home, evidence[:ends.Front], evidence[back:]), uint16(ends.Front)
 		evidence = evidence[ends.Front:back]
 	}
 	s.named = name != unit.ClientID{}
-	s.own = b.newSpan(s.nameLen() + len(evidence))
-	room := s.own.in(&b.evidence)
+	s.own = b.newSpan(home, s.nameLen()+len(evidence))
+	room := s.own.in(&home.view)
 	copy(room, name[:s.nameLen()])
 	copy(room[s.nameLen():], evidence)
 	return s
 }
 
 // share returns a common string with those ends: the latest, if it has them.
-func (b *Book) share(front, back []byte) span {
+func (b *Book) share(s *section, front, back []byte) span {
 	length := 1 + len(front) + len(back)
-	if int(b.common.length) == length {
-		room := b.common.in(&b.evidence)
+	if int(s.common.length) == length {
+		room := s.common.in(&s.view)
 		if room[0] < math.MaxUint8 && bytes.HasPrefix(room[1:], front) && bytes.HasSuffix(room, back) {
 			room[0]++ // a checkpoint may be reading the other bytes, but never this one
-			return b.common
+			return s.common
 		}
 	}
-	b.common = b.newSpan(length)
-	room := b.common.in(&b.evidence)
+	s.common = b.newSpan(s, length)
+	room := s.common.in(&s.view)
 	room[0] = 1
 	copy(room[1:], front)
 	copy(room[1+len(front):], back)
-	return b.common
+	return s.common
 }
 
-func (b *Book) freeEvidence(s stored) {
+// Discard frees evidence that no order has.
+func (b *Book) Discard(s Evidence) {
 	b.evidence.free(s.own.at(), s.own.length)
 	if s.common.length == 0 {
 		return
@@ -90,27 +122,29 @@ func (b *Book) freeEvidence(s stored) {
 	users := &s.common.in(&b.evidence)[0]
 	if *users--; *users == 0 {
 		b.evidence.free(s.common.at(), s.common.length)
-		if b.common == s.common {
-			b.common = span{}
+		for i := range b.sections {
+			if latest := &b.sections[i].common; *latest == s.common {
+				*latest = span{}
+			}
 		}
 	}
 }
 
-func (s stored) nameLen() int {
+func (s Evidence) nameLen() int {
 	if s.named {
 		return len(unit.ClientID{})
 	}
 	return 0
 }
 
-func (s stored) name(from *arena) unit.ClientID {
+func (s Evidence) name(from *arena) unit.ClientID {
 	if !s.named {
 		return unit.ClientID{}
 	}
 	return unit.ClientID(s.own.in(from))
 }
 
-func (s stored) appendTo(dst []byte, from *arena, p *prefix) []byte {
+func (s Evidence) appendTo(dst []byte, from *arena, p *prefix) []byte {
 	if s.prefixed {
 		dst = append(dst, p[:]...)
 	}
@@ -123,11 +157,12 @@ func (s stored) appendTo(dst []byte, from *arena, p *prefix) []byte {
 
 // ClientID returns the name that its owner gave an order, or zero.
 func (b *Book) ClientID(h Handle) unit.ClientID {
-	return b.orders.at(ref(h)).evidence.name(&b.evidence)
+	rec := b.orders.at(ref(h))
+	return rec.evidence.name(&b.sectionOf(rec.account).view)
 }
 
 // AppendEvidence appends the bytes that were stored with an order to dst.
 func (b *Book) AppendEvidence(dst []byte, h Handle) []byte {
 	rec := b.orders.at(ref(h))
-	return rec.evidence.appendTo(dst, &b.evidence, &b.accounts.slots[rec.account].prefix)
+	return rec.evidence.appendTo(dst, &b.sectionOf(rec.account).view, &b.owner(rec.account).prefix)
 }

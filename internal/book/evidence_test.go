@@ -20,7 +20,7 @@ func TestSiblingsShareTheirEndsUntilTheLastGoes(t *testing.T) {
 		first := 1 + unit.ID(family)*siblings
 		for id := first; id < first+siblings; id++ {
 			b.Use(a, id)
-			b.Add(a, Order{ID: id, Price: 5, Size: 1, Left: 1}, unit.ClientID{}, evidence(family, id), ends)
+			b.Add(a, Order{ID: id, Price: 5, Size: 1, Left: 1}, b.Keep(a, unit.ClientID{}, evidence(family, id), ends))
 		}
 		for id := first; id < first+siblings; id++ {
 			if !bytes.Equal(b.AppendEvidence(nil, a.Find(id)), evidence(family, id)) {
@@ -29,7 +29,7 @@ func TestSiblingsShareTheirEndsUntilTheLastGoes(t *testing.T) {
 			b.Remove(a.Find(id))
 			b.Commit()
 			// Whatever that freed is overwritten.
-			b.Add(a, Order{ID: id, Price: 5, Size: 1, Left: 1}, unit.ClientID{}, evidence(99, id), ends)
+			b.Add(a, Order{ID: id, Price: 5, Size: 1, Left: 1}, b.Keep(a, unit.ClientID{}, evidence(99, id), ends))
 			b.Undo()
 		}
 		if family == 0 {

@@ -16,6 +16,7 @@ type journal struct {
 	base    uint64 // changes[i] has the number base+i+1, among all changes not undone
 	changes []change
 	uses    []use
+	filed   int       // how many of the changes the expiries have followed
 	lower   *boundary // where the first speculation ends, if there is a second
 }
 
@@ -45,7 +46,7 @@ func (b *Book) boundary() *boundary {
 type change struct {
 	left     unit.Lots // before the change
 	previous uint64    // the number of the account's last change before this
-	evidence stored
+	evidence Evidence
 	order    ref
 	emptied  ref // the level that a removal left empty
 	kind     changeKind
@@ -67,7 +68,7 @@ type use struct {
 // garbage is the storage of an order that is gone.
 type garbage struct {
 	order    ref
-	evidence stored
+	evidence Evidence
 }
 
 func (j *journal) log(a *Account, c change) {
@@ -95,14 +96,17 @@ func (b *Book) Commit() {
 		end = b.boundary()
 		j.epoch++
 	}
+	b.FileExpiries()
 	b.collect(j.changes[:end.changes])
 	for i, d := range b.ladders {
 		d.touched = dropFront(d.touched, end.touchesOn(i))
 	}
 	j.changes, j.uses = dropFront(j.changes, end.changes), dropFront(j.uses, end.uses)
-	j.base, j.lower = j.base+uint64(end.changes), nil
+	j.base, j.filed, j.lower = j.base+uint64(end.changes), len(j.changes), nil
 	b.committed = end.head
-	b.accounts.tidy(b.committed.horizon, j.base)
+	for i := range b.sections {
+		b.sections[i].tidy(b.committed.horizon, j.base)
+	}
 }
 
 // dropFront keeps the slice's memory for reuse.
@@ -118,7 +122,7 @@ func (b *Book) collect(changes []change) {
 	}
 	for _, c := range changes {
 		if c.kind == removed {
-			b.discard(garbage{c.order, c.evidence})
+			b.retire(garbage{c.order, c.evidence})
 		}
 		if c.emptied != 0 {
 			b.levels.free(c.emptied)
@@ -126,8 +130,8 @@ func (b *Book) collect(changes []change) {
 	}
 }
 
-// discard frees storage, or holds it if a checkpoint may be reading it.
-func (b *Book) discard(g garbage) {
+// retire frees storage, or holds it if a checkpoint may be reading it.
+func (b *Book) retire(g garbage) {
 	if len(b.captures) > 0 {
 		b.held = append(b.held, g)
 	} else {
@@ -143,9 +147,10 @@ func (b *Book) Undo() {
 
 func (b *Book) undoTo(e *boundary) {
 	j := &b.journal
+	b.unfileExpiries(e.changes)
 	for _, c := range slices.Backward(j.changes[e.changes:]) {
 		rec := b.orders.at(c.order)
-		b.accounts.slots[rec.account].lastChange = c.previous
+		b.owner(rec.account).lastChange = c.previous
 		switch c.kind {
 		case added:
 			if emptied := b.dequeue(c.order); emptied != 0 {
@@ -161,7 +166,7 @@ func (b *Book) undoTo(e *boundary) {
 		}
 	}
 	for _, u := range slices.Backward(j.uses[e.uses:]) {
-		b.accounts.slots[u.account].ids.delete(u.id)
+		b.owner(u.account).ids.delete(u.id)
 	}
 	for i, d := range b.ladders {
 		d.touched = d.touched[:e.touchesOn(i)]
@@ -173,7 +178,7 @@ func (b *Book) undoTo(e *boundary) {
 
 func (b *Book) free(g garbage) {
 	b.orders.free(g.order)
-	b.freeEvidence(g.evidence)
+	b.Discard(g.evidence)
 }
 
 // A Committed is an order as the last commit left it. Its Handle is good for
@@ -185,7 +190,7 @@ type Committed struct {
 
 // OpenOrders returns an account's orders in the committed book, by ID.
 func (b *Book) OpenOrders(address unit.Address) []Committed {
-	a := b.accounts.byAddress[address]
+	a := b.find(address)
 	if a == nil {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/grow"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -43,7 +44,11 @@ type ladder struct {
 	kind    Ladder
 	orders  int
 	levels  shelves
-	touched []touch // since the last commit, oldest first
+	touched []touch  // since the last commit, oldest first
+	leaving []leaver // within ByShard
+
+	prefetched uint64 // see prefetch.go
+	_          shard.Padding
 }
 
 // A touch notes a level's size before a speculation first changed it. A price

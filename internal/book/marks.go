@@ -33,8 +33,10 @@ func Named(name unit.ClientID) Scope { return Scope{kind: 5, name: name} }
 
 // Mark raises an account's mark in a scope to id. A mark lasts until the horizon passes it.
 func (b *Book) Mark(a *Account, scope Scope, id unit.ID) {
+	b.shared.Lock()
+	defer b.shared.Unlock()
 	for _, s := range []Scope{scope, Latest} {
-		if n := (note{a.address, s, id}); id >= b.horizon && id > b.Marked(a, s) {
+		if n := (note{a.address, s, id}); id >= b.horizon && id > b.marks.get(a.address, s) {
 			b.marks.set(n)
 			b.history += n.mix()
 		}
@@ -42,10 +44,16 @@ func (b *Book) Mark(a *Account, scope Scope, id unit.ID) {
 }
 
 // Marked returns an account's mark in a scope, or zero.
-func (b *Book) Marked(a *Account, scope Scope) unit.ID { return b.marks.get(a.address, scope) }
+func (b *Book) Marked(a *Account, scope Scope) unit.ID {
+	b.shared.Lock()
+	defer b.shared.Unlock()
+	return b.marks.get(a.address, scope)
+}
 
 // SetDeadline replaces an account's one deadline. Zero removes it.
 func (b *Book) SetDeadline(a *Account, deadline unit.Time) {
+	b.shared.Lock()
+	defer b.shared.Unlock()
 	n := note{account: a.address, id: unit.ID(deadline)}
 	b.deadlines.set(n)
 	b.history += n.mix()

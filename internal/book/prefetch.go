@@ -26,8 +26,13 @@ type Hint struct {
 	ref   ref
 }
 
-// PrefetchCancels prepares for finding and removing orders. It uses hints as scratch space.
+// PrefetchCancels prepares for finding and removing orders. It uses hints as
+// scratch space. Within ByShard they must all be of the caller's shard.
 func (b *Book) PrefetchCancels(hints []Hint) {
+	if len(hints) == 0 {
+		return
+	}
+	home := b.sectionOf(hints[0].Account.slot)
 	sum := prefetchAccounts(hints)
 	for i := range hints {
 		if older := hints[i].Account.ids.older; len(older) > 0 {
@@ -60,30 +65,54 @@ func (b *Book) PrefetchCancels(hints []Hint) {
 	for i := range found {
 		sum += b.orders.at(found[i].ref).touch()
 	}
-	for i := range found {
-		rec := b.orders.at(found[i].ref)
-		sum += b.levels.at(rec.level).touched
-		for kind, l := range rec.links { // in half of all records, the two kinds are on different lines
-			sum += uint64(b.orders.at(l.prev).links[kind].next + b.orders.at(l.next).links[kind].prev)
-		}
-	}
-	b.prefetched += sum + b.prefetchShelves(found)
+	home.prefetched += sum
 }
 
-// prefetchShelves prepares for removing the levels of orders that are alone at their price.
-func (b *Book) prefetchShelves(orders []Hint) (sum uint64) {
-	for i := range orders {
-		if rec := b.orders.at(orders[i].ref); rec.links[byPrice] == (links{}) {
-			d := b.ladders[ladderIndex(rec.Market, rec.Ladder)]
-			orders[i].shelf = d.levels.byKey[d.rank(rec.Price)>>shelfBits]
+// leaversAhead is how many orders are fetched together, before they leave their queues.
+const leaversAhead = 64
+
+// prefetchLeavers prepares for taking orders off a ladder.
+func (b *Book) prefetchLeavers(d *ladder, leavers []leaver) {
+	var sum uint64
+	for _, l := range leavers {
+		sum += b.orders.at(l.order).touch()
+	}
+	for _, l := range leavers {
+		rec := b.orders.at(l.order)
+		sum += b.levels.at(rec.level).touched + b.touchNeighbours(rec, byPrice)
+	}
+	var emptied [leaversAhead]*shelf
+	for i, l := range leavers {
+		if rec := b.orders.at(l.order); rec.links[byPrice] == (links{}) {
+			emptied[i] = d.levels.byKey[d.rank(rec.Price)>>shelfBits]
 		}
 	}
-	for i := range orders {
-		if sh := orders[i].shelf; sh != nil {
+	for _, sh := range emptied {
+		if sh != nil {
 			sum += uint64(sh[0] + sh[shelfWidth-1])
 		}
 	}
-	return sum
+	d.prefetched += sum
+}
+
+// prefetchExpiries prepares for filing changes.
+func (b *Book) prefetchExpiries(changes []change) {
+	var sum uint64
+	for i := range changes {
+		rec := b.orders.at(changes[i].order)
+		sum += uint64(rec.Expiry) + uint64(rec.links[byExpiry].next)
+	}
+	for i := range changes {
+		if changes[i].kind == removed {
+			sum += b.touchNeighbours(b.orders.at(changes[i].order), byExpiry)
+		}
+	}
+	b.prefetched += sum
+}
+
+func (b *Book) touchNeighbours(rec *record, kind int) uint64 {
+	at := rec.links[kind]
+	return uint64(b.orders.at(at.prev).links[kind].next + b.orders.at(at.next).links[kind].prev)
 }
 
 // PrefetchAdds prepares for using IDs and adding orders. It uses hints as scratch space.
@@ -137,22 +166,25 @@ func dueAhead(freed []ref) []ref {
 	return nil
 }
 
-// prefetchRoom prepares for storing orders with evidence of about that length.
-func (b *Book) prefetchRoom(length uint16) {
-	var sum uint64
+// prefetchRecords prepares for storing orders.
+func (b *Book) prefetchRecords() {
 	for _, r := range dueAhead(b.levels.freed) {
-		sum += b.levels.at(r).touched
+		b.prefetched += b.levels.at(r).touched
 	}
 	for _, r := range dueAhead(b.orders.freed) {
-		sum += b.orders.at(r).touch()
+		b.prefetched += b.orders.at(r).touch()
 	}
-	class, _ := sizeClass(length)
-	for _, r := range dueAhead(b.evidence.freed[class]) {
-		room := b.evidence.bytes(r, max(length, 1))
+}
+
+// prefetchRooms prepares for storing strings of about that length.
+func (s *section) prefetchRooms(rooms []ref, length uint16) {
+	var sum uint64
+	for _, r := range rooms {
+		room := s.view.bytes(r, max(length, 1))
 		for i := 0; i < len(room); i += 64 {
 			sum += uint64(room[i])
 		}
 		sum += uint64(room[len(room)-1])
 	}
-	b.prefetched += sum
+	s.prefetched += sum
 }

@@ -21,7 +21,7 @@ type OpenOrder struct {
 
 // Restore reads a checkpoint to its end. It is safe on hostile bytes, but only
 // their source can vouch that they are true. It asks check about every order,
-// which also says what Add would have been told of its evidence.
+// which also says what Keep would have been told of its evidence.
 func Restore(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) (*Book, error) {
 	s := restorer{book: New(), in: bufio.NewReaderSize(r, 1<<16), check: check}
 	if err := s.readFrames(); err != nil {
@@ -34,6 +34,7 @@ func Restore(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) (*B
 	slices.SortFunc(s.arrivals, func(x, y arrival) int { return cmp.Compare(x.number, y.number) })
 	for _, a := range s.arrivals {
 		b.enqueue(a.order)
+		b.pushExpiry(a.order)
 	}
 	b.Commit()
 	for _, d := range b.ladders {
@@ -166,7 +167,7 @@ func (s *restorer) readOrder(id unit.ID, r *wire.Reader) {
 		r.Fail("order %d: %v", id, err)
 		return
 	}
-	s.arrivals = append(s.arrivals, arrival{number, s.book.store(s.account, o, number, name, evidence, ends)})
+	s.arrivals = append(s.arrivals, arrival{number, s.book.store(s.account, o, number, s.book.Keep(s.account, name, evidence, ends))})
 }
 
 func readNote(r *wire.Reader) (n note) {

@@ -11,3 +11,15 @@ func Append[T any](s []T, item T) []T {
 	}
 	return append(s, item)
 }
+
+// maxReused is the most items for which Reuse keeps room.
+const maxReused = 1 << 15
+
+// Reuse empties a slice for the next block. It lets a very long one go: a list that
+// is kept for each shard could otherwise be made that long in each, one by one.
+func Reuse[T any](s []T) []T {
+	if cap(s) > maxReused {
+		return nil
+	}
+	return s[:0]
+}

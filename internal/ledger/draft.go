@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/internal/trie"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -20,8 +21,10 @@ const maxPruned = 4 * block.MaxMatches
 // account action, then Trade for each match, then Liquidate, then Seal; a voter
 // will take the steps in that order. To undo the block, drop the Draft.
 //
-// A Draft belongs to one goroutine. It checks no signature of an envelope or of
-// a report, and copies what it keeps of its arguments.
+// A Draft belongs to one goroutine, except that between two steps, one for each
+// shard may call Trader, CheckOrder and the Traders' methods for its own accounts.
+// It checks no signature of an envelope or of a report, and copies what it keeps
+// of its arguments.
 type Draft struct {
 	head
 	parent *State
@@ -35,7 +38,7 @@ type Draft struct {
 	wallets  *trie.Editor[binding]
 	retired  *trie.Editor[number]
 
-	traders  map[unit.Address]*Trader
+	traders  [shard.Count]map[unit.Address]*Trader
 	edited   []*Trader             // Seal puts their accounts in the trie
 	suspects func() []unit.Address // see survey
 	emptied  []*Trader             // by a withdrawal or transfer; Seal closes those that stay so
@@ -71,7 +74,7 @@ func (s *State) Begin(height unit.Height, time unit.Time, cut block.Cut) *Draft 
 		reports: s.reports.Edit(),
 		filled:  s.filled.Edit(), acted: s.acted.Edit(), deposits: s.deposits.Edit(),
 		wallets: s.wallets.Edit(), retired: s.retired.Edit(),
-		traders: map[unit.Address]*Trader{}, orders: map[orderKey]uint32{},
+		orders: map[orderKey]uint32{},
 	}
 	d.time, d.cut, d.markets = time, slices.Clone(cut), slices.Clone(s.markets)
 	d.body.Cut, d.suspects = d.cut, sync.OnceValue(d.survey)

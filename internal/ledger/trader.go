@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -30,7 +31,7 @@ type Trader struct {
 
 // Trader finds an account, or returns nil. Call it only after Open.
 func (d *Draft) Trader(address unit.Address) *Trader {
-	if t, ok := d.traders[address]; ok {
+	if t, ok := d.traders[shard.Of(address)][address]; ok {
 		return t
 	}
 	a, ok := d.parent.Account(address)
@@ -42,7 +43,11 @@ func (d *Draft) Trader(address unit.Address) *Trader {
 
 func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
 	t := &Trader{draft: d, address: address, account: a, standing: d.standing(a)}
-	d.traders[address] = t
+	traders := &d.traders[shard.Of(address)]
+	if *traders == nil {
+		*traders = map[unit.Address]*Trader{}
+	}
+	(*traders)[address] = t
 	return t
 }
 
@@ -66,6 +71,10 @@ func (t *Trader) Revokes(x *envelope.Excerpt) bool {
 		return x.Action.Kind == envelope.RevokeKey && k.Address == a.Address
 	})
 }
+
+// Changed reports whether the account may differ from the parent's. Until it
+// does, CheckOrder gives an order the same answer at any point after Open.
+func (t *Trader) Changed() bool { return t.owned }
 
 // Equity is that of all the account's pools.
 func (t *Trader) Equity() unit.Micros { return t.equity().Micros() }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/internal/grow"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -28,39 +30,53 @@ func (r *run) expire() {
 // cancel carries out every cancel in the block, and lists the placements for
 // afterwards. So a cancel below the cut beats every fill of the block.
 func (r *run) cancel(envelopes []*envelope.Envelope) {
-	for envelopes := range slices.Chunk(envelopes, envelopesAhead) {
-		var senders [envelopesAhead]*trader
-		r.prefetchSenders(envelopes)
-		for i, e := range envelopes {
-			senders[i] = r.sender(e)
+	r.routes = r.routes[:0]
+	for position, e := range envelopes {
+		i := shard.Of(e.Account)
+		r.routes, r.desks[i].inbox = append(r.routes, uint8(i)), append(r.desks[i].inbox, posting{e, position})
+	}
+	r.byShard(func(d *desk) {
+		r.cancelAt(d)
+		r.prepare(d)
+	})
+	r.fireDeadlines()
+	r.byShard(func(d *desk) {
+		for _, t := range d.roster {
+			if t.sweep != nil {
+				r.carryOut(t, t.sweep)
+			}
 		}
-		r.prefetchCancels(envelopes, senders[:])
-		for i, e := range envelopes {
+	})
+}
+
+func (r *run) cancelAt(d *desk) {
+	for postings := range slices.Chunk(d.inbox, envelopesAhead) {
+		var senders [envelopesAhead]*trader
+		d.prefetchSenders(postings)
+		for i, e := range postings {
+			senders[i] = r.sender(e.Envelope)
+		}
+		r.prefetchCancels(d, postings, senders[:])
+		for i, e := range postings {
 			if senders[i] != nil {
 				r.cancelFrom(senders[i], e)
 			}
 		}
 	}
-	r.fireDeadlines()
-	for _, t := range r.roster {
-		if t.sweep != nil {
-			r.carryOut(t, t.sweep)
-		}
-	}
 }
 
-func (r *run) cancelFrom(t *trader, e *envelope.Envelope) {
+func (r *run) cancelFrom(t *trader, e posting) {
 	if e.Request != nil && r.takeRequest(t, e) {
 		return
 	}
 	for i := range e.Actions {
 		switch a := &e.Actions[i]; {
 		case a.Kind.IsCancel():
-			r.cancelAction(t, e, i)
+			r.cancelAction(t, e.Envelope, i)
 		case a.Kind == envelope.Place && a.Order.Replaces != 0:
-			r.replace(placement{trader: t, envelope: e, index: i})
+			r.replace(e.placement(t, i))
 		case a.Kind == envelope.Place:
-			r.placements = append(r.placements, placement{trader: t, envelope: e, index: i})
+			t.desk.placements = grow.Append(t.desk.placements, e.placement(t, i))
 		}
 	}
 }
@@ -103,9 +119,9 @@ func (r *run) cancelOrder(t *trader, target unit.ID, reason refusal.Code) refusa
 		r.end(t, h, block.Cancelled, reason)
 		return refusal.None
 	}
-	if i, ok := r.replacing[subject{t, target}]; ok {
-		delete(r.replacing, subject{t, target})
-		r.conclude(&r.placements[i], block.Cancelled, reason)
+	if i, ok := t.desk.replacing[subject{t, target}]; ok {
+		delete(t.desk.replacing, subject{t, target})
+		r.conclude(&t.desk.placements[i], block.Cancelled, reason)
 		return refusal.None
 	}
 	switch c := r.claim(t, target); {
@@ -126,11 +142,11 @@ func (r *run) cancelOrder(t *trader, target unit.ID, reason refusal.Code) refusa
 // replacement may have overtaken this one, and the trader wants the old order gone.
 func (r *run) replace(p placement) {
 	t := p.trader
-	c := r.claim(t, p.id())
+	c := r.claim(t, p.id)
 	if c == early {
 		return
 	}
-	r.listReplacement(p, c, r.cancelOrder(t, p.order().Replaces, refusal.Replaced))
+	r.listReplacement(p, c, r.cancelOrder(t, p.order.Replaces, refusal.Replaced))
 }
 
 // listReplacement follows the claim of a replacement's ID, and the verdict on its cancel.
@@ -143,8 +159,9 @@ func (r *run) listReplacement(p placement, c claim, code refusal.Code) {
 		r.conclude(&p, block.Dropped, refusal.RateLimited)
 	default:
 		p.claimed = true
-		r.replacing[subject{p.trader, p.id()}] = len(r.placements)
-		r.placements = append(r.placements, p)
+		d := p.trader.desk
+		d.replacing[subject{p.trader, p.id}] = len(d.placements)
+		d.placements = grow.Append(d.placements, p)
 	}
 }
 

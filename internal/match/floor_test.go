@@ -47,7 +47,7 @@ type floor struct {
 const preloadSeconds, warmSeconds = 40, 40
 
 // newFloor reads peak.toml, with some pieces of its text replaced by others.
-func newFloor(b *testing.B, edits ...string) *floor {
+func newFloor(b testing.TB, edits ...string) *floor {
 	text, err := os.ReadFile("../../workloads/peak.toml")
 	if err != nil {
 		b.Fatal(err)
@@ -77,18 +77,23 @@ func newFloor(b *testing.B, edits ...string) *floor {
 
 // open preloads the book, and plays enough of the flow to fill the nonce window.
 // The preload comes in envelopes of the sizes that the flow draws, unless bulk is set.
-func (f *floor) open(b *testing.B, bulk bool) *floor {
+func (f *floor) open(b testing.TB, bulk bool) *floor {
 	f.state, f.matcher = ledger.New(f.genesis), New(f.genesis)
 	stream := f.Stream()
 	f.preload(stream.Preload(), bulk)
-	next, stop := iter.Pull(stream.Run())
-	b.Cleanup(stop)
-	f.next = next
-	f.waiting, _ = next()
+	f.flow(b, stream)
 	for range warmSeconds {
 		f.follow(f.second())
 	}
 	return f
+}
+
+// flow starts the messages that follow the preload.
+func (f *floor) flow(b testing.TB, stream *workload.Stream) {
+	next, stop := iter.Pull(stream.Run())
+	b.Cleanup(stop)
+	f.next = next
+	f.waiting, _ = next()
 }
 
 func (f *floor) preload(requests iter.Seq[workload.Request], bulk bool) {

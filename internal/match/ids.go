@@ -38,10 +38,10 @@ func (r *run) claim(t *trader, id unit.ID) claim {
 		r.book.Use(t.Account, id)
 		return granted
 	}
-	if _, ok := r.overflow[subject{t, id}]; ok {
+	if _, ok := t.desk.overflow[subject{t, id}]; ok {
 		return repeated
 	}
-	r.overflow[subject{t, id}] = struct{}{}
+	t.desk.overflow[subject{t, id}] = struct{}{}
 	t.overflow = max(t.overflow, id)
 	return throttled
 }
@@ -57,8 +57,8 @@ func (r *run) atRate(t *trader) bool {
 }
 
 // closeThrottles replaces the block's IDs beyond each account's rate with one mark.
-func (r *run) closeThrottles() {
-	for _, t := range r.roster {
+func (r *run) closeThrottles(d *desk) {
+	for _, t := range d.roster {
 		if t.overflow != 0 {
 			r.book.Mark(t.Account, book.Throttle, t.overflow)
 		}

@@ -4,20 +4,20 @@
 //
 // It is pure. The same ledger state, book and input give the same block and
 // the same book on every validator, which is what lets witnesses vouch for a
-// proposer. docs/trading.md states the rules for traders.
+// proposer. The parts of a block that concern one account at a time are spread
+// over cores, and no result depends on how. docs/trading.md states the rules for traders.
 package match
 
 import (
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/merkle"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -47,14 +47,26 @@ type Matcher struct {
 	genesis *genesis.Genesis
 	book    *book.Book
 	limits  limits
-	spare   buffers
+	crew    func(envelopes int) shard.Crew // a field only for tests
+	spare   *buffers
 
 	outstanding int // blocks matched and not committed: at most 2
 }
 
 // New returns a Matcher with an empty book.
 func New(g *genesis.Genesis) *Matcher {
-	return &Matcher{genesis: g, book: book.New(), limits: blockLimits}
+	return &Matcher{genesis: g, book: book.New(), limits: blockLimits, crew: crewFor, spare: newBuffers()}
+}
+
+// A block gets another goroutine for so many envelopes, up to a bound: waking
+// one takes longer than a small block does.
+const (
+	envelopesPerHelper = 256
+	maxCrew            = 8
+)
+
+func crewFor(envelopes int) shard.Crew {
+	return shard.Crew(min(1+envelopes/envelopesPerHelper, runtime.GOMAXPROCS(0), maxCrew))
 }
 
 // Run matches a block on top of state, which must be the ledger as of the last
@@ -89,26 +101,23 @@ func (m *Matcher) match(state *ledger.State, in Input) *Result {
 	r.place()
 	r.fireTriggers()
 	r.liquidate()
-	r.trim()
-	r.closeThrottles()
-
-	result := r.finish()
-	m.spare = r.buffers.emptied()
-	return result
+	r.byShard(func(d *desk) {
+		r.trim(d)
+		r.closeThrottles(d)
+	})
+	return r.finish()
 }
 
-// finish sums up the block. Its three parts write nothing that another reads.
+// finish sums up the block. Its parts write nothing that another reads.
 func (r *run) finish() *Result {
 	var result Result
 	var statements block.List
-	var parts sync.WaitGroup
-	parts.Go(func() {
-		result.Statements, result.Terms = r.statements()
-		statements = block.ListOf(merkle.Of(result.Statements))
-	})
-	parts.Go(func() { result.Depth = r.book.Changes() })
-	result.Result = r.draft.Seal()
-	parts.Wait()
+	r.crew.Do(
+		func() { result.Result = r.draft.Seal() },
+		r.book.FileExpiries,
+		func() { result.Depth = r.book.Changes() },
+		func() { result.Statements, result.Terms, statements = r.statements() },
+	)
 	result.Header.Statements, result.Header.Book = statements, r.book.Summary()
 	return &result
 }

@@ -66,8 +66,8 @@ type comparison struct {
 	*testing.T
 	traffic *traffic
 	model   *model
-	matcher *Matcher // is undone and restored
-	steady  *Matcher // sees only the blocks that commit
+	matcher *Matcher // is undone and restored, and has several goroutines
+	steady  *Matcher // sees only the blocks that commit, and has one
 	state   *ledger.State
 	mirror  map[block.Level]unit.Lots // the depth as a subscriber has it, by levels of no size
 	ended   map[subjectOf]bool
@@ -97,6 +97,7 @@ func newComparison(t *testing.T, seed uint64, wallets bool) *comparison {
 		mirror: map[block.Level]unit.Lots{}, ended: map[subjectOf]bool{}, seen: map[string]int{},
 	}
 	c.matcher.limits, c.steady.limits = bounds, bounds
+	c.matcher.crew, c.steady.crew = always(4), always(1)
 	return c
 }
 
@@ -222,7 +223,7 @@ func (c *comparison) restore() {
 	}
 	restored, err := Restore(c.traffic.genesis, bytes.NewReader(saved))
 	c.equal("restoring", err, nil)
-	restored.limits = c.matcher.limits
+	restored.limits, restored.crew = c.matcher.limits, c.matcher.crew
 	c.matcher = restored
 	c.seen["restore"]++
 }

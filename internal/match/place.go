@@ -4,38 +4,99 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A placement is an order in an envelope, waiting for the cancels to finish.
+// A placement is an order in an envelope, waiting for the cancels to finish. It
+// has a copy of the order, since one goroutine must go through them all, and
+// their envelopes are scattered in memory.
 type placement struct {
-	trader    *trader
-	envelope  *envelope.Envelope
+	trader *trader
+	posting
 	index     int
+	id        unit.ID
+	order     envelope.Order
 	claimed   bool // a replacement uses its ID among the cancels
 	concluded bool
+
+	// What prepare has done ahead.
+	checked  bool
+	verdict  refusal.Code
+	kept     bool
+	evidence book.Evidence
+
+	fired *envelope.Excerpt // in place of an envelope, for an order that was armed
 }
 
-func (p *placement) id() unit.ID            { return p.envelope.ID(p.index) }
-func (p *placement) order() *envelope.Order { return &p.envelope.Actions[p.index].Order }
+func (e posting) placement(t *trader, i int) placement {
+	return placement{trader: t, posting: e, index: i, id: e.ID(i), order: e.Actions[i].Order}
+}
+
+// excerpt is the order with its proof, which lasts until the next use of s.
+func (p *placement) excerpt(s *scratch) envelope.Excerpt {
+	if p.fired != nil {
+		return *p.fired
+	}
+	s.path = p.Tree.AppendPath(s.path[:0], p.index)
+	return envelope.Excerpt{Seal: p.Seal, Index: uint8(p.index), Action: p.Actions[p.index], Path: s.path}
+}
 
 // conclude ends an order that never met the book.
 func (r *run) conclude(p *placement, status block.Status, reason refusal.Code) {
 	p.concluded = true
-	r.report(p.trader, block.Outcome{ID: p.id(), ClientID: p.order().ClientID, Status: status, Reason: reason}, TermsOf(p.order()))
+	r.report(p.trader, block.Outcome{ID: p.id, ClientID: p.order.ClientID, Status: status, Reason: reason}, TermsOf(&p.order))
+}
+
+// prepare does for a desk's placements what need not wait for their turn. It
+// changes nothing but speed. The evidence of a request is left for later, since
+// it can be large, and the order may yet be refused for nothing.
+func (r *run) prepare(d *desk) {
+	for placements := range slices.Chunk(d.placements, placementsAhead) {
+		d.prefetchProofs(placements)
+		for i := range placements {
+			p := &placements[i]
+			p.verdict, p.checked = r.check(p), true
+			if p.verdict == refusal.None && p.order.TimeInForce.Rests() && p.Request == nil && !p.concluded {
+				r.keepEvidence(p, &d.scratch)
+			}
+		}
+	}
+}
+
+// keepEvidence stores the proof that a fill will need.
+func (r *run) keepEvidence(p *placement, s *scratch) {
+	x := p.excerpt(s)
+	s.evidence = appendEvidence(s.evidence[:0], &x)
+	p.evidence, p.kept = r.book.Keep(p.trader.Account, p.order.ClientID, s.evidence, commonEnds(&x, s.evidence)), true
 }
 
 // place takes the block's orders in the order they came.
 func (r *run) place() {
-	for placements := range slices.Chunk(r.placements, placementsAhead) {
-		r.prefetchPlacements(placements)
-		for i := range placements {
-			if !placements[i].concluded {
-				r.placeOne(&placements[i])
+	var next [shard.Count]int
+	turns := make([]*placement, 0, placementsAhead)
+	for position, i := range r.routes {
+		for placements := r.desks[i].placements; next[i] < len(placements) && placements[next[i]].position == position; next[i]++ {
+			if turns = append(turns, &placements[next[i]]); len(turns) == placementsAhead {
+				r.placeAll(turns)
+				turns = turns[:0]
 			}
+		}
+	}
+	r.placeAll(turns)
+}
+
+func (r *run) placeAll(placements []*placement) {
+	r.prefetchPlacements(placements)
+	for _, p := range placements {
+		if !p.concluded {
+			r.placeOne(p)
+		}
+		if p.kept { // and did not rest
+			r.book.Discard(p.evidence)
 		}
 	}
 }
@@ -43,50 +104,50 @@ func (r *run) place() {
 func (r *run) placeOne(p *placement) {
 	c := granted
 	if !p.claimed {
-		c = r.claim(p.trader, p.id())
+		c = r.claim(p.trader, p.id)
 	}
-	switch reason, overtaken := r.overtaken(p.trader, p.id(), p.order()); {
+	switch reason, overtaken := r.overtaken(p.trader, p.id, &p.order); {
 	case !c.fresh():
 	case overtaken:
 		r.conclude(p, block.Cancelled, reason)
 	case c == throttled:
 		r.conclude(p, block.Dropped, refusal.RateLimited)
 	default:
-		e := p.envelope
-		r.path = e.Tree.AppendPath(r.path[:0], p.index)
-		x := envelope.Excerpt{Seal: e.Seal, Index: uint8(p.index), Action: e.Actions[p.index], Path: r.path}
-		r.enter(p.trader, &x, x.Action.Order.Trigger != envelope.NoTrigger)
+		r.enter(p, p.order.Trigger != envelope.NoTrigger)
 	}
 }
 
 // enter checks an order, and then arms it or lets it meet the book.
-func (r *run) enter(t *trader, x *envelope.Excerpt, arm bool) {
-	o := &x.Action.Order
-	out := block.Outcome{ID: x.ID(), ClientID: o.ClientID, Status: block.Dropped}
-	switch out.Reason = r.check(t, out.ID, o); {
+func (r *run) enter(p *placement, arm bool) {
+	o := &p.order
+	out := block.Outcome{ID: p.id, ClientID: o.ClientID, Status: block.Dropped}
+	switch out.Reason = r.check(p); {
 	case out.Reason == refusal.Expired:
 		out.Status, out.Reason = block.Expired, refusal.None
 	case out.Reason != refusal.None:
 	case arm:
-		out.Status, out.Reason = r.rest(t, x, triggerLadder(o), o.TriggerPrice, o.Size)
+		out.Status, out.Reason = r.rest(p, triggerLadder(o), o.TriggerPrice, o.Size)
 	default:
-		out.Filled, out.Status, out.Reason = r.execute(t, x)
+		out.Filled, out.Status, out.Reason = r.execute(p)
 	}
-	r.report(t, out, TermsOf(o))
+	r.report(p.trader, out, TermsOf(o))
 }
 
-func (r *run) check(t *trader, id unit.ID, o *envelope.Order) refusal.Code {
-	funds := r.funds(t)
-	if funds == nil {
+func (r *run) check(p *placement) refusal.Code {
+	switch funds := r.funds(p.trader); {
+	case funds == nil:
 		return refusal.UnknownAccount
+	case p.checked && !funds.Changed():
+		return p.verdict
+	default:
+		return r.draft.CheckOrder(funds, p.id, &p.order)
 	}
-	return r.draft.CheckOrder(funds, id, o)
 }
 
 // execute trades what it can of an order, and rests the remainder if it may.
 // An order that stops while it still crosses never rests, so the book is never crossed.
-func (r *run) execute(t *trader, x *envelope.Excerpt) (filled unit.Lots, status block.Status, reason refusal.Code) {
-	o := &x.Action.Order
+func (r *run) execute(p *placement) (filled unit.Lots, status block.Status, reason refusal.Code) {
+	t, o := p.trader, &p.order
 	if r.tradable(t, o, o.Size) == 0 {
 		return 0, block.Dropped, refusal.NothingToReduce
 	}
@@ -94,7 +155,8 @@ func (r *run) execute(t *trader, x *envelope.Excerpt) (filled unit.Lots, status 
 		if o.TimeInForce == envelope.PostOnly {
 			return 0, block.Dropped, refusal.WouldCross
 		}
-		filled, reason = r.take(t, x)
+		x := p.excerpt(&r.scratch)
+		filled, reason = r.take(t, &x)
 	}
 	switch {
 	case filled == o.Size:
@@ -106,20 +168,23 @@ func (r *run) execute(t *trader, x *envelope.Excerpt) (filled unit.Lots, status 
 	case r.draft.BeyondBand(o.Market, o.Side, o.Price):
 		return filled, block.Dropped, refusal.OutsideBand
 	}
-	status, reason = r.rest(t, x, book.LadderOf(o.Side), o.Price, o.Size-filled)
+	status, reason = r.rest(p, book.LadderOf(o.Side), o.Price, o.Size-filled)
 	return filled, status, reason
 }
 
-// rest puts an order on a ladder, with the proof that a fill will need.
-func (r *run) rest(t *trader, x *envelope.Excerpt, ladder book.Ladder, price unit.Ticks, left unit.Lots) (block.Status, refusal.Code) {
+// rest puts an order on a ladder.
+func (r *run) rest(p *placement, ladder book.Ladder, price unit.Ticks, left unit.Lots) (block.Status, refusal.Code) {
+	t, o := p.trader, &p.order
 	if t.OpenCount() >= t.funds.MaxOpenOrders() {
 		return block.Dropped, refusal.TooManyOrders
 	}
-	o := &x.Action.Order
-	r.evidence = appendEvidence(r.evidence[:0], x)
+	if !p.kept {
+		r.keepEvidence(p, &r.scratch)
+	}
+	p.kept = false // it is the order's now
 	r.book.Add(t.Account, book.Order{
-		ID: x.ID(), Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry, Tag: tagOf(o),
-	}, o.ClientID, r.evidence, commonEnds(x, r.evidence))
+		ID: p.id, Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry, Tag: tagOf(o),
+	}, p.evidence)
 	if ladder.Waits() {
 		return block.Armed, refusal.None
 	}
@@ -166,6 +231,6 @@ func (r *run) fireTrigger(market unit.Market, ladder book.Ladder) bool {
 		return false // it would be wasted on a book that cannot trade yet
 	}
 	r.book.Remove(h)
-	r.enter(r.trader(x.Account), x, false)
+	r.enter(&placement{trader: r.trader(x.Account), id: x.ID(), order: x.Action.Order, fired: x}, false)
 	return true
 }

@@ -14,7 +14,7 @@ const (
 )
 
 // prefetchSenders looks over envelopes whose senders are about to be found.
-func (r *run) prefetchSenders(envelopes []*envelope.Envelope) {
+func (d *desk) prefetchSenders(envelopes []posting) {
 	var known [envelopesAhead]*trader
 	var sum uint32
 	for _, e := range envelopes {
@@ -22,7 +22,7 @@ func (r *run) prefetchSenders(envelopes []*envelope.Envelope) {
 	}
 	for i, e := range envelopes {
 		sum += uint32(e.Actions[0].Kind)
-		known[i] = r.traders[e.Account]
+		known[i] = d.traders[e.Account]
 	}
 	for _, t := range known {
 		if t != nil {
@@ -34,51 +34,56 @@ func (r *run) prefetchSenders(envelopes []*envelope.Envelope) {
 			sum += uint32(t.funds.Equity())
 		}
 	}
-	r.prefetched += sum
+	d.prefetched += sum
 }
 
 // prefetchCancels looks over envelopes whose cancels are about to run.
-func (r *run) prefetchCancels(envelopes []*envelope.Envelope, senders []*trader) {
-	r.hints = r.hints[:0]
+func (r *run) prefetchCancels(d *desk, envelopes []posting, senders []*trader) {
+	d.hints = d.hints[:0]
 	for i, e := range envelopes {
 		for j := range e.Actions {
 			if a := &e.Actions[j]; senders[i] != nil && (a.Kind == envelope.Cancel || a.Order.Replaces != 0) {
-				r.hints = append(r.hints, book.Hint{Account: senders[i].Account, ID: a.Target + a.Order.Replaces})
+				d.hints = append(d.hints, book.Hint{Account: senders[i].Account, ID: a.Target + a.Order.Replaces})
 			}
 		}
 	}
-	r.book.PrefetchCancels(r.hints)
+	r.book.PrefetchCancels(d.hints)
 }
 
 // prefetchDrops looks over orders that are about to be dropped.
-func (r *run) prefetchDrops(drops []drop) {
-	r.hints = r.hints[:0]
-	for _, d := range drops {
-		r.hints = append(r.hints, book.Hint{Account: d.trader.Account, ID: d.id})
+func (r *run) prefetchDrops(d *desk, drops []drop) {
+	d.hints = d.hints[:0]
+	for _, o := range drops {
+		d.hints = append(d.hints, book.Hint{Account: o.trader.Account, ID: o.id})
 	}
-	r.book.PrefetchCancels(r.hints)
+	r.book.PrefetchCancels(d.hints)
+}
+
+// prefetchProofs looks over orders that are about to be prepared.
+func (d *desk) prefetchProofs(placements []placement) {
+	var sum uint32
+	for i := range placements {
+		p := &placements[i]
+		sum += uint32(p.Key[0]+p.Account[0]+p.Count+p.Signature[63]) + uint32(p.Tree.Len())
+	}
+	for i := range placements {
+		p := &placements[i]
+		d.path = p.Tree.AppendPath(d.path[:0], p.index)
+	}
+	d.prefetched += sum
 }
 
 // prefetchPlacements looks over orders that are about to be placed.
-func (r *run) prefetchPlacements(placements []placement) {
+func (r *run) prefetchPlacements(placements []*placement) {
 	var sum uint32
-	for i := range placements {
-		e := placements[i].envelope
-		sum += placements[i].trader.number + uint32(e.Key[0]+e.Account[0]+e.Count+e.Signature[63]) + uint32(e.Tree.Len())
+	for _, p := range placements {
+		sum += p.trader.number + uint32(p.verdict)
 	}
 	r.hints = r.hints[:0]
-	for i := range placements {
-		p := &placements[i]
-		o := p.order()
-		sum += uint32(p.envelope.Actions[p.index].Kind) + uint32(o.ClientID[0]) + uint32(p.trader.funds.Equity())
+	for _, p := range placements {
+		o := &p.order
+		sum += uint32(p.trader.funds.Equity())
 		r.hints = append(r.hints, book.Hint{Account: p.trader.Account, Market: o.Market, Ladder: book.LadderOf(o.Side), Price: o.Price})
-	}
-	for i := range placements {
-		p := &placements[i]
-		r.path = p.envelope.Tree.AppendPath(r.path[:0], p.index)
-	}
-	for i := range placements {
-		sum += uint32(placements[i].trader.funds.Position(r.hints[i].Market))
 	}
 	r.book.PrefetchAdds(r.hints)
 	r.prefetched += sum

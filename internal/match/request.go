@@ -8,13 +8,13 @@ import (
 
 // takeRequest deals, among the cancels, with an EIP-712 request that asks what no
 // native envelope can. It reports false for any other, which is treated as native.
-func (r *run) takeRequest(t *trader, e *envelope.Envelope) bool {
+func (r *run) takeRequest(t *trader, e posting) bool {
 	lapsed := e.Lapsed(r.time)
 	if e.Actions[0].Kind.IsAccount() || !lapsed && !e.Request.Type.Modifies() {
 		return false
 	}
 	for i := range e.Actions {
-		if p := (placement{trader: t, envelope: e, index: i}); lapsed {
+		if p := e.placement(t, i); lapsed {
 			r.lapse(p)
 		} else {
 			r.modify(p)
@@ -26,26 +26,26 @@ func (r *run) takeRequest(t *trader, e *envelope.Envelope) bool {
 // lapse turns away an action that has come after its request's expiresAfter.
 func (r *run) lapse(p placement) {
 	switch {
-	case !r.claim(p.trader, p.id()).fresh():
-	case p.envelope.Actions[p.index].Kind == envelope.Place:
+	case !r.claim(p.trader, p.id).fresh():
+	case p.Actions[p.index].Kind == envelope.Place:
 		r.conclude(&p, block.Expired, refusal.None)
 	default:
-		r.answer(p.trader, p.id(), refusal.Expired)
+		r.answer(p.trader, p.id, refusal.Expired)
 	}
 }
 
 // modify is replace, except that the old order may go by its client ID, and that
 // the new one may be wanted even if the old has ended.
 func (r *run) modify(p placement) {
-	t, request := p.trader, p.envelope.Request
-	c := r.claim(t, p.id())
+	t, request := p.trader, p.Request
+	c := r.claim(t, p.id)
 	if c == early {
 		return
 	}
 	code := refusal.OrderClosed
 	if item := &request.Items[p.index]; !item.ByName() {
-		code = r.cancelOrder(t, p.order().Replaces, refusal.Replaced)
-	} else if r.cancelNamed(t, item.TargetName, p.id(), c, refusal.Replaced) {
+		code = r.cancelOrder(t, p.order.Replaces, refusal.Replaced)
+	} else if r.cancelNamed(t, item.TargetName, p.id, c, refusal.Replaced) {
 		code = refusal.None
 	}
 	if request.Always {

@@ -6,6 +6,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -67,17 +68,21 @@ func (r *run) dropStranded() {
 		}
 	}
 	slices.SortStableFunc(sides, func(x, y side) int { return x.orders - y.orders })
-	var drops []drop
+	var drops [shard.Count][]drop
+	room := r.room.stranded
 	for _, s := range sides {
 		for h := range r.book.Orders(s.market, book.LadderOf(s.side)) {
 			o, owner := r.book.Order(h)
-			if len(drops) >= r.room.stranded || !r.draft.BeyondBand(s.market, s.side, o.Price) {
+			if room == 0 || !r.draft.BeyondBand(s.market, s.side, o.Price) {
 				break
 			}
-			drops = grow.Append(drops, drop{r.trader(owner.Address()), h, o.ID})
+			i := shard.Of(owner.Address())
+			drops[i], room = grow.Append(drops[i], drop{r.trader(owner.Address()), h, o.ID}), room-1
 		}
 	}
-	r.dropAll(drops, refusal.OutsideBand)
+	if len(sides) > 0 {
+		r.book.ByShard(r.crew, func(i int) { r.dropAll(&r.desks[i], drops[i], refusal.OutsideBand) })
+	}
 }
 
 // stranded reports whether the best order on one side of a market is beyond the band.
@@ -112,9 +117,9 @@ func (l liquidation) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots
 // equity behind them. Otherwise one deposit, passed from account to account,
 // could fill the book. An emptied account loses its dead-man switch, which
 // could otherwise be left behind in the same way, for as long as an order.
-func (r *run) trim() {
+func (r *run) trim(d *desk) {
 	var drops []drop
-	for _, t := range r.roster {
+	for _, t := range d.roster {
 		if !t.mayBePoorer {
 			continue
 		}
@@ -131,9 +136,9 @@ func (r *run) trim() {
 			}
 		}
 		if len(drops) >= dropsAhead { // most accounts have too few to read ahead in
-			r.dropAll(drops, refusal.TooManyOrders)
+			r.dropAll(d, drops, refusal.TooManyOrders)
 			drops = drops[:0]
 		}
 	}
-	r.dropAll(drops, refusal.TooManyOrders)
+	r.dropAll(d, drops, refusal.TooManyOrders)
 }

@@ -2,7 +2,9 @@ package match
 
 import (
 	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -19,10 +21,9 @@ type run struct {
 	evicted int     // resting orders that takers have removed without a fill
 	room    limits  // what the block has left
 
-	overflow  map[subject]struct{}         // IDs used beyond their account's message rate
-	replacing map[subject]int              // the placements whose ID is used already, by index
-	requests  map[string]*envelope.Excerpt // an order of each that excerpt remembers, by encoding
-	buffers
+	crew     shard.Crew
+	requests map[string]*envelope.Excerpt // an order of each that excerpt remembers, by encoding
+	*buffers
 }
 
 // A subject is one action of one account.
@@ -33,44 +34,88 @@ type subject struct {
 
 // buffers are kept from block to block, to spare the garbage collector.
 type buffers struct {
+	desks  [shard.Count]desk
+	routes []uint8 // the shard of each envelope
+	steps  []step
+	scratch
+}
+
+// A desk is a run's part for the accounts of one shard. What one account's cancels
+// do depends on no other account, so the desks do them side by side; see byShard.
+type desk struct {
+	inbox      []posting
 	traders    map[unit.Address]*trader
-	roster     []*trader // in order of first mention
+	roster     []*trader            // in order of first mention, which no result depends on
+	overflow   map[subject]struct{} // IDs used beyond their account's message rate
+	replacing  map[subject]int      // the placements whose ID is used already, by index
 	placements []placement
 	reports    []report
-	steps      []step
+	reported   int // traders with a report
+	scratch
+	_ shard.Padding
+}
+
+// A posting is an envelope and its position in the block.
+type posting struct {
+	*envelope.Envelope
+	position int
+}
+
+// scratch is room for one goroutine, whose contents mean nothing between uses.
+type scratch struct {
 	evidence   []byte
 	path       []unit.Hash
 	hints      []book.Hint
 	prefetched uint32 // see prefetch.go
 }
 
-func (b buffers) emptied() buffers {
-	clear(b.traders)
-	clear(b.roster)
-	clear(b.placements)
-	b.roster, b.placements, b.reports = b.roster[:0], b.placements[:0], b.reports[:0]
+func newBuffers() *buffers {
+	b := new(buffers)
+	for i := range b.desks {
+		b.desks[i].traders = map[unit.Address]*trader{}
+		b.desks[i].empty()
+	}
 	return b
 }
+
+// empty readies a desk for the next block.
+func (d *desk) empty() {
+	clear(d.inbox)
+	clear(d.traders)
+	clear(d.roster)
+	clear(d.placements)
+	*d = desk{
+		inbox: grow.Reuse(d.inbox), traders: d.traders, roster: grow.Reuse(d.roster),
+		overflow: map[subject]struct{}{}, replacing: map[subject]int{},
+		placements: grow.Reuse(d.placements), reports: grow.Reuse(d.reports), scratch: d.scratch,
+	}
+}
+
+// byShard does work at every desk, side by side. It may change that desk and its
+// traders, and use the book as book.ByShard allows and the ledger as ledger.Draft
+// does. It may only read the rest of the run.
+func (r *run) byShard(work func(*desk)) {
+	r.book.ByShard(r.crew, func(i int) { work(&r.desks[i]) })
+}
+
+func (r *run) desk(account unit.Address) *desk { return &r.desks[shard.Of(account)] }
 
 func (m *Matcher) begin(state *ledger.State, in Input) *run {
 	rules := &m.genesis.Rules
 	m.book.Forget(max(unit.ID(max(in.Time-rules.NonceBehind, 0)), state.Floor()+1))
-	r := &run{
+	return &run{
 		genesis: m.genesis, book: m.book, draft: state.Begin(in.Height, in.Time, in.Cut),
 		height: in.Height, time: in.Time, newest: unit.ID(max(in.Time+rules.NonceAhead, 0)), room: m.limits,
-		overflow: map[subject]struct{}{}, replacing: map[subject]int{}, requests: map[string]*envelope.Excerpt{}, buffers: m.spare,
+		crew: m.crew(len(in.Envelopes)), requests: map[string]*envelope.Excerpt{}, buffers: m.spare,
 	}
-	if r.traders == nil {
-		r.traders = map[unit.Address]*trader{}
-	}
-	return r
 }
 
 // A trader is an account for the length of one run.
 type trader struct {
 	*book.Account
+	desk     *desk
 	funds    *ledger.Trader // nil until asked for, or if the ledger has no such account
-	number   uint32         // in the roster
+	number   uint32         // in the desk's roster
 	outcomes uint32
 	marked   unit.ID // its highest mark: no ID above it needs to look at the others
 	throttle unit.ID // IDs up to it count as used
@@ -81,13 +126,14 @@ type trader struct {
 }
 
 func (r *run) trader(address unit.Address) *trader {
-	t := r.traders[address]
+	d := r.desk(address)
+	t := d.traders[address]
 	if t == nil {
-		t = &trader{Account: r.book.Account(address), number: uint32(len(r.roster))}
+		t = &trader{Account: r.book.Account(address), desk: d, number: uint32(len(d.roster))}
 		if t.marked = r.book.Marked(t.Account, book.Latest); t.marked != 0 {
 			t.throttle = r.book.Marked(t.Account, book.Throttle)
 		}
-		r.traders[address], r.roster = t, append(r.roster, t)
+		d.traders[address], d.roster = t, append(d.roster, t)
 	}
 	return t
 }
@@ -103,7 +149,7 @@ func (r *run) funds(t *trader) *ledger.Trader {
 // sender returns the trader for whom an envelope speaks, or nil if its signer
 // may not. Such an envelope leaves no trace, or a stranger could use up IDs.
 func (r *run) sender(e *envelope.Envelope) *trader {
-	t := r.traders[e.Account]
+	t := r.desk(e.Account).traders[e.Account]
 	if t == nil {
 		funds := r.draft.Trader(e.Account)
 		if funds == nil {
