@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -82,7 +83,7 @@ func TestAStreamOfNothingButRefusalsIsSlowed(t *testing.T) {
 	equal(t, "envelopes in the lane", len(v.TakeLane()), 1)
 
 	var s streak
-	s.count(append(slices.Repeat([]*pb.Receipt{{}}, 10*maxStreak), received, new(pb.Receipt)))
+	s.count(append(slices.Repeat([]error{io.EOF}, 10*maxStreak), nil, io.EOF))
 	equal(t, "the pause once one is received", s.pause(), 0)
 }
 
@@ -100,10 +101,17 @@ func TestConnectionsLeaveHalfOfTheOpenFiles(t *testing.T) {
 
 func TestResendingAfterAFailoverDoesNotSlowAStream(t *testing.T) {
 	var s streak
-	copies := slices.Repeat([]*pb.Receipt{receipt(errBusy), receipt(refusal.Errorf(refusal.Replayed, "a copy"))}, maxResent/2)
+	copies := slices.Repeat([]error{errBusy, refusal.Errorf(refusal.Replayed, "a copy")}, maxResent/2)
 	s.count(copies)
 	equal(t, "the pause after a resend", s.pause(), 0)
-	if s.count(append([]*pb.Receipt{received}, copies...)); s.pause() == 0 {
+	if s.count(append([]error{nil}, copies...)); s.pause() == 0 {
 		t.Error("an endless replay is not slowed")
+	}
+}
+
+func TestAStreamThatHasHadItsShareOfTheLaneIsNotExcused(t *testing.T) {
+	var s streak
+	if s.count(slices.Repeat([]error{lane.ErrNoRoom}, maxStreak+1)); s.pause() == 0 {
+		t.Error("a funded flood is not slowed")
 	}
 }

@@ -11,9 +11,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/halyard-exchange/halyard/internal/gate"
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Bounds on one submission.
@@ -38,7 +40,7 @@ func (x *exchange) Submit(ctx context.Context, request *connect.Request[pb.Submi
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(x.answer(ctx, s)[0]), nil
+	return connect.NewResponse(x.answer(ctx, s)[0].response()), nil
 }
 
 // SubmitStream reads on one goroutine and answers on another. Whatever arrives
@@ -63,13 +65,13 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 			for more := len(queue); more > 0 && refused.pause() == 0; more-- {
 				lot = append(lot, <-queue)
 			}
-			for i, response := range x.answer(ctx, lot...) {
-				if err := send(call, stream, response); err != nil {
+			for i, a := range x.answer(ctx, lot...) {
+				if err := send(call, stream, a.response()); err != nil {
 					return err
 				}
 				room.Release(lot[i].weight)
 				call.release(lot[i].metered)
-				refused.count(response.Receipts)
+				refused.count(a.verdicts)
 			}
 			if pause := min(refused.pause(), x.maxPause); pause > 0 {
 				_ = watch.Sleep(ctx, pause) // if the reader has failed, what it read is still answered
@@ -87,7 +89,8 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 // A client that fails over resends all its recent requests, and most are refused
 // because another lane has them. So that its new ones do not wait behind a pause,
 // a stream is excused maxResent refusals that are no fault of its own. Each
-// envelope received earns back two, which a mere replayer cannot live on.
+// envelope received earns back two, which a mere replayer cannot live on. Having
+// used up its accounts' share of the lane is no excuse: that is what a flood does.
 const (
 	maxStreak    = 64
 	maxResent    = 1 << 16 // 2 s of a gateway that carries half of the peak
@@ -99,13 +102,13 @@ const (
 // The excused count as neither.
 type streak struct{ all, last, excused int }
 
-func (s *streak) count(receipts []*pb.Receipt) {
+func (s *streak) count(verdicts []error) {
 	s.last = 0
-	for _, r := range receipts {
+	for _, verdict := range verdicts {
 		switch {
-		case r.Received:
+		case verdict == nil:
 			*s = streak{excused: max(s.excused-2, 0)}
-		case s.excused < maxResent && excusable(r.Refusal):
+		case s.excused < maxResent && excusable(verdict):
 			s.excused++
 		default:
 			s.all, s.last = s.all+1, s.last+1
@@ -113,8 +116,9 @@ func (s *streak) count(receipts []*pb.Receipt) {
 	}
 }
 
-func excusable(r *pb.Refusal) bool {
-	return r.GetCode() == refusal.Overloaded.String() || r.GetCode() == refusal.Replayed.String()
+func excusable(verdict error) bool {
+	code := refusal.CodeOf(verdict)
+	return code == refusal.Replayed || (code == refusal.Overloaded && !errors.Is(verdict, lane.ErrNoRoom))
 }
 
 func (s streak) pause() time.Duration {
@@ -170,23 +174,33 @@ func newSubmission(request *pb.SubmitRequest) (submission, error) {
 	return submission{envelopes: request.Envelopes, weight: int64(size + (1+count)*itemOverhead)}, nil
 }
 
-// answer admits the submissions together, and gives a response for each.
-func (x *exchange) answer(ctx context.Context, submissions ...submission) []*pb.SubmitResponse {
+// An admission is the gate's verdicts on one submission, and the height that it judged by.
+type admission struct {
+	verdicts []error
+	height   unit.Height
+}
+
+// answer admits the submissions together.
+func (x *exchange) answer(ctx context.Context, submissions ...submission) []admission {
 	var all [][]byte
 	for _, s := range submissions {
 		all = append(all, s.envelopes...)
 	}
 	verdicts, height := x.gate.Admit(ctx, all)
-	receipts := make([]*pb.Receipt, len(verdicts))
-	for i, err := range verdicts {
-		receipts[i] = receipt(err)
-	}
-	responses := make([]*pb.SubmitResponse, len(submissions))
+	admissions := make([]admission, len(submissions))
 	for i, s := range submissions {
 		n := len(s.envelopes)
-		responses[i], receipts = &pb.SubmitResponse{Receipts: receipts[:n], Height: uint64(height)}, receipts[n:]
+		admissions[i], verdicts = admission{verdicts[:n], height}, verdicts[n:]
 	}
-	return responses
+	return admissions
+}
+
+func (a admission) response() *pb.SubmitResponse {
+	receipts := make([]*pb.Receipt, len(a.verdicts))
+	for i, verdict := range a.verdicts {
+		receipts[i] = receipt(verdict)
+	}
+	return &pb.SubmitResponse{Receipts: receipts, Height: uint64(a.height)}
 }
 
 func receipt(verdict error) *pb.Receipt {

@@ -1,6 +1,7 @@
 package lane_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -127,8 +128,11 @@ func TestCopiesOfWhatOtherLanesCarryGetLittleRoom(t *testing.T) {
 	p, taken := newPipe(t, 1<<19), 0
 	for i := range 1000 {
 		e := from(i, lanetest.Orders(unit.ID(i), 10))
-		if p.Heard([]*envelope.Envelope{e}); p.Add(e, 0) == nil {
+		p.Heard([]*envelope.Envelope{e})
+		if err := p.Add(e, 0); err == nil {
 			taken++
+		} else if errors.Is(err, lane.ErrNoRoom) {
+			t.Fatal("a copy was refused as if its account had sent too much")
 		}
 	}
 	if taken == 0 || taken > 100 {

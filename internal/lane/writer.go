@@ -70,13 +70,24 @@ func NewWriter(g *genesis.Genesis, self unit.Validator, key ed25519.PrivateKey, 
 	}
 }
 
-var errOverloaded = refusal.Errorf(refusal.Overloaded,
+// ErrNoRoom refuses an account that has had its share of the lane.
+var ErrNoRoom = refusal.Errorf(refusal.Overloaded,
 	"this validator is busy, and has no more room for the account until a block commits: retry shortly, or send to another; cancels sent alone are shed last")
+
+var errCopy = refusal.Errorf(refusal.Overloaded,
+	"another validator has already passed on that very envelope, and this one has no more room for copies; its outcome should be in a block")
+
+func (w *Writer) refusal(e *envelope.Envelope) error {
+	if w.echoes.has(e) {
+		return errCopy
+	}
+	return ErrNoRoom
+}
 
 // Admits returns the refusal with which Add would now refuse e, or nil.
 func (w *Writer) Admits(e *envelope.Envelope, now unit.Time) error {
 	if w.room(e, now) == nil {
-		return errOverloaded
+		return w.refusal(e)
 	}
 	return nil
 }
@@ -86,7 +97,7 @@ func (w *Writer) Admits(e *envelope.Envelope, now unit.Time) error {
 func (w *Writer) Add(e *envelope.Envelope, now unit.Time) error {
 	c := charge{w.room(e, now), e.Account, envelopeWork(e)}
 	if c.window == nil {
-		return errOverloaded
+		return w.refusal(e)
 	}
 	c.take()
 	w.throttle.peak = max(w.throttle.peak, w.throttle.orders.held)
