@@ -104,6 +104,15 @@ func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) 
 	if g.node.CatchingUp() {
 		return slices.Repeat([]error{ErrCatchingUp}, len(raws)), height
 	}
+	from, verdicts := callerOf(ctx), make([]error, 0, len(raws))
+	for turn := range slices.Chunk(raws, g.verifier.turnSize()) {
+		verdicts = append(verdicts, g.admit(from, turn, state, height)...)
+	}
+	countVerdicts(verdicts...)
+	return verdicts, height
+}
+
+func (g *Gate) admit(from *caller, raws [][]byte, state *ledger.State, height unit.Height) []error {
 	now := unit.TimeOf(time.Now())
 	verdicts, candidates := make([]error, len(raws)), make([]candidate, 0, len(raws))
 	for i, raw := range raws {
@@ -128,7 +137,6 @@ func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) 
 	candidates = g.siftLocked(candidates, g.checkRoom)
 
 	// From here on an envelope costs signature checks, and a deposit its custodians' too.
-	from := callerOf(ctx)
 	staked := g.stake(from, candidates)
 	candidates = g.verifier.sift(slices.Clone(staked))
 	candidates = sift(candidates, ledgerCheck(true))
@@ -136,8 +144,7 @@ func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) 
 	for _, c := range staked {
 		from.settle(c)
 	}
-	countVerdicts(verdicts...)
-	return verdicts, height
+	return verdicts
 }
 
 // checkRoom refuses what publish would, were the signature good, and so spares

@@ -1,8 +1,10 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -210,4 +213,30 @@ func BenchmarkLinger(b *testing.B) {
 			b.ReportMetric(float64((testkit.CPU()-before).Microseconds())/float64(b.N), "cpu-µs/envelope")
 		})
 	}
+}
+
+// turns is a validator that notes the most envelopes that it was asked about and not yet given.
+type turns struct {
+	*validator
+	asked, most int
+}
+
+func (v *turns) Admits(*envelope.Envelope) error {
+	v.asked++
+	v.most = max(v.most, v.asked-len(v.lane))
+	return nil
+}
+
+func TestALongCallWaitsForItsSignaturesInTurns(t *testing.T) {
+	v := &turns{validator: newValidator(traders())}
+	g := New(v)
+	g.verifier.batches = make(chan *signature.Batch, 1)
+	g.verifier.batches <- new(signature.Batch)
+	raws := make([][]byte, 5*poolSize)
+	for i := range raws {
+		raws[i] = v.sign("ana", cancelAll).Raw
+	}
+	equal(t, "received", strings.Count(admit(trusted(t), g, raws...), "received"), len(raws))
+	equal(t, "the most that another caller would wait behind", v.most, 2*poolSize)
+	equal(t, "in the order sent", slices.IsSortedFunc(v.lane, func(a, b *envelope.Envelope) int { return cmp.Compare(a.Nonce, b.Nonce) }), true)
 }

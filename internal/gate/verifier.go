@@ -54,6 +54,11 @@ func newVerifier(g *genesis.Genesis) *verifier {
 	return v
 }
 
+// turnSize is how many envelopes of one call wait for the check at a time: enough
+// to keep its cores busy. Calls so take turns, and a trader's order waits behind
+// a few hundred of each flooder's, not behind all that they have sent.
+func (v *verifier) turnSize() int { return 2 * poolSize * cap(v.batches) }
+
 // sift returns the candidates that are well signed, and gives the others a verdict.
 func (v *verifier) sift(candidates []candidate) []candidate {
 	for _, p := range v.enlist(candidates) {
