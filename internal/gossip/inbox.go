@@ -25,6 +25,9 @@ func (d *delivery) work() lane.Work {
 	return d.checked.Work()
 }
 
+// unverified reports whether d has signatures to check.
+func (d *delivery) unverified() bool { return d.served == nil && d.route != lane.Own }
+
 // An inbox shares verification among peers. It queues by sender and not by
 // lane, since until a batch is verified anyone can claim that it is anyone's.
 type inbox struct {
@@ -47,7 +50,7 @@ func newInbox(peers int) inbox {
 // put reports false if the sender's queue is full.
 func (in *inbox) put(d *delivery, now unit.Time) bool {
 	q := &in.queues[d.from]
-	if q.work >= maxInboxWork {
+	if q.work >= maxInboxWork && d.route != lane.Own { // which the Writer bounds
 		return false
 	}
 	q.deliveries, q.since = append(q.deliveries, d), append(q.since, now)

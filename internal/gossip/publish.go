@@ -67,6 +67,11 @@ func (g *Gossip) sealLoop(ctx context.Context) {
 }
 
 // seal sends every full batch that is waiting, and with flush the remainder too.
+//
+// They need no check, but still take their turn in the inbox, so that this lane
+// trails here as it does at peers. Otherwise, once verification is behind, each
+// validator would name batches that no witness has reached, and would find every
+// cut but its own not level.
 func (g *Gossip) seal(flush bool) {
 	var batches []lane.Checked
 	g.writerMu.Lock()
@@ -79,8 +84,7 @@ func (g *Gossip) seal(flush bool) {
 		g.cfg.Orders.Broadcast(KindPush, b.Raw)
 		g.mu.Lock()
 		g.stats.Sealed++
-		g.store.Add(b, lane.Own, g.now())
-		g.wakeReaders()
+		g.deliver(&delivery{from: g.cfg.Self, route: lane.Own, checked: b})
 		g.mu.Unlock()
 	}
 }

@@ -63,7 +63,7 @@ func (g *Gossip) onBatch(from unit.Validator, route lane.Route, raw []byte) {
 func (g *Gossip) onServed(from unit.Validator, s *served) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.deliver(&delivery{from: from, served: s})
+	g.deliver(&delivery{from: from, route: lane.Relayed, served: s})
 }
 
 func (g *Gossip) deliver(d *delivery) bool {
@@ -99,7 +99,7 @@ func (g *Gossip) verifyLoop(ctx context.Context) {
 		case <-g.checkNow:
 			gathered.Stop()
 		}
-		for g.verifyRound() && ctx.Err() == nil {
+		for g.verifyRound(verifyCores(), roundWork) && ctx.Err() == nil {
 		}
 	}
 }
@@ -110,11 +110,10 @@ func verifyCores() int {
 	return min(max(all-1, 2), all, maxVerifyCores)
 }
 
-// verifyRound verifies and stores some of the inbox, and reports whether it left any.
-func (g *Gossip) verifyRound() (more bool) {
-	cores := verifyCores()
+// verifyRound verifies and stores about so much of the inbox for each core, and reports whether it left any.
+func (g *Gossip) verifyRound(cores int, each lane.Work) (more bool) {
 	g.mu.Lock()
-	deliveries := g.inbox.take(roundWork * lane.Work(cores))
+	deliveries := g.inbox.take(each * lane.Work(cores))
 	more = g.inbox.work > 0
 	pools := g.pool(deliveries, cores)
 	g.mu.Unlock()
@@ -142,7 +141,7 @@ func (g *Gossip) tellWriter(deliveries []*delivery) {
 	g.writerMu.Lock()
 	defer g.writerMu.Unlock()
 	for _, d := range deliveries {
-		if contents := d.checked.Contents; d.checked.Verdict == lane.Sound && contents != nil {
+		if contents := d.checked.Contents; d.unverified() && d.checked.Verdict == lane.Sound && contents != nil {
 			g.writer.Heard(contents.Envelopes)
 		}
 	}
@@ -153,14 +152,16 @@ func (g *Gossip) tellWriter(deliveries []*delivery) {
 func (g *Gossip) pool(deliveries []*delivery, cores int) [][]*lane.Checked {
 	var total lane.Work
 	for _, d := range deliveries {
-		total += d.work()
+		if d.unverified() {
+			total += d.work()
+		}
 	}
 	size, now := poolSize(total, cores, len(g.readers) > 0), g.now()
 	pools, filled := make([][]*lane.Checked, 1), lane.Work(0)
 	var suspects []*lane.Checked
 	for _, d := range deliveries {
 		switch {
-		case d.served != nil:
+		case !d.unverified():
 		case now < g.peers[d.checked.Origin].suspectUntil:
 			suspects = append(suspects, &d.checked)
 		default:
@@ -190,6 +191,10 @@ func poolSize(total lane.Work, cores int, hurried bool) lane.Work {
 func (g *Gossip) accept(d *delivery, now unit.Time) {
 	if g.inbox.done(d); d.served != nil {
 		g.answered(d.from, d.served.sent, now)
+		return
+	}
+	if d.route == lane.Own {
+		g.store.Add(d.checked, lane.Own, now)
 		return
 	}
 	switch d.checked.Verdict {

@@ -17,7 +17,7 @@ func (g *Gossip) gauge() {
 	g.mu.Lock()
 	now, late := g.now(), int64(0)
 	for i := range g.inbox.queues {
-		if waiting := g.inbox.queues[i].since; len(waiting) > 0 && now-waiting[0] > maxCheckWait {
+		if waiting := g.inbox.queues[i].since; i != int(g.cfg.Self) && len(waiting) > 0 && now-waiting[0] > maxCheckWait {
 			late += g.cfg.Genesis.Validators[i].Power
 		}
 	}

@@ -1,0 +1,79 @@
+package gossip
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A direct mesh hands over each batch as it is pushed.
+type direct struct {
+	mesh.Network
+	self  unit.Validator
+	nodes []*Gossip
+}
+
+func (direct) Handle(mesh.Kind, func(int, []byte)) {}
+
+func (d direct) Broadcast(_ mesh.Kind, batch []byte) {
+	for _, g := range d.nodes {
+		if g.cfg.Self != d.self {
+			g.onBatch(d.self, lane.Direct, batch)
+		}
+	}
+}
+
+// stepped is validators that seal and verify only when the test says so.
+func stepped(n int) []*Gossip {
+	keys, nodes := make([]ed25519.PrivateKey, n), make([]*Gossip, n)
+	for i := range keys {
+		keys[i] = lanetest.Key("validator", i)
+	}
+	for i := range unit.Validator(n) {
+		link := direct{self: i, nodes: nodes}
+		nodes[i] = New(Config{Genesis: lanetest.Genesis(keys), Self: i, Key: keys[i], Orders: link, Control: link})
+	}
+	return nodes
+}
+
+func TestCutsStayLevelWhileVerificationFallsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes, nonce := stepped(4), unit.ID(0)
+		for range 30 { // each gets three batches, and has time for two
+			time.Sleep(200 * time.Millisecond)
+			for _, g := range nodes {
+				for range 10 {
+					nonce += 100
+					if err := g.Publish(lanetest.Cancels(nonce, 100)); err != nil {
+						t.Fatal(err)
+					}
+				}
+				g.seal(true)
+			}
+			for _, g := range nodes {
+				g.verifyRound(1, 1)
+			}
+		}
+		from, cuts := make(block.Cut, len(nodes)), []block.Cut{}
+		for _, proposer := range nodes {
+			if waited := proposer.now() - proposer.inbox.queues[(proposer.cfg.Self+1)%4].since[0]; waited <= lane.LevelTolerance {
+				t.Fatalf("verification is only %v behind", waited.Duration())
+			}
+			cuts = append(cuts, proposer.Choose(from, lane.MaxBlockWork))
+		}
+		for _, witness := range nodes {
+			for proposer, cut := range cuts {
+				if err := witness.Judge(from, cut); err != nil {
+					t.Errorf("validator %d, of %d's cut: %v", witness.cfg.Self, proposer, err)
+				}
+			}
+		}
+	})
+}
