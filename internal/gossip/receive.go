@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// Batches wait up to gatherTime for a pool of poolWork to form, unless a
-	// Read is waiting: the larger the pool, the less each signature costs. For a
-	// Read, time matters more, so pools of hurriedWork are spread over the cores.
+	// Rounds begin gatherTime apart, unless a pool of poolWork has formed or a Read
+	// is waiting: the larger the pool, the less each signature costs. A round's own
+	// length counts as gathering, so pools grow past that only when the CPU is short.
+	// For a Read, time matters more, so pools of hurriedWork are spread over the cores.
 	gatherTime            = 15 * time.Millisecond
 	poolWork    lane.Work = 8192
 	hurriedWork lane.Work = 2048
@@ -93,13 +94,13 @@ func (g *Gossip) verifyLoop(ctx context.Context) {
 	gathered := time.NewTimer(gatherTime)
 	defer gathered.Stop()
 	for g.checkWake.wait(ctx) {
-		gathered.Reset(gatherTime)
 		select {
 		case <-gathered.C:
 		case <-g.checkNow:
-			gathered.Stop()
 		}
-		for g.verifyRound(verifyCores(), roundWork) && ctx.Err() == nil {
+		for more := true; more && ctx.Err() == nil; {
+			gathered.Reset(gatherTime)
+			more = g.verifyRound(verifyCores(), roundWork)
 		}
 	}
 }
