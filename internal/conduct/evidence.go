@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -28,9 +30,13 @@ type heading struct {
 	kind      Kind
 }
 
+// draftName is the file in which a proof is written, before it takes its own name.
+const draftName = "draft"
+
 // Evidence keeps the first lie of each kind from each validator, in a folder.
 // One is proof enough, and so a liar cannot fill the disk.
 type Evidence struct {
+	disk    vfs.FS
 	dir     string
 	logger  *slog.Logger
 	unsaved chan *Lie // has room for one under each heading
@@ -41,10 +47,14 @@ type Evidence struct {
 
 // OpenEvidence reads what is in dir. A damaged file is left out.
 func OpenEvidence(dir string, validators int, logger *slog.Logger) (*Evidence, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	return openEvidence(vfs.Default, dir, validators, logger)
+}
+
+func openEvidence(disk vfs.FS, dir string, validators int, logger *slog.Logger) (*Evidence, error) {
+	if err := errors.Join(disk.MkdirAll(dir, 0o700), syncDir(disk, filepath.Dir(dir))); err != nil {
 		return nil, err
 	}
-	e := &Evidence{dir: dir, logger: logger, unsaved: make(chan *Lie, validators*int(kinds)), charges: map[heading]*Charge{}}
+	e := &Evidence{disk: disk, dir: dir, logger: logger, unsaved: make(chan *Lie, validators*int(kinds)), charges: map[heading]*Charge{}}
 	for v := range unit.Validator(validators) {
 		for kind := range kinds {
 			if lie, err := e.Proof(v, kind); err == nil {
@@ -76,13 +86,38 @@ func (e *Evidence) Run(ctx context.Context) error {
 	for {
 		select {
 		case lie := <-e.unsaved:
-			if err := os.WriteFile(e.path(lie.Validator, lie.Kind), lie.Append(nil), 0o600); err != nil {
+			if err := e.save(lie); err != nil {
 				e.logger.Warn("could not save evidence", "err", err)
 			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+// save leaves either the whole file or none, whenever the power fails.
+func (e *Evidence) save(lie *Lie) error {
+	draft := filepath.Join(e.dir, draftName)
+	file, err := e.disk.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(lie.Append(nil))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := e.disk.Rename(draft, e.path(lie.Validator, lie.Kind)); err != nil {
+		return err
+	}
+	return syncDir(e.disk, e.dir)
+}
+
+func syncDir(disk vfs.FS, path string) error {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Charges lists all that is held, by validator and kind.
@@ -113,7 +148,12 @@ func (e *Evidence) Holds(v unit.Validator) bool {
 
 // Proof reads one lie with its proof. The error is fs.ErrNotExist if none is saved.
 func (e *Evidence) Proof(v unit.Validator, kind Kind) (*Lie, error) {
-	saved, err := os.ReadFile(e.path(v, kind))
+	file, err := e.disk.Open(e.path(v, kind))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	saved, err := io.ReadAll(file)
 	if err != nil {
 		return nil, err
 	}
