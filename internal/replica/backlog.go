@@ -30,14 +30,16 @@ type step struct {
 // backlog is the most recent committed blocks. It has its own lock so that
 // consensus never waits for a match.
 type backlog struct {
+	first  unit.Height
 	newest *watch.Value[unit.Height]
 
 	mu    sync.Mutex
 	steps map[unit.Height]step
 }
 
-func newBacklog(height unit.Height) *backlog {
-	return &backlog{newest: watch.New(height), steps: map[unit.Height]step{}}
+// newBacklog begins after the block of that height, of which it knows only the ledger.
+func newBacklog(height unit.Height, after *ledger.State) *backlog {
+	return &backlog{first: height, newest: watch.New(height), steps: map[unit.Height]step{height: {after: after}}}
 }
 
 func (b *backlog) add(height unit.Height, s step) {
@@ -50,6 +52,11 @@ func (b *backlog) add(height unit.Height, s step) {
 		b.steps[height-keptStates] = old
 	}
 	b.newest.Store(height)
+}
+
+// oldestState is the first height whose ledger is still kept.
+func (b *backlog) oldestState() unit.Height {
+	return max(b.newest.Load()+1, b.first+keptStates) - keptStates
 }
 
 func (b *backlog) get(height unit.Height) (step, bool) {

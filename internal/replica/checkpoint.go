@@ -54,6 +54,10 @@ func (r *Replica) withdraw(c capture) {
 	}
 }
 
+func (r *Replica) captureAwaits(height unit.Height) bool {
+	return slices.ContainsFunc(r.captures, func(c capture) bool { return c.height == height })
+}
+
 // serveCaptures answers those that are due, the book being at that height.
 func (r *Replica) serveCaptures(height unit.Height) {
 	r.captures = slices.DeleteFunc(r.captures, func(c capture) bool {
@@ -74,10 +78,17 @@ func (r *Replica) LedgerAt(height unit.Height) *ledger.State {
 	return s.after
 }
 
+// AdoptsFrom is the oldest height of which Adopt could use a checkpoint.
+func (r *Replica) AdoptsFrom() unit.Height {
+	if at := r.Position.Load(); at.HasBook {
+		return max(at.Height+1, r.backlog.oldestState())
+	}
+	return r.backlog.oldestState()
+}
+
 // CanAdopt reports whether Adopt could begin with a checkpoint of that height.
 func (r *Replica) CanAdopt(height unit.Height) bool {
-	at := r.Position.Load()
-	return r.LedgerAt(height) != nil && (!at.HasBook || at.Height < height)
+	return height >= r.AdoptsFrom() && r.LedgerAt(height) != nil
 }
 
 // Adopt reads a checkpoint, for which the caller vouches, and makes it the

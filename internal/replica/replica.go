@@ -46,7 +46,8 @@ type Position struct {
 	HasBook bool
 	Height  unit.Height
 	Book    block.BookSummary
-	// Next is the ledger after the block that is being tried at Height+1, if any.
+	// Next is the ledger after the block that is being tried at Height+1, if any,
+	// unless a checkpoint of it is awaited: taking that would undo whatever built on it.
 	Next *ledger.State
 }
 
@@ -76,7 +77,7 @@ type Replica struct {
 // New starts from the ledger at that height. The book lived in memory, so
 // there is one only if the ledger shows that it was empty.
 func New(cfg Config, height unit.Height, state *ledger.State) *Replica {
-	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height), adopting: watch.New(false)}
+	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height, state), adopting: watch.New(false)}
 	if StartsEmpty(state) {
 		r.matcher = match.New(state.Genesis())
 		r.arrive(height, state)
@@ -128,7 +129,7 @@ func (r *Replica) isTrying(trial int, in match.Input) bool {
 // announce publishes the position of a book that is at that height.
 func (r *Replica) announce(height unit.Height) {
 	at := Position{HasBook: true, Height: height, Book: r.matcher.Summary()}
-	if len(r.trials) > 0 {
+	if len(r.trials) > 0 && !r.captureAwaits(height+1) {
 		at.Next = r.trials[0].State
 	}
 	r.Position.Store(at)

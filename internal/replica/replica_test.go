@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -64,6 +66,52 @@ func TestACheckpointMovesABookOnlyForwards(t *testing.T) {
 			if at := r.Position.Load(); !at.At(4) {
 				t.Errorf("after a checkpoint of height %d the book is at %d, want 4", height, at.Height)
 			}
+		}
+	})
+}
+
+// A wiped validator starts again from a ledger that it has fetched.
+func TestACheckpointOfTheStartingHeightCanBeAdopted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		donor := stalled(0)
+		var empty bytes.Buffer
+		if err := donor.WriteCheckpoint(t.Context(), 0, &empty); err != nil {
+			t.Fatal(err)
+		}
+		r := New(donor.cfg, 480, donor.state)
+		r.lose(481, "a test")
+		if from := r.AdoptsFrom(); from != 480 || !r.CanAdopt(480) {
+			t.Fatalf("it adopts from %d, and CanAdopt(480) is %v", from, r.CanAdopt(480))
+		}
+		if err := r.Adopt(480, &empty); err != nil || !r.Position.Load().At(480) {
+			t.Errorf("the book is at %+v: %v", r.Position.Load(), err)
+		}
+	})
+}
+
+func TestNothingIsMatchedThatACheckpointWouldUndo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := stalled(0)
+		try := func(parent *ledger.State, height unit.Height) (*match.Result, error) {
+			matched, _, err := r.Try(parent.Root(), match.Input{Height: height, Time: parent.Time() + unit.Second, Cut: parent.Cut()})
+			return matched, err
+		}
+		written := make(chan error, 1)
+		go func() { written <- r.WriteCheckpoint(t.Context(), 1, io.Discard) }()
+		synctest.Wait()
+		first, err := try(r.state, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := try(first.State, 2); !errors.Is(err, ErrMoved) {
+			t.Errorf("block 2 was matched before block 1 had been captured: %v", err)
+		}
+		r.Committed(1, 0, &ledger.Result{Header: first.Header}, first.State)
+		if err := errors.Join(r.follow(t.Context(), 1), <-written); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := try(first.State, 2); err != nil {
+			t.Errorf("block 2 could not be matched afterwards: %v", err)
 		}
 	})
 }
