@@ -23,8 +23,9 @@ const (
 	chunkWait = 500 * time.Millisecond
 	// maxPardons is how often a donor may be late and still be asked again.
 	maxPardons = 2
-	// giveUpAfter is how long the reader waits for any one chunk.
-	giveUpAfter = 20 * time.Second
+	// The reader waits for giveUpAfter in all, and leastPace more for each chunk that
+	// it has had, which is 10 MB/s. So donors that drip gain no more than silent ones.
+	giveUpAfter, leastPace = 20 * time.Second, 50 * time.Millisecond
 )
 
 // download reads a checkpoint from all its donors at once. It yields only chunks
@@ -34,7 +35,9 @@ type download struct {
 	checkpoint checkpoint
 	ask        func(donor unit.Validator, g get)
 	arrived    chan struct{}
-	unread     []byte // of the chunk before next
+	pace       time.Duration // see leastPace
+	waited     time.Duration // by the reader, less what the chunks read have earned
+	unread     []byte        // of the chunk before next
 
 	mu      sync.Mutex
 	sources []*source
@@ -73,6 +76,7 @@ func (s *source) pardon() {
 type pendingChunk struct {
 	source *source // who owes it; nil if nobody does
 	asked  time.Time
+	missed bool // a donor has been late with it
 	data   []byte
 }
 
@@ -84,11 +88,27 @@ func (p *pendingChunk) release() {
 }
 
 func newDownload(ctx context.Context, c checkpoint, donors []unit.Validator, ask func(unit.Validator, get)) *download {
-	d := &download{ctx: ctx, checkpoint: c, ask: ask, arrived: make(chan struct{}, 1), pending: map[uint32]*pendingChunk{}}
+	d := &download{ctx: ctx, checkpoint: c, ask: ask, pace: leastPace, arrived: make(chan struct{}, 1), pending: map[uint32]*pendingChunk{}}
 	for _, i := range rand.Perm(len(donors)) {
-		d.sources = append(d.sources, &source{donor: donors[i], allowance: 1})
+		d.enlist(donors[i])
 	}
 	return d
+}
+
+// enlist adds a donor, unless it is known.
+func (d *download) enlist(donor unit.Validator) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.sourceOf(donor) == nil {
+		d.sources = append(d.sources, &source{donor: donor, allowance: 1})
+	}
+}
+
+func (d *download) sourceOf(donor unit.Validator) *source {
+	if i := slices.IndexFunc(d.sources, func(s *source) bool { return s.donor == donor }); i >= 0 {
+		return d.sources[i]
+	}
+	return nil
 }
 
 func (d *download) receive(from unit.Validator, c *chunk) {
@@ -100,8 +120,8 @@ func (d *download) receive(from unit.Validator, c *chunk) {
 	p := d.pending[c.Index]
 	if p != nil && p.source != nil && p.source.donor == from {
 		p.source.delivered(time.Since(p.asked))
-	} else if i := slices.IndexFunc(d.sources, func(s *source) bool { return s.donor == from }); i >= 0 {
-		d.sources[i].pardon()
+	} else if s := d.sourceOf(from); s != nil {
+		s.pardon()
 	}
 	if p == nil || p.data != nil {
 		return
@@ -116,26 +136,34 @@ func (d *download) receive(from unit.Validator, c *chunk) {
 }
 
 func (d *download) Read(p []byte) (int, error) {
-	for began := time.Now(); len(d.unread) == 0; {
+	for len(d.unread) == 0 {
 		if done := d.advance(); done {
 			return 0, io.EOF
 		}
 		if len(d.unread) > 0 {
-			break
-		}
-		if time.Since(began) > giveUpAfter {
-			return 0, errors.New("its donors have stopped answering")
-		}
-		select {
-		case <-d.arrived:
-		case <-time.After(chunkWait / 4):
-		case <-d.ctx.Done():
-			return 0, d.ctx.Err()
+			d.waited -= d.pace
+		} else if err := d.wait(); err != nil {
+			return 0, err
 		}
 	}
 	n := copy(p, d.unread)
 	d.unread = d.unread[n:]
 	return n, nil
+}
+
+// wait returns when a chunk has come, or one may be late.
+func (d *download) wait() error {
+	if d.waited > giveUpAfter {
+		return errors.New("its donors are too slow, or have stopped answering")
+	}
+	began := time.Now()
+	select {
+	case <-d.arrived:
+	case <-time.After(chunkWait / 4):
+	case <-d.ctx.Done():
+	}
+	d.waited += time.Since(began)
+	return d.ctx.Err()
 }
 
 // advance takes the next chunk if it is here, and keeps the donors busy.
@@ -161,14 +189,16 @@ func (d *download) request() {
 	if s := d.quickest(); s != nil { // if even that one is slow, then so is our own link
 		patience = min(max(patience, 3*s.delay), giveUpAfter/4)
 	}
-	for _, p := range d.pending {
+	for i, p := range d.pending {
 		if p.source != nil && time.Since(p.asked) > patience {
-			p.source.failed(patience)
-			p.release()
+			d.late(i, p, patience)
 		}
 	}
 	for i := d.next; i < min(d.next+window, d.checkpoint.Chunks.Count); i++ {
-		if p := d.pending[i]; p != nil && (p.data != nil || p.source != nil) {
+		p := d.pending[i]
+		if p == nil {
+			p = new(pendingChunk)
+		} else if p.data != nil || p.source != nil {
 			continue
 		}
 		s := d.soonest()
@@ -176,9 +206,23 @@ func (d *download) request() {
 			return
 		}
 		s.owed++
-		d.pending[i] = &pendingChunk{source: s, asked: time.Now()}
+		d.pending[i], p.source, p.asked = p, s, time.Now()
 		d.ask(s.donor, get{d.checkpoint.Height, i})
 	}
+}
+
+// late takes a chunk away from the donor that has not delivered it. Liars could
+// pass the one that the reader awaits from one to the next, so the second time all are
+// asked for it. But not if every donor is slow: that would only clog our own link.
+func (d *download) late(index uint32, p *pendingChunk, waited time.Duration) {
+	p.source.failed(waited)
+	p.release()
+	if index == d.next && p.missed && waited == chunkWait {
+		for _, s := range d.sources {
+			d.ask(s.donor, get{d.checkpoint.Height, index})
+		}
+	}
+	p.missed = true
 }
 
 // quickest is the donor with the least delay, of those that have been tried.

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,14 +12,19 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// offerLife is how long a peer's answer is believed.
-const offerLife = 5 * time.Second
+const (
+	// offerLife is how long a peer's answer is believed.
+	offerLife = 5 * time.Second
+	// maxFailures bounds how often the pace is quartered: to about 160 kB/s.
+	maxFailures = 3
+)
 
 // A finder gathers the peers' offers of checkpoints, and downloads one.
 type finder struct {
 	Config
 	getKind  mesh.Kind
 	download atomic.Pointer[download]
+	failures int // of fetch, in a row
 
 	mu     sync.Mutex
 	offers map[unit.Validator]heard
@@ -37,6 +43,9 @@ func (f *finder) onOffer(from unit.Validator, o *offer) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.offers[from] = heard{o, time.Now()}
+	if d := f.download.Load(); d != nil && slices.Contains(o.Checkpoints, d.checkpoint) {
+		d.enlist(from)
+	}
 }
 
 func (f *finder) onChunk(from unit.Validator, c *chunk) {
@@ -58,12 +67,19 @@ func (f *finder) survey() survey {
 	return survey{f.Genesis.Validators, offers}
 }
 
-// fetch has read consume a checkpoint as it arrives.
+// fetch has read consume a checkpoint as it arrives. Each failure quarters the pace
+// that the next try demands, in case it is this validator's own link that is slow.
 func (f *finder) fetch(ctx context.Context, c checkpoint, donors []unit.Validator, read func(io.Reader) error) error {
 	d := newDownload(ctx, c, donors, func(from unit.Validator, g get) { f.Control.Send(int(from), f.getKind, g.Append(nil)) })
+	d.pace = leastPace << (2 * f.failures)
 	f.download.Store(d)
 	defer f.download.Store(nil)
-	return read(d)
+	if err := read(d); err != nil {
+		f.failures = min(f.failures+1, maxFailures)
+		return err
+	}
+	f.failures = 0
+	return nil
 }
 
 // fetched is how many chunks of the download have been read, if there is one.

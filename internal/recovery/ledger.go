@@ -49,7 +49,7 @@ type Ledgers struct {
 
 // NewLedgers registers its messages with the meshes, which must not have started.
 func NewLedgers(cfg Config) *Ledgers {
-	l := &Ledgers{cfg, &shelf{Config: cfg, chunkKind: kindLedgerChunk}, newFinder(cfg, kindLedgerGet), watch.New(time.Time{})}
+	l := &Ledgers{cfg, newShelf(cfg, kindLedgerChunk), newFinder(cfg, kindLedgerGet), watch.New(time.Time{})}
 	cfg.Control.Handle(kindLedgerWant, mesh.Decoded(func(from unit.Validator, _ *want) {
 		l.wanted.Store(time.Now())
 		cfg.Control.Send(int(from), kindLedgerOffer, (&offer{Checkpoints: l.shelf.checkpoints()}).Append(nil))
@@ -82,7 +82,7 @@ func (l *Ledgers) Serve(ctx context.Context) error {
 }
 
 func (l *Ledgers) prepare(s Snapshot) *shelved {
-	if s.State == nil || time.Since(l.wanted.Load()) > 2*askEvery || l.shelf.has(s.Height) {
+	if s.State == nil || time.Since(l.wanted.Load()) > askLife || l.shelf.has(s.Height) {
 		return nil
 	}
 	item, err := l.shelf.write(s.Height, func(w io.Writer) error { return writeLedger(w, s.State) })
@@ -105,7 +105,7 @@ func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snap
 		if !stranded {
 			worthwhile += unit.Height(farBehind / 2)
 		}
-		l.Control.Broadcast(kindLedgerWant, nil)
+		l.Control.Broadcast(kindLedgerWant, (&want{worthwhile + 1}).Append(nil))
 		best, donors := l.finder.survey().best(func(h unit.Height) bool { return h > worthwhile })
 		if donors == nil {
 			continue

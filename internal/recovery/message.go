@@ -31,11 +31,11 @@ const (
 	maxPath    = 32
 )
 
-// want says that the sender has no book.
-type want struct{}
+// want asks for a checkpoint. One older than From is of no use to the sender.
+type want struct{ From unit.Height }
 
-func (*want) Append(b []byte) []byte { return b }
-func (*want) Read(*wire.Reader)      {}
+func (m *want) Append(b []byte) []byte { return wire.AppendUint(b, m.From) }
+func (m *want) Read(r *wire.Reader)    { m.From = wire.Uint[unit.Height](r) }
 
 // checkpoint names the book at a height by the list of its chunks.
 type checkpoint struct {

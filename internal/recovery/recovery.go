@@ -5,7 +5,7 @@
 // checkpoint at the next of the heights that all of them agree to use, and
 // offer its Merkle root. A root that f+1 offer is an honest one, and each chunk
 // is checked against it on arrival, so liars cost only time. While nobody
-// asks, nobody writes a checkpoint.
+// asks, nobody writes a checkpoint, and whoever asks often waits longer (ration).
 //
 // If too few claim a book for that ever to succeed, the validator signs that
 // it has none and can get none. A quorum of those lets a proposer reset the
@@ -52,7 +52,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	resets := newResets(cfg)
 	s := &Service{resets, newDonor(cfg), newSeeker(cfg, resets)}
-	cfg.Control.Handle(kindWant, mesh.Decoded(func(from unit.Validator, _ *want) { s.donor.onWant(from) }))
+	cfg.Control.Handle(kindWant, mesh.Decoded(s.donor.onWant))
 	cfg.Control.Handle(kindOffer, mesh.Decoded(s.seeker.onOffer))
 	cfg.Control.Handle(kindGet, mesh.Decoded(s.donor.onGet))
 	cfg.Orders.Handle(kindChunk, mesh.Decoded(s.seeker.onChunk))

@@ -62,31 +62,6 @@ func TestSilenceIsNoGroundForAReset(t *testing.T) {
 	}
 }
 
-func TestValidatorsThatSeeDifferentSizesStillMeet(t *testing.T) {
-	next := func(height unit.Height, orders uint64) unit.Height {
-		return nextCheckpoint(height, height-2, orders)
-	}
-	if small, peak, larger := next(32, 10), next(32, 3_000_000), next(32, 3_300_000); small != 40 || peak != 64 || larger != 64 {
-		t.Errorf("got heights %d, %d and %d; want 40, 64 and 64", small, peak, larger)
-	}
-}
-
-func TestTheFirstCheckpointComesAtOnceButAskingForEverGainsNothing(t *testing.T) {
-	const peak, period = 3_000_000, 32
-	if first, afterQuiet := nextCheckpoint(70, 0, peak), nextCheckpoint(71, 34, peak); first != 72 || afterQuiet != 72 {
-		t.Errorf("got heights %d and %d, want 72", first, afterQuiet)
-	}
-	for pause := range unit.Height(3 * period) {
-		taken := 0
-		for last := unit.Height(0); last < 100*period; taken++ {
-			last = nextCheckpoint(last+pause, last, peak)
-		}
-		if taken > 101 {
-			t.Errorf("asking %d blocks after each checkpoint got %d of them in 100 periods", pause, taken)
-		}
-	}
-}
-
 // Each donor sends 40 MB/s, and the reader takes no time.
 func TestDownloadIsSpreadOverTheNearDonors(t *testing.T) {
 	const chunks, near, far, silent = 2000, 8, 14, 19
@@ -186,6 +161,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add((&bookless{}).Append(nil))
 	f.Add((&page{8, [][]byte{[]byte("record")}}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
+		testkit.Canonical[want](t, b)
 		testkit.Canonical[offer](t, b)
 		testkit.Canonical[get](t, b)
 		testkit.Canonical[chunk](t, b)

@@ -1,4 +1,4 @@
 package recovery
 
-// KindChunk is the message that carries a piece of a checkpoint, for a test rig to spoil.
-const KindChunk = kindChunk
+// Messages for a test rig to abuse. A want is a height, as a varint.
+const KindWant, KindChunk = kindWant, kindChunk

@@ -101,9 +101,10 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 
 // ask leaves out the peers whose chunks could not arrive, so that they write none.
 func (s *seeker) ask() {
+	w := want{s.Replica.AdoptsFrom()}
 	for v := range s.Genesis.Validators {
 		if time.Since(s.Orders.LastHeard(v)) < offerLife {
-			s.Control.Send(v, kindWant, nil)
+			s.Control.Send(v, kindWant, w.Append(nil))
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
@@ -21,16 +23,28 @@ const (
 	keepUnused = time.Minute
 	// maxQueued is the backlog to a peer above which its gets are ignored.
 	maxQueued = maxAsked * chunkBytes
+	// A peer may get chunkBurst chunks, which is two books at the design peak, and then
+	// chunksPerSecond. So a liar cannot have them read and sent for ever at full speed.
+	chunkBurst, chunksPerSecond = 2048, 1
 )
 
 // A shelf holds checkpoints, of the book or of the ledger, and serves their chunks.
 type shelf struct {
 	Config
 	chunkKind mesh.Kind
+	gets      []*rate.Limiter // by validator
 
 	mu      sync.Mutex
 	items   []*shelved // oldest first
 	lastUse time.Time
+}
+
+func newShelf(cfg Config, chunkKind mesh.Kind) *shelf {
+	s := &shelf{Config: cfg, chunkKind: chunkKind}
+	for range cfg.Genesis.Validators {
+		s.gets = append(s.gets, rate.NewLimiter(chunksPerSecond, chunkBurst))
+	}
+	return s
 }
 
 // shelved is a checkpoint on disk.
@@ -52,7 +66,7 @@ func (s *shelf) has(height unit.Height) bool {
 }
 
 func (s *shelf) onGet(from unit.Validator, g *get) {
-	if s.Orders.Queued(int(from)) > maxQueued {
+	if s.Orders.Queued(int(from)) > maxQueued || !s.gets[from].Allow() {
 		return
 	}
 	for _, item := range s.use() {
@@ -80,7 +94,7 @@ func (s *shelf) restock(item *shelved) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if item != nil {
-		s.items = append(s.items, item)
+		s.items, s.lastUse = append(s.items, item), time.Now()
 	}
 	for len(s.items) > keptCheckpoints || (len(s.items) > 0 && time.Since(s.lastUse) > keepUnused) {
 		s.items[0].file.Close()

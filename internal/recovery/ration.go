@@ -1,0 +1,119 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The heights at which checkpoints are written. Every step is a power of two, so
+// donors that see slightly different sizes or debts still meet, at the larger.
+const (
+	// The period is at least minPeriod blocks, and more for a large book, so
+	// that it comes to at most ordersPerBlock written out for each block.
+	minPeriod      = 8
+	ordersPerBlock = 100_000
+	// An asker that cannot use the last checkpoint need not wait for the period.
+	// After a quiet one the step is quietStep: donors whose ledgers are within two
+	// blocks of each other then choose between two heights, so one has half of them,
+	// which is f+1 of any quorum. Otherwise some may still be writing, and it is a
+	// period over busySteps.
+	quietStep, busySteps = 2, 4
+	// maxBurst checkpoints in as many periods leave only the period's own heights.
+	maxBurst = 3
+)
+
+// What a validator may ask for, in orders written out. A liar's first requests look
+// just like an honest validator's, so all have credit: two books at the design peak,
+// which is one checkpoint and another if the donors did not agree on its height.
+const (
+	credit = 4_000_000
+	// Beyond its credit an asker's period doubles, and again with each doublingDebt.
+	// It is never refused: longestWait doublings is the most.
+	doublingDebt, longestWait = 1_500_000, 4
+	maxDebt                   = credit + longestWait*doublingDebt
+	repaidPerHour             = 1_000_000
+)
+
+// askLife is how long a validator counts as asking after its last want.
+const askLife = 2 * askEvery
+
+// A ration decides at which heights a donor writes a checkpoint. Those for whom one
+// is written share the debt, so an outage of many costs each of them little, and
+// what liars can have written in all is bounded by their number.
+type ration struct {
+	askers []asker               // by validator
+	recent [maxBurst]unit.Height // of the last checkpoints, newest first; 0 for none
+}
+
+type asker struct {
+	heard   time.Time
+	since   unit.Height // the ledger's height when it began to ask
+	from    unit.Height // the oldest checkpoint that it can use
+	clearAt time.Time   // when its debt will have been repaid
+}
+
+func (a *asker) asking(now time.Time) bool { return now.Sub(a.heard) < askLife }
+
+func (a *asker) debt(now time.Time) uint64 {
+	if !a.clearAt.After(now) {
+		return 0
+	}
+	return uint64(a.clearAt.Sub(now) / (time.Hour / repaidPerHour))
+}
+
+func (a *asker) borrow(orders uint64, now time.Time) {
+	a.clearAt = now.Add(time.Duration(min(a.debt(now)+orders, maxDebt)) * (time.Hour / repaidPerHour))
+}
+
+func newRation(validators int) *ration { return &ration{askers: make([]asker, validators)} }
+
+// ask notes a want, which came when the ledger was at head.
+func (r *ration) ask(v unit.Validator, w want, head unit.Height, now time.Time) {
+	a := &r.askers[v]
+	if !a.asking(now) {
+		a.since = head
+	}
+	a.heard, a.from = now, w.From
+}
+
+// grant returns those who are due a checkpoint of that height and size. If there
+// are any, it takes the checkpoint as written, and charges them.
+func (r *ration) grant(height unit.Height, orders uint64, now time.Time) (due []unit.Validator) {
+	for v := range r.askers {
+		a := &r.askers[v]
+		if a.asking(now) && height > max(a.since, r.recent[0]) && height%r.step(a, height, periodOf(orders), now) == 0 {
+			due = append(due, unit.Validator(v))
+		}
+	}
+	for _, v := range due {
+		r.askers[v].borrow(orders/uint64(len(due)), now)
+	}
+	if due != nil {
+		r.recent = [maxBurst]unit.Height(slices.Insert(r.recent[:], 0, height))
+	}
+	return due
+}
+
+// step is what a height must be a multiple of for an asker to be due it.
+func (r *ration) step(a *asker, height, period unit.Height, now time.Time) unit.Height {
+	within := func(h, blocks unit.Height) bool { return h > 0 && height <= h+blocks }
+	switch debt, last := a.debt(now), r.recent[0]; {
+	case debt >= credit:
+		return period << min(1+(debt-credit)/doublingDebt, longestWait)
+	case !within(last, period):
+		return quietStep
+	case last >= a.from, within(r.recent[maxBurst-1], maxBurst*period):
+		return period
+	}
+	return period / busySteps
+}
+
+func periodOf(orders uint64) unit.Height {
+	period := unit.Height(minPeriod)
+	for uint64(period)*ordersPerBlock < orders {
+		period *= 2
+	}
+	return period
+}

@@ -1,0 +1,161 @@
+package recovery
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const peakOrders, peakPeriod = 3_000_000, 32
+
+// A chain drives one donor's ration through blocks, three to a second.
+type chain struct {
+	*ration
+	orders  uint64
+	height  unit.Height
+	now     time.Time
+	written int
+}
+
+const blocksPerHour = 3 * 3600
+
+func chainAt(height unit.Height, orders uint64) *chain {
+	return &chain{ration: newRation(60), orders: orders, height: height, now: time.Unix(1e9, 0)}
+}
+
+// block has the askers ask, and returns those for whom the next block is written out.
+func (c *chain) block(w want, askers ...unit.Validator) []unit.Validator {
+	for _, v := range askers {
+		c.ask(v, w, c.height, c.now)
+	}
+	c.height, c.now = c.height+1, c.now.Add(time.Hour/blocksPerHour)
+	due := c.grant(c.height, c.orders, c.now)
+	if due != nil {
+		c.written++
+	}
+	return due
+}
+
+func (c *chain) idleUntil(height unit.Height) {
+	for c.height < height {
+		c.block(want{})
+	}
+}
+
+// restart has validators that start now ask until they are served, and returns that height.
+func (c *chain) restart(askers ...unit.Validator) unit.Height {
+	for w := (want{c.height}); !slices.Contains(c.block(w, askers...), askers[0]); {
+	}
+	return c.height
+}
+
+func validators(from, count unit.Validator) (all []unit.Validator) {
+	for v := range count {
+		all = append(all, from+v)
+	}
+	return all
+}
+
+func TestTheFirstCheckpointComesAtOnceAndThenDonorsThatSeeDifferentSizesMeet(t *testing.T) {
+	for orders, second := range map[uint64]unit.Height{10: 40, peakOrders: 64, 3_300_000: 64} {
+		c := chainAt(32, orders)
+		if got := c.restart(0); got != 34 {
+			t.Errorf("with %d orders the first is at %d, want 34", orders, got)
+		}
+		for c.block(want{32}, 0) == nil {
+		}
+		if c.height != second {
+			t.Errorf("with %d orders the second is at %d, want %d", orders, c.height, second)
+		}
+	}
+}
+
+// These are the heights of an audit, in which the 21 waited until 480 and the five until 512.
+func TestThoseWhoCannotUseTheLastCheckpointDoNotWaitForThePeriod(t *testing.T) {
+	c := chainAt(429, peakOrders)
+	laggards := c.restart(validators(0, 3)...)
+	c.idleUntil(449)
+	lostPower := c.restart(validators(0, 21)...)
+	c.idleUntil(481)
+	if wiped := c.restart(validators(21, 5)...); laggards != 430 || lostPower != 456 || wiped != 488 {
+		t.Errorf("got heights %d, %d and %d; want 430, 456 and 488", laggards, lostPower, wiped)
+	}
+}
+
+func TestManyCanRestartAgainAndAgain(t *testing.T) {
+	c := chainAt(0, peakOrders)
+	for range 20 {
+		c.idleUntil(c.height + 2*peakPeriod)
+		if began := c.height; c.restart(validators(0, 19)...) > began+quietStep {
+			t.Fatalf("19 that restarted at %d waited until %d", began, c.height)
+		}
+	}
+}
+
+// Unrationed, any one of these liars would have 337 checkpoints an hour.
+func TestLiarsGetFewCheckpointsAndDoNotDelayTheHonest(t *testing.T) {
+	liars, insatiable := validators(0, 19), want{math.MaxUint64}
+	inTurn := func(c *chain) []unit.Validator {
+		return []unit.Validator{slices.MinFunc(liars, func(a, b unit.Validator) int {
+			return c.askers[a].clearAt.Compare(c.askers[b].clearAt)
+		})}
+	}
+	for name, attack := range map[string]struct {
+		askers           func(*chain) []unit.Validator
+		firstHour, later int
+	}{
+		"one":     {func(*chain) []unit.Validator { return liars[:1] }, 25, 22},
+		"all":     {func(*chain) []unit.Validator { return liars }, 80, 25},
+		"in turn": {inTurn, 80, 25},
+		"all, and in turn at the end of their credit": {func(c *chain) []unit.Validator {
+			if c.askers[0].debt(c.now)+peakOrders/19 < credit {
+				return liars
+			}
+			return inTurn(c)
+		}, 80, 25},
+	} {
+		c := chainAt(0, peakOrders)
+		var hours []int
+		for range 6 {
+			before := c.written
+			for range blocksPerHour {
+				c.block(insatiable, attack.askers(c)...)
+				if c.written > maxBurst+2*int(c.height)/peakPeriod {
+					t.Fatalf("%s: %d checkpoints by height %d", name, c.written, c.height)
+				}
+				if c.height%100 == 0 {
+					requirePrompt(t, *c)
+				}
+			}
+			hours = append(hours, c.written-before)
+		}
+		t.Logf("%s: checkpoints in each hour: %v", name, hours)
+		if hours[0] > attack.firstHour || slices.Max(hours[1:]) > attack.later {
+			t.Errorf("%s: want at most %d, and then %d", name, attack.firstHour, attack.later)
+		}
+	}
+}
+
+// requirePrompt restarts an honest validator, in a copy of the chain.
+func requirePrompt(t *testing.T, c chain) {
+	c.ration = &ration{slices.Clone(c.askers), c.recent}
+	if began := c.height; c.restart(59) > began+peakPeriod {
+		t.Fatalf("an honest validator that asked at %d waited until %d", began, c.height)
+	}
+}
+
+func TestADebtorIsServedInTheEndAndForgiven(t *testing.T) {
+	c := chainAt(0, peakOrders)
+	for range 20 {
+		if began := c.height; c.restart(0) > began+peakPeriod<<longestWait {
+			t.Fatalf("it asked at %d and waited until %d", began, c.height)
+		}
+	}
+	c.idleUntil(c.height + 7*blocksPerHour)
+	if began := c.height; c.restart(0) > began+quietStep {
+		t.Errorf("seven hours later it waited from %d until %d", began, c.height)
+	}
+}
