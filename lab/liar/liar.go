@@ -22,6 +22,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -43,6 +44,7 @@ type liar struct {
 	logger  *slog.Logger
 	plot    atomic.Pointer[Plot]
 	head    atomic.Pointer[watch.Value[voter.Head]] // nil until the engine starts
+	control atomic.Pointer[mesh.Network]            // nil until the validator is assembled
 
 	origin    *origin
 	lanes     *lanes
@@ -50,12 +52,13 @@ type liar struct {
 
 	mu     sync.Mutex
 	counts map[workload.Behaviour]int // not yet logged
+	chunks map[int]int                // sent to each peer while dripping
 }
 
 // Run is node.Run for a validator that lies when it has been briefed to.
 func Run(ctx context.Context, home *config.Home, log io.Writer) error {
 	l := &liar{
-		home: home, genesis: home.Genesis, self: int(home.Self), log: log, counts: map[workload.Behaviour]int{},
+		home: home, genesis: home.Genesis, self: int(home.Self), log: log, counts: map[workload.Behaviour]int{}, chunks: map[int]int{},
 		logger: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: home.Config.LogLevel})),
 	}
 	l.origin, l.lanes, l.consensus = newOrigin(l), newLanes(l), newConsensus(l)
@@ -68,6 +71,7 @@ func Run(ctx context.Context, home *config.Home, log io.Writer) error {
 	defer stop()
 	running.Go(func() { l.logCounts(ctx) })
 	running.Go(func() { l.runTwins(ctx) })
+	running.Go(func() { l.beg(ctx) })
 
 	return node.Run(ctx, node.Config{
 		Genesis: home.Genesis, Key: home.Key, Settings: home.Config, Dir: home.DataDir(), Logger: l.logger,

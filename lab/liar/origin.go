@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/lane"
@@ -187,6 +188,10 @@ func (t ordersTap) Send(to int, kind mesh.Kind, msg []byte) bool {
 		if t.tries(workload.BadChunk) {
 			msg = slices.Clone(msg)
 			msg[len(msg)/2]++
+		}
+		if delay := t.drip(to); delay > 0 {
+			time.AfterFunc(delay, func() { t.Network.Send(to, kind, msg) })
+			return true
 		}
 	}
 	return t.Network.Send(to, kind, msg)

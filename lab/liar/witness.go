@@ -18,7 +18,10 @@ type controlTap struct {
 	*liar
 }
 
-func (l *liar) tapControl(m mesh.Network) mesh.Network { return controlTap{m, l} }
+func (l *liar) tapControl(m mesh.Network) mesh.Network {
+	l.control.Store(&m)
+	return controlTap{m, l}
+}
 
 // Handle lets the liar answer first. It does no work, so its answer is the quickest.
 func (t controlTap) Handle(kind mesh.Kind, handle func(from int, msg []byte)) {

@@ -51,6 +51,8 @@ const (
 	WithholdResult  Behaviour = "withhold_result"
 	FalseLoan       Behaviour = "false_loan"
 	BadChunk        Behaviour = "bad_chunk"
+	DripChunks      Behaviour = "drip_chunks"
+	BegCheckpoints  Behaviour = "beg_checkpoints"
 	Twin            Behaviour = "twin"
 )
 
@@ -60,7 +62,8 @@ var Behaviours = []Behaviour{
 	FillExpired, Stall, UnlevelCut, ReplayCertificate,
 	ForgeRequest, TamperRequest, OverfillRequest, FillCancelledRequest, FillExpiredRequest,
 	VoteAll, VoteNone, DropOrders, JunkGossip, FalseReport,
-	ForkLane, WithholdBatches, FalseStamps, FalsePrices, FalseWitness, AbsentWitness, WithholdResult, FalseLoan, BadChunk, Twin,
+	ForkLane, WithholdBatches, FalseStamps, FalsePrices, FalseWitness, AbsentWitness, WithholdResult, FalseLoan,
+	BadChunk, DripChunks, BegCheckpoints, Twin,
 }
 
 // OfRequests reports whether b needs traders who sign with wallets.
