@@ -132,7 +132,7 @@ func (r *run) record(ctx context.Context) error {
 // prepare finds all that would stop the run before it starts anything.
 func (r *run) prepare(fail func(error)) (cfg network.Config, err error) {
 	w := r.workload
-	if err := network.Check(w); err != nil {
+	if err := errors.Join(network.Check(w), network.CheckRoom(w, r.dir)); err != nil {
 		return cfg, err
 	}
 	if cfg, err = r.networkConfig(); err != nil {

@@ -116,6 +116,7 @@ func TestARunThatCannotBeHonouredStartsNothing(t *testing.T) {
 		"--scale":   {everyFault, "--scale", "0"},
 		"--halyard": {everyFault, "--halyard", "/no/such/binary"},
 		"no-such":   {"no-such.toml"},
+		"no_room":   {"testdata/endless.toml"},
 		"--fast":    {everyFault, "--fast"},
 	} {
 		dir := t.TempDir()
