@@ -1,11 +1,11 @@
 package devnet
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -17,9 +17,10 @@ func TestLotsAreWorthUnderADollar(t *testing.T) {
 	}
 }
 
+// They send any size of szDecimals decimals, and any price of six less.
 func TestMarketsTakeWhateverHyperliquidsClientsSend(t *testing.T) {
 	for _, m := range Markets() {
-		if !hyperliquid.FitsClients(&m) {
+		if strings.Trim(m.Lot.String(), "0.") != "1" || m.StepValue() != 1 {
 			t.Errorf("%s has a tick of %v and a lot of %v", m.Name, m.Tick, m.Lot)
 		}
 	}

@@ -18,9 +18,3 @@ func SizeDecimals(m *genesis.Market) int {
 
 // MaxLeverage is the highest leverage that m allows.
 func MaxLeverage(m *genesis.Market) int { return int(unit.Million / m.InitialMargin) }
-
-// FitsClients reports whether m accepts every number that Hyperliquid's rules
-// allow: sizes of szDecimals decimals, and prices of six less.
-func FitsClients(m *genesis.Market) bool {
-	return strings.Trim(m.Lot.String(), "0.") == "1" && m.StepValue() == 1
-}
