@@ -11,10 +11,13 @@ FUZZTIME ?= 10s
 BUILD_SIM = $(GO) run ./lab/sim/builder
 VALIDATORS ?= 60
 
-# The tests of these packages run whole networks in real time. They come after
-# the others, and a package gets eight cores, or else the machine to itself.
-NETWORK_TESTS = ./cmd/... ./lab/planted ./internal/engine ./internal/node
-OTHER_TESTS = $(filter-out $(shell $(GO) list $(NETWORK_TESTS)),$(shell $(GO) list ./...))
+# The tests of these packages run whole networks in real time. The slowest is first.
+NETWORK_PACKAGES = cmd/halyard-lab lab/planted internal/engine cmd/halyard internal/node
+NETWORK_TESTS = $(NETWORK_PACKAGES:%=test-%)
+OTHER_PACKAGES = $(filter-out $(shell $(GO) list $(NETWORK_PACKAGES:%=./%)),$(shell $(GO) list ./...))
+
+# What follows this on a line has a temporary folder of its own, which goes even after a Ctrl-C or a panic.
+TIDILY = TMPDIR=$$(mktemp -d) && export TMPDIR && trap 'rm -rf "$$TMPDIR"' EXIT && trap 'exit 130' INT TERM HUP &&
 
 # A folder with a lockfile is a Node package. Its "lint" and "test" scripts, if it has them, are part of ours.
 SOURCES = find . \( -name node_modules -o -name .git -o -path ./out \) -prune -o
@@ -25,7 +28,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: node-packages test-node generate help build web devnet test faults model planted sim sim-plants fuzz lint clean go
+.PHONY: $(NETWORK_TESTS) test-long test-book test-sim test-node node-packages generate help build web devnet test faults model planted sim sim-plants fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -45,25 +48,35 @@ $(WEB_APP): web/node_modules/.installed $(TS_CLIENT) web/index.html web/vite.con
 
 test: lint ## Lint, run every test under the race detector, the book's model at full length, and a short simulation
 	@echo $(GO) test -race ...
-	@$(GO) test -race -timeout 20m $(OTHER_TESTS)
-	$(GO) test -race -timeout 20m -count 1 -p $$((($(JOBS) + 7) / 8)) $(NETWORK_TESTS)
+	@$(GO) test -race -timeout 20m $(OTHER_PACKAGES)
+	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
+
+# Each of these gets eight cores, or else the machine to itself.
+test-long: $(firstword $(NETWORK_TESTS)) test-node $(NETWORK_TESTS) test-sim test-book
+
+$(NETWORK_TESTS): test-%:
+	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 ./$*
+
+test-book:
 	$(GO) test ./internal/match
-	$(MAKE) test-node
-	$(MAKE) sim SEEDS=40 ARGS=-twice
-	$(MAKE) sim SEEDS=20 ARGS='-twice -eip712'
+
+test-sim: SIM = $(MAKE) --no-print-directory sim JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
+test-sim:
+	+@$(SIM) SEEDS=40 ARGS=-twice
+	+@$(SIM) SEEDS=20 ARGS='-twice -eip712'
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard
-	$(call NPM_RUN,test)
+	@$(TIDILY) $(call NPM_RUN,test)
 
-faults: build ## Run VALIDATORS processes through lag, crashes and lies, and check every promise; 60 need about 24 cores
+faults: build ## Run VALIDATORS processes through lag, crashes and lies, and check every promise; 60 need about 24 cores and 5 GB of disk
 	bin/halyard-lab run workloads/faults-in-brief.toml --validators $(VALIDATORS) --out out/faults
 
 sim: go ## Simulate SEEDS networks under faults, JOBS at a time, or replay one SEED
-	$(BUILD_SIM) -plant "$(PLANT)"
-	bin/halyard-sim -jobs $(JOBS) $(if $(SEED),-first $(SEED) -seeds 1 -v,-seeds $(SEEDS)) $(ARGS)
+	@$(TIDILY) $(BUILD_SIM) -plant "$(PLANT)"
+	@$(TIDILY) bin/halyard-sim -jobs $(JOBS) $(if $(SEED),-first $(SEED) -seeds 1 -v,-seeds $(SEEDS)) $(ARGS)
 
 sim-plants: go ## Plant each known bug in turn, and require the simulator to catch it
-	@for bug in $$($(BUILD_SIM) -list); do \
+	@$(TIDILY) for bug in $$($(BUILD_SIM) -list); do \
 		$(BUILD_SIM) -plant $$bug -o bin/halyard-sim-planted && \
 		bin/halyard-sim-planted -jobs $(JOBS) -seeds $(SEEDS) -expect-failure || exit 1; \
 	done
@@ -76,7 +89,7 @@ model: go ## Hold the ledger against its model for 100,000 random blocks, with n
 	cd internal/ledger/model && $(GO) test -timeout 1h -blocks 100000 -seed $$(date +%s)000 $(ARGS)
 
 planted: go ## Plant each bug (or one BUG) in real validators, and require the history checker to catch it
-	$(GO) test ./lab/planted -count 1 -timeout 1h -parallel 2 -v -bugs '$(BUG)' $(ARGS)
+	@$(TIDILY) $(GO) test ./lab/planted -count 1 -timeout 1h -parallel 2 -v -bugs '$(BUG)' $(ARGS)
 
 lint: go node-packages ## Check formatting and types, and run go vet and staticcheck
 	@unformatted=$$($(SOURCES) -name '*.go' -exec "$$($(GO) env GOROOT)/bin/gofmt" -l {} +) && test -z "$$unformatted" || \
@@ -99,8 +112,8 @@ node-packages: $(NODE_PACKAGES:%=%/node_modules/.installed) $(TS_CLIENT)
 $(TS_CLIENT): client/typescript/node_modules/.installed $(shell find client/typescript/src -name '*.ts')
 	cd client/typescript && npm run build
 
-clean: ## Remove the binaries
-	rm -rf bin web/dist/app client/typescript/dist
+clean: ## Remove the binaries, and the record of "make faults"
+	rm -rf bin out/faults web/dist/app client/typescript/dist
 
 go:
 	@command -v $(GO) >/dev/null || { echo "Halyard needs Go 1.21 or later: https://go.dev/dl/"; exit 1; }
