@@ -77,3 +77,19 @@ func TestCutsStayLevelWhileVerificationFallsBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullInboxLosesNoneOfAValidatorsOwnBatches(t *testing.T) {
+	g, nonce := stepped(1)[0], unit.ID(0)
+	for g.Stats().Backlog < maxInboxWork+2*lane.MaxBatchWork {
+		nonce += 100
+		if err := g.Publish(lanetest.Cancels(nonce, 100)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	g.seal(true)
+	for g.verifyRound(1, roundWork) {
+	}
+	if head, _ := g.store.Head(0); head.Number != g.Stats().Sealed {
+		t.Errorf("it holds %d of the %d that it sealed", head.Number, g.Stats().Sealed)
+	}
+}

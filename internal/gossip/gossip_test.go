@@ -391,7 +391,7 @@ func TestPrunedBlocksAreForgotten(t *testing.T) {
 func TestInboxSharesVerification(t *testing.T) {
 	in, flooder, quiet := newInbox(3), lanetest.Origin{Key: lanetest.Key("validator", 0)}, unit.Validator(2)
 	full := flooder.Next(1, slices.Repeat([]*envelope.Envelope{lanetest.Cancels(1, 128)}, 15)...)
-	for queued := 0; in.put(&delivery{from: 1, route: lane.Direct, checked: lane.Checked{Batch: full}}, 0); queued++ {
+	for queued := 0; in.put(&delivery{from: 1, checked: lane.Checked{Batch: full}}, 0); queued++ {
 		if queued > 100 {
 			t.Fatal("a peer's queue has no bound")
 		}

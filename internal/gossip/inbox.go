@@ -50,7 +50,7 @@ func newInbox(peers int) inbox {
 // put reports false if the sender's queue is full.
 func (in *inbox) put(d *delivery, now unit.Time) bool {
 	q := &in.queues[d.from]
-	if q.work >= maxInboxWork && d.route != lane.Own { // which the Writer bounds
+	if q.work >= maxInboxWork {
 		return false
 	}
 	q.deliveries, q.since = append(q.deliveries, d), append(q.since, now)

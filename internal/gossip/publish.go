@@ -84,7 +84,10 @@ func (g *Gossip) seal(flush bool) {
 		g.cfg.Orders.Broadcast(KindPush, b.Raw)
 		g.mu.Lock()
 		g.stats.Sealed++
-		g.deliver(&delivery{from: g.cfg.Self, route: lane.Own, checked: b})
+		if !g.deliver(&delivery{from: g.cfg.Self, route: lane.Own, checked: b}) { // it must not be lost
+			g.store.Add(b, lane.Own, g.now())
+			g.wakeReaders()
+		}
 		g.mu.Unlock()
 	}
 }
