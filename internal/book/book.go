@@ -30,6 +30,9 @@ import (
 
 // Book holds resting orders.
 type Book struct {
+	// Crew does ByShard and undoes changes. It affects nothing but speed.
+	Crew shard.Crew
+
 	orders   slab[record]
 	evidence arena
 	levels   slab[level]
@@ -138,7 +141,7 @@ func (b *Book) Add(a *Account, o Order, evidence Evidence) {
 	b.arrivals++
 	r := b.store(a, o, b.arrivals, evidence)
 	b.enqueue(r)
-	b.journal.log(a, change{kind: added, order: r})
+	b.journal.log(a, change{kind: added, order: r, market: o.Market, evidence: evidence})
 }
 
 // store makes an order's record, and gives it to its account.
@@ -191,7 +194,7 @@ func (b *Book) Reduce(h Handle, by unit.Lots) {
 		panic("book: a reduction is out of range")
 	}
 	a := b.owner(rec.account)
-	b.journal.log(a, change{kind: reduced, order: ref(h), left: rec.Left})
+	b.journal.log(a, change{kind: reduced, order: ref(h), market: rec.Market, left: rec.Left})
 	b.digest -= rec.mix(a)
 	b.setLeft(ref(h), rec.Left-by)
 	b.digest += rec.mix(a)
@@ -202,7 +205,7 @@ func (b *Book) Remove(h Handle) {
 	rec := b.orders.at(ref(h))
 	a := b.owner(rec.account)
 	b.detach(ref(h))
-	r := removal{change{kind: removed, order: ref(h), left: rec.Left, evidence: rec.evidence}, a, b.ladder(rec.Market, rec.Ladder), rec.mix(a)}
+	r := removal{change{kind: removed, order: ref(h), market: rec.Market, left: rec.Left, evidence: rec.evidence}, a, b.ladder(rec.Market, rec.Ladder), rec.mix(a)}
 	if b.apart {
 		s := b.sectionOf(a.slot)
 		s.removals = grow.Append(s.removals, r)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/grow"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -48,7 +49,9 @@ type change struct {
 	previous uint64    // the number of the account's last change before this
 	evidence Evidence
 	order    ref
-	emptied  ref // the level that a removal left empty
+	emptied  ref // the level that a removal left empty, or the undoing of an addition
+	market   unit.Market
+	shard    uint8
 	kind     changeKind
 }
 
@@ -72,7 +75,7 @@ type garbage struct {
 }
 
 func (j *journal) log(a *Account, c change) {
-	c.previous = a.lastChange
+	c.previous, c.shard = a.lastChange, uint8(a.slot%shard.Count)
 	j.changes = grow.Append(j.changes, c)
 	a.lastChange = j.base + uint64(len(j.changes))
 }
@@ -137,43 +140,6 @@ func (b *Book) retire(g garbage) {
 	} else {
 		b.free(g)
 	}
-}
-
-// Undo takes back all outstanding changes, if there are any.
-func (b *Book) Undo() {
-	b.undoTo(&boundary{head: b.committed})
-	b.journal.lower = nil
-}
-
-func (b *Book) undoTo(e *boundary) {
-	j := &b.journal
-	b.unfileExpiries(e.changes)
-	for _, c := range slices.Backward(j.changes[e.changes:]) {
-		rec := b.orders.at(c.order)
-		b.owner(rec.account).lastChange = c.previous
-		switch c.kind {
-		case added:
-			if emptied := b.dequeue(c.order); emptied != 0 {
-				b.levels.free(emptied)
-			}
-			b.detach(c.order)
-			b.free(garbage{c.order, rec.evidence})
-		case reduced:
-			b.setLeft(c.order, c.left)
-		case removed:
-			b.requeue(c.order)
-			b.attach(c.order)
-		}
-	}
-	for _, u := range slices.Backward(j.uses[e.uses:]) {
-		b.owner(u.account).ids.delete(u.id)
-	}
-	for i, d := range b.ladders {
-		d.touched = d.touched[:e.touchesOn(i)]
-	}
-	j.changes, j.uses = j.changes[:e.changes], j.uses[:e.uses]
-	j.epoch++
-	b.head = e.head.clone()
 }
 
 func (b *Book) free(g garbage) {

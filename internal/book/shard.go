@@ -39,9 +39,9 @@ func (b *Book) owner(slot uint32) *Account { return b.sectionOf(slot).slots[slot
 // them, use their IDs, read and set their marks and deadlines, and Keep evidence
 // for them. It may do nothing else: the ladders and the expiries, which shards
 // have in common, still hold the removed orders until ByShard returns.
-func (b *Book) ByShard(crew shard.Crew, work func(shard int)) {
+func (b *Book) ByShard(work func(shard int)) {
 	b.apart = true
-	crew.Each(shard.Count, work)
+	b.Crew.Each(shard.Count, work)
 	b.apart = false
 	for i := range b.sections {
 		b.merge(&b.sections[i])
@@ -52,7 +52,7 @@ func (b *Book) ByShard(crew shard.Crew, work func(shard int)) {
 			busy = append(busy, d)
 		}
 	}
-	crew.Each(len(busy), func(i int) { b.dequeueLeaving(busy[i]) })
+	b.Crew.Each(len(busy), func(i int) { b.dequeueLeaving(busy[i]) })
 	for _, d := range busy {
 		for _, l := range d.leaving {
 			b.journal.changes[l.change].emptied = l.emptied

@@ -35,10 +35,7 @@ func (r *run) cancel(envelopes []*envelope.Envelope) {
 		i := shard.Of(e.Account)
 		r.routes, r.desks[i].inbox = append(r.routes, uint8(i)), append(r.desks[i].inbox, posting{e, position})
 	}
-	r.byShard(func(d *desk) {
-		r.cancelAt(d)
-		r.prepare(d)
-	})
+	r.byShard(r.cancelAt)
 	r.fireDeadlines()
 	r.byShard(func(d *desk) {
 		for _, t := range d.roster {
@@ -57,11 +54,13 @@ func (r *run) cancelAt(d *desk) {
 			senders[i] = r.sender(e.Envelope)
 		}
 		r.prefetchCancels(d, postings, senders[:])
+		listed := len(d.placements)
 		for i, e := range postings {
 			if senders[i] != nil {
 				r.cancelFrom(senders[i], e)
 			}
 		}
+		r.prepare(d, d.placements[listed:]) // while their envelopes are in the cache
 	}
 }
 

@@ -1,8 +1,6 @@
 package match
 
 import (
-	"slices"
-
 	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -54,15 +52,13 @@ func (r *run) conclude(p *placement, status block.Status, reason refusal.Code) {
 // prepare does for a desk's placements what need not wait for their turn. It
 // changes nothing but speed. The evidence of a request is left for later, since
 // it can be large, and the order may yet be refused for nothing.
-func (r *run) prepare(d *desk) {
-	for placements := range slices.Chunk(d.placements, placementsAhead) {
-		d.prefetchProofs(placements)
-		for i := range placements {
-			p := &placements[i]
-			p.verdict, p.checked = r.check(p), true
-			if p.verdict == refusal.None && p.order.TimeInForce.Rests() && p.Request == nil && !p.concluded {
-				r.keepEvidence(p, &d.scratch)
-			}
+func (r *run) prepare(d *desk, placements []placement) {
+	d.prefetchProofs(placements)
+	for i := range placements {
+		p := &placements[i]
+		p.verdict, p.checked = r.check(p), true
+		if p.verdict == refusal.None && p.order.TimeInForce.Rests() && p.Request == nil {
+			r.keepEvidence(p, &d.scratch)
 		}
 	}
 }

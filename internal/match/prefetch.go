@@ -70,6 +70,10 @@ func (d *desk) prefetchProofs(placements []placement) {
 		p := &placements[i]
 		d.path = p.Tree.AppendPath(d.path[:0], p.index)
 	}
+	for i := range placements {
+		p := &placements[i]
+		sum += uint32(p.trader.funds.Position(p.order.Market))
+	}
 	d.prefetched += sum
 }
 

@@ -81,7 +81,7 @@ func (r *run) dropStranded() {
 		}
 	}
 	if len(sides) > 0 {
-		r.book.ByShard(r.crew, func(i int) { r.dropAll(&r.desks[i], drops[i], refusal.OutsideBand) })
+		r.book.ByShard(func(i int) { r.dropAll(&r.desks[i], drops[i], refusal.OutsideBand) })
 	}
 }
 

@@ -95,18 +95,19 @@ func (d *desk) empty() {
 // traders, and use the book as book.ByShard allows and the ledger as ledger.Draft
 // does. It may only read the rest of the run.
 func (r *run) byShard(work func(*desk)) {
-	r.book.ByShard(r.crew, func(i int) { work(&r.desks[i]) })
+	r.book.ByShard(func(i int) { work(&r.desks[i]) })
 }
 
 func (r *run) desk(account unit.Address) *desk { return &r.desks[shard.Of(account)] }
 
 func (m *Matcher) begin(state *ledger.State, in Input) *run {
 	rules := &m.genesis.Rules
+	m.book.Crew = m.crew(len(in.Envelopes))
 	m.book.Forget(max(unit.ID(max(in.Time-rules.NonceBehind, 0)), state.Floor()+1))
 	return &run{
 		genesis: m.genesis, book: m.book, draft: state.Begin(in.Height, in.Time, in.Cut),
 		height: in.Height, time: in.Time, newest: unit.ID(max(in.Time+rules.NonceAhead, 0)), room: m.limits,
-		crew: m.crew(len(in.Envelopes)), requests: map[string]*envelope.Excerpt{}, buffers: m.spare,
+		crew: m.book.Crew, requests: map[string]*envelope.Excerpt{}, buffers: m.spare,
 	}
 }
 
