@@ -106,9 +106,7 @@ func (b *Book) detach(r ref) {
 // records and the marks that only they could meet are let go.
 func (b *Book) Forget(horizon unit.ID) {
 	b.horizon = max(b.horizon, horizon)
-	for n, ok := b.marks.earliest(); ok && n.id < b.horizon; n, ok = b.marks.earliest() {
-		b.marks.set(note{account: n.account, scope: n.scope})
-	}
+	b.Crew.Each(shard.Count, func(i int) { b.marks[i].forget(b.horizon) })
 }
 
 // Horizon is the lowest ID of which the book knows whether it was used.
@@ -134,12 +132,21 @@ func (b *Book) Use(a *Account, id unit.ID) {
 		a.ids.compact(b.committed.horizon)
 	}
 	a.ids.set(entry{id: id})
-	history, uses := &b.history, &b.journal.uses
-	if s := b.sectionOf(a.slot); b.apart {
-		history, uses = &s.history, &s.uses
+	b.remember(a, mix(a.hash, uint64(id)))
+	uses := &b.journal.uses
+	if b.apart {
+		uses = &b.sectionOf(a.slot).uses
 	}
-	*history += mix(a.hash, uint64(id))
 	*uses = append(*uses, use{id, a.slot})
+}
+
+// remember adds a fact about an account to the digest.
+func (b *Book) remember(a *Account, hash uint64) {
+	if b.apart {
+		b.sectionOf(a.slot).history += hash
+	} else {
+		b.history += hash
+	}
 }
 
 // accounts is the table of a shard's accounts that have orders or recent IDs.

@@ -30,7 +30,7 @@ import (
 
 // Book holds resting orders.
 type Book struct {
-	// Crew does ByShard and undoes changes. It affects nothing but speed.
+	// Crew does the work of ByShard, Forget and Undo. It affects nothing but speed.
 	Crew shard.Crew
 
 	orders   slab[record]
@@ -40,8 +40,8 @@ type Book struct {
 	expiries btree.Map[unit.Height, *queue] // see FileExpiries
 	sections [shard.Count]section
 
-	apart  bool       // within ByShard
-	shared sync.Mutex // guards the marks, the deadlines and the arena between shards
+	apart   bool       // within ByShard
+	arenaMu sync.Mutex // guards evidence within ByShard
 
 	head
 	committed head

@@ -113,8 +113,12 @@ func (c *Checkpoint) WriteTo(w io.Writer) (int64, error) {
 	for i := 0; i < len(c.accounts) && out.err == nil; i++ {
 		c.writeAccount(out, &c.accounts[i])
 	}
-	out.notes(markFrame, c.head.marks)
-	out.notes(deadlineFrame, c.head.deadlines)
+	for _, marks := range c.head.marks {
+		out.notes(markFrame, marks)
+	}
+	for _, deadlines := range c.head.deadlines {
+		out.notes(deadlineFrame, deadlines)
+	}
 	out.end(out.begin(endFrame))
 	err := out.w.Flush()
 	return out.written - int64(out.w.Buffered()), err
@@ -174,7 +178,7 @@ func (w *frameWriter) write(b []byte) {
 	w.written, w.err = w.written+int64(n), err
 }
 
-func (w *frameWriter) notes(kind byte, t timetable) {
+func (w *frameWriter) notes(kind byte, t agenda) {
 	t.bySubject.Scan(func(n note) bool {
 		f := wire.AppendUint(wire.AppendUint(append(w.begin(kind), n.account[:]...), n.scope.kind), n.scope.market)
 		w.end(wire.AppendUint(append(f, n.scope.name[:]...), n.id))

@@ -57,12 +57,12 @@ func (b *Book) newSpan(s *section, length int) span {
 }
 
 func (b *Book) takeRooms(s *section, rooms []ref, length uint16) []ref {
-	b.shared.Lock()
+	b.arenaMu.Lock()
 	for len(rooms) == 0 || len(rooms) < reuseAhead && length <= fineBytes {
 		rooms = append(rooms, b.evidence.alloc(length))
 	}
 	s.view = b.evidence.view()
-	b.shared.Unlock()
+	b.arenaMu.Unlock()
 	s.prefetchRooms(rooms, length)
 	return rooms
 }

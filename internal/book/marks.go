@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -33,30 +34,22 @@ func Named(name unit.ClientID) Scope { return Scope{kind: 5, name: name} }
 
 // Mark raises an account's mark in a scope to id. A mark lasts until the horizon passes it.
 func (b *Book) Mark(a *Account, scope Scope, id unit.ID) {
-	b.shared.Lock()
-	defer b.shared.Unlock()
 	for _, s := range []Scope{scope, Latest} {
-		if n := (note{a.address, s, id}); id >= b.horizon && id > b.marks.get(a.address, s) {
+		if n := (note{a.address, s, id}); id >= b.horizon && id > b.Marked(a, s) {
 			b.marks.set(n)
-			b.history += n.mix()
+			b.remember(a, n.mix())
 		}
 	}
 }
 
 // Marked returns an account's mark in a scope, or zero.
-func (b *Book) Marked(a *Account, scope Scope) unit.ID {
-	b.shared.Lock()
-	defer b.shared.Unlock()
-	return b.marks.get(a.address, scope)
-}
+func (b *Book) Marked(a *Account, scope Scope) unit.ID { return b.marks.get(a.address, scope) }
 
 // SetDeadline replaces an account's one deadline. Zero removes it.
 func (b *Book) SetDeadline(a *Account, deadline unit.Time) {
-	b.shared.Lock()
-	defer b.shared.Unlock()
 	n := note{account: a.address, id: unit.ID(deadline)}
 	b.deadlines.set(n)
-	b.history += n.mix()
+	b.remember(a, n.mix())
 }
 
 // NextDeadline returns the earliest deadline of any account, if there is one.
@@ -82,31 +75,70 @@ func (x note) subjectLess(y note) bool {
 
 func (x note) timeLess(y note) bool { return x.id < y.id || (x.id == y.id && x.subjectLess(y)) }
 
-// A timetable finds notes by subject and by time. Its trees are copied on
-// write, so a clone costs nothing and serves both for undo and for checkpoints.
-type timetable struct{ bySubject, byTime *btree.BTreeG[note] }
+// A timetable has an agenda for each shard, so that shards can write side by side.
+type timetable [shard.Count]agenda
 
-func newTimetable() timetable {
-	options := btree.Options{NoLocks: true, Degree: 8}
-	return timetable{btree.NewBTreeGOptions(note.subjectLess, options), btree.NewBTreeGOptions(note.timeLess, options)}
+func newTimetable() (t timetable) {
+	for i := range t {
+		t[i] = newAgenda()
+	}
+	return t
 }
 
-func (t timetable) clone() timetable { return timetable{t.bySubject.Copy(), t.byTime.Copy()} }
+func (t *timetable) clone() (c timetable) {
+	for i := range t {
+		c[i] = t[i].clone()
+	}
+	return c
+}
 
-func (t timetable) earliest() (note, bool) { return t.byTime.Min() }
+func (t *timetable) earliest() (first note, found bool) {
+	for i := range t {
+		if n, ok := t[i].earliest(); ok && (!found || n.timeLess(first)) {
+			first, found = n, true
+		}
+	}
+	return first, found
+}
 
-func (t timetable) get(account unit.Address, scope Scope) unit.ID {
-	n, _ := t.bySubject.Get(note{account: account, scope: scope})
+func (t *timetable) get(account unit.Address, scope Scope) unit.ID {
+	return t[shard.Of(account)].get(account, scope)
+}
+
+func (t *timetable) set(n note) { t[shard.Of(n.account)].set(n) }
+
+// An agenda finds one shard's notes by subject and by time. Its trees are copied on
+// write, so a clone costs nothing and serves both for undo and for checkpoints.
+type agenda struct{ bySubject, byTime *btree.BTreeG[note] }
+
+func newAgenda() agenda {
+	options := btree.Options{NoLocks: true, Degree: 8}
+	return agenda{btree.NewBTreeGOptions(note.subjectLess, options), btree.NewBTreeGOptions(note.timeLess, options)}
+}
+
+func (g agenda) clone() agenda { return agenda{g.bySubject.Copy(), g.byTime.Copy()} }
+
+func (g agenda) earliest() (note, bool) { return g.byTime.Min() }
+
+func (g agenda) get(account unit.Address, scope Scope) unit.ID {
+	n, _ := g.bySubject.Get(note{account: account, scope: scope})
 	return n.id
 }
 
 // set replaces the note on n's subject, or removes it if n's time is zero.
-func (t timetable) set(n note) {
-	if old, ok := t.bySubject.Delete(n); ok {
-		t.byTime.Delete(old)
+func (g agenda) set(n note) {
+	if old, ok := g.bySubject.Delete(n); ok {
+		g.byTime.Delete(old)
 	}
 	if n.id != 0 {
-		t.bySubject.Set(n)
-		t.byTime.Set(n)
+		g.bySubject.Set(n)
+		g.byTime.Set(n)
+	}
+}
+
+// forget removes the notes from before horizon.
+func (g agenda) forget(horizon unit.ID) {
+	for n, ok := g.earliest(); ok && n.id < horizon; n, ok = g.earliest() {
+		g.set(note{account: n.account, scope: n.scope})
 	}
 }

@@ -49,10 +49,17 @@ func (r *run) conclude(p *placement, status block.Status, reason refusal.Code) {
 	r.report(p.trader, block.Outcome{ID: p.id, ClientID: p.order.ClientID, Status: status, Reason: reason}, TermsOf(&p.order))
 }
 
+// maxPrepared bounds the placements that a desk prepares, and so the evidence that
+// is stored for orders which may never rest. The others are dealt with in their turn.
+const maxPrepared = 1 << 14
+
 // prepare does for a desk's placements what need not wait for their turn. It
 // changes nothing but speed. The evidence of a request is left for later, since
 // it can be large, and the order may yet be refused for nothing.
 func (r *run) prepare(d *desk, placements []placement) {
+	if len(d.placements) > maxPrepared {
+		return
+	}
 	d.prefetchProofs(placements)
 	for i := range placements {
 		p := &placements[i]
