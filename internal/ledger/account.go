@@ -23,6 +23,7 @@ type Account struct {
 	positions []margin.Position // by market
 	keys      []Key             // in the order granted
 	since     unit.ID           // orders with lower IDs are from before it was opened, and their records may be gone
+	spent     unit.Time         // of ownAllowance
 }
 
 // Key lets a signer trade for an account, but not take money out of it.
@@ -115,13 +116,14 @@ func (a *Account) empty() bool { return a.flat() && a.balance == wide.Zero }
 // AppendTo encodes a.
 func (a *Account) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), a.overdue), a.since)
-	return wire.AppendList(wire.AppendList(b, a.positions), a.keys)
+	return wire.AppendList(wire.AppendList(wire.AppendInt(b, a.spent), a.positions), a.keys)
 }
 
 func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
 	a := new(Account)
 	r.Fill(a.owner[:])
 	a.balance, a.overdue, a.since = wide.Read(r), wire.Uint[uint32](r), wire.Uint[unit.ID](r)
+	a.spent = wire.Int[unit.Time](r)
 	a.positions, a.keys = wire.List[margin.Position](r, len(g.Markets)), wire.List[Key](r, MaxKeys)
 	for i, p := range a.positions {
 		if int(p.Market) >= len(g.Markets) || i > 0 && p.Market <= a.positions[i-1].Market {

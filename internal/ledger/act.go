@@ -33,13 +33,14 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 		return refusal.BlockFull
 	}
 	var account *Account
-	if t := d.Trader(x.Account); t != nil {
+	t := d.Trader(x.Account)
+	if t != nil {
 		account = t.account
 	}
 	if code := authorize(account, d.wallets, &x.Seal, x.Action.Kind, d.time); code != refusal.None {
 		return code
 	}
-	if code := d.perform(x); code != refusal.None {
+	if code := d.performWithinAllowance(t, x); code != refusal.None {
 		return code
 	}
 	d.acted.Set(key, 0)

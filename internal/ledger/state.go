@@ -48,7 +48,8 @@ type head struct {
 	cut      block.Cut
 	floor    unit.ID
 	resets   uint64
-	reviewed orderKey // where the next review of order records begins
+	reviewed orderKey  // where the next review of order records begins
+	spent    unit.Time // of sharedAllowance
 	markets  []market
 	funds
 	withdrawals uint64

@@ -115,7 +115,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 func (h *head) append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendInt(append(b, h.genesisHash[:]...), h.time), h.cut)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.floor), h.resets), h.withdrawals)
-	b = wire.AppendUint(append(b, h.reviewed.account[:]...), h.reviewed.id)
+	b = wire.AppendInt(wire.AppendUint(append(b, h.reviewed.account[:]...), h.reviewed.id), h.spent)
 	b = h.treasury.Append(h.insurance.Append(wire.AppendInt(b, h.custody)))
 	for i := range h.markets {
 		b = h.markets[i].append(b)
@@ -130,7 +130,7 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	h.genesis, h.time, h.cut = g, wire.Int[unit.Time](r), wire.List[block.Tip](r, len(g.Validators))
 	h.floor, h.resets, h.withdrawals = wire.Uint[unit.ID](r), wire.Uint[uint64](r), wire.Uint[uint64](r)
 	r.Fill(h.reviewed.account[:])
-	h.reviewed.id = wire.Uint[unit.ID](r)
+	h.reviewed.id, h.spent = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
 	h.custody, h.insurance, h.treasury = wire.Int[unit.Micros](r), wide.Read(r), wide.Read(r)
 	h.markets = make([]market, len(g.Markets))
 	for i := range h.markets {

@@ -171,10 +171,14 @@ func (d *Draft) mayReceive(address unit.Address, amount unit.Micros) bool {
 	return amount >= d.rules.MinDeposit || amount > 0 && d.Trader(address) != nil && d.Trader(address).equity() != wide.Zero
 }
 
-// receiver finds an account, or opens it.
+// receiver finds an account that is about to be paid, or opens it.
 func (d *Draft) receiver(address unit.Address) *Trader {
-	if d.Trader(address) == nil {
-		d.newTrader(address, &Account{since: d.horizon()}).edit()
+	t := d.Trader(address)
+	if t == nil {
+		t = d.newTrader(address, &Account{since: d.horizon()})
 	}
-	return d.Trader(address)
+	if t.nearlyEmpty() {
+		t.edit().spent = d.time
+	}
+	return t
 }

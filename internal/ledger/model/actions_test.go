@@ -30,6 +30,29 @@ func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) verdic
 		return "no account"
 	case !x.mayTrade(a, e.Signer):
 		return "key"
+	case kind == envelope.RevokeKey:
+		return x.perform(a, e, receipts)
+	}
+	from, every, most := &a.allowance, 10*unit.Second, unit.Time(256)
+	if x.nearlyEmpty(a) || x.time-a.allowance < every {
+		from, every, most = &x.allowance, unit.Second/16, 8192
+	}
+	if x.time-*from < every {
+		return "no allowance"
+	}
+	v := x.perform(a, e, receipts)
+	if v == allowed {
+		*from = max(*from, x.time-most*every) + every
+	}
+	return v
+}
+
+func (x *exchange) nearlyEmpty(a *account) bool {
+	return !of(x.g.Rules.MinDeposit).less(x.equity(a).mul(of(2)))
+}
+
+func (x *exchange) perform(a *account, e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
+	switch kind, args := e.Action.Kind, e.Action.Account; {
 	case kind == envelope.SetLeverage:
 		return x.setLeverage(a, args)
 	case kind == envelope.MoveMargin:
@@ -45,7 +68,7 @@ func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) verdic
 	case kind == envelope.GrantKey:
 		return x.grant(a, args)
 	}
-	return x.revoke(a, args)
+	return x.revoke(a, e.Action.Account)
 }
 
 func (x *exchange) mayTrade(a *account, signer unit.Address) bool {
@@ -77,6 +100,9 @@ func (x *exchange) mayReceive(to unit.Address, amount num) bool {
 func (x *exchange) receive(to unit.Address, amount num) {
 	if x.accounts[to] == nil {
 		x.open(to)
+	}
+	if x.nearlyEmpty(x.accounts[to]) {
+		x.accounts[to].allowance = x.time
 	}
 	x.accounts[to].cross().credit(amount)
 }

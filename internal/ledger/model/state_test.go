@@ -36,6 +36,7 @@ type exchange struct {
 
 	fund, treasury, custody num
 	withdrawals             uint64
+	allowance               unit.Time // the shared one holds what has been earned since then
 }
 
 // name identifies an order or an account action.
@@ -60,7 +61,8 @@ type account struct {
 	positions      []position // by market
 	keys           map[unit.Address]unit.Time
 	overdue        uint32
-	emptied        bool // in this block, by a withdrawal or transfer
+	allowance      unit.Time // its own holds what has been earned since then
+	emptied        bool      // in this block, by a withdrawal or transfer
 }
 
 type position struct {

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Account actions pay no fee, yet each takes room in a block and stays on every
+// validator's disk. So each draws on its account's allowance, or when that is
+// spent on one that all accounts share.
+//
+// An account's own is earned only while it holds money, and no faster for holding
+// more, or one deposit could be passed from account to account. The shared one
+// lets a new account act at once, and a busy one go on, whenever nobody is flooding.
+var (
+	ownAllowance    = allowance{every: 10 * unit.Second, most: 256}
+	sharedAllowance = allowance{every: unit.Second / 16, most: 4 * block.MaxActions}
+)
+
+// An allowance gains one action every so often. Its state is the time up to which it has been spent.
+type allowance struct {
+	every unit.Time
+	most  int
+}
+
+// take spends one action, and reports whether there was one.
+func (a allowance) take(spent, now unit.Time) (unit.Time, bool) {
+	spent = max(spent, now-unit.Time(a.most)*a.every) + a.every
+	return spent, spent <= now
+}
+
+// nearlyEmpty reports whether t has too little for an allowance of its own.
+func (t *Trader) nearlyEmpty() bool { return t.Equity() <= t.draft.rules.MinDeposit/2 }
+
+// performWithinAllowance is perform, if there is an allowance to pay for it. A
+// deposit needs none, since the custodians choose what they attest. Nor does the
+// removal of a key, which could have spent it all.
+func (d *Draft) performWithinAllowance(t *Trader, x *envelope.Excerpt) refusal.Code {
+	if x.Action.Kind == envelope.Deposit || t.Revokes(x) {
+		return d.perform(x)
+	}
+	own, hasOwn := ownAllowance.take(t.account.spent, d.time)
+	shared, hasShared := sharedAllowance.take(d.spent, d.time)
+	if hasOwn = hasOwn && !t.nearlyEmpty(); !hasOwn && !hasShared {
+		return refusal.RateLimited
+	}
+	code := d.perform(x)
+	switch {
+	case code != refusal.None:
+	case hasOwn:
+		t.edit().spent = own
+	default:
+		d.spent = shared
+	}
+	return code
+}
