@@ -60,6 +60,7 @@ The first two were there for native orders as well, where a decoding is cheap. R
   fills a second come to 50 GB. Forgetting a full order sooner is not safe, because the record is all that lets a voter without a book
   refuse a second fill, and the key is only 36 of the bytes. The real cures change the rules: a least fee that grows with the
   expiry, or keeping the records on disk. Until then a genesis can lower `max_lifetime_blocks`, which scales all of it.
+  (Since [fixed](order-records.md), by neither cure.)
 - **A batch's last order** keeps up to 5 KB for its $5 of equity, so $1 million can pin 1 GB of book, after sending 64 orders for each
   that stays. Such orders also defeat the memory of decoded requests. Charging by size is a rule of consensus, and was not tried.
 - **A block's room for requests** takes about 750 fills of the largest to use up, after which a taker that is or meets a request gets

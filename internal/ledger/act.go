@@ -100,6 +100,8 @@ func (d *Draft) grantKey(t *Trader, key Key) refusal.Code {
 		return refusal.Expired
 	case len(keys) == MaxKeys:
 		return refusal.TooManyKeys
+	case t.dust():
+		return refusal.InsufficientFunds
 	}
 	t.edit().keys = append(keys, key)
 	return refusal.None
@@ -121,6 +123,9 @@ func (d *Draft) otherKeys(t *Trader, signer unit.Address) []Key {
 func (d *Draft) setLeverage(t *Trader, a *envelope.AccountAction) refusal.Code {
 	if int(a.Market) >= len(d.markets) {
 		return refusal.UnknownMarket
+	}
+	if t.dust() {
+		return refusal.InsufficientFunds
 	}
 	s := t.stake(a.Market)
 	if unit.Decimal(a.Leverage)*s.market.spec.InitialMargin > unit.Million || s.position.Size != 0 && s.position.Isolated != a.Isolated {

@@ -30,8 +30,8 @@ func (c *chain) keep() {
 }
 
 func TestOneDepositCannotFillBlocksWithActions(t *testing.T) {
-	g := testkit.Genesis(1, 1, "ana", "mal", "dust")
-	g.Accounts[1].Collateral, g.Accounts[2].Collateral = g.Rules.MinDeposit, 1
+	g := testkit.Genesis(1, 1, "ana", "mal", "poor")
+	g.Accounts[1].Collateral, g.Accounts[2].Collateral = g.Rules.MinDeposit, g.Rules.MinDeposit/2
 	c, ana, mal := newChain(t, g), g.Accounts[0].Address, g.Accounts[1].Address
 	flood := func(account unit.Address) (done int) {
 		for c.do(account, envelope.SetLeverage, envelope.AccountAction{}) == refusal.None {
@@ -45,8 +45,8 @@ func TestOneDepositCannotFillBlocksWithActions(t *testing.T) {
 		total += flood(mal)
 		c.keep()
 	}
-	if c.open(0, nil); flood(testkit.Address("dust")) != 4 {
-		t.Error("an account with one micro has more than the shared allowance")
+	if c.open(0, nil); flood(testkit.Address("poor")) != 4 {
+		t.Error("an account with half a deposit has more than the shared allowance")
 	}
 	c.keep()
 	if want := 256 + 4*block.MaxActions + 4*16; total != want {
@@ -54,7 +54,7 @@ func TestOneDepositCannotFillBlocksWithActions(t *testing.T) {
 	}
 
 	// Moving the money to a new account gains nothing, nor to an old one that was nearly empty.
-	for _, next := range []unit.Address{numbered(0), numbered(1), testkit.Address("dust")} {
+	for _, next := range []unit.Address{numbered(0), numbered(1), testkit.Address("poor")} {
 		c.open(unit.Second, nil)
 		if code := c.do(mal, envelope.Transfer, envelope.AccountAction{Address: next, Amount: g.Rules.MinDeposit}); code != refusal.None {
 			t.Fatal(code)

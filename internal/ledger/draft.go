@@ -114,6 +114,7 @@ func (d *Draft) forgetActions() {
 // used. If Liquidate has not been called, Seal calls it with an empty book.
 func (d *Draft) Seal() *Result {
 	d.Liquidate(func(*Liquidation) {})
+	d.stripDust()
 	next := &State{head: d.head}
 	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts}
 	var hashing sync.WaitGroup

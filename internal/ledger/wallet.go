@@ -99,6 +99,8 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 		return refusal.Expired
 	case len(kept) == MaxKeys:
 		return refusal.TooManyKeys
+	case t.dust():
+		return refusal.InsufficientFunds
 	}
 	d.setWallets(t, append(kept, Key{a.Address, a.Until, a.Name}))
 	if !inForce {

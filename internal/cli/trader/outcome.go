@@ -29,7 +29,7 @@ var explanations = map[refusal.Code]string{
 	refusal.NothingToReduce:    "it is reduce-only, and there is no position for it to reduce",
 	refusal.SelfTrade:          "a newer order of the same account would have traded with it",
 	refusal.TooManyOrders:      "the account has all the open orders that its equity allows",
-	refusal.RateLimited:        "the account is sending faster than its equity allows",
+	refusal.RateLimited:        "the account is sending faster than it may",
 	refusal.BlockFull:          "the block was full; send it again",
 	refusal.OrderClosed:        "that order is not open; see `halyard orders`",
 	refusal.Replaced:           "another order replaced it",
@@ -44,9 +44,13 @@ var explanations = map[refusal.Code]string{
 	refusal.MatchLimit:         "it met as many resting orders as one order may; send the rest again",
 }
 
+const tooPoor = "the account is all but empty; deposit first"
+
 // specialExplanations are for codes that mean something else for one kind of action.
 var specialExplanations = map[envelope.Kind]map[refusal.Code]string{
 	envelope.Place:          {refusal.BelowMinimum: "it is worth less than the smallest order"},
+	envelope.GrantKey:       {refusal.InsufficientFunds: tooPoor},
+	envelope.SetLeverage:    {refusal.InsufficientFunds: tooPoor},
 	envelope.MoveMargin:     {refusal.BadAmount: "there is no isolated position in that market"},
 	envelope.RevokeKey:      {refusal.KeyNotAllowed: "the account has no such API key; see `halyard account`"},
 	envelope.OpenSubaccount: {refusal.KeyNotAllowed: "a subaccount cannot have subaccounts"},

@@ -51,6 +51,24 @@ func (x *exchange) nearlyEmpty(a *account) bool {
 	return !of(x.g.Rules.MinDeposit).less(x.equity(a).mul(of(2)))
 }
 
+func (x *exchange) dust(a *account) bool {
+	return x.equity(a).less(of(x.g.Rules.MinDeposit).div(of(10)).floor())
+}
+
+// strip is what becomes of an account that had a fill in the block.
+func (x *exchange) strip(a *account) {
+	if !x.dust(a) {
+		return
+	}
+	x.seen.count(len(a.keys) > 0, "dust: loses its keys")
+	clear(a.keys)
+	for id, p := range a.positions {
+		if p.size.sign() == 0 {
+			a.positions[id] = position{}
+		}
+	}
+}
+
 func (x *exchange) perform(a *account, e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
 	switch kind, args := e.Action.Kind, e.Action.Account; {
 	case kind == envelope.SetLeverage:
@@ -194,6 +212,9 @@ func (x *exchange) grant(a *account, args *envelope.AccountAction) verdict {
 	if _, held := a.keys[args.Address]; args.Until <= x.time || !held && len(a.keys) == maxKeys {
 		return "key"
 	}
+	if x.dust(a) {
+		return "dust"
+	}
 	a.keys[args.Address] = args.Until
 	return allowed
 }
@@ -207,6 +228,9 @@ func (x *exchange) revoke(a *account, args *envelope.AccountAction) verdict {
 }
 
 func (x *exchange) setLeverage(a *account, args *envelope.AccountAction) verdict {
+	if x.dust(a) {
+		return "dust"
+	}
 	b := a.copy()
 	p := &b.positions[args.Market]
 	if one.less(of(args.Leverage).mul(rate(x.markets[args.Market].InitialMargin))) || p.size.sign() != 0 && p.isolated != args.Isolated {

@@ -73,6 +73,10 @@ func (w *world) followFills(made *match.Result) {
 	if f.next < len(made.Fills) {
 		w.failf("the model does not make %+v", made.Fills[f.next])
 	}
+	for _, fill := range made.Fills {
+		w.x.strip(w.x.accounts[fill.Maker.Account])
+		w.x.strip(w.x.accounts[fill.Taker.Account])
+	}
 	for _, a := range w.x.accounts {
 		for _, p := range a.pools() {
 			if s := w.x.standing(p); s.equity.sign() < 0 && (s.live || !s.stale) {
