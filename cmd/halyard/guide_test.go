@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -155,7 +154,7 @@ func TestTheOperatingGuide(t *testing.T) {
 
 // steadyPrices serves the default markets' starting prices, and returns its URL.
 func steadyPrices(t *testing.T) string {
-	g := &genesis.Genesis{Markets: devnet.Markets()}
+	g := &genesis.Genesis{Markets: config.DefaultMarkets()}
 	prices, source := make([]unit.Ticks, len(g.Markets)), feed.NewServer(g)
 	for m := range prices {
 		prices[m] = g.Markets[m].StartPrice()

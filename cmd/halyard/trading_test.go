@@ -17,7 +17,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -60,7 +59,7 @@ func startTrading(u *user, network string, custodian ed25519.PrivateKey) *tradin
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	l := &trading{user: u, ctx: ctx}
 	t.Cleanup(func() { cancel(); l.crossing.Wait(); l.others.Wait() })
-	var directory devnet.Directory
+	var directory config.Directory
 	must(t, json.Unmarshal([]byte(read(t, filepath.Join(network, "network.json"))), &directory))
 	g, err := config.ReadGenesis(filepath.Join(network, directory.Genesis))
 	must(t, err)

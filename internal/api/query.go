@@ -88,7 +88,7 @@ func (x *exchange) GetMarkets(context.Context, *connect.Request[pb.GetMarketsReq
 		response.Markets = append(response.Markets, &pb.Market{
 			Index: uint32(i), Name: m.Name, Tick: m.Tick.String(), Lot: m.Lot.String(),
 			IndexPrice: m.FormatPrice(view.Price), Stale: view.Stale, OpenInterest: m.FormatSize(view.OpenInterest),
-			InitialMargin: m.InitialMargin.String(), MaintenanceMargin: m.MaintenanceMargin.String(), MaxLeverage: maxLeverage(m),
+			InitialMargin: m.InitialMargin.String(), MaintenanceMargin: m.MaintenanceMargin.String(), MaxLeverage: uint32(m.MaxLeverage()),
 			Band: m.Band.String(), MakerFee: m.MakerFee.String(), TakerFee: m.TakerFee.String(),
 			FundingRate: view.FundingRate.String(), NextFundingTime: int64(view.NextFunding),
 			Premium: view.Premium.String(), LastPremium: view.LastPremium.String(),
@@ -96,8 +96,6 @@ func (x *exchange) GetMarkets(context.Context, *connect.Request[pb.GetMarketsReq
 	}
 	return connect.NewResponse(response), nil
 }
-
-func maxLeverage(m *genesis.Market) uint32 { return uint32(unit.Million / m.InitialMargin) }
 
 func (x *exchange) GetAccount(ctx context.Context, request *connect.Request[pb.GetAccountRequest]) (*connect.Response[pb.GetAccountResponse], error) {
 	address, err := parseAddress(request.Msg.Account)
@@ -128,7 +126,7 @@ func describeAccount(state *ledger.State, height unit.Height, v *ledger.AccountV
 			EntryPrice: priceIfAny(m, p.EntryPrice), IndexPrice: m.FormatPrice(state.Price(p.Market)),
 			LiquidationPrice: priceIfAny(m, p.LiquidationPrice),
 			UnrealizedPnl:    p.Unrealised.String(), Funding: (-p.FundingOwed).String(),
-			Leverage: cmp.Or(uint32(p.Leverage), maxLeverage(m)), Isolated: p.Isolated,
+			Leverage: cmp.Or(uint32(p.Leverage), uint32(m.MaxLeverage())), Isolated: p.Isolated,
 			Margin: p.Margin.String(), InitialMargin: p.InitialMargin.String(),
 		})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/cli/trader"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/web"
@@ -42,7 +43,7 @@ it to start afresh.`,
 				return err
 			}
 			o.Bots, o.Out = !noBots, cmd.OutOrStdout()
-			o.Ready = func(g *genesis.Genesis, d devnet.Directory) { welcome(o.Out, o, g, d, elsewhere) }
+			o.Ready = func(g *genesis.Genesis, d config.Directory) { welcome(o.Out, o, g, d, elsewhere) }
 			return devnet.Run(cmd.Context(), o)
 		},
 	}
@@ -65,7 +66,7 @@ const replayWarning = `Hyperliquid's clients work here, but use a key that you n
 signatures do not name the venue: an order, transfer or withdrawal signed for one is good on both.
 `
 
-func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d devnet.Directory, elsewhere bool) {
+func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d config.Directory, elsewhere bool) {
 	last := len(d.Endpoints) - 1
 	fmt.Fprintf(out, "\nThe devnet is ready. Validators: %d. Markets: %d.\n\n", len(g.Validators), len(g.Markets))
 	if web.Built() {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
@@ -71,7 +70,7 @@ func (f *enrolFlags) run(out io.Writer) error {
 }
 
 func genesisCommand() *cobra.Command {
-	var f initFlags
+	var f genesisFlags
 	cmd := &cobra.Command{
 		Use: "genesis --chain-id ID CARD...", Short: "Assemble a network's genesis from its validators' cards",
 		Long: `Check each card, and write the folder that every operator needs for "halyard join".
@@ -82,11 +81,11 @@ that, or markets or rules, edit genesis.json; "halyard check --genesis" gives it
 		RunE:    func(cmd *cobra.Command, paths []string) error { return f.assemble(cmd.OutOrStdout(), paths) },
 	}
 	cmd.Flags().StringVar(&f.chainID, "chain-id", "", "the network's name, as on the cards")
-	f.defineGenesis(cmd)
+	f.define(cmd)
 	return cmd
 }
 
-func (f *initFlags) assemble(out io.Writer, paths []string) error {
+func (f *genesisFlags) assemble(out io.Writer, paths []string) error {
 	if f.chainID == "" {
 		return fmt.Errorf("%w: give --chain-id", usage.Err)
 	}
@@ -103,7 +102,7 @@ func (f *initFlags) assemble(out io.Writer, paths []string) error {
 	if cards, err = config.Assemble(f.dir, g, cards); err != nil {
 		return err
 	}
-	var directory devnet.Directory
+	var directory config.Directory
 	for _, card := range cards {
 		directory.Endpoints = append(directory.Endpoints, card.API)
 	}

@@ -6,23 +6,18 @@ import (
 	"net"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/internal/feed"
-	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 type initFlags struct {
-	stockDomains                     bool
-	dir, chainID                     string
-	hosts, prices, custodians, funds []string
-	port, threshold                  int
+	genesisFlags
+	hosts, prices []string
+	port          int
 }
 
 func initCommand() *cobra.Command {
@@ -46,21 +41,12 @@ every home folder before the first start.`,
 	flags.StringVar(&f.chainID, "chain-id", "", "the network's name, which every signature covers (default: a random one)")
 	flags.IntVar(&f.port, "port", 8080, "the first port on each host")
 	pricesFlag(cmd, &f.prices)
-	f.defineGenesis(cmd)
+	f.define(cmd)
 	return cmd
 }
 
 func pricesFlag(cmd *cobra.Command, prices *[]string) {
 	cmd.Flags().StringSliceVar(prices, "prices", []string{"binance", "kraken", "okx"}, "price sources: presets (binance, coinbase, kraken, okx), or URLs that serve {\"BTC\":\"65000.5\",...}")
-}
-
-func (f *initFlags) defineGenesis(cmd *cobra.Command) {
-	flags := cmd.Flags()
-	flags.StringVar(&f.dir, "dir", "halyard-net", "the folder to write")
-	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
-	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit (default: a majority)")
-	flags.BoolVar(&f.stockDomains, "stock-domains", false, "accept unmodified Hyperliquid clients, whose signatures are then good on Hyperliquid too")
-	flags.StringArrayVar(&f.funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
 }
 
 func (f *initFlags) run(out io.Writer) error {
@@ -75,7 +61,7 @@ func (f *initFlags) run(out io.Writer) error {
 	if err := config.Found(f.dir, g, configs); err != nil {
 		return err
 	}
-	directory, err := devnet.Directory{Endpoints: apis}.Write(f.dir)
+	directory, err := config.Directory{Endpoints: apis}.Write(f.dir)
 	if err != nil {
 		return err
 	}
@@ -86,46 +72,6 @@ func (f *initFlags) run(out io.Writer) error {
 	fmt.Fprintf(out, "\nTraders need %s and the genesis.json beside it.\n", directory)
 	f.warn(out, g)
 	return nil
-}
-
-// warn says what a new genesis risks.
-func (f *initFlags) warn(out io.Writer, g *genesis.Genesis) {
-	if f.stockDomains {
-		fmt.Fprint(out, "\n"+replayWarning)
-	}
-	if len(g.Accounts) == 0 && len(g.Custodians.Keys) == 0 {
-		fmt.Fprintln(out, "Nobody can ever hold money on this network: it was made without --fund or --custodians.")
-	}
-}
-
-func (f *initFlags) genesis() (*genesis.Genesis, error) {
-	accounts, err := parseFunds(f.funds)
-	if err != nil {
-		return nil, err
-	}
-	g := &genesis.Genesis{
-		ChainID:    f.chainID,
-		Time:       time.Now().UTC().Truncate(time.Second),
-		Rules:      genesis.DefaultRules(),
-		Markets:    devnet.Markets(),
-		Custodians: genesis.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: f.threshold},
-		Accounts:   accounts,
-	}
-	if g.ChainID == "" {
-		g.ChainID = devnet.RandomChainID("halyard")
-	}
-	if g.EIP712 = genesis.OwnDomains(g.ChainID); f.stockDomains {
-		g.EIP712 = genesis.StockDomains(g.ChainID)
-	}
-	for i, text := range f.custodians {
-		if err := g.Custodians.Keys[i].UnmarshalText([]byte(text)); err != nil {
-			return nil, fmt.Errorf("%w: --custodians: %w", usage.Err, err)
-		}
-	}
-	if f.threshold == 0 && len(f.custodians) > 0 {
-		g.Custodians.Threshold = len(f.custodians)/2 + 1
-	}
-	return g, nil
 }
 
 // configs returns each validator's config and the URL of its API.
@@ -177,23 +123,4 @@ func priceSources(names []string) (sources []feed.Source) {
 		}
 	}
 	return sources
-}
-
-// parseFunds reads the values of --fund.
-func parseFunds(funds []string) ([]genesis.Account, error) {
-	accounts := make([]genesis.Account, len(funds))
-	for i, fund := range funds {
-		address, usd, ok := strings.Cut(fund, "=")
-		if !ok {
-			return nil, fmt.Errorf("%w: --fund %s must be ADDRESS=USD", usage.Err, fund)
-		}
-		var err error
-		if accounts[i].Address, err = unit.ParseAddress(address); err == nil {
-			accounts[i].Collateral, err = unit.ParseMicros(usd)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%w: --fund: %w", usage.Err, err)
-		}
-	}
-	return accounts, nil
 }

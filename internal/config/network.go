@@ -2,10 +2,12 @@ package config
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -72,3 +74,6 @@ func NewKey() ed25519.PrivateKey {
 	_, key, _ := ed25519.GenerateKey(nil) // the system's source of randomness cannot fail
 	return key
 }
+
+// RandomChainID names a network so that no signature made for another is good on it.
+func RandomChainID(prefix string) string { return prefix + "-" + strings.ToLower(rand.Text()[:8]) }

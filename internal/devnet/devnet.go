@@ -56,7 +56,7 @@ type Options struct {
 	FundingInterval time.Duration
 
 	// Ready is called once, when every validator is trading.
-	Ready func(*genesis.Genesis, Directory)
+	Ready func(*genesis.Genesis, config.Directory)
 }
 
 // Run runs a devnet until ctx ends, and leaves no process behind.
@@ -103,7 +103,7 @@ type devnet struct {
 	Options
 	genesis   *genesis.Genesis
 	sites     *sites
-	directory Directory
+	directory config.Directory
 	processes []*process
 	exited    chan *process
 }
@@ -191,7 +191,7 @@ func trading(ctx context.Context, endpoint string, since time.Time) bool {
 	s := response.Msg
 	// A network that resumes resets its book, and then refuses IDs up to a floor.
 	current := s.Time > max(since.UnixMicro(), int64(s.IdFloor))
-	return s.Voting && s.HasBook && !s.CatchingUp && current && s.BookHeight+1 >= s.Height && knowsAll(ctx, exchange) && priced(ctx, exchange)
+	return s.Witnessing && !s.CatchingUp && current && knowsAll(ctx, exchange) && priced(ctx, exchange)
 }
 
 // priced reports whether every index is fresh. Until then no money can move.

@@ -72,10 +72,10 @@ func (o Options) stored() (*genesis.Genesis, error) {
 func (o Options) found(s *sites) (*genesis.Genesis, error) {
 	faucet := config.NewKey()
 	g := &genesis.Genesis{
-		ChainID:    RandomChainID(config.DevnetPrefix),
+		ChainID:    config.RandomChainID(config.DevnetPrefix),
 		Time:       time.Now().UTC().Truncate(time.Second),
 		Rules:      genesis.DefaultRules(),
-		Markets:    Markets(),
+		Markets:    config.DefaultMarkets(),
 		Custodians: genesis.Custodians{Keys: []unit.Key{signature.KeyOf(faucet)}, Threshold: 1},
 		Insurance:  insuranceFund,
 	}

@@ -71,8 +71,8 @@ func (s *sites) place(c config.Config, validator int) config.Config {
 	return c
 }
 
-func (s *sites) directory() Directory {
-	d := Directory{Faucet: "http://" + s.services.Addr().String()}
+func (s *sites) directory() config.Directory {
+	d := config.Directory{Faucet: "http://" + s.services.Addr().String()}
 	for _, l := range s.listens {
 		d.Endpoints = append(d.Endpoints, "http://"+l.API)
 	}

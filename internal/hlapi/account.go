@@ -6,7 +6,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -58,10 +57,8 @@ type leverage struct {
 	RawUSD *unit.Micros `json:"rawUsd,omitempty"`
 }
 
-func maxLeverage(m *genesis.Market) int64 { return int64(hyperliquid.MaxLeverage(m)) }
-
 func leverageOf(m *genesis.Market, v *ledger.PositionView) leverage {
-	l := leverage{Type: "cross", Value: cmp.Or(int64(v.Leverage), maxLeverage(m))}
+	l := leverage{Type: "cross", Value: cmp.Or(int64(v.Leverage), m.MaxLeverage())}
 	if v.Isolated {
 		l.Type, l.RawUSD = "isolated", new(v.Margin-v.FundingOwed-v.Cost)
 	}
@@ -95,7 +92,7 @@ func (s *Server) clearinghouse(p present, user unit.Address) *clearinghouse {
 func (s *Server) describePosition(v *ledger.PositionView) position {
 	m := &s.genesis.Markets[v.Market]
 	p := position{
-		Coin: s.coin(v.Market), Szi: m.FormatSize(v.Size), Leverage: leverageOf(m, v), MaxLeverage: maxLeverage(m),
+		Coin: s.coin(v.Market), Szi: m.FormatSize(v.Size), Leverage: leverageOf(m, v), MaxLeverage: m.MaxLeverage(),
 		EntryPx: averagePrice(m, wide.Of(v.Cost).Abs(), abs(v.Size)),
 		Value:   abs(v.Cost + v.Unrealised), UnrealizedPnl: v.Unrealised, MarginUsed: v.InitialMargin,
 	}

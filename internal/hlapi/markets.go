@@ -17,7 +17,7 @@ func (s *Server) meta() object {
 	listed := map[int64]bool{}
 	for i := range s.genesis.Markets {
 		m := &s.genesis.Markets[i]
-		most := maxLeverage(m)
+		most := m.MaxLeverage()
 		universe = append(universe, object{"name": s.coin(unit.Market(i)), "szDecimals": hyperliquid.SizeDecimals(m), "maxLeverage": most, "marginTableId": most})
 		if !listed[most] {
 			listed[most] = true

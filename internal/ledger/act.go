@@ -128,7 +128,7 @@ func (d *Draft) setLeverage(t *Trader, a *envelope.AccountAction) refusal.Code {
 		return refusal.InsufficientFunds
 	}
 	s := t.stake(a.Market)
-	if unit.Decimal(a.Leverage)*s.market.spec.InitialMargin > unit.Million || s.position.Size != 0 && s.position.Isolated != a.Isolated {
+	if int64(a.Leverage) > s.market.spec.MaxLeverage() || s.position.Size != 0 && s.position.Isolated != a.Isolated {
 		return refusal.BadLeverage
 	}
 	before := s.position.Health(&s.market.mark).Initial

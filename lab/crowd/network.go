@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/devnet"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -24,8 +23,8 @@ const (
 // all the bots, so no address is limited; and no price source moves the indexes.
 func Found(dir string, hosts []string, port, bots int) (*genesis.Genesis, error) {
 	g := &genesis.Genesis{
-		ChainID: devnet.RandomChainID("crowd"), Time: time.Now().UTC().Truncate(time.Second),
-		Rules: genesis.DefaultRules(), Markets: devnet.Markets(),
+		ChainID: config.RandomChainID("crowd"), Time: time.Now().UTC().Truncate(time.Second),
+		Rules: genesis.DefaultRules(), Markets: config.DefaultMarkets(),
 	}
 	g.EIP712 = genesis.StockDomains(g.ChainID)
 	for bot := probe; bot < bots; bot++ {

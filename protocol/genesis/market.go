@@ -36,6 +36,9 @@ func (m *Market) StartPrice() unit.Ticks { return unit.Ticks(m.Price / m.Tick) }
 // MaxPrice is the highest price of an order or of the index.
 func (m *Market) MaxPrice() unit.Ticks { return unit.Ticks(MaxLotValue / m.StepValue()) }
 
+// MaxLeverage is the highest that an account may choose.
+func (m *Market) MaxLeverage() int64 { return int64(unit.Million / m.InitialMargin) }
+
 // Notional is the value of size at price. It reports false on overflow, since
 // both numbers come from a trader and a wrapped product would mint collateral.
 func (m *Market) Notional(price unit.Ticks, size unit.Lots) (unit.Micros, bool) {

@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // An asset's id is its market's index, and its coin the market's name. Prices and
@@ -15,6 +14,3 @@ func SizeDecimals(m *genesis.Market) int {
 	_, fraction, _ := strings.Cut(m.Lot.String(), ".")
 	return len(fraction)
 }
-
-// MaxLeverage is the highest leverage that m allows.
-func MaxLeverage(m *genesis.Market) int { return int(unit.Million / m.InitialMargin) }

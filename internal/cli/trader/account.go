@@ -109,7 +109,7 @@ account. An isolated one has margin of its own, and can lose no more than that.`
 		if err != nil {
 			return err
 		}
-		if most := unit.Million / int64(m.InitialMargin); times < 1 || int64(times) > most {
+		if most := m.MaxLeverage(); times < 1 || int64(times) > most {
 			return refusal.Errorf(refusal.BadLeverage, "%s allows from 1x to %dx", m.Name, most)
 		}
 		mode := "cross"

@@ -19,7 +19,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
-	"github.com/halyard-exchange/halyard/internal/devnet"
+	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -41,7 +41,7 @@ type session struct {
 
 	cmd       *cobra.Command
 	out       io.Writer
-	directory devnet.Directory // with Endpoints narrowed by --via
+	directory config.Directory // with Endpoints narrowed by --via
 	genesis   *genesis.Genesis
 	client    *client.Client
 }
@@ -126,12 +126,12 @@ func (s *session) loadNetwork() error {
 	}
 	path := cmp.Or(s.networkFlag, os.Getenv("HALYARD_NETWORK"))
 	if path == "" {
-		if path = filepath.Join(Home(), "network.json"); !exists(path) {
+		if path = filepath.Join(Home(), config.DirectoryFile); !exists(path) {
 			path = filepath.Join(Home(), "devnet")
 		}
 	}
 	if filepath.Ext(path) != ".json" {
-		path = filepath.Join(path, "network.json")
+		path = filepath.Join(path, config.DirectoryFile)
 	}
 	text, err := os.ReadFile(path)
 	if err != nil {

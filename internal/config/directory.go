@@ -1,16 +1,13 @@
-package devnet
+package config
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"strings"
-
-	"github.com/halyard-exchange/halyard/internal/config"
 )
 
-const directoryFile = "network.json"
+// DirectoryFile holds a Directory.
+const DirectoryFile = "network.json"
 
 // A Directory tells the trader commands where a network is.
 type Directory struct {
@@ -21,11 +18,8 @@ type Directory struct {
 
 // Write puts d beside the genesis in dir, and returns its path.
 func (d Directory) Write(dir string) (string, error) {
-	d.Genesis = config.GenesisFile
+	d.Genesis = GenesisFile
 	text, _ := json.MarshalIndent(d, "", "  ") // strings always marshal
-	path := filepath.Join(dir, directoryFile)
+	path := filepath.Join(dir, DirectoryFile)
 	return path, os.WriteFile(path, append(text, '\n'), 0o644)
 }
-
-// RandomChainID names a network so that no signature made for another is good on it.
-func RandomChainID(prefix string) string { return prefix + "-" + strings.ToLower(rand.Text()[:8]) }

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// genesisFlags describe a new network but for its validators, to both `halyard init` and `halyard genesis`.
+type genesisFlags struct {
+	dir, chainID      string
+	custodians, funds []string
+	threshold         int
+	stockDomains      bool
+}
+
+func (f *genesisFlags) define(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", "halyard-net", "the folder to write")
+	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
+	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit (default: a majority)")
+	flags.BoolVar(&f.stockDomains, "stock-domains", false, "accept unmodified Hyperliquid clients, whose signatures are then good on Hyperliquid too")
+	flags.StringArrayVar(&f.funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
+}
+
+// warn says what a new genesis risks.
+func (f *genesisFlags) warn(out io.Writer, g *genesis.Genesis) {
+	if f.stockDomains {
+		fmt.Fprint(out, "\n"+replayWarning)
+	}
+	if len(g.Accounts) == 0 && len(g.Custodians.Keys) == 0 {
+		fmt.Fprintln(out, "Nobody can ever hold money on this network: it was made without --fund or --custodians.")
+	}
+}
+
+func (f *genesisFlags) genesis() (*genesis.Genesis, error) {
+	accounts, err := parseFunds(f.funds)
+	if err != nil {
+		return nil, err
+	}
+	g := &genesis.Genesis{
+		ChainID:    f.chainID,
+		Time:       time.Now().UTC().Truncate(time.Second),
+		Rules:      genesis.DefaultRules(),
+		Markets:    config.DefaultMarkets(),
+		Custodians: genesis.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: f.threshold},
+		Accounts:   accounts,
+	}
+	if g.ChainID == "" {
+		g.ChainID = config.RandomChainID("halyard")
+	}
+	if g.EIP712 = genesis.OwnDomains(g.ChainID); f.stockDomains {
+		g.EIP712 = genesis.StockDomains(g.ChainID)
+	}
+	for i, text := range f.custodians {
+		if err := g.Custodians.Keys[i].UnmarshalText([]byte(text)); err != nil {
+			return nil, fmt.Errorf("%w: --custodians: %w", usage.Err, err)
+		}
+	}
+	if f.threshold == 0 && len(f.custodians) > 0 {
+		g.Custodians.Threshold = len(f.custodians)/2 + 1
+	}
+	return g, nil
+}
+
+// parseFunds reads the values of --fund.
+func parseFunds(funds []string) ([]genesis.Account, error) {
+	accounts := make([]genesis.Account, len(funds))
+	for i, fund := range funds {
+		address, usd, ok := strings.Cut(fund, "=")
+		if !ok {
+			return nil, fmt.Errorf("%w: --fund %s must be ADDRESS=USD", usage.Err, fund)
+		}
+		var err error
+		if accounts[i].Address, err = unit.ParseAddress(address); err == nil {
+			accounts[i].Collateral, err = unit.ParseMicros(usd)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: --fund: %w", usage.Err, err)
+		}
+	}
+	return accounts, nil
+}
