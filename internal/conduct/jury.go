@@ -102,21 +102,11 @@ func (j *Jury) hear(from unit.Validator, suspects []byte, now time.Time) {
 func (j *Jury) PassOver(v unit.Validator, now time.Time) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	var against, fit int64
-	aside := false
-	for i, o := range j.opinions {
-		if now.Sub(o.heard) >= opinionLife {
-			continue
-		}
-		juror, power := unit.Validator(i), j.standing.validators[i].Power
-		if o.names(v) {
-			against, aside = against+power, aside || juror == v
-		}
-		if !o.names(juror) {
-			fit += power
-		}
+	fit := func(juror int) bool {
+		return j.opinions[juror].current(now) && !j.opinions[juror].names(unit.Validator(juror), now)
 	}
-	return 2*against > j.standing.validators.Power() || aside && fit >= j.standing.validators.OneHonest()
+	return j.most(func(juror int) bool { return j.opinions[juror].names(v, now) }) ||
+		j.opinions[v].names(v, now) && j.power(fit) >= j.standing.validators.OneHonest()
 }
 
 // Deserted reports whether over half of the power suspects v or has left its round.
@@ -124,13 +114,24 @@ func (j *Jury) PassOver(v unit.Validator, now time.Time) bool {
 func (j *Jury) Deserted(v unit.Validator, left func(validator int) bool, now time.Time) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	var against int64
-	for i, o := range j.opinions {
-		if now.Sub(o.heard) < opinionLife && o.names(v) || left(i) {
-			against += j.standing.validators[i].Power
-		}
-	}
-	return 2*against > j.standing.validators.Power()
+	return j.most(func(juror int) bool { return j.opinions[juror].names(v, now) || left(juror) })
 }
 
-func (o opinion) names(v unit.Validator) bool { return o.suspects[v/8]>>(v%8)&1 == 1 }
+func (j *Jury) most(counts func(juror int) bool) bool {
+	return 2*j.power(counts) > j.standing.validators.Power()
+}
+
+func (j *Jury) power(counts func(juror int) bool) (power int64) {
+	for juror, v := range j.standing.validators {
+		if counts(juror) {
+			power += v.Power
+		}
+	}
+	return power
+}
+
+func (o opinion) current(now time.Time) bool { return now.Sub(o.heard) < opinionLife }
+
+func (o opinion) names(v unit.Validator, now time.Time) bool {
+	return o.current(now) && o.suspects[v/8]>>(v%8)&1 == 1
+}
