@@ -74,8 +74,9 @@ func genesisCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "genesis --chain-id ID CARD...", Short: "Assemble a network's genesis from its validators' cards",
 		Long: `Check each card, and write the folder that every operator needs for "halyard join".
-It needs no secret and makes none. All validators get the same power. To change
-that, or markets or rules, edit genesis.json; "halyard check --genesis" gives its new hash.`,
+It needs no secret and makes none. All validators get the same power, and the order
+of their turns is drawn at random, so run it only once every card is in. To change
+those, or markets or rules, edit genesis.json; "halyard check --genesis" gives its new hash.`,
 		Example: "  halyard genesis --chain-id halyard-1 --custodians KEY,KEY,KEY cards/*.json",
 		Args:    usage.Arguments(1, genesis.MaxValidators),
 		RunE:    func(cmd *cobra.Command, paths []string) error { return f.assemble(cmd.OutOrStdout(), paths) },

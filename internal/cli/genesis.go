@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"strings"
@@ -49,6 +50,7 @@ func (f *genesisFlags) genesis() (*genesis.Genesis, error) {
 	g := &genesis.Genesis{
 		ChainID:    f.chainID,
 		Time:       time.Now().UTC().Truncate(time.Second),
+		Draw:       rand.Text(),
 		Rules:      genesis.DefaultRules(),
 		Markets:    config.DefaultMarkets(),
 		Custodians: genesis.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: f.threshold},

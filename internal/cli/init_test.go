@@ -32,6 +32,9 @@ func TestInitWritesAHomeForEachHost(t *testing.T) {
 	if c.Listen.API != ":9005" || c.Listen.Admin != "127.0.0.1:9006" || c.Peers[1].Consensus != "[::1]:9002" || c.Peers[2].Orders != "a.example:9009" {
 		t.Errorf("listens on %+v with peers %+v", c.Listen, c.Peers)
 	}
+	if g.Draw == "" {
+		t.Error("the order of turns was not drawn")
+	}
 	if len(g.Markets) != 40 || g.Custodians.Threshold != 2 || g.Accounts[0].Collateral != 25*unit.USD/2 {
 		t.Errorf("%d markets, custodians %+v, accounts %+v", len(g.Markets), g.Custodians, g.Accounts)
 	}

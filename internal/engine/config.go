@@ -52,7 +52,7 @@ type Peer struct {
 	Address string
 }
 
-// Config describes one validator's engine. ChainID, GenesisTime, Validators and
+// Config describes one validator's engine. ChainID, GenesisTime, Validators, Turns and
 // MaxBlockBytes must be the same on every validator.
 type Config struct {
 	Dir         string // holds the blocks, the write-ahead log and the last signature
@@ -61,6 +61,9 @@ type Config struct {
 	Validators  []Validator        // in genesis order, which numbers them
 	Key         ed25519.PrivateKey // authenticates connections
 	Listen      string             // host:port
+
+	// Turns lists every validator once, in the order in which those of equal power propose.
+	Turns []int
 
 	// Votes and proposals are signed by Remote if it is set, else with
 	// ConsensusKey, else with Key.
@@ -142,6 +145,9 @@ func (c Config) check() (self int, err error) {
 	if err := checkValidators(c.Validators); err != nil {
 		return 0, err
 	}
+	if err := checkTurns(c.Turns, len(c.Validators)); err != nil {
+		return 0, err
+	}
 	public := c.Key.Public().(ed25519.PublicKey)
 	self = slices.IndexFunc(c.Validators, func(v Validator) bool { return bytes.Equal(v.nodeKey(), public) })
 	if self < 0 {
@@ -172,6 +178,15 @@ func checkValidators(validators []Validator) error {
 		}
 		seen[string(v.PubKey)] = true
 		total += v.Power
+	}
+	return nil
+}
+
+func checkTurns(turns []int, validators int) error {
+	for v := range validators {
+		if len(turns) != validators || !slices.Contains(turns, v) {
+			return fmt.Errorf("the turns %v do not list each of %d validators once", turns, validators)
+		}
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -90,11 +89,7 @@ func fakeMesh(t *testing.T, n int, down ...int) (mesh []*direct, received [][]me
 	received = make([][]message, n)
 	for self := range n {
 		cfg := testConfig("", self, make([]string, n), 0).withDefaults()
-		genesis, _ := cfg.genesis()
-		state, err := sm.MakeGenesisState(genesis)
-		if err != nil {
-			t.Fatal(err)
-		}
+		state := firstState(t, cfg)
 		mesh = append(mesh, newDirect(&Engine{cfg: cfg, self: self, schedule: newSchedule(state, newRoster(cfg.Validators))}))
 	}
 	for from := range n {

@@ -158,7 +158,11 @@ func (e *Engine) replay(conns proxy.AppConns, app App) (sm.State, error) {
 	if err != nil {
 		return sm.State{}, err
 	}
-	state, err := e.loadState(genesis, app)
+	first, err := e.cfg.firstState(genesis)
+	if err != nil {
+		return sm.State{}, err
+	}
+	state, err := e.loadState(first, app)
 	if err != nil {
 		return sm.State{}, fmt.Errorf("%s: %w", e.cfg.Dir, err)
 	}
@@ -171,16 +175,16 @@ func (e *Engine) replay(conns proxy.AppConns, app App) (sm.State, error) {
 }
 
 // loadState checks the stores against genesis and the app, completing any jump.
-func (e *Engine) loadState(genesis *types.GenesisDoc, app App) (sm.State, error) {
-	state, err := e.stores.loadState(genesis)
+func (e *Engine) loadState(first sm.State, app App) (sm.State, error) {
+	state, err := e.stores.loadState(first)
 	if err != nil {
 		return state, err
 	}
 	e.validators = sharedSet(state.Validators)
-	if err := e.land(genesis, app); err != nil {
+	if err := e.land(first, app); err != nil {
 		return state, err
 	}
-	if state, err = e.stores.loadState(genesis); err != nil {
+	if state, err = e.stores.loadState(first); err != nil {
 		return state, err
 	}
 	applied, _ := app.Last()

@@ -186,6 +186,7 @@ func TestStartRefuses(t *testing.T) {
 	refuses("repeated key", &chainApp{}, func(c *Config) { c.Validators = append(c.Validators, c.Validators[0]) })
 	refuses("holds chain", &chainApp{}, func(c *Config) { c.ChainID = "other" })
 	refuses("other validators", &chainApp{}, func(c *Config) { c.Validators = []Validator{{PubKey: c.Validators[0].PubKey, Power: 5}} })
+	refuses("do not list each", &chainApp{}, func(c *Config) { c.Turns = []int{1} })
 	refuses("AppHash", &chainApp{durable: 1, roots: [][32]byte{{1}}, blocks: []Decided{{}}}, func(*Config) {})
 	if err := os.Remove(filepath.Join(good.Dir, lastSignatureFile)); err != nil {
 		t.Fatal(err)

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -110,6 +111,7 @@ func testConfig(dir string, self int, addresses []string, degree int) Config {
 	for i := range addresses {
 		cfg.Validators = append(cfg.Validators, Validator{PubKey: testKey(i).Public().(ed25519.PublicKey), Power: 1})
 	}
+	cfg.Turns = rand.New(rand.NewPCG(0, 0)).Perm(len(addresses))
 	if degree == 0 {
 		degree = len(addresses)
 	}

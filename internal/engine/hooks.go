@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -209,6 +210,23 @@ func (e *Engine) ingest(b *proved) error {
 		return nil
 	}
 	return fmt.Errorf("decided block %d: %w", b.Height, err)
+}
+
+// firstState is CometBFT's state before any block, with the rotation set to follow
+// Turns. CometBFT starts all priorities at zero and breaks ties by address. Here they
+// start a step apart, so equal validators never tie. No hash or vote covers them.
+func (c Config) firstState(genesis *types.GenesisDoc) (sm.State, error) {
+	state, err := sm.MakeGenesisState(genesis)
+	if err != nil {
+		return state, err
+	}
+	roster := newRoster(c.Validators)
+	for _, v := range state.Validators.Validators {
+		v.ProposerPriority = -int64(slices.Index(c.Turns, roster.index(v.Address)))
+	}
+	state.Validators.IncrementProposerPriority(1)
+	state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
+	return state, nil
 }
 
 // sharedSet copies a set, and fills the caches that would make concurrent reads race.

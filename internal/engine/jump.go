@@ -53,7 +53,7 @@ func (e *Engine) PrepareJump(ctx context.Context, height uint64) error {
 }
 
 // land completes a jump if the app has made it, and otherwise forgets it.
-func (e *Engine) land(genesis *types.GenesisDoc, app App) error {
+func (e *Engine) land(first sm.State, app App) error {
 	stored, err := e.stores.db.Get(jumpKey)
 	if err != nil || stored == nil {
 		return err
@@ -67,11 +67,7 @@ func (e *Engine) land(genesis *types.GenesisDoc, app App) error {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if height, root := app.Last(); int64(height) == b.Height {
-		state, err := stateAfter(genesis, b, root)
-		if err != nil {
-			return err
-		}
-		if err := e.stores.restartFrom(b, state); err != nil {
+		if err := e.stores.restartFrom(b, stateAfter(first, b, root)); err != nil {
 			return err
 		}
 	}
@@ -92,20 +88,17 @@ func (s *stores) restartFrom(b *proved, state sm.State) error {
 }
 
 // stateAfter is CometBFT's state after a block. With fixed validators and
-// parameters, all of it follows from genesis, that block and the app's root.
+// parameters, all of it follows from the first state, that block and the app's root.
 // The next block's header repeats that root, so a wrong one stops the engine.
-func stateAfter(genesis *types.GenesisDoc, b *proved, root [32]byte) (sm.State, error) {
-	state, err := sm.MakeGenesisState(genesis)
-	if err != nil {
-		return state, err
-	}
+func stateAfter(first sm.State, b *proved, root [32]byte) sm.State {
+	state := first.Copy()
 	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = b.Height, b.commit.BlockID, b.Time
 	state.LastValidators = rotated(state.Validators, b.Height-1)
 	state.Validators = state.LastValidators.CopyIncrementProposerPriority(1)
 	state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
 	state.LastHeightValidatorsChanged, state.LastHeightConsensusParamsChanged = b.Height+2, b.Height+1
 	state.LastResultsHash, state.AppHash = sm.TxResultsHash(blankResults(len(b.Txs))), root[:]
-	return state, nil
+	return state
 }
 
 func blankResults(txs int) []*abci.ExecTxResult {
@@ -116,14 +109,17 @@ func blankResults(txs int) []*abci.ExecTxResult {
 	return results
 }
 
-// rotated is a set after that many turns. The rotation repeats, with equal
-// powers after one turn each, so the cost does not grow with the chain.
+// rotated is a set after that many turns. The rotation comes to repeat, with equal
+// powers after one turn each, so the cost does not grow with the chain. The repeat is
+// looked for against a mark that moves up at each power of two (Brent's method).
 func rotated(first *types.ValidatorSet, turns int64) *types.ValidatorSet {
-	set := first.Copy()
+	set, mark, marked := first.Copy(), first, int64(0)
 	for done := int64(1); done <= turns; done++ {
 		set.IncrementProposerPriority(1)
-		if slices.EqualFunc(set.Validators, first.Validators, func(a, b *types.Validator) bool { return a.ProposerPriority == b.ProposerPriority }) {
-			turns = done + turns%done
+		if slices.EqualFunc(set.Validators, mark.Validators, func(a, b *types.Validator) bool { return a.ProposerPriority == b.ProposerPriority }) {
+			turns = done + (turns-done)%(done-marked)
+		} else if done >= 2*marked {
+			mark, marked = set.Copy(), done
 		}
 	}
 	return set

@@ -4,18 +4,15 @@ import (
 	"errors"
 	"slices"
 	"testing"
-
-	sm "github.com/cometbft/cometbft/state"
 )
 
 func TestRotatedEqualsTakingEveryTurn(t *testing.T) {
-	for _, powers := range [][]int64{{1}, {1, 1, 1, 1}, {5, 3, 1, 1}, {1000, 7, 6, 90, 2}} {
+	for _, powers := range [][]int64{{1}, {1, 1, 1, 1}, {5, 3, 1, 1}, {1, 2, 1, 2, 1, 1, 3}, {1000, 7, 6, 90, 2}} {
 		cfg := testConfig("", 0, make([]string, len(powers)), 0).withDefaults()
 		for v, power := range powers {
 			cfg.Validators[v].Power = power
 		}
-		genesis, _ := cfg.genesis()
-		state, _ := sm.MakeGenesisState(genesis)
+		state := firstState(t, cfg)
 		for turns, want := int64(0), state.Validators; turns < 50; turns, want = turns+1, want.CopyIncrementProposerPriority(1) {
 			if got := rotated(state.Validators, turns); got.String() != want.String() {
 				t.Fatalf("powers %v after %d turns: %v, want %v", powers, turns, got, want)

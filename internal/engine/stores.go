@@ -11,7 +11,6 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
-	"github.com/cometbft/cometbft/types"
 	leveldberrors "github.com/syndtr/goleveldb/leveldb/errors"
 	"github.com/syndtr/goleveldb/leveldb/storage"
 )
@@ -77,17 +76,19 @@ func (s *stores) agree(state sm.State, app int64) error {
 func (s *stores) close() error { return s.db.Close() }
 
 // loadState returns the state after the last stored block, having checked that
-// it belongs to the chain of genesis.
-func (s *stores) loadState(genesis *types.GenesisDoc) (sm.State, error) {
-	state, err := s.state.LoadFromDBOrGenesisDoc(genesis)
+// it belongs to the chain that begins with first.
+func (s *stores) loadState(first sm.State) (sm.State, error) {
+	state, err := s.state.Load()
 	switch {
 	case err != nil:
 		return state, err
-	case state.ChainID != genesis.ChainID:
-		return state, fmt.Errorf("it holds chain %q, not %q", state.ChainID, genesis.ChainID)
-	case !bytes.Equal(state.Validators.Hash(), genesis.ValidatorHash()):
+	case state.IsEmpty():
+		return first.Copy(), nil
+	case state.ChainID != first.ChainID:
+		return state, fmt.Errorf("it holds chain %q, not %q", state.ChainID, first.ChainID)
+	case !bytes.Equal(state.Validators.Hash(), first.Validators.Hash()):
 		return state, errors.New("it holds a chain with other validators")
-	case !bytes.Equal(state.ConsensusParams.Hash(), genesis.ConsensusParams.Hash()):
+	case !bytes.Equal(state.ConsensusParams.Hash(), first.ConsensusParams.Hash()):
 		return state, errors.New("it holds a chain with another limit on block size")
 	}
 	return state, nil

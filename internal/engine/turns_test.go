@@ -17,18 +17,67 @@ import (
 )
 
 // rotation lists the validators in the order in which they first propose.
-func (w *network) rotation() (order []int) {
-	genesis, err := w.configs[0].withDefaults().genesis()
+func (w *network) rotation() []int { return w.configs[0].Turns }
+
+func firstState(t *testing.T, cfg Config) sm.State {
+	t.Helper()
+	genesis, err := cfg.withDefaults().genesis()
 	if err != nil {
-		w.t.Fatal(err)
+		t.Fatal(err)
 	}
-	state, err := sm.MakeGenesisState(genesis)
+	state, err := cfg.firstState(genesis)
 	if err != nil {
-		w.t.Fatal(err)
+		t.Fatal(err)
 	}
-	s := newSchedule(state, newRoster(w.configs[0].Validators))
-	s.extend(len(w.configs))
-	return s.upcoming
+	return state
+}
+
+func TestTurnsAreTakenInTheOrderGivenAcrossARestart(t *testing.T) {
+	const n = 5
+	w := newNetwork(t, n, 0)
+	order := w.rotation()
+	w.start(w.all()...)
+	w.reach(n+2, w.all()...)
+	for _, e := range w.engines {
+		e.Stop()
+	}
+	w.start(w.all()...)
+	w.reach(3*n, w.all()...)
+	for height := 1; height <= 3*n; height++ {
+		// A later round may decide an earlier one's block, but never the reverse.
+		d, _ := w.apps[0].block(height)
+		if turn := (slices.Index(order, d.Proposer) + n - (height-1)%n) % n; turn > int(d.Round) {
+			t.Errorf("validator %d proposed block %d by round %d, with turns in the order %v", d.Proposer, height, d.Round, order)
+		}
+	}
+}
+
+// CometBFT rescales priorities that are far apart once a call. If it ever did, a
+// validator that skipped rounds would disagree with the rest on the proposer.
+func TestUnequalValidatorsGetTheirShareAndAgreeAfterSkippingRounds(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 100 {
+		cfg := testConfig("", 0, make([]string, 1+random.IntN(12)), 0)
+		cfg.Turns = random.Perm(len(cfg.Validators))
+		for v := range cfg.Validators {
+			cfg.Validators[v].Power = 1 + random.Int64N(1<<random.IntN(5))
+		}
+		const cycles = 3
+		first, roster, turns := firstState(t, cfg).Validators, newRoster(cfg.Validators), make([]int64, len(cfg.Validators))
+		stepped := first.Copy()
+		for round := int32(1); int64(round) <= cycles*cfg.totalPower(); round++ {
+			stepped.IncrementProposerPriority(1)
+			proposer := roster.index(stepped.GetProposer().Address)
+			if turns[proposer]++; roster.index(first.CopyIncrementProposerPriority(round).GetProposer().Address) != proposer {
+				t.Fatalf("%v: skipping to round %d gives another proposer", first, round)
+			}
+		}
+		for v, validator := range cfg.Validators {
+			if extra := turns[v] - cycles*validator.Power; extra < -1 || extra > 1 {
+				t.Fatalf("%v: validator %d had %d turns in %d cycles", first, v, turns[v], cycles)
+			}
+		}
+	}
 }
 
 // voteFilter drops the votes that it does not like.

@@ -82,7 +82,7 @@ func (n *node) publishBook(height unit.Height, statements []block.Statement, ter
 
 func (n *node) engineConfig() engine.Config {
 	cfg := engine.Config{
-		Dir: filepath.Join(n.Dir, engineDir), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time,
+		Dir: filepath.Join(n.Dir, engineDir), ChainID: n.Genesis.ChainID, GenesisTime: n.Genesis.Time, Turns: n.Genesis.Turns(),
 		Key: n.Key, ConsensusKey: n.ConsensusKey, Listen: n.Settings.Listen.Consensus, Logger: n.Logger,
 		ProposeTimeout: n.Settings.ProposeTimeout.Duration, MaxBlockBytes: block.MaxBytes, KeepBlocks: n.Settings.KeepBlocks,
 		Recall: n.voter.Recall,

@@ -7,9 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cometbft/cometbft/crypto/ed25519"
-	"github.com/cometbft/cometbft/types"
-
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/link"
 	"github.com/halyard-exchange/halyard/lab/record"
@@ -126,7 +123,10 @@ func changes(w *workload.Workload) []time.Duration {
 
 // FaultOrder is the list that faults cut their slices from, if the chain is at height at time 0.
 func FaultOrder(w *workload.Workload, g *genesis.Genesis, height unit.Height) []int {
-	return w.FaultOrder(proposers(g.Validators, height+1))
+	if w.Network.FaultOrder == "address" {
+		g = &genesis.Genesis{Validators: g.Validators} // with no draw, turns go by address
+	}
+	return w.FaultOrder(proposers(g, height+1))
 }
 
 func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int) error {
@@ -195,16 +195,8 @@ func (n *Network) impose(c condition) error {
 
 // proposers lists validators of equal power in the order that they are due to
 // propose, starting at height.
-func proposers(validators genesis.Validators, height unit.Height) []int {
-	var members []*types.Validator
-	for _, v := range validators {
-		members = append(members, types.NewValidator(ed25519.PubKey(v.Key[:]), v.Power))
-	}
-	var turns []int // of heights 1 to n, which then repeat
-	for set := types.NewValidatorSet(members); len(turns) < len(validators); set.IncrementProposerPriority(1) {
-		index, _ := validators.Find(unit.Key(set.GetProposer().PubKey.Bytes()))
-		turns = append(turns, int(index))
-	}
+func proposers(g *genesis.Genesis, height unit.Height) []int {
+	turns := g.Turns() // of heights 1 to n, which then repeat
 	first := int(height-1) % len(turns)
 	return slices.Concat(turns[first:], turns[:first])
 }

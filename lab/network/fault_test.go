@@ -55,7 +55,7 @@ func TestEveryLinkGetsItsOwnPathAndFaults(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		x, order := wired(t, w), w.FaultOrder(proposers(g.Validators, 7))
+		x, order := wired(t, w), w.FaultOrder(proposers(g, 7))
 		routeAt := map[string]int{}
 		for i, r := range x.routes {
 			routeAt[r.Listen.String()] = i
@@ -132,8 +132,25 @@ func TestWhatCannotBeHonouredIsAnError(t *testing.T) {
 	}
 }
 
-func TestProposersFollowTheEnginesRotation(t *testing.T) {
-	g, err := Genesis(parse(t, 7, ""), time.Now())
+// The engine's tests show that it follows the genesis's turns.
+func TestProposerOrderFollowsTheDraw(t *testing.T) {
+	w := parse(t, 7, "[network]\nfault_order = 'proposer'")
+	g, err := Genesis(w, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for height := range 30 {
+		for turn, v := range FaultOrder(w, g, unit.Height(height)) {
+			if v != g.Turns()[(height+turn)%7] {
+				t.Fatalf("after height %d, turn %d is not validator %d's", height, turn, v)
+			}
+		}
+	}
+}
+
+func TestAddressOrderIsCometBFTsOwnRotation(t *testing.T) {
+	w := parse(t, 7, "[network]\nfault_order = 'address'")
+	g, err := Genesis(w, time.Now())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -143,7 +160,7 @@ func TestProposersFollowTheEnginesRotation(t *testing.T) {
 	}
 	set := types.NewValidatorSet(members)
 	for height := unit.Height(1); height < 30; height++ {
-		for turn, v := range proposers(g.Validators, height) {
+		for turn, v := range FaultOrder(w, g, height-1) {
 			due := set
 			for range turn {
 				due = due.CopyIncrementProposerPriority(1)

@@ -19,6 +19,7 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 	g := &genesis.Genesis{
 		ChainID:    "halyard-lab",
 		Time:       now.UTC().Truncate(time.Second),
+		Draw:       fmt.Sprint("seed ", w.Seed),
 		Rules:      genesis.DefaultRules(),
 		Custodians: genesis.Custodians{Keys: []unit.Key{signature.KeyOf(keyring.Custodian(w.Seed))}, Threshold: 1},
 	}

@@ -89,7 +89,7 @@ func mayLag(w *workload.Workload, v int) bool {
 	order := w.FaultOrder(nil)
 	return slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
 		return (f.Kind == workload.GossipDelay || f.Kind == workload.GossipCut) &&
-			(w.Network.FaultOrder == "proposer" || slices.Contains(f.Slice(order), v))
+			(w.Network.OrdersFaultsLate() || slices.Contains(f.Slice(order), v))
 	})
 }
 

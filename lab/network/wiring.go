@@ -117,7 +117,7 @@ func classify(w *workload.Workload) []int {
 	alike := func(a, b int) bool {
 		return w.Network.RegionOf[a] == w.Network.RegionOf[b] && !slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
 			// The proposers' order is known only at time 0, so any two may yet be parted.
-			return f.Kind == workload.Partition && (w.Network.FaultOrder == "proposer" || parts(order[f.From:f.To], a, b))
+			return f.Kind == workload.Partition && (w.Network.OrdersFaultsLate() || parts(order[f.From:f.To], a, b))
 		})
 	}
 	class := make([]int, w.Network.Validators)

@@ -43,12 +43,12 @@ func (f Fault) End() time.Duration { return f.At + f.Duration }
 func (f Fault) Slice(order []int) []int { return slices.Clone(order[f.From:f.To]) }
 
 // FaultOrder is the list of validators that faults cut their slices from. proposers
-// lists every validator in the order they are due to propose at time 0; it is nil if
-// that cannot be known.
+// lists every validator in the order they are due to propose at time 0 (for "address",
+// if the genesis had no draw); it is nil if that cannot be known.
 func (w *Workload) FaultOrder(proposers []int) []int {
 	order := w.random("fault order").Perm(w.Network.Validators)
 	switch w.Network.FaultOrder {
-	case "proposer":
+	case "proposer", "address":
 		if len(proposers) == len(order) {
 			return slices.Clone(proposers)
 		}

@@ -23,6 +23,11 @@ type Network struct {
 // F is the number of faulty validators that the network tolerates.
 func (n Network) F() int { return (n.Validators - 1) / 3 }
 
+// OrdersFaultsLate reports whether the fault order depends on the chain's height at time 0.
+func (n Network) OrdersFaultsLate() bool {
+	return n.FaultOrder == "proposer" || n.FaultOrder == "address"
+}
+
 func readNetwork(t *table, validators int) Network {
 	defer t.done()
 	if validators != 0 && t.keys != nil {
@@ -34,7 +39,7 @@ func readNetwork(t *table, validators int) Network {
 		RTT:         readRTT(t),
 		Jitter:      t.duration("jitter_ms", 5*time.Millisecond, nonNegative),
 		LossPercent: t.number("loss_percent", 0, between(0, 100)),
-		FaultOrder:  t.choice("fault_order", "random", "random", "busiest", "region", "proposer"),
+		FaultOrder:  t.choice("fault_order", "random", "random", "busiest", "region", "proposer", "address"),
 	}
 	regions := len(n.Regions)
 	equal := slices.Repeat([]float64{1 / float64(regions)}, regions)

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -18,6 +19,7 @@ type Genesis struct {
 	ChainID    string      `json:"chain_id"`
 	Time       time.Time   `json:"time"`
 	Validators Validators  `json:"validators"`
+	Draw       string      `json:"draw,omitempty"` // see Turns
 	Rules      Rules       `json:"rules"`
 	Markets    []Market    `json:"markets"`
 	Custodians Custodians  `json:"custodians"`
@@ -79,6 +81,21 @@ func (g *Genesis) Hash() unit.Hash {
 	}
 	text, _ := json.Marshal(&plain) // only a time beyond year 9999 can fail, and Validate refuses it
 	return unit.Sum(text)
+}
+
+// Turns lists the validators in the order in which those of equal power propose:
+// by the hash of Draw and then their key.
+//
+// Liars whose turns are in a row stop trading for one timeout each. So Draw should
+// be text that nobody could foresee when the keys were chosen. With none, this is
+// the order of their addresses, in which anyone can pick a place.
+func (g *Genesis) Turns() []int {
+	turns, tickets := make([]int, len(g.Validators)), make([]unit.Hash, len(g.Validators))
+	for i, v := range g.Validators {
+		turns[i], tickets[i] = i, unit.Sum(append([]byte(g.Draw), v.Key[:]...))
+	}
+	slices.SortFunc(turns, func(a, b int) int { return bytes.Compare(tickets[a][:], tickets[b][:]) })
+	return turns
 }
 
 // MarketNamed finds a market.

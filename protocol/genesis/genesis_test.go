@@ -3,6 +3,8 @@ package genesis
 import (
 	"errors"
 	"math"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -136,4 +138,29 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("a genesis changed by being written and read: %v", err)
 		}
 	})
+}
+
+// Nineteen of sixty have keys that would put their turns in a row, had there been no draw.
+func TestTheDrawScattersNeighbours(t *testing.T) {
+	const n, f, draws = 60, 19, 2000
+	g := new(Genesis)
+	for v := range byte(n) {
+		g.Validators = append(g.Validators, Validator{Key: unit.Key{v}, Power: 1})
+	}
+	liars := g.Turns()[:f]
+	var longest [f + 1]int // how many draws had each longest run
+	for draw := range draws {
+		g.Draw = strconv.Itoa(draw)
+		run, most := 0, 0
+		for _, v := range slices.Repeat(g.Turns(), 2) {
+			if run++; !slices.Contains(liars, v) {
+				run = 0
+			}
+			most = max(most, run)
+		}
+		longest[most]++
+	}
+	if short := longest[1] + longest[2] + longest[3] + longest[4]; short < draws*85/100 { // 90% by chance
+		t.Errorf("the longest runs of liars were of these lengths so often: %v", longest)
+	}
 }
