@@ -247,7 +247,17 @@ func (r *votingReactor) Receive(m p2p.Envelope) {
 	e := r.engine
 	from := e.indexes[m.Src.ID()]
 	e.roll.seen.note(from, e.addresses[from], m, e.schedule.proposer)
+	mendFirstStep(m)
 	r.Reactor.Receive(m)
+}
+
+// mendFirstStep corrects a message for which CometBFT would drop an honest peer. While
+// it ingests a block, it announces that block's commit as the one before, and the first
+// block has none before it. Only here do both direct and flooded announcements pass.
+func mendFirstStep(m p2p.Envelope) {
+	if step, ok := m.Message.(*cmtcons.NewRoundStep); ok && step.Height == 1 {
+		step.LastCommitRound = -1
+	}
 }
 
 // begin replays the log and starts consensus, or fails the engine.

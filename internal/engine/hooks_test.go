@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -117,5 +120,46 @@ func TestMarkWALKeepsOnlyALogThatHasTheMark(t *testing.T) {
 	}
 	if err := markWAL(path, 9); err != nil || !has(9) {
 		t.Fatalf("the mark is missing after block sync: %v", err)
+	}
+}
+
+// stepWatcher notes one peer's word that it is committing the first block, and any lost peer.
+type stepWatcher struct {
+	p2p.Reactor
+	deaf               bool
+	watched            p2p.ID
+	announced, dropped *atomic.Bool
+}
+
+func (s stepWatcher) Receive(e p2p.Envelope) {
+	if s.deaf {
+		return
+	}
+	s.Reactor.Receive(e)
+	if m, ok := e.Message.(*cmtcons.NewRoundStep); ok && e.Src.ID() == s.watched && m.Height == 1 && m.Step == uint32(cstypes.RoundStepCommit) {
+		s.announced.Store(true)
+	}
+}
+
+func (s stepWatcher) RemovePeer(peer p2p.Peer, reason any) {
+	s.dropped.Store(true)
+	s.Reactor.RemovePeer(peer, reason)
+}
+
+// A validator that hears no votes must fetch its blocks. Votes are flooded here, so that every step is announced.
+func TestFetchingTheFirstBlockCostsNoConnection(t *testing.T) {
+	const deaf = 3
+	w := newNetwork(t, 6, 4)
+	var announced, dropped atomic.Bool
+	for i := range w.configs {
+		w.configs[i].Absent = func(v int) bool { return v == deaf }
+		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor {
+			return stepWatcher{r, i == deaf, w.configs[i].peerID(deaf), &announced, &dropped}
+		}
+	}
+	w.start(w.all()...)
+	await(t, "its announcement", announced.Load)
+	if w.reach(3, deaf); dropped.Load() {
+		t.Error("a peer was disconnected")
 	}
 }
