@@ -68,3 +68,4 @@ thirds of the rounds to be passed over, in place of one third. Borrowing remains
 
 Liars who have not yet been caught, and whose turns are in a row, each get one full timeout. Jumping further after each failed round was
 considered and not built: any fixed pattern only tells them where to stand, and a random one needs every round to be skippable.
+Later, [the order of turns was drawn](order-of-turns.md), so that they cannot choose to be in a row.
