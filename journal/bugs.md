@@ -70,6 +70,6 @@ Each bug found by a test, a fault run or a review, with its regression test.
   requests came late or were refused ([figures](large-blocks.md)). `TestResendingAfterAFailoverDoesNotSlowAStream`.
 - **New envelopes could be taken for copies and refused**: a few by a Bloom filter's errors, and every EIP-712 request, whose signature it did
   not read. Both found by reading. `TestNewEnvelopesAreNotTakenForCopies`, `TestARequestIsACopyOnlyOfItself`.
-- **A validator that fetched the first block was disconnected**, with "LastCommitRound must be -1". Seen in the logs of a run on 60 machines. The
+- **A validator that fetched the first block was disconnected**, with "LastCommitRound must be -1". Seen in the logs of an audit run. The
   first guess was that height 1 had gone to round 1. In fact CometBFT, while it ingests any block, announces that block's commit as the one
   before, which its own peers refuse at the first height. The engine now mends that message. `TestFetchingTheFirstBlockCostsNoConnection`.

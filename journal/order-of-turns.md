@@ -5,7 +5,7 @@
 A liar that has not been caught can hold its turn for nearly the whole timeout of 3 s, and then offer an empty block or nothing.
 [Passing over](passing-over-proposers.md) helps only afterwards. CometBFT gives equal validators their turns in order of address, and a
 key with any wanted place in that order takes a few hundred tries. So 19 liars could stand in a row. Four of 13 stopped trading for 9.7 s.
-The aim was no gap over 5 s with 19 of 60. **It is not met**: the usual worst gap is now a sixth of what it was, and the very worst is unchanged.
+The aim was no gap over 5 s with 19 of 60. **It is not met**: by counting, the usual worst gap is now a sixth of what it was, and the very worst is unchanged.
 
 ## The options
 
