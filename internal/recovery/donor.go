@@ -34,16 +34,24 @@ func (d *donor) offer(to unit.Validator) {
 	d.Control.Send(int(to), kindOffer, o.Append(nil))
 }
 
-func (d *donor) run(ctx context.Context) error {
+// run writes no height that the ledger passed while it was busy, syncing or without a
+// book. The others have long been by it, and a book that is catching up would meet many.
+func (d *donor) run(ctx context.Context, syncing func() bool) error {
 	defer d.close()
-	for ctx.Err() == nil {
+	for passed := unit.Height(0); ctx.Err() == nil; {
 		at, moved := d.Replica.Position.Watch()
-		if height, askers := d.due(at); askers != nil {
+		if syncing() {
+			passed = d.Head.Load().Height
+		} else if height, askers := d.due(at, passed); askers != nil {
 			d.donate(ctx, height, askers)
+			passed = d.Head.Load().Height
 			continue
 		}
 		select {
 		case <-moved:
+			if !at.HasBook {
+				passed = d.Head.Load().Height
+			}
 		case <-time.After(keepUnused):
 		case <-ctx.Done():
 		}
@@ -54,10 +62,10 @@ func (d *donor) run(ctx context.Context) error {
 
 // due is the checkpoint to write now, if anybody is due one. It looks a block ahead,
 // so that the replica has notice and matches nothing that it would have to undo.
-func (d *donor) due(at replica.Position) (height unit.Height, askers []unit.Validator) {
+func (d *donor) due(at replica.Position, passed unit.Height) (height unit.Height, askers []unit.Validator) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for height = at.Height; at.HasBook && height <= at.Height+1; height++ {
+	for height = max(at.Height, passed+1); at.HasBook && height <= at.Height+1; height++ {
 		if askers = d.ration.grant(height, at.Book.Orders, time.Now()); askers != nil {
 			break
 		}

@@ -63,7 +63,7 @@ func New(cfg Config) *Service {
 // Run works until ctx ends. syncing reports whether the ledger may be well behind the chain.
 func (s *Service) Run(ctx context.Context, syncing func() bool) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.donor.run(ctx) })
+	group.Go(func() error { return s.donor.run(ctx, syncing) })
 	group.Go(func() error { return s.seeker.run(ctx, syncing) })
 	return group.Wait()
 }
