@@ -80,6 +80,7 @@ In the second, with 120,000 messages a second offered:
 
 "Never" means that so many orders did not fill, nearly all refused as `overloaded`. **A p99 of 4 s under faults was met in the first phase only.**
 Cancels were refused too, 117,900 of them in 140-195 s. The 21 that lost power took about 50 to 60 s to get their books back, and the wiped about 45 to 50 s.
+Over 30 s of each was [a needless wait](book-recovery.md#why-21-validators-had-no-book-for-a-minute), since removed.
 
 ## The lies
 

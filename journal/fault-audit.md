@@ -109,6 +109,7 @@ the committed root, and the certificate is still checked.
 - **Fixed** (`6733ff3`): a validator on an old disk that heard only from a third at its own old height stopped doubting, and could later have
   signed twice. Not seen in a run.
 - One validator can keep asking for checkpoints, and so have all others write out their books every 8 to 32 blocks. The cost is not measured.
+  It has since been [rationed](book-recovery.md#askers-and-donors-that-lie).
 - CometBFT does not check that a block's named proposer is the one that signed the proposal. So a liar's block can name anyone, in the API
   and in the count of failed proposers.
 - While every honest validator fails a client for two rounds, one liar's `not_kept` makes it give up outcomes as lost. It says so, and

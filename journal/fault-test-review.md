@@ -69,6 +69,7 @@ time and cut, and a cut names its batches by hash. A peer's outcomes are hashed 
   its whole turn if so many lag that fewer than f+1 refuse. Each further attempt costs the liar a turn in which it is awaited.
 - Donors cannot keep a book still for ever, but the bound is poor: 20 s for each chunk. Honest donors keep three checkpoints, so if a
   download outlasts those, liars alone have the rest and can drip it. The victim was already 20 s behind, and still votes. A restart ends it.
+  A download must [now keep a pace](book-recovery.md#askers-and-donors-that-lie).
 
 | Change to a test | Verdict |
 |---|---|

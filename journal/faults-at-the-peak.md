@@ -53,5 +53,5 @@ checkpoints, as above, and was not repeated after that fix.
 ## What is left
 
 The margin is thin, and machines vary more than the code does: the same commit (a7791c3) had a p99 of 994 ms on one set of 60 and 1,601
-on the next. A faster matcher is the remedy; it still runs on one goroutine. And any one validator can have all the others write a
-checkpoint every 32 blocks. The new rest binds only the honest.
+on the next. A faster matcher is the remedy; it still runs on one goroutine. And any one validator could have all the others write a
+checkpoint every 32 blocks. The new rest binds only the honest; [a ration](book-recovery.md#askers-and-donors-that-lie) now binds liars too.
