@@ -34,7 +34,7 @@ Every relative link and anchor in the Markdown files resolved.
 | operating.md | Followed exactly, it made a network that refuses Hyperliquid's clients for good, and did not say so. Nor where custodians' keys come from | Names `--stock-domains`, and `halyard keys` |
 | api.md | "Fills are kept for ever" forgot `keep_blocks`; the `buf curl` line had no real URL | Mended |
 | `compat/bench/run.sh` | Ctrl-C left its validators' folders behind | Mended |
-| `halyard status` | In a validator's first second it can say "ready" and also warn that the chain may have halted | **Not mended**; the guide mentions it |
+| `halyard status` | In a validator's first second it can say "ready" and also warn that the chain may have halted | Mended later, in [the second trial](audit.md#as-a-new-user) |
 
 ## A figure that had gone stale
 
