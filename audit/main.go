@@ -22,13 +22,14 @@ func main() {
 	plan := flag.String("plan", "", "a file with what halyard-lab join prints when given no --as; without it, only judge the record")
 	zeroAfter := flag.Duration("zero-after", 0, "the same as halyard-lab join's")
 	path := flag.String("record", "audit.zst", "the record to write and then judge")
+	report := flag.String("lab-report", "", "the lab's report.json of the same run, to show that every lie of the schedule was told")
 	flag.Parse()
 	if *plan != "" {
 		if err := trade(*plan, *zeroAfter, *path); err != nil {
 			log.Fatal(err)
 		}
 	}
-	if err := judge(*path); err != nil {
+	if err := judge(*path, *report); err != nil {
 		log.Fatal(err)
 	}
 }
@@ -56,12 +57,23 @@ func trade(planFile string, zeroAfter time.Duration, path string) error {
 }
 
 // judge judges as much of a record as can be read, but passes only a whole one.
-func judge(path string) error {
+func judge(path, labReport string) error {
 	entries, readErr := record.Read(path)
 	verdict, err := check.Judge(entries)
+	if err == nil && labReport != "" {
+		err = addLies(verdict, labReport)
+	}
 	if err != nil {
 		return errors.Join(readErr, err)
 	}
 	fmt.Print(verdict)
 	return errors.Join(readErr, verdict.Err())
+}
+
+func addLies(verdict *check.Verdict, labReport string) error {
+	text, err := os.ReadFile(labReport)
+	if err != nil {
+		return err
+	}
+	return verdict.AddLies(text)
 }

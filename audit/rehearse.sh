@@ -3,7 +3,7 @@
 #   audit/rehearse.sh BIN OUT VALIDATORS SCALE [WORKLOAD]
 # A loss of power is imitated by SIGKILL, which loses no write, and a partition by SIGSTOP.
 set -u
-bin=$1 out=$2 n=$3 scale=$4 file=${5:-workloads/audit/outside.toml} zero=${ZERO_AFTER:-20}
+bin=$1 out=$2 n=$3 scale=$4 file=${5:-workloads/audit/second.toml} zero=${ZERO_AFTER:-20}
 hosts=$(seq -s, -f '127.0.1.%g' "$n")
 join=("$bin/halyard-lab" join "$file" --validators "$n" --scale "$scale" --hosts "$hosts" --clients 127.0.2.1
   --outside "partition,power_loss" --zero-after "${zero}s" --first-port "${FIRST_PORT:-9000}")
@@ -41,5 +41,6 @@ wait "${pid[audit]}"
 audit=$?
 wait "${pid[127.0.2.1]}"
 lab=$?
-cat "$out/127.0.2.1.log" "$out/audit.txt"
-exit $((audit | lab))
+cat "$out/127.0.2.1.log"
+"$bin/halyard-audit" --record "$out/audit.zst" --lab-report "$out/127.0.2.1/report.json"
+exit $(($? | audit | lab))

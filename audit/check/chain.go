@@ -77,6 +77,7 @@ func (c *checker) checkRecounts() {
 		Next  wire.Cursor
 		More  bool
 	}
+	reached := map[int]int64{} // by validator, the height after the last of its list
 	each(c, SameFills, "ListFills", func(call *record.Call, q question, l list) {
 		served := map[int64][]wire.Fill{}
 		for _, page := range l.Pages {
@@ -92,8 +93,16 @@ func (c *checker) checkRecounts() {
 		}
 		if !l.More {
 			c.saw("validators: honest, and recounted every fill at the end")
+			reached[call.Validator] = int64(l.Next.Height)
 		}
 	})
+	for v := range c.Endpoints {
+		if !c.Liar(v) {
+			missed := c.blocks[reached[v]]
+			c.expect(Recovers, reached[v] > c.Height && (missed == nil || missed.seen > c.lastSigned),
+				"in the end validator %d gave its fills only up to height %d", v, reached[v])
+		}
+	}
 }
 
 func (c *checker) checkReceipts() {
@@ -116,17 +125,5 @@ func (c *checker) checkReceipts() {
 		c.expect(Receipts, err == nil && a != nil && a.end == wire.Done && a.ended == proved.Height && (!used || other == asked) &&
 			w == wire.Withdrawal{Number: w.Number, Account: q.Account, ID: q.ID, Amount: a.Amount, Destination: a.Destination},
 			"the receipt %+v is not that of %v", w, a)
-	})
-}
-
-func (c *checker) checkAccusations() {
-	type lie struct {
-		Validator    int
-		Kind, Detail string
-	}
-	each(c, NoSlander, "ListLies", func(call *record.Call, _ question, answer struct{ Lies []lie }) {
-		for _, l := range answer.Lies {
-			c.expect(NoSlander, c.Liar(l.Validator), "validator %d holds against an honest one: %+v", call.Validator, l)
-		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/halyard-exchange/halyard/audit/record"
 	"github.com/halyard-exchange/halyard/audit/wire"
@@ -19,11 +20,12 @@ type checker struct {
 	market   wire.Market
 	verifier *wire.Verifier
 
-	blocks   map[int64]*block
-	last     *block // the last that was replayed
-	accounts map[wire.Address]*account
-	actions  map[name]*action
-	answers  map[string][]*record.Call // honest validators' good ones, by method
+	blocks     map[int64]*block
+	last       *block // the last that was replayed
+	accounts   map[wire.Address]*account
+	actions    map[name]*action
+	answers    map[string][]*record.Call // honest validators' good ones, by method
+	lastSigned int64                     // when the guests stopped trading
 
 	index    map[int64]int64 // in ticks, at the heights for which an honest validator gave it
 	deposits map[int64]bool
@@ -45,7 +47,7 @@ func load(entries []record.Entry) (c *checker, err error) {
 		return nil, errors.New("the record ends before time 0")
 	}
 	c = &checker{
-		Verdict: &Verdict{map[Promise]Finding{}, map[string]int{}}, Start: entries[0].Start,
+		Verdict: &Verdict{map[Promise]Finding{}, map[string]int{}, promises}, Start: entries[0].Start,
 		blocks: map[int64]*block{}, accounts: map[wire.Address]*account{}, actions: map[name]*action{},
 		answers: map[string][]*record.Call{}, index: map[int64]int64{}, deposits: map[int64]bool{}, book: map[name]*action{},
 	}
@@ -60,6 +62,7 @@ func load(entries []record.Entry) (c *checker, err error) {
 	for _, e := range entries {
 		if e.Signed != nil {
 			c.addSigned(e.Signed)
+			c.lastSigned = max(c.lastSigned, e.Signed.At)
 		} else if e.Call != nil {
 			c.addCall(e.Call)
 		}
@@ -70,6 +73,7 @@ func load(entries []record.Entry) (c *checker, err error) {
 func (c *checker) judge() {
 	c.replay(c.snapshots())
 	c.checkLinks()
+	c.checkContents()
 	c.checkStatuses()
 	c.checkRecounts()
 	c.checkReceipts()
@@ -98,7 +102,8 @@ func (c *checker) addCall(call *record.Call) {
 type question struct {
 	Account, User      wire.Address
 	ID, OID            int64
-	Type               string
+	Type, Kind         string
+	Validator          int
 	StartTime, EndTime int64
 	From               wire.Cursor
 	Range              struct{ From, To int64 }
@@ -116,6 +121,9 @@ func each[T any](c *checker, p Promise, method string, f func(*record.Call, ques
 		}
 	}
 }
+
+// elapsed is a time of the record, as a Fault counts it.
+func (c *checker) elapsed(at int64) time.Duration { return time.Duration(at-c.Zero) * time.Microsecond }
 
 // second is a time of the record, in seconds from time 0.
 func (c *checker) second(at int64) float64 { return float64(at-c.Zero) / wire.Million }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"slices"
 	"sync"
@@ -14,10 +15,10 @@ import (
 // good is a real run's record. For speed, it keeps only one in four of the commonest questions.
 var good = sync.OnceValues(func() ([]record.Entry, error) {
 	entries, err := record.Read("testdata/short.zst")
-	n := 0
+	n, rare := 0, []string{"ListFills", "/info", "GetBlock", "GetEvidence", "GetMarkets"}
 	return slices.DeleteFunc(entries, func(e record.Entry) bool {
 		n++
-		return e.Call != nil && e.Call.Height == 0 && e.Call.ID == 0 && e.Call.Method != "ListFills" && e.Call.Method != "/info" && n%4 != 0
+		return e.Call != nil && e.Call.Height == 0 && e.Call.ID == 0 && !slices.Contains(rare, e.Call.Method) && n%4 != 0
 	}), err
 })
 
@@ -73,6 +74,18 @@ func answers(method, pattern, replacement string) func(*record.Call) {
 	}
 }
 
+func nobodyLies(s *record.Start) {
+	s.Faults = slices.DeleteFunc(slices.Clone(s.Faults), func(f record.Fault) bool { return f.Kind == "lie" })
+}
+
+func by(validator int, change func(*record.Call)) func(*record.Call) {
+	return func(c *record.Call) {
+		if c.Validator == validator {
+			change(c)
+		}
+	}
+}
+
 func pages(method string, change func(*wire.Page)) func(*record.Call) {
 	return func(c *record.Call) {
 		var page wire.Page
@@ -102,7 +115,7 @@ var corruptions = []corruption{
 		p.Block.Proof.SignedHeader = p.Block.Proof.SignedHeader[:len(p.Block.Proof.SignedHeader)-250]
 	})},
 	{name: "a statement is hidden", breaks: Committed, call: pages("StreamOutcomes", func(p *wire.Page) { p.Leaves = nil })},
-	{name: "the liar was honest", breaks: Committed, start: func(s *record.Start) { s.Faults = s.Faults[1:] }},
+	{name: "the liar was honest", breaks: Committed, start: nobodyLies},
 	{name: "a block is replaced", breaks: NoFork, block: func(b *block) { b.Hash += "0" }},
 	{name: "fills are reverted", breaks: SameFills, call: answers("ListFills", `"leaves"`, `"lost"`)},
 	{name: "a book drifts", breaks: SameBook, call: answers("GetStatus", `"bookOrders":\s*"`, `"bookOrders":"1`)},
@@ -143,10 +156,27 @@ var corruptions = []corruption{
 	{name: "history has a silent gap", breaks: History, call: answers("ListAccountFills", `"fills"`, `"lost"`)},
 	{name: "a reply overstates a fill", breaks: Hyperliquid, call: answers("/exchange", `"totalSz":"`, `"totalSz":"1`)},
 	{name: "old answers pass as current", breaks: Current, call: answers("GetStatus", `"height":\s*"1(\d\d)"`, `"height":"$1"`)},
-	{name: "an honest validator is accused", breaks: NoSlander, start: func(s *record.Start) { s.Faults = s.Faults[1:] }},
+	{name: "an honest validator is accused", breaks: NoSlander, start: nobodyLies},
 	{name: "the chain stops early", breaks: Live, start: func(s *record.Start) { s.Duration += longestWait }},
 	{name: "half of the validators commit", breaks: Halts, start: func(s *record.Start) {
 		s.Faults = append(slices.Clone(s.Faults), record.Fault{Kind: "crash", To: s.Duration, Validators: []int{0, 1}})
+	}},
+	{name: "blocks come, but nothing fills", breaks: Trading, block: func(b *block) { b.fills = nil }},
+	{name: "a block carries orders that do not fill", breaks: OnlyFills, block: func(b *block) { b.fills = nil }},
+	{name: "a fill lacks its signed orders", breaks: OnlyFills, signed: func(e *record.Signed, _ *wire.Action) {
+		e.Signature = slices.Clone(e.Signature)
+		slices.Reverse(e.Signature)
+	}},
+	{name: "a body is swapped", breaks: Committed, call: answers("GetBlock", `("txs":\s*\["[^"]*",\s*")`, `${1}AAAA`)},
+	{name: "longs do not add up", breaks: Markets, call: answers("GetMarkets", `"openInterest":\s*"`, `"openInterest":"1`)},
+	{name: "one has another treasury", breaks: Markets, call: by(1, answers("GetMarkets", `"treasury":\s*"`, `"treasury":"1`))},
+	{name: "one has another index", breaks: Markets, call: by(1, answers("GetAccount", `"indexPrice":\s*"`, `"indexPrice":"1`))},
+	{name: "a laggard falls behind, and admits it", breaks: Laggards, call: answers("GetStatus",
+		`"height":\s*"1(\d\d)"(.*)"catchingUp":\s*false`, `"height":"$1"$2"catchingUp":true`)},
+	{name: "the book is reset for no cause", breaks: BookKept, block: func(b *block) { b.Reset = true }},
+	{name: "one never gives all its fills again", breaks: Recovers, call: by(1, answers("ListFills", `"more":\s*false`, `"more":true`))},
+	{name: "evidence is of another validator", breaks: Evidence, call: func(c *record.Call) {
+		c.Request = regexp.MustCompile(`"validator":\d`).ReplaceAll(c.Request, []byte(`"validator":1`))
 	}},
 }
 
@@ -158,5 +188,22 @@ func TestACorruptRecordBreaksItsPromise(t *testing.T) {
 				t.Errorf("%s was not noticed to be broken:\n%v", x.breaks, v)
 			}
 		})
+	}
+}
+
+func TestEveryLieMustBeToldAndMustFail(t *testing.T) {
+	for row, want := range map[string]string{
+		`"behaviour": "censor", "attempts": 2, "proposals": {"refused": {"certificate": 1}}`:                 "<nil>",
+		`"behaviour": "censor", "attempts": 2, "proposals": {"refused": {"certificate": 1}, "committed": 1}`: "broken: [lies_fail]; not exercised: []",
+		`"behaviour": "censor", "attempts": 2`:                                                               "broken: [lies_told]; not exercised: []",
+		`"behaviour": "fork_lane", "attempts": 0`:                                                            "broken: [lies_told]; not exercised: [lies_fail]",
+	} {
+		v := &Verdict{Findings: map[Promise]Finding{}, Seen: map[string]int{}}
+		if err := v.AddLies([]byte(`{"lies": [{` + row + `}]}`)); err != nil {
+			t.Fatal(err)
+		}
+		if got := fmt.Sprint(v.Err()); got != want {
+			t.Errorf("%s: %s, not %s", row, got, want)
+		}
 	}
 }

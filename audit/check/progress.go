@@ -29,6 +29,7 @@ func (c *checker) checkStatuses() {
 	for h, b := range c.blocks {
 		heard[h] = b.seen
 	}
+	books := map[int][]bookReport{}
 	each(c, SameBook, "GetStatus", func(call *record.Call, _ question, s status) {
 		h := int64(s.Height)
 		if at, ok := heard[h]; !ok || call.Done < at {
@@ -40,23 +41,30 @@ func (c *checker) checkStatuses() {
 		if b := c.blocks[int64(s.BookHeight)]; s.HasBook && b != nil && !b.Empty {
 			c.expect(SameBook, int64(s.BookOrders) == b.BookOrders && int64(s.BookDigest) == b.BookDigest, "validator %d has another book: %+v", call.Validator, s)
 		}
+		books[call.Validator] = append(books[call.Validator], bookReport{c.elapsed(call.At), s.HasBook})
+		c.checkLaggard(call, h)
 		if s.CatchingUp {
 			c.saw("validators: said that they were catching up")
 		} else {
 			c.checkCurrent(call, h)
 		}
 	})
-	var all, trading []time.Duration
+	var all, trading, filling []time.Duration
 	for h, at := range heard {
 		if b := c.blocks[h]; b != nil {
-			all = append(all, time.Duration(at-c.Zero)*time.Microsecond)
+			all = append(all, c.elapsed(at))
 			if !b.Empty {
-				trading = append(trading, all[len(all)-1])
+				trading = append(trading, c.elapsed(at))
+			}
+			if len(b.fills) > 0 {
+				filling = append(filling, min(c.elapsed(at), c.elapsed(c.lastSigned)))
 			}
 		}
 	}
-	c.checkWaits("block", all)
-	c.checkWaits("block that trades", trading)
+	c.checkWaits(Live, "block", all, c.Duration)
+	c.checkWaits(Live, "block that trades", trading, c.Duration)
+	c.checkWaits(Trading, "fill of a guest", filling, c.elapsed(c.lastSigned))
+	c.noteWitnesses(trading, books)
 	c.checkHalts(all)
 }
 
@@ -66,31 +74,18 @@ func (c *checker) checkCurrent(call *record.Call, height int64) {
 		"at %.1f s validator %d answered %s as of height %d, long after the chain had left it", c.second(call.At), call.Validator, call.Method, height)
 }
 
-// tooMany reports whether a third or more of the validators suffer faults of those kinds.
-func (c *checker) tooMany(at time.Duration, kinds ...string) bool {
-	struck := map[int]bool{}
-	for _, f := range c.Faults {
-		if f.From <= at && at < f.To && slices.Contains(kinds, f.Kind) {
-			for _, v := range f.Validators {
-				struck[v] = true
-			}
-		}
-	}
-	return 3*len(struck) >= len(c.Endpoints)
-}
-
-func (c *checker) checkWaits(what string, times []time.Duration) {
-	times = append(times, 0, c.Duration)
+func (c *checker) checkWaits(p Promise, what string, times []time.Duration, until time.Duration) {
+	times = append(times, 0, until)
 	slices.Sort(times)
 	var longest, began time.Duration
 	for i, end := range times[1:] {
 		var wait time.Duration
 		for at := times[i]; at+step < end; at += step {
-			if !c.tooMany(at, "crash", "wipe", "pause", "power_loss", "partition", "lie") {
+			if !c.tooMany(at, faulty) {
 				wait += step
 			}
 		}
-		c.expect(Live, wait < longestWait, "no %s from %v to %v", what, times[i], end)
+		c.expect(p, wait < longestWait, "no %s from %v to %v", what, times[i], end)
 		if wait > longest {
 			longest, began = wait, times[i]
 		}
@@ -99,9 +94,9 @@ func (c *checker) checkWaits(what string, times []time.Duration) {
 }
 
 func (c *checker) checkHalts(times []time.Duration) {
-	down := func(at time.Duration) bool { return c.tooMany(at, "crash", "wipe", "pause", "power_loss") }
+	halted := func(at time.Duration) bool { return c.tooMany(at, down) }
 	for at := time.Duration(0); at < c.Duration; at += time.Second {
-		if down(at-haltMargin) && down(at) && down(at+haltMargin) {
+		if halted(at-haltMargin) && halted(at) && halted(at+haltMargin) {
 			c.expect(Halts, !slices.ContainsFunc(times, func(t time.Duration) bool { return t.Truncate(time.Second) == at }),
 				"a block came at %v, when a third should have been down", at)
 		}

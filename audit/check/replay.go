@@ -92,7 +92,7 @@ type report struct {
 
 // apply follows docs/trading.md#matching, as far as outcomes show the order of things.
 func (c *checker) apply(b *block) {
-	if b.Reset {
+	if c.checkReset(b); b.Reset {
 		c.saw("blocks: reset the book")
 		for _, o := range c.book {
 			o.ended, o.end = b.Height, wire.Dropped

@@ -2,6 +2,7 @@ package check
 
 import (
 	"maps"
+	"reflect"
 
 	"github.com/halyard-exchange/halyard/audit/record"
 	"github.com/halyard-exchange/halyard/audit/wire"
@@ -16,6 +17,16 @@ type servedAccount struct {
 type servedPosition struct {
 	Size, Cost, Margin, IndexPrice wire.Decimal
 	Isolated                       bool
+}
+
+type servedMarkets struct {
+	Height  wire.Int
+	Markets []struct {
+		IndexPrice, OpenInterest wire.Decimal
+		Stale                    bool
+		FundingRate              string
+	}
+	InsuranceFund, Treasury, Custody string
 }
 
 type servedOrders struct {
@@ -42,9 +53,22 @@ func (c *checker) snapshots() map[int64][]func() {
 	each(c, Balances, "GetAccount", func(call *record.Call, q question, s servedAccount) {
 		c.checkCurrent(call, int64(s.Height))
 		if len(s.Positions) > 0 {
-			c.index[int64(s.Height)] = c.ticks(s.Positions[0].IndexPrice)
+			c.learnIndex(call, s.Height, s.Positions[0].IndexPrice)
 		}
 		at(s.Height, func() { c.compareAccount(call, q.Account, s) })
+	})
+	first := map[wire.Int]servedMarkets{}
+	each(c, Markets, "GetMarkets", func(call *record.Call, _ question, s servedMarkets) {
+		if other, ok := first[s.Height]; ok {
+			c.expect(Markets, reflect.DeepEqual(s, other), "validator %d has other prices or funds at height %d", call.Validator, s.Height)
+		} else {
+			first[s.Height] = s
+		}
+		if c.expect(Markets, len(s.Markets) == len(c.genesis.Markets), "validator %d has %d markets", call.Validator, len(s.Markets)) {
+			guests := s.Markets[len(s.Markets)-1]
+			c.learnIndex(call, s.Height, guests.IndexPrice)
+			at(s.Height, func() { c.compareOpenInterest(call, guests.OpenInterest) })
+		}
 	})
 	each(c, OpenOrders, "GetOpenOrders", func(call *record.Call, q question, s servedOrders) {
 		at(s.Height, func() { c.compareOrders(call, q.Account, s) })
@@ -53,6 +77,21 @@ func (c *checker) snapshots() map[int64][]func() {
 		at(s.Height, func() { c.compareDepth(call, s) })
 	})
 	return checks
+}
+
+func (c *checker) learnIndex(call *record.Call, height wire.Int, price wire.Decimal) {
+	if other, ok := c.index[int64(height)]; ok {
+		c.expect(Markets, c.ticks(price) == other, "validator %d has another index at height %d", call.Validator, height)
+	}
+	c.index[int64(height)] = c.ticks(price)
+}
+
+func (c *checker) compareOpenInterest(call *record.Call, served wire.Decimal) {
+	var longs int64
+	for _, a := range c.accounts {
+		longs += max(0, a.size)
+	}
+	c.expect(Markets, c.lots(served) == longs, "validator %d at height %d gives the open interest %v, not %d lots", call.Validator, c.last.Height, served, longs)
 }
 
 func (c *checker) compareAccount(call *record.Call, address wire.Address, s servedAccount) {

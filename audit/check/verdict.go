@@ -41,11 +41,25 @@ const (
 	NoSlander    Promise = "no_slander"
 	Live         Promise = "live"
 	Halts        Promise = "halts"
+	Trading      Promise = "trading"
+	OnlyFills    Promise = "only_fills"
+	Markets      Promise = "markets"
+	Laggards     Promise = "laggards"
+	BookKept     Promise = "book_kept"
+	Recovers     Promise = "recovers"
+	Evidence     Promise = "evidence"
+)
+
+// The rows that [Verdict.AddLies] adds.
+const (
+	LiesTold Promise = "lies_told"
+	LiesFail Promise = "lies_fail"
 )
 
 var promises = []Promise{
 	Committed, NoFork, SameFills, SameOutcomes, SameBook, Signed, WithinOrder, Cancels, Reasons, Expiry, Once, Outcomes, Priority, FairDrops,
 	Keys, Triggers, Solvent, Isolated, Fees, Balances, Receipts, OpenOrders, History, Hyperliquid, OrderStatus, Current, NoSlander, Live, Halts,
+	Trading, OnlyFills, Markets, Laggards, BookKept, Recovers, Evidence,
 }
 
 const maxEvidence = 4
@@ -60,6 +74,7 @@ type Finding struct {
 type Verdict struct {
 	Findings map[Promise]Finding
 	Seen     map[string]int // how often each hard case arose
+	promises []Promise
 }
 
 // expect counts one case of a promise, and reports whether it held.
@@ -79,7 +94,7 @@ func (v *Verdict) saw(format string, args ...any) { v.Seen[fmt.Sprintf(format, a
 // Err is nil only if every promise was exercised and kept.
 func (v *Verdict) Err() error {
 	var broken, idle []Promise
-	for _, p := range promises {
+	for _, p := range v.promises {
 		if f := v.Findings[p]; f.Violations > 0 {
 			broken = append(broken, p)
 		} else if f.Cases == 0 {
@@ -98,7 +113,7 @@ func (v *Verdict) String() string {
 		fmt.Fprintf(&b, "%8d %s\n", v.Seen[what], what)
 	}
 	b.WriteString("\n")
-	for _, p := range promises {
+	for _, p := range v.promises {
 		f, result := v.Findings[p], "kept"
 		if f.Violations > 0 {
 			result = fmt.Sprintf("BROKEN %d times", f.Violations)

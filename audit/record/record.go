@@ -40,7 +40,8 @@ type Signed struct {
 	Account, Signer wire.Address
 	ID              int64 // of the first action
 	Actions         []wire.Action
-	Wallet          bool `json:",omitzero"`
+	Wallet          bool   `json:",omitzero"`
+	Signature       []byte `json:",omitzero"` // if it is no wallet's
 	// Attack says why it must have no effect, if it must not.
 	Attack string `json:",omitzero"`
 }

@@ -103,7 +103,9 @@ func (s *session) seal(k signer, chain string, e record.Signed) parcel {
 		request := k.wallet.Sign(s.market, e.ID/1000, *action)
 		p.method, p.request, e.ID = "/exchange", request.Body, request.ID
 	} else {
-		p.request = fields{"envelopes": [][]byte{k.key.Seal(chain, e.Account, e.ID, e.Actions...)}}
+		var envelope []byte
+		envelope, e.Signature = k.key.Seal(chain, e.Account, e.ID, e.Actions...)
+		p.request = fields{"envelopes": [][]byte{envelope}}
 	}
 	p.sentAction = sentAction{e.Account, e.ID}
 	s.Record.Add(record.Entry{Signed: &e})

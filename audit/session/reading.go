@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,9 @@ func (s *session) read(ctx context.Context) {
 	}
 	s.every(ctx, 50*time.Millisecond, s.askStatus)
 	s.every(ctx, 30*time.Millisecond, s.askAccount)
+	s.every(ctx, time.Second, s.askMarkets)
+	s.every(ctx, 3*time.Second, s.askEvidence)
+	s.every(ctx, 7*time.Second, s.askBlock)
 	s.every(ctx, 40*time.Millisecond, func(ctx context.Context) {
 		method, request := s.anyQuestion()
 		s.ask(ctx, s.anyValidator(), method, request)
@@ -90,6 +94,35 @@ func (s *session) askAccount(ctx context.Context) {
 	if decode(s.ask(ctx, v, "GetAccount", fields{"account": oneOf(s.addresses...)}), &a) &&
 		!s.Liar(v) && len(a.Positions) > 0 && int64(a.Height) >= s.height.Load() {
 		s.index.Store(int64(a.Positions[0].IndexPrice / s.market.Tick))
+	}
+}
+
+// askMarkets asks several at once, so that some answer as of the same height.
+func (s *session) askMarkets(ctx context.Context) {
+	for range 3 {
+		s.tasks.Go(func() { s.ask(ctx, s.anyValidator(), "GetMarkets", fields{}) })
+	}
+}
+
+// askBlock fetches one whole. At the peak it is over a megabyte, so few are.
+func (s *session) askBlock(ctx context.Context) {
+	height := max(s.first, s.height.Load()-2)
+	s.ask(ctx, s.anyValidator(), "GetBlock", fields{"height": height, "format": "FORMAT_PROVED", "headerOnly": true, "withTxs": true})
+}
+
+// askEvidence has a validator back one of its accusations.
+func (s *session) askEvidence(ctx context.Context) {
+	type lie struct {
+		Validator int
+		Kind      string
+	}
+	var list struct{ Lies []lie }
+	v := s.anyValidator()
+	decode(s.ask(ctx, v, "ListLies", fields{}), &list)
+	lies := slices.DeleteFunc(list.Lies, func(l lie) bool { return l.Kind != wire.InvalidProposal && l.Kind != wire.DoubleVote })
+	if len(lies) > 0 {
+		l := oneOf(lies...)
+		s.ask(ctx, v, "GetEvidence", fields{"validator": l.Validator, "kind": l.Kind})
 	}
 }
 

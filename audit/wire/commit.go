@@ -3,7 +3,6 @@ package wire
 import (
 	"bytes"
 	"crypto/ed25519"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -22,6 +21,7 @@ type Block struct {
 	Empty, Reset                   bool
 	Time                           int64
 	Parent, Ledger                 string
+	body                           []byte // its hash
 	Fills, Withdrawals, Statements List
 	BookOrders, BookDigest         int64
 }
@@ -29,7 +29,8 @@ type Block struct {
 // A Verifier checks proofs against a genesis. It is safe for concurrent use.
 type Verifier struct {
 	chain   string
-	members map[string]member // by address
+	members map[string]member   // by address
+	keys    []ed25519.PublicKey // in the order of the genesis
 	power   int64
 	good    sync.Map // the hashes of the votes that it has verified
 }
@@ -48,7 +49,7 @@ func NewVerifier(g *Genesis) (*Verifier, error) {
 			return nil, fmt.Errorf("%q is no key", validator.Key)
 		}
 		v.members[string(hash(key)[:20])] = member{key, validator.Power}
-		v.power += validator.Power
+		v.keys, v.power = append(v.keys, key), v.power+validator.Power
 	}
 	return v, nil
 }
@@ -70,11 +71,10 @@ func (v *Verifier) Verify(p Proof) (*Block, error) {
 	}
 	dataHash := hash()
 	if !b.Empty {
-		body, err := b.decode(p.Header)
-		if err != nil {
+		if err := b.decode(p.Header); err != nil {
 			return nil, err
 		}
-		dataHash = merkleRoot(hash(p.Header), body, p.CertificateHash)
+		dataHash = merkleRoot(hash(p.Header), b.body, p.CertificateHash)
 	}
 	if !bytes.Equal(dataHash, header.bytes(7)) {
 		return nil, errors.New("the header is not the one that was signed")
@@ -82,30 +82,35 @@ func (v *Verifier) Verify(p Proof) (*Block, error) {
 	return b, nil
 }
 
-func (b *Block) decode(header []byte) (body []byte, err error) {
+// Has reports whether those are the block's transactions, as far as its body.
+func (b *Block) Has(txs [][]byte) bool {
+	return b.Empty && len(txs) == 0 || len(txs) == 3 && bytes.Equal(hash(txs[1]), b.body)
+}
+
+func (b *Block) decode(header []byte) error {
 	r := reader{rest: header}
 	if r.uint() != b.Height {
-		return nil, errors.New("the header is of another height")
+		return errors.New("the header is of another height")
 	}
 	b.Time, b.Reset = r.int(), r.uint() == 1
-	b.Parent, body, b.Ledger = hex.EncodeToString(r.take(32)), r.take(32), hex.EncodeToString(r.take(32))
+	b.Parent, b.body, b.Ledger = hex.EncodeToString(r.take(32)), r.take(32), hex.EncodeToString(r.take(32))
 	for _, list := range []*List{&b.Fills, &b.Withdrawals, &b.Statements} {
 		list.root, list.Count = r.take(32), r.uint()
 	}
 	b.BookOrders, b.BookDigest = r.uint(), r.uint()
-	return body, r.end()
+	return r.end()
 }
 
 func headerHash(header message) []byte {
 	items := make([][]byte, 14)
 	for i := range items {
-		switch field := int64(i + 1); {
-		case field == 1 || field == 4 || field == 5:
-			items[i] = header.bytes(field)
-		case field == 3:
-			items[i] = putUint([]byte{1 << 3}, header.number(field))
-		case len(header.bytes(field)) > 0:
-			items[i] = putBytes([]byte{1<<3 | 2}, header.bytes(field))
+		switch n := int64(i + 1); {
+		case n == 1 || n == 4 || n == 5:
+			items[i] = header.bytes(n)
+		case n == 3:
+			items[i] = putUint([]byte{1 << 3}, header.number(n))
+		case len(header.bytes(n)) > 0:
+			items[i] = field(1, header.bytes(n))
 		}
 	}
 	return merkleRoot(items...)
@@ -113,11 +118,8 @@ func headerHash(header message) []byte {
 
 // votes adds up the power of the different validators whose votes for the block are good.
 func (v *Verifier) votes(commit message) (power int64) {
-	start := binary.LittleEndian.AppendUint64([]byte{1 << 3, 2, 2<<3 | 1}, uint64(commit.number(1)))
-	if round := commit.number(2); round != 0 {
-		start = binary.LittleEndian.AppendUint64(append(start, 3<<3|1), uint64(round))
-	}
-	start = putBytes(append(start, 4<<3|2), commit.bytes(3))
+	const precommit = 2
+	start := append(step(precommit, commit.number(1), commit.number(2)), field(4, commit.bytes(3))...)
 	counted := map[string]bool{}
 	for _, raw := range commit[4] {
 		vote := parseMessage(raw)
@@ -126,7 +128,7 @@ func (v *Verifier) votes(commit message) (power int64) {
 		if vote.number(1) != 2 || !known || counted[address] {
 			continue
 		}
-		content := slices.Concat(start, putBytes([]byte{5<<3 | 2}, vote.bytes(3)), putBytes([]byte{6<<3 | 2}, []byte(v.chain)))
+		content := slices.Concat(start, field(5, vote.bytes(3)), field(6, []byte(v.chain)))
 		if v.signedBy(m.key, putBytes(nil, content), vote.bytes(4)) {
 			counted[address], power = true, power+m.power
 		}

@@ -130,7 +130,7 @@ func (k Key) Attest(chain string, deposit Action) []byte {
 }
 
 // Seal signs an envelope of actions for an account.
-func (k Key) Seal(chain string, account Address, nonce int64, actions ...Action) []byte {
+func (k Key) Seal(chain string, account Address, nonce int64, actions ...Action) (envelope, signature []byte) {
 	var encoded [][]byte
 	for _, a := range actions {
 		encoded = append(encoded, a.Encode())
@@ -140,6 +140,6 @@ func (k Key) Seal(chain string, account Address, nonce int64, actions ...Action)
 		head = slices.Concat([]byte{2}, k.public(), account.bytes())
 	}
 	counts := putUint(putUint(nil, nonce), int64(len(actions)))
-	signature := k.sign("halyard/envelope", chain, account.bytes(), counts, merkleRoot(encoded...))
-	return slices.Concat(head, counts, signature, slices.Concat(encoded...))
+	signature = k.sign("halyard/envelope", chain, account.bytes(), counts, merkleRoot(encoded...))
+	return slices.Concat(head, counts, signature, slices.Concat(encoded...)), signature
 }

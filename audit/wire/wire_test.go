@@ -16,7 +16,7 @@ func TestTheWorkedExamplesOfTheProtocol(t *testing.T) {
 	seed := [32]byte(bytes.Repeat([]byte{1}, 32))
 	order := Action{Kind: Place, Price: 64000, Size: 1000, Expiry: 500}
 	key := NewKey(seed)
-	envelope := key.Seal("halyard-example", key.Address(), 1798761600000000, order)
+	envelope, _ := key.Seal("halyard-example", key.Address(), 1798761600000000, order)
 	order.Price *= 10
 	request := NewWallet(seed).Sign(Market{Tick: Million / 10, Lot: 10}, 1798761600000, order)
 	for _, line := range []string{"envelope   " + hex.EncodeToString(envelope), "request    " + string(request.Body)} {

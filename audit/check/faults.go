@@ -1,0 +1,87 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/audit/record"
+)
+
+// The kinds of fault, by what they do to a validator.
+var (
+	losesBook = []string{"crash", "wipe", "power_loss"}
+	down      = append([]string{"pause"}, losesBook...)
+	absent    = append([]string{"partition"}, down...)
+	faulty    = append([]string{"lie"}, absent...)
+	lags      = []string{"gossip_delay", "gossip_cut"}
+)
+
+// struck is the validators that suffer faults of those kinds at any time from one to another.
+func (c *checker) struck(from, to time.Duration, kinds []string) map[int]bool {
+	struck := map[int]bool{}
+	for _, f := range c.Faults {
+		if f.From <= to && from < f.To && slices.Contains(kinds, f.Kind) {
+			for _, v := range f.Validators {
+				struck[v] = true
+			}
+		}
+	}
+	return struck
+}
+
+// tooMany reports whether a third or more of the validators suffer faults of those kinds.
+func (c *checker) tooMany(at time.Duration, kinds []string) bool {
+	return 3*len(c.struck(at, at, kinds)) >= len(c.Endpoints)
+}
+
+// checkReset allows the book to be reset only once over two thirds of the validators have lost theirs.
+func (c *checker) checkReset(b *block) {
+	c.expect(BookKept, !b.Reset || 3*len(c.struck(0, c.elapsed(b.seen), losesBook)) > 2*len(c.Endpoints),
+		"height %d resets the book, though a third or more never lost theirs", b.Height)
+}
+
+// checkLaggard requires a validator whose gossip is late or cut, and that has no other excuse, to keep up with the blocks.
+func (c *checker) checkLaggard(call *record.Call, height int64) {
+	at := c.elapsed(call.At)
+	if !c.struck(at, at, lags)[call.Validator] || c.struck(0, at, absent)[call.Validator] {
+		return
+	}
+	later := c.blocks[max(height+staleBlocks+1, c.Height)]
+	c.expect(Laggards, later == nil || call.At-later.seen <= staleFor,
+		"at %v validator %d, which lacked only gossip, was still at height %d", at, call.Validator, height)
+}
+
+// A bookReport is what one status said of the book.
+type bookReport struct {
+	at      time.Duration
+	hasBook bool
+}
+
+// noteWitnesses counts the blocks that cannot have been witnessed without validators that lie or once did.
+func (c *checker) noteWitnesses(trading []time.Duration, reports map[int][]bookReport) {
+	for _, at := range trading {
+		books := 0
+		for v := range c.Endpoints {
+			next := slices.IndexFunc(reports[v], func(r bookReport) bool { return r.at >= at })
+			lacks := next >= 0 && !reports[v][next].hasBook && !c.loses(v, at, reports[v][next].at)
+			if !c.Liar(v) && !lacks {
+				books++
+			}
+		}
+		if 3*books < len(c.Endpoints) {
+			c.saw("blocks: traded while under a third had books and had never lied")
+		}
+	}
+	for _, of := range reports {
+		if !of[len(of)-1].hasBook {
+			c.saw("validators: honest, and had no book when last asked")
+		}
+	}
+}
+
+// loses reports whether a validator loses its book after one time, and by another.
+func (c *checker) loses(v int, after, by time.Duration) bool {
+	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+		return after < f.From && f.From <= by && slices.Contains(losesBook, f.Kind) && slices.Contains(f.Validators, v)
+	})
+}
