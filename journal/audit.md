@@ -63,6 +63,31 @@ All 41 honest validators gave every fill again at the end.
 "Collateral" is read as a pool's equity, as [trading.md](../docs/trading.md) has it. The API's field of that name is cash alone.
 Acceptance is best-effort: 3,376 orders got no outcome in the second run and 4,923 in the first, those refused at the door included.
 
+### Added for the second schedule
+
+A second auditor, who had not read the validator or its clients either, listed the promises afresh and compared the list with the checker.
+These were missing or weak. No check was loosened. The test record was made again, since the old one lacked the new questions; all 36 old
+corruptions are noticed in it, and 11 new ones.
+
+| Row | Promise | From | What could pass before |
+|---|---|---|---|
+| `trading` | With at most f faulty, trading goes on: no 15 s without a guest's fill, also after a halt | brief | Blocks with a cut that filled nothing |
+| `only_fills` | A block carries the signed orders behind its fills, and no other order or cancel (by the guests' native signatures, in a block every 7 s) | brief | It was left to the lab |
+| `laggards` | A validator whose gossip is late or cut keeps up with the blocks, within the bounds of `current` | brief | Any lag, if it said `catching_up` |
+| `markets` | All give the same index, open interest, funding rate and funds at a height. Open interest is the sum of the longs | trading | The last answer about an index was believed |
+| `book_kept` | The book is reset only once over two thirds have lost theirs | README | Any reset |
+| `recovers` | Every honest validator comes back, and gives all its fills again | brief, recovery | One that never answered again |
+| `evidence` | Evidence of a double vote or an invalid proposal is signed by the accused | api | It was not asked for |
+| `lies_told`, `lies_fail` | Every lie of the schedule is told. Each kind of false block is read by honest validators, and none commits (from the lab's report) | guarantees | A run in which seven lies were never told |
+
+[second.toml](../workloads/audit/second.toml) gives the false blocks the first 100 s, before any liar is caught for something else. It repeats
+[the stall's conditions](#the-stall-that-is-not-fixed) with the wipe inside the halt, so that they do not depend on when the power returns; the verdict
+counts the blocks that traded while under a third had books and had never lied. On the record of 46dfa9b that count is 10, and the longest
+wait for a guest's fill was 14 s, against 8.5 s for a block with a cut.
+
+[ex-liars.toml](../workloads/ex-liars.toml) is that stall alone, on one machine. In one run each on a very busy machine it broke the lab's `trading` three times
+on 0166a32, and passed on a08971f. Versions with one halt failed on 0166a32 only about half the time, since an origin hears of its fork if a cut names the other branch.
+
 ## The load was mostly not sustained
 
 The lab calls it sustained if 99% of messages are accepted, and fills and resting orders are near the ideal. In the first run **no phase** was.
