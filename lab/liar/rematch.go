@@ -66,10 +66,12 @@ func (t *turn) rematch(doctor func([]*envelope.Envelope) []*envelope.Envelope) (
 	if err != nil {
 		return nil, false
 	}
+	// For the same cut and time the replica would give back the true match, whatever the envelopes.
+	truth := &t.block.Header
 	r, _, err := t.Replica.Try(t.state.Root(), match.Input{
-		Height: t.height, Time: t.block.Header.Time, Cut: cut, Reports: span.Reports, Envelopes: doctor(slices.Clone(span.Envelopes)),
+		Height: t.height, Time: truth.Time + 1, Cut: cut, Reports: span.Reports, Envelopes: doctor(slices.Clone(span.Envelopes)),
 	})
-	if err != nil || r.Header == t.block.Header {
+	if err != nil || r.Header.Fills == truth.Fills && r.Header.Statements == truth.Statements {
 		return nil, false
 	}
 	return t.certify(&block.Block{Header: r.Header, Body: r.Body}), true
