@@ -81,9 +81,14 @@ corruptions are noticed in it, and 11 new ones.
 | `lies_told`, `lies_fail` | Every lie of the schedule is told. Each kind of false block is read by honest validators, and none commits (from the lab's report) | guarantees | A run in which seven lies were never told |
 
 [second.toml](../workloads/audit/second.toml) gives the false blocks the first 100 s, before any liar is caught for something else. It repeats
-[the stall's conditions](#the-stall-that-is-not-fixed) with the wipe inside the halt, so that they do not depend on when the power returns; the verdict
+[the stall's conditions](#the-stall-that-is-not-fixed) with the wipe inside the halt and a cut in gossip after it, so that they do not depend on timing; the verdict
 counts the blocks that traded while under a third had books and had never lied. On the record of 46dfa9b that count is 10, and the longest
 wait for a guest's fill was 14 s, against 8.5 s for a block with a cut.
+
+**Its first rehearsal found that the lab's liar could no longer tell three of the lies**, on 0166a32 as well: `break_priority`, `ignore_cancels` and
+`censor` (and so `replay_certificate`) had no attempts even when they were the only ones. The liar matched the same cut again, and its replica gave back the true match.
+So being caught was not the only reason why the first audit lacked them. The second match now has a time one microsecond later. With 13 validators each was then
+read and refused, and `too-many-unfair.toml` committed its false block. No test in `make test` guards this; `lies_told` does.
 
 [ex-liars.toml](../workloads/ex-liars.toml) is that stall alone, on one machine. In one run each on a very busy machine it broke the lab's `trading` three times
 on 0166a32, and passed on a08971f. Versions with one halt failed on 0166a32 only about half the time, since an origin hears of its fork if a cut names the other branch.
