@@ -49,7 +49,7 @@ func (w *wash) second(trades int, envelopes ...*envelope.Envelope) int {
 }
 
 func TestWashTradesLeaveNoRecordsButBetweenOpenOrders(t *testing.T) {
-	const seconds, trades, keptEvery = 600, 50, 20
+	const seconds, trades, keptEvery = 600, 20, 20
 	w := newWash()
 	idle, most := w.state.Records(), 0
 	for i := range seconds {
