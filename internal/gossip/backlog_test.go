@@ -87,6 +87,9 @@ func TestAFullInboxLosesNoneOfAValidatorsOwnBatches(t *testing.T) {
 		}
 	}
 	g.seal(true)
+	for height := range unit.Height(100) { // a batch that nothing links to its lane would not outlive these
+		g.store.Commit(height+1, make(block.Cut, 1), g.now())
+	}
 	for g.verifyRound(1, roundWork) {
 	}
 	if head, _ := g.store.Head(0); head.Number != g.Stats().Sealed {

@@ -76,12 +76,18 @@ func (in *inbox) take(limit lane.Work) (taken []*delivery) {
 		in.turn = (in.turn + 1) % len(in.queues)
 		q := &in.queues[in.turn]
 		for share := lane.MaxBatchWork; share > 0 && len(q.deliveries) > 0; {
-			d := q.deliveries[0]
-			q.deliveries[0], q.deliveries = nil, q.deliveries[1:]
+			d := in.next(q)
 			taken = append(taken, d)
-			work := d.work()
-			share, limit, q.work, in.work = share-work, limit-work, q.work-work, in.work-work
+			share, limit = share-d.work(), limit-d.work()
 		}
 	}
 	return taken
+}
+
+// next removes the oldest delivery of a queue that has one.
+func (in *inbox) next(q *queue) *delivery {
+	d := q.deliveries[0]
+	q.deliveries[0], q.deliveries = nil, q.deliveries[1:]
+	q.work, in.work = q.work-d.work(), in.work-d.work()
+	return d
 }

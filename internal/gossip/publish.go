@@ -84,8 +84,10 @@ func (g *Gossip) seal(flush bool) {
 		g.cfg.Orders.Broadcast(KindPush, b.Raw)
 		g.mu.Lock()
 		g.stats.Sealed++
-		if !g.deliver(&delivery{from: g.cfg.Self, route: lane.Own, checked: b}) { // it must not be lost
-			g.store.Add(b, lane.Own, g.now())
+		// None may be lost, so a full queue passes on its oldest. The newest would be a
+		// stray in the store until the others came, and strays are dropped.
+		for !g.deliver(&delivery{from: g.cfg.Self, route: lane.Own, checked: b}) {
+			g.accept(g.inbox.next(&g.inbox.queues[g.cfg.Self]), g.now())
 			g.wakeReaders()
 		}
 		g.mu.Unlock()
