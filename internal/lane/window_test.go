@@ -218,3 +218,19 @@ func TestARequestIsACopyOnlyOfItself(t *testing.T) {
 		}
 	}
 }
+
+// The API slows a stream for ErrNoRoom, and with it the cancels that a stall makes urgent.
+func TestAStallIsNotBlamedOnAnAccountThatHasNotHadItsShare(t *testing.T) {
+	p, orders := newPipe(t, 0), lanetest.Orders(1, 20)
+	const flooder, maker = 0, 1
+	p.offer(orders, 100_000, flooder, 1)
+	p.offer(orders, 20, maker, 1)
+	p.block()
+	p.now += 10 * unit.Second
+	if err := p.Add(from(maker, orders), p.now); err == nil || errors.Is(err, lane.ErrNoRoom) {
+		t.Errorf("the maker was told: %v", err)
+	}
+	if err := p.Add(from(flooder, orders), p.now); !errors.Is(err, lane.ErrNoRoom) {
+		t.Errorf("the flooder was told: %v", err)
+	}
+}

@@ -77,9 +77,16 @@ var ErrNoRoom = refusal.Errorf(refusal.Overloaded,
 var errCopy = refusal.Errorf(refusal.Overloaded,
 	"another validator has already passed on that very envelope, and this one has no more room for copies; its outcome should be in a block")
 
+var errStalled = refusal.Errorf(refusal.Overloaded,
+	"blocks are not taking what this validator has passed on, so it takes no more orders until one does; cancels sent alone are shed last")
+
+// refusal says why there is no room for e.
 func (w *Writer) refusal(e *envelope.Envelope) error {
-	if w.echoes.has(e) {
+	switch {
+	case w.echoes.has(e):
 		return errCopy
+	case w.throttle.orders.admits(e.Account):
+		return errStalled
 	}
 	return ErrNoRoom
 }
