@@ -64,7 +64,7 @@ func (m *offer) Append(b []byte) []byte {
 }
 
 func (m *offer) Read(r *wire.Reader) {
-	m.HasBook, m.Checkpoints = r.Bool(), wire.List[checkpoint](r, keptCheckpoints)
+	m.HasBook, m.Checkpoints = r.Bool(), wire.List[checkpoint](r, offeredCheckpoints)
 }
 
 // get asks for a chunk.

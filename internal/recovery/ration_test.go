@@ -1,11 +1,13 @@
 package recovery
 
 import (
+	"io"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -157,5 +159,54 @@ func TestADebtorIsServedInTheEndAndForgiven(t *testing.T) {
 	c.idleUntil(c.height + 7*blocksPerHour)
 	if began := c.height; c.restart(0) > began+quietStep {
 		t.Errorf("seven hours later it waited from %d until %d", began, c.height)
+	}
+}
+
+// Each new checkpoint pushes an older one off the shelf, and liars can have a few written in a burst.
+func TestLiarsCannotPushACheckpointOffTheShelfWhileItIsFetched(t *testing.T) {
+	for start := range unit.Height(peakPeriod) {
+		c, s := chainAt(start, peakOrders), newShelf(Config{Genesis: testkit.Genesis(4, 1), Dir: t.TempDir()}, kindChunk)
+		shelve := func() {
+			item, err := s.write(c.height, func(io.Writer) error { return nil })
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.restock(item)
+		}
+		fetched, lastOffered := c.restart(59), c.height
+		for shelve(); s.has(fetched); {
+			if slices.ContainsFunc(s.checkpoints(), func(o checkpoint) bool { return o.Height == fetched }) {
+				lastOffered = c.height
+			}
+			if c.block(want{math.MaxUint64}, validators(0, 19)...) != nil {
+				shelve()
+			}
+		}
+		if s.close(); c.height < lastOffered+3*peakPeriod {
+			t.Errorf("the checkpoint of %d was offered until %d, and gone at %d", fetched, lastOffered, c.height)
+		}
+	}
+}
+
+// A book so small runs up no debt, so only the period and the limit on bursts hold these liars.
+func TestAskingAfterAnyPauseGainsNothing(t *testing.T) {
+	for _, orders := range []uint64{10, peakOrders} {
+		period := periodOf(orders)
+		for pause := range 4 * period {
+			for burst := 1; burst <= maxBurst; burst++ {
+				c := chainAt(0, orders)
+				for c.height < 100*period {
+					for range burst {
+						for c.block(want{math.MaxUint64}, validators(0, 19)...) == nil {
+						}
+					}
+					c.now = c.now.Add(askLife)
+					c.idleUntil(c.height + pause)
+				}
+				if periods := int(c.height / period); c.written > periods+maxBurst {
+					t.Errorf("%d orders: asking for %d and pausing for %d blocks got %d in %d periods", orders, burst, pause, c.written, periods)
+				}
+			}
+		}
 	}
 }

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// keptCheckpoints lets a slow download finish while newer ones are written.
-	keptCheckpoints = 3
+	// Only the newest checkpoints are offered. More are kept, so that a download begun
+	// at the last offer has three periods, however often others ask meanwhile.
+	offeredCheckpoints, keptCheckpoints = 3, 8
 	// keepUnused is how long checkpoints stay on disk after the last want or get.
 	keepUnused = time.Minute
 	// maxQueued is the backlog to a peer above which its gets are ignored.
@@ -54,8 +55,10 @@ type shelved struct {
 	tree   merkle.Tree
 }
 
+// checkpoints lists those that are on offer.
 func (s *shelf) checkpoints() (all []checkpoint) {
-	for _, item := range s.use() {
+	items := s.use()
+	for _, item := range items[max(len(items)-offeredCheckpoints, 0):] {
 		all = append(all, checkpoint{item.height, block.ListOf(item.tree)})
 	}
 	return all
