@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/ports"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -79,6 +81,18 @@ func (s sluggish) Commit() error {
 	return s.App.Commit()
 }
 
+// jumping makes a validator sluggish until it has jumped.
+func jumping(cfg Config) Config {
+	var lives atomic.Int32
+	cfg.Taps.App = func(app engine.App, _ Parts) engine.App {
+		if lives.Add(1) == 1 {
+			return sluggish{app}
+		}
+		return app
+	}
+	return cfg
+}
+
 func TestEmptyValidatorSyncsItsStateVotesAndFetchesThePast(t *testing.T) {
 	configs := localNetwork(t, 4)
 	donor, _ := launch(t, configs[0])
@@ -87,14 +101,7 @@ func TestEmptyValidatorSyncsItsStateVotesAndFetchesThePast(t *testing.T) {
 	await(t, "a long chain", donor.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.Height > 20 })
 	stopOne() // the chain now waits for the newcomer
 
-	var lives atomic.Int32
-	configs[3].Taps.App = func(app engine.App, _ Parts) engine.App {
-		if lives.Add(1) == 1 {
-			return sluggish{app}
-		}
-		return app
-	}
-	late, _ := launch(t, configs[3])
+	late, _ := launch(t, jumping(configs[3]))
 	halted := await(t, "the height", donor.GetStatus, &pb.GetStatusRequest{}, nil).Height
 	await(t, "it to vote, with a book", late.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool {
 		return s.Voting && s.HasBook && s.Height > halted+3
@@ -107,5 +114,40 @@ func TestEmptyValidatorSyncsItsStateVotesAndFetchesThePast(t *testing.T) {
 	}
 	if _, err := late.GetBlock(t.Context(), connect.NewRequest(&pb.GetBlockRequest{Height: 15, WithTxs: true})); connect.CodeOf(err) != connect.CodeNotFound {
 		t.Errorf("the txs of a block that it should have jumped over: %v", err)
+	}
+}
+
+// The lab picks its victims by Genesis.Turns.
+func TestTurnsFollowTheDrawAfterAJumpAndARestart(t *testing.T) {
+	const n = 4
+	configs := localNetwork(t, n)
+	g := configs[0].Genesis
+	g.Draw = "a draw"
+	order := g.Turns()
+	if slices.IsSorted(order) || slices.Equal(order, (&genesis.Genesis{Validators: g.Validators}).Turns()) {
+		t.Fatalf("the order %v could come about without the draw", order)
+	}
+	observer, _ := launch(t, configs[0])
+	pass := func(blocks uint64) (height uint64) {
+		from := await(t, "the height", observer.GetStatus, &pb.GetStatusRequest{}, nil).Height
+		return await(t, "more blocks", observer.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.Height >= from+blocks }).Height
+	}
+	_, stopOne := launch(t, configs[1])
+	launch(t, configs[2])
+	pass(21)
+	stopOne()
+	launch(t, jumping(configs[3]))
+	pass(2)
+	launch(t, configs[1])
+
+	// A slow proposer may lose its turn, but in the end each has its own, all in a row.
+	for height, inOrder := pass(1), 0; inOrder < 2*n; height++ {
+		b := await(t, "a block", observer.GetBlock, &pb.GetBlockRequest{Height: height}, nil)
+		if inOrder++; int(b.Block.Proposer) != order[(height-1)%n] {
+			inOrder = 0
+		}
+		if height > 500 {
+			t.Fatalf("the turns do not go in the order %v", order)
+		}
 	}
 }
