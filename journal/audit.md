@@ -191,3 +191,27 @@ In the first run the late restart made them overlap.
 An outside client cannot model a book that it shares with 120,000 messages a second and keep a small record. With its own market it knows
 every order, so it can demand exact depth, balances and priority. The price is that it never trades with the lab's accounts, and that
 the lab's checker has to leave the guests' orders to it.
+
+## As a new user
+
+Fresh clones with empty Go and npm caches, on 16 cores of a Debian machine that was busy with other work. One run each; [an earlier trial](new-user.md) went further in places.
+
+| Commit | Run to the end | |
+|---|---|---|
+| 0166a32 | `make test` | Passed, in 8 min 38 s from nothing |
+| 1d9b303 | `make devnet` | Ready in 102 s from nothing |
+| 1d9b303 | The first trade, by the command line and in Chromium; the commands of api.md and bots.md; the TypeScript client's first fill, from a new project; `npm run dev`; `protocol-check.py` | Worked |
+| a08971f | bots.md's second devnet; lab.md's runs of `price-jump` and its check, `eip712`, `false-fills` and `requests-forged`; `make faults VALIDATORS=7`; `make sim SEED=836`; `make generate`; one planted bug; `make model` for 500 blocks | Passed |
+| 377814a | lab.md's `overload` and `floods`; `make sim-plants`; `make fuzz` for a second each | Passed |
+
+Homes, output folders and core numbers were changed to suit the machine.
+
+**Not run:** `make faults` on 60; `make test` whole, after its long parts were put side by side; `.ci/run`; the audit's rehearsal; `join`, but for printing its plan;
+the crowd benchmark; `npm run measure`; the long simulations. Of operating.md, only the steps that its test takes: not systemd, TLS by hand, or the exchanges' feeds.
+
+| Found | Now |
+|---|---|
+| `make faults` filled CI's disk, and nothing said how much it needs | [A validator takes a tenth as much](test-cost.md); the README says how much, and the lab refuses to start without it |
+| Interrupted tests left their folders behind | The Makefile removes those of the long tests |
+| `halyard status` warned of a halt in a validator's first second | Mended. For that second it can still list all as catching up |
+| "Witnessing" allowed a book one block behind in `GetStatus`, and eight in `/readyz` | Eight in both |
