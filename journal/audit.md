@@ -211,7 +211,7 @@ the crowd benchmark; `npm run measure`; the long simulations. Of operating.md, o
 
 | Found | Now |
 |---|---|
-| `make faults` filled CI's disk, and nothing said how much it needs | [A validator takes a tenth as much](test-cost.md); the README says how much, and the lab refuses to start without it |
+| `make faults` filled CI's disk, and nothing said how much it needs | [Validators no longer reserve room](test-cost.md); the README says how much, and the lab refuses to start without it |
 | Interrupted tests left their folders behind | The Makefile removes those of the long tests |
 | `halyard status` warned of a halt in a validator's first second | Mended. For that second it can still list all as catching up |
 | "Witnessing" allowed a book one block behind in `GetStatus`, and eight in `/readyz` | Eight in both |
