@@ -90,6 +90,9 @@ wait for a guest's fill was 14 s, against 8.5 s for a block with a cut.
 So being caught was not the only reason why the first audit lacked them. The second match now has a time one microsecond later. With 13 validators each was then
 read and refused, and `too-many-unfair.toml` committed its false block. No test in `make test` guards this; `lies_told` does.
 
+The second rehearsal, on 6d09fc0 with 13 validators at scale 0.02, kept every row but `lies_told`, which four liars cannot. But no block came for 6 s after the halt:
+two restarted validators with no book each held a round for 2.6 s instead of standing aside.
+
 [ex-liars.toml](../workloads/ex-liars.toml) is that stall alone, on one machine. In one run each on a very busy machine it broke the lab's `trading` three times
 on 0166a32, and passed on a08971f. Versions with one halt failed on 0166a32 only about half the time, since an origin hears of its fork if a cut names the other branch.
 
