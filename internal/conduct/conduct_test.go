@@ -62,6 +62,21 @@ func TestAValidatorWhoseBookTrailsStandsAside(t *testing.T) {
 	}
 }
 
+// With f down and a third trailing, two that took themselves for unfit would have all the laggards waited for.
+func TestAValidatorInDisgraceStillCountsAsAWitness(t *testing.T) {
+	disgraced := &Jury{standing: newStanding(), self: 0, bookLag: func() time.Duration { return 0 }}
+	disgraced.standing.Lied(0, now)
+	disgraced.standing.Overdue(0, now)
+	j := &Jury{standing: newStanding(), self: 59, opinions: make([]opinion, 60), bookLag: func() time.Duration { return time.Hour }}
+	for juror := range unit.Validator(20) {
+		j.hear(juror, j.standing.suspects(now), now)
+	}
+	j.hear(0, disgraced.ownOpinion(now), now)
+	if j.hear(59, j.ownOpinion(now), now); !j.PassOver(59, now) {
+		t.Error("a validator with no book was waited for, though twenty others have one")
+	}
+}
+
 func newStanding() *Standing { return NewStanding(testkit.Genesis(60, 1).Validators) }
 
 func TestASilentProposerIsPassedOverUntilItAsksAgain(t *testing.T) {

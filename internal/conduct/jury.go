@@ -33,8 +33,8 @@ const (
 // the slow blocks would breed more suspicion. A majority includes honest
 // validators, and looks much the same from everywhere.
 //
-// A validator whose book trails suspects itself, and that is enough: it stands
-// aside. It could borrow a cut, but would be the last to learn when to begin.
+// A validator suspects itself only when its book trails, and that is enough: it
+// stands aside. It could borrow a cut, but would be the last to learn when to begin.
 type Jury struct {
 	standing *Standing
 	self     unit.Validator
@@ -83,6 +83,7 @@ func (j *Jury) ownOpinion(now time.Time) []byte {
 		j.asideUntil = now.Add(asideRest)
 	}
 	own := j.standing.suspects(now)
+	own[j.self/8] &^= 1 << (j.self % 8) // a late or forked validator can still witness
 	if now.Before(j.asideUntil) {
 		own[j.self/8] |= 1 << (j.self % 8)
 	}
