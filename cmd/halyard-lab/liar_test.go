@@ -11,9 +11,16 @@ import (
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
 
-func TestOneLiarInFourAchievesNothing(t *testing.T) {
+func TestOneLiarInFourAchievesNothing(t *testing.T) { expectLiesToFail(t, "testdata/one-liar.toml") }
+
+func TestAnUnfairBlockIsOfferedAndRefused(t *testing.T) {
+	expectLiesToFail(t, "testdata/unfair-liar.toml")
+}
+
+// expectLiesToFail runs a file, and requires that each of its lies is told and that none commits.
+func expectLiesToFail(t *testing.T, file string) {
 	dir := t.TempDir()
-	if err := lab(t, "run", "testdata/one-liar.toml", "--out", dir, "--halyard", must(os.Executable())); err != nil {
+	if err := lab(t, "run", file, "--out", dir, "--halyard", must(os.Executable())); err != nil {
 		t.Fatal(err)
 	}
 	var r struct {
@@ -26,7 +33,7 @@ func TestOneLiarInFourAchievesNothing(t *testing.T) {
 	if err := json.Unmarshal(must(os.ReadFile(filepath.Join(dir, report.File))), &r); err != nil {
 		t.Fatal(err)
 	}
-	if r.Fills == 0 || len(r.Lies) != len(must(workload.Load("testdata/one-liar.toml", workload.Overrides{})).Faults[0].Behaviours) {
+	if r.Fills == 0 || len(r.Lies) != len(must(workload.Load(file, workload.Overrides{})).Faults[0].Behaviours) {
 		t.Errorf("%d fills, and %d lies in the report", r.Fills, len(r.Lies))
 	}
 	for _, lie := range r.Lies {
