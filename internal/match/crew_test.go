@@ -141,3 +141,28 @@ func TestOrdersThatDoNotRestLeaveNoEvidence(t *testing.T) {
 		t.Errorf("%d orders rest, and the book has outgrown the heap by %d bytes", resting, mapped)
 	}
 }
+
+// The arena never shrinks, and rooms that were freed cannot hold longer evidence.
+// So the poor must not get it for more orders than they could have resting.
+func TestAFloodFromPoorAccountsDoesNotGrowTheBook(t *testing.T) {
+	g := testkit.Genesis(1, 1)
+	var keys [shard.Count]unit.Key
+	for key := (unit.Key{1}); len(g.Accounts) < shard.Count; key[1]++ {
+		if i := shard.Of(key.Address()); keys[i] == (unit.Key{}) {
+			keys[i], g.Accounts = key, append(g.Accounts, genesis.Account{Address: key.Address(), Collateral: g.Rules.MinDeposit})
+		}
+	}
+	f := &floor{genesis: g, matcher: New(g), state: ledger.New(g)}
+	order := testkit.Place(envelope.Order{TimeInForce: envelope.PostOnly, Price: 99_000, Size: 2, Expiry: 99})
+	for i, actions := range []int{1, 2, 4, 7} { // each with a longer proof
+		in := Input{Height: unit.Height(i + 1), Time: f.timeOf(1), Cut: f.state.Cut()}
+		for _, key := range keys {
+			e := unsigned(key, key.Address(), unit.ID(in.Time), slices.Repeat([]envelope.Action{order}, actions)...)
+			in.Envelopes = append(in.Envelopes, slices.Repeat([]*envelope.Envelope{e}, 2048/actions)...)
+		}
+		f.follow(in)
+	}
+	if resting, mapped := f.matcher.Summary().Orders, f.matcher.book.Mapped(); resting != 2*shard.Count || mapped > 0 {
+		t.Errorf("%d orders rest, and the book has outgrown the heap by %d bytes", resting, mapped)
+	}
+}

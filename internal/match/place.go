@@ -54,8 +54,9 @@ func (r *run) conclude(p *placement, status block.Status, reason refusal.Code) {
 const maxPrepared = 1 << 14
 
 // prepare does for a desk's placements what need not wait for their turn. It
-// changes nothing but speed. The evidence of a request is left for later, since
-// it can be large, and the order may yet be refused for nothing.
+// changes nothing but speed. An order may yet be refused for nothing, and the book
+// never gives memory back. So evidence is stored for no more orders than the account
+// could have resting, and not for a request's, which can be large.
 func (r *run) prepare(d *desk, placements []placement) {
 	if len(d.placements) > maxPrepared {
 		return
@@ -64,7 +65,8 @@ func (r *run) prepare(d *desk, placements []placement) {
 	for i := range placements {
 		p := &placements[i]
 		p.verdict, p.checked = r.check(p), true
-		if p.verdict == refusal.None && p.order.TimeInForce.Rests() && p.Request == nil {
+		if t := p.trader; p.verdict == refusal.None && p.order.TimeInForce.Rests() && p.Request == nil && int(t.prepared) < t.funds.MaxOpenOrders() {
+			t.prepared++
 			r.keepEvidence(p, &d.scratch)
 		}
 	}

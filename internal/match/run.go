@@ -123,7 +123,8 @@ type trader struct {
 	overflow unit.ID // the highest ID used beyond its rate in this block
 	sweep    *sweep  // the wide cancels to carry out
 
-	mayBePoorer bool // it has traded or sent money
+	prepared    uint32 // placements whose evidence was stored ahead of their turn
+	mayBePoorer bool   // it has traded or sent money
 }
 
 func (r *run) trader(address unit.Address) *trader {
