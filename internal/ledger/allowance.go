@@ -34,6 +34,16 @@ func (a allowance) take(spent, now unit.Time) (unit.Time, bool) {
 // nearlyEmpty reports whether t has too little for an allowance of its own.
 func (t *Trader) nearlyEmpty() bool { return t.Equity() <= t.draft.rules.MinDeposit/2 }
 
+// resetAllowances empties the allowance of each account that began the block nearly
+// empty and had a fill, which can bring money in as well as a payment can.
+func (d *Draft) resetAllowances() {
+	for t := range d.parties {
+		if t.beganNearlyEmpty {
+			t.edit().spent = d.time
+		}
+	}
+}
+
 // performWithinAllowance is perform, if there is an allowance to pay for it. A
 // deposit needs none, since the custodians choose what they attest. Nor does the
 // removal of a key, which could have spent it all.

@@ -22,6 +22,14 @@ func (c *chain) do(account unit.Address, kind envelope.Kind, args envelope.Accou
 	return c.draft.Act(&envelope.Excerpt{Seal: seal, Action: envelope.Action{Kind: kind, Account: &args}})
 }
 
+// flood has an account act until it is refused, and returns how often it did.
+func (c *chain) flood(account unit.Address) (done int) {
+	for c.do(account, envelope.SetLeverage, envelope.AccountAction{}) == refusal.None {
+		done++
+	}
+	return done
+}
+
 // keep commits the open draft with no vote, through the disk.
 func (c *chain) keep() {
 	parent := c.state
@@ -33,19 +41,13 @@ func TestOneDepositCannotFillBlocksWithActions(t *testing.T) {
 	g := testkit.Genesis(1, 1, "ana", "mal", "poor")
 	g.Accounts[1].Collateral, g.Accounts[2].Collateral = g.Rules.MinDeposit, g.Rules.MinDeposit/2
 	c, ana, mal := newChain(t, g), g.Accounts[0].Address, g.Accounts[1].Address
-	flood := func(account unit.Address) (done int) {
-		for c.do(account, envelope.SetLeverage, envelope.AccountAction{}) == refusal.None {
-			done++
-		}
-		return done
-	}
 	total := 0
 	for range 5 {
 		c.open(unit.Second, nil)
-		total += flood(mal)
+		total += c.flood(mal)
 		c.keep()
 	}
-	if c.open(0, nil); flood(testkit.Address("poor")) != 4 {
+	if c.open(0, nil); c.flood(testkit.Address("poor")) != 4 {
 		t.Error("an account with half a deposit has more than the shared allowance")
 	}
 	c.keep()
@@ -60,7 +62,7 @@ func TestOneDepositCannotFillBlocksWithActions(t *testing.T) {
 			t.Fatal(code)
 		}
 		mal = next
-		if done := flood(mal); done != 15 {
+		if done := c.flood(mal); done != 15 {
 			t.Errorf("the next account has %d actions", done)
 		}
 		c.keep()
@@ -68,18 +70,40 @@ func TestOneDepositCannotFillBlocksWithActions(t *testing.T) {
 
 	// Others keep their own, which a refusal does not spend, and can always deposit and revoke.
 	c.open(0, nil)
-	flood(mal)
+	c.flood(mal)
 	key := envelope.AccountAction{Address: numbered(9), Until: c.draft.Time() + 100*unit.Second}
 	got := fmt.Sprint(
-		c.do(ana, envelope.GrantKey, key), ",", c.do(ana, envelope.SetLeverage, envelope.AccountAction{Market: 9}), ",", flood(ana), ",",
+		c.do(ana, envelope.GrantKey, key), ",", c.do(ana, envelope.SetLeverage, envelope.AccountAction{Market: 9}), ",", c.flood(ana), ",",
 		c.do(ana, envelope.GrantKey, key), ",", c.do(ana, envelope.RevokeKey, key), ",", c.do(ana, envelope.Deposit, *testkit.Deposit(1, ana, 1).Account))
 	if want := ",unknown_market,255,rate_limited,,"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 	c.keep()
 	c.open(20*unit.Second, nil)
-	if flood(mal); flood(ana) != 2 {
+	if c.flood(mal); c.flood(ana) != 2 {
 		t.Error("an account does not gain an action every 10 s")
+	}
+}
+
+// A fill can pay an account as well as a transfer can, and needs only cents of margin.
+func TestMoneyTradedIntoAnAccountBringsNoAllowance(t *testing.T) {
+	g := testkit.Genesis(1, 1, "hub", "husk")
+	g.Accounts[1].Collateral = 2 * unit.USD
+	c := newChain(t, g)
+	for range 5 {
+		c.open(0, nil)
+		c.flood(testkit.Address("hub"))
+		c.keep()
+	}
+	c.open(0, nil)
+	if maker, taker := c.draft.Trade(c.order("hub", sell(5, start*91/100)), c.order("husk", buy(5, start)), 5); maker != refusal.None || taker != refusal.None {
+		t.Fatal(maker, taker)
+	}
+	c.keep()
+	c.open(10*unit.Second, nil)
+	c.flood(testkit.Address("hub"))
+	if done := c.flood(testkit.Address("husk")); done != 1 {
+		t.Errorf("10 s after it came to hold money, an account has %d actions", done)
 	}
 }
 

@@ -115,6 +115,7 @@ func (d *Draft) forgetActions() {
 func (d *Draft) Seal() *Result {
 	d.Liquidate(func(*Liquidation) {})
 	d.stripDust()
+	d.resetAllowances()
 	next := &State{head: d.head}
 	r := &Result{State: next, Body: d.body, Fills: d.fills, Withdrawals: d.receipts}
 	var hashing sync.WaitGroup
@@ -128,6 +129,15 @@ func (d *Draft) Seal() *Result {
 	hashing.Wait()
 	next.seal()
 	return r.after(d.height, d.parent)
+}
+
+// parties yields the maker and the taker of each fill.
+func (d *Draft) parties(yield func(*Trader) bool) {
+	for i := range d.fills {
+		if !yield(d.Trader(d.fills[i].Maker.Account)) || !yield(d.Trader(d.fills[i].Taker.Account)) {
+			return
+		}
+	}
 }
 
 // editAccounts puts the block's changes into the parent's accounts.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/margin"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // dust reports whether t has too little to keep keys or settings. They can make an
@@ -14,14 +13,12 @@ func (t *Trader) dust() bool { return t.Equity() < t.draft.rules.MinDeposit/10 }
 // stripDust takes from the accounts that this block's fills have left as dust
 // their keys, and their settings in markets where they hold nothing.
 func (d *Draft) stripDust() {
-	for i := range d.fills {
-		for _, address := range [...]unit.Address{d.fills[i].Maker.Account, d.fills[i].Taker.Account} {
-			if t := d.Trader(address); t.dust() {
-				d.setWallets(t, nil)
-				a := t.edit()
-				held := slices.DeleteFunc(a.positions, func(p margin.Position) bool { return p.Size == 0 })
-				a.positions = append([]margin.Position(nil), held...) // to give the room back
-			}
+	for t := range d.parties {
+		if t.dust() {
+			d.setWallets(t, nil)
+			a := t.edit()
+			held := slices.DeleteFunc(a.positions, func(p margin.Position) bool { return p.Size == 0 })
+			a.positions = append([]margin.Position(nil), held...) // to give the room back
 		}
 	}
 }

@@ -27,6 +27,8 @@ type Trader struct {
 	account *Account
 	owned   bool // account is this Draft's own copy
 	standing
+
+	beganNearlyEmpty bool
 }
 
 // Trader finds an account, or returns nil. Call it only after Open.
@@ -43,6 +45,7 @@ func (d *Draft) Trader(address unit.Address) *Trader {
 
 func (d *Draft) newTrader(address unit.Address, a *Account) *Trader {
 	t := &Trader{draft: d, address: address, account: a, standing: d.standing(a)}
+	t.beganNearlyEmpty = t.nearlyEmpty()
 	traders := &d.traders[shard.Of(address)]
 	if *traders == nil {
 		*traders = map[unit.Address]*Trader{}

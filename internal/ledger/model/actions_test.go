@@ -57,6 +57,9 @@ func (x *exchange) dust(a *account) bool {
 
 // strip is what becomes of an account that had a fill in the block.
 func (x *exchange) strip(a *account) {
+	if a.beganPoor {
+		a.allowance = x.time
+	}
 	if !x.dust(a) {
 		return
 	}

@@ -13,6 +13,9 @@ import (
 // followActions requires that just those account actions succeeded that the model allows.
 func (w *world) followActions(envelopes []*envelope.Envelope, made *match.Result) {
 	var receipts []block.Withdrawal
+	for _, a := range w.x.accounts {
+		a.beganPoor = w.x.nearlyEmpty(a)
+	}
 	done := made.Body.Actions
 	for _, sent := range envelopes {
 		e := sent.Excerpt(0)

@@ -62,6 +62,7 @@ type account struct {
 	keys           map[unit.Address]unit.Time
 	overdue        uint32
 	allowance      unit.Time // its own holds what has been earned since then
+	beganPoor      bool      // it was nearly empty at the start of this block
 	emptied        bool      // in this block, by a withdrawal or transfer
 }
 
