@@ -275,16 +275,19 @@ func TestMemoryIsReused(t *testing.T) {
 			b.Checkpoint().Release()
 		}
 	}
-	ids, accounts := 0, 0
+	ids, accounts, grains := 0, 0, int(b.evidence.next)
 	for i := range b.sections {
+		for class, rooms := range b.sections[i].rooms {
+			grains -= class * len(rooms) // taken ahead, and a fine class is its count of grains
+		}
 		accounts += len(b.sections[i].slots)
 		for _, a := range b.sections[i].byAddress {
 			ids += a.ids.len
 		}
 	}
-	if b.orders.last > 500 || len(b.evidence.pages) > 2 || b.levels.last > 300 || accounts > 20 || ids > 1000 {
-		t.Errorf("for %d orders: %d records, %d pages of evidence, %d levels, %d accounts and %d IDs",
-			b.count, b.orders.last, len(b.evidence.pages), b.levels.last, accounts, ids)
+	if b.orders.last > 500 || grains > grainsPerPage || len(b.evidence.pages) > 2 || b.levels.last > 300 || accounts > 20 || ids > 1000 {
+		t.Errorf("for %d orders: %d records, %d grains in %d pages of evidence, %d levels, %d accounts and %d IDs",
+			b.count, b.orders.last, grains, len(b.evidence.pages), b.levels.last, accounts, ids)
 	}
 }
 

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -101,12 +102,87 @@ func TestAClosedAccountLeavesNoRecordAndItsOrdersStayDead(t *testing.T) {
 	}
 }
 
+// Otherwise full blocks would add records faster than they are folded.
+func TestABlockReviewsMoreOfALargerTable(t *testing.T) {
+	const trades = 640
+	c := newChain(t, testkit.Genesis(1, 1, "ana", "ben"))
+	c.open(0, nil)
+	taker := c.order("ben", lasting(buy(trades, start)))
+	for range trades {
+		c.draft.Trade(c.order("ana", lasting(sell(1, start))), taker, 1)
+	}
+	c.keep()
+	if c.open(2*c.g.Rules.NonceBehind, nil); len(c.draft.Spans()) <= 256 {
+		t.Errorf("a block asks about only %d spans", len(c.draft.Spans()))
+	}
+}
+
 func TestVotersRefuseAnswersThatNobodyAskedFor(t *testing.T) {
 	for _, closed := range []block.Bits{{0}, {1}} {
 		c, r := busyBlock(t)
 		r.Body.Closed = closed
 		if _, err := c.vote(r.Header, r.Body); err == nil || !strings.Contains(err.Error(), "the body is not") {
 			t.Errorf("%v: %v", closed, err)
+		}
+	}
+}
+
+// The same lies, while accounts sign several orders with one ID, close and are opened again,
+// trades are rolled back and the book is reset. Each round trip leaves the account flat.
+func TestNoLieOverfillsAnOrderAcrossTwinsClosuresAndResets(t *testing.T) {
+	names := []string{"ana", "ben"}
+	c, dice := newChain(t, testkit.Genesis(1, 1, append(names, "hub")...)), rand.New(rand.NewPCG(3, 4))
+	hub := testkit.Address("hub")
+	nameOf := map[unit.Address]string{hub: "hub", testkit.Address("ana"): "ana", testkit.Address("ben"): "ben"}
+	var orders []*envelope.Excerpt
+	filled, seen := map[*envelope.Excerpt]unit.Lots{}, map[refusal.Code]int{}
+	for range 150 {
+		if c.height == 130 {
+			c.height++
+			c.commit(c.state.Reset(c.height))
+		}
+		c.open(unit.Time(1+dice.IntN(20))*unit.Second, nil)
+		c.draft.Fold(block.Bits{byte(dice.Uint32() & dice.Uint32())})
+		name := names[dice.IntN(len(names))]
+		from, to, amount := hub, testkit.Address(name), 1000*unit.USD
+		if held := c.draft.Trader(to); held != nil {
+			from, to, amount = to, from, held.Equity()
+		}
+		if from == hub || dice.IntN(8) == 0 {
+			c.draft.Act(c.sign(nameOf[from], from, envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: to, Amount: amount}}))
+		}
+		for c.nonce++; dice.IntN(4) > 0; c.nonce-- {
+			o, blocks := sell(unit.Lots(1+dice.IntN(3)), start), unit.Height(1+dice.IntN(40))
+			if o.Expiry = c.height + blocks; dice.IntN(3) == 0 {
+				o.Expiry = unit.Height(c.draft.Time()) + blocks*unit.Height(10*unit.Second)
+			}
+			orders = append(orders, c.order(name, o))
+		}
+		c.nonce++
+		used := map[unit.ID]bool{} // a block can carry one order of each ID
+		for _, i := range dice.Perm(len(orders)) {
+			x := orders[i]
+			if used[x.ID()] || dice.IntN(3) > 0 {
+				continue
+			}
+			code := cmp.Or(c.draft.Trade(x, c.order("hub", lasting(buy(1, start))), 1))
+			if seen[code]++; code != refusal.None {
+				continue
+			}
+			if filled[x]++; filled[x] > x.Action.Order.Size {
+				t.Fatalf("block %d overfills %+v", c.height, x.Action.Order)
+			}
+			used[x.ID()] = true
+			mark := c.draft.Mark()
+			c.draft.Trade(x, c.order("hub", lasting(buy(1, start))), 1)
+			c.draft.Rollback(mark)
+			c.draft.Trade(c.order("hub", lasting(sell(1, start))), c.order(nameOf[x.Account], lasting(buy(1, start))), 1)
+		}
+		c.commit(c.seal())
+	}
+	for _, code := range []refusal.Code{refusal.None, refusal.BadSize, refusal.OrderClosed, refusal.Expired, refusal.UnknownAccount, refusal.BookReset} {
+		if seen[code] < 20 {
+			t.Errorf("only %d trades got %q", seen[code], code)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -178,8 +179,12 @@ func (c *comparison) follow(in Input, r *Result) {
 	}
 	for _, s := range r.Statements {
 		for _, o := range s.Outcomes {
-			if c.ended[subjectOf{s.Account, o.ID}] {
+			ended, wasOpen := c.ended[subjectOf{s.Account, o.ID}]
+			if ended {
 				c.Fatalf("height %d: %+v comes after its ID's end", in.Height, o)
+			}
+			if wasOpen && o.Reason == refusal.OrderClosed { // the model would agree, since it asks the same ledger
+				c.Fatalf("height %d: the ledger has folded an open order: %+v", in.Height, o)
 			}
 			c.ended[subjectOf{s.Account, o.ID}] = o.Status >= block.Filled
 			if o.Reason == refusal.None {
@@ -187,6 +192,11 @@ func (c *comparison) follow(in Input, r *Result) {
 			} else {
 				c.seen[o.Status.String()+" "+o.Reason.String()]++
 			}
+		}
+	}
+	for _, o := range c.model.orders {
+		if !envelope.Expired(o.x.Action.Order.Expiry, in.Height, in.Time) {
+			c.equal("the ledger's record of an open order", r.State.Filled(o.x.Account, o.x.ID()), o.filled)
 		}
 	}
 	c.equal("depth changes are sorted", slices.IsSortedFunc(r.Depth, func(x, y block.Level) int {
