@@ -73,3 +73,8 @@ Each bug found by a test, a fault run or a review, with its regression test.
 - **A validator that fetched the first block was disconnected**, with "LastCommitRound must be -1". Seen in the logs of an audit run. The
   first guess was that height 1 had gone to round 1. In fact CometBFT, while it ingests any block, announces that block's commit as the one
   before, which its own peers refuse at the first height. The engine now mends that message. `TestFetchingTheFirstBlockCostsNoConnection`.
+- **Orders that could never rest took memory for good.** The sharded matcher stored an order's evidence before its turn, even for a replay, and the
+  arena never shrinks. Sixteen accounts of $10 mapped 140 MB in four blocks of 262,000 orders, fed straight to the matcher. Found by review. Now an account gets that for
+  no more orders than it could have resting. `TestAFloodFromPoorAccountsDoesNotGrowTheBook`.
+- **One deposit could collect the allowances of many nearly empty accounts**, if it moved by trades and not by payments: 256 actions each, where 1 was
+  due. Found by review. Now a fill empties such an allowance, as a payment does. `TestMoneyTradedIntoAnAccountBringsNoAllowance`.

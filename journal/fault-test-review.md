@@ -111,3 +111,25 @@ By a reader who wrote none of these changes.
 | 7741361: the screen's halt test | Stricter, by reading; not run again. Assertions are added, and none is removed or given longer |
 | 75e0520: the simulator's judge; a key that is not held | Stricter. The judge keeps its comparison and adds one (read, not run again). The new test passes |
 | 46dfa9b: only a liar's cut is taken over | It follows an intended change, and its new check fails 3 times of 3 if any cut is taken over. But **its last check became weaker**: the stale cut is by then an honest validator's, so is never taken over anyway. With the `inheritLife` condition removed, the old test failed 3 times of 3, and the new one passes 5 of 5. Setting `stale.proposer = 0` restores it: it then passes, and fails 3 of 3 without the condition. That line has since been added |
+
+## Folded records, allowances and shards
+
+Every change since 0166a32 to the tests of `ledger`, `match`, `book`, `shard`, `trie` and `protocol/block`, by a reader who wrote none. `lab/checker` did not change.
+The tightenings are that reader's, and have had no second one. Reading the code also found [two bugs](bugs.md), neither of which could overfill an order or split a vote.
+
+| Change | Verdict |
+|---|---|
+| fb3bd8c: `TestMemoryIsReused` allows two pages of evidence, not one | **Weaker**, for the rooms that shards take ahead. It now also requires all but those to fit in one page |
+| 2adc075: the matcher's model folds too | As strict in all it checked before. But it asks the same ledger, so **a ledger that folded IDs which could still arrive passed every test** of both packages. Now no open order may end as `order_closed`, and the ledger must have its filled size. That bug then fails |
+| 2adc075: `record_test.go`, `fold_test.go`; tests of `AnyOpen`, `First` and `Closed` | New. They did not notice a record that kept the earlier expiry of two orders with one ID, nor a review that did not grow with the table. Each now has a test that does |
+| 6156bd4: the test of wash trades has 20 a block, not 50 | Lighter, with the same bounds in proportion. Both sizes catch a review that starts afresh each block |
+| 6c03dcb, ebc040c: the ledger's model states allowances and dust; `allowance_test.go`, `attacks` | Only additions. The model's traffic never spends the shared allowance, so just two tests see a refusal |
+| fb3bd8c: the model test compares four goroutines with one; `crew_test.go`, `shard_test.go` | Stricter |
+| `Filled` without an expiry, `Add` with `Keep`, `floor` on a `testing.TB`, and the lab's forger calling `Fold` | The same checks through new signatures |
+| `books-drift.patch`, `cancel-loses-the-race.patch`, `undo-leaves-sizes` | The same bugs on the new lines, and still caught |
+
+Before these fixes, all 18 planted bugs in those packages were caught on real validators, and five in the simulator. After them, the matcher's model passed 24 new seeds,
+also under the race detector with the whole book on the heap, where it can see it; the ledger's passed 40,000 new blocks; and 200 seeds of lying witnesses overfilled nothing.
+
+**Not checked from outside:** neither `lab/checker` nor `audit/` states the allowance or the rule for dust. The audit would miss a fill by a key that dust had lost, and
+would call the honest refusal of one unfair.

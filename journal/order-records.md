@@ -79,7 +79,7 @@ only what blocks did, for a set time, so it has no cheaper way in.
 and "withdraw everything". An allowance for each account alone fails twice: if a new account starts with some, one deposit hops from account to account
 for more, and if it starts with none, nobody can approve a wallet on arriving. Hence a shared one too. Its price is that $10 keeps the
 shared one spent, and holds everyone to their own. That is still better than before, when $4,100 could leave a block no room for anyone's withdrawal.
-The model restates the rule, but its traffic never spends the shared allowance, so only `TestOneDepositCannotFillBlocksWithActions` sees a refusal.
+The model restates the rule, but its traffic never spends the shared allowance, so only the tests in `allowance_test.go` see a refusal.
 
 **Dust** now loses its keys and settings, which are 97% of the largest account. The account itself stays: closing it would take a trader's last cents.
 Trading a deposit away that cheaply needs a market with no honest quote inside the band.
