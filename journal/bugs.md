@@ -78,3 +78,12 @@ Each bug found by a test, a fault run or a review, with its regression test.
   no more orders than it could have resting. `TestAFloodFromPoorAccountsDoesNotGrowTheBook`.
 - **One deposit could collect the allowances of many nearly empty accounts**, if it moved by trades and not by payments: 256 actions each, where 1 was
   due. Found by review. Now a fill empties such an allowance, as a payment does. `TestMoneyTradedIntoAnAccountBringsNoAllowance`.
+- **A validator could lose a batch of its own.** When its queue in the inbox was full, the newest batch went straight to the store. Nothing linked it to
+  the lane there, so it was dropped after 20 blocks; peers with queues as full would have asked for it in vain. Found by review, and not seen in a run.
+  Now the oldest goes ahead instead. `TestAFullInboxLosesNoneOfAValidatorsOwnBatches`, which now commits blocks meanwhile.
+- **Other askers could push a checkpoint off the shelf 18 blocks after it was written**, where a download at the peak takes 5 to 19 s. Rationing allows
+  bursts, and donors still kept three. Each failure would add to the victim's debt, and let liars drip for longer. Found by review. Donors now keep eight.
+  `TestLiarsCannotPushACheckpointOffTheShelfWhileItIsFetched`.
+- **A stall slowed the streams of honest makers**, and so their cancels. After 5 s with no cut a lane refuses orders, and it did so with the error that the API
+  had just stopped excusing. Found by review. That error is now only for an account that has had its share. The flood was not measured again.
+  `TestAStallIsNotBlamedOnAnAccountThatHasNotHadItsShare`.

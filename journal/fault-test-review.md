@@ -133,3 +133,27 @@ also under the race detector with the whole book on the heap, where it can see i
 
 **Not checked from outside:** neither `lab/checker` nor `audit/` states the allowance or the rule for dust. The audit would miss a fill by a key that dust had lost, and
 would call the honest refusal of one unfair.
+
+## Drawn turns, rationed checkpoints and the second audit
+
+Every change since 0166a32 to `workloads/`, `lab/`, `audit/`, the Makefile and the tests of the packages that talk to peers and clients, by a reader who wrote none.
+The tightenings are that reader's, and have had no second one. Reading the code also found [three bugs](bugs.md), all of liveness.
+
+| Change | Verdict |
+|---|---|
+| 9007025: `TestProposersFollowTheEnginesRotation` became three tests | **Weaker**: nothing showed that a validator gives the draw to its engine, so the lab could have struck the wrong ones. `TestTurnsFollowTheDrawAfterAJumpAndARestart` now does, and fails if it gives another order |
+| 9007025: every seed has a new order of turns | As the format says. In `stall.toml` on 13, the four liars were the first due at time 0, and proposed heights 76 to 79. `faults-in-brief.toml` and `faults-at-peak.toml` are unchanged and strike the same validators, of whom at most 3 are in a row on 60, as before. **On 13 it is now 2, and was 3** |
+| 7ff865f: two tests of `nextCheckpoint` became `ration_test.go` | The first is as strict. The second was **weaker**: it allowed two checkpoints a period, tried no pauses, and relied on debts that a small book never runs up. `TestAskingAfterAnyPauseGainsNothing` restores one a period, but for a first burst of three |
+| 1d9b303: `make test` runs its long parts side by side | As strict. With stand-ins for the tools, each of 12 steps was made to fail in turn, with 2 and 32 jobs, and each failed the whole. It runs the same commands |
+| 3bf09a2, ad319b3: the liar's second match | Stricter. On 13, all four such lies were told and refused, and the new test fails without the fix. Runs between the reuse of trials and this fix show nothing about them |
+| 7cf6b90: seven more promises in the audit, and a new short record | Stricter, by reading: every old check and corruption remains, with the same limits. `lies_fail` does not cover `replay_certificate` or `fill_expired`, which `second.toml` does not use |
+| 7b4d28f: a validator in disgrace counts as fit | Sound: a liar could always claim as much. Its test fails without it |
+| 8bb2ca0: the lab refuses a run that would fill the disk | It is an error and not a skip, and `join` does not check it |
+| New lies and workloads; planted patches; the API's tests on a shared harness | Additions, or the same checks on new lines |
+
+**Sound.** In 3,000 random sets of up to 60 unequal powers, a jump, a skip over rounds and taking every turn gave the same priorities. Another draw gives
+another first root of the ledger, so such a validator cannot join. By reading: Pebble syncs its logs as before, a capture holds back only the overlap of one block,
+and showing an origin its fork cannot frame an honest one.
+
+**Left as it is**, from reading. A debtor's wait is in blocks, so if the chain needs its book to trade, 512 slow empty blocks may pass first. A donor forgets debts only
+as they are repaid, or when it restarts. After three failed downloads, donors that drip may take 40 minutes over the next, if no honest one still has it.
