@@ -144,6 +144,7 @@ The tightenings are that reader's, and have had no second one. Reading the code 
 | 9007025: `TestProposersFollowTheEnginesRotation` became three tests | **Weaker**: nothing showed that a validator gives the draw to its engine, so the lab could have struck the wrong ones. `TestTurnsFollowTheDrawAfterAJumpAndARestart` now does, and fails if it gives another order |
 | 9007025: every seed has a new order of turns | As the format says. In `stall.toml` on 13, the four liars were the first due at time 0, and proposed heights 76 to 79. `faults-in-brief.toml` and `faults-at-peak.toml` are unchanged and strike the same validators, of whom at most 3 are in a row on 60, as before. **On 13 it is now 2, and was 3** |
 | 7ff865f: two tests of `nextCheckpoint` became `ration_test.go` | The first is as strict. The second was **weaker**: it allowed two checkpoints a period, tried no pauses, and relied on debts that a small book never runs up. `TestAskingAfterAnyPauseGainsNothing` restores one a period, but for a first burst of three |
+| 7ff865f: `TestASlowLinkGetsABookInTheEnd` | New. Its model of a link had a data race, which failed it now and then. That has a lock now, and nothing else changed |
 | 1d9b303: `make test` runs its long parts side by side | As strict. With stand-ins for the tools, each of 12 steps was made to fail in turn, with 2 and 32 jobs, and each failed the whole. It runs the same commands |
 | 3bf09a2, ad319b3: the liar's second match | Stricter. On 13, all four such lies were told and refused, and the new test fails without the fix. Runs between the reuse of trials and this fix show nothing about them |
 | 7cf6b90: seven more promises in the audit, and a new short record | Stricter, by reading: every old check and corruption remains, with the same limits. `lies_fail` does not cover `replay_certificate` or `fill_expired`, which `second.toml` does not use |

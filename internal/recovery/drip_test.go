@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"io"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,8 +71,11 @@ func TestADrippedDownloadIsGivenUp(t *testing.T) {
 
 func TestASlowLinkGetsABookInTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex // a download that has been given up may still be asking
 		var free time.Time
 		d := newDonors(func(unit.Validator, uint32) time.Duration { // 4 MB/s, whoever sends
+			mu.Lock()
+			defer mu.Unlock()
 			free = time.Now().Add(max(time.Until(free), 0) + 125*time.Millisecond)
 			return time.Until(free)
 		})

@@ -188,16 +188,16 @@ func TestLiarsCannotPushACheckpointOffTheShelfWhileItIsFetched(t *testing.T) {
 	}
 }
 
-// A book so small runs up no debt, so only the period and the limit on bursts hold these liars.
+// The asker is forgiven every debt, as if liars took turns, so only the period and the limit on bursts hold it.
 func TestAskingAfterAnyPauseGainsNothing(t *testing.T) {
 	for _, orders := range []uint64{10, peakOrders} {
 		period := periodOf(orders)
 		for pause := range 4 * period {
 			for burst := 1; burst <= maxBurst; burst++ {
 				c := chainAt(0, orders)
-				for c.height < 100*period {
+				for c.ration = newRation(1); c.height < 100*period; {
 					for range burst {
-						for c.block(want{math.MaxUint64}, validators(0, 19)...) == nil {
+						for c.askers[0].clearAt = c.now; c.block(want{math.MaxUint64}, 0) == nil; {
 						}
 					}
 					c.now = c.now.Add(askLife)

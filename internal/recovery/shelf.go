@@ -18,7 +18,7 @@ import (
 
 const (
 	// Only the newest checkpoints are offered. More are kept, so that a download begun
-	// at the last offer has three periods, however often others ask meanwhile.
+	// at the last offer has over two periods, however often others ask meanwhile.
 	offeredCheckpoints, keptCheckpoints = 3, 8
 	// keepUnused is how long checkpoints stay on disk after the last want or get.
 	keepUnused = time.Minute
