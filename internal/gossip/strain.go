@@ -12,7 +12,10 @@ const (
 	strainPatience = 400 * unit.Millisecond
 )
 
-// gauge has the Writer let in less, for each strainPatience that the validator is strained.
+// gauge has the Writer let in less, for each strainPatience that the validator
+// is strained and is not alone in that. Nearly all that it verifies comes from others,
+// so shedding by itself would hurt its clients and relieve nobody. The cuts cannot
+// tell it that: one that is short of CPU also hears of them late.
 func (g *Gossip) gauge() {
 	g.mu.Lock()
 	now, late := g.now(), int64(0)
@@ -21,6 +24,7 @@ func (g *Gossip) gauge() {
 			late += g.cfg.Genesis.Validators[i].Power
 		}
 	}
+	shared := g.strainIsShared(now)
 	g.mu.Unlock()
 
 	switch {
@@ -31,7 +35,18 @@ func (g *Gossip) gauge() {
 	case now-g.strainedSince >= strainPatience:
 		g.strainedSince = now
 		var less bool
-		g.write(func(clock unit.Time) { less = g.writer.Strained(clock) })
+		g.write(func(clock unit.Time) { less = shared && g.writer.Strained(clock) })
 		g.cfg.Logger.Info("strained: batches wait too long to be verified", "letting_in_less", less)
 	}
+}
+
+// strainIsShared reports whether this validator and the peers that say they are strained have a third of the power.
+func (g *Gossip) strainIsShared(now unit.Time) bool {
+	var power int64
+	for i := range g.peers {
+		if p := &g.peers[i]; i == int(g.cfg.Self) || (p.strained && now-p.advertised <= advertLife) {
+			power += g.cfg.Genesis.Validators[i].Power
+		}
+	}
+	return power >= g.cfg.Genesis.Validators.OneHonest()
 }

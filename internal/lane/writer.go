@@ -222,8 +222,7 @@ func (w *Writer) Committed(tip block.Tip) {
 func (w *Writer) Pace(cutTime unit.Time) (less bool) { return w.throttle.observe(w.delay(cutTime)) }
 
 // Strained says that this validator cannot verify as fast as its peers send. It lets in
-// less, which it reports, if they too are slow to take its lane. If they are not, the strain is its
-// own: shedding its small part of the load would hurt its clients and relieve nobody.
+// less, which it reports, if the cuts too are slow to take its lane. While they are not, the strain is harmless.
 func (w *Writer) Strained(now unit.Time) (less bool) {
 	if less = w.throttle.delay > promptDelay || w.delay(now) > targetDelay; less {
 		w.throttle.shrink()
