@@ -149,6 +149,7 @@ The tightenings are that reader's, and have had no second one. Reading the code 
 | 3bf09a2, ad319b3: the liar's second match | Stricter. On 13, all four such lies were told and refused, and the new test fails without the fix. Runs between the reuse of trials and this fix show nothing about them |
 | 7cf6b90: seven more promises in the audit, and a new short record | Stricter, by reading: every old check and corruption remains, with the same limits. `lies_fail` does not cover `replay_certificate` or `fill_expired`, which `second.toml` does not use |
 | 7b4d28f: a validator in disgrace counts as fit | Sound: a liar could always claim as much. Its test fails without it |
+| 8094d19: the strain tests hear from a strained peer | Follows an intended change. The old cases keep their answers, and a new one covers strain that is not shared |
 | 8bb2ca0: the lab refuses a run that would fill the disk | It is an error and not a skip, and `join` does not check it |
 | New lies and workloads; planted patches; the API's tests on a shared harness | Additions, or the same checks on new lines |
 
