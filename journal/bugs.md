@@ -18,6 +18,8 @@ Each bug found by a test, a fault run or a review, with its regression test.
   that is not empty. `TestAValidatorThatStopsSigningNoLongerCountsForAReset`.
 - **Overload stopped trading, and it did not come back.** Lanes admitted by a constant, verification fell behind, and honest cuts
   were refused as not level ([figures](overload.md)). `TestAdmissionFollowsWhatBlocksCommit`, `TestOnlyAThirdOfThePowerCanStrainAValidator`.
+- **A funded flood stopped trading for 7 to 14 s.** A validator's own batches skipped the queue for verification, so once that was long every
+  witness found its own lane left out ([figures](overload.md#why-funded-floods-stopped-trading)). `TestCutsStayLevelWhileVerificationFallsBehind`.
 - **A few funded accounts could fill a lane** with orders or cancels, and everyone was then refused alike.
   `TestAFloodIsShedBeforeOtherAccounts`, `TestWhenCancelsAloneAreTooManyFewOrdersPass`.
 - **A cut went back to full size after every success**, however slow matching was. Found by reading. `TestCutsFollowHowFastMatchingReallyIs`.

@@ -51,4 +51,4 @@ The guarantees quoted [the overload runs](overload.md) of 0d38fc9. The same comm
 | Longest wait for a trading block | 9.3 s | 4.5 s | 1.2 s |
 | `churn`: honest fill p50 | 3.7 s | 6.3 s | 3.9 s |
 
-So funded floods seem to hurt small validators more than they did. **The cause was not looked for**, and it is not mended. The guarantees now give the worse figures.
+So funded floods seem to hurt small validators more than they did. The cause was [found and mended later](overload.md#why-funded-floods-stopped-trading).

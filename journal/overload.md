@@ -132,4 +132,68 @@ would spend its turn on it. None of this is fixed, and neither variant was run a
 
 Afterwards, taking over was narrowed to a liar's cut (46dfa9b), so that it never happens in this workload. Three runs then gave 8.3, 10.3 and 8.2 s.
 So the two good runs without it were luck, and the first suspect is 608fc86: slowing a refused stream had also kept a flood from being
-admitted faster than peers could verify it.
+admitted faster than peers could verify it. That was half of it; the next section has the rest, and the fix.
+
+## Why funded floods stopped trading
+
+The logs of one run named the same lane in every refusal: the witness's own, "which came 9 s before its freshest". A validator's own batches
+entered its store at once, and everyone else's after the queue for verification. With that queue seconds long, each proposer named batches that
+no witness had reached, and each witness found its own lane left out. The first section had seen this, and only kept the queue short.
+608fc86 then let it grow, by excusing a flooder's refusals along with a failover's.
+
+| Change | Reason | Longest wait for a block that trades | Honest messages accepted: `dust`; `churn` |
+|---|---|---|---|
+| None (0166a32) | | 10.8 s | 53%; 14% |
+| A validator's own batches take their turn in the queue (64b353b) | Every lane then trails alike everywhere, so a backlog slows cuts and does not spoil them. The level rule is untouched | 2.0 s | 84%; 81% |
+| And "no room for the account" is no longer excused (ce5c1cc) | After a gap it is *copies* that are refused, and those still are excused | 1.9, 1.9 s | 97, 93%; 85, 81% |
+| And calls take turns at the gate's signature check (21a406c) | An honest order waited behind all that each flooder had sent | 1.3, 1.4, 1.1 s | 93, 94, 96%; 90, 85, 91% |
+| And strain must be shared (8094d19, below), with other work since | | 1.5, 1.9, 1.2 s | 96, 94, 93%; 84, 80, 86% |
+
+A figure for each run, on the shared machine at a load average of 10 to 70. One more, just before the last row, gave 2.0 s, 95% and 86%.
+The first change is the one that matters, since a flooder can avoid the pause by having one envelope in 64 received. I had suspected the
+larger pools and the windows' faster growth too; both are as they were. Judging level by when a batch was *received* was set aside unbuilt:
+a liar could stuff its own queue, and so age a batch that the proposer cannot yet have heard of.
+
+Then 0166a32 against 5403eb7, alternately, on a 32-core EPYC VM. The two workloads and the peak below ran at the same time on separate cores,
+which left the small validators slower than above. The later commit also has the sharded matcher. No run broke a promise.
+
+| | Before | After |
+|---|---|---|
+| `floods.toml`: longest wait for a block that trades | 11.7, 13.8, 11.9 s | **1.7, 1.9, 2.0 s** |
+| Honest messages accepted under `dust` | 47, 53, 67% | 91, 89, 86% |
+| and under `churn` | 10, 9, 69% | 82, 83, 79% |
+| Honest fill p50 under those two | never | 4.1 to 5.2 s |
+| and under `replay` | 6.9, 3.8, 1.6 s | 3.1, 3.4, 3.1 s |
+| `overload.toml`: longest wait | 8.9, 6.7, 5.3 s | **1.9, 1.6, 1.5 s** |
+| Fills a second in its last 20 s of overload | 31, 48, 97 | 80, 114, 72 |
+| Accepted in the 10 s after the load fell | 93, 92, 94% | 98, 95, 92% |
+| Fill p99 in the next 10 s | 0.9 s | 0.8 to 0.9 s |
+
+On the shared machine `overload.toml` waited 5.1 s before; 1.7 s with the first two changes, 1.5 s with three, and 1.5 s with all.
+
+**Still a miss:** under a funded flood fills take 3 to 5 s, and 4 to 21% of honest messages are refused. That is about where a7791c3 stood.
+The first 10 s after an overload are no better than before.
+
+**Faults shed nothing.** At the peak on four validators, a gap of 3.7 s shed no message in any of those six runs. Nor did `faults-at-peak.toml`
+on 9 validators at scale 0.1 (one run before the next change and one after; fill p99 at most 1.3 s). On 7 it shed 12% while two were down and three lagged, and stopped
+trading for 9 s: that leaves two current books where a cut needs three, which is [beyond the design](../docs/guarantees.md). None of this was run on 60.
+
+**A validator that was starved alone still shed**, and more than before. One of 7 shared a core with 24 busy loops for 2 s, twice (scale 0.15).
+It refused 122 and 55 messages without the first two changes, and 820, 467 and 446 with them. The test of "One strained validator" was at fault: a validator
+that is short of CPU also hears of the cuts late. Adverts now say whether their sender is strained, and strain sheds only if a third of the power shares it.
+Two runs then refused **none**. Liars can make a lone strained validator shed, as it did anyway, but cannot keep a strained network from it.
+
+## The 20 ms that verification had lost
+
+Gathering a pool began only when the last had been verified, so a batch waited for both, and larger pools made both longer. The two now
+overlap (923f1f3). At the peak on four validators with `GOMAXPROCS=4`, in the alternating runs above:
+
+| | Before | After |
+|---|---|---|
+| Sealed to verified, ms | 110, 106, 103 | 86, 87, 87 |
+| CPU seconds verifying gossip in 15, all four | 36.4, 34.5, 33.2 | 37.4, 37.7, 37.8 (worse) |
+| Cores | 2.00, 1.88, 1.77 | 1.94, 1.92, 1.95 |
+| MiB | 2,225; 2,248; 2,242 | 2,302; 2,200; 2,253 |
+
+That is 19 ms for a twentieth of a core each. When the CPU is short a round outlasts the gathering, and pools grow as they did. Memory did not
+come back, so the pools were not its cause. The [larger allowance for garbage](large-blocks.md#less-cpu) is the likely one, and was not tested.
