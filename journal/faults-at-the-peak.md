@@ -50,6 +50,43 @@ tunnels, which is paid by the packet. Each got 6,000 batches a second. With batc
 half minute went from 1.6-3.5 s to 1.2-1.3 s. The default now holds a validator to 1,500 batches a second. That run then decayed through
 checkpoints, as above, and was not repeated after that fix.
 
+## A proposer that threw its own block away
+
+I had put the remaining misses down to slow machines and a serial matcher. The logs of that run held a plainer cause. CometBFT's rotation moves on by one
+a height, so the first live proposer behind a run of dead ones has *several heights in a row*. Of the slow blocks with 19 down, 13 of the 20 that followed a
+pass-over had been cut only after their parent committed, and none of the 5 others.
+
+After a match of 125 ms or more, the next height's proposer [begins at once](large-blocks.md#beginning-the-next-round-sooner). When that was the same validator,
+it dropped the witnessed block that it had not yet proposed, and then ran the round again with a larger cut. So it struck only with faults *and* slow
+matches, and made the next match slower. The fix is one condition (00364ef).
+
+Timed alternately, e085e20 against 00364ef: 7 validators with 2 down, 240,000 messages a second for 22 s, `GOMAXPROCS=4`, on an idle 32-core EPYC.
+
+| ms | Before | After |
+|---|---|---|
+| Longest block | 1,230; 1,390; 1,197 | 545; 583; 540 |
+| Cut to commit, mean | 864; 774; 784 | 707; 700; 702 |
+| Fill p99 | 4,841; 3,623; 6,638 | 2,003; 3,732; 2,257 |
+
+Fills also waited 0.4 to 1.2 s to be admitted on both sides, since five validators served every client. That is most of their spread.
+
+On 13 separate 4-core machines in five regions, at 220,000 messages a second to stand in for slow ones: 4 crash, 4 others then get orders 3 s late, and the 4
+restart. Fill p50 and p99 in ms, and thousands accepted a second. Every run is shown, and none broke a promise.
+
+| | No fault | Down and lagging | Restarting |
+|---|---|---|---|
+| Before (0166a32) | 767, 1,134 | 2,098, 3,321; 220 | 9,707, never; 192 |
+| This fix, [the sharded matcher](parallel-matching.md) and that day's other changes (a08971f) | 734, 1,102 | 1,808, 4,527; 219 | 2,360, never; 216 |
+| | 717, 1,097 | 1,359, 2,200; 220 | 1,968, never; 217 |
+| The same with `GOMAXPROCS=8` | 724, 1,051 | 1,720, never; 217 | 1,799, never; 208 |
+| | 740, 1,306 | 1,570, 4,245; 219 | 4,047, never; 202 |
+
+The last two rows tried a guess: that votes wait in Go's run queues behind signature checks, and that with more threads than cores the kernel would
+wake them sooner. From checked to committed still took 345 and 364 ms with 4 down, against 367 and 353, and with no fault it cost 0.3 cores more. Dropped.
+
+Four earlier runs there were wasted, on a file that made 5 of the 13 lag. That leaves 4 books where a certificate needs 5, and old and new code alike
+stopped trading for 6 to 14 s. So the margin at 19 down and 20 lagging is exactly one witness, and nothing degrades gently beyond it.
+
 ## What is left
 
 The margin is thin, and machines vary more than the code does: the same commit (a7791c3) had a p99 of 994 ms on one set of 60 and 1,601
