@@ -44,8 +44,8 @@ type Node interface {
 	CatchingUp() bool
 	// Admits returns the refusal that Publish would now give, or nil.
 	Admits(*envelope.Envelope) error
-	// Publish puts verified envelopes into the validator's lane.
-	Publish(...*envelope.Envelope) error
+	// Publish puts a verified envelope into the validator's lane.
+	Publish(*envelope.Envelope) error
 }
 
 // Gate is safe for concurrent use.

@@ -49,8 +49,8 @@ func (v *validator) Ledger() (*ledger.State, unit.Height) { return v.state, v.he
 func (v *validator) CatchingUp() bool                     { return false }
 func (v *validator) Admits(*envelope.Envelope) error      { return nil }
 
-func (v *validator) Publish(envelopes ...*envelope.Envelope) error {
-	v.lane = append(v.lane, envelopes...)
+func (v *validator) Publish(e *envelope.Envelope) error {
+	v.lane = append(v.lane, e)
 	return nil
 }
 

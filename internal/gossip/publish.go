@@ -9,17 +9,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Publish puts verified envelopes into this validator's lane. If its backlog is
-// too long, some or all are refused with refusal.Overloaded; those that only
-// cancel are the last to be. Sending them all again does no harm.
-func (g *Gossip) Publish(envelopes ...*envelope.Envelope) (err error) {
-	g.write(func(now unit.Time) {
-		for _, e := range envelopes {
-			if refused := g.writer.Add(e, now); refused != nil {
-				err = refused
-			}
-		}
-	})
+// Publish puts a verified envelope into this validator's lane. If its backlog is
+// too long, it refuses with refusal.Overloaded; envelopes that only cancel are the last to be.
+func (g *Gossip) Publish(e *envelope.Envelope) (err error) {
+	g.write(func(now unit.Time) { err = g.writer.Add(e, now) })
 	return err
 }
 

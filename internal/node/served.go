@@ -39,7 +39,7 @@ func (s served) BookLag() time.Duration { return s.replica.Lag() }
 
 func (s served) Admits(e *envelope.Envelope) error { return s.gossip.Admits(e) }
 
-func (s served) Publish(envelopes ...*envelope.Envelope) error { return s.gossip.Publish(envelopes...) }
+func (s served) Publish(e *envelope.Envelope) error { return s.gossip.Publish(e) }
 
 func (s served) Evidence() *conduct.Evidence { return s.evidence }
 

@@ -119,13 +119,13 @@ func (c *Chain) Admits(*envelope.Envelope) error {
 	return nil
 }
 
-func (c *Chain) Publish(envelopes ...*envelope.Envelope) error {
+func (c *Chain) Publish(e *envelope.Envelope) error {
 	if err := c.Admits(nil); err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lane = append(c.lane, envelopes...)
+	c.lane = append(c.lane, e)
 	return nil
 }
 
