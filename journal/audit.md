@@ -1,199 +1,186 @@
 # The audit from outside
 
-Every other check of Halyard shares its formats, and was written beside it. This one was written from the requirements, the README, `docs/`
-and `proto/` by someone who had not read the validator or its clients. (They read `lab/` to add [guests](../docs/lab.md#guests) to it, its
-checker included, and afterwards took the order of EIP-712 keys for the documents from the published test requests.)
-[audit/README.md](../audit/README.md) says how to repeat it.
+Every other check of Halyard shares its formats, and was written beside it. This client and its checker were written from the requirements, the README,
+`docs/` and `proto/` by people who had not read the validator or its clients (they did read `lab/`). [audit/README.md](../audit/README.md) says how to repeat it.
 
-**On 46dfa9b, all 29 promises that it checks were kept**, in one run on 60 machines. But the load was sustained in only two phases of
-seven, seven kinds of lie were never attempted, and the run before it had [a stall of 38 s](#the-stall-that-is-not-fixed) whose cause is not fixed.
+**On 5c9ce8b, the final code, all 38 rows that it checks were kept, and the lab's own checker found no violation in 801,068 fills.** That is one run.
+In it [fills were slow and cancels were refused](#poor-but-within-the-promises) after a halt, liars hid cancels for longer than the guarantees then said,
+and the trigger of [an earlier stall](#the-stall-of-38-s) did not recur.
 
-## The runs
+## The run
 
-Both used [outside.toml](../workloads/audit/outside.toml), seed 80417, at the full load, on 60 separate 4-core machines in five regions, with
-real partitions and real loss of unsynced writes. The schedule was written for this audit, and had been rehearsed on one machine.
-A reader who wrote none of the code judged both records again, with the same verdicts, and read the validators' logs.
+[second.toml](../workloads/audit/second.toml), seed 52963, run once: 60 validators on separate 4-core machines, with the delays of five regions, 120,000 messages
+a second and 3 million orders resting, for 325 s. The partition and the loss of unsynced writes were real, and each came within about 1 s of its time.
+Seed and schedule were new, but for rehearsals with 13 validators. Twelve guests traded in a market of their own, so that the audit knew every order in it
+and could demand exact depth, balances and priority. They made 51,115 calls and 4,897 fills, over 754 blocks.
 
-| Run | Commit | Blocks | The audit's fills | Longest wait for a block that trades, outside the halt | The audit | The lab's own checker |
-|---|---|---|---|---|---|---|
-| First | 8641db9 | 283 | 2,917 | 38.1 s | **`history`, `live` and `halts` broken** | **3 violations** (the same two gaps) in 536,159 fills |
-| Second | 46dfa9b | 331 | 3,675 | 8.5 s | All kept | 0 violations in 678,907 fills |
-
-The first was on slow machines (two with 22-35% of their CPU stolen were replaced beforehand), and its losses of power were done late.
-The second was on 60 others, with the faults on time. So the two differ in more than their code.
-
-In the second, a cancel beat a taker of its own block 172 times and came after part had filled 28 times. There were 51 fills at the very
-height of expiry, 912 while another account waited at that price, 315 triggers fired, 341 attacks and 38 forged pages refused.
-All 41 honest validators gave every fill again at the end.
+A last reader, who wrote none of the code, listed the promises afresh, judged the record again with the same result, and read the validators' logs.
+See [the checker's output](../docs/results/second-audit.txt) and [the lab's report](../docs/results/second-audit.json). The record itself, of 44 MB, is not in the repository.
 
 ## The promises that it checks
 
-| Row | Promise | From | Cases on 8641db9 | On 46dfa9b |
+| Row | Promise | From | Verdict, and cases | Of which |
 |---|---|---|---|---|
-| `committed` | A fill, outcome or receipt is proved by over 2/3 of the signatures, from its block alone. An honest stream has every height in order, resumes anywhere, and can prove that no outcome is hidden | brief, protocol | 1,765, kept | 1,900, kept |
-| `no_fork` | One block and one ledger at each height, each the child of the last | brief | 5,282, kept | 6,063, kept |
-| `same_fills` | Every honest validator reports the same fills at the same height and sequence, and none is reverted, whatever it went through | brief | 11,473, kept | 13,174, kept |
-| `same_outcomes` | The same for outcomes | api | 562, kept | 590, kept |
-| `same_book` | Books do not drift | brief | 2,900, kept | 3,273, kept |
-| `signed` | Nothing takes effect unless the account signed it for this chain. A stranger cannot trade, cancel or pay for it, an API key cannot move money, and a deposit needs its custodians | guarantees, protocol | 12,981, kept | 16,157, kept |
-| `within_order` | No fill exceeds the signed size or price, or breaks side, market, post-only or reduce-only. No self-trade | brief, trading | 8,751, kept | 11,025, kept |
-| `cancels` | No fill follows a committed cancel, and a cancel beats every fill of its block. So do replacements, cancels of all or of a market, and the dead-man switch. Only the owner cancels | brief, trading | 7,117, kept | 8,965, kept |
-| `reasons` | A cancelled order says whether a cancel or the dead-man switch ended it | protocol | 1,283, kept | 1,615, kept |
-| `expiry` | No fill follows the expiry height or deadline. An order expires neither early nor late | brief, trading | 5,952, kept | 7,513, kept |
-| `once` | Each ID is taken once, wherever and however often it is sent, and only within the nonce window. An order ends once. A deposit is credited once | protocol | 22,115, kept | 27,639, kept |
-| `outcomes` | Outcomes agree with the fills. An IOC never rests, and a fill-or-kill is whole | protocol, trading | 20,474, kept | 25,123, kept |
-| `priority` | Price-time priority, at the maker's price. The book is never crossed | README, trading | 4,433, kept | 5,144, kept |
-| `fair_drops` | An order is dropped only by the rule that it names | trading | 1,713, kept | 2,142, kept |
-| `keys` | An API key's or wallet's orders cannot fill once it is revoked, replaced or expired | trading | 157, kept | 195, kept |
-| `triggers` | A trigger fires in the first block whose index reaches it, and not before | trading | 1,409, kept | 1,711, kept |
-| `solvent` | No fill leaves collateral negative, and each keeps the margin rule. No more leaves than is withdrawable | brief, trading | 6,408, kept | 7,992, kept |
-| `isolated` | An isolated pool draws, keeps and returns exactly its margin | trading | 1,082, kept | 1,173, kept |
-| `fees` | Fees are as published, to the millionth | trading | 5,834, kept | 7,350, kept |
-| `balances` | Balances and positions are exactly what fills, deposits, transfers and withdrawals give | trading | 6,066, kept | 6,269, kept |
-| `receipts` | A withdrawal has one numbered receipt, for the signed amount and destination | protocol | 128, kept | 126, kept |
-| `open_orders` | Depth and open orders are the committed book | api | 594, kept | 666, kept |
-| `history` | A page of history is true, and whole but for the gaps that it admits | api | 2,171, **broken** once | 2,266, kept |
-| `hyperliquid` | `/exchange` answers from a committed block, and `/info` agrees with the chain | hyperliquid-server | 3,596, kept | 4,306, kept |
-| `order_status` | `unknownOid` means that no kept history has the order (here: of orders that never rested or filled) | hyperliquid-server | 96, kept | 116, kept |
-| `current` | A validator that is behind says so, within four seconds and four blocks | recovery | 9,692, kept | 10,107, kept |
-| `no_slander` | No honest validator is caught lying, so none signs twice after a restart | recovery, api | 3,131, kept | 2,879, kept |
-| `live` | With at most f faulty, blocks commit and trading goes on (no wait of 15 s), also after a halt | brief | 552, **broken** 3 times | 659, kept |
-| `halts` | With more than f down, the chain halts | brief | 5, **broken** once | 5, kept |
+| `committed` | A fill, outcome or receipt is proved by over 2/3 of the signatures, from its block alone. An honest stream has every height in order, and hides no outcome | brief, protocol | Kept, 2,878 | 29 forged pages refused |
+| `no_fork` | One block and one ledger at each height, each the child of the last | brief | Kept, 7,770 | |
+| `same_fills` | Every honest validator reports the same fills at the same height and sequence, and none is reverted | brief | Kept, 28,900 | |
+| `recovers` | Every honest validator comes back, and gives all its fills again | brief, recovery | Kept, 41 | 31 had lost power, and 10 of those their disks |
+| `same_outcomes` | The same outcomes everywhere | api | Kept, 600 | |
+| `same_book` | Books do not drift | brief | Kept, 3,794 | |
+| `book_kept` | The book is reset only once over two thirds have lost theirs | README | Kept, 754 | 31 had none at once |
+| `only_fills` | A block carries the signed orders behind its fills, and no other order or cancel | brief | Kept, 358 | A block every 7 s was read |
+| `signed` | Nothing takes effect unless the account signed it for this chain. An API key cannot move money, and a deposit needs its custodians | guarantees, protocol | Kept, 20,770 | 365 attacks |
+| `within_order` | No fill exceeds the signed size or price, or breaks side, market, post-only or reduce-only. No self-trade | brief, trading | Kept, 14,691 | |
+| `cancels` | No fill follows a committed cancel, and a cancel beats every fill of its block. So do replacements, cancels of all, and the dead-man switch | brief, trading | Kept, 11,185 | 207 beat a taker of their block; 52 came after part had filled |
+| `reasons` | A cancelled order says what ended it | protocol | Kept, 1,391 | |
+| `expiry` | No fill follows the expiry height or deadline. An order expires neither early nor late | brief, trading | Kept, 10,013 | 54 fills at that very height |
+| `once` | Each ID is taken once, and only within the nonce window. An order ends once. A deposit is credited once | protocol | Kept, 36,136 | 4,034 envelopes sent again |
+| `outcomes` | Outcomes agree with the fills. An IOC never rests, and a fill-or-kill is whole | protocol, trading | Kept, 41,291 | |
+| `priority` | Price-time priority, at the maker's price. The book is never crossed | README, trading | Kept, 8,547 | 2,366 fills while another account waited at that price |
+| `fair_drops` | An order is dropped only by the rule that it names | trading | Kept, 2,808 | |
+| `keys` | A key's orders cannot fill once it is revoked, replaced or expired | trading | Kept, 435 | |
+| `triggers` | A trigger fires in the first block whose index reaches it, and not before | trading | Kept, 2,446 | 429 fired |
+| `solvent` | No fill leaves collateral (a pool's equity) negative, or breaks the margin rule. No more leaves than is withdrawable | brief, trading | Kept, 10,566 | |
+| `isolated` | An isolated pool draws, keeps and returns exactly its margin | trading | Kept, 1,228 | |
+| `fees` | Fees are as published, to the millionth | trading | Kept, 9,794 | |
+| `balances` | Balances and positions are exactly what fills and transfers give | trading | Kept, 6,743 | |
+| `markets` | All give the same index, open interest, funding rate and funds at a height | trading | Kept, 7,995 | |
+| `receipts` | A withdrawal has one numbered receipt, for the signed amount and destination | protocol | Kept, 164 | |
+| `open_orders` | Depth and open orders are the committed book | api | Kept, 827 | |
+| `history` | A page of history is true, and whole but for the gaps that it admits | api | Kept, 2,394 | 147 admitted a gap |
+| `hyperliquid` | `/exchange` answers from a committed block, and `/info` agrees with the chain | hyperliquid-server | Kept, 5,628 | |
+| `order_status` | `unknownOid` means that no kept history has the order | hyperliquid-server | Kept, 109 | |
+| `current` | A validator that is behind says so, within four seconds and four blocks | recovery | Kept, 10,751 | 144 said so |
+| `laggards` | One whose gossip is late or cut keeps up with the blocks | brief | Kept, 199 | 20 late by 2.6 s; 8 cut off |
+| `no_slander` | No honest validator is caught lying, so none signs twice after a restart | recovery, api | Kept, 6,316 | |
+| `evidence` | Evidence of a lie is signed by the accused | api | Kept, 62 | All of invalid proposals |
+| `live` | With at most f faulty, blocks commit (no wait of 15 s), also after a halt | brief | Kept, 1,510 | Longest wait 5.2 s, around the halt |
+| `trading` | And the guests' orders fill | brief | Kept, 662 | The same 5.2 s |
+| `halts` | With more than f down, the chain halts | brief | Kept, 7 | No block from 204.7 s to 226.5 s |
+| `lies_told` | Every lie of the schedule is told (the lab's word) | | Kept, 15 | |
+| `lies_fail` | No false block commits (the same) | brief, guarantees | Kept, 7 | 19 offered, 18 read and refused |
 
-"Collateral" is read as a pool's equity, as [trading.md](../docs/trading.md) has it. The API's field of that name is cash alone.
-Acceptance is best-effort: 3,376 orders got no outcome in the second run and 4,923 in the first, those refused at the door included.
+What those verdicts let pass:
 
-### Added for the second schedule
+- **Refusals are not judged**, since acceptance is best-effort: 4,907 calls were refused or unanswered, and 2,436 orders got no outcome. Three refusals were of a
+  withdrawal's receipt that another validator had already given. All came from validators just wiped, as [recovery.md](../docs/recovery.md#state-sync) allows.
+- **Every false block was refused for its certificate.** So the voters' own checks of fills were never what stopped one. [The lab's runs with f+1 liars](../docs/guarantees.md#lies-that-get-no-block) show those.
+- **`recovers` and `laggards` ask for fills and blocks, not for a current book.** Books took much longer, as below.
+- **`unlevel_cut` is not counted as a false block**, and 3 of 6 committed.
 
-A second auditor, who had not read the validator or its clients either, listed the promises afresh and compared the list with the checker.
-These were missing or weak. No check was loosened. The test record was made again, since the old one lacked the new questions; all 36 old
-corruptions are noticed in it, and 11 new ones.
+## The promises that it does not exercise
 
-| Row | Promise | From | What could pass before |
-|---|---|---|---|
-| `trading` | With at most f faulty, trading goes on: no 15 s without a guest's fill, also after a halt | brief | Blocks with a cut that filled nothing |
-| `only_fills` | A block carries the signed orders behind its fills, and no other order or cancel (by the guests' native signatures, in a block every 7 s) | brief | It was left to the lab |
-| `laggards` | A validator whose gossip is late or cut keeps up with the blocks, within the bounds of `current` | brief | Any lag, if it said `catching_up` |
-| `markets` | All give the same index, open interest, funding rate and funds at a height. Open interest is the sum of the longs | trading | The last answer about an index was believed |
-| `book_kept` | The book is reset only once over two thirds have lost theirs | README | Any reset |
-| `recovers` | Every honest validator comes back, and gives all its fills again | brief, recovery | One that never answered again |
-| `evidence` | Evidence of a double vote or an invalid proposal is signed by the accused | api | It was not asked for |
-| `lies_told`, `lies_fail` | Every lie of the schedule is told. Each kind of false block is read by honest validators, and none commits (from the lab's report) | guarantees | A run in which seven lies were never told |
-
-[second.toml](../workloads/audit/second.toml) gives the false blocks the first 100 s, before any liar is caught for something else. It repeats
-[the stall's conditions](#the-stall-that-is-not-fixed) with the wipe inside the halt and a cut in gossip after it, so that they do not depend on timing; the verdict
-counts the blocks that traded while under a third had books and had never lied. On the record of 46dfa9b that count is 10, and the longest
-wait for a guest's fill was 14 s, against 8.5 s for a block with a cut.
-
-**Its first rehearsal found that the lab's liar could no longer tell three of the lies**, on 0166a32 as well: `break_priority`, `ignore_cancels` and
-`censor` (and so `replay_certificate`) had no attempts even when they were the only ones. The liar matched the same cut again, and its replica gave back the true match.
-So being caught was not the only reason why the first audit lacked them. The second match now has a time one microsecond later. With 13 validators each was then
-read and refused, and `too-many-unfair.toml` committed its false block. No test in `make test` guards this; `lies_told` does.
-
-The second rehearsal, on 6d09fc0 with 13 validators at scale 0.02, kept every row but `lies_told`, which four liars cannot. But no block came for 6 s after the halt:
-two restarted validators with no book each held a round for 2.6 s instead of standing aside.
-
-[ex-liars.toml](../workloads/ex-liars.toml) is that stall alone, on one machine. In one run each on a very busy machine it broke the lab's `trading` three times
-on 0166a32, and passed on a08971f. Versions with one halt failed on 0166a32 only about half the time, since an origin hears of its fork if a cut names the other branch.
-
-## The load was mostly not sustained
-
-The lab calls it sustained if 99% of messages are accepted, and fills and resting orders are near the ideal. In the first run **no phase** was.
-In the second, with 120,000 messages a second offered:
-
-| Seconds | Faults | Accepted a second | Sustained | Fill p50, ms | Fill p99, ms |
-|---|---|---|---|---|---|
-| 10-50 | 9 lie, 10 crash, 15 lag | 119,966 | yes | 1,805 | 3,204 |
-| 50-95 | 9 lie, 10 partitioned, prices fall | 117,776 | **no** | 2,098 | 5,978 |
-| 95-140 | 9 lie, 10 lose power | 118,938 | yes | 2,431 | never |
-| 140-195 | 19 lie, 10 get no orders | 115,785 | **no** | 2,415 | never |
-| 195-250 | 21 lose power: 15 s of it must halt | 80,748 | **no** | never | never |
-| 250-275 | 5 are wiped, 5 freeze | 116,648 | **no** | 3,753 | never |
-| 275-305 | None | 119,756 | **no**: some still had no book | 1,753 | 4,112 |
-
-"Never" means that so many orders did not fill, nearly all refused as `overloaded`. **A p99 of 4 s under faults was met in the first phase only.**
-Cancels were refused too, 117,900 of them in 140-195 s. The 21 that lost power took about 50 to 60 s to get their books back, and the wiped about 45 to 50 s.
-Over 30 s of each was [a needless wait](book-recovery.md#why-21-validators-had-no-book-for-a-minute), since removed.
-
-## The lies
-
-**Never attempted, in either run:** `ignore_cancels`, `invent_fill`, `overfill`, `overdraw`, `break_priority`, `censor` and `unlevel_cut`.
-They are in the schedule, but these runs say nothing about them; [guarantees.md](../docs/guarantees.md) has the lab's own runs of them.
-Proposers lied only nine times in the second run: `fill_dead` 4 and `equivocate` 3, none committed, and `withhold` 2. `bad_chunk` was tried
-88 times, and `false_prices`, `false_report`, `false_stamps`, `fork_lane` and `vote_all` over a thousand times each.
-
-## What it does not audit
-
-| Promise | From | In the second run |
+| Promise | From | What holds it instead |
 |---|---|---|
-| Orders and cancels stay out of the ledger | brief | The lab's `only_fills`: kept |
-| A validator that has not seen an order still validates its fill, without stalling | brief | Gossip was late or cut, and `live` was kept |
-| Money is conserved over all accounts, and longs equal shorts | trading | The lab's `conserved`: kept |
-| Liars cannot move the index out of the honest range | trading | The lab's `index`: kept |
-| Only accounts that are due are liquidated, and all of them | trading | The lab's `only_due` and `all_due`: kept |
-| All validators settle a mass cancel alike | brief | The lab's race: they did, but no quote filled in it |
-| 120,000 messages a second, 3 million resting, fills within 2 s (4 s under faults) | brief, README | **Mostly missed** under these faults, as above. Otherwise see [performance.md](../docs/performance.md) |
-| If the book is lost, traders are told and no fill is | README | Not exercised |
-| Funding, deleveraging's order and haircuts, withdrawals when custody is short, stale prices | trading | Not audited |
-| Subaccounts, client ids, modifications, the limits on an account and a block | trading, protocol | Not audited |
-| A socket never skips; early acknowledgement; candles; evidence of lies can be verified | hyperliquid-server, api | Not audited |
-| Overload sheds orders before cancels, memory is bounded, and only validators can be peers | guarantees | Not audited |
-| An old or damaged disk is safe; TLS, remote signers and upgrades work | recovery, operating | Not audited, but for wiped disks |
+| Money is conserved; liars cannot move the index out of the honest range; exactly those that are due are liquidated | trading | The lab's checker, in this run: `conserved`, `index`, `only_due` and `all_due` kept, the last for 813 accounts |
+| All validators settle a mass cancel alike | brief | The same: of 5,000 quotes 1,532 filled, 2,269 were cancelled and 1,199 dropped, and at least 41 validators said the same of each |
+| Account actions have an allowance; dust loses its keys and settings | trading | **Neither checker states these rules.** No guest was `rate_limited`, or was seen with under $284. The ledger's model and tests hold them |
+| Records of ended orders are folded, and no overfill follows | trading | `within_order` and `once` held over it. That memory stays bounded rests on [tests and a benchmark](order-records.md) |
+| Keys cannot put liars' turns in a row | guarantees | No liar stalled here. [Runs on one machine](order-of-turns.md), and `TestTurnsFollowTheDrawAfterAJumpAndARestart` |
+| Checkpoints are rationed, and liars cannot keep the honest from one | recovery | Only in the logs: while 9 liars begged, dripped and spoiled chunks, 10 restarted validators had books in 10 to 15 s. No honest donor wrote over 9 in the run. The rule of debts rests on [a model](book-recovery.md#askers-and-donors-that-lie) |
+| Equivocation, withheld blocks, fills of dead orders and replayed certificates gain nothing | guarantees | Not in this schedule. [The lab's runs](../docs/guarantees.md#what-a-liar-can-still-get-away-with) with 13 validators |
+| If the book is lost, traders are told and no fill is. An old or damaged disk is safe | README, recovery | The project's own tests and [earlier runs](fault-audit.md) |
+| Funding, deleveraging, short custody, stale prices; subaccounts, client ids, modifications, limits | trading, protocol | The project's own tests and models |
+| A socket never skips; candles; floods are shed first; memory is bounded; only validators are peers; TLS, remote signers | hyperliquid-server, guarantees, operating | The project's own tests, and [one pass of attacks](attacks.md) |
+| 120,000 messages a second, with fills in 2 s (4 s under faults) | brief, performance | Partly missed, as below. Otherwise see [performance.md](../docs/performance.md) |
+
+## Poor, but within the promises
+
+The lab calls a load sustained if 99% is accepted, and fills and resting orders are near the ideal. A fill is stale if its maker had already sent a cancel.
+"Never" means that too many orders did not fill, nearly all refused as `overloaded`.
+
+| Seconds | Faults | Accepted a second | Sustained | Fill p50, ms | Fill p99, ms | Stale fills |
+|---|---|---|---|---|---|---|
+| 5-100 | 19 propose false blocks; 20 lag, then 8 get no orders; prices jump | 120,189 | yes | 1,000 | **4,616** | 0.04% |
+| 100-135 | 6 crash, 13 are partitioned | 119,916 | yes | 1,586 | **4,143** | 1.1% |
+| 135-170 | 10 lose power, 9 lie about checkpoints | 119,969 | yes | 1,194 | 2,568 | 0.4% |
+| 170-205 | 19 fork their lanes. The last orders wait out the halt | 120,121 | yes | 1,077 | **22,363** | 1.1% |
+| 205-222 | 21 lose power, so it must halt | 93,244 | **no** | never | never | 0.4% |
+| 222-265 | It resumes, with up to 31 lacking books | 107,504 | **no** | 1,496 | **never** | **30%** |
+| 265-290 | 5 freeze | 119,855 | yes | 988 | 1,735 | **17%** |
+| 290-325 | None | 119,835 | yes | 865 | 1,345 | 6.6% |
+
+- **A p99 of 4 s under faults was met in two phases of six**, not counting the halt.
+- **After the halt, 543,533 messages were refused as `overloaded`, the last at 257 s. Half were cancels**, which is about their share of the load. So shedding orders first did
+  these makers no visible good. The lab's clients do not repeat a cancel, and their quotes went on filling for the rest of the run.
+- About 1,900 cancels were received and then lost, around the moment when lanes began to fork.
+- **Liars hid some 48,000 cancels from a block, three times, the oldest signed 1.2, 3.0 and 3.1 s before.** The guarantees said "up to 1.25 s". That limit counts from a batch's arrival
+  at a witness, not from its signing. The two long ones came while 20 validators' gossip was 2.6 s late; that this was the cause is not established. The guarantees now give the figure.
+- Backdated batches went ahead of requests signed up to 40 s earlier, within one block.
+- **Books are slow to become current**, that is, within eight blocks and so able to witness. Those times are from statuses about 3 s apart.
+
+| Who | Had a book after | It was current after |
+|---|---|---|
+| 8 whose gossip had been cut for 17 s | Kept it | 17 to 29 s |
+| 13 partitioned for 17 s | Kept it | 14 to 39 s |
+| 6 that crashed | 15 to 18 s | 22 to 29 s |
+| 10 that lost power | 10 to 15 s | 14 to 35 s |
+| 10 that were wiped | 11 to 29 s | 30 to 59 s |
+| 21 that lost power; 20 had no gossip for the first 17 s | 22 to 33 s | **42 to 69 s, but for one.** It fell behind, fetched another book, and still trailed by 16 blocks after 99 s |
 
 ## What it found
 
-| Found | How | Fix |
+This is every audit, attack and review since the first. None found a way to move money wrongly or to fork the chain. [bugs.md](bugs.md) has the older bugs.
+
+| Found | By | Fixed in |
 |---|---|---|
-| **`GetOrder` called a trigger armed after it had filled**, from a book that trailed | `history`, on 8641db9 | b1e03a3, with `TestABookThatTrailsCallsNoOrderOpen`. It arose once in 2,171 cases, so that test is better evidence than the second run |
-| **The dead-man switch gave no reason** for an order that it cancelled before the order was placed | `reasons`, in rehearsals of a32989c: 84 times with 13 validators, 50 with 60 | aabb6d6 |
-| **`orderStatus` said `unknownOid`** for an order whose cancel overtook it | `order_status`, in the same: 11 times in each | a1dd0db |
-| **A first copy could be called a replay** if a cancel had overtaken its first order, while its other orders could still be placed | By reading | f42d83e |
-| **Two validators each took over 7 GiB and a core for four seconds.** Go cleared 8 GiB that was only meant to be advised to use huge pages | In a rehearsal of f42d83e, which kept all 29 with 13 validators | 199369d. A rehearsal of that commit was cut short and has no verdict |
+| [Validators that had forked their lanes stopped trading for 38 s](#the-stall-of-38-s) | The first run | e085e20 |
+| Validators with no book held their rounds for 2.6 s each, when those with books were in disgrace | A rehearsal | 7b4d28f |
+| `GetOrder` called a trigger armed after it had filled | The first run | b1e03a3 |
+| The dead-man switch gave no reason; `orderStatus` said `unknownOid` of an order that its cancel overtook; a first copy could be called a replay | Rehearsals, and reading | aabb6d6, a1dd0db, f42d83e |
+| Go cleared 8 GiB that was only meant to be advised to use huge pages | A rehearsal | 199369d |
+| [Restarted validators waited over 30 s for nothing](book-recovery.md#why-21-validators-had-no-book-for-a-minute) before fetching a book | The second run's logs | 7ff865f, 09cae5e |
+| Fetching the first block cost connections | An audit's logs | 41f2874 |
+| One liar could have every book written out each 32 blocks, or drip a download for two hours | [Review](book-recovery.md#askers-and-donors-that-lie) | 7ff865f, b2e1807 |
+| A query or one cancel could stall matching; a stolen key could block its own revocation; and five more | [Attack](attacks.md#found-and-fixed) | 7e6a210, bcaae21, and those listed there |
+| $1,100 of fees pinned a gigabyte for 28 days; free actions could fill blocks; dust kept 12 KB an account | [Attack](order-records.md) | 2adc075, 6c03dcb, ebc040c |
+| A funded flood stopped trading for up to 14 s; a validator strained alone shed load | [The lab](overload.md#why-funded-floods-stopped-trading) | 64b353b, ce5c1cc, 21a406c, 8094d19 |
+| Liars could choose keys that put their turns in a row | [The lab](order-of-turns.md) | 9007025, in part |
+| A proposer with two heights in a row dropped its own block; evidence files could be torn by a power loss | Their authors | 00364ef, 2d5032f |
+| In those fixes: orders that could never rest took memory for good; one deposit could collect many allowances; a validator could lose its own batch; a stall slowed honest makers | [Review](fault-test-review.md#folded-records-allowances-and-shards) | 532357b, 0211d75, 1f6ca44, a860a0f |
+| Tests that changes had weakened, and gaps in this checker | [Review](fault-test-review.md) | ed7dcd5, 7cf6b90, 1d98103, 78e28c0 |
+| **The lab's liar had silently stopped telling four lies** | A rehearsal | 3bf09a2, ad319b3 |
 
-None moved money wrongly. In the documents, all mended:
+The four were `break_priority`, `ignore_cancels`, `censor` and `replay_certificate`. Once the replica reused its trial matches, the liar's second match came back as the true one,
+and runs with no attempts still passed. **Every run from then until 3bf09a2 shows nothing about those lies.** A test and `lies_told` now guard this.
 
-- protocol.md was not enough to sign an EIP-712 request: for the order of keys and the types it pointed to the Go code.
-- Nothing said how to read a genesis or work out its hash, which is not that of the text served. A client that compared the served `hash`
-  with a trusted one would have believed any genesis. Nor was it said that a header counts armed orders.
-- The README said that resting orders are lost if "nearly every" validator loses power. It takes 41 of 60.
-- guarantees.md said that nothing is limited by network address, and operating.md gave those limits.
-- A replayed order can be answered `ok` with the `error` `replayed`, though it filled. The reference said that `error` means refused.
+The documents were mended too: how to sign an EIP-712 request, how to work out a genesis's hash, how many must lose their books for a reset, the limits by address, and `replayed`.
 
-### Late faults in the first run
+## Still open
 
-The checker goes by the plan, in which 21 are down from 200 s to 215 s. Their logs show them running until 206-208 s and starting again at
-242-245 s. That explains the block at 206 s (`halts`), and the wait from then to 243.8 s (two of the three under `live`). Neither is Halyard's
-fault. (The earlier loss of power also ended late, at 129 s for 120.)
+- All that was poor above: latency under faults, cancels shed after a halt, slow books, and how long a cancel can be hidden.
+- [Liars whose turns are in a row](order-of-turns.md#what-is-left): usually a gap of up to 10 s, and 45 to over 100 s for whoever takes over 19 neighbours after the draw.
+- With 19 lying and 20 lagging there is no witness to spare, and [one stall needs an operator](../docs/guarantees.md#the-promises).
+- [What money buys an attacker](../docs/guarantees.md#overload-and-abuse): memory, disk, the shared allowance, and fills of 3 to 5 s for everyone.
+- A third lone restart within two hours waits long for its book, and if the chain needs that book, [so does trading](fault-test-review.md#drawn-turns-rationed-checkpoints-and-the-second-audit).
+- Dependencies were [not checked for known vulnerabilities](attacks.md#known-vulnerabilities-in-dependencies): the databases could not be reached.
 
-### The stall that is not fixed
+## The earlier runs
 
-From 253.5 s to 291.7 s of the first run, blocks committed but none traded. A certificate needs 20 validators with books.
+Both used [outside.toml](../workloads/audit/outside.toml), seed 80417, at the full load on 60 machines, and a checker with 29 rows.
 
-- The 21 had no books until 313 s, and 5 more were wiped at about 256 s. That left 34, or 29 while 5 were frozen.
-- 19 of those had forked their lanes, and had stopped lying at 185 s. **A minute later 17 or 18 of them still refused cut after cut**, each because it left
-  out a batch of its own lane. Proposers logged "11 signed and 18 refused", and after the freeze "16 signed and 18 refused".
-- The stall outlasted the freeze by about 25 s, and ended before any book was recovered. What ended it is not established.
+| Run | Commit | The audit | The lab's own checker | Longest wait for a block that trades, outside the halt | Phases sustained |
+|---|---|---|---|---|---|
+| First | 8641db9 | **`history`, `live` and `halts` broken** | **3 violations** in 536,159 fills | 38.1 s | **None** of 7 |
+| [Second](../docs/results/outside.json) | 46dfa9b | All kept | 0 in 678,907 | 8.5 s | **2** of 7 |
 
-It is outside [the guarantee](../docs/guarantees.md) only if those who once lied still count as faulty: then 15 honest validators had books, and
-it asks for 20. By the schedule's count, which both checkers use, at most 10 were faulty and the promise was broken.
+In the first, the machines were slow and the power was cut and restored late. That explains `halts` and two of the three under `live`; the third was the stall, and `history` was the bug in `GetOrder`.
+The second met a p99 of 4 s in one phase with faults, took 45 to 60 s to get books back, and only missed the stall by its timing. **Seven kinds of lie were never attempted in either**:
+`invent_fill`, `overfill`, `overdraw`, `break_priority`, `ignore_cancels`, `censor` and `unlevel_cut`.
 
-**The second run does not show it cured.** Nothing was changed for it. The same refusals followed that restart, in its wait of 8.5 s
-("19 signed and 17 refused"), and its wipe too came while all 21 had no books. But the refusals had died out at 244 s, some 10 s before the wipe.
-In the first run the late restart made them overlap.
+After it first ran, the checker was changed to accept `replayed` as an order's own error, of a request that was sent twice. [Reviewers](fault-test-review.md#a-second-review) then tightened that. No other check was loosened.
 
-## Changes to the checker after it first ran
+### The stall of 38 s
 
-- It took `ok` with the error `replayed` for a violation. It now accepts `replayed` in either place, but only of a request that was sent more than once.
-  It no longer excuses any other error in an order's or a cancel's status.
-- `reasons` and `order_status` were first counted under `cancels` and `hyperliquid`. They have rows of their own, and still fail the run, so that
-  their evidence cannot hide something worse.
-- ed7dcd5 made it [stricter in three ways](fault-test-review.md#a-third-review). Neither it nor the schedule changed between the two runs.
+From 253.5 s to 291.7 s of the first run, blocks committed but none traded, with at most 10 faulty. After the halt 26 had no books, so a certificate needed some of the 19 that had
+forked their lanes earlier. Nobody had told them of their own forks, and they refused every cut that left their lanes for later ([the cause and the options](level-cuts.md#forked-lanes-and-a-stall-of-38-s)).
 
-## Why a market of its own
+**It is fixed, but the last run is not what shows it.** That run did repeat the dependence. From 222 s to 244 s at most 14 who had never lied had books, and then 10; 17 blocks traded on
+the signatures of former liars, with a backlog, and no witness refused a cut as not level. All 19 had been told of their own forks. But the last fork came some 38 blocks before the halt,
+where a lane is deferred for 20, and no restarted validator that was asked had found one again. So probably no lane was deferred, and there was nothing to refuse.
 
-An outside client cannot model a book that it shares with 120,000 messages a second and keep a small record. With its own market it knows
-every order, so it can demand exact depth, balances and priority. The price is that it never trades with the lab's accounts, and that
-the lab's checker has to leave the guests' orders to it.
+The evidence is [ex-liars.toml](../workloads/ex-liars.toml), which forks lanes during each of three halts, with 13 validators. It broke `trading` three times on 0166a32, and passed
+on a08971f and on 5c9ce8b, in one run each. `TestAForkIsShownToItsOrigin` and `TestWitnessesExcuseAForkedLaneForAsLongAsAProposerDefersIt` guard the fix.
 
 ## As a new user
 

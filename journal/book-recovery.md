@@ -109,7 +109,7 @@ On the network of 7, downloads took 6.7 and 10.0 s in a run where a liar served 
 
 ## Why 21 validators had no book for a minute
 
-The obvious suspect was 21 downloads at once. The logs of [the audit](audit.md)'s second run show that those took 5 to 19 s, and that most of the time
+The obvious suspect was 21 downloads at once. The logs of [the audit](audit.md#the-earlier-runs)'s second run show that those took 5 to 19 s, and that most of the time
 nobody was doing anything:
 
 - Donors had written height 430 for some laggards. The 21 started again at 449, with no earlier ledger, so could not use it. Only the first checkpoint
@@ -117,7 +117,7 @@ nobody was doing anything:
 - The five that were wiped fetched the ledger of 480 just as the book of 480 was offered, and **could not use it**: a replica kept the ledger of every height
   but the one that it started from. They waited 32 s for the next. That was a plain bug.
 
-Each has a test with those heights. Neither has been run again on 60 machines.
+Each has a test with those heights. In [the last audit](audit.md#poor-but-within-the-promises), on another schedule, the 21 had books after 22 to 33 s and the wiped after 11 to 29 s.
 
 ## What a checkpoint costs the donor's matching
 

@@ -25,7 +25,7 @@ that seals a bad signature into every batch advances one batch a block, and hurt
 ## Forked lanes, and a stall of 38 s
 
 When not everything fits, a proposer reads a forked lane last, and a witness excuses that. It works only if the witness knows of every fork
-that the proposer does. [The audit](audit.md) found 19 validators that did not: nobody told an origin of its own fork, on the reasoning that it
+that the proposer does. [The audit](audit.md#the-stall-of-38-s) found 19 validators that did not: nobody told an origin of its own fork, on the reasoning that it
 must know. One that is honest again, or one of two copies run by mistake, does not. Each refused every cut that left its lane for later, and
 each empty block halved the next cut, so their lanes never fitted. In the logs the refusals run from height 453 to 472, which is the 20 blocks
 for which a fork was remembered. Heights stand still in a halt, and validators that restart find old forks again as they pull.
