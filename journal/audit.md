@@ -86,7 +86,7 @@ What those verdicts let pass:
 
 ## Poor, but within the promises
 
-The lab calls a load sustained if 99% is accepted, and fills and resting orders are near the ideal. A fill is stale if its maker had already sent a cancel.
+The lab calls a load sustained if 99% is accepted, and fills and resting orders are near the ideal. A fill is stale if its maker had cancelled over 2 s before the taker was sent; the target with no faults is 0.1%.
 "Never" means that too many orders did not fill, nearly all refused as `overloaded`.
 
 | Seconds | Faults | Accepted a second | Sustained | Fill p50, ms | Fill p99, ms | Stale fills |
@@ -98,7 +98,7 @@ The lab calls a load sustained if 99% is accepted, and fills and resting orders 
 | 205-222 | 21 lose power, so it must halt | 93,244 | **no** | never | never | 0.4% |
 | 222-265 | It resumes, with up to 31 lacking books | 107,504 | **no** | 1,496 | **never** | **30%** |
 | 265-290 | 5 freeze | 119,855 | yes | 988 | 1,735 | **17%** |
-| 290-325 | None | 119,835 | yes | 865 | 1,345 | 6.6% |
+| 290-325 | None | 119,835 | yes | 865 | 1,345 | **6.6%** |
 
 - **A p99 of 4 s under faults was met in two phases of six**, not counting the halt.
 - **After the halt, 543,533 messages were refused as `overloaded`, the last at 257 s. Half were cancels**, which is about their share of the load. So shedding orders first did
