@@ -137,3 +137,33 @@ These were run by the authors, not the reviewer, after `87cadc5` and `eca94e9`, 
 
 In the cancel race, of 5,000 quotes 1,415 filled, 1 filled in part and 3,584 were cancelled, and all 60 validators said the same of each.
 The last file was first started without its `--scale`; that run gave up in the preload, before any fault. 10,000 simulator seeds also passed.
+
+## Every lie again, on 5c9ce8b
+
+By a reviewer who wrote none of Halyard. Each file ran once, unchanged, three or four at a time beside other tests on 32 cores; the run of 60 ran alone.
+The lab's clients were at most 21 ms late at p99. [The guarantees](../docs/guarantees.md#what-a-liar-can-still-get-away-with) now have these runs' figures.
+
+| What | Validators, scale | Result |
+|---|---|---|
+| 15 files of `workloads/lies` | 13, 0.02 (`requests-forged`: 0.01) | No violation, and no false or unfair block committed. Every lie was attempted but two (below). Trading stopped for at most 9.7 s, in `stall`; 5.1 s with chosen keys |
+| `too-many-fork`, `too-many-unfair` | 13, 0.02 | Broken, as they should be: `no_fork` (and so `same_chain`, `told`, `same_book`); `outcomes` |
+| `ex-liars`, with its `--set` | 13, 0.05 | No violation in 59,439 fills. 861 forked batches. Each 8 s halt stopped trading for at most 9.4 s |
+| `lag-race-restart` | 60, 0.05 | No violation in 18,260 fills. Worst fill p99 1.8 s. Of 5,000 quotes 1,062 filled, 1 in part, and 3,937 were cancelled, and all 60 agree |
+| `eip712`, `price-jump`, `outcomes-without-a-book` | 7; 0.02, 0.02, 0.03 | No violation in 4,157, 19,537 and 5,405 fills |
+| `make sim SEEDS=1000`; `make sim-plants` | | All passed; all 15 bugs caught |
+| `make planted` | 4 | All 27 bugs caught, and the 5 runs without one passed |
+| `make fuzz` | | 46 targets passed. Five spent their 10 s on their corpus, and were then given 60 s, and passed |
+
+- **`always-on.toml` never told `drop_orders` or `false_report`, and still exited 0.** Its `junk_gossip` gets the liars caught. Their clients then left (148 moves)
+  and never came back, so there was nobody to lie to, and `fork_lane` and `twin` cost nobody a cancel. Each of the four was then told alone, for 12 s, from a
+  scratch file: all were attempted, and no promise broke. **Not mended:** the file needs splitting, and the lab should fail a run in which a lie had no attempt.
+- **One `unlevel_cut` that committed reported hiding a cancel 3,263 ms old**, far past the tolerance; the other eight said 1,221 to 1,330 ms. It seems to be a copy,
+  which a client sent when it changed validators after 2 s: no cancel of that phase took over 3,046 ms to be answered. The record had been deleted, so that is
+  an inference. The liar's count does not leave out copies.
+- A lie that gets no block is now tried once or twice in a run, where the table had 7 to 12. Voters read and refused each kind at least once, but for
+  `equivocate`, which they cannot tell from a true block. That is thin evidence for any one of them.
+
+**A second reading** of 1d98103, of the tests in 78e28c0, b2e1807, a860a0f, 1f6ca44 and 31813c8, and of the three planted bugs moved since 0166a32: none is weaker
+than what it replaced. No assertion is removed or loosened, and the planted bugs are the same on new lines. Eleven faults put into the code, at least one for each
+added or tightened test, were all caught. One of them, folding IDs that can still arrive, passes the matcher's tests from before 1d98103. The quicker
+`TestAskingAfterAnyPauseGainsNothing` has one asker without debts in place of 19, and catches the same three faults as the slower. The lock in 31813c8 was only read.
