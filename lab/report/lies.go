@@ -173,6 +173,10 @@ func (t *trial) verdict(w *workload.Workload) (lies []Lie) {
 
 func (l *Lie) summarise(b *strings.Builder) {
 	fmt.Fprintf(b, "  %-34s %7d attempts", l.Name(), l.Attempts)
+	if l.Attempts == 0 {
+		b.WriteString(": NEVER TOLD, so this run shows nothing about it\n")
+		return
+	}
 	if p := l.Proposals; p != nil {
 		fmt.Fprintf(b, "; %d committed, %d rounds wasted; their heights took p50 %v, max %v ms; refused: %s",
 			p.Committed, p.RoundsWasted, p.HeightMS.P50, p.HeightMS.Max, counts(p.Refused))
