@@ -105,7 +105,8 @@ The lab calls a load sustained if 99% is accepted, and fills and resting orders 
   these makers no visible good. The lab's clients do not repeat a cancel, and their quotes went on filling for the rest of the run.
 - About 1,900 cancels were received and then lost, around the moment when lanes began to fork.
 - **Liars hid some 48,000 cancels from a block, three times, the oldest signed 1.2, 3.0 and 3.1 s before.** The guarantees said "up to 1.25 s". That limit counts from a batch's arrival
-  at a witness, not from its signing. The two long ones came while 20 validators' gossip was 2.6 s late; that this was the cause is not established. The guarantees now give the figure.
+  at a witness, not from its signing. The two long ones came while 20 validators' gossip was 2.6 s late; the cause is not established. All three hid the same number, about 1.2 s of the honest lanes' cancels, which points to
+  a few that clients had sent again after 2 s. But a witness that trails abstains only when it would refuse, so one that lacks the hidden batches can sign. The guarantees now give the figure.
 - Backdated batches went ahead of requests signed up to 40 s earlier, within one block.
 - **Books are slow to become current**, that is, within eight blocks and so able to witness. Those times are from statuses about 3 s apart.
 

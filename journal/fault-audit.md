@@ -156,7 +156,7 @@ The lab's clients were at most 21 ms late at p99. [The guarantees](../docs/guara
 
 - **`always-on.toml` never told `drop_orders` or `false_report`, and still exited 0.** Its `junk_gossip` gets the liars caught. Their clients then left (148 moves)
   and never came back, so there was nobody to lie to, and `fork_lane` and `twin` cost nobody a cancel. Each of the four was then told alone, for 12 s, from a
-  scratch file: all were attempted, and no promise broke. **Not mended:** the file needs splitting, and the lab should fail a run in which a lie had no attempt.
+  scratch file: all were attempted, and no promise broke. `own-clients.toml` now deals the four to different liars (one run on 13: all told, no violation), and the lab marks a lie with no attempt. It does not fail the run, since a small network has too few liars for some files.
 - **One `unlevel_cut` that committed reported hiding a cancel 3,263 ms old**, far past the tolerance; the other eight said 1,221 to 1,330 ms. It seems to be a copy,
   which a client sent when it changed validators after 2 s: no cancel of that phase took over 3,046 ms to be answered. The record had been deleted, so that is
   an inference. The liar's count does not leave out copies.

@@ -30,8 +30,8 @@ A shorter schedule with the same faults (seed 22, 170 s) was run twice on the sa
 | Also the still book, the windows and the API's fix; without the hints of [large blocks](large-blocks.md) | 1,113 | 1,686 | 3,831 | 4,279 | 2,978 | 1,367 |
 
 That is one run each, with several changes between, so it does not say which mattered. A third run of the healing alone, on the first
-row's code, did not collapse either. [performance.md](../docs/performance.md) has the whole file on the last code,
-which had only slower machines to run on, and **still misses four phases of seven**.
+row's code, did not collapse either. [performance.md](../docs/performance.md) has the whole file on 46dfa9b,
+which had only slower machines to run on, and **still missed four phases of seven**.
 
 ## What did not work
 
@@ -89,6 +89,6 @@ stopped trading for 6 to 14 s. So the margin at 19 down and 20 lagging is exactl
 
 ## What is left
 
-The margin is thin, and machines vary more than the code does: the same commit (a7791c3) had a p99 of 994 ms on one set of 60 and 1,601
-on the next. A faster matcher is the remedy; it still runs on one goroutine. And any one validator could have all the others write a
-checkpoint every 32 blocks. The new rest binds only the honest; [a ration](book-recovery.md#askers-and-donors-that-lie) now binds liars too.
+On 60 machines the whole file is now sustained, and six phases of seven meet their target (5c9ce8b, [one run](../docs/performance.md#with-faults)). The seventh is
+the restart, where one height took 3.1 s for a reason that the logs do not show. That set of machines was fast, and machines vary more than the code does:
+the same commit (a7791c3) had a p99 of 994 ms on one set of 60 and 1,601 on the next.
