@@ -18,8 +18,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-const kindBulletin mesh.Kind = 56
-
 const (
 	tellEvery = time.Second
 	// bulletinLife is how long a validator may be silent before it is shown as down.
@@ -72,7 +70,7 @@ type sample struct {
 // New registers the bulletin with the mesh.
 func New(cfg Config) *Census {
 	c := &Census{cfg: cfg, reports: make([]report, cfg.Validators)}
-	cfg.Control.Handle(kindBulletin, func(from int, msg []byte) {
+	cfg.Control.Handle(mesh.KindBulletin, func(from int, msg []byte) {
 		var b Bulletin
 		r := wire.NewReader(msg) // what is left over is from a later version
 		if b.Read(r); r.Err() == nil {
@@ -89,7 +87,7 @@ func (c *Census) Run(ctx context.Context, own func() Bulletin) error {
 		b.Clock = unit.TimeOf(now)
 		c.hear(c.cfg.Self, b, now)
 		c.sample(now)
-		c.cfg.Control.Broadcast(kindBulletin, b.Append(nil))
+		c.cfg.Control.Broadcast(mesh.KindBulletin, b.Append(nil))
 		select {
 		case <-ticks:
 		case <-ctx.Done():

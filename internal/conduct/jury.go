@@ -10,9 +10,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// kindSuspects is a bit for each validator, set if the sender would pass it over.
-const kindSuspects mesh.Kind = 48
-
 const (
 	// Suspicions are sent within tellWithin of changing, and at least every
 	// tellEvery. They are believed for opinionLife.
@@ -55,7 +52,7 @@ type opinion struct {
 // NewJury registers its message with the mesh, which must not have started.
 func NewJury(standing *Standing, self unit.Validator, control mesh.Network, bookLag func() time.Duration) *Jury {
 	j := &Jury{standing: standing, self: self, control: control, bookLag: bookLag, opinions: make([]opinion, len(standing.validators))}
-	control.Handle(kindSuspects, func(from int, msg []byte) { j.hear(unit.Validator(from), msg, time.Now()) })
+	control.Handle(mesh.KindSuspects, func(from int, msg []byte) { j.hear(unit.Validator(from), msg, time.Now()) })
 	return j
 }
 
@@ -70,7 +67,7 @@ func (j *Jury) Run(ctx context.Context) error {
 			if own := j.ownOpinion(now); !bytes.Equal(own, told.suspects) || now.Sub(told.heard) >= tellEvery {
 				told = opinion{own, now}
 				j.hear(j.self, own, now)
-				j.control.Broadcast(kindSuspects, own)
+				j.control.Broadcast(mesh.KindSuspects, own)
 			}
 		case <-ctx.Done():
 			return ctx.Err()

@@ -210,8 +210,8 @@ func TestForgeryCannotEnterOrBlockALane(t *testing.T) {
 	net := newNetwork(t, 4, nil)
 	forger := lanetest.Origin{Self: 1, Key: net.orders.Keys[3], Tip: block.Tip{Incarnation: 1 << 60}}
 	forgery := forger.Next(1, lanetest.Orders(99, 1))
-	net.nodes[3].cfg.Orders.Send(0, KindRelay, forgery.Raw)
-	net.nodes[3].cfg.Orders.Send(2, KindRelay, forgery.Raw)
+	net.nodes[3].cfg.Orders.Send(0, mesh.KindRelay, forgery.Raw)
+	net.nodes[3].cfg.Orders.Send(2, mesh.KindRelay, forgery.Raw)
 	for _, g := range []*Gossip{net.nodes[0].Gossip, net.nodes[2].Gossip} {
 		meshtest.Eventually(t, "the forgery is found", func() bool { return g.Stats().Forged == 1 })
 		g.mu.Lock()

@@ -2,24 +2,10 @@ package gossip
 
 import (
 	"github.com/halyard-exchange/halyard/internal/lane"
-	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
-)
-
-// Messages on the orders mesh.
-const (
-	KindPush   mesh.Kind = 1 // a batch, from its origin as it is sealed
-	KindRelay  mesh.Kind = 2 // a batch that was pulled, or that a witness passes on
-	KindServed mesh.Kind = 3 // the end of the answer to a pull
-)
-
-// Messages on the control mesh.
-const (
-	KindAdvert mesh.Kind = 4
-	KindPull   mesh.Kind = 5
 )
 
 // maxWants bounds one pull.

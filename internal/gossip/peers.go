@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -64,7 +65,7 @@ func (g *Gossip) advertise(tick int) {
 
 	msg, n := a.Append(nil), len(g.peers)
 	for offset := 1 + tick%advertTicks; offset < n; offset += advertTicks {
-		g.cfg.Control.Send((int(g.cfg.Self)+offset)%n, KindAdvert, msg)
+		g.cfg.Control.Send((int(g.cfg.Self)+offset)%n, mesh.KindAdvert, msg)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -54,5 +55,5 @@ func (g *Gossip) probe(tick int) {
 	p, next := &g.repair.prober, probe{unit.Validator((int(g.cfg.Self) + 1 + rand.IntN(n-1)) % n), g.now()}
 	p.open[p.sent%openProbes] = next
 	p.sent++
-	g.cfg.Control.Send(int(next.peer), KindPull, (&pull{sent: next.sent}).Append(nil))
+	g.cfg.Control.Send(int(next.peer), mesh.KindPull, (&pull{sent: next.sent}).Append(nil))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -92,7 +93,7 @@ func (g *Gossip) pull() {
 	maps.DeleteFunc(g.repair.requests, func(_ stretch, q *request) bool { return q.needed != r.now })
 	for peer, wants := range r.wants {
 		g.stats.Pulls += uint64(len(wants))
-		g.cfg.Control.Send(int(peer), KindPull, (&pull{r.now, wants}).Append(nil))
+		g.cfg.Control.Send(int(peer), mesh.KindPull, (&pull{r.now, wants}).Append(nil))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -24,10 +25,10 @@ const (
 func (g *Gossip) onPull(from unit.Validator, p *pull) {
 	if len(p.wants) > 0 && g.canServe(from) {
 		for _, b := range g.answer(from, p.wants) {
-			g.cfg.Orders.Send(int(from), KindRelay, b.Raw)
+			g.cfg.Orders.Send(int(from), mesh.KindRelay, b.Raw)
 		}
 	}
-	g.cfg.Orders.Send(int(from), KindServed, (&served{p.sent}).Append(nil))
+	g.cfg.Orders.Send(int(from), mesh.KindServed, (&served{p.sent}).Append(nil))
 }
 
 func (g *Gossip) canServe(to unit.Validator) bool {
@@ -67,7 +68,7 @@ func (g *Gossip) Spread(from, to block.Cut) {
 		sent := 0
 		for _, i := range order {
 			lacks := i != int(b.Origin) && !g.advertised(i, b)
-			if sent < spreadFanout && lacks && g.canServe(unit.Validator(i)) && g.cfg.Orders.Send(i, KindRelay, b.Raw) {
+			if sent < spreadFanout && lacks && g.canServe(unit.Validator(i)) && g.cfg.Orders.Send(i, mesh.KindRelay, b.Raw) {
 				sent++
 				g.stats.ServedBytes += uint64(len(b.Raw))
 			}

@@ -28,10 +28,6 @@ const MaxMessage = 32 << 20
 // tendInterval paces the one timer that looks after all of a mesh's connections.
 const tendInterval = 250 * time.Millisecond
 
-// Kind says which handler a message is for. Each protocol has a range: gossip
-// from 1, witness 16, recovery 32, conduct 48, census 56 and outcomes 64.
-type Kind byte
-
 // Config describes one validator's place in a mesh.
 type Config struct {
 	Self      int                 // this validator's number

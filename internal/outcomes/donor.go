@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -92,7 +93,7 @@ func (d *donor) run(ctx context.Context) error {
 			answering.Go(func() {
 				defer d.unanswered[a.peer].Add(-1)
 				if !d.answer(ctx, a) {
-					d.Control.Send(a.peer, kindRefuse, wire.AppendUint(nil, a.height))
+					d.Control.Send(a.peer, mesh.KindNoStatements, wire.AppendUint(nil, a.height))
 				}
 			})
 		case <-ctx.Done():
@@ -113,7 +114,7 @@ func (d *donor) answer(ctx context.Context, a ask) (sent bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialWait)
 	defer cancel()
-	for !d.Annex.Send(a.peer, kindStatements, encoded) {
+	for !d.Annex.Send(a.peer, mesh.KindStatements, encoded) {
 		if watch.Sleep(ctx, dialPoll) != nil {
 			return false
 		}

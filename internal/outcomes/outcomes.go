@@ -23,13 +23,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// Every message begins with a height.
-const (
-	kindAsk        mesh.Kind = 64 + iota // and has no more
-	kindRefuse                           // likewise
-	kindStatements                       // as the archive encodes them
-)
-
 // Config connects a Service.
 type Config struct {
 	Self           unit.Validator
@@ -52,9 +45,9 @@ type Service struct {
 // New registers its messages with the meshes, which must not have started.
 func New(cfg Config) *Service {
 	s := &Service{newFetcher(cfg), newDonor(cfg)}
-	on(cfg.Control, kindAsk, func(from int, h unit.Height, _ []byte) { s.donor.onAsk(from, h) })
-	on(cfg.Control, kindRefuse, func(from int, h unit.Height, _ []byte) { s.fetcher.onRefusal(from, h) })
-	on(cfg.Annex, kindStatements, s.fetcher.onStatements)
+	on(cfg.Control, mesh.KindAskStatements, func(from int, h unit.Height, _ []byte) { s.donor.onAsk(from, h) })
+	on(cfg.Control, mesh.KindNoStatements, func(from int, h unit.Height, _ []byte) { s.fetcher.onRefusal(from, h) })
+	on(cfg.Annex, mesh.KindStatements, s.fetcher.onStatements)
 	return s
 }
 
@@ -66,6 +59,7 @@ func (s *Service) Run(ctx context.Context, syncing func() bool) error {
 	return group.Wait()
 }
 
+// on names a handler. Every message begins with a height, and only statements have more.
 func on(m mesh.Network, kind mesh.Kind, handle func(from int, h unit.Height, msg []byte)) {
 	m.Handle(kind, func(from int, msg []byte) {
 		r := wire.NewReader(msg)

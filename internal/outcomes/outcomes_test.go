@@ -77,9 +77,9 @@ func start(t *testing.T, lies ...lie) (all []*validator) {
 		})
 		if i >= 2 {
 			all[0].fetcher.peers[i].expected = 0
-			on(v.mesh, kindAsk, func(from int, h unit.Height, _ []byte) {
+			on(v.mesh, mesh.KindAskStatements, func(from int, h unit.Height, _ []byte) {
 				v.asked.Add(1)
-				for msg := lies[i-2](h); msg != nil && t.Context().Err() == nil && !v.mesh.Annex().Send(from, kindStatements, msg); {
+				for msg := lies[i-2](h); msg != nil && t.Context().Err() == nil && !v.mesh.Annex().Send(from, mesh.KindStatements, msg); {
 					time.Sleep(dialPoll)
 				}
 			})
@@ -243,12 +243,12 @@ func BenchmarkPeakBlock(b *testing.B) {
 	run("send and receive", func(b *testing.B) {
 		network, arrived := meshtest.New(b, 2), make(chan struct{})
 		from, to := network.Listen(0), network.Listen(1)
-		to.Annex().Handle(kindStatements, func(int, []byte) { arrived <- struct{}{} })
+		to.Annex().Handle(mesh.KindStatements, func(int, []byte) { arrived <- struct{}{} })
 		from.Start()
 		to.Start()
-		meshtest.Eventually(b, "it is up", func() bool { return from.Annex().Send(1, kindStatements, encoded) })
+		meshtest.Eventually(b, "it is up", func() bool { return from.Annex().Send(1, mesh.KindStatements, encoded) })
 		for <-arrived; b.Loop(); <-arrived {
-			from.Annex().Send(1, kindStatements, encoded)
+			from.Annex().Send(1, mesh.KindStatements, encoded)
 		}
 	})
 	run("check and store", func(b *testing.B) {

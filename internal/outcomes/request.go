@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -89,7 +90,7 @@ func (f *fetcher) askNext(r *request, tried map[int]bool) (peer int, patience ti
 		tried[peer], r.asked[peer], r.last, patience = true, now, peer, f.peers[peer].patience()
 	}
 	f.mu.Unlock()
-	if ok && !f.Control.Send(peer, kindAsk, wire.AppendUint(nil, r.Height)) {
+	if ok && !f.Control.Send(peer, mesh.KindAskStatements, wire.AppendUint(nil, r.Height)) {
 		f.onRefusal(peer, r.Height)
 	}
 	return peer, patience, ok

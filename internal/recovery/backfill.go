@@ -47,8 +47,8 @@ type sentPage struct {
 // NewBackfill registers its messages with the meshes, which must not have started.
 func NewBackfill(cfg Config, a *archive.Archive) *Backfill {
 	b := &Backfill{cfg, a, make(chan sentPage, 1), watch.New(cfg.Self), make([]time.Time, len(cfg.Genesis.Validators))}
-	cfg.Control.Handle(kindGetPage, mesh.Decoded(b.onGetPage))
-	cfg.Orders.Handle(kindPage, mesh.Decoded(b.onPage))
+	cfg.Control.Handle(mesh.KindGetPage, mesh.Decoded(b.onGetPage))
+	cfg.Orders.Handle(mesh.KindPage, mesh.Decoded(b.onPage))
 	return b
 }
 
@@ -65,7 +65,7 @@ func (b *Backfill) onGetPage(from unit.Validator, g *getPage) {
 		}
 		p.Records, size = append(p.Records, record), size+len(record)
 	}
-	b.Orders.Send(int(from), kindPage, p.Append(nil))
+	b.Orders.Send(int(from), mesh.KindPage, p.Append(nil))
 }
 
 func (b *Backfill) onPage(from unit.Validator, p *page) {
@@ -103,7 +103,7 @@ func (b *Backfill) Fill(ctx context.Context, verify Verify) error {
 // ask returns the true records, if any, that a peer gives for the top of a gap.
 func (b *Backfill) ask(ctx context.Context, peer unit.Validator, gap archive.Gap, verify Verify) []*archive.Record {
 	b.asked.Store(peer)
-	if !b.Control.Send(int(peer), kindGetPage, (*getPage)(&gap).Append(nil)) {
+	if !b.Control.Send(int(peer), mesh.KindGetPage, (*getPage)(&gap).Append(nil)) {
 		return nil
 	}
 	for timeout := time.After(pageWait); ; {

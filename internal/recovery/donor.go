@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -19,7 +20,7 @@ type donor struct {
 }
 
 func newDonor(cfg Config) *donor {
-	return &donor{shelf: newShelf(cfg, kindChunk), ration: newRation(len(cfg.Genesis.Validators))}
+	return &donor{shelf: newShelf(cfg, mesh.KindChunk), ration: newRation(len(cfg.Genesis.Validators))}
 }
 
 func (d *donor) onWant(from unit.Validator, w *want) {
@@ -31,7 +32,7 @@ func (d *donor) onWant(from unit.Validator, w *want) {
 
 func (d *donor) offer(to unit.Validator) {
 	o := offer{d.Replica.Position.Load().HasBook, d.checkpoints()}
-	d.Control.Send(int(to), kindOffer, o.Append(nil))
+	d.Control.Send(int(to), mesh.KindOffer, o.Append(nil))
 }
 
 // run writes no height that the ledger passed while it was busy, syncing or without a

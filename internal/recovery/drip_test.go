@@ -30,7 +30,7 @@ type donors struct {
 
 func newDonors(delay func(unit.Validator, uint32) time.Duration) *donors {
 	d := &donors{tree: merkle.Build(peakChunks, func(int) unit.Hash { return merkle.Leaf([]byte{1}) }), delay: delay}
-	d.finder = newFinder(Config{Control: d}, kindGet)
+	d.finder = newFinder(Config{Control: d}, mesh.KindGet)
 	return d
 }
 
@@ -147,7 +147,7 @@ func (o outlet) Send(to int, _ mesh.Kind, _ []byte) bool { o.sent[to]++; return 
 func TestAPeerCannotGetChunksForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		out := outlet{sent: map[int]int{}}
-		s := newShelf(Config{Genesis: testkit.Genesis(4, 1), Orders: out, Dir: t.TempDir()}, kindChunk)
+		s := newShelf(Config{Genesis: testkit.Genesis(4, 1), Orders: out, Dir: t.TempDir()}, mesh.KindChunk)
 		defer s.close()
 		item, err := s.write(8, func(w io.Writer) error { _, err := w.Write([]byte("book")); return err })
 		if err != nil {

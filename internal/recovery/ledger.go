@@ -49,14 +49,14 @@ type Ledgers struct {
 
 // NewLedgers registers its messages with the meshes, which must not have started.
 func NewLedgers(cfg Config) *Ledgers {
-	l := &Ledgers{cfg, newShelf(cfg, kindLedgerChunk), newFinder(cfg, kindLedgerGet), watch.New(time.Time{})}
-	cfg.Control.Handle(kindLedgerWant, mesh.Decoded(func(from unit.Validator, _ *want) {
+	l := &Ledgers{cfg, newShelf(cfg, mesh.KindLedgerChunk), newFinder(cfg, mesh.KindLedgerGet), watch.New(time.Time{})}
+	cfg.Control.Handle(mesh.KindLedgerWant, mesh.Decoded(func(from unit.Validator, _ *want) {
 		l.wanted.Store(time.Now())
-		cfg.Control.Send(int(from), kindLedgerOffer, (&offer{Checkpoints: l.shelf.checkpoints()}).Append(nil))
+		cfg.Control.Send(int(from), mesh.KindLedgerOffer, (&offer{Checkpoints: l.shelf.checkpoints()}).Append(nil))
 	}))
-	cfg.Control.Handle(kindLedgerOffer, mesh.Decoded(l.finder.onOffer))
-	cfg.Control.Handle(kindLedgerGet, mesh.Decoded(l.shelf.onGet))
-	cfg.Orders.Handle(kindLedgerChunk, mesh.Decoded(l.finder.onChunk))
+	cfg.Control.Handle(mesh.KindLedgerOffer, mesh.Decoded(l.finder.onOffer))
+	cfg.Control.Handle(mesh.KindLedgerGet, mesh.Decoded(l.shelf.onGet))
+	cfg.Orders.Handle(mesh.KindLedgerChunk, mesh.Decoded(l.finder.onChunk))
 	return l
 }
 
@@ -105,7 +105,7 @@ func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snap
 		if !stranded {
 			worthwhile += unit.Height(farBehind / 2)
 		}
-		l.Control.Broadcast(kindLedgerWant, (&want{worthwhile + 1}).Append(nil))
+		l.Control.Broadcast(mesh.KindLedgerWant, (&want{worthwhile + 1}).Append(nil))
 		best, donors := l.finder.survey().best(func(h unit.Height) bool { return h > worthwhile })
 		if donors == nil {
 			continue

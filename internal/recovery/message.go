@@ -8,23 +8,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-const (
-	kindWant mesh.Kind = 32 + iota
-	kindOffer
-	kindGet
-	kindChunk
-	kindBookless
-
-	// The ledger is sought with the same messages as the book.
-	kindLedgerWant
-	kindLedgerOffer
-	kindLedgerGet
-	kindLedgerChunk
-
-	kindGetPage
-	kindPage
-)
-
 // Bounds on a checkpoint.
 const (
 	chunkBytes = 512 << 10

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -165,7 +166,7 @@ func TestADebtorIsServedInTheEndAndForgiven(t *testing.T) {
 // Each new checkpoint pushes an older one off the shelf, and liars can have a few written in a burst.
 func TestLiarsCannotPushACheckpointOffTheShelfWhileItIsFetched(t *testing.T) {
 	for start := range unit.Height(peakPeriod) {
-		c, s := chainAt(start, peakOrders), newShelf(Config{Genesis: testkit.Genesis(4, 1), Dir: t.TempDir()}, kindChunk)
+		c, s := chainAt(start, peakOrders), newShelf(Config{Genesis: testkit.Genesis(4, 1), Dir: t.TempDir()}, mesh.KindChunk)
 		shelve := func() {
 			item, err := s.write(c.height, func(io.Writer) error { return nil })
 			if err != nil {

@@ -52,11 +52,11 @@ type Service struct {
 func New(cfg Config) *Service {
 	resets := newResets(cfg)
 	s := &Service{resets, newDonor(cfg), newSeeker(cfg, resets)}
-	cfg.Control.Handle(kindWant, mesh.Decoded(s.donor.onWant))
-	cfg.Control.Handle(kindOffer, mesh.Decoded(s.seeker.onOffer))
-	cfg.Control.Handle(kindGet, mesh.Decoded(s.donor.onGet))
-	cfg.Orders.Handle(kindChunk, mesh.Decoded(s.seeker.onChunk))
-	cfg.Control.Handle(kindBookless, mesh.Decoded(resets.onBookless))
+	cfg.Control.Handle(mesh.KindWant, mesh.Decoded(s.donor.onWant))
+	cfg.Control.Handle(mesh.KindOffer, mesh.Decoded(s.seeker.onOffer))
+	cfg.Control.Handle(mesh.KindGet, mesh.Decoded(s.donor.onGet))
+	cfg.Orders.Handle(mesh.KindChunk, mesh.Decoded(s.seeker.onChunk))
+	cfg.Control.Handle(mesh.KindBookless, mesh.Decoded(resets.onBookless))
 	return s
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/signature"
@@ -40,7 +41,7 @@ func (r *resets) sign() {
 	root := state.Root()
 	m := &bookless{root, signature.Sign(r.cfg.Key, block.ResetMessage(r.cfg.Genesis.ChainID, root))}
 	r.onBookless(r.cfg.Self, m)
-	r.cfg.Control.Broadcast(kindBookless, m.Append(nil))
+	r.cfg.Control.Broadcast(mesh.KindBookless, m.Append(nil))
 }
 
 func (r *resets) onBookless(from unit.Validator, m *bookless) {

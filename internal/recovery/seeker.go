@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -36,7 +37,7 @@ type seeker struct {
 }
 
 func newSeeker(cfg Config, resets *resets) *seeker {
-	return &seeker{finder: newFinder(cfg, kindGet), resets: resets}
+	return &seeker{finder: newFinder(cfg, mesh.KindGet), resets: resets}
 }
 
 // A rest is the time after a checkpoint in which its book is not given up for lagging.
@@ -104,7 +105,7 @@ func (s *seeker) ask() {
 	w := want{s.Replica.AdoptsFrom()}
 	for v := range s.Genesis.Validators {
 		if time.Since(s.Orders.LastHeard(v)) < offerLife {
-			s.Control.Send(v, kindWant, w.Append(nil))
+			s.Control.Send(v, mesh.KindWant, w.Append(nil))
 		}
 	}
 }

@@ -174,7 +174,7 @@ func (n *network) ask(q request, wait time.Duration) *verdict {
 	proposer := n.validators[0]
 	a := newAnswers(len(n.validators))
 	proposer.answers.Store(a)
-	proposer.send(1, kindRequest, q.Append(nil))
+	proposer.send(1, mesh.KindRequest, q.Append(nil))
 	select {
 	case got := <-a.queue:
 		return got.message.(*verdict)

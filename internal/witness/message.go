@@ -1,25 +1,12 @@
 package witness
 
 import (
-	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
-)
-
-// The messages of a round. Each question from the proposer is followed by its
-// answer. All travel on the control mesh.
-const (
-	kindBorrow   mesh.Kind = 16 + iota // borrow
-	kindLoan                           // loan
-	kindRequest                        // request
-	kindVerdict                        // verdict
-	kindFetch                          // fetch
-	kindResult                         // result
-	kindPresence                       // presence, which has no answer
 )
 
 // slot names a block yet to be made: its height, and the ledger's root before

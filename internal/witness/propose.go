@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -100,7 +101,7 @@ func (s *Service) Prepare(expected voter.Head) {
 
 // Announce shows the others that this validator is there, in a turn that they pass over.
 func (s *Service) Announce() {
-	s.Control.Broadcast(kindPresence, (&presence{slotAfter(s.Head.Load())}).Append(nil))
+	s.Control.Broadcast(mesh.KindPresence, (&presence{slotAfter(s.Head.Load())}).Append(nil))
 }
 
 func (s *Service) abandon() {
@@ -195,7 +196,7 @@ func (s *Service) bookIsCurrent(ctx context.Context, head voter.Head) bool {
 func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan answer) (unit.Validator, block.Cut, bool) {
 	ctx, cancel := context.WithTimeout(ctx, loanWait)
 	defer cancel()
-	s.Control.Broadcast(kindBorrow, (&borrow{slotAfter(head)}).Append(nil))
+	s.Control.Broadcast(mesh.KindBorrow, (&borrow{slotAfter(head)}).Append(nil))
 	offers := map[unit.Validator]block.Cut{}
 	for {
 		select {
@@ -219,13 +220,13 @@ func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan an
 // gather asks everyone to witness a cut, and collects the block.
 func (s *Service) gather(ctx context.Context, q *request, answers <-chan answer) ([][]byte, error) {
 	msg := q.Append(nil)
-	s.Control.Broadcast(kindRequest, msg)
-	s.send(s.Self, kindRequest, msg)
+	s.Control.Broadcast(mesh.KindRequest, msg)
+	s.send(s.Self, mesh.KindRequest, msg)
 
 	t, began := newTally(s.Genesis, q.Time), time.Now()
 	askNext := func() {
 		if witness, ok := t.nextToAsk(); ok {
-			s.send(witness, kindFetch, (&fetch{t.leader.header}).Append(nil))
+			s.send(witness, mesh.KindFetch, (&fetch{t.leader.header}).Append(nil))
 		}
 	}
 	impatience := time.NewTicker(fetchWait)

@@ -7,12 +7,3 @@ type (
 	Request = request
 	Verdict = verdict
 )
-
-// Their kinds.
-const (
-	KindBorrow  = kindBorrow
-	KindLoan    = kindLoan
-	KindRequest = kindRequest
-	KindVerdict = kindVerdict
-	KindResult  = kindResult
-)

@@ -97,13 +97,13 @@ func New(cfg Config) *Service {
 	for v := range cfg.Genesis.Validators {
 		s.desks = append(s.desks, newDesk(s, unit.Validator(v)))
 	}
-	on(s, kindPresence, func(from unit.Validator, m *presence) { s.desks[from].inbox.Store(m) })
-	on(s, kindBorrow, func(from unit.Validator, m *borrow) { s.desks[from].inbox.Store(m) })
-	on(s, kindRequest, func(from unit.Validator, m *request) { s.desks[from].inbox.Store(m) })
-	on(s, kindFetch, func(from unit.Validator, m *fetch) { s.desks[from].deliver(m.Header) })
-	on(s, kindLoan, func(from unit.Validator, m *loan) { s.answered(from, m) })
-	on(s, kindVerdict, func(from unit.Validator, m *verdict) { s.answered(from, m) })
-	on(s, kindResult, func(from unit.Validator, m *result) { s.answered(from, m) })
+	on(s, mesh.KindPresence, func(from unit.Validator, m *presence) { s.desks[from].inbox.Store(m) })
+	on(s, mesh.KindBorrow, func(from unit.Validator, m *borrow) { s.desks[from].inbox.Store(m) })
+	on(s, mesh.KindRequest, func(from unit.Validator, m *request) { s.desks[from].inbox.Store(m) })
+	on(s, mesh.KindFetch, func(from unit.Validator, m *fetch) { s.desks[from].deliver(m.Header) })
+	on(s, mesh.KindLoan, func(from unit.Validator, m *loan) { s.answered(from, m) })
+	on(s, mesh.KindVerdict, func(from unit.Validator, m *verdict) { s.answered(from, m) })
+	on(s, mesh.KindResult, func(from unit.Validator, m *result) { s.answered(from, m) })
 	return s
 }
 

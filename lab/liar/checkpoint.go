@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/recovery"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -22,7 +22,7 @@ const (
 func (l *liar) beg(ctx context.Context) {
 	for watch.Sleep(ctx, begEvery) == nil {
 		if control := l.control.Load(); control != nil && l.tries(workload.BegCheckpoints) {
-			(*control).Broadcast(recovery.KindWant, wire.AppendUint(nil, uint64(math.MaxInt64)))
+			(*control).Broadcast(mesh.KindWant, wire.AppendUint(nil, uint64(math.MaxInt64)))
 		}
 	}
 }

@@ -8,11 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
-	"github.com/halyard-exchange/halyard/internal/recovery"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -53,7 +51,7 @@ func (o *origin) seal(h lane.Header, c *lane.Contents) lane.Checked {
 	}
 	if len(c.Envelopes) > 0 && o.does(workload.JunkGossip) {
 		o.count(workload.JunkGossip, len(c.Envelopes))
-		o.orders.Broadcast(gossip.KindPush, o.junk(h, c.Envelopes).Raw)
+		o.orders.Broadcast(mesh.KindPush, o.junk(h, c.Envelopes).Raw)
 	}
 
 	o.mu.Lock()
@@ -179,12 +177,12 @@ func (o *origin) takeSibling(batch []byte) []byte {
 
 func (t ordersTap) Send(to int, kind mesh.Kind, msg []byte) bool {
 	switch kind {
-	case gossip.KindPush, gossip.KindRelay:
+	case mesh.KindPush, mesh.KindRelay:
 		if t.does(workload.WithholdBatches) && !t.confides(to) {
 			t.count(workload.WithholdBatches, 1)
 			return true
 		}
-	case recovery.KindChunk:
+	case mesh.KindChunk:
 		if t.tries(workload.BadChunk) {
 			msg = slices.Clone(msg)
 			msg[len(msg)/2]++

@@ -34,16 +34,16 @@ func (t controlTap) Handle(kind mesh.Kind, handle func(from int, msg []byte)) {
 
 func (t controlTap) intercept(from int, kind mesh.Kind, msg []byte) bool {
 	switch {
-	case kind != witness.KindRequest && kind != witness.KindBorrow, t.isAccomplice(from):
-	case kind == witness.KindRequest && t.tries(workload.FalseWitness):
+	case kind != mesh.KindRequest && kind != mesh.KindBorrow, t.isAccomplice(from):
+	case kind == mesh.KindRequest && t.tries(workload.FalseWitness):
 		if q, err := wire.Decode[witness.Request](msg); err == nil {
-			t.Network.Send(from, witness.KindVerdict, t.falseVerdict(q).Append(nil))
+			t.Network.Send(from, mesh.KindVerdict, t.falseVerdict(q).Append(nil))
 		}
-	case kind == witness.KindBorrow && t.head.Load() != nil && t.tries(workload.FalseLoan):
+	case kind == mesh.KindBorrow && t.head.Load() != nil && t.tries(workload.FalseLoan):
 		if q, err := wire.Decode[witness.Borrow](msg); err == nil {
 			loan := witness.Loan{Cut: t.phantomCut()}
 			loan.Height, loan.Parent = q.Height, q.Parent
-			t.Network.Send(from, witness.KindLoan, loan.Append(nil))
+			t.Network.Send(from, mesh.KindLoan, loan.Append(nil))
 		}
 		return true
 	}
@@ -70,8 +70,8 @@ func (t controlTap) phantomCut() block.Cut {
 
 func (t controlTap) Send(to int, kind mesh.Kind, msg []byte) bool {
 	switch {
-	case kind != witness.KindVerdict && kind != witness.KindLoan && kind != witness.KindResult, t.isAccomplice(to):
-	case t.tries(workload.AbsentWitness), kind == witness.KindResult && t.tries(workload.WithholdResult):
+	case kind != mesh.KindVerdict && kind != mesh.KindLoan && kind != mesh.KindResult, t.isAccomplice(to):
+	case t.tries(workload.AbsentWitness), kind == mesh.KindResult && t.tries(workload.WithholdResult):
 		return true
 	}
 	return t.Network.Send(to, kind, msg)

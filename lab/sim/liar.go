@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -18,15 +17,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
-)
-
-// Kinds of message that a liar composes itself, as package recovery numbers
-// them. All others it garbles without knowing their form.
-const (
-	unhandled    mesh.Kind = 0
-	kindOffer    mesh.Kind = 33
-	kindChunk    mesh.Kind = 35
-	kindBookless mesh.Kind = 36
 )
 
 // A liar is a real validator whose messages and proposals are altered on their way out.
@@ -73,28 +63,28 @@ func (l *liar) tell(to int, kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
 		l.spared[kind] = chance(0.5)
 	}
 	l.said[kind] = append(l.said[kind], msg)
-	switch batch := kind == gossip.KindPush || kind == gossip.KindRelay; {
+	switch batch := kind == mesh.KindPush || kind == mesh.KindRelay; {
 	case l.reformed:
 	case batch && l.withholds && l.victims[to]:
 		l.count("lies: withheld batch")
-		return unhandled, nil
-	case kind == gossip.KindPush && l.forks && l.victims[to]:
+		return mesh.KindNone, nil
+	case kind == mesh.KindPush && l.forks && l.victims[to]:
 		l.count("lies: forked lane")
 		return kind, l.twin(msg).Raw
-	case (kind == kindOffer || kind == kindBookless) && l.bluffs:
+	case (kind == mesh.KindOffer || kind == mesh.KindBookless) && l.bluffs:
 		l.count("lies: bluffed a book")
-		return kindOffer, wire.AppendUint(wire.AppendBool(nil, true), uint64(0))
-	case kind >= witness.KindLoan && kind <= witness.KindVerdict && l.perjures && l.victims[to]:
+		return mesh.KindOffer, wire.AppendUint(wire.AppendBool(nil, true), uint64(0))
+	case kind >= mesh.KindLoan && kind <= mesh.KindVerdict && l.perjures && l.victims[to]:
 		l.count("lies: false cut or verdict")
 		return kind, l.perjure(kind, msg)
-	case kind == kindOffer && l.counterfeits:
+	case kind == mesh.KindOffer && l.counterfeits:
 		return kind, l.falseOffer(msg)
-	case kind == kindChunk && l.counterfeits:
+	case kind == mesh.KindChunk && l.counterfeits:
 		l.count("lies: false checkpoint")
 		r := wire.NewReader(msg)
 		place := wire.AppendUint(wire.AppendUint(nil, wire.Uint[unit.Height](r)), wire.Uint[uint32](r))
 		return kind, wire.AppendUint(wire.AppendBytes(place, l.emptyBook()), uint64(0))
-	case kind == kindOffer && l.despairs:
+	case kind == mesh.KindOffer && l.despairs:
 		l.count("lies: no book")
 		return l.despair()
 	case !l.spared[kind] && chance(l.garbles):
@@ -107,11 +97,11 @@ func (l *liar) tell(to int, kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
 func (l *liar) garble(kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
 	switch rand.IntN(8) {
 	case 0:
-		return unhandled, nil
+		return mesh.KindNone, nil
 	case 1:
 		return kind, oneOf(l.said[kind]...)
 	case 2:
-		return rand.N(kindBookless + 8), msg
+		return rand.N(mesh.KindBookless + 8), msg
 	}
 	return kind, mutate(msg)
 }
@@ -165,12 +155,12 @@ func (l *liar) twin(raw []byte) *lane.Batch {
 // perjure alters a message of the witness round, and keeps it well formed and signed.
 func (l *liar) perjure(kind mesh.Kind, msg []byte) []byte {
 	switch r := wire.NewReader(msg); kind {
-	case witness.KindLoan:
+	case mesh.KindLoan:
 		var loan witness.Loan
 		loan.Read(r)
 		l.bend(loan.Cut)
 		return loan.Append(nil)
-	case witness.KindRequest:
+	case mesh.KindRequest:
 		var request witness.Request
 		request.Read(r)
 		l.bend(request.Cut)
@@ -216,11 +206,11 @@ func (l *liar) falseOffer(offer []byte) []byte {
 // despair says that the liar has no book, or signs for a reset.
 func (l *liar) despair() (mesh.Kind, []byte) {
 	if chance(0.5) {
-		return kindOffer, wire.AppendUint(wire.AppendBool(nil, false), uint64(0))
+		return mesh.KindOffer, wire.AppendUint(wire.AppendBool(nil, false), uint64(0))
 	}
 	root := l.process.Voter.Head.Load().State.Root()
 	signed := signature.Sign(l.key, block.ResetMessage(l.genesis.ChainID, root))
-	return kindBookless, append(root[:], signed[:]...)
+	return mesh.KindBookless, append(root[:], signed[:]...)
 }
 
 func (l *liar) misprice(prices []unit.Ticks) {

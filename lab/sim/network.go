@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 )
 
@@ -107,7 +106,7 @@ func (p *port) Send(to int, kind mesh.Kind, msg []byte) bool {
 }
 
 func (p *port) Broadcast(kind mesh.Kind, msg []byte) {
-	if p.mesh == orders && kind == gossip.KindPush {
+	if p.mesh == orders && kind == mesh.KindPush {
 		p.owner.judge.sealed(msg)
 	}
 	for to := range p.heard {

@@ -1,0 +1,101 @@
+package mesh
+
+import "fmt"
+
+// Kind says which handler a message is for. Every kind is numbered here, so that
+// two protocols cannot claim one number and a test rig can list them all.
+type Kind byte
+
+// The kinds of message. Each comment says which connection carries the kind.
+const (
+	// KindNone is never handled.
+	KindNone Kind = iota
+
+	// Package gossip spreads the lanes.
+	KindPush   // orders: a batch, from its origin as it is sealed
+	KindRelay  // orders: a batch that was pulled, or that a witness passes on
+	KindServed // orders: the end of the answer to a pull
+	KindAdvert // control: how much of each lane the sender holds
+	KindPull   // control: a request for batches
+
+	// Package witness runs the round before a proposal.
+	KindBorrow   // control: a proposer's request for a cut
+	KindLoan     // control: the answer to a borrow
+	KindRequest  // control: a proposer's request to match a cut and sign the result
+	KindVerdict  // control: the answer to a request
+	KindFetch    // control: a proposer's request for the block that a witness signed
+	KindResult   // control: the answer to a fetch
+	KindPresence // control: a proposer's notice that it is there for its turn
+
+	// Package recovery fetches a book, a ledger, and the records of past blocks.
+	KindWant        // control: a request for checkpoints of the book
+	KindOffer       // control: the answer to a want
+	KindGet         // control: a request for one chunk of a checkpoint
+	KindChunk       // orders: the answer to a get
+	KindBookless    // control: the sender's signed consent to reset the book
+	KindLedgerWant  // control: as KindWant, for the ledger
+	KindLedgerOffer // control: as KindOffer, for the ledger
+	KindLedgerGet   // control: as KindGet, for the ledger
+	KindLedgerChunk // orders: as KindChunk, for the ledger
+	KindGetPage     // control: a request for the records of past blocks
+	KindPage        // orders: the answer to that request
+
+	// Packages conduct and census report on validators.
+	KindSuspects // control: the proposers that the sender would skip
+	KindBulletin // control: how the sender is doing
+
+	// Package outcomes serves a validator whose book trails.
+	KindAskStatements // control: a request for the statements of one block
+	KindNoStatements  // control: a refusal of that request
+	KindStatements    // annex: the statements
+
+	kindsEnd
+)
+
+var kindNames = [kindsEnd]string{
+	KindNone:          "none",
+	KindPush:          "push",
+	KindRelay:         "relay",
+	KindServed:        "served",
+	KindAdvert:        "advert",
+	KindPull:          "pull",
+	KindBorrow:        "borrow",
+	KindLoan:          "loan",
+	KindRequest:       "request",
+	KindVerdict:       "verdict",
+	KindFetch:         "fetch",
+	KindResult:        "result",
+	KindPresence:      "presence",
+	KindWant:          "want",
+	KindOffer:         "offer",
+	KindGet:           "get",
+	KindChunk:         "chunk",
+	KindBookless:      "bookless",
+	KindLedgerWant:    "ledger-want",
+	KindLedgerOffer:   "ledger-offer",
+	KindLedgerGet:     "ledger-get",
+	KindLedgerChunk:   "ledger-chunk",
+	KindGetPage:       "get-page",
+	KindPage:          "page",
+	KindSuspects:      "suspects",
+	KindBulletin:      "bulletin",
+	KindAskStatements: "ask-statements",
+	KindNoStatements:  "no-statements",
+	KindStatements:    "statements",
+}
+
+// Kinds lists every kind that validators send.
+func Kinds() []Kind {
+	var kinds []Kind
+	for kind := KindNone + 1; kind < kindsEnd; kind++ {
+		kinds = append(kinds, kind)
+	}
+	return kinds
+}
+
+func (k Kind) String() string {
+	if k < kindsEnd && kindNames[k] != "" {
+		return kindNames[k]
+	}
+	return fmt.Sprintf("kind-%d", byte(k))
+}
