@@ -9,7 +9,7 @@ something to send. Each block also arrives about once from each peer.
 
 ## Options
 
-1. **Flood a sparse graph** (`engine.Neighbours`), with CometBFT's own reactor and tuned sleeps. To stay connected whichever
+1. **Flood a sparse graph**, with CometBFT's own reactor and tuned sleeps. To stay connected whichever
    19 of 60 fail takes 20 peers.
 2. **Send directly, repair on demand.** All validators connect to all. Each sends its own two votes and its own block, once,
    and forwards nothing: 118 votes received a block, where flooding brings up to 2,400 and as many `HasVote`s. A block too
@@ -17,7 +17,8 @@ something to send. Each block also arrives about once from each peer.
    to three peers where it is, and they run CometBFT's ordinary gossip towards it, so a crash or a liar that sends to some
    and not others costs time and nothing else. The state machine, the messages and the transport are CometBFT's, unmodified.
 
-Both are built: a partial list of peers selects the first (`consensus_degree` in `config.toml`).
+Both were built and measured. The first was later deleted: no workload used it, it put ten branches into the engine, and it weakened the
+guard against double signing, whose quorums were then of a validator's neighbours alone. The `-degree` flag below last exists at 961dcce.
 
 60 processes on one shared 32-core machine (load average under 9), no added delay, no exchange on top, `GOMAXPROCS=2`,
 a `Propose` that takes 500 ms, 16 blocks, one run a row. CPU is for all 60 together.
@@ -36,7 +37,7 @@ a `Propose` that takes 500 ms, 16 blocks, one run a row. CPU is for all 60 toget
 | direct, `Propose` returns at once | 32 KiB | 1.5 | 65 | 76 |
 | direct, 19 down and known to be, `Propose` 100 ms, 60 blocks | 32 KiB | 1.3 | 165 | 320 |
 
-Direct is the default. Sixty validators at 1.7 blocks a second take under 4 cores, and the graph has no weak cut.
+Direct was chosen. Sixty validators at 1.7 blocks a second take under 4 cores, and the graph has no weak cut.
 
 ## What is left
 

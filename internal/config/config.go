@@ -37,20 +37,19 @@ var ErrInvalid = errors.New("bad_config")
 
 // Config is config.toml. Validators of one network may differ in all of it.
 type Config struct {
-	LogLevel        slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR. The log goes to standard error."`
-	LogFormat       string     `toml:"log_format" comment:"text or json."`
-	ProposeTimeout  Duration   `toml:"propose_timeout" comment:"How long to wait for a block from a proposer that is not known to be down."`
-	ConsensusDegree int        `toml:"consensus_degree" comment:"0 sends votes and blocks straight to every validator, which is quickest and cheapest.\nAny other number floods them through that many neighbours instead. Use one value throughout a network."`
-	KeepOutcomes    Duration   `toml:"keep_outcomes" comment:"How long the outcomes of orders, and their proofs, can be fetched."`
-	KeepBlocks      uint64     `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills and withdrawals. 0 keeps all."`
-	StateSyncAfter  uint64     `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
-	Listen          Listen     `toml:"listen" comment:"Where this validator listens, each as host:port."`
-	API             API        `toml:"api"`
-	Signer          Signer     `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
-	History         History    `toml:"history"`
-	Gossip          Gossip     `toml:"gossip"`
-	Prices          Prices     `toml:"prices"`
-	Peers           []Peer     `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
+	LogLevel       slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR. The log goes to standard error."`
+	LogFormat      string     `toml:"log_format" comment:"text or json."`
+	ProposeTimeout Duration   `toml:"propose_timeout" comment:"How long to wait for a block from a proposer that is not known to be down."`
+	KeepOutcomes   Duration   `toml:"keep_outcomes" comment:"How long the outcomes of orders, and their proofs, can be fetched."`
+	KeepBlocks     uint64     `toml:"keep_blocks" comment:"How many of the newest blocks to keep, with their fills and withdrawals. 0 keeps all."`
+	StateSyncAfter uint64     `toml:"state_sync_after" comment:"How many blocks behind this validator must be to fetch a recent ledger instead of applying them all.\nIt then fetches their fills in the background, but not the blocks themselves."`
+	Listen         Listen     `toml:"listen" comment:"Where this validator listens, each as host:port."`
+	API            API        `toml:"api"`
+	Signer         Signer     `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
+	History        History    `toml:"history"`
+	Gossip         Gossip     `toml:"gossip"`
+	Prices         Prices     `toml:"prices"`
+	Peers          []Peer     `toml:"peers" comment:"Where to reach each validator, this one included, in the order of genesis.json."`
 }
 
 // Listen is the addresses of one validator's own sockets.
@@ -173,7 +172,6 @@ const minKeepBlocks = 64
 func (c *Config) Validate(g *genesis.Genesis) error {
 	problems := []error{
 		within("propose_timeout", c.ProposeTimeout.Duration, 2*g.Rules.BlockInterval.Duration(), time.Minute),
-		within("consensus_degree", c.ConsensusDegree, 0, genesis.MaxValidators),
 		within("keep_outcomes", c.KeepOutcomes.Duration, time.Second, 366*24*time.Hour),
 		within("keep_blocks", cmp.Or(c.KeepBlocks, minKeepBlocks), minKeepBlocks, math.MaxInt32),
 		within("state_sync_after", c.StateSyncAfter, 1, math.MaxInt32),

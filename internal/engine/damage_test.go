@@ -7,7 +7,7 @@ import (
 )
 
 func TestDamageIsSurvivedOrNamed(t *testing.T) {
-	w := newNetwork(t, 1, 0)
+	w := newNetwork(t, 1)
 	app, good := w.apps[0], w.configs[0].Dir
 	for _, height := range []int{3, 6} { // the restart moves the first blocks into a table
 		w.start(0)

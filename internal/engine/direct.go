@@ -22,7 +22,7 @@ const (
 	maxDirectBytes = 4 << 20
 )
 
-// direct wraps CometBFT's consensus reactor on a full mesh. A validator sends
+// direct wraps CometBFT's consensus reactor. A validator sends
 // its own votes and blocks to everyone, once, and forwards nobody else's. That
 // is best-effort: whatever a crash, a liar or a full queue loses, repair fetches.
 type direct struct {

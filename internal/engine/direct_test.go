@@ -15,7 +15,7 @@ import (
 
 // With 1 down, every vote counts, and 0 and 3 can hear each other only through 2.
 func TestRepairCarriesVotesAndBlocksAroundABrokenLink(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	w.configs[0].Peers[2] = Peer{3, w.configs[1].Listen}
 	for i := range w.configs {
 		w.apps[i].blockBytes = 100 << 10
@@ -26,7 +26,7 @@ func TestRepairCarriesVotesAndBlocksAroundABrokenLink(t *testing.T) {
 }
 
 func TestStalledValidatorCatchesUpAndVotesAgain(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	resume := make(chan struct{})
 	w.apps[3].onApply = func(Decided) error { <-resume; return nil }
 	for i := range w.configs {
@@ -44,7 +44,7 @@ func TestStalledValidatorCatchesUpAndVotesAgain(t *testing.T) {
 }
 
 func TestLargeBlocksAreDecided(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	for _, app := range w.apps {
 		app.blockBytes = maxDirectBytes / 2
 	}
@@ -53,7 +53,7 @@ func TestLargeBlocksAreDecided(t *testing.T) {
 }
 
 func TestMalformedMessagesHarmNobody(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	for i := range w.configs {
 		w.configs[i].ProposeTimeout = 500 * time.Millisecond
 	}
@@ -88,7 +88,7 @@ func (p fakePeer) TrySend(e p2p.Envelope) bool { p.receive(e); return true }
 func fakeMesh(t *testing.T, n int, down ...int) (mesh []*direct, received [][]message) {
 	received = make([][]message, n)
 	for self := range n {
-		cfg := testConfig("", self, make([]string, n), 0).withDefaults()
+		cfg := testConfig("", self, make([]string, n)).withDefaults()
 		state := firstState(t, cfg)
 		mesh = append(mesh, newDirect(&Engine{cfg: cfg, self: self, schedule: newSchedule(state, newRoster(cfg.Validators))}))
 	}

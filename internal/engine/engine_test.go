@@ -40,9 +40,9 @@ func signedHeader(t *testing.T, cfg Config, d Decided) *types.SignedHeader {
 }
 
 func TestEveryBlockComesWithItsProof(t *testing.T) {
-	for name, shape := range map[string]struct{ n, degree int }{"alone": {1, 0}, "mesh": {4, 0}, "ring": {4, 2}} {
+	for name, n := range map[string]int{"alone": 1, "mesh": 4} {
 		t.Run(name, func(t *testing.T) {
-			w := newNetwork(t, shape.n, shape.degree)
+			w := newNetwork(t, n)
 			w.start(w.all()...)
 			w.reach(5, w.all()...)
 			for height := 1; height <= 5; height++ {
@@ -60,7 +60,7 @@ func TestEveryBlockComesWithItsProof(t *testing.T) {
 }
 
 func TestMayProposeKnowsTheNextProposerDuringApply(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	var engine atomic.Pointer[Engine]
 	allowed := make([][]int, 1000)
 	for i := range w.configs {
@@ -99,7 +99,7 @@ func TestMayProposeKnowsTheNextProposerDuringApply(t *testing.T) {
 }
 
 func TestRejectedBlockIsNotDecided(t *testing.T) {
-	w := newNetwork(t, 1, 0)
+	w := newNetwork(t, 1)
 	checks := 0
 	w.apps[0].onCheck = func(uint64) error {
 		if checks++; checks == 1 {
@@ -115,7 +115,7 @@ func TestRejectedBlockIsNotDecided(t *testing.T) {
 }
 
 func TestOversizedProposalBecomesEmpty(t *testing.T) {
-	w := newNetwork(t, 1, 0)
+	w := newNetwork(t, 1)
 	w.configs[0].MaxBlockBytes, w.apps[0].blockBytes = 1000, 1000
 	w.start(0)
 	w.reach(1, 0)
@@ -125,7 +125,7 @@ func TestOversizedProposalBecomesEmpty(t *testing.T) {
 }
 
 func TestRestartReplaysWhatTheAppLost(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	w.start(w.all()...)
 	w.reach(4, w.all()...)
 	for i, e := range w.engines {
@@ -140,7 +140,7 @@ func TestRestartReplaysWhatTheAppLost(t *testing.T) {
 }
 
 func TestLateValidatorSyncsAndThenVotes(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	for i := range w.configs {
 		w.configs[i].ProposeTimeout = 500 * time.Millisecond
 	}
@@ -157,7 +157,7 @@ func TestLateValidatorSyncsAndThenVotes(t *testing.T) {
 }
 
 func TestStartRefuses(t *testing.T) {
-	w := newNetwork(t, 1, 0)
+	w := newNetwork(t, 1)
 	good := w.configs[0]
 	refuses := func(want string, app *chainApp, change func(*Config)) {
 		t.Helper()

@@ -213,8 +213,7 @@ func (p past) locked(round int32, polka func(int32) ([]byte, bool)) bool {
 	return true
 }
 
-// A council weighs this validator and its peers. On a full mesh that is every
-// validator. With fewer peers its fractions are of the neighbourhood alone.
+// A council weighs this validator and its peers.
 type council struct {
 	peers      map[int]int64
 	own, total int64

@@ -20,7 +20,7 @@ var epoch = time.Unix(1_700_000_000, 0)
 
 // testFence is that of validator 0 of n, which has just started at height 10.
 func testFence(n int) *fence {
-	f := newFence(testConfig("", 0, make([]string, n), 0), 0)
+	f := newFence(testConfig("", 0, make([]string, n)), 0)
 	f.reach(10, epoch)
 	return f
 }
@@ -157,7 +157,7 @@ func (d *doubleVotes) Caught(lie conduct.Lie) {
 func TestLostDiskInMidHeightSignsNothingTwice(t *testing.T) {
 	for _, disk := range []string{"empty", "old"} {
 		t.Run(disk, func(t *testing.T) {
-			w, caught := newNetwork(t, 4, 0), new(doubleVotes)
+			w, caught := newNetwork(t, 4), new(doubleVotes)
 			for i := range w.configs {
 				w.configs[i].Absent, w.configs[i].Monitor = func(v int) bool { return v == 1 }, caught
 			}
@@ -214,7 +214,7 @@ func TestLostDiskInMidHeightSignsNothingTwice(t *testing.T) {
 }
 
 func TestValidatorsThatLostTheChainDoNotBeginAnother(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	w.start(w.all()...)
 	w.reach(3, w.all()...)
 	for i, e := range w.engines {

@@ -105,18 +105,16 @@ func testKey(i int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-// testConfig links validator self to degree others, or to all if degree is 0.
-func testConfig(dir string, self int, addresses []string, degree int) Config {
+func testConfig(dir string, self int, addresses []string) Config {
 	cfg := Config{Dir: dir, ChainID: "test", GenesisTime: time.Unix(1_700_000_000, 0), Key: testKey(self), Listen: addresses[self]}
 	for i := range addresses {
 		cfg.Validators = append(cfg.Validators, Validator{PubKey: testKey(i).Public().(ed25519.PublicKey), Power: 1})
 	}
 	cfg.Turns = rand.New(rand.NewPCG(0, 0)).Perm(len(addresses))
-	if degree == 0 {
-		degree = len(addresses)
-	}
-	for _, i := range Neighbours(len(addresses), self, degree) {
-		cfg.Peers = append(cfg.Peers, Peer{i, addresses[i]})
+	for i, address := range addresses {
+		if i != self {
+			cfg.Peers = append(cfg.Peers, Peer{i, address})
+		}
 	}
 	return cfg
 }
@@ -142,12 +140,12 @@ type network struct {
 	engines []*Engine
 }
 
-func newNetwork(t *testing.T, n, degree int) *network {
+func newNetwork(t *testing.T, n int) *network {
 	t.Parallel()
 	w := &network{t: t, engines: make([]*Engine, n)}
 	addresses := freeAddresses(t, n)
 	for i := range n {
-		w.configs = append(w.configs, testConfig(t.TempDir(), i, addresses, degree))
+		w.configs = append(w.configs, testConfig(t.TempDir(), i, addresses))
 		w.apps = append(w.apps, &chainApp{pace: 50 * time.Millisecond})
 	}
 	return w

@@ -147,9 +147,6 @@ func (e *Engine) proposed() (*cmtproto.Proposal, *cmtproto.Block) {
 // reads the round's state without the lock, so it is only for callbacks from
 // the consensus goroutine, which holds it.
 func (e *Engine) sendOwnBlock() {
-	if e.direct == nil {
-		return
-	}
 	proposal, parts := e.state.Proposal, e.state.ProposalBlockParts
 	if proposal != nil && parts.HasHeader(proposal.BlockID.PartSetHeader) && parts.IsComplete() && e.state.ProposalBlock != nil &&
 		e.schedule.proposer(position{proposal.Height, proposal.Round}) == e.self {
@@ -237,7 +234,7 @@ func sharedSet(set *types.ValidatorSet) *types.ValidatorSet {
 	return set
 }
 
-// votingReactor is CometBFT's consensus reactor, or direct in its place.
+// votingReactor is what the switch knows as the consensus reactor. It wraps direct, and any Tap around that.
 type votingReactor struct {
 	p2p.Reactor
 	engine *Engine
@@ -253,7 +250,7 @@ func (r *votingReactor) Receive(m p2p.Envelope) {
 
 // mendFirstStep corrects a message for which CometBFT would drop an honest peer. While
 // it ingests a block, it announces that block's commit as the one before, and the first
-// block has none before it. Only here do both direct and flooded announcements pass.
+// block has none before it.
 func mendFirstStep(m p2p.Envelope) {
 	if step, ok := m.Message.(*cmtcons.NewRoundStep); ok && step.Height == 1 {
 		step.LastCommitRound = -1

@@ -16,7 +16,7 @@ import (
 )
 
 func TestProposerThatGoesAbsentIsNotWaitedFor(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	var known atomic.Bool
 	for i := range w.configs {
 		w.configs[i].ProposeTimeout = time.Hour
@@ -36,7 +36,7 @@ func TestProposerThatGoesAbsentIsNotWaitedFor(t *testing.T) {
 }
 
 func TestWrongAbsentCostsOnlyTime(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	for i := range w.configs {
 		w.configs[i].Absent = func(int) bool { return true }
 	}
@@ -45,7 +45,7 @@ func TestWrongAbsentCostsOnlyTime(t *testing.T) {
 }
 
 func TestAppErrorSurfaces(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	for i := range w.configs {
 		w.configs[i].ProposeTimeout = 500 * time.Millisecond
 	}
@@ -71,7 +71,7 @@ func TestAppErrorSurfaces(t *testing.T) {
 }
 
 func TestDivergedValidatorFails(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	w.apps[3].onApply = func(d Decided) error {
 		if d.Height == 2 {
 			w.apps[3].mu.Lock()
@@ -123,12 +123,12 @@ func TestMarkWALKeepsOnlyALogThatHasTheMark(t *testing.T) {
 	}
 }
 
-// stepWatcher notes one peer's word that it is committing the first block, and any lost peer.
+// stepWatcher counts the announcements that a block at height 1 is being committed, and notes any lost peer.
 type stepWatcher struct {
 	p2p.Reactor
-	deaf               bool
-	watched            p2p.ID
-	announced, dropped *atomic.Bool
+	deaf      bool
+	announced *atomic.Int32
+	dropped   *atomic.Bool
 }
 
 func (s stepWatcher) Receive(e p2p.Envelope) {
@@ -136,8 +136,8 @@ func (s stepWatcher) Receive(e p2p.Envelope) {
 		return
 	}
 	s.Reactor.Receive(e)
-	if m, ok := e.Message.(*cmtcons.NewRoundStep); ok && e.Src.ID() == s.watched && m.Height == 1 && m.Step == uint32(cstypes.RoundStepCommit) {
-		s.announced.Store(true)
+	if m, ok := e.Message.(*cmtcons.NewRoundStep); ok && m.Height == 1 && m.Step == uint32(cstypes.RoundStepCommit) {
+		s.announced.Add(1)
 	}
 }
 
@@ -146,20 +146,25 @@ func (s stepWatcher) RemovePeer(peer p2p.Peer, reason any) {
 	s.Reactor.RemovePeer(peer, reason)
 }
 
-// A validator that hears no votes must fetch its blocks. Votes are flooded here, so that every step is announced.
+// A validator that hears no votes must fetch its blocks. What CometBFT announces while it takes in the first
+// reaches only those who happen to be helping, so the test also sends that announcement to everyone.
 func TestFetchingTheFirstBlockCostsNoConnection(t *testing.T) {
-	const deaf = 3
-	w := newNetwork(t, 6, 4)
-	var announced, dropped atomic.Bool
+	const n, deaf = 6, 3
+	w := newNetwork(t, n)
+	var announced atomic.Int32
+	var dropped atomic.Bool
 	for i := range w.configs {
 		w.configs[i].Absent = func(v int) bool { return v == deaf }
-		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor {
-			return stepWatcher{r, i == deaf, w.configs[i].peerID(deaf), &announced, &dropped}
-		}
+		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor { return stepWatcher{r, i == deaf, &announced, &dropped} }
 	}
 	w.start(w.all()...)
-	await(t, "its announcement", announced.Load)
-	if w.reach(3, deaf); dropped.Load() {
+	w.reach(3, deaf)
+	announced.Store(0)
+	step := &cmtcons.NewRoundStep{Height: 1, Step: uint32(cstypes.RoundStepCommit), LastCommitRound: 0}
+	w.engines[deaf].direct.sendToAll(p2p.Envelope{ChannelID: consensus.StateChannel, Message: step})
+	await(t, "its announcement", func() bool { return announced.Load() > 0 })
+	w.reach(w.apps[deaf].height()+2, deaf)
+	if dropped.Load() {
 		t.Error("a peer was disconnected")
 	}
 }

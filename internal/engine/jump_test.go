@@ -8,7 +8,7 @@ import (
 
 func TestRotatedEqualsTakingEveryTurn(t *testing.T) {
 	for _, powers := range [][]int64{{1}, {1, 1, 1, 1}, {5, 3, 1, 1}, {1, 2, 1, 2, 1, 1, 3}, {1000, 7, 6, 90, 2}} {
-		cfg := testConfig("", 0, make([]string, len(powers)), 0).withDefaults()
+		cfg := testConfig("", 0, make([]string, len(powers))).withDefaults()
 		for v, power := range powers {
 			cfg.Validators[v].Power = power
 		}
@@ -23,7 +23,7 @@ func TestRotatedEqualsTakingEveryTurn(t *testing.T) {
 }
 
 func TestValidatorJumpsOverPrunedBlocksAndVotes(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	for i := range w.configs {
 		w.configs[i].KeepBlocks, w.apps[i].pace = 8, 0
 		w.configs[i].Absent = func(v int) bool { return v == 3 }
@@ -65,7 +65,7 @@ func TestValidatorJumpsOverPrunedBlocksAndVotes(t *testing.T) {
 }
 
 func TestOnlyWhatAQuorumSignedIsBelieved(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	w.start(w.all()...)
 	w.reach(3, 0)
 	e := w.engines[0]

@@ -11,7 +11,7 @@ import (
 
 func TestStrangersCannotKeepAPeerOut(t *testing.T) {
 	const squatters = 3 * lobbySeats
-	w := newNetwork(t, 2, 0)
+	w := newNetwork(t, 2)
 	w.start(1) // which waits to be dialled
 	ctx, stop := context.WithCancel(t.Context())
 	var seated, squatting sync.WaitGroup

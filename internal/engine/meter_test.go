@@ -3,7 +3,7 @@ package engine
 import "testing"
 
 func TestBytesReceivedOutlastTheirConnections(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	w.start(w.all()...)
 	w.reach(5, w.all()...)
 	e := w.engines[0]

@@ -27,7 +27,7 @@ func (g *grudging) Overdue(v int)          { g.overdue[v].Add(1) }
 func (g *grudging) Caught(lie conduct.Lie) { g.lie.CompareAndSwap(nil, &lie) }
 
 func TestOverdueProposerIsWaitedForOnlyOnce(t *testing.T) {
-	w, monitors := newNetwork(t, 4, 0), make([]grudging, 4)
+	w, monitors := newNetwork(t, 4), make([]grudging, 4)
 	for i := range w.configs {
 		w.configs[i].Monitor, w.configs[i].ProposeTimeout = &monitors[i], time.Second
 	}
@@ -39,7 +39,7 @@ func TestOverdueProposerIsWaitedForOnlyOnce(t *testing.T) {
 }
 
 func TestRejectedBlockLeavesSignedEvidence(t *testing.T) {
-	w, monitor := newNetwork(t, 1, 0), new(grudging)
+	w, monitor := newNetwork(t, 1), new(grudging)
 	w.configs[0].Monitor = monitor
 	w.apps[0].onCheck = func(uint64) error { return errors.New("no") }
 	w.start(0)

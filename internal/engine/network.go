@@ -45,10 +45,7 @@ func (c Config) connection() conn.MConnConfig {
 	// A machine that lost power closes nothing, and until its old connection is
 	// found dead a new one is refused.
 	cfg.PingInterval, cfg.PongTimeout = 10*time.Second, 8*time.Second
-	cfg.FlushThrottle = 5 * time.Millisecond // flooding sends many small messages
-	if c.meshed() {
-		cfg.FlushThrottle = 100 * time.Microsecond
-	}
+	cfg.FlushThrottle = 100 * time.Microsecond
 	return cfg
 }
 

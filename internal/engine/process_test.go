@@ -25,7 +25,6 @@ type spec struct {
 	Dir        string
 	Self       int
 	Addresses  []string
-	Degree     int
 	BlockBytes int
 	Pace       time.Duration
 	Timeout    time.Duration
@@ -57,7 +56,7 @@ func runValidator(text string) error {
 	if err := json.Unmarshal([]byte(text), &s); err != nil {
 		return err
 	}
-	cfg := testConfig(s.Dir, s.Self, s.Addresses, s.Degree)
+	cfg := testConfig(s.Dir, s.Self, s.Addresses)
 	cfg.ProposeTimeout = s.Timeout
 	cfg.Absent = func(v int) bool { return slices.Contains(s.Down, v) }
 	out := json.NewEncoder(os.Stdout)
@@ -200,7 +199,7 @@ func TestKilledValidatorsResumeWithoutForking(t *testing.T) {
 func TestValidatorsKilledWhilePassingOverResume(t *testing.T) {
 	t.Parallel()
 	const n, up = 7, 5
-	w := &network{t: t, configs: slices.Repeat([]Config{testConfig(t.TempDir(), 0, freeAddresses(t, n), 0)}, n)}
+	w := &network{t: t, configs: slices.Repeat([]Config{testConfig(t.TempDir(), 0, freeAddresses(t, n))}, n)}
 	order := w.rotation()
 	f := newFleet(t, n, spec{Timeout: 500 * time.Millisecond, Down: order[up:]})
 	for range *kills {
@@ -226,7 +225,6 @@ var kills = flag.Int("kills", 3, "TestValidatorsKilledWhilePassingOverResume: st
 
 var (
 	benchValidators = flag.Int("validators", 4, "BenchmarkBlock: processes")
-	benchDegree     = flag.Int("degree", 0, "BenchmarkBlock: peers to flood; 0 sends directly to all")
 	benchDown       = flag.Int("down", 0, "BenchmarkBlock: validators that are known to be down")
 	benchKiB        = flag.Int("kib", 32, "BenchmarkBlock: block size")
 	benchPace       = flag.Duration("pace", 500*time.Millisecond, "BenchmarkBlock: time that Propose takes")
@@ -237,7 +235,7 @@ var (
 //
 //	go test ./internal/engine -run '^$' -bench Block -benchtime 20x -validators 60
 func BenchmarkBlock(b *testing.B) {
-	common := spec{Degree: *benchDegree, BlockBytes: *benchKiB << 10, Pace: *benchPace}
+	common := spec{BlockBytes: *benchKiB << 10, Pace: *benchPace}
 	for v := range *benchDown {
 		common.Down = append(common.Down, v)
 	}

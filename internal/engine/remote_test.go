@@ -36,7 +36,7 @@ func (f *forgetful) SignProposal(p *cmtproto.Proposal) error {
 }
 
 func TestTheRecordHoldsARemoteSignerToo(t *testing.T) {
-	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}, 0).withDefaults()}
+	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}).withDefaults()}
 	e.cfg.Remote = &forgetful{key: testKey(0)}
 	var err error
 	if e.stores, err = openStores(e.cfg.Dir, nil); err != nil {
@@ -65,7 +65,7 @@ func TestTheRecordHoldsARemoteSignerToo(t *testing.T) {
 }
 
 func TestVotesMissedWithoutASignerAreMadeUp(t *testing.T) {
-	w := newNetwork(t, 2, 0) // so every vote is needed
+	w := newNetwork(t, 2) // so every vote is needed
 	remote := &forgetful{key: testKey(0)}
 	w.configs[0].Remote = remote
 	w.start(0, 1)

@@ -198,7 +198,7 @@ func (r *rollCall) review() (ask bool) {
 			e.signer.cast(vote)
 		}
 	}
-	return ask || e.direct != nil && e.direct.overtaken(open+1)
+	return ask || e.direct.overtaken(open+1)
 }
 
 // permits reports whether to sign a vote now. Otherwise it may be signed later.

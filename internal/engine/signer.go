@@ -71,9 +71,7 @@ func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if err := s.sign(vote); err != nil {
 		return err
 	}
-	if direct := s.engine.direct; direct != nil {
-		direct.sendVote(*vote)
-	}
+	s.engine.direct.sendVote(*vote)
 	s.engine.voted(vote)
 	return nil
 }
@@ -99,9 +97,7 @@ func (s *signer) cast(signed cmtproto.Vote) {
 	if err != nil {
 		return
 	}
-	if e.direct != nil {
-		e.direct.sendVote(signed)
-	}
+	e.direct.sendVote(signed)
 	_, _ = e.state.AddVote(vote, "") // only queues it
 }
 

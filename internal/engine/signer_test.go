@@ -9,7 +9,7 @@ import (
 )
 
 func TestSignerRemembersAcrossRestarts(t *testing.T) {
-	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}, 0).withDefaults()}
+	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}).withDefaults()}
 	var err error
 	if e.stores, err = openStores(e.cfg.Dir, nil); err != nil {
 		t.Fatal(err)
@@ -38,6 +38,7 @@ func TestSignerRemembersAcrossRestarts(t *testing.T) {
 	if _, err := restartAndVote(4, 'a'); err == nil {
 		t.Error("signed at an earlier height")
 	}
+	e.direct = newDirect(e)
 	if !e.tooLateToPropose(position{5, 0}) || e.tooLateToPropose(position{5, 1}) {
 		t.Error("a proposal is wanted in a round already signed, or is not in the next")
 	}

@@ -24,7 +24,7 @@ func (r partless) Receive(e p2p.Envelope) {
 }
 
 func sketchedNetwork(t *testing.T, tx []byte) *network {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	for i := range w.configs {
 		w.apps[i].blockBytes = len(tx)
 	}

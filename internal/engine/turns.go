@@ -44,7 +44,7 @@ func (e *Engine) passedOver(validator int, height int64) bool {
 }
 
 func (e *Engine) unreachable(validator int) bool {
-	return e.cfg.Absent(validator) || e.direct != nil && e.direct.links[validator].broken()
+	return e.cfg.Absent(validator) || e.direct.links[validator].broken()
 }
 
 // awaited is the first round, from p on, that will be waited for.
@@ -105,10 +105,9 @@ func (w *wait) elapsed(now time.Time, quorumReached bool) time.Duration {
 //
 // One that cannot reach a quorum stays. It may be the one that is cut off, and
 // every round that it voted away would fail once the others needed it again.
-// So does one whose votes are flooded, since they would not travel ahead.
 func (e *Engine) giveUp(p position) {
 	reachable := func(v int) bool { return !e.unreachable(v) }
-	if x := e.exit.Load(); x != nil && x.at == p && e.direct != nil && newCouncil(e.cfg, e.self).quorum(reachable) {
+	if x := e.exit.Load(); x != nil && x.at == p && newCouncil(e.cfg, e.self).quorum(reachable) {
 		x.open.Store(true)
 	}
 	if e.schedule.proposer(e.awaited(position{p.height, p.round + 1})) == e.self {

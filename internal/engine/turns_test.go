@@ -34,7 +34,7 @@ func firstState(t *testing.T, cfg Config) sm.State {
 
 func TestTurnsAreTakenInTheOrderGivenAcrossARestart(t *testing.T) {
 	const n = 5
-	w := newNetwork(t, n, 0)
+	w := newNetwork(t, n)
 	order := w.rotation()
 	w.start(w.all()...)
 	w.reach(n+2, w.all()...)
@@ -57,7 +57,7 @@ func TestTurnsAreTakenInTheOrderGivenAcrossARestart(t *testing.T) {
 func TestUnequalValidatorsGetTheirShareAndAgreeAfterSkippingRounds(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 100 {
-		cfg := testConfig("", 0, make([]string, 1+random.IntN(12)), 0)
+		cfg := testConfig("", 0, make([]string, 1+random.IntN(12)))
 		cfg.Turns = random.Perm(len(cfg.Validators))
 		for v := range cfg.Validators {
 			cfg.Validators[v].Power = 1 + random.Int64N(1<<random.IntN(5))
@@ -94,7 +94,7 @@ func (f voteFilter) Receive(e p2p.Envelope) {
 
 func TestPassingOverWaitsForNobodysVotes(t *testing.T) {
 	const n, down, settled = 13, 4, 5
-	w := newNetwork(t, n, 0)
+	w := newNetwork(t, n)
 	order := w.rotation()
 	live, dead := order[:n-down], order[n-down:]
 	for i := range w.configs {
@@ -116,7 +116,7 @@ func TestPassingOverWaitsForNobodysVotes(t *testing.T) {
 // A vote counts only once it is in the log, so a validator's own ballots show what a crash would leave.
 func TestVotesAreLoggedBeforeTheNextRound(t *testing.T) {
 	const n, up, settled = 7, 5, 4
-	w := newNetwork(t, n, 0)
+	w := newNetwork(t, n)
 	order := w.rotation()
 	var engines [n]atomic.Pointer[Engine]
 	var unlogged atomic.Int32
@@ -148,7 +148,7 @@ func (e *Engine) lacksLastPrevote() bool {
 // Every vote is needed, opinions change at random, and so do the votes that a validator cannot hear.
 func TestChainOutlivesSplitOpinionsAndPartitions(t *testing.T) {
 	const n, up = 7, 5
-	w := newNetwork(t, n, 0)
+	w := newNetwork(t, n)
 	order := w.rotation()
 	var deaf [n]atomic.Bool
 	var suspects [n]atomic.Uint32 // a bit for each validator
@@ -179,7 +179,7 @@ var storms = flag.Int("storms", 3, "TestChainOutlivesSplitOpinionsAndPartitions:
 // Every vote is needed here, so those who leave a round must take the rest along.
 func TestValidatorsThatJudgeDifferentlyStayTogether(t *testing.T) {
 	const n = 7
-	w := newNetwork(t, n, 0)
+	w := newNetwork(t, n)
 	order := w.rotation()
 	live, dead := order[:5], order[5:]
 	for i, v := range live {
@@ -207,7 +207,7 @@ func (w *network) whisper(liar, to int, at position) {
 // votes in round 0, and fall silent. The fifth can gather no quorum in that round.
 func TestLiarsCannotStrandAValidatorInARoundThatOthersLeft(t *testing.T) {
 	const height = 6
-	w := newNetwork(t, 7, 0)
+	w := newNetwork(t, 7)
 	order := w.rotation()
 	stranded, drawn, hasty, liars := order[0], order[1], order[2:5], order[5:]
 	for i := range w.configs {
@@ -241,7 +241,7 @@ func (b blaming) Overdue(v int) {
 // A liar can have some pass it over while the rest, with the next proposer, wait for it.
 func TestProposerIsNotTimedWhileAQuorumIsStillInTheRoundBefore(t *testing.T) {
 	const height = 4
-	w, blamed := newNetwork(t, 4, 0), new(atomic.Int32)
+	w, blamed := newNetwork(t, 4), new(atomic.Int32)
 	order := w.rotation()
 	next, hasty, liar := order[0], order[1:3], order[3]
 	for i := range w.configs {
@@ -260,7 +260,7 @@ func TestProposerIsNotTimedWhileAQuorumIsStillInTheRoundBefore(t *testing.T) {
 
 // Once it has signed a proposal, the signer will not sign that precommit again.
 func TestAProposerLogsItsLastPrecommitFirst(t *testing.T) {
-	w, proposals := newNetwork(t, 4, 0), new(atomic.Int32)
+	w, proposals := newNetwork(t, 4), new(atomic.Int32)
 	order := w.rotation()
 	next, dead := order[0], order[3]
 	for i := range w.configs {
@@ -300,7 +300,7 @@ func (m wary) Deserted(proposer int, left func(int) bool) bool {
 // The liar is absent to some and present to the rest, so neither side is a quorum.
 func TestThoseWhoSuspectAProposerLeaveItWithThoseWhoPassedItOver(t *testing.T) {
 	const n = 7
-	w := newNetwork(t, n, 0)
+	w := newNetwork(t, n)
 	order := w.rotation()
 	hasty, liar := order[:3], order[n-1]
 	for i := range w.configs {
@@ -327,7 +327,7 @@ func (p prejudiced) PassedOver() {
 }
 
 func TestProposerThatDeclinesIsNotWaitedFor(t *testing.T) {
-	w, told := newNetwork(t, 4, 0), new(atomic.Int32)
+	w, told := newNetwork(t, 4), new(atomic.Int32)
 	for i := range w.configs {
 		w.configs[i].ProposeTimeout = time.Hour
 	}
@@ -345,7 +345,7 @@ func TestProposerThatDeclinesIsNotWaitedFor(t *testing.T) {
 }
 
 func TestValidatorThatIsCutOffDoesNotVoteRoundsAway(t *testing.T) {
-	w := newNetwork(t, 4, 0)
+	w := newNetwork(t, 4)
 	var cut atomic.Bool
 	for i := range w.configs {
 		w.configs[i].ProposeTimeout = time.Hour
