@@ -123,7 +123,7 @@ func TestRemoteSigners(t *testing.T) {
 	stopAna = u.spawn(u.command("node --home " + ana))
 	goesOn("a validator was killed")
 
-	// Only the fence is left to keep it from signing twice.
+	// Only the sign guard is left to keep it from signing twice.
 	stopAna(syscall.SIGKILL)
 	if _, err := stopSigner(syscall.SIGTERM); err != nil {
 		t.Errorf("the signer stopped with %v", err)

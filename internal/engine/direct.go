@@ -37,7 +37,6 @@ type direct struct {
 // A link is all that concerns one peer. It outlives the connection.
 type link struct {
 	peer    atomic.Pointer[p2p.Peer]
-	height  atomic.Int64 // the highest that its messages have named
 	inbox   inbox
 	session atomic.Pointer[session] // our latest spell of helping this peer
 
@@ -121,23 +120,8 @@ func (d *direct) Receive(e p2p.Envelope) {
 		m.ChannelID = consensus.DataChannel
 		d.relay(from, m)
 	}
-	if l := &d.links[from]; m.at.height > l.height.Load() {
-		l.height.Store(m.at.height)
-	}
 	d.repair.heard(m.at.height)
 	d.links[from].inbox.receive(m, d.open, d.deliver)
-}
-
-// overtaken reports whether height is decided: over a third of the power, and so
-// an honest validator, has moved beyond it.
-func (d *direct) overtaken(height int64) bool {
-	var power int64
-	for v := range d.links {
-		if d.links[v].height.Load() > height {
-			power += d.engine.cfg.Validators[v].Power
-		}
-	}
-	return 3*power > d.engine.cfg.totalPower()
 }
 
 // deliver hands a message to CometBFT. Its reactor counts on the connection to

@@ -32,13 +32,29 @@ const (
 // no peer's word for anything, and never gives up.
 type fetcher struct {
 	p2p.BaseReactor
-	engine *Engine
-	wake   chan struct{}
-	owed   []chan int64 // by validator: the blocks that it has asked of us
+	fetcherNeeds
+	cfg     Config
+	indexes map[p2p.ID]int
+	wake    chan struct{}
+	owed    []chan int64 // by validator: the blocks that it has asked of us
 
 	mu     sync.Mutex
 	wanted map[int64]*wanted
 	record []reliability // by validator
+}
+
+// fetcherNeeds is all that the fetcher uses of the rest of the engine.
+type fetcherNeeds struct {
+	// open returns the open height.
+	open func() int64
+	// survey returns the highest block known to be decided, and the peers that claim to hold a given one.
+	survey func(height int64) (proven int64, holders []int)
+	// load reads a stored block for a peer, and prove verifies one that a peer has sent.
+	load  func(height int64) (*sentBlock, error)
+	prove func(*sentBlock) (*proved, error)
+	// ingest has consensus commit a block, and fail stops the engine if it could not.
+	ingest func(*proved) error
+	fail   func(error)
 }
 
 type wanted struct {
@@ -64,10 +80,17 @@ const (
 	delivered reliability = 1
 )
 
-func newFetcher(e *Engine) *fetcher {
-	n := len(e.cfg.Validators)
-	f := &fetcher{engine: e, wake: make(chan struct{}, 1), owed: make([]chan int64, n), wanted: map[int64]*wanted{}, record: make([]reliability, n)}
-	for _, p := range e.cfg.Peers {
+func newFetcher(cfg Config, needs fetcherNeeds) *fetcher {
+	f := &fetcher{
+		fetcherNeeds: needs,
+		cfg:          cfg,
+		indexes:      cfg.peerIndexes(),
+		wake:         make(chan struct{}, 1),
+		owed:         make([]chan int64, len(cfg.Validators)),
+		wanted:       map[int64]*wanted{},
+		record:       make([]reliability, len(cfg.Validators)),
+	}
+	for _, p := range cfg.Peers {
 		f.owed[p.Index] = make(chan int64, 2*fetchWindow)
 	}
 	f.BaseReactor = *p2p.NewBaseReactor("fetcher", f)
@@ -75,7 +98,7 @@ func newFetcher(e *Engine) *fetcher {
 }
 
 func (f *fetcher) GetChannels() []*p2p.ChannelDescriptor {
-	cfg := f.engine.cfg
+	cfg := f.cfg
 	blockBytes := cfg.wireBlockBytes() + types.MaxCommitBytes(len(cfg.Validators)) + maxSignedBytes
 	return []*p2p.ChannelDescriptor{channel(getBlockChannel, 5, 2*fetchWindow, maxSignedBytes), channel(blockChannel, 1, 1, int(blockBytes))}
 }
@@ -87,8 +110,8 @@ func (f *fetcher) AddPeer(peer p2p.Peer) {
 			select {
 			case <-peer.Quit():
 				return
-			case height := <-f.owed[f.engine.indexes[peer.ID()]]:
-				if sent, err := f.engine.stores.encodedBlock(height); err == nil {
+			case height := <-f.owed[f.indexes[peer.ID()]]:
+				if sent, err := f.load(height); err == nil {
 					peer.Send(pack(blockChannel, sent))
 				}
 			}
@@ -97,7 +120,7 @@ func (f *fetcher) AddPeer(peer p2p.Peer) {
 }
 
 func (f *fetcher) Receive(e p2p.Envelope) {
-	from := f.engine.indexes[e.Src.ID()]
+	from := f.indexes[e.Src.ID()]
 	if e.ChannelID == blockChannel {
 		if sent := unpack[sentBlock](e); sent != nil {
 			f.receive(from, sent)
@@ -118,11 +141,11 @@ func (f *fetcher) receive(from int, sent *sentBlock) {
 	if !expected {
 		return
 	}
-	block, err := f.engine.prove(sent)
+	block, err := f.prove(sent)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err != nil {
-		f.engine.cfg.Logger.Warn("a peer sent a false block", "validator", from, "height", sent.Commit.Height, "err", err)
+		f.cfg.Logger.Warn("a peer sent a false block", "validator", from, "height", sent.Commit.Height, "err", err)
 		w.asked, w.since = slices.DeleteFunc(w.asked, func(v int) bool { return v == from }), time.Time{}
 		f.fault(from)
 	} else {
@@ -145,8 +168,8 @@ func (f *fetcher) poke() {
 func (f *fetcher) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if block := f.next(); block != nil {
-			if err := f.engine.ingest(block); err != nil {
-				f.engine.fail(err)
+			if err := f.ingest(block); err != nil {
+				f.fail(err)
 				return
 			}
 			continue
@@ -160,8 +183,8 @@ func (f *fetcher) run(ctx context.Context) {
 
 // next keeps the window full, and takes the open height's block if it is here.
 func (f *fetcher) next() *proved {
-	open := f.engine.schedule.position().height
-	proven, _ := f.engine.roll.survey(open)
+	open := f.open()
+	proven, _ := f.survey(open)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	maps.DeleteFunc(f.wanted, func(height int64, _ *wanted) bool { return height < open })
@@ -214,8 +237,8 @@ func (f *fetcher) want(height int64) *wanted {
 // choose picks at random among the few best holders of a block, leaving out
 // those that have failed while there is any other.
 func (f *fetcher) choose(height int64) (int, p2p.Peer) {
-	_, holders := f.engine.roll.survey(height)
-	peer := func(v int) p2p.Peer { return f.Switch.Peers().Get(f.engine.cfg.peerID(v)) }
+	_, holders := f.survey(height)
+	peer := func(v int) p2p.Peer { return f.Switch.Peers().Get(f.cfg.peerID(v)) }
 	if holders = slices.DeleteFunc(holders, func(v int) bool { return peer(v) == nil }); len(holders) == 0 {
 		return 0, nil
 	}

@@ -79,7 +79,7 @@ func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
 	}
 	switch {
 	case step == cstypes.RoundStepPropose:
-		w.engine.roll.seen.open(at.height, w.engine.state.Votes) // only this step is always set under the lock
+		w.engine.seen.open(at.height, w.engine.state.Votes) // only this step is always set under the lock
 		w.engine.exit.Store(&exit{
 			at: at, failed: failed,
 			precommit: w.firing(timeout, cstypes.RoundStepPrevoteWait), leave: w.firing(timeout, cstypes.RoundStepPrecommitWait),
@@ -108,7 +108,7 @@ func (w *timeoutWatcher[T]) awaitProposal(wait *wait, number uint64, fire func()
 	if e.ctx.Err() != nil || w.set.Load() != number || e.signer.votedAt(at) {
 		return
 	}
-	waited := wait.elapsed(time.Now(), e.roll.seen.quorumReached(at))
+	waited := wait.elapsed(time.Now(), e.seen.quorumReached(at))
 	proposer := e.schedule.proposer(at)
 	other := proposer >= 0 && proposer != e.self
 	switch {
@@ -243,7 +243,7 @@ type votingReactor struct {
 func (r *votingReactor) Receive(m p2p.Envelope) {
 	e := r.engine
 	from := e.indexes[m.Src.ID()]
-	e.roll.seen.note(from, e.addresses[from], m, e.schedule.proposer)
+	e.seen.note(from, m, e.schedule.proposer)
 	mendFirstStep(m)
 	r.Reactor.Receive(m)
 }

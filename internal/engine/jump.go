@@ -33,7 +33,7 @@ var jumpKey = []byte("jump")
 // that no peer has lately been of use for the first of them.
 func (e *Engine) Behind() (blocks uint64, stranded bool) {
 	open := e.schedule.position().height
-	proven, _ := e.roll.survey(open)
+	proven, _ := e.poll.survey(open)
 	return uint64(max(proven-open+1, 0)), proven >= open && e.fetcher.starved(open)
 }
 

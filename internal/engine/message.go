@@ -20,7 +20,7 @@ const (
 const (
 	// maxSignedBytes is far above the size of an honest vote or proposal.
 	maxSignedBytes = 512
-	// maxHandedBack is the most votes in one answer; see recollection.
+	// maxHandedBack is the most votes in one answer; see seenVotes.
 	maxHandedBack = 5
 )
 

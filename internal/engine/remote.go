@@ -13,7 +13,7 @@ import (
 )
 
 // A RemoteSigner holds the consensus key in another process. It may change the
-// timestamp of what it signs. The fence and the signer's record stand between it
+// timestamp of what it signs. The sign guard and the signer's record stand between it
 // and the network, so it need not be trusted to remember anything.
 type RemoteSigner interface {
 	// Connected must not block. While it is false, the others fail at once.
@@ -32,6 +32,9 @@ const (
 // makeUpEvery is how soon after a remote signer returns its missed votes are cast.
 const makeUpEvery = 100 * time.Millisecond
 
+// maxMissed has room for one round's prevote and precommit. Votes of earlier rounds are no longer needed.
+const maxMissed = 2
+
 // ready reports whether there is a key to sign with.
 func (s *signer) ready() bool { return s.remote == nil || s.remote.Connected() }
 
@@ -43,10 +46,10 @@ func (s *signer) signVoteRemotely(vote *cmtproto.Vote) error {
 	}
 	err := s.onRecord(roundOf(vote), step, func() (message, signature []byte, err error) {
 		err = s.remote.SignVote(vote)
-		return types.VoteSignBytes(s.engine.cfg.ChainID, vote), vote.Signature, err
+		return types.VoteSignBytes(s.chainID, vote), vote.Signature, err
 	})
 	if err != nil && !s.ready() {
-		s.missed = append(s.missed[max(0, len(s.missed)+1-maxDeferred):], *vote)
+		s.missed = append(s.missed[max(0, len(s.missed)+1-maxMissed):], *vote)
 		return errSittingOut
 	}
 	return err
@@ -56,7 +59,7 @@ func (s *signer) signVoteRemotely(vote *cmtproto.Vote) error {
 func (s *signer) signProposalRemotely(proposal *cmtproto.Proposal) error {
 	return s.onRecord(roundOf(proposal), proposeStep, func() (message, signature []byte, err error) {
 		err = s.remote.SignProposal(proposal)
-		return types.ProposalSignBytes(s.engine.cfg.ChainID, proposal), proposal.Signature, err
+		return types.ProposalSignBytes(s.chainID, proposal), proposal.Signature, err
 	})
 }
 
@@ -92,9 +95,7 @@ func (s *signer) makeUp(ctx context.Context) {
 		s.missed = nil
 		s.mu.Unlock()
 		for _, vote := range missed {
-			if s.sign(&vote) == nil {
-				s.cast(vote)
-			}
+			s.signAndCast(vote)
 		}
 	}
 }

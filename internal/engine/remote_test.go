@@ -39,10 +39,6 @@ func TestTheRecordHoldsARemoteSignerToo(t *testing.T) {
 	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}).withDefaults()}
 	e.cfg.Remote = &forgetful{key: testKey(0)}
 	var err error
-	if e.stores, err = openStores(e.cfg.Dir, nil); err != nil {
-		t.Fatal(err)
-	}
-	defer e.stores.close()
 	for i, step := range []struct {
 		kind   cmtproto.SignedMsgType
 		height int64
@@ -52,7 +48,7 @@ func TestTheRecordHoldsARemoteSignerToo(t *testing.T) {
 		{cmtproto.PrevoteType, 5, 'a', true}, {cmtproto.PrevoteType, 5, 'a', true}, {cmtproto.PrevoteType, 5, 'b', false},
 		{cmtproto.PrecommitType, 5, 'b', true}, {cmtproto.PrevoteType, 5, 'a', false}, {cmtproto.PrecommitType, 4, 'a', false},
 	} {
-		if e.signer, err = openSigner(e); err != nil { // a restart
+		if e.signer, err = openSigner(e.cfg, 0, false, signerNeeds{}); err != nil { // a restart
 			t.Fatal(err)
 		}
 		hash := bytes.Repeat([]byte{step.block}, 32)

@@ -103,7 +103,7 @@ func (r *repair) run() {
 		case <-r.direct.engine.ctx.Done():
 			return
 		case <-ticker.C:
-			r.tick(time.Now(), r.direct.engine.roll.awaited())
+			r.tick(time.Now(), r.direct.engine.poll.awaited())
 		}
 	}
 }
@@ -166,7 +166,7 @@ func (r *repair) drawOn(l *link, at position) {
 	if !l.session.Load().mayDraw() {
 		return
 	}
-	for _, vote := range r.direct.engine.roll.seen.quorumBeyond(at) {
+	for _, vote := range r.direct.engine.seen.quorumBeyond(at) {
 		l.send(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()}})
 	}
 }

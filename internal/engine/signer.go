@@ -14,7 +14,6 @@ import (
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
 )
 
 const lastSignatureFile = "last-signature.json"
@@ -24,10 +23,14 @@ var errSittingOut = errors.New("this validator is sitting out")
 // A signer never signs two things for one step, even across a loss of power.
 // CometBFT's FilePV has the rule, but it renames its record into place without
 // syncing the folder, so the record could be lost after the signature had left.
-// If the record itself is lost or old, the fence takes its place.
+// If the record itself is lost or old, the sign guard takes its place.
 type signer struct {
 	*privval.FilePV
-	engine   *Engine
+	signerNeeds
+	chainID string
+	dir     string
+	key     cmted25519.PubKey
+
 	voted    atomic.Pointer[position] // where CometBFT last asked for a vote
 	declined atomic.Pointer[position] // the last turn to propose that we let go
 	mu       sync.Mutex               // for FilePV and missed
@@ -36,9 +39,31 @@ type signer struct {
 	missed []cmtproto.Vote // the last that were asked for while remote was away
 }
 
-func openSigner(e *Engine) (*signer, error) {
-	path := filepath.Join(e.cfg.Dir, lastSignatureFile)
-	s := &signer{FilePV: privval.NewFilePV(cmted25519.PrivKey(e.cfg.ConsensusKey), "", path), engine: e, remote: e.cfg.Remote}
+// signerNeeds is all that the signer uses of the rest of the engine.
+type signerNeeds struct {
+	// admitVote and mayPropose ask the sign guard.
+	admitVote  func(*cmtproto.Vote) bool
+	mayPropose func(position) bool
+	// beforeVote is called whenever CometBFT asks for a vote, and afterVote if that vote was signed.
+	beforeVote func()
+	afterVote  func(*cmtproto.Vote)
+	// cast sends a vote that was signed later than CometBFT asked for it.
+	cast func(cmtproto.Vote)
+	// fail stops the engine.
+	fail func(error)
+}
+
+// openSigner reads the record of the last signature, which must exist if the validator has any block.
+func openSigner(cfg Config, self int, hasBlocks bool, needs signerNeeds) (*signer, error) {
+	path := filepath.Join(cfg.Dir, lastSignatureFile)
+	s := &signer{
+		FilePV:      privval.NewFilePV(cmted25519.PrivKey(cfg.ConsensusKey), "", path),
+		signerNeeds: needs,
+		chainID:     cfg.ChainID,
+		dir:         cfg.Dir,
+		key:         cmted25519.PubKey(cfg.Validators[self].PubKey),
+		remote:      cfg.Remote,
+	}
 	record, err := os.ReadFile(path)
 	switch {
 	case err == nil:
@@ -48,31 +73,31 @@ func openSigner(e *Engine) (*signer, error) {
 		return s, nil
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
-	case e.stores.blocks.Height() > 0:
+	case hasBlocks:
 		return nil, fmt.Errorf("%w: %s is missing: without it this validator could sign twice", ErrDamaged, path)
 	}
 	s.LastSignState.Save()
-	return s, errors.Join(syncDir(e.cfg.Dir), syncDir(filepath.Dir(e.cfg.Dir)))
+	return s, errors.Join(syncDir(s.dir), syncDir(filepath.Dir(s.dir)))
 }
 
 // GetPubKey is asked at every height, and does not need the remote signer.
 func (s *signer) GetPubKey() (crypto.PubKey, error) {
-	return cmted25519.PubKey(s.engine.cfg.Validators[s.engine.self].PubKey), nil
+	return s.key, nil
 }
 
 // SignVote also sends the vote. CometBFT has synced its log before it asks, so
 // after a crash it will recover the lock that this vote implies.
 func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 	s.voted.Store(&position{vote.Height, vote.Round})
-	s.engine.sendOwnBlock()
-	if !s.engine.roll.permits(vote) {
+	s.beforeVote()
+	admitted := s.admitVote(vote)
+	if !admitted {
 		return errSittingOut
 	}
 	if err := s.sign(vote); err != nil {
 		return err
 	}
-	s.engine.direct.sendVote(*vote)
-	s.engine.voted(vote)
+	s.afterVote(vote)
 	return nil
 }
 
@@ -82,23 +107,14 @@ func (s *signer) sign(vote *cmtproto.Vote) error {
 	if s.remote != nil {
 		return s.durably(s.signVoteRemotely(vote))
 	}
-	return s.durably(s.FilePV.SignVote(s.engine.cfg.ChainID, vote))
+	return s.durably(s.FilePV.SignVote(s.chainID, vote))
 }
 
-// cast sends a vote of ours that CometBFT did not get from SignVote, to the
-// peers and to CometBFT, which logs it as it would any of its own.
-func (s *signer) cast(signed cmtproto.Vote) {
-	e := s.engine
-	// A peer that handed the vote back could have changed what is not signed.
-	index, _ := e.validators.GetByAddress(e.addresses[e.self])
-	signed.ValidatorAddress, signed.ValidatorIndex = e.addresses[e.self], index
-	signed.Extension, signed.ExtensionSignature = nil, nil
-	vote, err := types.VoteFromProto(&signed)
-	if err != nil {
-		return
+// signAndCast signs a vote that CometBFT asked for earlier, unless a later step has been signed meanwhile.
+func (s *signer) signAndCast(vote cmtproto.Vote) {
+	if err := s.sign(&vote); err == nil {
+		s.cast(vote)
 	}
-	e.direct.sendVote(signed)
-	_, _ = e.state.AddVote(vote, "") // only queues it
 }
 
 // last is the position of the last signature on record.
@@ -129,7 +145,7 @@ func (s *signer) votedAt(p position) bool {
 }
 
 func (s *signer) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
-	if may, _ := s.engine.roll.mayPropose(roundOf(proposal)); !may || s.declinedAt(roundOf(proposal)) {
+	if at := roundOf(proposal); !s.mayPropose(at) || s.declinedAt(at) {
 		return errSittingOut
 	}
 	s.mu.Lock()
@@ -145,8 +161,10 @@ func (s *signer) durably(refusal error) error {
 	if refusal != nil {
 		return refusal
 	}
-	if err := syncDir(s.engine.cfg.Dir); err != nil {
-		return s.engine.abort(fmt.Errorf("recording a signature: %w", err))
+	if err := syncDir(s.dir); err != nil {
+		err = fmt.Errorf("recording a signature: %w", err)
+		s.fail(err)
+		return err
 	}
 	return nil
 }

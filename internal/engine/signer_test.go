@@ -6,17 +6,14 @@ import (
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 func TestSignerRemembersAcrossRestarts(t *testing.T) {
 	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}).withDefaults()}
 	var err error
-	if e.stores, err = openStores(e.cfg.Dir, nil); err != nil {
-		t.Fatal(err)
-	}
-	defer e.stores.close()
 	restartAndVote := func(height int64, block byte) ([]byte, error) {
-		if e.signer, err = openSigner(e); err != nil {
+		if e.signer, err = openSigner(e.cfg, 0, false, signerNeeds{}); err != nil {
 			t.Fatal(err)
 		}
 		hash := bytes.Repeat([]byte{block}, 32)
@@ -38,7 +35,7 @@ func TestSignerRemembersAcrossRestarts(t *testing.T) {
 	if _, err := restartAndVote(4, 'a'); err == nil {
 		t.Error("signed at an earlier height")
 	}
-	e.direct = newDirect(e)
+	e.seen = newSeenVotes(make([]types.Address, 1), e.cfg.peerPowers(0))
 	if !e.tooLateToPropose(position{5, 0}) || e.tooLateToPropose(position{5, 1}) {
 		t.Error("a proposal is wanted in a round already signed, or is not in the next")
 	}

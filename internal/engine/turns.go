@@ -29,18 +29,18 @@ func (e *Engine) skips(p position) bool {
 		return true
 	}
 	return p.round <= lastSkippable(len(e.cfg.Validators)) && proposer >= 0 &&
-		(e.passedOver(proposer, p.height) || e.roll.seen.gaveUp(proposer, p))
+		(e.passedOver(proposer, p.height) || e.seen.gaveUp(proposer, p))
 }
 
 // deserted reports whether so many have left the round at p that it is not worth
 // waiting for any longer. Unlike one that is passed over, it counts as failed.
 func (e *Engine) deserted(proposer int, p position) bool {
 	return p.round <= lastSkippable(len(e.cfg.Validators)) &&
-		e.cfg.Monitor.Deserted(proposer, func(v int) bool { return e.roll.seen.gaveUp(v, p) })
+		e.cfg.Monitor.Deserted(proposer, func(v int) bool { return e.seen.gaveUp(v, p) })
 }
 
 func (e *Engine) passedOver(validator int, height int64) bool {
-	return e.cfg.Monitor.PassOver(validator) || validator != e.self && (e.unreachable(validator) || e.roll.excused(validator, height))
+	return e.cfg.Monitor.PassOver(validator) || validator != e.self && (e.unreachable(validator) || e.poll.sitsOut(validator, height))
 }
 
 func (e *Engine) unreachable(validator int) bool {
@@ -107,7 +107,7 @@ func (w *wait) elapsed(now time.Time, quorumReached bool) time.Duration {
 // every round that it voted away would fail once the others needed it again.
 func (e *Engine) giveUp(p position) {
 	reachable := func(v int) bool { return !e.unreachable(v) }
-	if x := e.exit.Load(); x != nil && x.at == p && newCouncil(e.cfg, e.self).quorum(reachable) {
+	if x := e.exit.Load(); x != nil && x.at == p && e.cfg.peerPowers(e.self).Quorum(reachable) {
 		x.open.Store(true)
 	}
 	if e.schedule.proposer(e.awaited(position{p.height, p.round + 1})) == e.self {

@@ -59,13 +59,15 @@ func TestUnequalValidatorsGetTheirShareAndAgreeAfterSkippingRounds(t *testing.T)
 	for range 100 {
 		cfg := testConfig("", 0, make([]string, 1+random.IntN(12)))
 		cfg.Turns = random.Perm(len(cfg.Validators))
+		var totalPower int64
 		for v := range cfg.Validators {
 			cfg.Validators[v].Power = 1 + random.Int64N(1<<random.IntN(5))
+			totalPower += cfg.Validators[v].Power
 		}
 		const cycles = 3
 		first, roster, turns := firstState(t, cfg).Validators, newRoster(cfg.Validators), make([]int64, len(cfg.Validators))
 		stepped := first.Copy()
-		for round := int32(1); int64(round) <= cycles*cfg.totalPower(); round++ {
+		for round := int32(1); int64(round) <= cycles*totalPower; round++ {
 			stepped.IncrementProposerPriority(1)
 			proposer := roster.index(stepped.GetProposer().Address)
 			if turns[proposer]++; roster.index(first.CopyIncrementProposerPriority(round).GetProposer().Address) != proposer {
@@ -139,7 +141,7 @@ func TestVotesAreLoggedBeforeTheNextRound(t *testing.T) {
 }
 
 func (e *Engine) lacksLastPrevote() bool {
-	at, seen := e.schedule.position(), &e.roll.seen
+	at, seen := e.schedule.position(), e.seen
 	seen.mu.Lock()
 	defer seen.mu.Unlock()
 	return at.round > 0 && seen.height == at.height && seen.ballots.Prevotes(at.round-1).GetByAddress(e.addresses[e.self]) == nil

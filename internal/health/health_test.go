@@ -16,7 +16,7 @@ func TestWordsProbesAndMetricsAgree(t *testing.T) {
 		"its remote signer is not":         notVoting(Ledger{Current: true, SignerAway: true}),
 		"ledger, and has 3 of 9 chunks":    notVoting(Ledger{Proven: 900, Fetched: Progress{3, 9}}),
 		"at block 10 of 90, with 80 to go": notVoting(Ledger{Height: 10, Proven: 90}),
-		"reaches 12 of its 59 peers":       notVoting(Ledger{AwaitsRollCall: true}),
+		"reaches 12 of its 59 peers":       notVoting(Ledger{AwaitsStatusPoll: true}),
 		"before it started: 2 to go":       notVoting(Ledger{Current: true, Height: 10, Proven: 10, SitsOutTo: 12}),
 		"it has no order book":             func(r *Report) { r.Book.Held = false },
 		"book, and has 5 of 8 chunks":      func(r *Report) { r.Book = Book{Fetched: Progress{5, 8}} },

@@ -34,12 +34,12 @@ type Ledger struct {
 	Proven  unit.Height `json:"proven_height"` // the highest known to be decided
 	Current bool        `json:"current"`
 	// Age is how long ago it applied its last block, or else started.
-	Age            time.Duration `json:"age_ns"`
-	SitsOutTo      unit.Height   `json:"sits_out_to"`
-	AwaitsRollCall bool          `json:"awaits_roll_call"`
-	SignerAway     bool          `json:"signer_away"`
-	Fetched        Progress      `json:"fetched"` // of a recent ledger, in state sync
-	StaleMarkets   int           `json:"stale_markets"`
+	Age              time.Duration `json:"age_ns"`
+	SitsOutTo        unit.Height   `json:"sits_out_to"`
+	AwaitsStatusPoll bool          `json:"awaits_status_poll"`
+	SignerAway       bool          `json:"signer_away"`
+	Fetched          Progress      `json:"fetched"` // of a recent ledger, in state sync
+	StaleMarkets     int           `json:"stale_markets"`
 }
 
 // Book is all that decides whether the validator witnesses.
@@ -121,7 +121,7 @@ func (r *Report) WhyNotVoting() string {
 		return fmt.Sprintf("it is fetching a recent ledger, and has %d of %d chunks", l.Fetched.Done, l.Fetched.Total)
 	case l.Proven > l.Height+1:
 		return fmt.Sprintf("it is catching up: at block %d of %d, with %d to go", l.Height, l.Proven, l.Proven-l.Height)
-	case l.AwaitsRollCall, !l.Current:
+	case l.AwaitsStatusPoll, !l.Current:
 		return fmt.Sprintf("it must hear from over two thirds of the network where the chain is, and reaches %d of its %d peers", n.Peers, n.Validators-1)
 	case l.SitsOutTo > l.Height:
 		return fmt.Sprintf("it sits out to block %d, lest it contradict a vote from before it started: %d to go", l.SitsOutTo, l.SitsOutTo-l.Height)

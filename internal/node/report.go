@@ -21,7 +21,7 @@ func (n *node) readiness() health.Report {
 	r.Ledger = health.Ledger{
 		Voting: status.Voting, Height: status.Height, Proven: unit.Height(progress.Proven), Current: progress.Current,
 		Age:       time.Since(n.started) - time.Duration(n.lastApplied.Load()),
-		SitsOutTo: unit.Height(progress.SitsOutTo), AwaitsRollCall: progress.AwaitsRollCall, SignerAway: !progress.HasKey,
+		SitsOutTo: unit.Height(progress.SitsOutTo), AwaitsStatusPoll: progress.AwaitsStatusPoll, SignerAway: !progress.HasKey,
 	}
 	r.Book = health.Book{Held: status.HasBook, Height: status.BookHeight, Orders: status.Book.Orders}
 	r.Ledger.Fetched.Done, r.Ledger.Fetched.Total = n.ledgers.Fetched()

@@ -1,0 +1,118 @@
+package signguard
+
+import "time"
+
+const (
+	// currentFor is how long evidence of being current holds. So it bounds how stale a validator's answers can be
+	// before it says that it is catching up.
+	currentFor = 4 * time.Second
+	// freshFor is how recent a block's votes, or a peer's answer, must be to count as evidence.
+	freshFor = time.Second
+	// A validator becomes current within nearLag blocks of the highest proven block, and stops being so beyond
+	// farLag. To be one block behind is ordinary.
+	nearLag = 1
+	farLag  = 4
+)
+
+// A SyncStatus tells whether a validator is current, or is catching up with the chain.
+//
+// To be behind takes proof, which is a commit. So liars cannot put a validator out of service. To be current takes
+// recent evidence, which is a block whose votes were cast just now, or answers to a recent poll. So a validator that
+// was paused or is cut off finds that out, although it hears nothing.
+type SyncStatus struct {
+	powers       PeerPowers
+	proven       int64 // the highest block that is known to be decided
+	applied      int64 // the highest block that the app has
+	currentUntil time.Time
+	peers        []PeerStatus // by validator
+}
+
+// A PeerStatus is what a peer said about its blocks in its last answer.
+type PeerStatus struct {
+	Asked        time.Time // when we put the question
+	Base, Height int64     // the first and the last block that it can serve
+}
+
+// NewSyncStatus returns the status of a validator that has just started, with its app at that height.
+func NewSyncStatus(powers PeerPowers, applied int64) *SyncStatus {
+	return &SyncStatus{powers: powers, proven: applied, applied: applied, peers: make([]PeerStatus, powers.Validators())}
+}
+
+// Hear takes in a peer's answer. Call Review afterwards.
+func (s *SyncStatus) Hear(peer int, status PeerStatus) {
+	s.peers[peer] = status
+}
+
+// Prove notes that a block is decided. The caller must have verified its commit.
+func (s *SyncStatus) Prove(height int64) {
+	s.proven = max(s.proven, height)
+}
+
+// Apply notes that the app has a block. voted is the median time of the votes that decided it.
+func (s *SyncStatus) Apply(height int64, voted, now time.Time) {
+	wasCurrent := s.Current(now)
+	s.applied = height
+	s.Prove(height)
+	justArrived := now.Sub(voted).Abs() < freshFor && s.near()
+	if wasCurrent || justArrived {
+		s.extend(voted, now)
+	} else {
+		s.currentUntil = time.Time{}
+	}
+}
+
+// Review draws on the peers' answers. To become current takes a quorum that is no further on than this validator.
+// To stay current takes only a third, since no quorum can have gone ahead without them. So a chain that has merely
+// halted goes on answering.
+func (s *SyncStatus) Review(now time.Time) {
+	if !s.near() {
+		return
+	}
+	since := now.Add(-freshFor)
+	noFurtherOn := func(peer int) bool {
+		return s.peers[peer].Asked.After(since) && s.peers[peer].Height <= s.applied+nearLag
+	}
+	staysCurrent := s.Current(now) && s.powers.Third(noFurtherOn)
+	if staysCurrent || s.powers.Quorum(noFurtherOn) {
+		s.extend(since, now)
+	}
+}
+
+func (s *SyncStatus) near() bool {
+	return s.proven <= s.applied+nearLag
+}
+
+// extend keeps the validator current until the evidence is currentFor old. Evidence dated in the future counts
+// from now.
+func (s *SyncStatus) extend(evidence, now time.Time) {
+	age := max(now.Sub(evidence), 0)
+	until := now.Add(currentFor - age)
+	if until.After(s.currentUntil) {
+		s.currentUntil = until
+	}
+}
+
+// Current reports whether the validator may answer as one that has the newest blocks.
+func (s *SyncStatus) Current(now time.Time) bool {
+	return now.Before(s.currentUntil) && s.proven <= s.applied+farLag
+}
+
+// NeedsEvidence reports whether it is time to poll the peers, because the validator is not current or soon will not be.
+func (s *SyncStatus) NeedsEvidence(now time.Time) bool {
+	return !s.Current(now.Add(currentFor / 2))
+}
+
+// Proven returns the highest block that is known to be decided.
+func (s *SyncStatus) Proven() int64 {
+	return s.proven
+}
+
+// Holders lists the peers that say they can serve a block.
+func (s *SyncStatus) Holders(height int64) (peers []int) {
+	for peer, status := range s.peers {
+		if status.Base <= height && height <= status.Height {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}

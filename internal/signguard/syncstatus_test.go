@@ -1,0 +1,51 @@
+package signguard
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBeingCurrentNeedsRecentEvidence(t *testing.T) {
+	s := NewSyncStatus(equalPowers(60), 9)
+	now := epoch
+	answer := func(peers int, height int64, asked time.Time) {
+		clear(s.peers)
+		for v := 1; v <= peers; v++ {
+			s.Hear(v, PeerStatus{Asked: asked, Height: height})
+		}
+		s.Review(now)
+	}
+	expect := func(when string, want bool) {
+		t.Helper()
+		if s.Current(now) != want {
+			t.Errorf("%s: current = %v", when, !want)
+		}
+	}
+	expect("at the start", false)
+	answer(39, 9, now)
+	expect("with less than a quorum level, as liars might claim", false)
+	answer(40, 9, now)
+	expect("with a quorum level", true)
+
+	for range 10 {
+		now = now.Add(currentFor / 2)
+		answer(19, 9, now)
+	}
+	expect("halted, in touch with a third", true)
+	answer(19, 1<<40, now)
+	expect("after claims of a great height, with no commit", true)
+	now = now.Add(currentFor)
+	answer(18, 9, now)
+	expect("cut off with less than a third", false)
+
+	paused := now
+	now = now.Add(time.Minute)
+	answer(59, 9, paused)
+	s.Apply(10, paused, now)
+	expect("on reading what piled up during a pause", false)
+	s.Apply(11, now, now)
+	expect("with a block voted just now", true)
+	s.Prove(11 + farLag + 1)
+	answer(59, 11, now)
+	expect("with proof of later blocks, whatever peers say", false)
+}
