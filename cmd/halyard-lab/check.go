@@ -58,6 +58,7 @@ func judge(ctx context.Context, dir string, out io.Writer, figures func() (*repo
 	}
 	r.Violations, r.FillsChecked = verdict.Violations(), verdict.Fills
 	failure = errors.Join(failure, r.AddLies(dir, network.Faults, verdict.Findings[checker.Told].Violations))
+	failure = errors.Join(failure, r.Untold())
 	fmt.Fprintf(out, "\n%s\n%s\n", r.Summary(), describeRelays(network.Relays))
 	return errors.Join(failure, r.Write(dir))
 }

@@ -126,6 +126,9 @@ func (r *run) record(ctx context.Context) error {
 	r.console.say("waiting for every validator to catch up, then saving what each one serves")
 	err = net.Collect(ctx)
 	stopFollowing()
+	if err == nil {
+		err = net.Restart(ctx)
+	}
 	return net.Stop(cmp.Or(context.Cause(ctx), err))
 }
 
@@ -178,8 +181,10 @@ func (r *run) play(ctx context.Context, net *network.Network, clients *record.Wr
 	zero := time.Now().Add(headStart)
 	r.console.zero.Store(&zero)
 	r.console.say("the load begins")
+	height := net.Progress().Height
+	player.ExpectLiars(zero, network.FaultOrder(r.workload, net.Genesis, height))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return net.Run(ctx, zero, net.Progress().Height) })
+	group.Go(func() error { return net.Run(ctx, zero, height) })
 	group.Go(func() error { return player.Run(ctx, zero) })
 	return group.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -57,6 +58,12 @@ func dropped(reason refusal.Code) func(*story) {
 
 func fault(s *story, kind workload.FaultKind, validators ...int) {
 	s.network.Faults = append(s.network.Faults, record.Fault{Kind: kind, Validators: validators, Began: s.time(0), Ended: s.time(8)})
+}
+
+// briefLie has validator 0 lie from block 1 to block 2, so that blocks 5 and 6 are due at the usual pace.
+func briefLie(s *story) {
+	s.network.Faults = append(s.network.Faults,
+		record.Fault{Kind: workload.Lie, Validators: []int{0}, Began: s.time(1), Ended: s.time(2)})
 }
 
 var corruptions = []corruption{
@@ -153,6 +160,12 @@ var corruptions = []corruption{
 		s.network.Faults[0].Ended = s.time(4)
 	}, func(r *telling) { r.stall(1) }},
 	{"only empty blocks", Trading, "none followed", func(s *story) { clear(s.blocks[3:7]) }, nil},
+	{"no trading 10 s after a lie", Recovers, "0.0 blocks a second", func(s *story) {
+		briefLie(s)
+		clear(s.blocks[4:6])
+	}, nil},
+	{"a slow restart", Recovers, "took 32s", func(s *story) { s.network.Restarts[0].After = 32 * time.Second }, nil},
+	{"no restart", Recovers, "does not vote", func(s *story) { s.network.Restarts[0].Failure = "does not vote" }, nil},
 }
 
 func TestEveryCorruptionIsCaught(t *testing.T) {
@@ -188,6 +201,11 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 			r.served[0].Blocks[2].Fills, r.served[0].BookHash = r.list(nil), "other"
 			r.served[0].Blocks[4] = r.serve(5, nil, 0, 1)
 			r.log = append(r.log, &record.Forgery{Validator: 0})
+		},
+		"the usual pace after a lie": func(r *telling) { briefLie(r.story) },
+		"a liar restarts slowly": func(r *telling) {
+			fault(r.story, workload.Lie, 1)
+			r.network.Restarts[0].After = time.Hour
 		},
 		"other signatures on the same block": func(r *telling) { r.served[1].Blocks[2] = r.serve(3, r.at(3), 1, 3) },
 		"a halt with more than f down":       func(r *telling) { fault(r.story, workload.Crash, 0, 1); r.stall(1) },

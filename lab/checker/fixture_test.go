@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmtversion "github.com/cometbft/cometbft/proto/tendermint/version"
@@ -102,6 +103,7 @@ func newStory(t *testing.T, changes ...func(*genesis.Genesis)) *story {
 		change(g)
 	}
 	s.state, s.matcher = ledger.New(g), match.New(g)
+	s.network.Restarts = []record.Restart{{Validator: 1, Before: 2 * time.Second, After: 6 * time.Second}}
 	s.play()
 	return s
 }

@@ -24,6 +24,8 @@ func (c *checker) checkProgress() {
 	c.checkStalls(Live, blocks, func(faulty, _ int) bool { return faulty <= f })
 	// A cut needs f+1 witnesses, and a validator that lags cannot be one.
 	c.checkStalls(Trading, cuts, func(faulty, lagging int) bool { return faulty <= f && n-faulty-lagging > f })
+	c.checkPaceAfterLies(cuts)
+	c.checkRestarts()
 }
 
 // A sighting is the first time that a client or the lab saw a height committed.
@@ -56,7 +58,7 @@ func (c *checker) sightings() (blocks, cuts []sighting) {
 
 // checkStalls looks between each two sightings of the run for a long stretch in which progress was owed.
 func (c *checker) checkStalls(p Promise, sightings []sighting, owed func(faulty, lagging int) bool) {
-	end := c.Zero + unit.Time(c.Workload.Duration().Microseconds())
+	end := c.loadEnd()
 	last := sighting{at: c.Zero}
 	for _, next := range append(sightings, sighting{at: end}) {
 		if next.at = min(next.at, end); next.at > last.at {

@@ -35,6 +35,7 @@ const (
 	AllDue
 	Live
 	Trading
+	Recovers
 	promiseCount
 )
 
@@ -62,6 +63,7 @@ var promises = [promiseCount]struct{ name, unit string }{
 	AllDue:       {"all_due", "due accounts"},
 	Live:         {"live", "waits for a block"},
 	Trading:      {"trading", "waits for a cut"},
+	Recovers:     {"recovers", "paces and restarts"},
 }
 
 func (p Promise) String() string { return promises[p].name }
@@ -82,6 +84,7 @@ type Verdict struct {
 	// Requests counts the orders and actions in blocks that were signed with EIP-712.
 	Requests int
 	Races    []Race
+	Measures []string // figures behind the findings, in words
 	Notes    []string // what could not be checked, and why
 }
 
@@ -113,6 +116,9 @@ func (v *Verdict) String() string {
 	}
 	for _, race := range v.Races {
 		fmt.Fprintf(&b, "  %v\n", race)
+	}
+	for _, measure := range v.Measures {
+		fmt.Fprintf(&b, "  %s\n", measure)
 	}
 	for _, note := range v.Notes {
 		fmt.Fprintf(&b, "  note: %s\n", note)
@@ -153,4 +159,8 @@ func (v *Verdict) take(other *Verdict) {
 
 func (v *Verdict) note(format string, args ...any) {
 	v.Notes = append(v.Notes, fmt.Sprintf(format, args...))
+}
+
+func (v *Verdict) measured(format string, args ...any) {
+	v.Measures = append(v.Measures, fmt.Sprintf(format, args...))
 }

@@ -159,6 +159,10 @@ func (me *member) end(ctx context.Context, watch *watcher, blockInterval unit.Ti
 	watch.stop()
 	watch.poll(ctx)
 	audited.post(me.board, nothing{})
+	if _, err := restarted.awaitAll(ctx, me, me.hosts); err != nil {
+		return nil, err
+	}
+	released.post(me.board, nothing{})
 	ends, err := stopped.awaitAll(ctx, me, me.hosts)
 	if err != nil {
 		return nil, err
@@ -189,7 +193,9 @@ func (me *member) joinRecords(ends []hostRecord, failures []string, order []int,
 		all.Faults = append(all.Faults, applied)
 	}
 	for i, end := range ends {
-		if all.Relays.Add(end.Network.Relays); end.Network.Failure != "" {
+		all.Relays.Add(end.Network.Relays)
+		all.Restarts = append(all.Restarts, end.Network.Restarts...)
+		if end.Network.Failure != "" {
 			failures = append(failures, me.hosts[i].name+": "+end.Network.Failure)
 		}
 	}

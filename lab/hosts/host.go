@@ -49,6 +49,9 @@ func (me *member) host(ctx context.Context) (err error) {
 	if err == nil {
 		err = me.audit(ctx, net)
 	}
+	if err == nil {
+		err = me.restart(ctx, net)
+	}
 	if err != nil {
 		return errors.Join(err, net.Stop(err))
 	}
@@ -79,6 +82,17 @@ func (me *member) audit(ctx context.Context, net *network.Network) error {
 	}
 	served.post(me.board, files)
 	_, err = audited.await(ctx, me, me.collector)
+	return err
+}
+
+// restart times a restart of the validators here, and returns once all the other hosts have done so
+// too. Until then their validators need these.
+func (me *member) restart(ctx context.Context, net *network.Network) error {
+	if err := net.Restart(ctx); err != nil {
+		me.complain(err)
+	}
+	restarted.post(me.board, nothing{})
+	_, err := released.await(ctx, me, me.collector)
 	return err
 }
 

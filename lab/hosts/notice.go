@@ -20,7 +20,9 @@ const (
 	caughtUp  notice[nothing]       = "caught-up" // host: its validators have, or never will
 	aimed     notice[unit.Height]   = "aimed"     // collector: the final height
 	served    notice[[]string]      = "served"    // host: the files of what its validators served
-	audited   notice[nothing]       = "audited"   // collector: no validator needs another any more
+	audited   notice[nothing]       = "audited"   // collector: the record of the chain is whole
+	restarted notice[nothing]       = "restarted" // host: its validators have restarted, if the workload has lies
+	released  notice[nothing]       = "released"  // collector: no validator needs another any more
 	stopped   notice[hostRecord]    = "stopped"   // host
 	gathered  notice[nothing]       = "gathered"  // collector: the others may go
 )

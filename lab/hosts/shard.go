@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/halyard-exchange/halyard/lab/network"
 	"github.com/halyard-exchange/halyard/lab/play"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
@@ -56,6 +57,7 @@ func (me *member) play(ctx context.Context, g *genesis.Genesis, log *record.Writ
 		return 0, err
 	}
 	before := cpuTime()
+	player.ExpectLiars(t.Zero, network.FaultOrder(me.workload, player.Genesis, t.Height))
 	err = player.Run(ctx, t.Zero)
 	return cpuTime() - before, err
 }

@@ -103,7 +103,7 @@ func (c *consensus) swallows(e p2p.Envelope) bool {
 	case *cmtcons.BlockPart:
 		if c.schism.is(round{m.Height, m.Round}) {
 			if c.schism.add(&m.Part) {
-				c.divide(c.schism)
+				c.schism.divide(c, c.schism)
 			}
 			return true
 		}

@@ -108,11 +108,29 @@ func TestFirstTurnsCoverEveryMove(t *testing.T) {
 	spell := Spell{Liars: turnOf(len(moves)).coalition(), Behaviours: workload.Behaviours}
 	dealt := map[string]bool{}
 	for _, v := range spell.Liars {
-		m := deal(7, spell, v, 0)
+		m := deal(7, spell, v).cards[0]
 		dealt[string(m.behaviour)+m.variant] = true
 	}
 	if len(dealt) != len(moves) {
 		t.Fatalf("%d liars were dealt only %v", len(moves), dealt)
+	}
+}
+
+func TestALiarRepeatsNoLieUntilItHasToldThemAll(t *testing.T) {
+	spell := Spell{Liars: []int{3, 5}, Behaviours: workload.Behaviours}
+	for _, v := range spell.Liars {
+		h := deal(7, spell, v)
+		told := map[string]bool{}
+		for range maxMisses { // a move that cannot be made must not hold up the rest
+			h.missed()
+		}
+		for range moves {
+			told[string(h.cards[0].behaviour)+h.cards[0].variant] = true
+			h.played()
+		}
+		if len(told) != len(moves) {
+			t.Errorf("in %d turns, liar %d told only %v", len(moves), v, told)
+		}
 	}
 }
 

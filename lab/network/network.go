@@ -4,7 +4,7 @@
 // It plays the part of the world: it publishes the index, injects the faults, and
 // watches each validator from outside, through the operating system and the API.
 // A network spread over machines has a Network on each, for the validators there: see Part.
-// A Network's life is Start, Run, Collect and Stop, called from one goroutine.
+// A Network's life is Start, Run, Collect, Restart and Stop, called from one goroutine.
 package network
 
 import (
@@ -92,6 +92,7 @@ func Start(ctx context.Context, cfg Config) (*Network, error) {
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	n.stopWatching = stop
 	err := n.build()
+	launched := time.Now()
 	if err == nil {
 		err = n.each(func(v *validator) error { return v.suffer(ailments{}) })
 	}
@@ -99,7 +100,14 @@ func Start(ctx context.Context, cfg Config) (*Network, error) {
 		n.watch(watching)
 	}
 	if err == nil && !n.resumes() {
-		behind := n.await(ctx, 1, n.Patience)
+		err = n.each(func(v *validator) error {
+			err := v.awaitWork(ctx, 1, n.Patience)
+			v.firstStart = time.Since(launched)
+			return err
+		})
+	}
+	if err == nil && !n.resumes() {
+		behind := n.await(ctx, 1, n.Patience) // so that the samples, which callers go by, show it too
 		err = n.each(func(v *validator) error { return behind[v.index] })
 	}
 	if err != nil {

@@ -88,6 +88,7 @@ type Player struct {
 	random   *rand.Rand
 	replays  reservoir
 	progress Progress
+	lures    []lure
 }
 
 // An account is one of the workload's accounts, with its client's state.

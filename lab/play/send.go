@@ -133,6 +133,7 @@ func (p *Player) sign(d *draft) (raw []byte) {
 func (p *Player) send(d *draft) {
 	r, a := new(d.request), d.account
 	r.sent = time.Now()
+	p.lure(a, r.sent)
 	p.Record.Add(&record.Sent{
 		Request: r.number, Account: uint32(a.Number), Source: r.source,
 		Scheduled: unit.TimeOf(r.scheduled), At: unit.TimeOf(r.sent), Validator: a.lines[0].validator,

@@ -261,10 +261,11 @@ const (
 	TakerUnanswered
 	HeightNotKept // its validator ended its subscription, for want of the height that it needed
 	BookBehind    // its validator ended its subscription to outcomes, as its book was missing or trailing
+	Lured         // the lab led it to a liar that had no client to lie to
 )
 
 func (c Cause) String() string {
-	return [...]string{"connection_failed", "no_blocks", "taker_unanswered", "not_kept", "book_behind"}[c]
+	return [...]string{"connection_failed", "no_blocks", "taker_unanswered", "not_kept", "book_behind", "lured"}[c]
 }
 
 // Failover is an account's move. From and To are its first validator before and after.
@@ -287,7 +288,7 @@ func (f *Failover) Append(b []byte) []byte {
 func (f *Failover) Read(r *wire.Reader) {
 	f.At, f.Account = wire.Int[unit.Time](r), wire.Uint[uint32](r)
 	f.From, f.To = wire.Uint[unit.Validator](r), wire.Uint[unit.Validator](r)
-	f.Cause, f.Resent, f.Detail = wire.UpTo(r, BookBehind), wire.Uint[uint32](r), string(r.Bytes(anyLength))
+	f.Cause, f.Resent, f.Detail = wire.UpTo(r, Lured), wire.Uint[uint32](r), string(r.Bytes(anyLength))
 }
 
 // Forgery is something that a validator told its clients and could not prove. They

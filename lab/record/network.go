@@ -24,6 +24,8 @@ type Network struct {
 	// Faults has one entry for each of the workload's, in the same order.
 	Faults []Fault `json:"faults"`
 	Relays Relays  `json:"relays"`
+	// Restarts has one entry for each validator if the workload has lies, and is otherwise empty.
+	Restarts []Restart `json:"restarts,omitempty"`
 	// Failure says why the run failed, if that was plain without checking the record:
 	// a validator exited, never caught up, or would not stop.
 	Failure string `json:"failure,omitempty"`
@@ -37,6 +39,18 @@ type Fault struct {
 	Validators []int              `json:"validators"`
 	Began      unit.Time          `json:"began_us"`
 	Ended      unit.Time          `json:"ended_us"`
+}
+
+// Restart compares two starts of one validator. Each runs from the launch of its process until it
+// votes, has a book and has seen a new block commit.
+type Restart struct {
+	Validator int `json:"validator"`
+	// Before is its first start, before any lie.
+	Before time.Duration `json:"before_ns"`
+	// After is its start on the same disk after a SIGKILL, once the rest of the record had been saved.
+	After time.Duration `json:"after_ns"`
+	// Failure says what was still wrong with it, if the lab gave up waiting.
+	Failure string `json:"failure,omitempty"`
 }
 
 // Relays describes the processes that delayed the links, over the whole run.

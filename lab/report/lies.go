@@ -99,6 +99,25 @@ func (r *Report) AddLies(dir string, faults []record.Fault, fooled int) error {
 	return nil
 }
 
+// Untold is an error if the workload lists a lie that no liar told. Such a run would seem to show
+// that the lie is harmless, and shows nothing about it.
+func (r *Report) Untold() error {
+	attempts := map[workload.Behaviour]int{}
+	for _, l := range r.Lies {
+		attempts[l.Behaviour] += l.Attempts
+	}
+	var untold []string
+	for _, b := range slices.Sorted(maps.Keys(attempts)) {
+		if attempts[b] == 0 {
+			untold = append(untold, string(b))
+		}
+	}
+	if len(untold) == 0 {
+		return nil
+	}
+	return fmt.Errorf("lie_never_told: the liars found no chance for %s", strings.Join(untold, ", "))
+}
+
 // particulars is what differs between two refusals for the same reason.
 var particulars = regexp.MustCompile(` (of match )?\d+`)
 
@@ -162,6 +181,9 @@ func (t *trial) verdict(w *workload.Workload) (lies []Lie) {
 		lies = append(lies, *l)
 	}
 	for _, f := range w.Faults {
+		if f.From == f.To {
+			continue // a fault with an empty slice is skipped, and reported as such
+		}
 		for _, b := range f.Behaviours {
 			if !slices.ContainsFunc(lies, func(l Lie) bool { return l.Behaviour == b }) {
 				lies = append(lies, Lie{Behaviour: b})
@@ -174,7 +196,7 @@ func (t *trial) verdict(w *workload.Workload) (lies []Lie) {
 func (l *Lie) summarise(b *strings.Builder) {
 	fmt.Fprintf(b, "  %-34s %7d attempts", l.Name(), l.Attempts)
 	if l.Attempts == 0 {
-		b.WriteString(": NEVER TOLD, so this run shows nothing about it\n")
+		b.WriteString(": NEVER TOLD\n")
 		return
 	}
 	if p := l.Proposals; p != nil {

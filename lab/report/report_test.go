@@ -249,3 +249,17 @@ func TestStragglersAreTraced(t *testing.T) {
 	s.equal("causes", got.UnansweredCancels.ByCause, map[string]int{"refused_overloaded": 1, "received_but_no_outcome": 1})
 	s.equal("the first unanswered", got.UnansweredCancels.First[0].ScheduledS, 15.0)
 }
+
+func TestALieThatWasNeverToldIsAnError(t *testing.T) {
+	r := Report{Lies: []Lie{
+		{Behaviour: workload.FalsePrices, Attempts: 3},
+		{Behaviour: workload.Overfill, Variant: "size", Attempts: 1},
+	}}
+	if err := r.Untold(); err != nil {
+		t.Errorf("with every lie told: %v", err)
+	}
+	r.Lies = append(r.Lies, Lie{Behaviour: workload.DropOrders})
+	if err := r.Untold(); err == nil || !strings.Contains(err.Error(), "drop_orders") {
+		t.Errorf("got %v, want a complaint about drop_orders", err)
+	}
+}

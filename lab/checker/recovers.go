@@ -1,0 +1,183 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// recoveryTime is how long after a lie the network has to get back to its usual pace.
+	recoveryTime = 10 * unit.Second
+	// The pace is then measured for paceWindow, or for as much of it as is free of faults. Less than
+	// minPaceWindow holds too few blocks to judge by, before the lies or after them.
+	paceWindow    = 10 * unit.Second
+	minPaceWindow = 4 * unit.Second
+	// paceTolerance is the share of its usual pace that a network must reach. Validators that share a
+	// machine vary a lot, and the turns of a liar that was caught are still being skipped.
+	paceTolerance = 0.5
+
+	// A restart may take restartFactor times as long as the first start, and restartSlack more.
+	// The slack is for what only a restart does: it reads its ledger back and asks its peers what it
+	// has signed, and if all have lost their books they wait before they agree to reset them.
+	restartFactor = 2
+	restartSlack  = 10 * time.Second
+)
+
+// A period is a part of the run.
+type period struct{ from, to unit.Time }
+
+func (p period) length() unit.Time { return p.to - p.from }
+
+// pace is how many of the sightings fall in p, for each second of it.
+func (p period) pace(sightings []sighting) float64 {
+	count := 0
+	for _, s := range sightings {
+		if p.from < s.at && s.at <= p.to {
+			count++
+		}
+	}
+	return float64(count) / p.length().Duration().Seconds()
+}
+
+// checkPaceAfterLies checks that recoveryTime after each lie, blocks with a cut come about as often
+// as they did before the first fault. A lie that another fault follows too closely is not judged.
+func (c *checker) checkPaceAfterLies(cuts []sighting) {
+	usual := c.beforeFaults()
+	var judged []period
+	lied := false
+	for _, lie := range c.network.Faults {
+		if lie.Kind != workload.Lie || lie.Began == 0 {
+			continue
+		}
+		lied = true
+		after, absent := c.quietAfter(lie)
+		if min(usual.length(), after.length()) < minPaceWindow || slices.Contains(judged, after) {
+			continue
+		}
+		if c.busiestRate(after) > c.busiestRate(usual) {
+			continue // blocks may rightly be slower under a heavier load
+		}
+		judged = append(judged, after)
+
+		turnsTaken := 1 - float64(absent)/float64(len(c.liar))
+		required := usual.pace(cuts) * turnsTaken * paceTolerance
+		c.expect(Recovers, after.pace(cuts) >= required, heightAt(cuts, after.from),
+			"%v after a lie, %.1f blocks a second had a cut, against %.1f before the faults",
+			recoveryTime.Duration(), after.pace(cuts), usual.pace(cuts))
+		c.measured("from %v after a lie, %.1f blocks a second had a cut; before the faults, %.1f",
+			recoveryTime.Duration(), after.pace(cuts), usual.pace(cuts))
+	}
+	if lied && len(judged) == 0 {
+		c.note("the pace after the lies is unchecked: that needs %v with no fault before them, and %v after",
+			minPaceWindow.Duration(), (recoveryTime + minPaceWindow).Duration())
+	}
+}
+
+func (c *checker) loadEnd() unit.Time {
+	return c.Zero + unit.Time(c.Workload.Duration().Microseconds())
+}
+
+// beforeFaults is the start of the run, up to its first fault.
+func (c *checker) beforeFaults() period {
+	p := period{c.Zero, c.loadEnd()}
+	for _, f := range c.network.Faults {
+		if f.Began != 0 {
+			p.to = min(p.to, f.Began)
+		}
+	}
+	return p
+}
+
+// quietAfter is the period in which to measure the pace after a lie. Any other fault ends it, except
+// that liars may leave: absent is how many of them are down during it.
+func (c *checker) quietAfter(lie record.Fault) (quiet period, absent int) {
+	quiet.from = lie.Ended + recoveryTime
+	quiet.to = min(quiet.from+paceWindow, c.loadEnd())
+	var departures []record.Fault
+	for _, f := range c.network.Faults {
+		if f.Began == 0 || f.Ended != 0 && f.Ended <= lie.Ended {
+			continue
+		}
+		strikesHonest := slices.ContainsFunc(f.Validators, func(v int) bool { return !c.liar[v] })
+		if f.Kind == workload.Crash && !strikesHonest {
+			departures = append(departures, f)
+		} else {
+			quiet.to = min(quiet.to, f.Began)
+		}
+	}
+	down := map[int]bool{}
+	for _, f := range departures {
+		if f.Began < quiet.to {
+			for _, v := range f.Validators {
+				down[v] = true
+			}
+		}
+	}
+	if f := (len(c.liar) - 1) / 3; c.liarCount() > f {
+		quiet.to = quiet.from // nothing is promised
+	}
+	return quiet, len(down)
+}
+
+func (c *checker) liarCount() (count int) {
+	for _, lied := range c.liar {
+		if lied {
+			count++
+		}
+	}
+	return count
+}
+
+// busiestRate is the highest rate of messages of the phases that overlap p.
+func (c *checker) busiestRate(p period) (rate float64) {
+	for _, phase := range c.Workload.Phases {
+		// A fault begins a moment after the phase that it shares its time with.
+		const moment = time.Second
+		if phase.Start+moment < (p.to-c.Zero).Duration() && (p.from-c.Zero).Duration() < phase.End() {
+			rate = max(rate, phase.Flow.Rate)
+		}
+	}
+	return rate
+}
+
+// heightAt is the last height that had been sighted at a time.
+func heightAt(sightings []sighting, at unit.Time) (height unit.Height) {
+	for _, s := range sightings {
+		if s.at <= at {
+			height = s.height
+		}
+	}
+	return height
+}
+
+// checkRestarts checks that after the lies every honest validator restarted about as fast as it first started.
+func (c *checker) checkRestarts() {
+	const precision = 100 * time.Millisecond
+	var slowestBefore, slowestAfter time.Duration
+	for _, r := range c.network.Restarts {
+		// The first start is over only when the whole network works, so any validator's will do.
+		slowestBefore = max(slowestBefore, r.Before)
+	}
+	for _, r := range c.network.Restarts {
+		if c.liar[r.Validator] {
+			continue
+		}
+		slowestAfter = max(slowestAfter, r.After)
+		if r.Failure != "" {
+			c.expect(Recovers, false, c.chain.last(), "%v after its restart, validator %d %s",
+				r.After.Round(precision), r.Validator, r.Failure)
+			continue
+		}
+		c.expect(Recovers, r.After <= restartFactor*slowestBefore+restartSlack, c.chain.last(),
+			"validator %d took %v to restart after the lies, against %v to start before them",
+			r.Validator, r.After.Round(precision), slowestBefore.Round(precision))
+	}
+	if slowestAfter > 0 {
+		c.measured("after the lies the slowest honest validator restarted in %v; before them, the slowest start took %v",
+			slowestAfter.Round(precision), slowestBefore.Round(precision))
+	}
+}
