@@ -41,11 +41,36 @@ func expect(t *testing.T, wait func(context.Context) (Result, error), want endin
 	}
 }
 
+// opening makes o the first outcome of t's action.
+func (t *Ticket) opening(o block.Outcome) block.Outcome {
+	o.ID = t.ID
+	o.Envelope = t.envelope.Fingerprint
+	return o
+}
+
+func TestAnotherKeysOutcomeUnderTheSameIDIsNotOurs(t *testing.T) {
+	chain := ordinaryChain()
+	c := connectTo(t, patient, &validator{chain: chain})
+	revocation, cancel, order := send(t, c, RevokeKey(low)), send(t, c, CancelAll()), send(t, c, Place(bid))
+	thief := unit.Fingerprint{1}
+	chain.commit(contents{statements: among(
+		block.Outcome{ID: revocation.ID, Envelope: thief, Status: block.Done},
+		block.Outcome{ID: cancel.ID, Envelope: thief, Status: block.Done},
+		block.Outcome{ID: order.ID, Envelope: thief, Status: block.Resting},
+	)})
+	expect(t, order.First, ending{2, block.Dropped, refusal.Replayed, true})
+	if r, err := cancel.Wait(deadline(t)); !errors.Is(err, ErrNoOutcome) {
+		t.Errorf("a cancel whose ID was taken: %+v, %v", r, err)
+	}
+	chain.commit(contents{statements: among(revocation.opening(block.Outcome{Status: block.Done}))})
+	expect(t, revocation.Wait, ending{height: 3, status: block.Done})
+}
+
 func TestTicketsFollowAnOrderAndItsCancels(t *testing.T) {
 	chain := ordinaryChain()
 	c := connectTo(t, patient, &validator{chain: chain})
 	order := send(t, c, Place(bid))
-	chain.commit(contents{statements: among(block.Outcome{ID: order.ID, Status: block.Resting})})
+	chain.commit(contents{statements: among(order.opening(block.Outcome{Status: block.Resting}))})
 	expect(t, order.First, ending{height: 2, status: block.Resting})
 
 	cancel := send(t, c, Cancel(order.ID))
@@ -54,7 +79,7 @@ func TestTicketsFollowAnOrderAndItsCancels(t *testing.T) {
 	expect(t, cancel.Wait, ending{height: 3, status: block.Cancelled})
 
 	late := send(t, c, Cancel(order.ID))
-	chain.commit(contents{statements: among(block.Outcome{ID: late.ID, Status: block.Refused, Reason: refusal.OrderClosed})})
+	chain.commit(contents{statements: among(late.opening(block.Outcome{Status: block.Refused, Reason: refusal.OrderClosed}))})
 	expect(t, late.Wait, ending{height: 4, status: block.Refused, reason: refusal.OrderClosed})
 
 	c.Close()
@@ -78,7 +103,7 @@ func TestALiarCannotFakeOrHideAnOutcome(t *testing.T) {
 			o := bid
 			o.Expiry = 2
 			order := send(t, connectTo(t, patient, liar, &validator{chain: chain}), Place(o))
-			chain.commit(contents{statements: among(block.Outcome{ID: order.ID, Status: block.Filled, Filled: 10})})
+			chain.commit(contents{statements: among(order.opening(block.Outcome{Status: block.Filled, Filled: 10}))})
 			chain.commit(contents{})
 			expect(t, order.Wait, ending{height: 2, status: block.Filled})
 		})
@@ -89,7 +114,7 @@ func TestAStrangersOutcomeUnderTheSameIDIsNotOurs(t *testing.T) {
 	chain := ordinaryChain()
 	order := send(t, connectTo(t, patient, &validator{chain: chain}), Place(bid))
 	chain.commit(contents{statements: []block.Statement{{Account: low, Outcomes: []block.Outcome{{ID: order.ID, Status: block.Cancelled}}}}})
-	chain.commit(contents{statements: among(block.Outcome{ID: order.ID, Status: block.Filled})})
+	chain.commit(contents{statements: among(order.opening(block.Outcome{Status: block.Filled}))})
 	expect(t, order.Wait, ending{height: 3, status: block.Filled})
 }
 
@@ -101,7 +126,7 @@ func TestTicketsEndByWhatHeadersProve(t *testing.T) {
 	untaken, briefResting, resting := send(t, c, Place(brief)), send(t, c, Place(brief)), send(t, c, Place(bid))
 	ignored, transfer, cancel := send(t, c, Place(bid)), send(t, c, Transfer(low, 1)), send(t, c, CancelAll())
 
-	chain.commit(contents{statements: among(block.Outcome{ID: briefResting.ID}, block.Outcome{ID: resting.ID})})
+	chain.commit(contents{statements: among(briefResting.opening(block.Outcome{}), resting.opening(block.Outcome{}))})
 	chain.commit(contents{empty: true, ahead: time.Hour}) // only a cut's time ages a nonce
 	chain.commit(contents{empty: true})
 	expect(t, untaken.Wait, ending{4, block.Expired, refusal.None, true})
@@ -122,14 +147,14 @@ func TestAResetSparesWhatWasSignedAboveItsFloor(t *testing.T) {
 	chain := ordinaryChain()
 	order := send(t, connectTo(t, patient, &validator{chain: chain}), Place(bid))
 	chain.commit(contents{reset: true, ahead: -time.Hour})
-	chain.commit(contents{statements: among(block.Outcome{ID: order.ID, Status: block.Filled})})
+	chain.commit(contents{statements: among(order.opening(block.Outcome{Status: block.Filled}))})
 	expect(t, order.Wait, ending{height: 3, status: block.Filled})
 }
 
 func TestNothingIsInferredAcrossLostOutcomes(t *testing.T) {
 	chain := ordinaryChain()
 	order := send(t, connectTo(t, patient, &validator{chain: chain, tamper: forgetting(2, 3)}), Place(bid))
-	chain.commit(contents{statements: among(block.Outcome{ID: order.ID, Status: block.Filled})})
+	chain.commit(contents{statements: among(order.opening(block.Outcome{Status: block.Filled}))})
 	chain.commit(contents{ahead: time.Minute})
 	if r, err := order.Wait(deadline(t)); !errors.Is(err, ErrNoOutcome) {
 		t.Errorf("an order that filled unseen: %+v, %v", r, err)

@@ -18,8 +18,9 @@ import (
 )
 
 // ErrNoOutcome ends a ticket whose fate cannot be proved: a cancel that no
-// block took in time, or an action whose outcome may be in a Lost block. An
-// order that ends so can no longer fill, and its fills are still to be had.
+// block took in time or whose ID another action took, or an action whose first
+// outcome may be in a Lost block. An order that ends so can no longer fill, and
+// its fills are still to be had.
 var ErrNoOutcome = errors.New("no_outcome")
 
 // Result is what committed blocks say of an action.
@@ -30,7 +31,8 @@ type Result struct {
 	Outcome
 	// Inferred means that no statement says this. It follows from the block at
 	// Height, and from the proof that none before held another outcome: the order
-	// has expired, or the book was reset, or the action grew too old to be taken.
+	// has expired, or the book was reset, or the action grew too old to be taken,
+	// or another envelope's action took its ID (the reason is then replayed).
 	// If the order had rested, Filled may be short of what its fills add up to.
 	Inferred bool
 }
@@ -171,11 +173,7 @@ func (k *tracker) apply(b *Outcomes) []parcel {
 
 func (k *tracker) record(o Outcome) {
 	if t := k.open[o.ID]; t != nil {
-		t.filled = o.Filled
-		t.first.give(Result{Outcome: o}, nil)
-		if o.Status != block.Resting && o.Status != block.Armed {
-			k.finish(t, Result{Outcome: o}, nil)
-		}
+		k.recordUnderID(t, o)
 	}
 	if o.Status == block.Cancelled {
 		for _, t := range slices.Clone(k.cancels[o.ID]) {
@@ -184,13 +182,52 @@ func (k *tracker) record(o Outcome) {
 	}
 }
 
+// recordUnderID takes an outcome that has t's ID. Another of the account's keys
+// may have used that ID, so the outcome is t's only if it says so.
+func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
+	isOrder := t.Action.Kind == envelope.Place
+	overtaken := o.Status == block.Cancelled && o.Filled == 0 // true of whichever order has the ID
+	switch {
+	case o.Envelope == t.envelope.Fingerprint:
+	case o.Envelope.IsZero() && isOrder && (t.first.given() || overtaken):
+	case t.first.given(), t.Action.Kind == envelope.RevokeKey:
+		return // a revocation runs even under a used ID, and then has an outcome of its own
+	case o.Envelope.IsZero() && isOrder:
+		t.doubtful = true // the first outcome, which says whose order this is, was missed
+		if o.Status.Ends() {
+			k.conclude(t, o.Height, o.Outcome)
+		}
+		return
+	case t.Action.Kind == envelope.Cancel:
+		return // it still cancels, and the order's outcome will say so
+	case t.Action.Kind.IsCancel():
+		k.finish(t, Result{}, fmt.Errorf("%w: another action took the ID of cancel %d; send another", ErrNoOutcome, t.ID))
+		return
+	default:
+		lost := t.failure()
+		lost.Reason = refusal.Replayed
+		k.conclude(t, o.Height, lost)
+		return
+	}
+	t.filled = o.Filled
+	t.first.give(Result{Outcome: o}, nil)
+	if o.Status != block.Resting && o.Status != block.Armed {
+		k.finish(t, Result{Outcome: o}, nil)
+	}
+}
+
+// failure is the outcome of an action that will do no more, but for its reason.
+func (t *Ticket) failure() block.Outcome {
+	if t.Action.Kind == envelope.Place {
+		return block.Outcome{ID: t.ID, Filled: t.filled, ClientID: t.Action.Order.ClientID, Status: block.Dropped}
+	}
+	return block.Outcome{ID: t.ID, Status: block.Refused}
+}
+
 // infer reports whether b's header alone shows that t will have no more outcomes.
 func (k *tracker) infer(t *Ticket, b *Block) (outcome block.Outcome, over bool) {
 	isOrder, taken := t.Action.Kind == envelope.Place, t.first.given()
-	outcome = block.Outcome{ID: t.ID, Filled: t.filled, Status: block.Refused}
-	if isOrder {
-		outcome.Status, outcome.ClientID = block.Dropped, t.Action.Order.ClientID
-	}
+	outcome = t.failure()
 	switch {
 	case b.Header.Reset && t.ID.Time() <= b.Header.Time+k.rules.NonceAhead:
 		outcome.Reason = refusal.BookReset

@@ -115,8 +115,12 @@ func decodeStatement(item []byte) (account Address, outcomes []Outcome, err erro
 	account, _ = r.address(), r.uint()
 	for n := r.uint(); n > 0 && !r.bad; n-- {
 		outcomes = append(outcomes, Outcome{account, r.uint(), Status(r.uint()), r.uint(), r.int()})
-		if r.uint() == 1 {
-			r.take(16)
+		flags := r.uint()
+		if flags&1 != 0 {
+			r.take(16) // the client id
+		}
+		if flags&2 != 0 {
+			r.take(8) // the envelope's fingerprint
 		}
 	}
 	return account, outcomes, r.end()

@@ -64,7 +64,8 @@ func TestATradeInEveryProtocol(t *testing.T) {
 				Id: uint64(sell.Nonce), Market: "M0", Side: "sell", Price: "1000.5", Size: "2.5", Filled: "1", TimeInForce: "limit", Expiry: 1000,
 			})
 			outcomes := call(t, c.ListOutcomes, &pb.OutcomesRequest{Accounts: []string{buy.Account.String()}}).Pages[0].Outcomes
-			same(t, outcomes[0], &pb.Outcome{Height: 1, Sequence: outcomes[0].Sequence, Account: buy.Account.String(), Id: uint64(buy.Nonce), Status: "filled", FilledLots: 100})
+			same(t, outcomes[0], &pb.Outcome{Height: 1, Sequence: outcomes[0].Sequence, Account: buy.Account.String(), Id: uint64(buy.Nonce), Status: "filled", FilledLots: 100,
+				Envelope: buy.Fingerprint.String()})
 			equal(t, "a refusal", refusalIn(failure(t, c.GetDepth, &pb.GetDepthRequest{Market: "DOGE"})).GetCode(), "unknown_market")
 		})
 	}

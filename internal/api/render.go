@@ -121,6 +121,7 @@ func outcome(height unit.Height, sequence uint32, account string, o *block.Outco
 	return &pb.Outcome{
 		Height: uint64(height), Sequence: sequence, Account: account, Id: uint64(o.ID),
 		Status: o.Status.String(), Reason: o.Reason.String(), FilledLots: int64(o.Filled), ClientId: clientID(o.ClientID),
+		Envelope: o.Envelope.String(),
 	}
 }
 

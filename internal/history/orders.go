@@ -170,6 +170,7 @@ const (
 	hasReason   = 1 << 3
 	hasFilled   = 1 << 4
 	hasClientID = 1 << 5
+	hasEnvelope = 1 << 6
 )
 
 func appendOutcome(b []byte, at Place, o *block.Outcome) []byte {
@@ -187,6 +188,10 @@ func appendOutcome(b []byte, at Place, o *block.Outcome) []byte {
 		b = append(b, o.ClientID[:]...)
 		b[flags] |= hasClientID
 	}
+	if !o.Envelope.IsZero() {
+		b = append(b, o.Envelope[:]...)
+		b[flags] |= hasEnvelope
+	}
 	return b
 }
 
@@ -201,6 +206,9 @@ func readOutcome(at Place, r *wire.Reader) block.Outcome {
 	}
 	if flags&hasClientID != 0 {
 		r.Fill(o.ClientID[:])
+	}
+	if flags&hasEnvelope != 0 {
+		r.Fill(o.Envelope[:])
 	}
 	return o
 }

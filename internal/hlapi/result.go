@@ -31,11 +31,18 @@ type traded struct {
 	value wide.Int
 }
 
+// An action is one envelope's claim to an ID.
+type action struct {
+	envelope unit.Fingerprint
+	id       unit.ID
+}
+
 // news is what one block says of one account, ready to be looked up.
 type news struct {
 	height    unit.Height
 	account   unit.Address
 	last      map[unit.ID]*block.Outcome
+	firsts    map[action]*block.Outcome // the outcomes that name their envelope
 	terms     map[unit.ID]*match.Terms
 	cancelled map[unit.ClientID]unit.ID // the lowest order that a cancel ended, by name
 	traded    map[unit.ID]traded
@@ -45,11 +52,15 @@ func newNews(g *genesis.Genesis, record *archive.Record, s *block.Statement, ter
 	n := &news{
 		height: record.Height, account: s.Account, last: make(map[unit.ID]*block.Outcome, len(s.Outcomes)),
 		terms: make(map[unit.ID]*match.Terms, len(s.Outcomes)), cancelled: map[unit.ClientID]unit.ID{}, traded: map[unit.ID]traded{},
+		firsts: make(map[action]*block.Outcome, len(s.Outcomes)),
 	}
 	for i := range s.Outcomes {
 		o := &s.Outcomes[i]
 		if n.last[o.ID] = o; terms != nil {
 			n.terms[o.ID] = &terms[int(s.First)+i]
+		}
+		if !o.Envelope.IsZero() {
+			n.firsts[action{o.Envelope, o.ID}] = o
 		}
 		if cancelledForGood(o) && o.ClientID != (unit.ClientID{}) {
 			if lowest, ok := n.cancelled[o.ClientID]; !ok || o.ID < lowest {
@@ -75,48 +86,62 @@ func cancelledForGood(o *block.Outcome) bool {
 }
 
 // decide adds to an envelope's results, and reports whether no later block can.
-// That is so once all are in, or once the envelope has shown itself to be in
-// this block. A Cancelled shows no such thing: another's cancel may have made it.
+// That is so once all are in, or once an outcome has named the envelope.
 func (n *news) decide(e *envelope.Envelope, results []result) (final bool) {
-	all, here := true, false
+	here := false
+	for i := range e.Actions {
+		here = here || n.firsts[action{e.Fingerprint, e.ID(i)}] != nil
+	}
+	all := true
 	for i := range e.Actions {
 		if !results[i].decided {
-			results[i] = n.resultOf(e.ID(i), &e.Actions[i])
+			results[i] = n.resultOf(e, i, here)
 		}
-		own := n.last[e.ID(i)]
-		all, here = all && results[i].decided, here || (own != nil && own.Status != block.Cancelled)
+		all = all && results[i].decided
 	}
 	return all || here
 }
 
-func (n *news) resultOf(id unit.ID, a *envelope.Action) result {
-	own := n.last[id]
+// resultOf is what the block did with action i of e, which may be known to be here, in this block.
+func (n *news) resultOf(e *envelope.Envelope, i int, here bool) result {
+	id, a := e.ID(i), &e.Actions[i]
+	first, last := n.firsts[action{e.Fingerprint, id}], n.last[id]
+	r := result{decided: true, height: n.height}
 	switch {
-	case own == nil && a.Kind == envelope.Cancel && cancelledForGood(n.last[a.Target]):
-		return result{Outcome: block.Outcome{ID: id, Status: block.Done}, decided: true, height: n.height}
-	case own == nil:
+	case first != nil && a.Kind == envelope.Place:
+		r.Outcome = *last
+		r.traded = n.traded[id]
+	case first != nil:
+		r.Outcome = *first
+		if a.Kind == envelope.CancelByClientID && r.Status == block.Done && !n.cancelledByName(a.Order.ClientID, id) {
+			r.Status = block.Refused
+			r.Reason = refusal.OrderClosed
+		}
+	case a.Kind == envelope.Cancel && cancelledForGood(n.last[a.Target]),
+		a.Kind == envelope.CancelByClientID && n.cancelledByName(a.Order.ClientID, id):
+		r.Outcome = block.Outcome{ID: id, Status: block.Done}
+	case runsUnderAUsedID(e, i):
+		return result{}
+	case a.Kind == envelope.Place && last != nil && last.Status == block.Cancelled && !n.terms[id].Known:
+		r.Outcome = *last // a cancel overtook it
+	case last != nil || here:
+		r.foreign = true
+	default:
 		return result{}
 	}
-	r := result{Outcome: *own, decided: true, height: n.height, traded: n.traded[id]}
-	ofAnOrder := own.Status < block.Done
-	switch a.Kind {
-	case envelope.Place:
-		// It may have traded more than its outcome says, since a resting order's partial
-		// fills have none. If it traded less, the rest was in an earlier block.
-		terms := n.terms[id] // unknown only if a cancel came first
-		r.foreign = !ofAnOrder || own.Filled > r.traded.size ||
-			(terms.Known && (*terms != match.TermsOf(&a.Order) || own.ClientID != a.Order.ClientID))
-	case envelope.Cancel:
-		r.foreign = own.Status != block.Refused
-	case envelope.CancelByClientID:
-		r.foreign = ofAnOrder
-		if lowest, ok := n.cancelled[a.Order.ClientID]; own.Status == block.Done && (!ok || lowest > id) {
-			r.Status, r.Reason = block.Refused, refusal.OrderClosed
-		}
-	default:
-		r.foreign = ofAnOrder
-	}
 	return r
+}
+
+// cancelledByName reports whether the block cancelled an order with that name and a lower ID.
+func (n *news) cancelledByName(name unit.ClientID, below unit.ID) bool {
+	lowest, ok := n.cancelled[name]
+	return ok && lowest < below
+}
+
+// runsUnderAUsedID reports whether action i of e takes effect even if another has used its ID.
+func runsUnderAUsedID(e *envelope.Envelope, i int) bool {
+	x := e.Excerpt(i)
+	return x.Action.Kind == envelope.Cancel || x.Action.Kind == envelope.CancelByClientID || x.IsRevocation()
 }
 
 // itemStatus is the answer to one order. A cancel that succeeds is a bare string instead.

@@ -25,7 +25,7 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if x.Lapsed(d.time) {
 		return refusal.Expired
 	}
-	key := actedKey(x.Account, x.ID())
+	key := actedKey(x)
 	if _, done := d.acted.Get(key); done {
 		return refusal.Replayed
 	}

@@ -27,7 +27,7 @@ const (
 )
 
 // keyLengths is that of the rest of a record's key, by table.
-var keyLengths = [...]int{headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 28, actedTable: 28, depositsTable: 8, walletsTable: 20, retiredTable: 28}
+var keyLengths = [...]int{headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 28, actedTable: 29, depositsTable: 8, walletsTable: 20, retiredTable: 28}
 
 // number is a plain integer in a trie.
 type number uint64

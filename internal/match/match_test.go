@@ -165,8 +165,14 @@ func (c *comparison) speculate(match func(*ledger.State, Input) *Result, parent 
 
 // follow reads a block as a subscriber would.
 func (c *comparison) follow(in Input, r *Result) {
+	revocations := map[unit.Fingerprint]bool{}
 	for _, e := range in.Envelopes {
 		c.seen["actions"] += len(e.Actions)
+		for i := range e.Actions {
+			if x := e.Excerpt(i); x.IsRevocation() {
+				revocations[e.Fingerprint] = true
+			}
+		}
 	}
 	c.countRequests(in, r)
 	c.seen["impact"] += len(r.Body.Impacts)
@@ -179,6 +185,9 @@ func (c *comparison) follow(in Input, r *Result) {
 	}
 	for _, s := range r.Statements {
 		for _, o := range s.Outcomes {
+			if revocations[o.Envelope] && o.Status == block.Done {
+				continue // it may share its ID with another action
+			}
 			ended, wasOpen := c.ended[subjectOf{s.Account, o.ID}]
 			if ended {
 				c.Fatalf("height %d: %+v comes after its ID's end", in.Height, o)

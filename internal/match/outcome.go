@@ -6,6 +6,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -24,13 +25,13 @@ func (r *run) report(t *trader, o block.Outcome, terms Terms) {
 	t.desk.reports = grow.Append(t.desk.reports, report{o, terms, t.number})
 }
 
-// answer reports on an action that is not an order.
-func (r *run) answer(t *trader, id unit.ID, code refusal.Code) {
-	if code == refusal.None {
-		r.report(t, block.Outcome{ID: id, Status: block.Done}, Terms{})
-	} else {
-		r.report(t, block.Outcome{ID: id, Status: block.Refused, Reason: code}, Terms{})
+// answer reports on an action of e that is not an order.
+func (r *run) answer(t *trader, e *envelope.Envelope, id unit.ID, code refusal.Code) {
+	out := block.Outcome{ID: id, Envelope: e.Fingerprint, Status: block.Done, Reason: code}
+	if code != refusal.None {
+		out.Status = block.Refused
 	}
+	r.report(t, out, Terms{})
 }
 
 // end removes a resting order and tells its owner why.

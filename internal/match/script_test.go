@@ -1,6 +1,7 @@
 package match
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"regexp"
@@ -51,6 +52,7 @@ type script struct {
 	ids     map[string]unit.ID
 	labels  map[unit.ID]string
 	sent    map[string]*envelope.Envelope
+	sources map[unit.Fingerprint]string // the label of each envelope
 }
 
 func (s *script) run(t *testing.T, d *datadriven.TestData) string {
@@ -72,6 +74,7 @@ func (s *script) start(d *datadriven.TestData) {
 	*s = script{
 		t: s.t, genesis: testkit.Genesis(1, 2), traders: map[unit.Address]string{},
 		ids: map[string]unit.ID{}, labels: map[unit.ID]string{}, sent: map[string]*envelope.Envelope{},
+		sources: map[unit.Fingerprint]string{},
 	}
 	g := s.genesis
 	for i := range g.Markets { // a tick is a dollar and a lot is a contract
@@ -160,7 +163,7 @@ func (s *script) block(d *datadriven.TestData) string {
 	return s.describe(result)
 }
 
-// sign reads "LABEL TRADER[/KEY] ACTION...".
+// sign reads "LABEL[=LABEL] TRADER[/KEY] ACTION...".
 func (s *script) sign(f []string) *envelope.Envelope {
 	trader, key, delegated := strings.Cut(f[1], "/")
 	if !delegated {
@@ -174,8 +177,14 @@ func (s *script) sign(f []string) *envelope.Envelope {
 	if i := slices.Index(f, "times"); i >= 0 {
 		actions = slices.Repeat(actions, int(s.number(f[i+1])))
 	}
-	s.sent[f[0]] = testkit.SignFor(testkit.Key(key), testkit.Address(trader), s.id(f[0]), actions...)
-	return s.sent[f[0]]
+	label, rival, shadows := strings.Cut(f[0], "=")
+	if !shadows {
+		rival = label
+	}
+	e := testkit.SignFor(testkit.Key(key), testkit.Address(trader), s.id(rival), actions...)
+	s.sent[label] = e
+	s.sources[e.Fingerprint] = label
+	return e
 }
 
 func clientID(name string) (id unit.ClientID) {
@@ -206,6 +215,11 @@ func (s *script) action(verb string, f []string) envelope.Action {
 		return testkit.Deposit(uint64(s.number(f[0])), testkit.Address(f[1]), unit.Micros(s.number(f[2]))*unit.USD)
 	case "withdraw":
 		return account(envelope.Withdraw, envelope.AccountAction{Amount: unit.Micros(s.number(f[0])) * unit.USD, Destination: "bank"})
+	case "transfer":
+		amount := unit.Micros(s.number(f[1])) * unit.USD
+		return account(envelope.Transfer, envelope.AccountAction{Address: testkit.Address(f[0]), Amount: amount})
+	case "leverage":
+		return account(envelope.SetLeverage, envelope.AccountAction{Leverage: uint16(s.number(f[0]))})
 	case "grant":
 		return account(envelope.GrantKey, envelope.AccountAction{Address: testkit.Address(f[0]), Until: s.now() + 3600*unit.Second})
 	case "revoke":
@@ -275,7 +289,7 @@ func (s *script) describe(result *Result) string {
 	})
 	for _, statement := range statements {
 		for _, o := range statement.Outcomes {
-			line := fmt.Sprintf("%s: %s %v", s.traders[statement.Account], s.label(o.ID), o.Status)
+			line := fmt.Sprintf("%s: %s %v", s.traders[statement.Account], cmp.Or(s.sources[o.Envelope], s.label(o.ID)), o.Status)
 			if o.Reason != refusal.None {
 				line += fmt.Sprintf(" (%v)", o.Reason)
 			}

@@ -47,17 +47,32 @@ type Outcome struct {
 	ID       unit.ID
 	Filled   unit.Lots // of the order, in its whole life so far
 	ClientID unit.ClientID
+	// Envelope says which of the envelopes that claim this ID the outcome is of. It is
+	// set in an action's first outcome. It is zero in an order's later outcomes, which
+	// are of the order that the first one named, and if a cancel overtook the order.
+	Envelope unit.Fingerprint `json:",omitzero"`
 	Status   Status
 	Reason   refusal.Code
 }
 
+// An outcome's flags say which of its optional fields follow.
+const (
+	hasClientID uint8 = 1 << iota
+	hasEnvelope
+)
+
 // Append encodes o.
 func (o *Outcome) Append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, o.ID), o.Status), o.Reason)
-	named := o.ClientID != unit.ClientID{}
-	b = wire.AppendBool(wire.AppendInt(b, o.Filled), named)
-	if named {
+	b = append(wire.AppendInt(b, o.Filled), 0)
+	flags := len(b) - 1
+	if o.ClientID != (unit.ClientID{}) {
+		b[flags] |= hasClientID
 		b = append(b, o.ClientID[:]...)
+	}
+	if !o.Envelope.IsZero() {
+		b[flags] |= hasEnvelope
+		b = append(b, o.Envelope[:]...)
 	}
 	return b
 }
@@ -65,9 +80,18 @@ func (o *Outcome) Append(b []byte) []byte {
 // Read decodes o.
 func (o *Outcome) Read(r *wire.Reader) {
 	o.ID, o.Status, o.Reason = wire.Uint[unit.ID](r), wire.UpTo(r, Refused), wire.Uint[refusal.Code](r)
-	if o.Filled = wire.Int[unit.Lots](r); r.Bool() {
-		if r.Fill(o.ClientID[:]); o.ClientID == (unit.ClientID{}) {
+	o.Filled = wire.Int[unit.Lots](r)
+	flags := wire.UpTo(r, hasClientID|hasEnvelope)
+	if flags&hasClientID != 0 {
+		r.Fill(o.ClientID[:])
+		if o.ClientID == (unit.ClientID{}) {
 			r.Fail("client id is zero")
+		}
+	}
+	if flags&hasEnvelope != 0 {
+		r.Fill(o.Envelope[:])
+		if o.Envelope.IsZero() {
+			r.Fail("fingerprint is zero")
 		}
 	}
 }

@@ -50,6 +50,7 @@ func (d *Decoder) Decode(raw []byte) (*Envelope, error) {
 	if err := r.Close(); err != nil {
 		return nil, refusal.Errorf(refusal.Malformed, "envelope is %v", err)
 	}
+	e.Fingerprint = unit.FingerprintOf(raw)
 	return e, nil
 }
 

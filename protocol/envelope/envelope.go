@@ -110,6 +110,8 @@ type Envelope struct {
 	Actions []Action
 	Tree    merkle.Tree // of Actions; empty for a Request
 	Raw     []byte      // its encoding
+
+	Fingerprint unit.Fingerprint // of Raw
 }
 
 // Sign makes an envelope. It uses up the IDs from nonce to nonce+len(actions)-1.
@@ -178,6 +180,15 @@ type Excerpt struct {
 
 // ID is that of the action.
 func (x *Excerpt) ID() unit.ID { return x.Nonce + unit.ID(x.Index) }
+
+// IsRevocation reports whether the action can do nothing but remove a key: it
+// revokes one, or approves the zero address in place of an API wallet.
+func (x *Excerpt) IsRevocation() bool {
+	if x.Action.Kind == GrantKey && x.Request != nil {
+		return x.Action.Account.Address == unit.Address{}
+	}
+	return x.Action.Kind == RevokeKey
+}
 
 // Enlist adds the excerpt's one signature to a batch. A wrong path gives a
 // root that nobody signed, and so fails as a bad signature.

@@ -828,7 +828,11 @@ type Outcome struct {
 	// Of the order, in its whole life. In lots, as an outcome names no market.
 	FilledLots int64 `protobuf:"varint,7,opt,name=filled_lots,json=filledLots,proto3" json:"filled_lots,omitempty"`
 	// Hex, or empty.
-	ClientId      string `protobuf:"bytes,8,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	ClientId string `protobuf:"bytes,8,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// In an action's first outcome: the first 8 bytes of the SHA-256 of its
+	// envelope, in hex. If they are not those of the envelope that you sent,
+	// another of the account's keys has used the ID. Otherwise empty.
+	Envelope      string `protobuf:"bytes,9,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +919,13 @@ func (x *Outcome) GetFilledLots() int64 {
 func (x *Outcome) GetClientId() string {
 	if x != nil {
 		return x.ClientId
+	}
+	return ""
+}
+
+func (x *Outcome) GetEnvelope() string {
+	if x != nil {
+		return x.Envelope
 	}
 	return ""
 }
@@ -6158,7 +6169,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05Party\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x19\n" +
 	"\border_id\x18\x02 \x01(\x04R\aorderId\x12\x10\n" +
-	"\x03fee\x18\x03 \x01(\tR\x03fee\"\xd5\x01\n" +
+	"\x03fee\x18\x03 \x01(\tR\x03fee\"\xf1\x01\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x18\n" +
@@ -6168,7 +6179,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x1f\n" +
 	"\vfilled_lots\x18\a \x01(\x03R\n" +
 	"filledLots\x12\x1b\n" +
-	"\tclient_id\x18\b \x01(\tR\bclientId\"\xa0\x01\n" +
+	"\tclient_id\x18\b \x01(\tR\bclientId\x12\x1a\n" +
+	"\benvelope\x18\t \x01(\tR\benvelope\"\xa0\x01\n" +
 	"\n" +
 	"Withdrawal\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +

@@ -1,5 +1,7 @@
 // What validators agree on, and its decoding. Nothing here checks a proof: that is the verifier's work.
 
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { MAX_DESTINATION_BYTES } from "./action.js";
 import { malformed, REASONS } from "./errors.js";
 import { HASH_BYTES } from "./merkle.js";
@@ -80,6 +82,8 @@ export interface Outcome extends Cursor {
   filled: Lots;
   /** In hex, or empty. */
   clientId: string;
+  /** In an action's first outcome: the fingerprint of the envelope that it came in, in hex. Otherwise empty. */
+  envelope: string;
 }
 
 /** All of one account's outcomes in one block. */
@@ -142,10 +146,25 @@ export function readStatement(r: Reader, { height }: Cursor): Statement {
     status: r.choice(STATUSES),
     reason: reasonNamed(r.uint(0xff)),
     filled: r.int64(),
-    clientId: r.bool() ? readClientId(r) : "",
+    ...readOptionalFields(r),
   }));
   return { account, outcomes };
 }
+
+const HAS_CLIENT_ID = 1;
+const HAS_ENVELOPE = 2;
+const FINGERPRINT_BYTES = 8;
+
+function readOptionalFields(r: Reader): Pick<Outcome, "clientId" | "envelope"> {
+  const flags = r.uint(HAS_CLIENT_ID | HAS_ENVELOPE);
+  return {
+    clientId: flags & HAS_CLIENT_ID ? readClientId(r) : "",
+    envelope: flags & HAS_ENVELOPE ? r.hex(FINGERPRINT_BYTES) : "",
+  };
+}
+
+/** What the first outcome of each of an envelope's actions has as its `envelope`. */
+export const fingerprintOf = (envelope: Uint8Array): string => bytesToHex(sha256(envelope).subarray(0, FINGERPRINT_BYTES));
 
 const reasonNamed = (code: number) => REASONS[code] ?? `code_${code}`;
 

@@ -1,7 +1,7 @@
 // What committed blocks say of the actions that were sent. This computes only: the sender brings the blocks.
 
 import { type Action, hasExpired, isCancel } from "./action.js";
-import type { Block, Outcome } from "./block.js";
+import { type Block, fingerprintOf, type Outcome } from "./block.js";
 import { HalyardError } from "./errors.js";
 import type { Rules } from "./genesis.js";
 import type { Envelope } from "./signer.js";
@@ -16,7 +16,8 @@ import { Verdict } from "./wait.js";
 export interface Result extends Outcome {
   /**
    * No statement says this. It follows from the block at `height`, and from the proof that none before held another
-   * outcome: the order has expired, or the book was reset, or the action grew too old to be taken. If the order had
+   * outcome: the order has expired, or the book was reset, or the action grew too old to be taken, or another
+   * envelope's action took its ID (the reason is then `replayed`). If the order had
    * rested, `filled` may be short of what its fills add up to.
    */
   inferred: boolean;
@@ -45,11 +46,21 @@ interface Entry {
   id: ID;
   action: Action;
   envelope: Envelope;
+  fingerprint: string;
   first: Verdict<Result>;
   final: Verdict<Result>;
   filled: Lots;
   /** Its outcome may have been in a lost block. */
   doubtful: boolean;
+}
+
+const isOpen = ({ status }: Outcome) => status === "resting" || status === "armed";
+
+/** Another of the account's keys may have used the entry's ID, so an outcome under that ID is the entry's only if it says so. */
+function isOf(entry: Entry, outcome: Outcome): boolean {
+  if (outcome.envelope !== "") return outcome.envelope === entry.fingerprint;
+  const overtaken = outcome.status === "cancelled" && outcome.filled === 0n; // true of whichever order has the ID
+  return entry.action.kind === "place" && (entry.first.given || overtaken);
 }
 
 /** Holds the tickets that have not ended: at most the account's open orders, and what it sent in the last nonce window. */
@@ -64,11 +75,13 @@ export class Tracker {
   }
 
   issue(envelope: Envelope, receipt: Promise<void>): Ticket[] {
+    const fingerprint = fingerprintOf(envelope.bytes);
     return envelope.actions.map((action, i) => {
       const entry: Entry = {
         id: envelope.nonce + i,
         action,
         envelope,
+        fingerprint,
         first: new Verdict(),
         final: new Verdict(),
         filled: 0n,
@@ -101,12 +114,29 @@ export class Tracker {
 
   #record(result: Result): void {
     const entry = this.#open.get(result.id);
-    if (entry) {
+    if (entry && isOf(entry, result)) {
       entry.filled = result.filled;
       entry.first.give(result);
-      if (result.status !== "resting" && result.status !== "armed") this.#finish(entry, result);
+      if (!isOpen(result)) this.#finish(entry, result);
+    } else if (entry) {
+      this.#recordRival(entry, result);
     }
     if (result.status === "cancelled") for (const cancel of this.#cancels.get(result.id) ?? []) this.#finish(cancel, result);
+  }
+
+  /** Takes an outcome under the entry's ID that is not known to be of its action. */
+  #recordRival(entry: Entry, rival: Result): void {
+    const { id, action } = entry;
+    // A revocation or a cancel of one order runs even under a used ID, and an outcome will say so.
+    if (entry.first.given || action.kind === "revoke_key" || action.kind === "cancel") return;
+    if (action.kind === "place" && rival.envelope === "") {
+      entry.doubtful = true; // the first outcome, which says whose order this is, was missed
+      if (!isOpen(rival)) this.#conclude(entry, rival.height, rival);
+    } else if (isCancel(action)) {
+      this.#fail(entry, new HalyardError("no_outcome", `another action took the ID of cancel ${id}; send another`));
+    } else {
+      this.#conclude(entry, rival.height, { status: action.kind === "place" ? "dropped" : "refused", reason: "replayed" });
+    }
   }
 
   /** How the action has ended, if the block's header alone shows that it will have no more outcomes. */
@@ -131,7 +161,8 @@ export class Tracker {
       this.#fail(entry, new HalyardError("no_outcome", `no block took cancel ${id} in time; send another`));
     } else {
       const clientId = action.kind === "place" ? (action.clientId?.toLowerCase() ?? "") : "";
-      this.#finish(entry, { height, sequence: 0, account: envelope.account, id, ...ending, filled, clientId, inferred: true });
+      const { account } = envelope;
+      this.#finish(entry, { height, sequence: 0, account, id, ...ending, filled, clientId, envelope: "", inferred: true });
     }
   }
 

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { fingerprintOf } from "../src/block.js";
 import { type Action, type Header, type Order, type Outcome, parseGenesis, type Result } from "../src/index.js";
 import { Tracker } from "../src/ticket.js";
 import { vectors } from "./support.js";
@@ -8,6 +9,8 @@ const { rules } = parseGenesis(vectors("verdicts").networks.four.genesis);
 const ID = 1_000_000_000;
 const order: Order = { kind: "place", market: 0, side: "buy", price: 1n, size: 5n, expiry: 10 };
 const transfer: Action = { kind: "transfer", to: "", amount: 1n };
+const ours = { id: ID, reason: "", envelope: fingerprintOf(new Uint8Array()) };
+const thief = "0123456789abcdef";
 const tooOld = { time: ID + rules.nonceBehind + 10 };
 
 interface Step extends Partial<Header> {
@@ -22,7 +25,7 @@ async function after(actions: Action[], ...steps: Step[]): Promise<string[]> {
   const tickets = tracker.issue({ account: "", nonce: ID, actions, bytes: new Uint8Array() }, Promise.resolve());
   for (const { height = 1, time = ID, reset = false, outcomes = [], empty, lost = false } of steps) {
     const header = empty ? undefined : ({ height, time, reset } as Header);
-    tracker.apply({ height, time, header, lost, outcomes: outcomes.map((o) => ({ id: ID, reason: "", ...o }) as Outcome) });
+    tracker.apply({ height, time, header, lost, outcomes: outcomes.map((o) => ({ ...ours, ...o }) as Outcome) });
   }
   tracker.abandon({ code: "waiting" });
   const describe = (result: Promise<Result>) =>
@@ -37,7 +40,19 @@ const rests: Step = { outcomes: [{ status: "resting" }] };
 const cancel: Action = { kind: "cancel", order: ID };
 
 const scripts: [string, Action[], Step[], string[]][] = [
-  ["an order rests, and then fills", [order], [rests, { outcomes: [{ status: "filled" }] }], ["resting, filled"]],
+  ["an order rests, and then fills", [order], [rests, { outcomes: [{ status: "filled", envelope: "" }] }], ["resting, filled"]],
+  [
+    "another key's order under the same ID is not ours",
+    [order],
+    [{ outcomes: [{ status: "resting", envelope: thief }] }],
+    ["dropped replayed inferred, dropped replayed inferred"],
+  ],
+  [
+    "nor does another key's action stand for a revocation or a cancel",
+    [{ kind: "revoke_key", key: "" }, { kind: "cancel_all" }],
+    [{ outcomes: [ID, ID + 1].map((id) => ({ id, status: "done", envelope: thief })) }],
+    ["waiting, waiting", "no_outcome, no_outcome"],
+  ],
   [
     "a cancel has its order's outcome",
     [order, cancel],

@@ -90,6 +90,7 @@ test("a real network's fill, statement and withdrawal are proved", async () => {
       reason: "no_liquidity",
       filled: 1546n,
       clientId: "",
+      envelope: "",
     },
   ]);
   assert.deepEqual(await verifier.withdrawal(withdrawal.proof), {

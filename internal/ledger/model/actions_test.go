@@ -17,6 +17,9 @@ const allowed verdict = ""
 // isolated margin". Every deposit that the test sends is properly attested.
 func (x *exchange) act(e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
 	id, kind, args := name{e.Account, e.ID()}, e.Action.Kind, e.Action.Account
+	if kind == envelope.RevokeKey {
+		id = name{e.Account, -e.ID()} // revocations are remembered apart from other actions
+	}
 	a, used := x.accounts[e.Account], x.acted[id]
 	x.acted[id] = used || a != nil && x.mayTrade(a, e.Signer) || kind == envelope.Deposit && e.Signer == e.Account
 	switch {
