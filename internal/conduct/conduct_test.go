@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/internal/skip"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -27,13 +28,13 @@ func TestOnlyAMajorityPassesAProposerOver(t *testing.T) {
 	for juror := range unit.Validator(30) { // this validator, 19 liars and ten more
 		j.hear(juror, own.suspects(now), now)
 	}
-	if j.hear(30, []byte{0xff}, now); j.PassOver(59, now) {
+	if j.hear(30, []byte{0xff}, now); j.Skipped(59, now) {
 		t.Fatal("half the validators, and a malformed opinion, were enough")
 	}
-	if j.hear(30, own.suspects(now), now); !j.PassOver(59, now) || j.PassOver(58, now) {
+	if j.hear(30, own.suspects(now), now); !j.Skipped(59, now) || j.Skipped(58, now) {
 		t.Fatal("31 validators were not heard, or were heard about another")
 	}
-	if j.PassOver(59, now.Add(opinionLife)) {
+	if j.Skipped(59, now.Add(opinionLife)) {
 		t.Fatal("the opinions of the departed still count")
 	}
 }
@@ -48,7 +49,7 @@ func TestAValidatorWhoseBookTrailsStandsAside(t *testing.T) {
 			j.hear(juror, j.standing.suspects(at), at)
 		}
 		j.hear(59, j.ownOpinion(at), at)
-		return j.PassOver(59, at)
+		return j.Skipped(59, at)
 	}
 	switch {
 	case passedOver(0, 2*asideLag, 19):
@@ -72,7 +73,7 @@ func TestAValidatorInDisgraceStillCountsAsAWitness(t *testing.T) {
 		j.hear(juror, j.standing.suspects(now), now)
 	}
 	j.hear(0, disgraced.ownOpinion(now), now)
-	if j.hear(59, j.ownOpinion(now), now); !j.PassOver(59, now) {
+	if j.hear(59, j.ownOpinion(now), now); !j.Skipped(59, now) {
 		t.Error("a validator with no book was waited for, though twenty others have one")
 	}
 }
@@ -129,11 +130,14 @@ func TestSuspicionAndNilVotesAddUpToAMajority(t *testing.T) {
 	for juror := range unit.Validator(20) {
 		j.hear(juror, j.standing.suspects(now), now)
 	}
+	deserted := func(left func(int) bool) bool {
+		return skip.Decide(skip.Facts{Tally: j.Tally(59, left, now)}) == skip.Deserted
+	}
 	below := func(n int) func(int) bool { return func(v int) bool { return v < n } }
-	if j.PassOver(59, now) || j.Deserted(59, below(30), now) || !j.Deserted(59, below(31), now) {
+	if j.Skipped(59, now) || deserted(below(30)) || !deserted(below(31)) {
 		t.Error("a proposer is not deserted by exactly a majority")
 	}
-	if !j.Deserted(59, func(v int) bool { return v >= 20 && v < 31 }, now) {
+	if !deserted(func(v int) bool { return v >= 20 && v < 31 }) {
 		t.Error("those who suspect it and those who have left were not added up")
 	}
 }

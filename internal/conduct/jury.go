@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/skip"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -23,15 +24,10 @@ const (
 	asideRest = 3 * time.Second
 )
 
-// A Jury passes a proposer over only when most validators suspect it.
+// A Jury exchanges suspicions with the other validators, and tallies them. Package skip decides what follows.
 //
-// With f validators down or lying, a block needs every other vote. One
-// validator that gave up on a proposer alone would fail the round for all, and
-// the slow blocks would breed more suspicion. A majority includes honest
-// validators, and looks much the same from everywhere.
-//
-// A validator suspects itself only when its book trails, and that is enough: it
-// stands aside. It could borrow a cut, but would be the last to learn when to begin.
+// A validator names itself only to say that its book trails, so that its turns are skipped. It could borrow a cut,
+// but it would be the last to learn when to begin.
 type Jury struct {
 	standing *Standing
 	self     unit.Validator
@@ -95,37 +91,31 @@ func (j *Jury) hear(from unit.Validator, suspects []byte, now time.Time) {
 	}
 }
 
-// PassOver reports whether over half of the power suspects v, or v stands aside.
-// Nobody may unless enough to witness a block do not.
-func (j *Jury) PassOver(v unit.Validator, now time.Time) bool {
+// Tally counts the current opinions about a proposer. left says who has left the proposer's round, and may be nil.
+func (j *Jury) Tally(proposer unit.Validator, left func(validator int) bool, now time.Time) skip.Tally {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	fit := func(juror int) bool {
-		return j.opinions[juror].current(now) && !j.opinions[juror].names(unit.Validator(juror), now)
-	}
-	return j.most(func(juror int) bool { return j.opinions[juror].names(v, now) }) ||
-		j.opinions[v].names(v, now) && j.power(fit) >= j.standing.validators.OneHonest()
-}
-
-// Deserted reports whether over half of the power suspects v or has left its round.
-// A liar can have some pass it over, who then find no fault with it, and stall the rest.
-func (j *Jury) Deserted(v unit.Validator, left func(validator int) bool, now time.Time) bool {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.most(func(juror int) bool { return j.opinions[juror].names(v, now) || left(juror) })
-}
-
-func (j *Jury) most(counts func(juror int) bool) bool {
-	return 2*j.power(counts) > j.standing.validators.Power()
-}
-
-func (j *Jury) power(counts func(juror int) bool) (power int64) {
-	for juror, v := range j.standing.validators {
-		if counts(juror) {
-			power += v.Power
+	tally := skip.Tally{BookTrails: j.opinions[proposer].names(proposer, now)}
+	for juror, opinion := range j.opinions {
+		power := j.standing.validators[juror].Power
+		tally.Total += power
+		suspects := opinion.names(proposer, now)
+		if suspects {
+			tally.Suspecting += power
+		}
+		if suspects || left != nil && left(juror) {
+			tally.SuspectingOrLeft += power
+		}
+		if opinion.current(now) && !opinion.names(unit.Validator(juror), now) {
+			tally.BooksCurrent += power
 		}
 	}
-	return power
+	return tally
+}
+
+// Skipped reports whether the opinions alone are enough for a validator's turns to be skipped.
+func (j *Jury) Skipped(v unit.Validator, now time.Time) bool {
+	return skip.Decide(skip.Facts{Tally: j.Tally(v, nil, now)}).Skips()
 }
 
 func (o opinion) current(now time.Time) bool { return now.Sub(o.heard) < opinionLife }

@@ -11,6 +11,8 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/skip"
 )
 
 const (
@@ -75,7 +77,7 @@ func (d *direct) maxParts() int {
 }
 
 // maxEarlyVotes is how many votes a validator may cast without hearing from anyone.
-func (d *direct) maxEarlyVotes() int { return 2 * (int(lastSkippable(len(d.links))) + 1) }
+func (d *direct) maxEarlyVotes() int { return 2 * (int(skip.LastRound(len(d.links))) + 1) }
 
 func (d *direct) GetChannels() []*conn.ChannelDescriptor {
 	channels := d.Reactor.GetChannels()

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -19,10 +18,9 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
-)
 
-// absencePoll is how often a validator that waits for a proposal asks Absent.
-const absencePoll = 50 * time.Millisecond
+	"github.com/halyard-exchange/halyard/internal/skip"
+)
 
 // ticker is consensus.TimeoutTicker, generic because its message type is private.
 type ticker[T any] interface {
@@ -42,7 +40,6 @@ type timeoutWatcher[T any] struct {
 	engine   *Engine
 	timeouts map[cstypes.RoundStepType]func(round int32) time.Duration
 	unlogged reflect.Value // CometBFT's queue of this validator's own messages
-	set      atomic.Uint64 // counts the waits for a proposal, each of which ends the last
 }
 
 func watchTimeouts[T any](t ticker[T], e *Engine) *timeoutWatcher[T] {
@@ -84,7 +81,9 @@ func (w *timeoutWatcher[T]) ScheduleTimeout(timeout T) {
 			at: at, failed: failed,
 			precommit: w.firing(timeout, cstypes.RoundStepPrevoteWait), leave: w.firing(timeout, cstypes.RoundStepPrecommitWait),
 		})
-		w.awaitProposal(newWait(at, failed, time.Duration(duration.Int()), time.Now()), w.set.Add(1), fire)
+		wait := newWait(at, failed, time.Duration(duration.Int()), time.Now())
+		w.engine.waiting.Store(wait)
+		w.engine.awaitProposal(wait, fire)
 	case step == cstypes.RoundStepPrecommitWait && w.engine.skips(at):
 		fire()
 	default:
@@ -98,36 +97,6 @@ func (w *timeoutWatcher[T]) firing(timeout T, step cstypes.RoundStepType) func()
 	fields.FieldByName("Step").SetUint(uint64(step))
 	fields.FieldByName("Duration").SetInt(0)
 	return func() { w.ticker.ScheduleTimeout(timeout) }
-}
-
-// awaitProposal fires at the timeout, or as soon as the proposer is not worth
-// waiting for. To fire late is harmless: CometBFT ignores a timeout for a step
-// that it has left.
-func (w *timeoutWatcher[T]) awaitProposal(wait *wait, number uint64, fire func()) {
-	e, at, timeout := w.engine, wait.at, wait.timeout
-	if e.ctx.Err() != nil || w.set.Load() != number || e.signer.votedAt(at) {
-		return
-	}
-	waited := wait.elapsed(time.Now(), e.seen.quorumReached(at))
-	proposer := e.schedule.proposer(at)
-	other := proposer >= 0 && proposer != e.self
-	switch {
-	case waited >= timeout:
-		if other && e.Voting() {
-			e.cfg.Monitor.Overdue(proposer)
-		}
-		fire()
-	case e.skips(at):
-		e.giveUp(at)
-		fire()
-	case other && e.deserted(proposer, at):
-		fire()
-	default:
-		if other {
-			e.cfg.Monitor.Awaiting(proposer, uint64(at.height), waited)
-		}
-		time.AfterFunc(min(timeout-waited, absencePoll), func() { w.awaitProposal(wait, number, fire) })
-	}
 }
 
 // proposed is the round's signed proposal and its block. Like sendOwnBlock, it
@@ -164,7 +133,7 @@ func (d *direct) admitEarlyVote(e p2p.Envelope) bool {
 		return false
 	}
 	round, next := m.Vote.GetRound(), d.open().round+1
-	if round <= next || round > next+lastSkippable(len(d.links)) {
+	if round <= next || round > next+skip.LastRound(len(d.links)) {
 		return false
 	}
 	vote, err := types.VoteFromProto(m.Vote)

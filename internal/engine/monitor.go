@@ -7,23 +7,21 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/conduct"
+	"github.com/halyard-exchange/halyard/internal/skip"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A Monitor hears how validators behave, and says which are not worth waiting
-// for. A wrong answer costs only time. Its methods are called from several
-// goroutines and must not block.
+// A Monitor hears how validators behave, and reports what they say of each other. A wrong answer costs only time.
+// Its methods are called from several goroutines and must not block.
 type Monitor interface {
-	// PassOver reports whether a validator's block is not worth waiting for.
-	PassOver(proposer int) bool
-	// Deserted reports whether to stop waiting for one, given who has left its round.
-	Deserted(proposer int, left func(validator int) bool) bool
+	// Tally counts the opinions about a proposer, given who has left its round.
+	Tally(proposer int, left func(validator int) bool) skip.Tally
 	// Awaiting is called repeatedly while another validator's block is awaited.
 	Awaiting(proposer int, height uint64, waited time.Duration)
-	// NextUp says that the rounds before this validator's own are being passed over.
+	// NextUp says that the rounds before this validator's own are being skipped.
 	NextUp()
-	// PassedOver says that this validator's own turn is, though it could propose.
-	PassedOver()
+	// OwnTurnSkipped says that this validator's own turn is skipped, though it could propose.
+	OwnTurnSkipped()
 	// Overdue says that the whole wait ran out.
 	Overdue(proposer int)
 	// Caught delivers a proven lie.
@@ -33,13 +31,12 @@ type Monitor interface {
 // trusting is the Monitor of a Config that has none.
 type trusting struct{}
 
-func (trusting) PassOver(int) bool                   { return false }
-func (trusting) Deserted(int, func(int) bool) bool   { return false }
-func (trusting) Awaiting(int, uint64, time.Duration) {}
-func (trusting) PassedOver()                         {}
-func (trusting) NextUp()                             {}
-func (trusting) Overdue(int)                         {}
-func (trusting) Caught(conduct.Lie)                  {}
+func (trusting) Tally(int, func(int) bool) skip.Tally { return skip.Tally{} }
+func (trusting) Awaiting(int, uint64, time.Duration)  {}
+func (trusting) OwnTurnSkipped()                      {}
+func (trusting) NextUp()                              {}
+func (trusting) Overdue(int)                          {}
+func (trusting) Caught(conduct.Lie)                   {}
 
 // reportInvalid blames the round's proposer, whose signature CometBFT has
 // checked, for a block that the app rejects, and gives up the round. An honest proposer only ever

@@ -11,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/conduct"
+	"github.com/halyard-exchange/halyard/internal/skip"
 )
 
 // grudging passes over a validator once it has been overdue.
@@ -20,9 +21,18 @@ type grudging struct {
 	lie     atomic.Pointer[conduct.Lie]
 }
 
-func (g *grudging) PassOver(v int) bool {
-	return v == 3 && g.overdue[v].Load() > 0
+func (g *grudging) Tally(v int, _ func(int) bool) skip.Tally {
+	return suspectedIf(v == 3 && g.overdue[v].Load() > 0)
 }
+
+// suspectedIf returns a tally in which everyone suspects the proposer, or nobody does.
+func suspectedIf(suspected bool) skip.Tally {
+	if suspected {
+		return skip.Tally{Total: 1, Suspecting: 1, SuspectingOrLeft: 1}
+	}
+	return skip.Tally{}
+}
+
 func (g *grudging) Overdue(v int)          { g.overdue[v].Add(1) }
 func (g *grudging) Caught(lie conduct.Lie) { g.lie.CompareAndSwap(nil, &lie) }
 

@@ -1,58 +1,131 @@
 package engine
 
 import (
+	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/skip"
 )
 
-// A validator passes over a round whose proposer is down, in disgrace or not
-// going to propose. It casts both of the round's votes at once and goes on to
-// the next without waiting for anyone else's, so a run of such rounds costs no
-// journey across the network.
+// This file gathers the facts from which package skip decides whether to wait for a proposer, and acts on the
+// decision.
 //
-// That is Tendermint with some timeouts of zero, and so is safe whatever the
-// judgement. It stays live because a round is never left without both votes,
-// which those who judged otherwise need in order to follow, unless a quorum has
-// voted in a later one, which repair then shows them.
+// To skip a round, a validator casts both of its votes at once, and goes on to the next round without waiting for
+// anyone else's. So a run of skipped rounds costs no journey across the network.
+//
+// That is Tendermint with some timeouts of zero, and so it is safe whatever the decision. It stays live because a
+// round is never left without both votes, which those who decided otherwise need in order to follow. The exception
+// is a round after which a quorum has voted, and repair shows them those later votes.
 
-// lastSkippable is the last round that may be passed over. A network that can
-// trade has a third of its validators fit to propose, so if two thirds of them have
-// failed the judgement is wrong, and the ordinary, growing timeouts return.
-func lastSkippable(validators int) int32 { return int32(2 * validators / 3) }
-
-// skips reports whether the round at p should not be waited for.
-func (e *Engine) skips(p position) bool {
+// facts is what is known just now about the round at p and its proposer.
+func (e *Engine) facts(p position) skip.Facts {
 	proposer := e.schedule.proposer(p)
-	if proposer == e.self && e.signer.declinedAt(p) {
-		return true
+	if proposer < 0 {
+		return skip.Facts{Round: p.round, Validators: len(e.cfg.Validators)}
 	}
-	return p.round <= lastSkippable(len(e.cfg.Validators)) && proposer >= 0 &&
-		(e.passedOver(proposer, p.height) || e.seen.gaveUp(proposer, p))
+	left := func(validator int) bool { return e.seen.gaveUp(validator, p) }
+	facts := e.factsOf(proposer, p, left)
+	facts.Declined = e.signer.declinedAt(p)
+	return facts
 }
 
-// deserted reports whether so many have left the round at p that it is not worth
-// waiting for any longer. Unlike one that is passed over, it counts as failed.
-func (e *Engine) deserted(proposer int, p position) bool {
-	return p.round <= lastSkippable(len(e.cfg.Validators)) &&
-		e.cfg.Monitor.Deserted(proposer, func(v int) bool { return e.seen.gaveUp(v, p) })
+// factsOf is what is known about a validator if it is the proposer at p, given who has left that round.
+func (e *Engine) factsOf(proposer int, p position, left func(validator int) bool) skip.Facts {
+	return skip.Facts{
+		Round:        p.round,
+		Validators:   len(e.cfg.Validators),
+		Own:          proposer == e.self,
+		Silent:       e.cfg.Absent(proposer),
+		Disconnected: e.direct.links[proposer].broken(),
+		SittingOut:   e.poll.sitsOut(proposer, p.height),
+		GaveUp:       left(proposer),
+		Tally:        e.cfg.Monitor.Tally(proposer, left),
+	}
 }
 
-func (e *Engine) passedOver(validator int, height int64) bool {
-	return e.cfg.Monitor.PassOver(validator) || validator != e.self && (e.unreachable(validator) || e.poll.sitsOut(validator, height))
-}
-
-func (e *Engine) unreachable(validator int) bool {
-	return e.cfg.Absent(validator) || e.direct.links[validator].broken()
+// skips reports whether the round at p is skipped.
+func (e *Engine) skips(p position) bool {
+	return skip.Decide(e.facts(p)).Skips()
 }
 
 // awaited is the first round, from p on, that will be waited for.
 func (e *Engine) awaited(p position) position {
-	for e.skips(p) {
-		p.round++
+	facts := func(round int32) skip.Facts { return e.facts(position{p.height, round}) }
+	return position{p.height, skip.FirstAwaited(p.round, facts)}
+}
+
+// proposalPoll is how often a validator that waits for a proposal decides whether to go on waiting.
+const proposalPoll = 50 * time.Millisecond
+
+// awaitProposal calls timeOut as soon as there is a reason to stop waiting. To call it late is harmless, as CometBFT
+// ignores a timeout for a step that it has left.
+func (e *Engine) awaitProposal(w *wait, timeOut func()) {
+	if e.ctx.Err() != nil || e.waiting.Load() != w || e.signer.votedAt(w.at) {
+		return
 	}
-	return p
+	waited := w.elapsed(time.Now(), e.seen.quorumReached(w.at))
+	facts := e.facts(w.at)
+	facts.TimedOut = waited >= w.timeout
+	reason := skip.Decide(facts)
+
+	proposer := e.schedule.proposer(w.at)
+	isPeer := proposer >= 0 && proposer != e.self
+	if reason == skip.None {
+		if isPeer {
+			e.cfg.Monitor.Awaiting(proposer, uint64(w.at.height), waited)
+		}
+		time.AfterFunc(min(w.timeout-waited, proposalPoll), func() { e.awaitProposal(w, timeOut) })
+		return
+	}
+	e.logSkip(w.at, proposer, reason)
+	if reason == skip.Overdue && isPeer && e.Voting() {
+		e.cfg.Monitor.Overdue(proposer)
+	}
+	if reason.Skips() {
+		e.giveUp(w.at)
+	}
+	timeOut()
+}
+
+// logSkip logs at the level INFO when the reason differs from that of the proposer's last skip, or at most once a
+// minute if it does not. Otherwise, with f validators down, there would be several lines for each block.
+func (e *Engine) logSkip(p position, proposer int, reason skip.Reason) {
+	level := slog.LevelDebug
+	isNews := e.skipLog.note(proposer, reason, time.Now())
+	if isNews {
+		level = slog.LevelInfo
+	}
+	e.cfg.Logger.Log(e.ctx, level, "not waiting for a proposer",
+		"proposer", proposer, "reason", reason, "height", p.height, "round", p.round)
+}
+
+// A skipLog remembers what was last logged about each proposer.
+type skipLog struct {
+	mu   sync.Mutex
+	last map[int]loggedSkip
+}
+
+type loggedSkip struct {
+	reason skip.Reason
+	when   time.Time
+}
+
+// note reports whether a skip is news.
+func (l *skipLog) note(proposer int, reason skip.Reason, now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if last := l.last[proposer]; last.reason == reason && now.Sub(last.when) < time.Minute {
+		return false
+	}
+	if l.last == nil {
+		l.last = map[int]loggedSkip{}
+	}
+	l.last[proposer] = loggedSkip{reason, now}
+	return true
 }
 
 // An exit leads from a round straight to the next.
@@ -65,7 +138,7 @@ type exit struct {
 	precommit, leave func()
 }
 
-// failedBefore counts the rounds before p that were not passed over. Timeouts
+// failedBefore counts the rounds before p that were not skipped. Timeouts
 // grow with those alone, or a liar behind a run of the dead could hold its turn
 // for several times as long.
 func (e *Engine) failedBefore(p position) int32 {
@@ -80,7 +153,7 @@ func (e *Engine) failedBefore(p position) int32 {
 }
 
 // A wait is for one round's proposal. Its clock starts only when a quorum has
-// reached the round. Otherwise a liar could have some pass it over while the
+// reached the round. Otherwise a liar could have some skip it while the
 // next proposer still waited for it, and they would find that one overdue.
 type wait struct {
 	at      position
@@ -89,7 +162,7 @@ type wait struct {
 	latest  time.Time // to begin, since the quorum's votes may have been lost
 }
 
-// newWait allows the others a timeout for each round that was passed over here.
+// newWait allows the others a timeout for each round that was skipped here.
 func newWait(at position, failed int32, timeout time.Duration, now time.Time) *wait {
 	return &wait{at: at, timeout: timeout, began: now, latest: now.Add(timeout * time.Duration(at.round-failed))}
 }
@@ -106,7 +179,7 @@ func (w *wait) elapsed(now time.Time, quorumReached bool) time.Duration {
 // One that cannot reach a quorum stays. It may be the one that is cut off, and
 // every round that it voted away would fail once the others needed it again.
 func (e *Engine) giveUp(p position) {
-	reachable := func(v int) bool { return !e.unreachable(v) }
+	reachable := func(v int) bool { return !e.cfg.Absent(v) && !e.direct.links[v].broken() }
 	if x := e.exit.Load(); x != nil && x.at == p && e.cfg.peerPowers(e.self).Quorum(reachable) {
 		x.open.Store(true)
 	}
@@ -151,8 +224,8 @@ func (e *Engine) OpensNext(validator int, height uint64) bool {
 	return e.schedule.position().height+1 == first.height && e.schedule.proposer(e.awaited(first)) == validator
 }
 
-// PassesOver reports whether validator's block would not be waited for just now.
+// PassesOver reports whether a turn of that validator's would be skipped just now, whoever has voted in it.
 func (e *Engine) PassesOver(validator int) bool {
-	at := e.schedule.position()
-	return at.round <= lastSkippable(len(e.cfg.Validators)) && e.passedOver(validator, at.height)
+	nobody := func(int) bool { return false }
+	return skip.Decide(e.factsOf(validator, e.schedule.position(), nobody)).Skips()
 }

@@ -14,6 +14,8 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/skip"
 )
 
 // rotation lists the validators in the order in which they first propose.
@@ -289,14 +291,17 @@ type wary struct {
 	of, validators int
 }
 
-func (m wary) Deserted(proposer int, left func(int) bool) bool {
+func (m wary) Tally(proposer int, left func(int) bool) skip.Tally {
 	gone := 0
 	for v := range m.validators {
 		if left(v) {
 			gone++
 		}
 	}
-	return proposer == m.of && gone >= 3
+	if proposer != m.of {
+		return skip.Tally{}
+	}
+	return skip.Tally{Total: int64(m.validators), Suspecting: 1, SuspectingOrLeft: int64(1 + gone)}
 }
 
 // The liar is absent to some and present to the rest, so neither side is a quorum.
@@ -320,9 +325,9 @@ type prejudiced struct {
 	passedOver *atomic.Int32
 }
 
-func (p prejudiced) PassOver(v int) bool { return p.against[v] }
+func (p prejudiced) Tally(v int, _ func(int) bool) skip.Tally { return suspectedIf(p.against[v]) }
 
-func (p prejudiced) PassedOver() {
+func (p prejudiced) OwnTurnSkipped() {
 	if p.passedOver != nil {
 		p.passedOver.Add(1)
 	}
@@ -337,7 +342,7 @@ func TestProposerThatDeclinesIsNotWaitedFor(t *testing.T) {
 	w.start(w.all()...)
 	w.reach(12, w.all()...)
 	for height := 1; height <= 12; height++ {
-		if d, _ := w.apps[0].block(height); d.Proposer == 3 && d.Round <= lastSkippable(4) {
+		if d, _ := w.apps[0].block(height); d.Proposer == 3 && d.Round <= skip.LastRound(4) {
 			t.Errorf("it proposed block %d", height)
 		}
 	}

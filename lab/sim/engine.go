@@ -5,13 +5,14 @@ import (
 	"time"
 
 	consensus "github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/skip"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // These are as in package engine.
 const (
 	proposeDelta = 250 * time.Millisecond
-	absencePoll  = 50 * time.Millisecond
+	proposalPoll = 50 * time.Millisecond
 )
 
 // An engine is one validator's part in the chain. It calls the validator's App
@@ -52,18 +53,25 @@ func (e *engine) OpensNext(validator int, height uint64) bool {
 	return height == uint64(e.applied+2) && int(e.chain.proposer(e.applied+2, e.awaited(e.applied+2, 0)).id) == validator
 }
 
-func (e *engine) PassesOver(validator int) bool { return e.skips(validator, e.round) }
-
-func (e *engine) skips(proposer, round int) bool {
-	return round <= 2*len(e.machines)/3 && (e.Absent(proposer) || e.Monitor.PassOver(proposer))
+func (e *engine) PassesOver(validator int) bool {
+	return skip.Decide(e.facts(validator, e.round)).Skips()
 }
 
-// awaited is the first round of a height, from that one on, that is not passed over.
-func (e *engine) awaited(height, round int) int {
-	for e.skips(int(e.chain.proposer(height, round).id), round) {
-		round++
+// facts leaves out what only the real engine can know: its connections, the status poll and who has voted.
+func (e *engine) facts(proposer, round int) skip.Facts {
+	return skip.Facts{
+		Round:      int32(round),
+		Validators: len(e.machines),
+		Own:        proposer == int(e.id),
+		Silent:     e.Absent(proposer),
+		Tally:      e.Monitor.Tally(proposer, func(int) bool { return false }),
 	}
-	return round
+}
+
+// awaited is the first round of a height, from that one on, that is not skipped.
+func (e *engine) awaited(height, from int) int {
+	facts := func(round int32) skip.Facts { return e.facts(int(e.chain.proposer(height, int(round)).id), int(round)) }
+	return int(skip.FirstAwaited(int32(from), facts))
 }
 
 func (e *engine) run() {
@@ -121,7 +129,7 @@ func (e *engine) play(r *round) {
 	proposer, timeout := c.proposer(r.height, r.number), e.settings.ProposeTimeout.Duration+time.Duration(r.number)*proposeDelta
 	if _, voted := r.votes[e.id]; proposer == e.machine && r.proposal == nil && !voted {
 		if e.liar == nil && e.PassesOver(int(e.id)) {
-			e.Monitor.PassedOver()
+			e.Monitor.OwnTurnSkipped()
 		} else {
 			r.proposal = e.propose(r, timeout)
 			e.change()
@@ -159,22 +167,22 @@ func (e *engine) awaitProposal(r *round, proposer *machine, timeout time.Duratio
 	arrived := func() bool { return r.proposal != nil && proposer.side == e.side }
 	for began := time.Now(); e.chain.round == r && !arrived(); {
 		waited, other := time.Since(began), proposer != e.machine
-		if waited >= timeout {
-			if other {
-				e.Monitor.Overdue(int(proposer.id))
-			}
-			return false
+		facts := e.facts(int(proposer.id), r.number)
+		facts.TimedOut = waited >= timeout
+		reason := skip.Decide(facts)
+		if reason == skip.Overdue && other {
+			e.Monitor.Overdue(int(proposer.id))
 		}
-		if e.skips(int(proposer.id), r.number) {
-			if e.chain.proposer(r.height, e.awaited(r.height, r.number+1)) == e.machine {
-				e.Monitor.NextUp()
-			}
+		if reason.Skips() && e.chain.proposer(r.height, e.awaited(r.height, r.number+1)) == e.machine {
+			e.Monitor.NextUp()
+		}
+		if reason != skip.None {
 			return false
 		}
 		if other {
 			e.Monitor.Awaiting(int(proposer.id), uint64(r.height), waited)
 		}
-		time.Sleep(absencePoll)
+		time.Sleep(proposalPoll)
 	}
 	return arrived()
 }
