@@ -113,16 +113,16 @@ func (g *Guard) Hear(peer int, answer Answer) {
 		g.open.handedBack[peer] = true
 	}
 	for _, vote := range answer.Votes {
-		g.hearVote(vote)
+		g.Recall(vote)
 	}
 	if answer.Proposal != nil {
 		g.hearProposal(answer.Proposal)
 	}
 }
 
-// hearVote records a vote that was handed back. Most peers hand back the same votes, so the signature is verified
-// only if the vote would tell us something new.
-func (g *Guard) hearVote(vote *cmtproto.Vote) {
+// Recall records a vote if it is this validator's own, wherever it was found. Most peers hand back the same votes,
+// so the signature is verified only if the vote would tell us something new.
+func (g *Guard) Recall(vote *cmtproto.Vote) {
 	newAtOpenHeight := vote.Height == g.open.height && g.open.signed.lacks(vote)
 	if !newAtOpenHeight && vote.Height <= g.highestSigned {
 		return
