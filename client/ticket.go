@@ -50,8 +50,8 @@ type Ticket struct {
 	doubtful bool // its outcome may have been in a Lost block
 }
 
-// First waits for the action's first outcome. For an order that may be Resting
-// or Armed; for any other action it is the only one.
+// First waits for the action's first outcome. For an order that may be Resting,
+// Armed or Waiting; for any other action it is the only one.
 func (t *Ticket) First(ctx context.Context) (Result, error) { return t.first.wait(ctx) }
 
 // Wait waits until the action has ended: an order, until it can never fill

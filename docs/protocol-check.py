@@ -37,10 +37,12 @@ def root(items):
 # Signing
 
 def order(o):
-    flags = (o["side"] | o["time_in_force"] << 1 | o.get("reduce_only", 0) << 3 | o.get("trigger", 0) << 4
+    trigger = o.get("trigger", 0)
+    link = [trigger + 4 * o["link"]] if "link" in o else []
+    flags = (o["side"] | o["time_in_force"] << 1 | o.get("reduce_only", 0) << 3 | (3 if link else trigger) << 4
              | ("replaces" in o) << 6 | ("client_id" in o) << 7)
     numbers = [o[name] for name in ("market", "price", "size", "expiry", "trigger_price", "replaces") if name in o]
-    return bytes([flags]) + b"".join(map(uint, numbers)) + unhex(o.get("client_id", ""))
+    return bytes([flags] + link) + b"".join(map(uint, numbers)) + unhex(o.get("client_id", ""))
 
 
 FIELDS = {

@@ -65,6 +65,12 @@ type example struct {
 func examples() []example {
 	other, name := address.Subaccount(258), unit.ClientID{'d', 'i', 'p'}
 	attestation := client.Attest(chainID, 2, key, 7, other, 1000*unit.USD)
+	bracket := client.Bracket(bid, envelope.Order{
+		Trigger: envelope.Stop, TriggerPrice: 63_000, Price: 62_000, TimeInForce: envelope.IOC, Expiry: 900,
+	})
+	ofPosition := client.PositionExits(envelope.Order{
+		Side: unit.Sell, Trigger: envelope.TakeProfit, TriggerPrice: 66_000, Price: 66_000, Expiry: 900,
+	})
 	return []example{
 		{object{"kind": 1, "side": 0, "time_in_force": 0, "market": 0, "price": 64000, "size": 1000, "expiry": 500}, client.Place(bid)},
 		{object{"kind": 1, "side": 1, "time_in_force": 1, "market": 300, "price": 127, "size": 128, "expiry": 1, "replaces": nonce - 1, "client_id": digits(name[:])},
@@ -88,6 +94,12 @@ func examples() []example {
 		{object{"kind": 21, "address": other}, client.RevokeKey(other)},
 		{object{"kind": 22, "market": 2, "leverage": 5, "isolated": true}, client.SetLeverage(2, 5, true)},
 		{object{"kind": 23, "market": 2, "amount": -3}, client.MoveMargin(2, -3)},
+		{object{"kind": 1, "side": 0, "time_in_force": 0, "link": 1, "market": 0, "price": 64000, "size": 1000, "expiry": 500},
+			bracket[0]},
+		{object{"kind": 1, "side": 1, "time_in_force": 2, "reduce_only": true, "trigger": 1, "link": 2, "market": 0,
+			"price": 62000, "size": 1000, "expiry": 900, "trigger_price": 63000}, bracket[1]},
+		{object{"kind": 1, "side": 1, "time_in_force": 0, "reduce_only": true, "trigger": 2, "link": 3, "market": 0,
+			"price": 66000, "size": 500_000_000_000, "expiry": 900, "trigger_price": 66000}, ofPosition[0]},
 	}
 }
 
@@ -153,7 +165,7 @@ func TestEveryCodeAndStatusIsDocumentedUnderItsNumber(t *testing.T) {
 			require("| `%v` | * ", code)
 		}
 	}
-	for status := block.Resting; status <= block.Refused; status++ {
+	for status := block.Resting; status <= block.Waiting; status++ {
 		require("| %d | `%[1]v` |", status)
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 // An account is the model of a guest, which trades one market. No run is long enough for funding.
 type account struct {
+	longClosed, shortClosed int64 // the last heights that closed or turned such a position
+
 	balance    int64 // of both its pools together
 	size, cost int64
 	leverage   int64
@@ -73,6 +75,14 @@ func mulDiv(a, b, d int64) int64 {
 	return n.Div(n.Mul(n, big.NewInt(b)), big.NewInt(d)).Int64()
 }
 
+// positionClosed is the last height that ended a position which o could reduce, or 0.
+func (a *account) positionClosed(o *action) int64 {
+	if o.Sell {
+		return a.longClosed
+	}
+	return a.shortClosed
+}
+
 // trade settles one side of a fill by docs/trading.md#orders-and-trades, and reports whether it reduced.
 func (c *checker) trade(a *account, o *action, f wire.Fill, sells bool, fee int64) (reduced bool) {
 	h, before, change := c.last.Height, *a, f.Size
@@ -88,6 +98,12 @@ func (c *checker) trade(a *account, o *action, f wire.Fill, sells bool, fee int6
 		a.cost = a.size * c.market.Value(f.Price)
 	}
 	a.balance += a.cost - paid - fee
+	if before.size > 0 && a.size <= 0 {
+		a.longClosed = h
+	}
+	if before.size < 0 && a.size >= 0 {
+		a.shortClosed = h
+	}
 
 	index, known := c.index[h]
 	value := c.market.Value(index)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/audit/wire"
@@ -135,6 +136,8 @@ func (c *checker) fairDrop(r report, all []report) bool {
 		return o.TimeInForce == wire.PostOnly && o.rested == 0
 	case nothingToReduce:
 		return o.ReduceOnly
+	case positionClosed:
+		return o.ReduceOnly && owner.positionClosed(o) == c.last.Height
 	case orderClosed:
 		return o.Target != 0 && o.rested == 0
 	case noLiquidity:
@@ -158,6 +161,9 @@ func (c *checker) checkBook() {
 		c.expect(Outcomes, o.filled < o.Size, "height %d leaves the filled %v open", h, o)
 		if o.expiredAt(c.last) {
 			c.expect(Expiry, false, "height %d leaves the expired %v open", h, o)
+		}
+		if opened := cmp.Or(o.armed, o.rested); o.ReduceOnly {
+			c.expect(Outcomes, c.accounts[o.account].positionClosed(o) <= opened, "height %d leaves %v open after its position", h, o)
 		}
 		if c.isCancelled(o) {
 			c.expect(Cancels, false, "height %d leaves the cancelled %v open", h, o)

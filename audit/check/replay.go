@@ -19,6 +19,7 @@ const (
 	selfTrade          = 21
 	orderClosed        = 25
 	deadMan            = 27
+	positionClosed     = 42
 )
 
 // A name is an action's: each ID is taken once for an account.

@@ -26,6 +26,9 @@ const (
 var (
 	timeInForceNames = map[envelope.TimeInForce]string{envelope.Limit: "limit", envelope.PostOnly: "post_only", envelope.IOC: "ioc", envelope.FOK: "fok"}
 	triggerNames     = map[envelope.Trigger]string{envelope.Stop: "stop", envelope.TakeProfit: "take_profit"}
+	linkNames        = map[envelope.Link]string{
+		envelope.Entry: "entry", envelope.EntryExit: "entry_exit", envelope.PositionExit: "position_exit",
+	}
 )
 
 func (x *exchange) GetDepth(ctx context.Context, request *connect.Request[pb.GetDepthRequest]) (*connect.Response[pb.GetDepthResponse], error) {
@@ -89,10 +92,12 @@ func (x *exchange) GetOpenOrders(ctx context.Context, request *connect.Request[p
 
 func describeOrder(m *genesis.Market, open *match.OpenOrder) *pb.OpenOrder {
 	o := &open.Order
+	terms := match.TermsOf(o)
 	return &pb.OpenOrder{
 		Id: uint64(open.ID), ClientId: clientID(o.ClientID), Market: m.Name, Side: o.Side.String(),
-		Price: m.FormatPrice(o.Price), Size: m.FormatSize(o.Size), Filled: m.FormatSize(open.Filled),
+		Price: m.FormatPrice(o.Price), Size: m.FormatSize(terms.ShownSize()), Filled: m.FormatSize(open.Filled),
 		TimeInForce: timeInForceNames[o.TimeInForce], ReduceOnly: o.ReduceOnly, Expiry: uint64(o.Expiry),
 		Trigger: triggerNames[o.Trigger], TriggerPrice: priceIfAny(m, o.TriggerPrice), Armed: open.Armed,
+		Link: linkNames[o.Link], Bracket: uint64(open.Bracket), Waiting: open.Waiting, WholePosition: o.ClosesWholePosition(),
 	}
 }

@@ -22,6 +22,7 @@ type Account struct {
 	hasPrefix  bool
 	address    unit.Address
 	names      *btree.BTreeG[naming] // of the open orders that have a client ID
+	ties       *btree.BTreeG[tie]    // of those that are tied to a position or a bracket
 }
 
 type naming struct {
@@ -83,7 +84,10 @@ func (b *Book) attach(r ref) {
 	a := b.owner(rec.account)
 	a.ids.set(entry{id: rec.ID, order: r, market: rec.Market})
 	a.open++
-	if rec.evidence.named {
+	if rec.tied() {
+		b.tie(a, r)
+	}
+	if rec.evidence.named() {
 		if a.names == nil {
 			a.names = btree.NewBTreeGOptions(naming.less, btree.Options{NoLocks: true})
 		}
@@ -97,7 +101,10 @@ func (b *Book) detach(r ref) {
 	a := b.owner(rec.account)
 	a.ids.set(entry{id: rec.ID})
 	a.open--
-	if rec.evidence.named {
+	if rec.tied() {
+		b.untie(a, r)
+	}
+	if rec.evidence.named() {
 		a.names.Delete(naming{b.ClientID(Handle(r)), rec.ID})
 	}
 }

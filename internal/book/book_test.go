@@ -66,13 +66,15 @@ func (d *driver) add(books []*Book) {
 		o.Evidence = append(o.Evidence, byte(d.Uint32()))
 	}
 	o.name[0] = byte(d.IntN(3))
+	o.Bracket = unit.ID(d.IntN(3))
+	o.TiedTo = Position(d.IntN(3))
 	for _, b := range books {
 		a := b.Account(o.account)
 		if b.Used(a, o.ID) {
 			return
 		}
 		b.Use(a, o.ID)
-		b.Add(a, o.Order, b.Keep(a, o.name, o.Evidence, Ends{Front: int(o.ID % 3), Back: int(o.ID % 5 / 4 * 9)}))
+		b.Add(a, o.Order, b.KeepInBracket(a, o.name, o.Bracket, o.Evidence, Ends{Front: int(o.ID % 3), Back: int(o.ID % 5 / 4 * 9)}))
 		b.Mark(a, Named(o.name), o.ID)
 		b.SetDeadline(a, unit.Time(o.Expiry))
 	}
@@ -115,7 +117,7 @@ func checkLive(t *testing.T, b *Book, list []listed) {
 		var got []listed
 		for h := range b.Orders(market, kind) {
 			o, a := b.Order(h)
-			got = append(got, listed{OpenOrder{o, b.AppendEvidence(nil, h)}, a.Address(), b.ClientID(h)})
+			got = append(got, listed{OpenOrder{o, b.Bracket(h), b.AppendEvidence(nil, h)}, a.Address(), b.ClientID(h)})
 		}
 		same(t, "ladder", got, inPriority(list, market, kind))
 	}
@@ -146,7 +148,7 @@ func checkCommitted(t *testing.T, b *Book, list []listed) {
 		slices.SortFunc(want, func(x, y OpenOrder) int { return cmp.Compare(x.ID, y.ID) })
 		var got []OpenOrder
 		for _, o := range b.OpenOrders(unit.Address{i}) {
-			got = append(got, OpenOrder{o.Order, b.AppendEvidence(nil, o.Handle)})
+			got = append(got, OpenOrder{o.Order, b.Bracket(o.Handle), b.AppendEvidence(nil, o.Handle)})
 		}
 		same(t, "open orders", got, want)
 	}

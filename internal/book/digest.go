@@ -26,7 +26,7 @@ func mixAddress(a unit.Address) uint64 {
 // mix covers the order's place in its queues through its arrival number.
 func (r *record) mix(owner *Account) uint64 {
 	return mix(owner.hash, uint64(r.ID), uint64(r.Price), uint64(r.Size), uint64(r.Left),
-		uint64(r.Expiry), uint64(r.Market)<<8|uint64(r.Ladder), r.arrival)
+		uint64(r.Expiry), uint64(r.TiedTo)<<24|uint64(r.Market)<<8|uint64(r.Ladder), r.arrival)
 }
 
 func (n note) mix() uint64 {

@@ -2,13 +2,17 @@ package book
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // MaxEvidence is the most evidence that an order may carry, in bytes.
-const MaxEvidence = 1<<16 - 1 - len(unit.ClientID{})
+const MaxEvidence = 1<<16 - 1 - len(unit.ClientID{}) - bracketBytes
+
+// bracketBytes hold the ID of an order's bracket.
+const bracketBytes = 8
 
 // A prefix is the start of an order's evidence: a scheme and a key. Nearly all
 // of an account's orders have the same, so the account keeps the first that it
@@ -23,12 +27,22 @@ type Ends struct{ Front, Back int }
 // Evidence locates an order's evidence, which is in up to four parts: the account's
 // prefix, the front of a common string, its own bytes, and the rest of the common string.
 type Evidence struct {
-	own      span // its client ID, if it has one, and then its own bytes
+	own      span // its labels, and then its own bytes
 	common   span // a count of its users, and then both ends; or empty
 	front    uint16
-	named    bool
+	labels   uint8 // which it has
 	prefixed bool
 }
+
+// An order's labels are stored with its evidence, in this order, so that an order without them pays nothing.
+const (
+	hasClientID = 1 << iota
+	hasBracket
+)
+
+func (s Evidence) named() bool { return s.labels&hasClientID != 0 }
+
+func (s Evidence) inBracket() bool { return s.labels&hasBracket != 0 }
 
 // A span is a string in the arena. Its ref is in halves so that it packs into six bytes.
 type span struct{ high, low, length uint16 }
@@ -70,7 +84,12 @@ func (b *Book) takeRooms(s *section, rooms []ref, length uint16) []ref {
 // Keep stores the client ID and the evidence of an order that the account may be
 // about to add. The evidence is opaque, but costs less if it starts with the
 // signer's key. The caller must pass the result to Add or to Discard.
-func (b *Book) Keep(a *Account, name unit.ClientID, evidence []byte, ends Ends) (s Evidence) {
+func (b *Book) Keep(a *Account, name unit.ClientID, evidence []byte, ends Ends) Evidence {
+	return b.KeepInBracket(a, name, 0, evidence, ends)
+}
+
+// KeepInBracket is Keep for an order that Account.InBracket is to find. A bracket of zero is none.
+func (b *Book) KeepInBracket(a *Account, name unit.ClientID, bracket unit.ID, evidence []byte, ends Ends) (s Evidence) {
 	if len(evidence) > MaxEvidence {
 		panic("book: an order has too much evidence")
 	}
@@ -87,11 +106,19 @@ func (b *Book) Keep(a *Account, name unit.ClientID, evidence []byte, ends Ends) 
 		s.common, s.front = b.share(home, evidence[:ends.Front], evidence[back:]), uint16(ends.Front)
 		evidence = evidence[ends.Front:back]
 	}
-	s.named = name != unit.ClientID{}
-	s.own = b.newSpan(home, s.nameLen()+len(evidence))
+	if name != (unit.ClientID{}) {
+		s.labels |= hasClientID
+	}
+	if bracket != 0 {
+		s.labels |= hasBracket
+	}
+	s.own = b.newSpan(home, s.labelsLen()+len(evidence))
 	room := s.own.in(&home.view)
 	copy(room, name[:s.nameLen()])
-	copy(room[s.nameLen():], evidence)
+	if bracket != 0 {
+		binary.BigEndian.PutUint64(room[s.nameLen():], uint64(bracket))
+	}
+	copy(room[s.labelsLen():], evidence)
 	return s
 }
 
@@ -131,14 +158,21 @@ func (b *Book) Discard(s Evidence) {
 }
 
 func (s Evidence) nameLen() int {
-	if s.named {
+	if s.named() {
 		return len(unit.ClientID{})
 	}
 	return 0
 }
 
+func (s Evidence) labelsLen() int {
+	if s.inBracket() {
+		return s.nameLen() + bracketBytes
+	}
+	return s.nameLen()
+}
+
 func (s Evidence) name(from *arena) unit.ClientID {
-	if !s.named {
+	if !s.named() {
 		return unit.ClientID{}
 	}
 	return unit.ClientID(s.own.in(from))
@@ -152,7 +186,7 @@ func (s Evidence) appendTo(dst []byte, from *arena, p *prefix) []byte {
 	if s.common.length > 0 {
 		ends = s.common.in(from)[1:]
 	}
-	return append(append(append(dst, ends[:s.front]...), s.own.in(from)[s.nameLen():]...), ends[s.front:]...)
+	return append(append(append(dst, ends[:s.front]...), s.own.in(from)[s.labelsLen():]...), ends[s.front:]...)
 }
 
 // ClientID returns the name that its owner gave an order, or zero.

@@ -11,7 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A Ladder is one of a market's four lists of price levels.
+// A Ladder is one of a market's five lists of price levels.
 type Ladder uint8
 
 // The ladders.
@@ -20,13 +20,14 @@ const (
 	Asks                  // lowest price first
 	Falling               // orders that wait for the price to fall to theirs, highest first
 	Rising                // orders that wait for the price to rise to theirs, lowest first
+	Dormant               // orders that wait for another order, and that no price releases
 	ladderKinds
 )
 
 // LadderOf is where orders of that side rest.
 func LadderOf(side unit.Side) Ladder { return Ladder(side) }
 
-// Waits reports whether the ladder's orders wait for a trigger, and cannot yet trade.
+// Waits reports whether the ladder's orders wait for something, and cannot yet trade.
 func (l Ladder) Waits() bool { return l >= Falling }
 
 // A level is the queue of orders at one price.

@@ -16,6 +16,7 @@ import (
 // OpenOrder is an order in a checkpoint.
 type OpenOrder struct {
 	Order
+	Bracket  unit.ID
 	Evidence []byte
 }
 
@@ -148,12 +149,18 @@ func (s *restorer) readID(r *wire.Reader) unit.ID {
 
 func (s *restorer) readOrder(id unit.ID, r *wire.Reader) {
 	number := wire.UpTo(r, s.book.arrivals)
-	o := Order{ID: id, Market: wire.Uint[unit.Market](r), Ladder: wire.UpTo(r, ladderKinds-1), Tag: wire.Uint[uint8](r)}
+	o := Order{ID: id, Market: wire.Uint[unit.Market](r), Ladder: wire.UpTo(r, ladderKinds-1), Tag: wire.Uint[uint16](r)}
 	o.Price, o.Size, o.Left = wire.Int[unit.Ticks](r), wire.Int[unit.Lots](r), wire.Int[unit.Lots](r)
 	o.Expiry = wire.Uint[unit.Height](r)
+	labels := wire.UpTo(r, uint8(Short)<<tiedToShift|hasBracket|hasClientID)
+	o.TiedTo = Position(labels >> tiedToShift)
 	var name unit.ClientID
-	if r.Bool() {
+	if labels&hasClientID != 0 {
 		r.Fill(name[:])
+	}
+	var bracket unit.ID
+	if labels&hasBracket != 0 {
+		bracket = wire.UpTo(r, unit.MaxID)
 	}
 	evidence := s.evidence.read(r)
 	if o.Price < 0 || o.Left <= 0 || o.Left > o.Size {
@@ -162,12 +169,13 @@ func (s *restorer) readOrder(id unit.ID, r *wire.Reader) {
 	if r.Err() != nil {
 		return
 	}
-	ends, err := s.check(s.account.address, OpenOrder{o, evidence})
+	ends, err := s.check(s.account.address, OpenOrder{Order: o, Bracket: bracket, Evidence: evidence})
 	if err != nil {
 		r.Fail("order %d: %v", id, err)
 		return
 	}
-	s.arrivals = append(s.arrivals, arrival{number, s.book.store(s.account, o, number, s.book.Keep(s.account, name, evidence, ends))})
+	kept := s.book.KeepInBracket(s.account, name, bracket, evidence, ends)
+	s.arrivals = append(s.arrivals, arrival{number, s.book.store(s.account, o, number, kept)})
 }
 
 func readNote(r *wire.Reader) (n note) {

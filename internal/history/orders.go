@@ -62,10 +62,7 @@ func (x *Index) find(ctx context.Context, account unit.Address, w window, wanted
 	x.orders.linger(ctx, head)
 	open, height, noBook := x.openOrders(account)
 	for _, o := range slices.Backward(open) {
-		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: block.Resting}
-		if o.Armed {
-			outcome.Status = block.Armed
-		}
+		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: o.Status()}
 		if wanted(&outcome) {
 			return Order{Account: account, Outcome: outcome, Terms: match.TermsOf(&o.Order)}, true, nil
 		}

@@ -77,7 +77,7 @@ func (s *Server) describeUpdate(o *history.Order) update {
 // may have rested or traded before it was dropped counts as canceled.
 func statusName(o *block.Outcome) string {
 	switch o.Status {
-	case block.Resting, block.Armed:
+	case block.Resting, block.Armed, block.Waiting:
 		return "open"
 	case block.Filled:
 		return "filled"

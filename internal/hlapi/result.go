@@ -166,7 +166,7 @@ func (r *result) problem(e *envelope.Envelope, i int) *failure {
 		return unknown(e, fmt.Sprintf("no block has spoken of id %d, which may have been used before", e.ID(i)))
 	case r.foreign:
 		return duplicate(e.ID(i))
-	case r.Status == block.Done, r.Status == block.Resting, r.Status == block.Armed, r.traded.size > 0:
+	case r.Status == block.Done, r.Status.IsOpen(), r.traded.size > 0:
 		return nil
 	case r.Status == block.Cancelled, r.Status == block.Expired:
 		return refuse(refusal.OrderClosed, fmt.Sprintf("Order %d was %v in block %d, with nothing filled.", e.ID(i), r.Status, r.height))

@@ -9,7 +9,7 @@ import (
 )
 
 // MaxOrderLots bounds an order's size, so that millions of them sum in an int64.
-const MaxOrderLots unit.Lots = 5e11
+const MaxOrderLots = envelope.WholePosition
 
 // CheckOrder says whether t may place o. Resting orders reserve nothing, so the
 // test of margin is whether this order alone could fill in full at the index.
@@ -66,12 +66,13 @@ func (h *head) checkForm(o *envelope.Order, height unit.Height, now unit.Time) r
 	m, rules := &h.markets[o.Market], &h.genesis.Rules
 	deadline, timed := envelope.Deadline(o.Expiry)
 	value, fits := m.spec.Notional(o.Price, o.Size)
+	tooValuable := !fits || value > genesis.MaxMoney
 	switch {
 	case o.Price < 1 || o.Price > m.maxPrice:
 		return refusal.BadPrice
 	case o.Trigger != envelope.NoTrigger && (o.TriggerPrice < 1 || o.TriggerPrice > m.maxPrice):
 		return refusal.BadPrice
-	case o.Size < 1 || o.Size > MaxOrderLots || !fits || value > genesis.MaxMoney:
+	case o.Size < 1 || o.Size > MaxOrderLots || tooValuable && !o.ClosesWholePosition():
 		return refusal.BadSize
 	case value < rules.MinOrderValue && !o.ReduceOnly:
 		return refusal.BelowMinimum

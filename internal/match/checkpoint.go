@@ -34,7 +34,7 @@ func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
 			return book.Ends{}, err
 		case int(o.Market) >= len(g.Markets):
 			return book.Ends{}, errors.New("its market is unknown")
-		case x.Account != account || !describes(x, o.Order):
+		case x.Account != account || !describes(x, o):
 			return book.Ends{}, errors.New("it is not the order that was signed")
 		}
 		return commonEnds(x, o.Evidence), nil
@@ -47,13 +47,27 @@ func Restore(g *genesis.Genesis, r io.Reader) (*Matcher, error) {
 	return m, nil
 }
 
-func describes(x *envelope.Excerpt, o book.Order) bool {
-	signed := &x.Action.Order
+func describes(x *envelope.Excerpt, open book.OpenOrder) bool {
+	o := open.Order
+	signed := x.Action.Order
+	if signed.Link == envelope.Unlinked {
+		signed.Link = tagged(o.Tag).Link // a replacement may have inherited it
+	}
+	if signed.ClosesWholePosition() && !o.Ladder.Waits() {
+		signed.Size = min(o.Size, signed.Size) // it has fired, and taken the position's size
+	}
+	if (signed.Link == envelope.Unlinked) != (open.Bracket == 0) {
+		return false
+	}
 	ladder, price := book.LadderOf(signed.Side), signed.Price
 	if o.Ladder.Waits() {
-		ladder, price = triggerLadder(signed), signed.TriggerPrice
+		ladder, price = triggerLadder(&signed), signed.TriggerPrice
+	}
+	if o.Ladder == book.Dormant && signed.Link == envelope.EntryExit {
+		ladder = book.Dormant
 	}
 	return x.Action.Kind == envelope.Place && o == book.Order{
-		ID: x.ID(), Market: signed.Market, Ladder: ladder, Price: price, Size: signed.Size, Left: o.Left, Expiry: signed.Expiry, Tag: tagOf(signed),
+		ID: x.ID(), Market: signed.Market, Ladder: ladder, Price: price, Size: signed.Size, Left: o.Left, Expiry: signed.Expiry,
+		Tag: tagOf(&signed), TiedTo: positionOf(&signed, ladder),
 	}
 }

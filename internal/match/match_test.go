@@ -55,6 +55,8 @@ func TestAgreesWithModel(t *testing.T) {
 		"dropped would_cross", "dropped no_liquidity", "dropped self_trade", "dropped nothing_to_reduce",
 		"dropped insufficient_margin", "dropped outside_band", "dropped key_not_allowed", "dropped order_closed",
 		"dropped too_many_orders", "dropped rate_limited", "dropped block_full", "dropped match_limit",
+		"waiting", "woken", "whole position", "inherited entry", "inherited exit", "dropped position_closed",
+		"dropped sibling_filled", "dropped entry_unfilled", "dropped exit_refused",
 		"request fills", "API wallet fills", "modified by name fills", "requests shared", "lapsed", "refused expired",
 	} {
 		if seen[what] == 0 {
@@ -97,6 +99,7 @@ func newComparison(t *testing.T, seed uint64, wallets bool) *comparison {
 		matcher: New(g), steady: New(g), state: ledger.New(g),
 		mirror: map[block.Level]unit.Lots{}, ended: map[subjectOf]bool{}, seen: map[string]int{},
 	}
+	c.model.seen = c.seen
 	c.matcher.limits, c.steady.limits = bounds, bounds
 	c.matcher.crew, c.steady.crew = always(4), always(1)
 	return c
@@ -195,7 +198,7 @@ func (c *comparison) follow(in Input, r *Result) {
 			if wasOpen && o.Reason == refusal.OrderClosed { // the model would agree, since it asks the same ledger
 				c.Fatalf("height %d: the ledger has folded an open order: %+v", in.Height, o)
 			}
-			c.ended[subjectOf{s.Account, o.ID}] = o.Status >= block.Filled
+			c.ended[subjectOf{s.Account, o.ID}] = !o.Status.IsOpen()
 			if o.Reason == refusal.None {
 				c.seen[o.Status.String()]++
 			} else {

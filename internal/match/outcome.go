@@ -41,7 +41,12 @@ func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.
 	if status == block.Filled {
 		filled = o.Size
 	}
-	r.report(t, block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason}, termsAt(r.book, h, &o, &t.desk.evidence))
+	out := block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason}
+	terms := termsAt(r.book, h, &o, &t.desk.evidence)
+	r.report(t, out, terms)
+	if terms.Link != envelope.Unlinked {
+		r.noteOutcome(t, r.book.Bracket(h), terms.Link, &out)
+	}
 	r.book.Remove(h)
 }
 

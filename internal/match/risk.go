@@ -100,6 +100,7 @@ func (r *run) liquidate() {
 		}
 		r.walk(liquidation{l}, l.Account, l.Market, l.Side)
 		r.applySteps()
+		r.settleExits()
 		r.trader(l.Account).mayBePoorer = true
 	})
 }

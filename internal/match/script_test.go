@@ -141,7 +141,7 @@ func (s *script) block(d *datadriven.TestData) string {
 		s.prices[0] = unit.Ticks(s.number(v))
 	}
 	in := Input{Height: s.height, Time: s.now(), Cut: s.state.Cut(), Reports: testkit.Reports(s.genesis, s.now(), s.prices...)}
-	for line := range strings.Lines(d.Input) {
+	for line := range strings.Lines(strings.ReplaceAll(d.Input, "\n  ", " + ")) {
 		switch f := strings.Fields(line); f[0] {
 		case "hold":
 			s.sign(f[1:])
@@ -163,8 +163,10 @@ func (s *script) block(d *datadriven.TestData) string {
 	return s.describe(result)
 }
 
-// sign reads "LABEL[=LABEL] TRADER[/KEY] ACTION...".
-func (s *script) sign(f []string) *envelope.Envelope {
+// sign reads "LABEL[=LABEL] TRADER[/KEY] ACTION...", and then "+ LABEL ACTION..." for each further action.
+func (s *script) sign(words []string) *envelope.Envelope {
+	parts := strings.Split(strings.Join(words, " "), " + ")
+	f := strings.Fields(parts[0])
 	trader, key, delegated := strings.Cut(f[1], "/")
 	if !delegated {
 		key = trader
@@ -176,6 +178,13 @@ func (s *script) sign(f []string) *envelope.Envelope {
 	actions := []envelope.Action{s.action(f[2], f[3:])}
 	if i := slices.Index(f, "times"); i >= 0 {
 		actions = slices.Repeat(actions, int(s.number(f[i+1])))
+	}
+	for _, part := range parts[1:] {
+		more := strings.Fields(part)
+		id := s.id(f[0]) + unit.ID(len(actions))
+		s.ids[more[0]] = id
+		s.labels[id] = more[0]
+		actions = append(actions, s.action(more[1], more[2:]))
 	}
 	label, rival, shadows := strings.Cut(f[0], "=")
 	if !shadows {
@@ -231,7 +240,10 @@ func (s *script) action(verb string, f []string) envelope.Action {
 
 // order reads "SIZE @ PRICE OPTION...".
 func (s *script) order(side string, f []string) envelope.Order {
-	o := envelope.Order{Size: unit.Lots(s.number(f[0])), Price: unit.Ticks(s.number(f[2])), Expiry: s.height + 1000}
+	o := envelope.Order{Size: envelope.WholePosition, Price: unit.Ticks(s.number(f[2])), Expiry: s.height + 1000}
+	if f[0] != "all" {
+		o.Size = unit.Lots(s.number(f[0]))
+	}
 	if side == "sell" {
 		o.Side = unit.Sell
 	}
@@ -244,6 +256,14 @@ func (s *script) order(side string, f []string) envelope.Order {
 		case "fok":
 			o.TimeInForce = envelope.FOK
 		case "reduce-only":
+			o.ReduceOnly = true
+		case "entry":
+			o.Link = envelope.Entry
+		case "exit":
+			o.Link = envelope.EntryExit
+			o.ReduceOnly = true
+		case "position-exit":
+			o.Link = envelope.PositionExit
 			o.ReduceOnly = true
 		case "stop":
 			o.Trigger, o.TriggerPrice = envelope.Stop, unit.Ticks(s.number(value))
@@ -274,7 +294,7 @@ func (s *script) party(p block.Party) string {
 }
 
 // label names an ID. The actions that "times" repeats share one name.
-func (s *script) label(id unit.ID) string { return s.labels[id-id%1000] }
+func (s *script) label(id unit.ID) string { return cmp.Or(s.labels[id], s.labels[id-id%1000]) }
 
 func (s *script) describe(result *Result) string {
 	var lines []string

@@ -12,12 +12,13 @@ import (
 // beside each outcome. No header commits to it.
 type Terms struct {
 	Price        unit.Ticks
-	Size         unit.Lots
+	Size         unit.Lots // of an exit of the whole position: envelope.WholePosition until it fires
 	TriggerPrice unit.Ticks
 	Market       unit.Market // as signed: a dropped order may name one that does not exist
 	Side         unit.Side
 	TimeInForce  envelope.TimeInForce
 	Trigger      envelope.Trigger
+	Link         envelope.Link // as signed, or as a replacement has inherited it
 	ReduceOnly   bool
 	// Known is false, and all else zero, for an action that is not an order, and
 	// for an order whose cancel was heard before it.
@@ -28,38 +29,54 @@ type Terms struct {
 func TermsOf(o *envelope.Order) Terms {
 	return Terms{
 		Price: o.Price, Size: o.Size, TriggerPrice: o.TriggerPrice, Market: o.Market,
-		Side: o.Side, TimeInForce: o.TimeInForce, Trigger: o.Trigger, ReduceOnly: o.ReduceOnly, Known: true,
+		Side: o.Side, TimeInForce: o.TimeInForce, Trigger: o.Trigger, Link: o.Link, ReduceOnly: o.ReduceOnly, Known: true,
 	}
 }
 
-// A tag is the terms that are not numbers, in one byte that is never zero. The
+// ClosesWholePosition reports whether the order is an exit that has yet to take its size from the position.
+func (t *Terms) ClosesWholePosition() bool {
+	return t.ReduceOnly && t.Trigger != envelope.NoTrigger && t.Size == envelope.WholePosition
+}
+
+// ShownSize is the size that the APIs give. It is 0 while an exit of the whole position has none of its own.
+func (t *Terms) ShownSize() unit.Lots {
+	if t.ClosesWholePosition() {
+		return 0
+	}
+	return t.Size
+}
+
+// A tag is the terms that are not numbers, in one number that is never zero. The
 // book keeps it with each order, so that ending one need not read its evidence.
 const (
 	tagKnown       = 1 << 0
 	tagReduceOnly  = 1 << 1
 	tagSide        = 2 // shifts: one bit,
 	tagTimeInForce = 3 // two bits
-	tagTrigger     = 5 // and two bits
-	maxTag         = 1<<7 - 1
+	tagTrigger     = 5 // two bits
+	tagLink        = 7 // and two bits
+	maxTag         = 1<<9 - 1
 )
 
-func tagOf(o *envelope.Order) uint8 {
+func tagOf(o *envelope.Order) uint16 {
 	terms := TermsOf(o)
 	return terms.tag()
 }
 
-func (t *Terms) tag() uint8 {
-	tag := tagKnown | uint8(t.Side)<<tagSide | uint8(t.TimeInForce)<<tagTimeInForce | uint8(t.Trigger)<<tagTrigger
+func (t *Terms) tag() uint16 {
+	tag := tagKnown | uint16(t.Side)<<tagSide | uint16(t.TimeInForce)<<tagTimeInForce
+	tag |= uint16(t.Trigger)<<tagTrigger | uint16(t.Link)<<tagLink
 	if t.ReduceOnly {
 		tag |= tagReduceOnly
 	}
 	return tag
 }
 
-func tagged(tag uint8) Terms {
+func tagged(tag uint16) Terms {
 	return Terms{
 		Known: tag&tagKnown != 0, ReduceOnly: tag&tagReduceOnly != 0, Side: unit.Side(tag >> tagSide & 1),
 		TimeInForce: envelope.TimeInForce(tag >> tagTimeInForce & 3), Trigger: envelope.Trigger(tag >> tagTrigger & 3),
+		Link: envelope.Link(tag >> tagLink & 3),
 	}
 }
 
@@ -79,7 +96,8 @@ func (t *Terms) Append(b []byte) []byte {
 	if !t.Known {
 		return append(b, 0)
 	}
-	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(append(b, t.tag()), t.Market), t.Price), t.Size)
+	b = wire.AppendUint(b, t.tag())
+	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(b, t.Market), t.Price), t.Size)
 	if t.Trigger != envelope.NoTrigger {
 		b = wire.AppendInt(b, t.TriggerPrice)
 	}
@@ -88,7 +106,7 @@ func (t *Terms) Append(b []byte) []byte {
 
 // Read decodes t.
 func (t *Terms) Read(r *wire.Reader) {
-	if *t = tagged(wire.UpTo[uint8](r, maxTag)); !t.Known {
+	if *t = tagged(wire.UpTo[uint16](r, maxTag)); !t.Known {
 		return
 	}
 	t.Market, t.Price, t.Size = wire.Uint[unit.Market](r), wire.Int[unit.Ticks](r), wire.Int[unit.Lots](r)

@@ -28,8 +28,9 @@ type traffic struct {
 	height   unit.Height
 	time     unit.Time
 	prices   []unit.Ticks
-	placed   [randomAccounts + walletAccounts][]unit.ID // recently
-	sent     []*envelope.Envelope                       // recently, or held back
+	placed   [randomAccounts + walletAccounts][]unit.ID   // recently
+	linked   [randomAccounts + walletAccounts][]OpenOrder // recently, in brackets
+	sent     []*envelope.Envelope                         // recently, or held back
 	deposits uint64
 	wallets  bool // some of it is EIP-712 requests
 	signed   bool // or else the signatures are only the right size, which is much faster
@@ -111,15 +112,23 @@ func (t *traffic) envelope() *envelope.Envelope {
 	}
 	actions := make([]envelope.Action, []int{1, 1, 1, 1, 2, 2, 3, 9}[t.IntN(8)])
 	for i := range actions {
-		if actions[i] = t.action(account); actions[i].Kind == envelope.Place {
+		actions[i] = t.action(account)
+	}
+	for t.oneIn(8) {
+		actions = append(actions, t.bracket(account)...)
+	}
+	for i := range actions {
+		if actions[i].Kind == envelope.Place {
 			ids := t.placed[account]
 			t.placed[account] = append(ids[max(0, len(ids)-30):], nonce+unit.ID(i))
 		}
 	}
+	e := unsigned(signature.KeyOf(randomKeys[key]), addressOf(account), nonce, actions...)
 	if t.signed {
-		return testkit.SignFor(randomKeys[key], addressOf(account), nonce, actions...)
+		e = testkit.SignFor(randomKeys[key], addressOf(account), nonce, actions...)
 	}
-	return unsigned(signature.KeyOf(randomKeys[key]), addressOf(account), nonce, actions...)
+	t.rememberLinked(account, e)
+	return e
 }
 
 func (t *traffic) target(account int) unit.ID {
@@ -169,6 +178,11 @@ func (t *traffic) accountAction(account int) envelope.Action {
 }
 
 func (t *traffic) order(account int) envelope.Order {
+	if t.oneIn(20) {
+		if o, ok := t.reprice(account); ok {
+			return o
+		}
+	}
 	o := envelope.Order{
 		Market: unit.Market(t.IntN(randomMarkets)), Side: unit.Side(t.IntN(2)), ReduceOnly: t.oneIn(10),
 		TimeInForce: []envelope.TimeInForce{envelope.Limit, envelope.Limit, envelope.PostOnly, envelope.PostOnly, envelope.IOC, envelope.FOK}[t.IntN(6)],

@@ -25,7 +25,7 @@ func guestsOf(w *workload.Workload) guests {
 func (s *orders) countGuestOrders(statement *block.Statement) {
 	for _, outcome := range statement.Outcomes {
 		order := block.Party{Account: statement.Account, Order: outcome.ID}
-		if outcome.Status == block.Resting || outcome.Status == block.Armed {
+		if outcome.Status.IsOpen() {
 			s.guestOrders[order] = true
 		} else if outcome.Status.Ends() {
 			delete(s.guestOrders, order)

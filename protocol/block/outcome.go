@@ -12,7 +12,7 @@ import (
 // Status is what became of an order or of another action.
 type Status uint8
 
-// An order may be Armed and then Resting, and ends at most once. Any other
+// An order may be Waiting, then Armed and then Resting, and ends at most once. Any other
 // action is Done or Refused, except that a cancel of one order that succeeds
 // shows only as that order's Cancelled.
 const (
@@ -26,13 +26,18 @@ const (
 
 	Done
 	Refused
+
+	Waiting // an exit that waits for its entry to fill
 )
+
+// IsOpen reports whether this is the status of an order that may still fill.
+func (s Status) IsOpen() bool { return s == Resting || s == Armed || s == Waiting }
 
 // Ends reports whether an order with this status can never fill again.
 func (s Status) Ends() bool { return s >= Filled && s <= Dropped }
 
 func (s Status) String() string {
-	return name(s, "resting", "armed", "filled", "cancelled", "expired", "dropped", "done", "refused")
+	return name(s, "resting", "armed", "filled", "cancelled", "expired", "dropped", "done", "refused", "waiting")
 }
 
 func name[N ~uint8](n N, names ...string) string {
@@ -79,7 +84,7 @@ func (o *Outcome) Append(b []byte) []byte {
 
 // Read decodes o.
 func (o *Outcome) Read(r *wire.Reader) {
-	o.ID, o.Status, o.Reason = wire.Uint[unit.ID](r), wire.UpTo(r, Refused), wire.Uint[refusal.Code](r)
+	o.ID, o.Status, o.Reason = wire.Uint[unit.ID](r), wire.UpTo(r, Waiting), wire.Uint[refusal.Code](r)
 	o.Filled = wire.Int[unit.Lots](r)
 	flags := wire.UpTo(r, hasClientID|hasEnvelope)
 	if flags&hasClientID != 0 {

@@ -65,4 +65,7 @@ func (d *Decoder) readActions(e *Envelope, r *wire.Reader) {
 		e.Actions[i].Read(r)
 		return merkle.Leaf(before[:len(before)-len(r.Rest())])
 	})
+	if err := checkBrackets(e.Actions); err != nil {
+		r.Fail("%v", err)
+	}
 }

@@ -121,7 +121,7 @@ func Sign(chainID string, key ed25519.PrivateKey, account unit.Address, nonce un
 	}
 	for i := range actions {
 		if actions[i].Kind == Place && !actions[i].Order.encodable() {
-			return nil, refusal.Errorf(refusal.Malformed, "action %d: unknown side, time in force or trigger, or a trigger price with no trigger", i)
+			return nil, refusal.Errorf(refusal.Malformed, "action %d: unknown side, time in force, trigger or link, or a trigger price with no trigger", i)
 		}
 	}
 	public := signature.KeyOf(key)

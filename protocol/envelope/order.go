@@ -38,6 +38,7 @@ type Order struct {
 	TimeInForce  TimeInForce
 	ReduceOnly   bool
 	Trigger      Trigger
+	Link         Link
 	Price        unit.Ticks // the worst at which it may trade
 	Size         unit.Lots
 	Expiry       unit.Height // the last block in which it may fill; but see Deadline
@@ -78,10 +79,18 @@ const (
 	clientIDFlag     = 1 << 7
 )
 
+// The flags have no room for a link. So an order with one has linked in place of its
+// trigger, and a second byte with the trigger in its two lowest bits and the link above them.
+const (
+	linked    = 3
+	linkShift = 2
+)
+
 // encodable reports whether append keeps o's meaning. A value too large for
 // its bits would spill into the next flag, and so sign a different order.
 func (o *Order) encodable() bool {
-	return o.Side <= unit.Sell && o.TimeInForce <= FOK && o.Trigger <= TakeProfit && (o.Trigger != NoTrigger || o.TriggerPrice == 0)
+	known := o.Side <= unit.Sell && o.TimeInForce <= FOK && o.Trigger <= TakeProfit && o.Link <= PositionExit
+	return known && (o.Trigger != NoTrigger || o.TriggerPrice == 0)
 }
 
 func (o *Order) append(b []byte) []byte {
@@ -95,7 +104,12 @@ func (o *Order) append(b []byte) []byte {
 	if o.ClientID != (unit.ClientID{}) {
 		flags |= clientIDFlag
 	}
-	b = wire.AppendUint(append(b, flags), o.Market)
+	if o.Link == Unlinked {
+		b = append(b, flags)
+	} else {
+		b = append(b, flags|linked<<triggerShift, byte(o.Trigger)|byte(o.Link)<<linkShift)
+	}
+	b = wire.AppendUint(b, o.Market)
 	b = wire.AppendUint(b, uint64(o.Price))
 	b = wire.AppendUint(b, uint64(o.Size))
 	b = wire.AppendUint(b, o.Expiry)
@@ -118,8 +132,9 @@ func (o *Order) read(r *wire.Reader) {
 	o.Side = unit.Side(flags >> sideShift & 1)
 	o.TimeInForce = TimeInForce(flags >> timeInForceShift & 3)
 	o.ReduceOnly = flags&reduceOnlyFlag != 0
-	if o.Trigger = Trigger(flags >> triggerShift & 3); o.Trigger > TakeProfit {
-		r.Fail("unknown trigger")
+	o.Trigger = Trigger(flags >> triggerShift & 3)
+	if o.Trigger == linked {
+		o.readLink(r)
 	}
 	o.Market = wire.Uint[unit.Market](r)
 	o.Price = unit.Ticks(wire.UpTo[uint64](r, math.MaxInt64))
@@ -135,6 +150,15 @@ func (o *Order) read(r *wire.Reader) {
 	}
 	if flags&clientIDFlag != 0 {
 		o.ClientID = readClientID(r)
+	}
+}
+
+func (o *Order) readLink(r *wire.Reader) {
+	second := wire.Uint[uint8](r)
+	o.Trigger = Trigger(second & 3)
+	o.Link = Link(second >> linkShift)
+	if o.Trigger > TakeProfit || o.Link == Unlinked || o.Link > PositionExit {
+		r.Fail("unknown trigger or link")
 	}
 }
 

@@ -47,9 +47,26 @@ func translate(m *eip712.Message, t *terms) ([]Action, error) {
 			if err := translateOrder(&a.Order, m, it, t); err != nil {
 				return nil, err
 			}
+			a.Order.Link = LinkOf(m, i)
 		}
 	}
+	if err := checkBrackets(actions); err != nil {
+		return nil, refusal.Errorf(refusal.BadRequest, "grouping %s: %v", eip712.Groupings[m.Grouping], err)
+	}
 	return actions, nil
+}
+
+// LinkOf is the part that a message's grouping gives to its item i.
+func LinkOf(m *eip712.Message, i int) Link {
+	switch {
+	case m.Grouping == eip712.PositionTPSL:
+		return PositionExit
+	case m.Grouping != eip712.NormalTPSL || len(m.Items) == 1:
+		return Unlinked
+	case i == 0:
+		return Entry
+	}
+	return EntryExit
 }
 
 func translateOrder(o *Order, m *eip712.Message, it *eip712.Item, t *terms) error {
@@ -57,10 +74,6 @@ func translateOrder(o *Order, m *eip712.Message, it *eip712.Item, t *terms) erro
 	switch {
 	case it.Asset >= genesis.MaxMarkets:
 		return unknownAsset(it.Asset)
-	case m.Grouping == eip712.NormalTPSL && len(m.Items) > 1:
-		return refusal.Errorf(refusal.BadRequest, "grouping normalTpsl is not supported, since no order here can wait for another: place the entry, and its exits once it fills")
-	case m.Grouping == eip712.PositionTPSL && !(it.ReduceOnly && it.Kind.Triggered() && it.Size > 0):
-		return refusal.Errorf(refusal.BadRequest, "grouping positionTpsl takes only reduce-only trigger orders with a size")
 	case m.Type.Modifies() && it.Target == 0 && !it.ByName():
 		return refusal.Errorf(refusal.OrderClosed, "there is no order 0")
 	case it.Price%s.tick != 0 || it.TriggerPrice%s.tick != 0:
@@ -86,6 +99,9 @@ func translateOrder(o *Order, m *eip712.Message, it *eip712.Item, t *terms) erro
 		o.Trigger = Stop
 	case eip712.TakeLimit, eip712.TakeMarket:
 		o.Trigger = TakeProfit
+	}
+	if o.IsExit() && o.Size == 0 {
+		o.Size = WholePosition
 	}
 	return nil
 }

@@ -820,7 +820,7 @@ type Outcome struct {
 	Sequence uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Account  string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
 	Id       uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
-	// An order may be "armed" and then "resting", and ends once: "filled",
+	// An order may be "waiting", then "armed", then "resting", and ends once: "filled",
 	// "cancelled", "expired" or "dropped". Another action is "done" or "refused".
 	Status string `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	// A refusal code, or empty.
@@ -3769,7 +3769,8 @@ type OpenOrder struct {
 	Market string                 `protobuf:"bytes,2,opt,name=market,proto3" json:"market,omitempty"`
 	Side   string                 `protobuf:"bytes,3,opt,name=side,proto3" json:"side,omitempty"`
 	Price  string                 `protobuf:"bytes,4,opt,name=price,proto3" json:"price,omitempty"`
-	// As signed, and how much of that has filled.
+	// As signed, and how much of that has filled. An exit of the whole position has
+	// the size "0" until it fires, and then the size that the position had.
 	Size   string `protobuf:"bytes,5,opt,name=size,proto3" json:"size,omitempty"`
 	Filled string `protobuf:"bytes,6,opt,name=filled,proto3" json:"filled,omitempty"`
 	// "limit", "post_only", "ioc" or "fok".
@@ -3782,8 +3783,16 @@ type OpenOrder struct {
 	Trigger      string `protobuf:"bytes,10,opt,name=trigger,proto3" json:"trigger,omitempty"`
 	TriggerPrice string `protobuf:"bytes,11,opt,name=trigger_price,json=triggerPrice,proto3" json:"trigger_price,omitempty"`
 	// It still waits for its trigger.
-	Armed         bool   `protobuf:"varint,12,opt,name=armed,proto3" json:"armed,omitempty"`
-	ClientId      string `protobuf:"bytes,13,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	Armed    bool   `protobuf:"varint,12,opt,name=armed,proto3" json:"armed,omitempty"`
+	ClientId string `protobuf:"bytes,13,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// Its part in a bracket: "entry", "entry_exit", "position_exit" or empty.
+	Link string `protobuf:"bytes,14,opt,name=link,proto3" json:"link,omitempty"`
+	// The same for the orders of one bracket, and otherwise 0.
+	Bracket uint64 `protobuf:"varint,15,opt,name=bracket,proto3" json:"bracket,omitempty"`
+	// It is an exit that waits for its entry to fill, and is not armed yet.
+	Waiting bool `protobuf:"varint,16,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// It is an exit that will close the whole position, whatever that is when it fires.
+	WholePosition bool `protobuf:"varint,17,opt,name=whole_position,json=wholePosition,proto3" json:"whole_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3907,6 +3916,34 @@ func (x *OpenOrder) GetClientId() string {
 		return x.ClientId
 	}
 	return ""
+}
+
+func (x *OpenOrder) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
+func (x *OpenOrder) GetBracket() uint64 {
+	if x != nil {
+		return x.Bracket
+	}
+	return 0
+}
+
+func (x *OpenOrder) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
+func (x *OpenOrder) GetWholePosition() bool {
+	if x != nil {
+		return x.WholePosition
+	}
+	return false
 }
 
 type GetBlockRequest struct {
@@ -5068,6 +5105,8 @@ type Order struct {
 	ReduceOnly    bool   `protobuf:"varint,14,opt,name=reduce_only,json=reduceOnly,proto3" json:"reduce_only,omitempty"`
 	Trigger       string `protobuf:"bytes,15,opt,name=trigger,proto3" json:"trigger,omitempty"`
 	TriggerPrice  string `protobuf:"bytes,16,opt,name=trigger_price,json=triggerPrice,proto3" json:"trigger_price,omitempty"`
+	Link          string `protobuf:"bytes,17,opt,name=link,proto3" json:"link,omitempty"`
+	WholePosition bool   `protobuf:"varint,18,opt,name=whole_position,json=wholePosition,proto3" json:"whole_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5212,6 +5251,20 @@ func (x *Order) GetTriggerPrice() string {
 		return x.TriggerPrice
 	}
 	return ""
+}
+
+func (x *Order) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
+func (x *Order) GetWholePosition() bool {
+	if x != nil {
+		return x.WholePosition
+	}
+	return false
 }
 
 // GetOrderRequest names an order by its ID or, if that is 0, by its client ID in hex.
@@ -6420,7 +6473,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x15GetOpenOrdersResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
 	"\x06orders\x18\x02 \x03(\v2\x15.halyard.v1.OpenOrderR\x06orders\x12\"\n" +
-	"\rnext_after_id\x18\x03 \x01(\x04R\vnextAfterId\"\xd8\x02\n" +
+	"\rnext_after_id\x18\x03 \x01(\x04R\vnextAfterId\"\xc7\x03\n" +
 	"\tOpenOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\tR\x06market\x12\x12\n" +
@@ -6436,7 +6489,11 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	" \x01(\tR\atrigger\x12#\n" +
 	"\rtrigger_price\x18\v \x01(\tR\ftriggerPrice\x12\x14\n" +
 	"\x05armed\x18\f \x01(\bR\x05armed\x12\x1b\n" +
-	"\tclient_id\x18\r \x01(\tR\bclientId\"\x91\x01\n" +
+	"\tclient_id\x18\r \x01(\tR\bclientId\x12\x12\n" +
+	"\x04link\x18\x0e \x01(\tR\x04link\x12\x18\n" +
+	"\abracket\x18\x0f \x01(\x04R\abracket\x12\x18\n" +
+	"\awaiting\x18\x10 \x01(\bR\awaiting\x12%\n" +
+	"\x0ewhole_position\x18\x11 \x01(\bR\rwholePosition\"\x91\x01\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x06format\x18\x02 \x01(\x0e2\x12.halyard.v1.FormatR\x06format\x12\x1f\n" +
@@ -6525,7 +6582,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05taker\x18\t \x01(\tR\x05taker\"q\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.halyard.v1.OrderR\x06orders\x120\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\x9e\x03\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xd9\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x16\n" +
@@ -6544,7 +6601,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\vreduce_only\x18\x0e \x01(\bR\n" +
 	"reduceOnly\x12\x18\n" +
 	"\atrigger\x18\x0f \x01(\tR\atrigger\x12#\n" +
-	"\rtrigger_price\x18\x10 \x01(\tR\ftriggerPrice\"X\n" +
+	"\rtrigger_price\x18\x10 \x01(\tR\ftriggerPrice\x12\x12\n" +
+	"\x04link\x18\x11 \x01(\tR\x04link\x12%\n" +
+	"\x0ewhole_position\x18\x12 \x01(\bR\rwholePosition\"X\n" +
 	"\x0fGetOrderRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1b\n" +

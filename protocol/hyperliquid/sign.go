@@ -52,6 +52,9 @@ func MessageOf(g *genesis.Genesis, nonce unit.ID, actions ...envelope.Action) (*
 		}
 		m.Type = t
 	}
+	if err := setGrouping(m, actions); err != nil {
+		return nil, err
+	}
 	domains := g.EIP712.Sources
 	if m.Type.ByOwner() {
 		domains, m.ChainID = g.EIP712.Chains, signingChainID
@@ -61,6 +64,23 @@ func MessageOf(g *genesis.Genesis, nonce unit.ID, actions ...envelope.Action) (*
 	}
 	m.Domain = domains[0]
 	return m, nil
+}
+
+// setGrouping gives m the grouping that stands for the actions' links, if there is one.
+func setGrouping(m *eip712.Message, actions []envelope.Action) error {
+	for i := range actions {
+		link := actions[i].Order.Link
+		switch {
+		case i == 0 && link == envelope.Entry:
+			m.Grouping = eip712.NormalTPSL
+		case i == 0 && link == envelope.PositionExit:
+			m.Grouping = eip712.PositionTPSL
+		}
+		if link != envelope.LinkOf(m, i) {
+			return refusal.Errorf(refusal.BadRequest, "action %d cannot be in such a request, which has one grouping", i)
+		}
+	}
+	return nil
 }
 
 // express adds a to m, and returns the type that m must have, or none if no type can say it.
@@ -106,6 +126,9 @@ func expressOrder(g *genesis.Genesis, m *eip712.Message, o *envelope.Order) eip7
 	price, priceFits := unit.Mul(unit.Decimal(o.Price), tick)
 	triggerPrice, triggerFits := unit.Mul(unit.Decimal(o.TriggerPrice), tick)
 	size, sizeFits := unit.Mul(unit.Decimal(o.Size), lot)
+	if o.ClosesWholePosition() {
+		size, sizeFits = 0, true
+	}
 	kind := [...]eip712.Kind{envelope.Limit: eip712.GTC, envelope.PostOnly: eip712.ALO, envelope.IOC: eip712.IOC}[o.TimeInForce]
 	if o.Trigger != envelope.NoTrigger {
 		kind = triggerKind(o.Trigger == envelope.TakeProfit, o.TimeInForce == envelope.IOC)
@@ -116,6 +139,8 @@ func expressOrder(g *genesis.Genesis, m *eip712.Message, o *envelope.Order) eip7
 	})
 	switch {
 	case !priceFits || !triggerFits || !sizeFits:
+		return ""
+	case o.Replaces != 0 && o.Link != envelope.Unlinked:
 		return ""
 	case o.Replaces != 0:
 		return eip712.BatchModify

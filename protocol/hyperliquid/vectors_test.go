@@ -107,7 +107,7 @@ func TestEveryVectorHasAnEnvelopeOrAReason(t *testing.T) {
 	f := readVectors(t)
 	refused := map[string]refusal.Code{
 		"startup-approveBuilderFee": refusal.BadRequest, "startup-setReferrer": refusal.BadRequest, "noop": refusal.BadRequest,
-		"entry-with-tp-and-sl": refusal.BadRequest, "tampered-size": refusal.UnknownAccount,
+		"tampered-size": refusal.UnknownAccount,
 	}
 	for _, v := range f.Cases {
 		e, err := f.open(v.Body)

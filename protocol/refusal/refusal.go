@@ -56,6 +56,10 @@ const (
 	BadRequest
 	NotTriggered
 	MatchLimit
+	PositionClosed
+	SiblingFilled
+	EntryUnfilled
+	ExitRefused
 )
 
 var names = [...]string{
@@ -72,6 +76,8 @@ var names = [...]string{
 	BadDeposit: "bad_deposit", TooManyKeys: "too_many_keys", BookReset: "book_reset",
 	Overloaded: "overloaded", CatchingUp: "catching_up", NotKept: "not_kept", BadRequest: "bad_request",
 	NotTriggered: "not_triggered", MatchLimit: "match_limit",
+	PositionClosed: "position_closed", SiblingFilled: "sibling_filled", EntryUnfilled: "entry_unfilled",
+	ExitRefused: "exit_refused",
 }
 
 func (c Code) String() string {

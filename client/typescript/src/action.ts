@@ -18,6 +18,8 @@ import { numberOf, Writer } from "./wire.js";
 
 const TIMES_IN_FORCE = ["limit", "post_only", "ioc", "fok"] as const;
 const TRIGGERS = [undefined, "stop", "take_profit"] as const;
+const LINKS = [undefined, "entry", "entry_exit", "position_exit"] as const;
+const LINKED = 3; // in place of the trigger: a second byte has the trigger and the link
 const MAX_UINT16 = 0xffff;
 const MAX_ATTESTATIONS = 16;
 const FIRST_DEADLINE = 2 ** 50; // no chain will reach it as a height, and as a time it is in 2005
@@ -40,6 +42,8 @@ export interface Order {
   expiry?: number;
   /** Keeps the order out of the book until the index reaches a price. */
   trigger?: { kind: "stop" | "take_profit"; price: Ticks };
+  /** Its part in a bracket. `bracket` and `positionExits` set it. */
+  link?: (typeof LINKS)[number];
   /** Cancel that order, and place this one only if that is what ended it. */
   replaces?: ID;
   /** 32 hex digits, not all zero. It comes back in the order's outcomes. */
@@ -138,14 +142,17 @@ function write(w: Writer, a: Action): Writer {
 function writeOrder(w: Writer, o: Order): Writer {
   if (o.expiry === undefined) throw malformed("the order has no expiry");
   if (o.replaces === 0) throw malformed("the order replaces order 0");
+  const trigger = numberOf(o.trigger && (o.trigger.kind ?? ""), TRIGGERS);
+  const link = numberOf(o.link, LINKS);
   const flags =
     numberOf(o.side, SIDES) |
     (numberOf(o.timeInForce ?? "limit", TIMES_IN_FORCE) << 1) |
     (o.reduceOnly ? 1 << 3 : 0) |
-    (numberOf(o.trigger && (o.trigger.kind ?? ""), TRIGGERS) << 4) |
+    ((link ? LINKED : trigger) << 4) |
     (o.replaces !== undefined ? 1 << 6 : 0) |
     (o.clientId !== undefined ? 1 << 7 : 0);
-  w.raw(Uint8Array.of(flags)).uint(o.market, MAX_UINT16).uint(o.price, MAX_INT64).uint(o.size, MAX_INT64).uint(o.expiry);
+  w.raw(link ? Uint8Array.of(flags, trigger | (link << 2)) : Uint8Array.of(flags));
+  w.uint(o.market, MAX_UINT16).uint(o.price, MAX_INT64).uint(o.size, MAX_INT64).uint(o.expiry);
   if (o.trigger) w.uint(o.trigger.price, MAX_INT64);
   if (o.replaces !== undefined) w.uint(o.replaces);
   if (o.clientId !== undefined) w.raw(clientIdBytes(o.clientId));

@@ -10,7 +10,7 @@ import type { Reader } from "./wire.js";
 
 const MAX_UINT32 = 0xffff_ffff;
 const FILL_KINDS = ["trade", "liquidation", "deleverage"] as const;
-const STATUSES = ["resting", "armed", "filled", "cancelled", "expired", "dropped", "done", "refused"] as const;
+const STATUSES = ["resting", "armed", "filled", "cancelled", "expired", "dropped", "done", "refused", "waiting"] as const;
 
 /** An order may be `armed` and then `resting`, and ends at most once. Any other action is `done` or `refused`. */
 export type Status = (typeof STATUSES)[number];

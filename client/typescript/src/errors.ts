@@ -42,6 +42,10 @@ export const REASONS: readonly string[] = [
   "bad_request",
   "not_triggered",
   "match_limit",
+  "position_closed",
+  "sibling_filled",
+  "entry_unfilled",
+  "exit_refused",
 ];
 
 const RETRYABLE = ["overloaded", "catching_up", "not_kept"];

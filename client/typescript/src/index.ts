@@ -6,6 +6,7 @@ export type { Book, Level } from "./book.js";
 export { type Abortable, Client, type Config, type Queries, type Subscription } from "./client.js";
 export { fetchGenesis, fetchTransport } from "./conn.js";
 export { HalyardError, Refusal } from "./errors.js";
+export { bracket, type Exit, marketExit, positionExits, WHOLE_POSITION } from "./exits.js";
 export * as api from "./gen/halyard/v1/exchange_pb.js";
 export { type Genesis, Market, marketNamed, parseGenesis, type Rules, type Validator } from "./genesis.js";
 export { pages } from "./history.js";

@@ -1,8 +1,9 @@
 // Getting one account's actions into blocks, and hearing what became of them.
 
-import { type Action, mayWait } from "./action.js";
+import { type Action, mayWait, type Order } from "./action.js";
 import type { Conn } from "./conn.js";
 import { blamesRequest, HalyardError, messageOf, Refusal } from "./errors.js";
+import { splitIntoEnvelopes } from "./exits.js";
 import { follow, type Source } from "./follow.js";
 import type { Rules } from "./genesis.js";
 import { type Pool, Rota } from "./pool.js";
@@ -60,9 +61,9 @@ export class Sender {
     await this.track();
     this.pool.throwIfEnded();
     const parcels: Parcel[] = [];
-    for (let i = 0; i < actions.length; i += MAX_ACTIONS) {
+    for (const batch of splitIntoEnvelopes(actions, MAX_ACTIONS)) {
       const envelope = this.signer.sign(
-        actions.slice(i, i + MAX_ACTIONS).map((a) => this.#withExpiry(a)),
+        batch.map((a) => this.#withExpiry(a)),
         this.pool.now(),
       );
       parcels.push({ envelope, receipt: new Verdict(), refusals: 0, unanswered: false, mayHaveActed: false });
@@ -98,7 +99,16 @@ export class Sender {
 
   #withExpiry(action: Action): Action {
     if (action.kind !== "place") return { ...action };
-    return { ...action, expiry: action.expiry ?? this.expiry(mayWait(action) ? this.lifetimeMs : IMMEDIATE_LIFETIME_MS) };
+    return { ...action, expiry: action.expiry ?? this.expiry(this.#lifetimeMsOf(action)) };
+  }
+
+  #lifetimeMsOf(order: Order): number {
+    if (order.link === "entry_exit" || order.link === "position_exit") {
+      // An exit ends with its position, and must not expire before that. The margin is for a validator that trails.
+      const longestMs = (this.rules.maxLifetime * this.rules.blockInterval) / 1000;
+      return Math.max(this.lifetimeMs, longestMs * 0.99);
+    }
+    return mayWait(order) ? this.lifetimeMs : IMMEDIATE_LIFETIME_MS;
   }
 
   /** Offers envelopes to validators in turn until each is received, or is refused twice, or has grown too old to be taken. */

@@ -37,6 +37,7 @@ function actionOf(f: any): Action {
       timeInForce: (["limit", "post_only", "ioc", "fok"] as const)[f.time_in_force],
       reduceOnly: f.reduce_only,
       trigger: f.trigger && { kind: f.trigger === 1 ? "stop" : "take_profit", price: BigInt(f.trigger_price) },
+      link: ([undefined, "entry", "entry_exit", "position_exit"] as const)[f.link ?? 0],
       replaces: f.replaces,
       clientId: f.client_id,
     },

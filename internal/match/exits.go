@@ -1,0 +1,266 @@
+package match
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/internal/grow"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// This file has the rules by which one order's end, or a position's, reaches other orders:
+//
+//   - Every reduce-only order ends when its position is closed or turned round.
+//   - An entry's exits wait, on the book's Dormant ladder, until the entry has filled.
+//   - An exit that fills in full ends its sibling.
+//
+// A bracket goes by the ID of its first order as that was signed. The book keeps that ID
+// with each order of the bracket, and a replacement takes it over.
+//
+// Orders often end where the book must not change otherwise: in a taker's walk, or on
+// several goroutines. So an end is only noted, and settleExits acts on the notes
+// before the next order is placed.
+
+// A bracketNote says that something has happened which a bracket's exits must follow.
+type bracketNote struct {
+	trader  *trader
+	bracket unit.ID
+	link    envelope.Link // of the order that it happened to
+}
+
+// A membership is an order's place in a bracket. The zero value is that of an order in none.
+type membership struct {
+	bracket unit.ID
+	dormant bool // the order is an exit whose entry has yet to fill
+}
+
+// listBracket lists the bracket that begins with action first, and returns its length.
+// An entry is listed after its exits. So they are in the book before it can fill, and
+// it can be held back if the book refuses one of them.
+func (r *run) listBracket(t *trader, e posting, first int) int {
+	length := envelope.BracketLen(e.Actions[first:])
+	for _, link := range []envelope.Link{envelope.PositionExit, envelope.EntryExit, envelope.Entry} {
+		for i := first; i < first+length; i++ {
+			if e.Actions[i].Order.Link != link {
+				continue
+			}
+			p := e.placement(t, i)
+			p.membership = membership{bracket: e.ID(first), dormant: link == envelope.EntryExit}
+			if p.order.Replaces != 0 {
+				r.replace(p)
+			} else {
+				t.desk.placements = grow.Append(t.desk.placements, p)
+			}
+		}
+	}
+	return length
+}
+
+// inherit puts a replacement in the bracket of the order with that ID, if it can play
+// the same part there. Call it before that order is cancelled.
+func (r *run) inherit(p *placement, target unit.ID) {
+	if h := p.trader.Find(target); h != 0 {
+		r.inheritFrom(p, h)
+	} else if i, listed := p.trader.desk.replacing[subject{p.trader, target}]; listed {
+		old := &p.trader.desk.placements[i]
+		p.succeed(TermsOf(&old.order), old.membership)
+	}
+}
+
+func (r *run) inheritFrom(p *placement, h book.Handle) {
+	if bracket := r.book.Bracket(h); bracket != 0 {
+		o, _ := r.book.Order(h)
+		old := tagged(o.Tag)
+		old.Market = o.Market
+		p.succeed(old, membership{bracket: bracket, dormant: o.Ladder == book.Dormant})
+	}
+}
+
+func (p *placement) succeed(old Terms, place membership) {
+	o := &p.order
+	samePart := o.IsExit()
+	if old.Link == envelope.Entry {
+		samePart = !o.ReduceOnly
+	}
+	if o.Link == envelope.Unlinked && samePart && o.Market == old.Market && o.Side == old.Side {
+		o.Link = old.Link
+		p.membership = place
+	}
+}
+
+// placeReplacedExits places the exits that replace other orders, ahead of all that can
+// trade. Otherwise the position could be closed and opened again, or the entry fill,
+// while neither the old exit nor the new one was in the book to follow that.
+func (r *run) placeReplacedExits() {
+	var exits []*placement
+	for i := range r.desks {
+		d := &r.desks[i]
+		for _, listed := range d.replacedExits {
+			exits = append(exits, &d.placements[listed])
+		}
+	}
+	slices.SortStableFunc(exits, func(x, y *placement) int { return cmp.Compare(x.position, y.position) })
+	for _, p := range exits {
+		if !p.concluded {
+			r.placeOne(p)
+			p.concluded = true
+		}
+	}
+}
+
+// checkBracket says why an order cannot take its part in its bracket, if it cannot.
+func (r *run) checkBracket(p *placement) refusal.Code {
+	o := &p.order
+	switch {
+	case o.Link == envelope.Entry:
+		if p.fired == nil && !r.exitsAreWaiting(p) {
+			return refusal.ExitRefused
+		}
+	case !p.dormant && r.tradable(p.trader, o, o.Size) == 0:
+		return refusal.NothingToReduce
+	}
+	return refusal.None
+}
+
+// exitsAreWaiting reports whether the book has taken every exit that was signed with an entry.
+func (r *run) exitsAreWaiting(entry *placement) bool {
+	if entry.Actions[entry.index].Order.Link != envelope.Entry {
+		return true // it has inherited its exits
+	}
+	for i := 1; i < envelope.BracketLen(entry.Actions[entry.index:]); i++ {
+		h := entry.trader.Find(entry.id + unit.ID(i))
+		if h == 0 || r.book.Bracket(h) != entry.bracket {
+			return false
+		}
+	}
+	return true
+}
+
+// fitToPosition gives an exit of the whole position its size, as it fires.
+func (r *run) fitToPosition(p *placement) {
+	if !p.order.ClosesWholePosition() {
+		return
+	}
+	if held := r.tradable(p.trader, &p.order, p.order.Size); held > 0 {
+		p.order.Size = held
+	}
+}
+
+// noteOutcome notes what an outcome of an order in a bracket means for the bracket's exits.
+func (r *run) noteOutcome(t *trader, bracket unit.ID, link envelope.Link, out *block.Outcome) {
+	d := t.desk
+	note := bracketNote{t, bracket, link}
+	entryEnded := link == envelope.Entry && out.Status.Ends()
+	switch {
+	case out.Status == block.Filled:
+		d.filledInBrackets = append(d.filledInBrackets, note)
+	case entryEnded && out.Filled > 0 && out.Status != block.Cancelled:
+		// The owner did not choose to stop the entry short, so what it did open gets its exits.
+		d.filledInBrackets = append(d.filledInBrackets, note)
+	case entryEnded, out.Status == block.Waiting:
+		d.maybeOrphaned = append(d.maybeOrphaned, note)
+	}
+}
+
+// settleExits follows up the orders in brackets that have filled, and the positions
+// that have ended, since it was last called. Call it after every step that can make a fill.
+func (r *run) settleExits() {
+	for _, note := range r.takeFilledInBrackets() {
+		if note.link == envelope.Entry {
+			r.armExits(note.trader, note.bracket)
+		} else {
+			r.dropSiblings(note.trader, note.bracket)
+		}
+	}
+	closed := slices.Clone(r.draft.ClosedPositions()[r.settledPositions:])
+	r.settledPositions += len(closed)
+	slices.SortStableFunc(closed, func(x, y ledger.ClosedPosition) int { return cmp.Compare(x.Market, y.Market) })
+	for _, position := range closed {
+		t := r.trader(position.Account)
+		for _, h := range t.TiedToPosition(position.Market, book.PositionClosedBy(position.ClosingSide)) {
+			r.end(t, h, block.Dropped, refusal.PositionClosed)
+		}
+	}
+	r.unsettled = false
+}
+
+// takeFilledInBrackets empties the desks' notes. It sorts them by account, since the
+// order in which exits are armed decides which fires first.
+func (r *run) takeFilledInBrackets() (notes []bracketNote) {
+	for i := range r.desks {
+		if d := &r.desks[i]; len(d.filledInBrackets) > 0 {
+			notes = append(notes, d.filledInBrackets...)
+			d.filledInBrackets = nil
+		}
+	}
+	slices.SortStableFunc(notes, func(x, y bracketNote) int {
+		first, second := x.trader.Address(), y.trader.Address()
+		return bytes.Compare(first[:], second[:])
+	})
+	return notes
+}
+
+// armExits wakes the exits of an entry that has filled. An entry need not leave a position
+// for them: it may only have closed an opposite one.
+func (r *run) armExits(t *trader, bracket unit.ID) {
+	for _, h := range t.InBracket(bracket) {
+		if o, _ := r.book.Order(h); o.Ladder != book.Dormant {
+			continue
+		}
+		p := r.lift(h, r.excerpt(h))
+		out := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Status: block.Dropped, Reason: refusal.NothingToReduce}
+		if r.tradable(t, &p.order, p.order.Size) > 0 {
+			out.Status = r.add(p, triggerLadder(&p.order), p.order.TriggerPrice, p.order.Size)
+			out.Reason = refusal.None
+		}
+		r.report(t, out, TermsOf(&p.order))
+	}
+}
+
+// dropSiblings ends the other exit of a bracket in which one has filled. An exit of the
+// whole position is spared as long as some of the position is left for it to protect.
+func (r *run) dropSiblings(t *trader, bracket unit.ID) {
+	for _, h := range t.InBracket(bracket) {
+		sibling := &r.excerpt(h).Action.Order
+		if !sibling.ClosesWholePosition() || r.tradable(t, sibling, sibling.Size) == 0 {
+			r.end(t, h, block.Dropped, refusal.SiblingFilled)
+		}
+	}
+}
+
+// dropOrphans ends the exits that wait for an entry which is no longer open. It comes
+// last in a block, because until then a replacement may take the entry's place.
+func (r *run) dropOrphans(d *desk) {
+	slices.SortFunc(d.maybeOrphaned, func(x, y bracketNote) int { return cmp.Compare(x.bracket, y.bracket) })
+	for _, note := range d.maybeOrphaned {
+		members := note.trader.InBracket(note.bracket)
+		if slices.ContainsFunc(members, r.isEntry) {
+			continue
+		}
+		for _, h := range members {
+			if o, _ := r.book.Order(h); o.Ladder == book.Dormant {
+				r.end(note.trader, h, block.Dropped, refusal.EntryUnfilled)
+			}
+		}
+	}
+}
+
+func (r *run) isEntry(h book.Handle) bool {
+	o, _ := r.book.Order(h)
+	return tagged(o.Tag).Link == envelope.Entry
+}
+
+// positionOf is the position with which an order on that ladder ends, if there is one.
+// A dormant exit has none yet: it is for the position that its entry will open.
+func positionOf(o *envelope.Order, ladder book.Ladder) book.Position {
+	if !o.ReduceOnly || ladder == book.Dormant {
+		return book.NoPosition
+	}
+	return book.PositionClosedBy(o.Side)
+}
