@@ -211,7 +211,7 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 	}
 	t.filled = o.Filled
 	t.first.give(Result{Outcome: o}, nil)
-	if o.Status != block.Resting && o.Status != block.Armed {
+	if !o.Status.IsOpen() {
 		k.finish(t, Result{Outcome: o}, nil)
 	}
 }

@@ -66,15 +66,13 @@ func (d *driver) add(books []*Book) {
 		o.Evidence = append(o.Evidence, byte(d.Uint32()))
 	}
 	o.name[0] = byte(d.IntN(3))
-	o.Bracket = unit.ID(d.IntN(3))
-	o.TiedTo = Position(d.IntN(3))
 	for _, b := range books {
 		a := b.Account(o.account)
 		if b.Used(a, o.ID) {
 			return
 		}
 		b.Use(a, o.ID)
-		b.Add(a, o.Order, b.KeepInBracket(a, o.name, o.Bracket, o.Evidence, Ends{Front: int(o.ID % 3), Back: int(o.ID % 5 / 4 * 9)}))
+		b.Add(a, o.Order, b.Keep(a, o.name, o.Evidence, Ends{Front: int(o.ID % 3), Back: int(o.ID % 5 / 4 * 9)}))
 		b.Mark(a, Named(o.name), o.ID)
 		b.SetDeadline(a, unit.Time(o.Expiry))
 	}

@@ -309,7 +309,11 @@ func (s *script) describe(result *Result) string {
 	})
 	for _, statement := range statements {
 		for _, o := range statement.Outcomes {
-			line := fmt.Sprintf("%s: %s %v", s.traders[statement.Account], cmp.Or(s.sources[o.Envelope], s.label(o.ID)), o.Status)
+			label := s.label(o.ID)
+			if source := s.sources[o.Envelope]; source != "" && s.sent[source].Nonce == s.ids[label] {
+				label = source // it may have been signed under another label's ID
+			}
+			line := fmt.Sprintf("%s: %s %v", s.traders[statement.Account], label, o.Status)
 			if o.Reason != refusal.None {
 				line += fmt.Sprintf(" (%v)", o.Reason)
 			}

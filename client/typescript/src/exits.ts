@@ -1,7 +1,7 @@
 // Stop-losses and take-profits that belong to an order or to a position. docs/trading.md has their rules.
 
 import { type Action, marketOrder, type Order } from "./action.js";
-import type { Lots, Side, Ticks } from "./unit.js";
+import type { Lots, Side } from "./unit.js";
 
 /** The size of an exit that closes the position, whatever that is when the exit fires. */
 export const WHOLE_POSITION: Lots = 500_000_000_000n;
@@ -46,7 +46,7 @@ function attach(exit: Exit, link: Order["link"], market: number, side: Side, siz
 /** Cuts actions into runs of at most `most`, and never inside a bracket. */
 export function splitIntoEnvelopes(actions: Action[], most: number): Action[][] {
   const runs: Action[][] = [];
-  for (let next = 0; next < actions.length; ) {
+  for (let next = 0; next < actions.length;) {
     const together = actions.slice(next, next + bracketLength(actions.slice(next, next + 3)));
     const last = runs.at(-1);
     if (last && last.length + together.length <= most) last.push(...together);

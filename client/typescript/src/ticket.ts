@@ -54,7 +54,7 @@ interface Entry {
   doubtful: boolean;
 }
 
-const isOpen = ({ status }: Outcome) => status === "resting" || status === "armed";
+const isOpen = ({ status }: Outcome) => status === "resting" || status === "armed" || status === "waiting";
 
 /** Another of the account's keys may have used the entry's ID, so an outcome under that ID is the entry's only if it says so. */
 function isOf(entry: Entry, outcome: Outcome): boolean {
