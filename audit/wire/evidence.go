@@ -20,7 +20,7 @@ func (v *Verifier) ProveLie(kind string, accused int, proof [][]byte) error {
 	case accused < 0 || accused >= len(v.keys):
 		return errors.New("there is no such validator")
 	case kind == InvalidProposal && len(proof) == 2:
-		return v.proveProposal(v.keys[accused], parseMessage(proof[0]), parseMessage(proof[1]))
+		return v.proveProposal(v.keys[accused], parseMessage(proof[0]), proof[1])
 	case kind == DoubleVote && len(proof) == 1:
 		votes := parseMessage(proof[0])
 		return v.proveDoubleVote(v.keys[accused], parseMessage(votes.bytes(1)), parseMessage(votes.bytes(2)))
@@ -28,7 +28,7 @@ func (v *Verifier) ProveLie(kind string, accused int, proof [][]byte) error {
 	return errors.New("the evidence does not have the parts of its kind")
 }
 
-func (v *Verifier) proveProposal(key []byte, proposal, block message) error {
+func (v *Verifier) proveProposal(key []byte, proposal message, block []byte) error {
 	content := step(proposal.number(1), proposal.number(2), proposal.number(3))
 	if lockedRound := proposal.number(4); lockedRound != 0 {
 		content = putUint(append(content, 4<<3), lockedRound)
@@ -37,10 +37,20 @@ func (v *Verifier) proveProposal(key []byte, proposal, block message) error {
 	if !v.signedBy(key, putBytes(nil, content), proposal.bytes(7)) {
 		return errors.New("the accused did not sign the proposal")
 	}
-	if !bytes.Equal(blockHash(proposal, 5), headerHash(parseMessage(block.bytes(1)))) {
+	// A proposal names its block by two hashes, and the lie may be that they disagree.
+	header := parseMessage(parseMessage(block).bytes(1))
+	if !bytes.Equal(blockHash(proposal, 5), headerHash(header)) && !namesParts(proposal, block) {
 		return errors.New("the proposal names another block")
 	}
 	return nil
+}
+
+// namesParts reports whether a proposal's hash of its parts is that of these bytes.
+func namesParts(proposal message, block []byte) bool {
+	const partBytes = 64 << 10
+	parts := slices.Collect(slices.Chunk(block, partBytes))
+	partSetHeader := parseMessage(parseMessage(proposal.bytes(5)).bytes(2))
+	return len(parts) > 0 && bytes.Equal(partSetHeader.bytes(2), merkleRoot(parts...))
 }
 
 func (v *Verifier) proveDoubleVote(key []byte, a, b message) error {

@@ -126,20 +126,18 @@ func (d *direct) Receive(e p2p.Envelope) {
 	d.links[from].inbox.receive(m, d.open, d.deliver)
 }
 
-// deliver hands a message to CometBFT. Its reactor counts on the connection to
-// recover from a panic at a malformed one, but a held message has left that.
+// deliver passes on a vote, a proposal or a part that is due, and drops a peer
+// that sent what no honest one would. CometBFT panics at some malformed messages.
 func (d *direct) deliver(e p2p.Envelope) {
-	if d.admitEarlyVote(e) {
-		return
-	}
-	if err := catch(func() error { d.Reactor.Receive(e); return nil }); err != nil {
+	if err := catch(func() error { return d.engine.takeIn(e) }); err != nil {
 		d.Switch.StopPeerForError(e.Src, err)
 	}
 }
 
-// open is the newest position whose messages CometBFT will take.
+// open is the newest position whose messages CometBFT will take. It takes none
+// until it has replayed its log.
 func (d *direct) open() position {
-	if d.WaitSync() {
+	if !d.engine.running.Load() {
 		return position{}
 	}
 	return d.engine.schedule.position()
@@ -193,10 +191,19 @@ func (d *direct) sendBlock(proposal *types.Proposal, txs types.Txs, set *types.P
 
 func messagesOf(proposal *cmtproto.Proposal, set *types.PartSet) (head p2p.Envelope, parts []p2p.Envelope) {
 	for i := range int(set.Total()) {
-		part, _ := set.GetPart(i).ToProto() // fails only for a missing part
-		parts = append(parts, p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: proposal.Height, Round: proposal.Round, Part: *part}})
+		parts = append(parts, partMessage(roundOf(proposal), set.GetPart(i)))
 	}
-	return p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.Proposal{Proposal: *proposal}}, parts
+	return proposalMessage(proposal), parts
+}
+
+func proposalMessage(proposal *cmtproto.Proposal) p2p.Envelope {
+	return p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.Proposal{Proposal: *proposal}}
+}
+
+func partMessage(at position, part *types.Part) p2p.Envelope {
+	encoded, _ := part.ToProto() // It fails only for a missing part.
+	message := &cmtcons.BlockPart{Height: at.height, Round: at.round, Part: *encoded}
+	return p2p.Envelope{ChannelID: consensus.DataChannel, Message: message}
 }
 
 // group returns the range of validators that share relays with v: about √n of them.
@@ -208,7 +215,7 @@ func (d *direct) group(v int) (first, end int) {
 
 // sendThroughRelays deals the parts out among the live members of each group,
 // so that the proposer uploads √n copies of the block and not n. Each relay gets
-// the proposal first, because CometBFT drops a part that arrives before it.
+// the proposal first, because a part that arrives before it is dropped.
 func (d *direct) sendThroughRelays(head p2p.Envelope, parts []p2p.Envelope) {
 	head.ChannelID = relayChannel
 	for v := 0; v < len(d.links); {

@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -64,7 +63,7 @@ type wanted struct {
 	block *proved
 }
 
-// A proved block has come with a valid commit.
+// A proved block has come with a valid commit, and has passed the intake's rules.
 type proved struct {
 	*types.Block
 	parts  *types.PartSet
@@ -281,10 +280,12 @@ func (e *Engine) prove(sent *sentBlock) (*proved, error) {
 	if !parts.HasHeader(commit.BlockID.PartSetHeader) {
 		return nil, errors.New("its commit is for other bytes")
 	}
-	var encoded cmtproto.Block
-	if err := encoded.Unmarshal(sent.Block); err != nil {
-		return nil, fmt.Errorf("decoding it: %w", err)
+	block, err := e.rules().Check(commit.Height, parts)
+	if err != nil {
+		return nil, err
 	}
-	block, err := types.BlockFromProto(&encoded)
-	return &proved{block, parts, commit, sent}, err
+	if !block.HashesTo(commit.BlockID.Hash) {
+		return nil, errors.New("its commit is for another header")
+	}
+	return &proved{block, parts, commit, sent}, nil
 }

@@ -18,8 +18,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
-
-	"github.com/halyard-exchange/halyard/internal/skip"
 )
 
 // ticker is consensus.TimeoutTicker, generic because its message type is private.
@@ -58,6 +56,7 @@ func (w *timeoutWatcher[T]) Chan() <-chan T {
 	if w.unlogged.Len() > 0 {
 		return nil
 	}
+	w.engine.noteCollecting()
 	return w.ticker.Chan()
 }
 
@@ -123,27 +122,6 @@ func (e *Engine) sendOwnBlock() {
 	}
 }
 
-// admitEarlyVote hands over a vote for a round that its sender may have reached
-// by passing others over. CometBFT lets each peer open only two rounds beyond
-// the next and drops its votes for the rest, so each such round plays a peer.
-// It reports false for any other message.
-func (d *direct) admitEarlyVote(e p2p.Envelope) bool {
-	m, ok := e.Message.(*cmtcons.Vote)
-	if !ok || e.ChannelID != consensus.VoteChannel {
-		return false
-	}
-	round, next := m.Vote.GetRound(), d.open().round+1
-	if round <= next || round > next+skip.LastRound(len(d.links)) {
-		return false
-	}
-	vote, err := types.VoteFromProto(m.Vote)
-	if err != nil || vote.ValidateBasic() != nil {
-		return false
-	}
-	_, _ = d.engine.state.AddVote(vote, p2p.ID(fmt.Sprint("round ", round))) // only queues it
-	return true
-}
-
 // noteFailure watches the log: it is the only place where CometBFT says why its
 // consensus goroutine has died.
 func (e *Engine) noteFailure(msg string, keyvals []any) {
@@ -160,12 +138,13 @@ func (e *Engine) abort(err error) error {
 
 // ingest has consensus commit a block that was decided without it. The block's
 // commit has been checked, so if it is invalid this validator has diverged.
+// Its last commit is not checked again, since the intake's rules have done that.
 func (e *Engine) ingest(b *proved) error {
 	state := e.state.GetState()
 	if b.Height <= state.LastBlockHeight {
 		return nil
 	}
-	candidate, err := consensus.NewIngestCandidate(b.Block, b.parts, b.commit, nil, e.executor.ValidateBlock)
+	candidate, err := consensus.NewIngestCandidate(b.Block, b.parts, b.commit, nil, e.executor.ValidateBlockSkipLastCommit)
 	if err == nil {
 		err = candidate.Verify(state)
 	}
@@ -224,25 +203,6 @@ func mendFirstStep(m p2p.Envelope) {
 	if step, ok := m.Message.(*cmtcons.NewRoundStep); ok && step.Height == 1 {
 		step.LastCommitRound = -1
 	}
-}
-
-// begin replays the log and starts consensus, or fails the engine.
-func (r *votingReactor) begin(state sm.State) bool {
-	e := r.engine
-	err := catch(func() error {
-		if err := markWAL(e.cfg.consensus().WalFile(), state.LastBlockHeight); err != nil {
-			return fmt.Errorf("write-ahead log: %w", err)
-		}
-		e.reactor.SwitchToConsensus(state, false)
-		return nil
-	})
-	if e.running.Store(err == nil); err == nil && len(e.cfg.Peers) == 0 && e.signer.aheadOfLog(state.LastBlockHeight+1) {
-		err = fmt.Errorf("%w: the write-ahead log has lost a vote, and there is no peer to hand it back", ErrDamaged)
-	}
-	if err != nil {
-		e.fail(err)
-	}
-	return err == nil
 }
 
 // Stop would wait for ever for a consensus goroutine that never started.

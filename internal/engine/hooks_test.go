@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -93,33 +92,6 @@ func TestSilentEventBusNeverBlocks(t *testing.T) {
 	}
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-func TestMarkWALKeepsOnlyALogThatHasTheMark(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "wal", "wal")
-	has := func(height int64) (found bool) {
-		err := withWAL(path, func(wal *consensus.BaseWAL) error {
-			rest, ok, err := wal.SearchForEndHeight(height, &consensus.WALSearchOptions{})
-			if found = ok; ok {
-				return rest.Close()
-			}
-			return err
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return found
-	}
-	if err := markWAL(path, 5); err != nil || !has(5) {
-		t.Fatalf("a new log was not marked: %v", err)
-	}
-	err := withWAL(path, func(wal *consensus.BaseWAL) error { return wal.WriteSync(consensus.EndHeightMessage{Height: 6}) })
-	if err = errors.Join(err, markWAL(path, 6)); err != nil || !has(5) || !has(6) {
-		t.Fatalf("a marked log was not left alone: %v", err)
-	}
-	if err := markWAL(path, 9); err != nil || !has(9) {
-		t.Fatalf("the mark is missing after block sync: %v", err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/conduct"
@@ -38,34 +39,44 @@ func (trusting) NextUp()                              {}
 func (trusting) Overdue(int)                          {}
 func (trusting) Caught(conduct.Lie)                   {}
 
-// reportInvalid blames the round's proposer, whose signature CometBFT has
-// checked, for a block that the app rejects, and gives up the round. An honest proposer only ever
-// repeats a block that a quorum has voted for.
+// reportInvalid blames the round's proposer, whose signature CometBFT has checked,
+// for a block that the app rejects, and gives up the round. An honest proposer only
+// ever repeats a block that a quorum has voted for.
 func (e *Engine) reportInvalid(why error) {
 	proposal, block := e.proposed()
-	proposer := e.schedule.proposer(position{proposal.GetHeight(), proposal.GetRound()})
+	if proposal == nil {
+		return
+	}
+	encoded, _ := block.Marshal() // It cannot fail, as the block was decoded from this form.
+	e.blame(proposal, encoded, why)
+	e.giveUp(roundOf(proposal)) // This comes last, so that the next proposer knows why.
+}
+
+// blame reports the validator that signed a proposal for an invalid block.
+func (e *Engine) blame(proposal *cmtproto.Proposal, block []byte, why error) {
+	proposer := e.schedule.proposer(roundOf(proposal))
 	if proposer < 0 {
 		return
 	}
-	defer e.giveUp(roundOf(proposal)) // last, so that the next proposer knows why
-	signed, _ := proposal.Marshal()   // cannot fail: both were decoded from these forms
-	encoded, _ := block.Marshal()
+	signed, _ := proposal.Marshal() // It cannot fail, as the proposal was decoded from this form.
 	e.cfg.Monitor.Caught(conduct.Lie{
-		Validator: unit.Validator(proposer), Kind: conduct.InvalidProposal, Time: unit.TimeOf(time.Now()),
-		Detail: fmt.Sprintf("height %d, round %d: %v", proposal.Height, proposal.Round, why), Proof: [][]byte{signed, encoded},
+		Validator: unit.Validator(proposer),
+		Kind:      conduct.InvalidProposal,
+		Time:      unit.TimeOf(time.Now()),
+		Detail:    fmt.Sprintf("height %d, round %d: %v", proposal.Height, proposal.Round, why),
+		Proof:     [][]byte{signed, block},
 	})
 }
 
-// reportDoubleVotes passes on the evidence that CometBFT has gathered, verified
-// and committed in the block of that height.
-func (e *Engine) reportDoubleVotes(height int64) {
-	for _, evidence := range e.stores.blocks.LoadBlock(height).Evidence.Evidence {
-		if double, ok := evidence.(*types.DuplicateVoteEvidence); ok {
-			vote := double.VoteA
-			e.cfg.Monitor.Caught(conduct.Lie{
-				Validator: unit.Validator(e.roster.index(vote.ValidatorAddress)), Kind: conduct.DoubleVote, Time: unit.TimeOf(double.Timestamp),
-				Detail: fmt.Sprintf("height %d, round %d", vote.Height, vote.Round), Proof: [][]byte{double.Bytes()},
-			})
-		}
-	}
+// reportDoubleVote passes on a proof that a block has committed. The lie is dated
+// by that block, because the date in the proof is whatever its proposer wrote.
+func (e *Engine) reportDoubleVote(proof *types.DuplicateVoteEvidence, committed time.Time) {
+	vote := proof.VoteA
+	e.cfg.Monitor.Caught(conduct.Lie{
+		Validator: unit.Validator(e.roster.index(vote.ValidatorAddress)),
+		Kind:      conduct.DoubleVote,
+		Time:      unit.TimeOf(committed),
+		Detail:    fmt.Sprintf("height %d, round %d", vote.Height, vote.Round),
+		Proof:     [][]byte{proof.Bytes()},
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"github.com/cometbft/cometbft/types"
 )
 
 const (
@@ -103,7 +104,7 @@ func (r *repair) run() {
 		case <-r.direct.engine.ctx.Done():
 			return
 		case <-ticker.C:
-			r.tick(time.Now(), r.direct.engine.poll.awaited())
+			r.tick(time.Now(), r.direct.engine.poll.awaited() || r.direct.engine.blocks.Stranded())
 		}
 	}
 }
@@ -147,6 +148,7 @@ func (r *repair) askNext(now time.Time) {
 // gossip to it. A new session starts with a blank record of what the peer holds.
 func (r *repair) help(l *link, e p2p.Envelope, at position) {
 	defer r.drawOn(l, at)
+	defer r.shareParts(l, at)
 	reactor := r.direct.Reactor
 	if s := l.session.Load(); s != nil && s.Peer == e.Src && s.renew() {
 		reactor.Receive(e)
@@ -171,6 +173,20 @@ func (r *repair) drawOn(l *link, at position) {
 	}
 }
 
+// shareParts sends a peer what has come of a block that is incomplete here. If a
+// relay in every group has failed, only such pieces put together make it whole.
+func (r *repair) shareParts(l *link, at position) {
+	proposal, parts := r.direct.engine.blocks.Partial(at.height, at.round)
+	parts = l.session.Load().unshared(at, parts)
+	if len(parts) == 0 {
+		return
+	}
+	l.send(proposalMessage(proposal.ToProto()))
+	for _, part := range parts {
+		l.send(partMessage(at, part))
+	}
+}
+
 // A session is a peer as CometBFT's gossip sees it: one that leaves for good
 // when its lease runs out.
 type session struct {
@@ -178,6 +194,30 @@ type session struct {
 	mu    sync.Mutex
 	until time.Time
 	drawn time.Time
+
+	sharedAt position
+	shared   map[uint32]bool // the parts of that round's block that have been sent
+}
+
+// unshared returns the parts that this session has not sent yet, and counts them
+// as sent. It never goes back a round, or a peer could ask for them without end.
+func (s *session) unshared(at position, parts []*types.Part) (fresh []*types.Part) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(parts) == 0 || s.sharedAt.after(at) {
+		return nil
+	}
+	if at.after(s.sharedAt) {
+		s.sharedAt = at
+		s.shared = map[uint32]bool{}
+	}
+	for _, part := range parts {
+		if !s.shared[part.Index] {
+			s.shared[part.Index] = true
+			fresh = append(fresh, part)
+		}
+	}
+	return fresh
 }
 
 // mayDraw bounds the votes that a peer's announcements can have us send.

@@ -52,6 +52,16 @@ func (s *seenVotes) open(height int64, ballots *cstypes.HeightVoteSet) {
 	s.ballots = ballots
 }
 
+// counted returns CometBFT's votes for a height, or nil if it has not begun that height.
+func (s *seenVotes) counted(height int64) *cstypes.HeightVoteSet {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.height != height {
+		return nil
+	}
+	return s.ballots
+}
+
 // note records a message from a peer's connection, if it is that peer's own vote or proposal.
 func (s *seenVotes) note(from int, e p2p.Envelope, proposer func(position) int) {
 	s.mu.Lock()

@@ -124,15 +124,6 @@ func (s *signer) last() position {
 	return position{s.LastSignState.Height, s.LastSignState.Round}
 }
 
-// aheadOfLog reports, just after the log has been replayed, whether the record
-// has a vote of the open height that the replay did not lead up to.
-func (s *signer) aheadOfLog(open int64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	last := s.LastSignState
-	return last.Height >= open && last.Step > proposeStep && !s.votedAt(position{last.Height, last.Round})
-}
-
 func (s *signer) declinedAt(p position) bool {
 	declined := s.declined.Load()
 	return declined != nil && *declined == p

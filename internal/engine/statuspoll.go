@@ -192,6 +192,15 @@ func (p *statusPoll) reach(height int64) {
 	p.guard.Enter(height, time.Now())
 }
 
+// recall tells the guard of votes that this validator's own disk shows it to have signed.
+func (p *statusPoll) recall(votes []*cmtproto.Vote) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, vote := range votes {
+		p.guard.Recall(vote)
+	}
+}
+
 // applied notes that the app has a block, and when the votes for it were cast.
 func (p *statusPoll) applied(height int64, voted time.Time) {
 	p.mu.Lock()

@@ -19,14 +19,13 @@ import (
 // opposed to a disk that is full, in use, or of another chain.
 var ErrDamaged = errors.New("the consensus data is damaged")
 
-// stores are CometBFT's three databases, kept in one. Its file lock keeps a
+// stores are CometBFT's two databases, kept in one. Its file lock keeps a
 // second process out of the whole folder.
 type stores struct {
-	db       dbm.DB
-	blockDB  dbm.DB
-	blocks   *store.BlockStore
-	state    sm.Store
-	evidence dbm.DB
+	db      dbm.DB
+	blockDB dbm.DB
+	blocks  *store.BlockStore
+	state   sm.Store
 }
 
 // openStores calls onDamage when a read finds any, whoever is reading.
@@ -42,10 +41,9 @@ func openStores(dir string, onDamage func(error)) (s *stores, err error) {
 	}
 	db := &closableDB{DB: opened, onDamage: onDamage}
 	s = &stores{
-		db:       db,
-		blockDB:  dbm.NewPrefixDB(db, []byte("b/")),
-		state:    sm.NewStore(dbm.NewPrefixDB(db, []byte("s/")), sm.StoreOptions{DiscardABCIResponses: true}),
-		evidence: dbm.NewPrefixDB(db, []byte("e/")),
+		db:      db,
+		blockDB: dbm.NewPrefixDB(db, []byte("b/")),
+		state:   sm.NewStore(dbm.NewPrefixDB(db, []byte("s/")), sm.StoreOptions{DiscardABCIResponses: true}),
 	}
 	if err := catch(func() error { s.blocks = store.NewBlockStore(s.blockDB); return nil }); err != nil {
 		return nil, errors.Join(err, db.Close())

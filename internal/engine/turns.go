@@ -30,6 +30,7 @@ func (e *Engine) facts(p position) skip.Facts {
 	left := func(validator int) bool { return e.seen.gaveUp(validator, p) }
 	facts := e.factsOf(proposer, p, left)
 	facts.Declined = e.signer.declinedAt(p)
+	facts.Spoiled = e.blocks.Spoiled(p.height, p.round)
 	return facts
 }
 

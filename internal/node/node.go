@@ -113,7 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for ctx.Err() == nil {
 		err := (&node{Config: cfg, self: self, started: time.Now(), signer: signer, running: watch.New[*served](nil)}).live(ctx)
 		switch {
-		case ctx.Err() != nil && errors.Is(err, ctx.Err()), errors.Is(err, errJump):
+		case ctx.Err() != nil && errors.Is(err, ctx.Err()), errors.Is(err, errJump), errors.Is(err, engine.ErrLogSetAside):
 		case !damaged(err):
 			return err
 		case cfg.Genesis.Validators[self].Power >= cfg.Genesis.Validators.Quorum():

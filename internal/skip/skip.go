@@ -30,6 +30,8 @@ const (
 	SittingOut Reason = "sitting_out"
 	// GaveUp: the proposer has itself prevoted nil in this round, or has prevoted in a later one.
 	GaveUp Reason = "gave_up"
+	// Spoiled: the proposer has signed a malformed block for this round, or two different blocks.
+	Spoiled Reason = "spoiled"
 )
 
 // For these reasons the round has failed. The validator prevotes nil, but it then waits for the others' votes as
@@ -63,6 +65,7 @@ type Facts struct {
 	Disconnected bool
 	SittingOut   bool
 	GaveUp       bool
+	Spoiled      bool
 
 	Tally Tally
 }
@@ -109,6 +112,8 @@ func Decide(f Facts) Reason {
 		return SittingOut
 	case f.GaveUp:
 		return GaveUp
+	case f.Spoiled:
+		return Spoiled
 	case f.Tally.majority(f.Tally.SuspectingOrLeft):
 		return Deserted
 	}

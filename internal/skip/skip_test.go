@@ -16,6 +16,7 @@ func TestDecide(t *testing.T) {
 		"its connection has closed":   {Facts{Disconnected: true}, Disconnected, true},
 		"it has just restarted":       {Facts{SittingOut: true}, SittingOut, true},
 		"it has prevoted nil":         {Facts{GaveUp: true}, GaveUp, true},
+		"it has signed two blocks":    {Facts{Spoiled: true}, Spoiled, true},
 
 		"half suspect it":       {Facts{Tally: Tally{Suspecting: 30, SuspectingOrLeft: 30}}, None, false},
 		"over half suspect it":  {Facts{Tally: Tally{Suspecting: 31, SuspectingOrLeft: 31}}, Suspected, true},

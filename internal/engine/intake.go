@@ -1,0 +1,116 @@
+package engine
+
+// This file connects package intake, through which every vote, proposal and part
+// of a peer's must pass, to CometBFT.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cometbft/cometbft/consensus"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/engine/intake"
+	"github.com/halyard-exchange/halyard/internal/skip"
+)
+
+// intakePeer is the sender that CometBFT is told for a checked block. With no
+// name, it would take the block for this validator's own and sync its log for it.
+const intakePeer = p2p.ID("intake")
+
+func (e *Engine) rules() intake.Rules {
+	return intake.Rules{ChainID: e.cfg.ChainID, Validators: e.validators, MaxBlockBytes: e.cfg.wireBlockBytes()}
+}
+
+// newBlockIntake ignores CometBFT's errors: these calls only put a message in its queue.
+func (e *Engine) newBlockIntake() *intake.Blocks {
+	return intake.NewBlocks(e.rules(), intake.Outlets{
+		Proposal: func(proposal *types.Proposal) {
+			_ = e.state.SetProposal(proposal, intakePeer)
+		},
+		Part: func(height int64, part *types.Part) {
+			_ = e.state.AddProposalBlockPart(height, 0, part, intakePeer) // CometBFT ignores a part's round.
+		},
+		Refused: func(proposal *types.Proposal, encoded []byte, why error) {
+			e.cfg.Logger.Warn("refusing a proposed block", "height", proposal.Height, "round", proposal.Round, "err", why)
+			e.blame(proposal.ToProto(), encoded, why)
+		},
+	})
+}
+
+// takeIn handles a peer's vote, proposal or part of the open height. It returns an
+// error if no honest peer would have sent it.
+func (e *Engine) takeIn(envelope p2p.Envelope) error {
+	decoded, err := consensus.MsgFromProto(envelope.Message) // This also checks that it is well formed.
+	if err != nil {
+		return err
+	}
+	switch m := decoded.(type) {
+	case *consensus.ProposalMessage:
+		proposer := e.schedule.proposer(position{m.Proposal.Height, m.Proposal.Round})
+		if proposer >= 0 {
+			e.blocks.AddProposal(m.Proposal, cmted25519.PubKey(e.cfg.Validators[proposer].PubKey))
+		}
+	case *consensus.BlockPartMessage:
+		e.blocks.AddPart(m.Height, m.Part)
+	case *consensus.VoteMessage:
+		return e.takeInVote(m.Vote, envelope.Src.ID())
+	}
+	return nil
+}
+
+func (e *Engine) takeInVote(vote *types.Vote, from p2p.ID) error {
+	// A peer that skips proposers runs ahead by that many rounds without hearing from anyone.
+	lastNearRound := e.schedule.position().round + 1 + skip.LastRound(len(e.cfg.Validators))
+	admitted, err := e.votes.Admit(intake.Arrival{
+		Vote:          vote,
+		From:          e.addresses[e.indexes[from]],
+		LastNearRound: lastNearRound,
+		Counted:       e.seen.counted(vote.Height),
+	})
+	if admitted {
+		// CometBFT lets each peer open only two rounds beyond the next, and drops its
+		// votes for the rest. The intake has its own bound, so each round plays a peer.
+		_, _ = e.state.AddVote(vote, p2p.ID(fmt.Sprint("round ", vote.Round))) // This only queues it.
+	}
+	return err
+}
+
+// noteCollecting tells the intake which parts CometBFT lacks. It reads the round's
+// state without the lock, so it is only for the consensus goroutine.
+func (e *Engine) noteCollecting() {
+	e.blocks.Collecting(e.state.Height, e.state.ProposalBlockParts)
+}
+
+// errAuthorUnknown refuses a block without blaming anyone: the votes that would
+// vouch for it may merely not have come.
+var errAuthorUnknown = errors.New("too few votes have been seen for a block that is proposed again")
+
+// checkAuthor checks that the round's block was made by the validator that its header
+// names, which CometBFT does not. Like noteCollecting, it is only for the consensus goroutine.
+//
+// A new block must name the round's proposer. One that is proposed again keeps the name
+// of its maker, and then an honest validator must have prevoted for it, having made this
+// same check. The proposal's POLRound shows no such thing: CometBFT is content if that
+// round had a quorum for anything, even nil.
+func (e *Engine) checkAuthor(hash []byte, named types.Address) error {
+	state := e.state
+	proposed := state.Proposal != nil && bytes.Equal(hash, state.Proposal.BlockID.Hash)
+	if proposed && bytes.Equal(named, state.Validators.GetProposer().Address) {
+		return nil
+	}
+	if e.rules().Endorsed(hash, state.Votes, state.Round) {
+		return nil
+	}
+	if !proposed {
+		return errAuthorUnknown
+	}
+	cited := state.Proposal.POLRound
+	if cited >= 0 && !state.Votes.Prevotes(cited).HasTwoThirdsMajority() {
+		return errAuthorUnknown
+	}
+	return fmt.Errorf("its header names validator %d, which did not propose it", e.roster.index(named))
+}

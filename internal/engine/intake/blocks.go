@@ -1,0 +1,343 @@
+package intake
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/types"
+)
+
+// keptRounds is how many rounds' proposals are kept, with their blocks. An older
+// round's block is kept because the others may decide it after this validator
+// has moved on. When a newer proposal comes, the oldest is dropped.
+const keptRounds = 3
+
+// Outlets are where Blocks sends its results. Only Run calls them, and they may block.
+type Outlets struct {
+	// Proposal takes a proposal whose block has passed the rules.
+	Proposal func(*types.Proposal)
+	// Part takes a part of a block that has passed the rules.
+	Part func(height int64, part *types.Part)
+	// Refused takes a signed proposal, the bytes that it names, and what is wrong with them.
+	Refused func(proposal *types.Proposal, encoded []byte, why error)
+}
+
+// Blocks puts blocks together from their parts, and is the only way by which a
+// peer's proposal or part reaches CometBFT.
+//
+// A proposal is passed on once its block is whole and has passed the rules.
+// Parts are passed on when CometBFT starts to collect them, which it does for a
+// proposal, and also for a block that a quorum has voted for.
+//
+// It holds at most keptRounds+1 blocks, whole or not, and frees them when the
+// next height begins. Its methods are safe for concurrent use.
+type Blocks struct {
+	rules Rules
+	out   Outlets
+	wake  chan struct{}
+
+	mu     sync.Mutex
+	height int64
+	offers []*offer // in the order of their rounds
+	demand *demand  // nil unless CometBFT lacks parts
+}
+
+// An offer is the first signed proposal that was seen for a round.
+type offer struct {
+	proposal    *types.Proposal
+	block       *assembly
+	settled     bool // It has been passed on or refused.
+	refused     bool
+	equivocated bool // The proposer has signed another block for this round.
+}
+
+// A demand is an incomplete set of parts that CometBFT is waiting to fill.
+type demand struct {
+	set   *types.PartSet // It belongs to CometBFT, and is only compared with the next.
+	block *assembly
+	met   bool
+}
+
+// An assembly is one block's parts. Offers and the demand share it if they name the same parts.
+type assembly struct {
+	parts  *types.PartSet // Every part in it has been proved against its header.
+	adding sync.Mutex     // A PartSet's own lock does not cover its count of parts.
+	whole  atomic.Bool
+
+	// The verdict of the rules belongs to the goroutine of Run.
+	checked bool
+	hash    []byte
+	err     error
+}
+
+// NewBlocks returns a Blocks that passes nothing on until Run is called.
+func NewBlocks(rules Rules, out Outlets) *Blocks {
+	return &Blocks{rules: rules, out: out, wake: make(chan struct{}, 1)}
+}
+
+// AddProposal takes a well-formed proposal for the open height, and for a round
+// that this validator has reached. The key is that round's proposer's.
+func (b *Blocks) AddProposal(proposal *types.Proposal, proposer crypto.PubKey) {
+	if proposal.ValidateBlockSize(b.rules.MaxBlockBytes) != nil || !b.isNews(proposal) {
+		return
+	}
+	signed := types.ProposalSignBytes(b.rules.ChainID, proposal.ToProto())
+	if !proposer.VerifySignature(signed, proposal.Signature) {
+		return // The sender may be an honest relay, which does not check signatures.
+	}
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.reach(proposal.Height)
+	if proposal.Height != b.height {
+		return
+	}
+	if first := b.offerAt(proposal.Height, proposal.Round); first != nil {
+		if !first.proposal.BlockID.Equals(proposal.BlockID) {
+			first.equivocated = true
+		}
+		return
+	}
+	b.offers = append(b.offers, &offer{proposal: proposal, block: b.assemblyOf(proposal.BlockID.PartSetHeader)})
+	slices.SortFunc(b.offers, func(x, y *offer) int { return int(x.proposal.Round - y.proposal.Round) })
+	if len(b.offers) > keptRounds {
+		b.offers = slices.Delete(b.offers, 0, 1)
+	}
+	b.poke()
+}
+
+// isNews spares the check of a signature for the copies of a proposal that every relay sends.
+func (b *Blocks) isNews(proposal *types.Proposal) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	first := b.offerAt(proposal.Height, proposal.Round)
+	if first == nil {
+		return true
+	}
+	return !first.equivocated && !first.proposal.BlockID.Equals(proposal.BlockID)
+}
+
+// AddPart takes a well-formed part of the open height. It drops the part unless
+// it proves to belong to a block that has been proposed or that CometBFT lacks.
+func (b *Blocks) AddPart(height int64, part *types.Part) {
+	var candidates []*assembly
+	b.mu.Lock()
+	if height == b.height {
+		candidates = b.assemblies()
+	}
+	b.mu.Unlock() // CometBFT takes this lock for every message, so it is not held while hashing.
+	for _, block := range candidates {
+		completed := block.add(part)
+		if completed {
+			b.poke()
+		}
+	}
+}
+
+// add reports whether the part was the last one missing.
+func (a *assembly) add(part *types.Part) bool {
+	a.adding.Lock()
+	defer a.adding.Unlock()
+	added, _ := a.parts.AddPart(part) // An error means that it is not of this block.
+	a.whole.Store(a.parts.IsComplete())
+	return added && a.whole.Load()
+}
+
+// Collecting says which parts CometBFT is collecting, or nil if none. It must be
+// called from CometBFT's goroutine, after every message that CometBFT handles.
+func (b *Blocks) Collecting(height int64, set *types.PartSet) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.reach(height)
+	if height != b.height {
+		return
+	}
+	if set == nil || set.IsComplete() {
+		b.demand = nil
+		return
+	}
+	if b.demand == nil || b.demand.set != set {
+		b.demand = &demand{set: set, block: b.assemblyOf(set.Header())}
+		b.poke()
+	}
+}
+
+// Spoiled reports whether a round's proposer has signed a block that the rules
+// refuse, or two different blocks. There is then no point in waiting for it.
+func (b *Blocks) Spoiled(height int64, round int32) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	o := b.offerAt(height, round)
+	return o != nil && (o.refused || o.equivocated)
+}
+
+// Stranded reports whether CometBFT waits for a block that was never proposed
+// here. A quorum has voted for that block, and nobody will send it unasked.
+func (b *Blocks) Stranded() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.demand == nil || b.demand.block.whole.Load() {
+		return false
+	}
+	return !slices.ContainsFunc(b.offers, func(o *offer) bool { return o.block == b.demand.block })
+}
+
+// Partial returns a round's proposal and the parts of it that have come, if the
+// block is incomplete. CometBFT cannot gossip those, as it has not seen them.
+func (b *Blocks) Partial(height int64, round int32) (*types.Proposal, []*types.Part) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	o := b.offerAt(height, round)
+	if o == nil || o.block.whole.Load() {
+		return nil, nil
+	}
+	var parts []*types.Part
+	for i := range int(o.block.parts.Total()) {
+		if part := o.block.parts.GetPart(i); part != nil {
+			parts = append(parts, part)
+		}
+	}
+	return o.proposal, parts
+}
+
+// Run checks whole blocks and passes them on, until ctx ends. It has a goroutine
+// of its own so that a check delays neither a peer's votes nor CometBFT.
+func (b *Blocks) Run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-b.wake:
+			b.passOn()
+		}
+	}
+}
+
+func (b *Blocks) passOn() {
+	for _, o := range b.takeWholeOffers() {
+		b.settle(o)
+	}
+	height, block := b.takeWholeDemand()
+	if block == nil || b.check(height, block) != nil {
+		return
+	}
+	for i := range int(block.parts.Total()) {
+		b.out.Part(height, block.parts.GetPart(i))
+	}
+}
+
+// takeWholeOffers returns each offer once, when its block has become whole.
+func (b *Blocks) takeWholeOffers() (whole []*offer) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, o := range b.offers {
+		if !o.settled && o.block.whole.Load() {
+			o.settled = true
+			whole = append(whole, o)
+		}
+	}
+	return whole
+}
+
+// takeWholeDemand returns a demand's block once, when it has become whole.
+func (b *Blocks) takeWholeDemand() (height int64, block *assembly) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.demand == nil || b.demand.met || !b.demand.block.whole.Load() {
+		return 0, nil
+	}
+	b.demand.met = true
+	return b.height, b.demand.block
+}
+
+func (b *Blocks) settle(o *offer) {
+	err := b.check(o.proposal.Height, o.block)
+	if err == nil {
+		err = CheckProposal(o.proposal, o.block.hash)
+	}
+	if err == nil {
+		b.out.Proposal(o.proposal)
+		return
+	}
+	b.mu.Lock()
+	o.refused = true
+	b.mu.Unlock()
+	b.out.Refused(o.proposal, Join(o.block.parts), err)
+}
+
+// CheckProposal checks a proposal against the header hash of the block that its parts hold.
+func CheckProposal(proposal *types.Proposal, hash []byte) error {
+	if !bytes.Equal(proposal.BlockID.Hash, hash) {
+		return errors.New("the parts hold another block than the proposal names")
+	}
+	if proposal.POLRound >= proposal.Round {
+		return fmt.Errorf("the proposal cites the votes of round %d, which is not an earlier one", proposal.POLRound)
+	}
+	return nil
+}
+
+// check applies the rules to a whole block, once.
+func (b *Blocks) check(height int64, block *assembly) error {
+	if !block.checked {
+		decoded, err := b.rules.Check(height, block.parts)
+		block.checked = true
+		block.hash = decoded.Hash()
+		block.err = err
+	}
+	return block.err
+}
+
+func (b *Blocks) poke() {
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+// The methods below need b.mu.
+
+// reach forgets the heights before this one.
+func (b *Blocks) reach(height int64) {
+	if height > b.height {
+		b.height = height
+		b.offers = nil
+		b.demand = nil
+	}
+}
+
+func (b *Blocks) offerAt(height int64, round int32) *offer {
+	for _, o := range b.offers {
+		if o.proposal.Height == height && o.proposal.Round == round {
+			return o
+		}
+	}
+	return nil
+}
+
+// assemblies may list a block more than once.
+func (b *Blocks) assemblies() []*assembly {
+	blocks := make([]*assembly, 0, keptRounds+1)
+	for _, o := range b.offers {
+		blocks = append(blocks, o.block)
+	}
+	if b.demand != nil {
+		blocks = append(blocks, b.demand.block)
+	}
+	return blocks
+}
+
+// assemblyOf returns the assembly of those parts, or a new one.
+func (b *Blocks) assemblyOf(header types.PartSetHeader) *assembly {
+	for _, block := range b.assemblies() {
+		if block.parts.HasHeader(header) {
+			return block
+		}
+	}
+	return &assembly{parts: types.NewPartSetFromHeader(header)}
+}

@@ -1,0 +1,136 @@
+// Package intake stands between the peers and CometBFT's state machine, and
+// lets through only what CometBFT can be trusted to handle.
+//
+// A vote names a block by two hashes: that of its header and that of its
+// encoded parts. CometBFT often compares only the first, so it crashes or
+// commits an invalid block if two encodings share one header. [Rules] accepts
+// exactly one encoding for each header, and [Blocks] keeps a proposal and its
+// parts from CometBFT until the whole block has passed those rules.
+//
+// CometBFT also logs every vote that it is given, and stores every double vote.
+// [Votes] bounds the first, and [Evidence] the second.
+//
+// The validator set never changes, so nothing here needs the chain's state.
+package intake
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// Rules are the checks on a block that need no other block. They give the same
+// verdict on every validator, and are safe for concurrent use.
+type Rules struct {
+	ChainID string
+	// Validators is only read. Its caches must be filled, or reads would race.
+	Validators *types.ValidatorSet
+	// MaxBlockBytes bounds a block's whole encoding.
+	MaxBlockBytes int64
+}
+
+// Check decodes a complete set of parts as the block of a height.
+//
+// For one header hash, at most one part-set header passes:
+//
+//   - The header's hashes fix the transactions, the evidence and the signatures
+//     of the last commit.
+//   - The last commit's height and block ID must be the ones that the header gives.
+//   - Its round is fixed by the signatures, since an honest validator made some.
+//   - The parts must be what CometBFT itself makes of all that.
+func (r Rules) Check(height int64, parts *types.PartSet) (block *types.Block, err error) {
+	defer func() {
+		// CometBFT panics at some values that it has just decoded without complaint.
+		if panicked := recover(); panicked != nil {
+			block = nil
+			err = fmt.Errorf("the block is malformed: %v", panicked)
+		}
+	}()
+	if parts.ByteSize() > r.MaxBlockBytes {
+		return nil, fmt.Errorf("the block's %d bytes exceed the limit of %d", parts.ByteSize(), r.MaxBlockBytes)
+	}
+	encoded := Join(parts)
+	if err := r.checkSizes(encoded); err != nil {
+		return nil, err
+	}
+	block, err = decode(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decoding the block: %w", err)
+	}
+	if block.Height != height {
+		return nil, fmt.Errorf("the block is of height %d, not %d", block.Height, height)
+	}
+	if err := checkCanonical(block, encoded, parts.Total()); err != nil {
+		return nil, err
+	}
+	if err := r.checkLastCommit(block); err != nil {
+		return nil, fmt.Errorf("the block's last commit: %w", err)
+	}
+	if err := r.checkEvidence(block); err != nil {
+		return nil, fmt.Errorf("the block's evidence: %w", err)
+	}
+	return block, nil
+}
+
+// Join returns the bytes of a complete set of parts.
+func Join(parts *types.PartSet) []byte {
+	pieces := make([][]byte, parts.Total())
+	for i := range pieces {
+		pieces[i] = parts.GetPart(i).Bytes
+	}
+	return bytes.Join(pieces, nil)
+}
+
+// decode also checks the header's hashes of the rest of the block.
+func decode(encoded []byte) (*types.Block, error) {
+	var message cmtproto.Block
+	if err := message.Unmarshal(encoded); err != nil {
+		return nil, err
+	}
+	return types.BlockFromProto(&message)
+}
+
+// checkCanonical refuses unknown fields, padded numbers, reordered fields and
+// the like. CometBFT's own check of a part fixes the size of all but the last,
+// so counting the parts leaves only one way to split the bytes.
+func checkCanonical(block *types.Block, encoded []byte, parts uint32) error {
+	message, err := block.ToProto()
+	if err != nil {
+		return err
+	}
+	canonical, err := message.Marshal()
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(encoded, canonical) {
+		return errors.New("the block is not in its canonical encoding")
+	}
+	if want := partsFor(int64(len(canonical))); parts != want {
+		return fmt.Errorf("the block is split into %d parts, not %d", parts, want)
+	}
+	return nil
+}
+
+func partsFor(bytes int64) uint32 {
+	const size = int64(types.BlockPartSizeBytes)
+	return uint32((bytes + size - 1) / size)
+}
+
+func (r Rules) checkLastCommit(block *types.Block) error {
+	commit := block.LastCommit
+	if block.Height > 1 {
+		return r.Validators.VerifyCommit(r.ChainID, block.LastBlockID, block.Height-1, commit)
+	}
+	// No signature fixes these fields in the first block, and CometBFT ignores them.
+	blank := commit.Height == 0 && commit.Round == 0 && commit.BlockID.IsZero()
+	if !blank || len(commit.Signatures) > 0 {
+		return errors.New("it must be empty in the first block")
+	}
+	return nil
+}
+
+// overAThird reports whether that much voting power must include an honest validator's.
+func (r Rules) overAThird(power int64) bool { return 3*power > r.Validators.TotalVotingPower() }

@@ -1,0 +1,76 @@
+package intake
+
+import (
+	"fmt"
+
+	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+const (
+	// MaxEvidenceBytes is the room in a block for proofs of double voting.
+	MaxEvidenceBytes = 64 << 10
+	// MaxTxs is the most transactions in a block.
+	MaxTxs = 16 << 10
+)
+
+// The fields of a protobuf tendermint.types.Block.
+const (
+	headerField protowire.Number = 1 + iota
+	dataField
+	evidenceField
+	lastCommitField
+)
+
+// checkSizes bounds the memory that decoding a block can take. Without it, two
+// bytes could stand for an empty signature or transaction that takes a hundred.
+func (r Rules) checkSizes(encoded []byte) error {
+	room := map[protowire.Number]int64{
+		headerField:     types.MaxHeaderBytes,
+		dataField:       r.MaxBlockBytes,
+		evidenceField:   MaxEvidenceBytes,
+		lastCommitField: types.MaxCommitBytes(r.Validators.Size()),
+	}
+	txs := 0
+	countTx := func(protowire.Number, []byte) error {
+		txs++
+		if txs > MaxTxs {
+			return fmt.Errorf("the block has over %d transactions", MaxTxs)
+		}
+		return nil
+	}
+	return eachField(encoded, func(field protowire.Number, value []byte) error {
+		if len(value) == 0 {
+			return nil // It decodes to nothing, and must not grow the map.
+		}
+		room[field] -= int64(len(value))
+		if room[field] < 0 {
+			return fmt.Errorf("field %d of the block is unknown or too large", field)
+		}
+		if field == dataField {
+			return eachField(value, countTx)
+		}
+		return nil
+	})
+}
+
+// eachField visits a protobuf message's fields, without decoding them. A field
+// that has no length, such as a number, is visited with a nil value.
+func eachField(message []byte, visit func(field protowire.Number, value []byte) error) error {
+	for len(message) > 0 {
+		field, kind, size := protowire.ConsumeField(message)
+		if size < 0 {
+			return fmt.Errorf("decoding the block: %w", protowire.ParseError(size))
+		}
+		var value []byte
+		if kind == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(message)
+			value, _ = protowire.ConsumeBytes(message[tagSize:])
+		}
+		if err := visit(field, value); err != nil {
+			return err
+		}
+		message = message[size:]
+	}
+	return nil
+}
