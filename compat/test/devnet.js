@@ -17,7 +17,7 @@ export function wallet(name) {
   return { privateKey, account, address: account.address.toLowerCase() };
 }
 
-const funded = Array.from({ length: 20 }, (_, i) => wallet(i));
+const funded = Array.from({ length: 28 }, (_, i) => wallet(i));
 const unused = [...funded];
 
 /** A wallet with $100,000 that no other suite has. */
@@ -28,7 +28,7 @@ export const devnet = await start();
 async function start() {
   const funds = funded.flatMap(({ address }) => ["--fund", `${address}=100000`]);
   const flags = ["--no-bots", "--funding-interval", "2s", ...funds];
-  const { home, genesis, endpoints, stop } = await startDevnet(join(repository, "bin/halyard"), flags);
+  const { home, genesis, endpoints, pinIndex, stop } = await startDevnet(join(repository, "bin/halyard"), flags);
   const native = new Client({ genesis: parseGenesis(genesis), endpoints });
-  return { home, endpoints, native, stop: () => (native.close(), stop()) };
+  return { home, endpoints, native, pinIndex, stop: () => (native.close(), stop()) };
 }

@@ -5,6 +5,7 @@ import ccxtPro from "./ccxt-pro.js";
 import ccxtRest from "./ccxt.js";
 import { devnet } from "./devnet.js";
 import examples from "./examples.js";
+import { bracketsInCcxt, bracketsInNktkas, theStopOfAClosedPosition } from "./exits.js";
 import funding from "./funding.js";
 import hummingbot from "./hummingbot.js";
 import nktkas from "./nktkas.js";
@@ -13,7 +14,10 @@ import triggers from "./triggers.js";
 
 describe("Hyperliquid's clients on four validators", { concurrency: true }, () => {
   after(devnet.stop);
-  for (const suite of [ccxtRest, ccxtPro, triggers, funding, nktkas, hummingbot, replay, examples]) {
+  for (const suite of [ccxtRest, ccxtPro, triggers, bracketsInCcxt, bracketsInNktkas, funding, nktkas, hummingbot, replay]) {
     describe(suite.name, { concurrency: 1 }, suite);
   }
+  describe("two suites that both trade ETH", { concurrency: 1 }, () => {
+    for (const suite of [theStopOfAClosedPosition, examples]) describe(suite.name, suite);
+  });
 });

@@ -32,12 +32,6 @@ export default function triggersAndTheDeadManSwitch() {
     has(await taker.fetchPosition(LINK), { side: "long", contracts: 50 });
   });
 
-  it("refuses an entry with attached exits, and places none of it", async () => {
-    const exits = { stopLoss: { triggerPrice: 13 }, takeProfit: { triggerPrice: 17 } };
-    await refused(taker.createOrder(LINK, "limit", "buy", 10, 14, exits), ccxt.ExchangeError, /normalTpsl/);
-    assert.deepEqual(await taker.fetchOpenOrders(LINK), []);
-  });
-
   it("cancels all at the deadline, and not before", async () => {
     await maker.cancelAllOrdersAfter(3_600_000);
     await refused(maker.cancelAllOrdersAfter(0), ccxt.ExchangeError, /too early/); // meant to disarm, it must not fire

@@ -26,7 +26,11 @@ func devnetCommand() *cobra.Command {
 		Short: "Run a whole network on this machine",
 		Long: `Run validator processes on loopback, with a simulated price feed, a faucet and a few
 trading bots, until Ctrl-C. A folder that holds a devnet already is resumed; remove
-it to start afresh.`,
+it to start afresh.
+
+To try a stop or a liquidation, hold a market's index at a price: POST
+{"market":"ETH","price":"3140"} to /index at the faucet's address. Leave out the
+price to let it go again.`,
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if cmd.Flags().Changed("validators") && o.Validators == 0 {

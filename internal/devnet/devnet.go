@@ -147,11 +147,13 @@ func (d *devnet) serve(ctx context.Context, faucet http.Handler) {
 	prices, mux := feed.NewServer(d.genesis), http.NewServeMux()
 	mux.Handle("GET /prices", prices)
 	mux.Handle("POST /fund", faucet)
+	pinned := newPins(d.genesis)
+	mux.Handle("POST /index", pinned)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	defer server.Close()
 	go server.Serve(d.sites.services)
 	for ticks := time.Tick(priceInterval); ; {
-		prices.Set(index(d.genesis, time.Now()))
+		prices.Set(pinned.over(index(d.genesis, time.Now())))
 		select {
 		case <-ctx.Done():
 			return

@@ -33,6 +33,10 @@ type order struct {
 	OrderType  string  `json:"orderType"`
 	IsTrigger  bool    `json:"isTrigger"`
 	TriggerPx  string  `json:"triggerPx"`
+
+	TriggerCondition string  `json:"triggerCondition"`
+	IsPositionTpsl   bool    `json:"isPositionTpsl"`
+	Children         []order `json:"children"` // the exits that wait for this order to fill
 }
 
 type update struct {
@@ -52,16 +56,21 @@ var (
 // was heard of, since typed clients need them all. Its terms are then empty or zero.
 func (s *Server) describeOrder(o *history.Order) order {
 	if !o.Known {
-		return order{Oid: o.ID, Timestamp: millis(o.ID.Time()), LimitPx: "0", Sz: "0", OrigSz: "0", TriggerPx: "0"}
+		return order{
+			Oid: o.ID, Timestamp: millis(o.ID.Time()), LimitPx: "0", Sz: "0", OrigSz: "0", TriggerPx: "0",
+			TriggerCondition: "N/A", Children: []order{},
+		}
 	}
 	m, kind := &s.genesis.Markets[o.Market], "Limit"
 	if o.Trigger != envelope.NoTrigger && !o.TimeInForce.Rests() {
 		kind = "Market"
 	}
 	return order{
-		Coin: s.coin(o.Market), Side: side(o.Side), LimitPx: m.FormatPrice(o.Price), Sz: m.FormatSize(o.Size - o.Filled), OrigSz: m.FormatSize(o.Size),
+		Coin: s.coin(o.Market), Side: side(o.Side), LimitPx: m.FormatPrice(o.Price),
+		Sz: m.FormatSize(o.ShownSize() - o.Filled), OrigSz: m.FormatSize(o.ShownSize()),
 		Oid: o.ID, Cloid: cloid(o.ClientID), Timestamp: millis(o.ID.Time()), Tif: tifNames[o.TimeInForce], ReduceOnly: o.ReduceOnly,
 		OrderType: triggerNames[o.Trigger] + kind, IsTrigger: o.Trigger != envelope.NoTrigger, TriggerPx: m.FormatPrice(o.TriggerPrice),
+		TriggerCondition: triggerCondition(m, o), IsPositionTpsl: o.Link == envelope.PositionExit, Children: []order{},
 	}
 }
 
@@ -73,7 +82,7 @@ func (s *Server) describeUpdate(o *history.Order) update {
 	return u
 }
 
-// statusName keeps to the four names that every client knows. An order that
+// statusName keeps to the four names that every client knows, and those for exits. An order that
 // may have rested or traded before it was dropped counts as canceled.
 func statusName(o *block.Outcome) string {
 	switch o.Status {
@@ -81,6 +90,9 @@ func statusName(o *block.Outcome) string {
 		return "open"
 	case block.Filled:
 		return "filled"
+	}
+	if name, ok := exitStatuses[o.Reason]; ok {
+		return name
 	}
 	if o.Status != block.Dropped || o.Filled > 0 || slices.Contains(dropsOfResting, o.Reason) {
 		return "canceled"
@@ -99,7 +111,7 @@ func withTerms(orders []history.Order) []history.Order {
 }
 
 // open lists an account's open orders, newest first.
-func (s *Server) open(user unit.Address) ([]history.Order, error) {
+func (s *Server) open(user unit.Address) ([]openOrder, error) {
 	if err := s.checkBook(); err != nil {
 		return nil, err
 	}
@@ -108,14 +120,17 @@ func (s *Server) open(user unit.Address) ([]history.Order, error) {
 		return nil, refusal.Errorf(refusal.TooLarge, "the account has over %d open orders; the native GetOpenOrders has pages", maxOpenOrders)
 	}
 	slices.Reverse(open)
-	return each(open, func(o *match.OpenOrder) history.Order {
-		return history.Order{Outcome: block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: block.Resting}, Terms: match.TermsOf(&o.Order)}
-	}), err
+	listed := each(open, func(o *match.OpenOrder) openOrder {
+		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: o.Status()}
+		return openOrder{Order: history.Order{Outcome: outcome, Terms: match.TermsOf(&o.Order)}, bracket: o.Bracket}
+	})
+	attachChildren(listed)
+	return listed, err
 }
 
 func (s *Server) openOrders(_ context.Context, r request) (any, error) {
 	open, err := s.open(r.user)
-	return each(open, s.describeOrder), err
+	return each(open, s.describeOpen), err
 }
 
 // historicalOrders lists the open orders and then the last to end. It reads
@@ -131,8 +146,8 @@ func (s *Server) historicalOrders(ctx context.Context, r request) (any, error) {
 	for i := range finished {
 		ended[finished[i].ID] = true
 	}
-	open = slices.DeleteFunc(open, func(o history.Order) bool { return ended[o.ID] })
-	return each(append(open, withTerms(finished)...), s.describeUpdate), err
+	open = slices.DeleteFunc(open, func(o openOrder) bool { return ended[o.ID] })
+	return append(each(open, s.describeOpenUpdate), each(withTerms(finished), s.describeUpdate)...), err
 }
 
 func (s *Server) orderStatus(ctx context.Context, r request) (any, error) {
@@ -146,7 +161,8 @@ func (s *Server) orderStatus(ctx context.Context, r request) (any, error) {
 	case !found:
 		return object{"status": "unknownOid"}, nil
 	}
-	return object{"status": "order", "order": s.describeUpdate(&o)}, nil
+	listed, err := s.withChildren(r.user, o)
+	return object{"status": "order", "order": s.describeOpenUpdate(listed)}, err
 }
 
 func (s *Server) findOrder(ctx context.Context, user unit.Address, oid string) (history.Order, bool, error) {

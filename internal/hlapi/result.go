@@ -170,6 +170,10 @@ func (r *result) problem(e *envelope.Envelope, i int) *failure {
 		return nil
 	case r.Status == block.Cancelled, r.Status == block.Expired:
 		return refuse(refusal.OrderClosed, fmt.Sprintf("Order %d was %v in block %d, with nothing filled.", e.ID(i), r.Status, r.height))
+	case r.Reason == refusal.ExitRefused:
+		return refuse(r.Reason, fmt.Sprintf("Order %d was not placed in block %d, because its take-profit or stop-loss was refused.", e.ID(i), r.height))
+	case r.Reason == refusal.EntryUnfilled:
+		return refuse(r.Reason, fmt.Sprintf("Order %d was canceled in block %d, because the order that it was attached to did not fill.", e.ID(i), r.height))
 	case r.Reason == refusal.InsufficientFunds && kind == envelope.Withdraw:
 		return refuse(r.Reason, "Insufficient balance for withdrawal.")
 	case r.Reason == refusal.InsufficientFunds && kind == envelope.Transfer:
@@ -186,6 +190,9 @@ func (r *result) status(g *genesis.Genesis, e *envelope.Envelope, i int) any {
 		return itemStatus{Error: f.Response, Code: f.Code}
 	} else if a.Kind != envelope.Place {
 		return "success"
+	}
+	if answer, ok := exitAnswer(&a.Order, r.Status); ok {
+		return answer
 	}
 	p := &placed{Oid: e.ID(i), Cloid: cloid(a.Order.ClientID)}
 	if !r.Status.Ends() {

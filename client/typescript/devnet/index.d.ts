@@ -8,6 +8,8 @@ export interface Devnet {
   endpoints: string[];
   /** Of the process that is the validators' parent. */
   pid: number;
+  /** Holds a market's simulated index at a price in dollars, or with none lets it go. Blocks follow within seconds. */
+  pinIndex(market: string, price?: string): Promise<void>;
   stop(): Promise<void>;
 }
 

@@ -32,6 +32,11 @@ export async function startDevnet(binary, flags = []) {
     genesis: read("genesis.json"),
     endpoints: JSON.parse(read("network.json")).endpoints,
     pid: child.pid,
+    async pinIndex(market, price) {
+      const { faucet } = JSON.parse(read("network.json"));
+      const response = await fetch(`${faucet}/index`, { method: "POST", body: JSON.stringify({ market, price }) });
+      if (!response.ok) throw new Error(await response.text());
+    },
     async stop() {
       child.kill();
       await exited;
