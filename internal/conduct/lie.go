@@ -13,7 +13,7 @@ type Kind uint8
 const (
 	InvalidProposal Kind = iota // the signed tendermint.types.Proposal, then the Block that it names
 	DoubleVote                  // a tendermint.types.DuplicateVoteEvidence
-	ForkedLane                  // two signed batches for one place in a lane
+	ForkedLane                  // two signed headers (lane.SignedHeader) for one place in a lane
 	VoidBatch                   // a signed batch that carries a bad signature
 	kinds
 )

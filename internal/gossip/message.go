@@ -64,3 +64,9 @@ type served struct{ sent unit.Time }
 
 func (s *served) Append(b []byte) []byte { return wire.AppendInt(b, s.sent) }
 func (s *served) Read(r *wire.Reader)    { s.sent = wire.Int[unit.Time](r) }
+
+// forks carries proofs that lanes have forked, at most one for each lane.
+type forks struct{ proofs []lane.Fork }
+
+func (f *forks) Append(b []byte) []byte { return wire.AppendList(b, f.proofs) }
+func (f *forks) Read(r *wire.Reader)    { f.proofs = wire.List[lane.Fork](r, genesis.MaxValidators) }

@@ -31,18 +31,20 @@ type peer struct {
 
 	ignoredUntil    unit.Time // it sent a forged batch
 	suspectUntil    unit.Time // its lane had a void batch
-	shunnedUntil    unit.Time // a pull from it came to nothing
+	shunnedUntil    unit.Time // it did not deliver what it advertised
 	mistrustedUntil unit.Time // the same, for longer
 	emptyUntil      unit.Time // it failed to fill a gap, which unlike a lead is no matter of branches
 	exposedUntil    unit.Time // a fork of its lane was passed on
 
-	allowance *rate.Limiter // of bytes served to it
+	allowance  *rate.Limiter // of bytes served to it
+	forkChecks *rate.Limiter // of its proofs of forks that are verified
 }
 
 func newPeers(n int) []peer {
 	peers := make([]peer, n)
 	for i := range peers {
 		peers[i].allowance = rate.NewLimiter(maxServeRate, 2*maxAnswerBytes)
+		peers[i].forkChecks = rate.NewLimiter(rate.Limit(forkChecksPerLane*n), forkChecksPerLane*n)
 	}
 	return peers
 }

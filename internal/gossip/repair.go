@@ -97,12 +97,24 @@ func (g *Gossip) pull() {
 	}
 }
 
+// fillGap pulls what a cut names. The source, if it is another validator, is said to hold it.
+//
+// The source gets the first pull and at least every other one, whatever it has
+// failed to deliver before. A liar can name batches that do not exist, and so have
+// every peer fail, just before the turn of a proposer that alone holds its batches.
 func (r *round) fillGap(gap lane.Gap, source unit.Validator) {
 	key := stretch{gap.Origin, gap.From, gap.Goal}
 	if r.awaits(key, gap.Want) || r.now-gap.Since < gapGrace+r.latency {
 		return
 	}
-	if peer, ok := r.bestSource(gap, source); ok {
+	last := r.repair.requests[key]
+	sourceJustFailed := last != nil && last.peer == source && last.want == gap.Want
+	hasSource := source != r.cfg.Self && int(source) < len(r.peers) && r.audible(source)
+	if hasSource && !sourceJustFailed {
+		r.ask(key, gap.Want, source)
+		return
+	}
+	if peer, ok := r.bestSource(gap); ok {
 		r.ask(key, gap.Want, peer)
 	}
 }
@@ -167,12 +179,16 @@ func (r *round) awaits(key stretch, want lane.Want) bool {
 		q.needed = r.now
 		return true
 	}
-	if q.want == want {
-		p := &r.peers[q.peer]
-		p.shunnedUntil, p.mistrustedUntil = r.now+shunFor, r.now+mistrustFor
-		if want.To.Hash != (unit.Hash{}) {
-			p.emptyUntil = p.shunnedUntil
-		}
+	p := &r.peers[q.peer]
+	switch {
+	case q.want != want:
+	case want.To.Hash != (unit.Hash{}):
+		// The peer never claimed this batch, which a liar's cut may have invented.
+		// So its own claims are still followed.
+		p.emptyUntil = r.now + shunFor
+	default:
+		p.shunnedUntil = r.now + shunFor
+		p.mistrustedUntil = r.now + mistrustFor
 	}
 	return false
 }
@@ -189,11 +205,10 @@ func (r *round) audible(peer unit.Validator) bool {
 }
 
 // bestSource picks at random among the peers most likely to fill a gap.
-func (r *round) bestSource(gap lane.Gap, source unit.Validator) (best unit.Validator, ok bool) {
+func (r *round) bestSource(gap lane.Gap) (best unit.Validator, ok bool) {
 	const (
 		advertisedPlace = 1 << iota
 		advertisedBlock
-		namedTheCut
 		notShunned
 	)
 	bestRank, n := -1, len(r.peers)
@@ -202,7 +217,6 @@ func (r *round) bestSource(gap lane.Gap, source unit.Validator) (best unit.Valid
 		p := &r.peers[id]
 		rank := advertisedPlace*one(p.reaches(gap.Origin, gap.To)) +
 			advertisedBlock*one(p.oldest <= gap.Height && gap.Height <= p.book && gap.Height > 0) +
-			namedTheCut*one(id == source) +
 			notShunned*one(r.now >= p.emptyUntil)
 		if rank > bestRank && r.audible(id) {
 			best, bestRank = id, rank

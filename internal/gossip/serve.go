@@ -20,6 +20,9 @@ const (
 	// If it is not, a witness passes it on to spreadFanout of them.
 	rareAfter    = 2 * unit.Second
 	spreadFanout = 4
+
+	// reminders is about how many honest witnesses send a proposer each lane that it left out.
+	reminders = 4
 )
 
 func (g *Gossip) onPull(from unit.Validator, p *pull) {
@@ -51,6 +54,50 @@ func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.B
 	allowance.ReserveN(now, size)
 	g.stats.ServedBytes += uint64(size)
 	return batches
+}
+
+// Remind sends a proposer the batches for which Judge refused its cut, so that
+// its next cut can hold them. Pulling is not enough: a liar may have given them
+// to this validator alone, while other liars keep the proposer's pulls busy.
+func (g *Gossip) Remind(proposer unit.Validator, from, to block.Cut) {
+	if proposer == g.cfg.Self || !g.canServe(proposer) {
+		return
+	}
+	for _, b := range g.answer(proposer, g.toRemindOf(from, to)) {
+		g.cfg.Orders.Send(int(proposer), mesh.KindRelay, b.Raw)
+	}
+}
+
+// toRemindOf picks this validator's share of what a cut left out.
+func (g *Gossip) toRemindOf(from, to block.Cut) []lane.Want {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	validators := g.cfg.Genesis.Validators
+	omissions, _ := g.store.Omissions(from, to)
+	var omitted int64
+	var wants []lane.Want
+	for _, o := range omissions {
+		omitted += validators[o.Origin].Power
+		if rand.IntN(g.honestHolders(o.First)) < reminders {
+			wants = append(wants, o.Want)
+		}
+	}
+	if omitted >= validators.OneHonest() {
+		return nil // Liars alone cannot cause that. The proposer is behind, and will borrow a cut.
+	}
+	return wants
+}
+
+// honestHolders estimates how many honest validators hold b, counting this one,
+// if a third of all validators claim to and do not.
+func (g *Gossip) honestHolders(b *lane.Batch) int {
+	claims := 0
+	for i := range g.peers {
+		if g.advertised(i, b) {
+			claims++
+		}
+	}
+	return max(claims-len(g.peers)/3, 1)
 }
 
 // Spread passes on the batches between two cuts that few others have. A witness

@@ -55,6 +55,25 @@ func (h *Header) Parent() block.Tip {
 	return block.Tip{Incarnation: h.Incarnation, Number: h.Number - 1, Hash: h.Previous}
 }
 
+func (h *Header) append(b []byte) []byte {
+	b = wire.AppendUint(b, h.Origin)
+	b = wire.AppendUint(b, h.Incarnation)
+	b = wire.AppendUint(b, h.Number)
+	b = append(b, h.Previous[:]...)
+	return wire.AppendInt(b, h.Stamp)
+}
+
+func (h *Header) read(r *wire.Reader) {
+	h.Origin = wire.UpTo[unit.Validator](r, genesis.MaxValidators-1)
+	h.Incarnation = wire.Uint[uint64](r)
+	h.Number = wire.Uint[uint64](r)
+	r.Fill(h.Previous[:])
+	h.Stamp = wire.Int[unit.Time](r)
+	if h.Number == 0 || (h.Number == 1) != (h.Previous == unit.Hash{}) {
+		r.Fail("batch number %d does not go with its previous hash", h.Number)
+	}
+}
+
 // Batch is one link of a lane, with its contents still encoded. It is immutable.
 //
 // Its encoding is the header, the count of actions, the contents and the
@@ -67,7 +86,8 @@ type Batch struct {
 
 	actions  int // as the origin declares; a false count voids the batch
 	contents []byte
-	digest   unit.Hash // of all but the signature
+	body     unit.Hash // of the count of actions and the contents
+	digest   unit.Hash // of the header and that hash; see digestOf
 }
 
 // Contents is what a batch carries. It is immutable.
@@ -79,12 +99,13 @@ type Contents struct {
 // Seal encodes and signs a batch. Keeping within MaxBatchWork is left to the caller.
 func Seal(chainID string, key ed25519.PrivateKey, h Header, c *Contents) *Batch {
 	actions, size := c.measure()
-	raw := make([]byte, 0, size)
-	raw = wire.AppendUint(wire.AppendUint(wire.AppendUint(raw, h.Origin), h.Incarnation), h.Number)
-	raw = wire.AppendUint(wire.AppendInt(append(raw, h.Previous[:]...), h.Stamp), uint64(actions))
-	start := len(raw)
+	raw := h.append(make([]byte, 0, size))
+	bodyStart := len(raw)
+	raw = wire.AppendUint(raw, uint64(actions))
+	contentsStart := len(raw)
 	raw = c.append(raw)
-	b := &Batch{Header: h, actions: actions, contents: raw[start:], digest: unit.Sum(raw)}
+	b := &Batch{Header: h, actions: actions, contents: raw[contentsStart:], body: unit.Sum(raw[bodyStart:])}
+	b.digest = digestOf(&h, b.body)
 	sig := signature.Sign(key, b.message(chainID))
 	b.Raw = append(raw, sig[:]...)
 	b.Hash = hashOf(b.digest, sig)
@@ -96,21 +117,18 @@ func Seal(chainID string, key ed25519.PrivateKey, h Header, c *Contents) *Batch 
 func Parse(raw []byte) (*Batch, error) {
 	signed := raw[:max(0, len(raw)-ed25519.SignatureSize)]
 	b, r := &Batch{Raw: raw}, wire.NewReader(signed)
-	b.Origin = wire.UpTo[unit.Validator](r, genesis.MaxValidators-1)
-	b.Incarnation, b.Number = wire.Uint[uint64](r), wire.Uint[uint64](r)
-	r.Fill(b.Previous[:])
-	b.Stamp = wire.Int[unit.Time](r)
+	b.Header.read(r)
+	body := r.Rest()
 	b.actions = int(wire.UpTo(r, uint64(MaxBatchWork)))
-	if b.Number == 0 || (b.Number == 1) != (b.Previous == unit.Hash{}) {
-		r.Fail("batch number %d does not go with its previous hash", b.Number)
-	}
 	if b.Work() > MaxBatchWork {
 		r.Fail("batch is too large")
 	}
 	if err := r.Err(); err != nil {
 		return nil, err
 	}
-	b.contents, b.digest = r.Rest(), unit.Sum(signed)
+	b.contents = r.Rest()
+	b.body = unit.Sum(body)
+	b.digest = digestOf(&b.Header, b.body)
 	b.Hash = hashOf(b.digest, b.signature())
 	return b, nil
 }
@@ -123,8 +141,17 @@ func (b *Batch) Tip() block.Tip {
 // Work is what the batch counts for against every bound, even if it is void.
 func (b *Batch) Work() Work { return workOf(b.actions, len(b.Raw)) }
 
-func (b *Batch) message(chainID string) []byte {
-	return signature.Message("halyard/batch", chainID, b.digest[:])
+func (b *Batch) message(chainID string) []byte { return batchMessage(chainID, b.digest) }
+
+func batchMessage(chainID string, digest unit.Hash) []byte {
+	return signature.Message("halyard/batch", chainID, digest[:])
+}
+
+// digestOf is what an origin signs. The body is hashed apart from the header, so
+// that a Fork can prove the header without carrying the body.
+func digestOf(h *Header, body unit.Hash) unit.Hash {
+	var buffer [maxFrameBytes]byte
+	return unit.Sum(append(h.append(buffer[:0]), body[:]...))
 }
 
 func (b *Batch) signature() signature.Signature {

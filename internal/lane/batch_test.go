@@ -80,11 +80,14 @@ func FuzzBatch(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = lane.Parse(body)
-		digest := unit.Sum(body)
-		sig := signature.Sign(o.Key, signature.Message("halyard/batch", lanetest.ChainID, digest[:]))
-		b, err := lane.Parse(append(slices.Clone(body), sig[:]...))
+		unsigned, err := lane.Parse(append(slices.Clone(body), make([]byte, ed25519.SignatureSize)...))
 		if err != nil {
 			return
+		}
+		sig := signature.Sign(o.Key, lane.MessageOf(unsigned, lanetest.ChainID))
+		b, err := lane.Parse(append(slices.Clone(body), sig[:]...))
+		if err != nil {
+			t.Fatal(err)
 		}
 		c := &lane.Checked{Batch: b}
 		if lane.Verify(w.genesis, nil, []*lane.Checked{c}); (c.Verdict == lane.Forged) != (b.Origin != 0) {

@@ -47,7 +47,7 @@ func (s *Store) Commit(height unit.Height, cut block.Cut, now unit.Time) {
 	}
 	s.height = height
 	for i, l := range s.lanes {
-		l.commit(height, cut[i])
+		l.commit(height, cut[i], now)
 	}
 }
 

@@ -8,19 +8,18 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// strayLife is how many blocks a batch is kept while nothing links it to the
-// committed lane. Its ancestors may yet arrive, or it may be a liar's litter.
-const strayLife unit.Height = 20
-
 // An entry is a batch that a Store holds.
 type entry struct {
 	Checked
-	arrived unit.Time   // when it had been verified
-	heardOf unit.Time   // the same, or earlier if a cut named it first
-	touched unit.Height // the ledger's height when it was last of use
-	relayed bool        // it came from someone other than its origin
-	spread  bool        // Rare has offered it
-	settled bool        // it is known to lie below a committed cut
+	arrived   unit.Time   // when it had been verified
+	heardOf   unit.Time   // the same, or earlier if a cut named it first
+	linked    unit.Time   // when it first joined the gapless chain, or never
+	touched   unit.Height // the ledger's height when it was last of use
+	keptUntil unit.Height // it is not evicted below this height; see readLife
+	walks     int         // how many open walks of proposed cuts have found it
+	relayed   bool        // it came from someone other than its origin
+	spread    bool        // Rare has offered it
+	settled   bool        // it is known to lie below a committed cut
 }
 
 // A lane is what is held of one origin's batches. A liar's may be a tree with gaps.
@@ -37,8 +36,12 @@ type lane struct {
 	head      block.Tip // the end of the gapless chain from committed
 	chainWork Work      // of that chain
 
-	forked   bool
-	forkedAt unit.Height // the ledger's height when a fork was last seen
+	// front is the end of the part of that chain which one block could read. It
+	// differs from head when the chain goes on into another incarnation.
+	front     block.Tip
+	frontWork Work
+
+	fork *Fork // the furthest that is known, or nil
 }
 
 func newLane() *lane {
@@ -80,22 +83,23 @@ func (l *lane) insert(e *entry) {
 	l.byTip[e.Tip()] = e
 	l.loose = append(l.loose, e)
 	l.looseWork += e.Work()
-	if l.byParent[e.Parent()] != nil {
-		l.noteFork(e.touched)
+	if rival := l.byParent[e.Parent()]; rival != nil {
+		l.noteFork(&Fork{rival.SignedHeader(), e.SignedHeader()})
 		return
 	}
 	l.byParent[e.Parent()] = e
 	if e.Number == 1 {
-		i, _ := l.findStart(e.Incarnation)
-		l.starts = slices.Insert(l.starts, i, e)
+		l.insertStart(e)
 	}
-	l.advanceHead(e.touched)
+	l.advanceHead(e.touched, e.arrived)
 }
 
-func (l *lane) noteFork(height unit.Height) { l.forked, l.forkedAt = true, height }
-
-func (l *lane) forkedWithin(blocks, height unit.Height) bool {
-	return l.forked && height < l.forkedAt+blocks
+func (l *lane) insertStart(e *entry) {
+	i, _ := l.findStart(e.Incarnation)
+	l.starts = slices.Insert(l.starts, i, e)
+	if last := len(l.starts) - 1; last > 0 {
+		l.noteFork(&Fork{l.starts[last-1].SignedHeader(), l.starts[last].SignedHeader()})
+	}
 }
 
 func (l *lane) remove(e *entry) {
@@ -110,23 +114,34 @@ func (l *lane) remove(e *entry) {
 	}
 }
 
-func (l *lane) advanceHead(height unit.Height) {
+// advanceHead follows the chain as far as the batches held allow.
+func (l *lane) advanceHead(height unit.Height, now unit.Time) {
 	for e := l.successor(l.head); e != nil; e = l.successor(l.head) {
-		l.head, e.touched = e.Tip(), height
+		l.head = e.Tip()
 		l.chainWork += e.Work()
+		e.touched = height
+		e.linked = min(e.linked, now)
+	}
+	next := l.byParent[l.front]
+	if l.front == l.committed {
+		next = l.successor(l.committed)
+	}
+	for ; next != nil; next = l.byParent[l.front] {
+		l.front = next.Tip()
+		l.frontWork += next.Work()
 	}
 }
 
+// relink finds the chain afresh, from the committed tip.
+func (l *lane) relink(height unit.Height, now unit.Time) {
+	l.head, l.chainWork = l.committed, 0
+	l.front, l.frontWork = l.committed, 0
+	l.advanceHead(height, now)
+}
+
 // commit moves the lane's base to tip, which picks the branch of any fork, and drops old strays.
-func (l *lane) commit(height unit.Height, tip block.Tip) {
-	l.committed, l.head, l.chainWork = tip, tip, 0
-	l.advanceHead(height)
-	l.loose = slices.DeleteFunc(l.loose, func(e *entry) bool {
-		stray := !e.settled && e.touched+strayLife < height
-		if stray {
-			l.looseWork -= e.Work()
-			l.remove(e)
-		}
-		return stray || e.settled
-	})
+func (l *lane) commit(height unit.Height, tip block.Tip, now unit.Time) {
+	l.committed = tip
+	l.relink(height, now)
+	l.evict(func(e *entry) bool { return e.touched+strayLife < height && e.walks == 0 })
 }

@@ -23,11 +23,13 @@ const maxDecodedWork = 2 * MaxBlockWork
 // A Store holds the verified batches of every lane.
 //
 // A batch is loose until it is found below a committed cut, and settled from
-// then on. Loose batches are bounded for each lane, so a liar can crowd out only
-// itself. Settled ones are bounded by Prune.
+// then on. Loose batches are bounded for each lane, and give way to those that a
+// cut names, so a liar can crowd out only itself. Settled ones are bounded
+// by Prune.
 type Store struct {
 	lanes  []*lane
 	limits limits
+	clock  unit.Time // when a batch was last added
 	history
 }
 
@@ -45,27 +47,6 @@ func (s *Store) Holds(b *Batch) bool {
 	return int(b.Origin) < len(s.lanes) && s.lanes[b.Origin].byTip[b.Tip()] != nil
 }
 
-// Admits reports whether Add would now take b, if it proves to be its origin's.
-func (s *Store) Admits(b *Batch) bool {
-	if int(b.Origin) >= len(s.lanes) || s.Holds(b) {
-		return false
-	}
-	l := s.lanes[b.Origin]
-	for _, t := range l.wanted[b.Tip()] {
-		// A cut that is only proposed may be a liar's, so what it brings in has a bound too.
-		if t.walk.committed || l.looseWork < s.limits.held+2*MaxBlockWork {
-			return true
-		}
-	}
-	passed := l.committed
-	if s.followed != nil {
-		passed = s.followed[b.Origin]
-	}
-	// The chain has room of its own, or strays could keep a proposer from
-	// batches that its witnesses expect it to read.
-	return passed.Before(b.Tip()) && (l.looseWork < s.limits.held || (l.extends(b) && l.chainWork < s.limits.held))
-}
-
 // Add takes a batch that Verify has judged, and reports whether it was kept.
 func (s *Store) Add(c Checked, route Route, now unit.Time) bool {
 	if c.Verdict == Forged || s.Holds(c.Batch) || (route != Own && !s.Admits(c.Batch)) {
@@ -75,7 +56,8 @@ func (s *Store) Add(c Checked, route Route, now unit.Time) bool {
 	if l.looseWork > s.limits.quota && s.LooseWork() > maxDecodedWork {
 		c.Contents = nil
 	}
-	l.insert(&entry{Checked: c, arrived: now, heardOf: now, touched: s.height, relayed: route == Relayed})
+	s.clock = now
+	l.insert(&entry{Checked: c, arrived: now, heardOf: now, linked: never, touched: s.height, relayed: route == Relayed})
 	waiting := l.wanted[c.Tip()]
 	delete(l.wanted, c.Tip())
 	for _, t := range waiting {
@@ -89,22 +71,6 @@ func (s *Store) Add(c Checked, route Route, now unit.Time) bool {
 func (s *Store) Head(origin unit.Validator) (head block.Tip, room bool) {
 	l := s.lanes[origin]
 	return l.head, l.chainWork < s.limits.held
-}
-
-// Rival is a different batch that the store holds for b's place in its lane, or nil.
-func (s *Store) Rival(b *Batch) *Batch {
-	if e := s.lanes[b.Origin].byParent[b.Parent()]; e != nil && e.Hash != b.Hash {
-		return e.Batch
-	}
-	return nil
-}
-
-// NoteFork records that a Rival was found, even for a batch that is of no more use.
-func (s *Store) NoteFork(origin unit.Validator) { s.lanes[origin].noteFork(s.height) }
-
-// Forked reports whether an origin has lately been seen to sign two batches for one place.
-func (s *Store) Forked(origin unit.Validator) bool {
-	return s.lanes[origin].forkedWithin(forkExcused, s.height)
 }
 
 // LooseWork is the work held that is not known to be committed.

@@ -234,36 +234,6 @@ func TestJudge(t *testing.T) {
 	}
 }
 
-func TestWitnessesExcuseAForkedLaneForAsLongAsAProposerDefersIt(t *testing.T) {
-	for late := range 21 { // blocks between the witness's learning of the fork and the proposer's
-		witness, proposer := newWorld(t, 4), newWorld(t, 4)
-		for _, w := range []*world{witness, proposer} {
-			w.add(0, w.origins[0].Next(1, lanetest.Cancels(1, 1)))
-			for range 3 {
-				w.addFull(&w.origins[1], 10*unit.Second)
-			}
-		}
-		witness.store.NoteFork(0)
-		for height := range 100 {
-			if height == late {
-				proposer.store.NoteFork(0)
-			}
-			cut := proposer.store.Choose(proposer.cut, 2*proposer.store.LooseWork()/3)
-			if deferred := cut[0].Number == 0; deferred != (height >= late && height < late+20) {
-				t.Fatalf("%d late, at height %d: the lane is deferred: %v", late, height, deferred)
-			}
-			if err := witness.store.Judge(witness.cut, cut); err != nil {
-				t.Fatalf("%d late, at height %d: %v", late, height, err)
-			}
-			witness.commit(witness.cut, 0)
-			proposer.commit(proposer.cut, 0)
-		}
-		if witness.store.Forked(0) {
-			t.Fatal("a fork is excused for ever")
-		}
-	}
-}
-
 func TestBlockSpaceIsSharedFairlyAndStaysLevel(t *testing.T) {
 	w := newWorld(t, 8)
 	now := unit.Time(0)
@@ -295,8 +265,8 @@ func TestBlockSpaceIsSharedFairlyAndStaysLevel(t *testing.T) {
 			t.Errorf("shrink %d: work %d of %d, %v", shrink, work, room, err)
 		}
 	}
-	for b := range w.store.Find(lane.Want{Origin: 2, To: block.Tip{Incarnation: 1, Number: 40}}) {
-		cut[2] = b.Tip() // past its quota, but well short of what the floods got
+	for b := range w.store.Find(lane.Want{Origin: 2, To: block.Tip{Incarnation: 1, Number: 30}}) {
+		cut[2] = b.Tip() // a few batches short of its quota
 	}
 	if err := w.store.Judge(w.cut, cut); !errors.Is(err, lane.ErrNotLevel) {
 		t.Errorf("starving the busy lane: %v", err)

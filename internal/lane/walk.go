@@ -26,6 +26,7 @@ type Walk struct {
 	open      int      // trails that have not reached the earlier cut
 	work      Work
 	err       error
+	closed    bool
 }
 
 // A trail is a Walk's progress down one lane.
@@ -35,6 +36,7 @@ type trail struct {
 	from, to block.Tip
 	next     block.Tip // the batch to find next
 	found    []*entry  // newest first
+	hasRoom  bool      // the store takes the batches that the trail lacks
 }
 
 func (t *trail) arrived() bool {
@@ -78,6 +80,11 @@ func (s *Store) begin(w *Walk, from, to block.Cut) {
 	for _, t := range w.trails {
 		s.advance(t)
 	}
+	for _, t := range w.trails {
+		if w.err == nil && !t.arrived() {
+			t.hasRoom = w.committed || s.makeRoom(s.lanes[t.origin])
+		}
+	}
 }
 
 // advance follows t as far as the store allows, and leaves it waiting for the rest.
@@ -102,7 +109,10 @@ func (s *Store) advance(t *trail) {
 		w.work += e.Work()
 		if w.committed {
 			s.settle(e, w.height)
-		} else if w.work > MaxBlockWork {
+			continue
+		}
+		e.walks++
+		if w.work > MaxBlockWork {
 			w.err = ErrTooLarge
 		}
 	}
@@ -110,12 +120,33 @@ func (s *Store) advance(t *trail) {
 
 // Close stops w waiting for batches.
 func (s *Store) Close(w *Walk) {
+	if w.closed {
+		return
+	}
+	w.closed = true
+	if !w.committed {
+		s.release(w)
+	}
 	for _, t := range w.trails {
 		wanted := s.lanes[t.origin].wanted
 		if rest := slices.DeleteFunc(wanted[t.next], func(u *trail) bool { return u == t }); len(rest) > 0 {
 			wanted[t.next] = rest
 		} else {
 			delete(wanted, t.next)
+		}
+	}
+}
+
+// release lets the batches of a proposed cut be evicted: at once if the cut could
+// not be read, and otherwise after readLife.
+func (s *Store) release(w *Walk) {
+	readWhole := w.open == 0 && w.err == nil
+	for _, t := range w.trails {
+		for _, e := range t.found {
+			e.walks--
+			if readWhole {
+				e.keptUntil = s.height + readLife
+			}
 		}
 	}
 }

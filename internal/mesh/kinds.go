@@ -17,6 +17,7 @@ const (
 	KindServed // orders: the end of the answer to a pull
 	KindAdvert // control: how much of each lane the sender holds
 	KindPull   // control: a request for batches
+	KindForks  // control: proofs that lanes have forked
 
 	// Package witness runs the round before a proposal.
 	KindBorrow   // control: a proposer's request for a cut
@@ -59,6 +60,7 @@ var kindNames = [kindsEnd]string{
 	KindServed:        "served",
 	KindAdvert:        "advert",
 	KindPull:          "pull",
+	KindForks:         "forks",
 	KindBorrow:        "borrow",
 	KindLoan:          "loan",
 	KindRequest:       "request",

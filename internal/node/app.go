@@ -77,7 +77,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 		return [32]byte{}, fmt.Errorf("over a third of the validators voted for an invalid block %d: %w", height, err)
 	}
 	parent := a.voter.Head.Load().State
-	a.voter.Advance(proposer, result) // first, so that whoever sees a fill can read its balance
+	a.voter.Advance(result) // first, so that whoever sees a fill can read its balance
 	state := a.voter.Head.Load().State
 	a.archive.PublishBlock(archive.Block{
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result, Parent: parent,

@@ -22,10 +22,7 @@ import (
 type Head struct {
 	Height unit.Height
 	State  *ledger.State
-	// Idle is how many empty blocks have been committed in a row, and IdlePower
-	// the voting power of their proposers, each counted once.
-	Idle      int
-	IdlePower int64
+	Idle   int // how many empty blocks have been committed in a row
 }
 
 // Earliest is the least time that the next cut may have.
@@ -39,7 +36,6 @@ type Voter struct {
 	// validator has already found good. It changes no verdict.
 	Known *signature.Memory
 
-	idlers []unit.Validator
 	// The last block that passed at the open height, which is nearly always
 	// the one that commits.
 	passedTxs [][]byte
@@ -78,15 +74,15 @@ func (v *Voter) Check(height unit.Height, txs [][]byte) (*ledger.Result, error) 
 }
 
 // Advance moves the head past a committed block, given what Check said of it.
-func (v *Voter) Advance(proposer unit.Validator, result *ledger.Result) {
+func (v *Voter) Advance(result *ledger.Result) {
 	v.passedTxs, v.passed = nil, nil
 	head := v.Head.Load()
 	head.Height++
-	if result != nil {
-		head, v.idlers = Head{Height: head.Height, State: result.State}, v.idlers[:0]
-	} else if head.Idle++; !slices.Contains(v.idlers, proposer) {
-		v.idlers = append(v.idlers, proposer)
-		head.IdlePower += head.State.Genesis().Validators[proposer].Power
+	if result == nil {
+		head.Idle++
+	} else {
+		head.State = result.State
+		head.Idle = 0
 	}
 	v.Head.Store(head)
 }

@@ -135,7 +135,7 @@ func (n *network) decide(proposer int, txs [][]byte) (result *ledger.Result) {
 		if result, err = v.voter.Check(height, txs); err != nil {
 			n.Fatalf("validator %d rejects the block: %v", v.Self, err)
 		}
-		v.voter.Advance(unit.Validator(proposer), result)
+		v.voter.Advance(result)
 		state := v.Head.Load().State
 		v.gossip.Committed(height, state.Cut(), state.Time())
 		v.Replica.Committed(height, unit.Validator(proposer), result, state)

@@ -30,6 +30,11 @@ const (
 	loanWait = 500 * time.Millisecond
 	// refusalWait is how long signatures are awaited once f+1 have refused.
 	refusalWait = 900 * time.Millisecond
+	// A cut has stalled if it has no certificate after refusalWait, nor after
+	// stallFactor times as long as the proposer took to witness it itself.
+	stallFactor = 3
+	// retryTime is the least time that another attempt needs. With less left, a stalled cut is awaited.
+	retryTime = 500 * time.Millisecond
 	// An early round is given up after earlyLife. Its block is used only within
 	// earlyShelfLife, after which a fresh cut serves traders better.
 	earlyLife      = 3 * time.Second
@@ -145,17 +150,22 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	// itself may be to blame.
 	if q := s.lastMatched(slotAfter(head)).Load(); q != nil && q.slot == slotAfter(head) &&
 		s.Standing.IsLiar(q.proposer, time.Now()) && time.Since(q.Time.Clock()) < inheritLife {
-		if txs, err := s.gather(ctx, &request{q.slot, q.Time, s.Self, q.Cut}, a.queue); err == nil {
+		if txs, err := s.gather(ctx, head, &request{q.slot, q.Time, s.Self, q.Cut}, a.queue); err == nil {
 			return txs, nil
 		}
 	}
 
 	var failures error
+	var ownFailed block.Cut // the first cut, if it was this validator's own
 	for attempt := 0; attempt < maxAttempts && ctx.Err() == nil; attempt++ {
-		source, cut := s.findCut(ctx, head, attempt, a.queue)
+		source, cut := s.findCut(ctx, head, attempt, ownFailed, a.queue)
+		ownFailed = nil
+		if attempt == 0 && source == s.Self {
+			ownFailed = cut
+		}
 		began := time.Now()
 		s.lastRequest = max(unit.TimeOf(began), head.Earliest(), s.lastRequest+1)
-		txs, err := s.gather(ctx, &request{slotAfter(head), s.lastRequest, source, cut}, a.queue)
+		txs, err := s.gather(ctx, head, &request{slotAfter(head), s.lastRequest, source, cut}, a.queue)
 		switch {
 		case source == s.Self, ctx.Err() != nil && time.Since(began) < refusalWait: // the cut had no fair trial
 		case err == nil:
@@ -171,15 +181,50 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	return nil, errors.Join(failures, ctx.Err())
 }
 
-// findCut prefers this validator's own cut, unless that has failed or there is
-// reason to think that it will. Its own is also the last resort.
-func (s *Service) findCut(ctx context.Context, head voter.Head, attempt int, answers <-chan answer) (unit.Validator, block.Cut) {
-	if attempt > 0 || s.Lanes.Behind() || !s.bookIsCurrent(ctx, head) {
-		if lender, cut, ok := s.borrow(ctx, head, answers); ok {
-			return lender, cut
+// findCut picks the cut for one attempt. A validator that is current tries its own,
+// then its fallback, and then borrows. One that is not current borrows at once.
+// ownFailed is its own cut if that has just failed as the first attempt, and otherwise nil.
+func (s *Service) findCut(
+	ctx context.Context, head voter.Head, attempt int, ownFailed block.Cut, answers <-chan answer,
+) (unit.Validator, block.Cut) {
+	mayUseOwn := attempt == 0 || ownFailed != nil
+	current := mayUseOwn && !s.Lanes.Behind() && s.bookIsCurrent(ctx, head)
+	if current && attempt == 0 {
+		return s.Self, s.choose(head)
+	}
+	if current {
+		if cut := s.fallback(head); !slices.Equal(cut, ownFailed) {
+			return s.Self, cut
 		}
 	}
-	return s.Self, s.choose(head)
+	if lender, cut, ok := s.borrow(ctx, head, answers); ok {
+		return lender, cut
+	}
+	if attempt == 0 {
+		return s.Self, s.choose(head)
+	}
+	return s.Self, s.fallback(head)
+}
+
+func hasTimeToRetry(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return !ok || time.Until(deadline) >= retryTime
+}
+
+// fallbackMayDoBetter reports whether a stalled cut is worth giving up. It is if a
+// witness has refused it, and so has sent what it lacked. It is also if it names
+// batches that the fallback does not, since liars may have given those to this
+// validator alone. Otherwise the witnesses are only slow, and should be left to finish.
+func (s *Service) fallbackMayDoBetter(head voter.Head, cut block.Cut, t *tally) bool {
+	if t.refusing > 0 {
+		return true
+	}
+	for i, tip := range s.fallback(head) {
+		if tip.Before(cut[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Service) bookIsCurrent(ctx context.Context, head voter.Head) bool {
@@ -218,7 +263,7 @@ func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan an
 }
 
 // gather asks everyone to witness a cut, and collects the block.
-func (s *Service) gather(ctx context.Context, q *request, answers <-chan answer) ([][]byte, error) {
+func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answers <-chan answer) ([][]byte, error) {
 	msg := q.Append(nil)
 	s.Control.Broadcast(mesh.KindRequest, msg)
 	s.send(s.Self, mesh.KindRequest, msg)
@@ -231,18 +276,27 @@ func (s *Service) gather(ctx context.Context, q *request, answers <-chan answer)
 	}
 	impatience := time.NewTicker(fetchWait)
 	defer impatience.Stop()
+	var stalled <-chan time.Time // nil until this validator has signed
 	for {
 		select {
 		case a := <-answers:
 			switch m := a.message.(type) {
 			case *verdict:
 				t.count(a.from, m)
+				if a.from == s.Self && m.Request == q.Time && m.Signed {
+					took := time.Since(began)
+					stalled = time.After(max(refusalWait, stallFactor*took) - took)
+				}
 			case *result:
 				t.keep(m)
 			}
 		case <-impatience.C:
 			for range max(1, t.leader.asked) { // doubling, so that f who sign and do not deliver cost log f waits
 				askNext()
+			}
+		case <-stalled:
+			if !t.certified() && hasTimeToRetry(ctx) && s.fallbackMayDoBetter(head, q.Cut, t) {
+				return nil, fmt.Errorf("it stalled when power %d had signed and %d refused", t.leader.power, t.refusing)
 			}
 		case <-ctx.Done():
 			return nil, fmt.Errorf("in the time allowed, power %d signed and %d refused", t.leader.power, t.refusing)

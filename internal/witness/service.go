@@ -44,9 +44,11 @@ import (
 // Lanes chooses, reads and judges cuts; see package gossip.
 type Lanes interface {
 	Choose(from block.Cut, room lane.Work) block.Cut
+	Fallback(from block.Cut, room lane.Work) block.Cut
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	Behind() bool
 	Judge(from, to block.Cut) error
+	Remind(proposer unit.Validator, from, to block.Cut)
 	Spread(from, to block.Cut)
 }
 
@@ -151,6 +153,14 @@ func (s *Service) lastMatched(of slot) *atomic.Pointer[takenUp] { return &s.matc
 // large to witness cannot feed itself.
 func (s *Service) choose(head voter.Head) block.Cut {
 	return s.Lanes.Choose(head.State.Cut(), s.pace.room(head.Idle))
+}
+
+// fallback is the cut that this validator tries when another has failed. It grows
+// with each empty block, where the first cut shrinks: after a partition, witnesses
+// may have got a backlog in such different orders that only a large cut is level.
+func (s *Service) fallback(head voter.Head) block.Cut {
+	room := s.pace.room(0) << min(head.Idle, maxShrink)
+	return s.Lanes.Fallback(head.State.Cut(), room)
 }
 
 // parentOf waits until the book is ready to match a block, and returns what

@@ -76,12 +76,15 @@ func (t *tally) nextToAsk() (unit.Validator, bool) {
 	return s.certificate[s.asked-1].Validator, true
 }
 
+// certified reports whether some header has enough signatures for a certificate.
+func (t *tally) certified() bool { return t.leader.power >= t.genesis.Validators.OneHonest() }
+
 // lost reports whether to give the request up: at once if too few are left to
 // sign it, and when patience has run out if an honest witness has refused it.
 // That alone is not enough, since f liars need only one mistaken witness.
 func (t *tally) lost(patient bool) bool {
 	validators := t.genesis.Validators
-	if t.leader.power >= validators.OneHonest() {
+	if t.certified() {
 		return false
 	}
 	return validators.Power()-t.refusing < validators.OneHonest() || (!patient && t.refusing >= validators.OneHonest())
@@ -90,7 +93,7 @@ func (t *tally) lost(patient bool) bool {
 // txs is the finished block, or nil.
 func (t *tally) txs() [][]byte {
 	s := t.leader
-	if s.result == nil || s.power < t.genesis.Validators.OneHonest() {
+	if s.result == nil || !t.certified() {
 		return nil
 	}
 	certificate := slices.SortedFunc(slices.Values(s.certificate), func(a, b block.Endorsement) int {

@@ -1,0 +1,133 @@
+package lane
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A SignedHeader proves that an origin signed a batch, without the batch's contents.
+type SignedHeader struct {
+	Header
+	Body      unit.Hash // of the count of actions and the contents
+	Signature signature.Signature
+}
+
+// SignedHeader is the short proof of b.
+func (b *Batch) SignedHeader() SignedHeader {
+	return SignedHeader{Header: b.Header, Body: b.body, Signature: b.signature()}
+}
+
+// Append encodes h.
+func (h *SignedHeader) Append(b []byte) []byte {
+	b = h.Header.append(b)
+	b = append(b, h.Body[:]...)
+	return append(b, h.Signature[:]...)
+}
+
+// Read decodes h.
+func (h *SignedHeader) Read(r *wire.Reader) {
+	h.Header.read(r)
+	r.Fill(h.Body[:])
+	r.Fill(h.Signature[:])
+}
+
+// A Fork proves that a lane can go on in two ways, so that validators may hold
+// different branches of it. It is either two batches with one parent, or the
+// first batches of two incarnations.
+//
+// A fork is open until a cut has reached it, and so picked a branch. While it is
+// open, proposers read little of the lane, and witnesses do not insist on it.
+// Nobody can use a fork against the lane after that.
+type Fork [2]SignedHeader
+
+// Origin is the validator whose lane has forked.
+func (f *Fork) Origin() unit.Validator { return f[0].Origin }
+
+// IsLie reports whether the origin signed two batches for one place. Two
+// incarnations are no lie: an honest validator begins one at every restart.
+func (f *Fork) IsLie() bool { return f[0].Parent() == f[1].Parent() }
+
+// place is the position of the earlier of the two batches, without its hash.
+func (f *Fork) place() block.Tip {
+	return block.Tip{Incarnation: min(f[0].Incarnation, f[1].Incarnation), Number: f[0].Number}
+}
+
+// Verify reports whether f proves what it claims.
+func (f *Fork) Verify(g *genesis.Genesis) bool {
+	first, second := &f[0], &f[1]
+	if int(first.Origin) >= len(g.Validators) || first.Origin != second.Origin || *first == *second {
+		return false
+	}
+	bothBeginIncarnations := first.Number == 1 && second.Number == 1
+	if !f.IsLie() && !bothBeginIncarnations {
+		return false
+	}
+	key := g.Validators[first.Origin].Node()
+	for _, h := range f {
+		if !signature.Verify(key, batchMessage(g.ChainID, digestOf(&h.Header, h.Body)), h.Signature) {
+			return false
+		}
+	}
+	return true
+}
+
+// Append encodes f.
+func (f *Fork) Append(b []byte) []byte { return f[1].Append(f[0].Append(b)) }
+
+// Read decodes f.
+func (f *Fork) Read(r *wire.Reader) {
+	f[0].Read(r)
+	f[1].Read(r)
+}
+
+// IsNews reports whether NoteFork would keep f. A store keeps one open fork of
+// each lane: the furthest, because that one stays open longest.
+func (s *Store) IsNews(f *Fork) bool {
+	return int(f.Origin()) < len(s.lanes) && s.lanes[f.Origin()].isNews(f)
+}
+
+// NoteFork records a fork that has been verified.
+func (s *Store) NoteFork(f *Fork) { s.lanes[f.Origin()].noteFork(f) }
+
+// Forked reports whether a lane has a fork that no committed cut has reached.
+func (s *Store) Forked(origin unit.Validator) bool {
+	l := s.lanes[origin]
+	return l.forkedAfter(l.committed)
+}
+
+// Forks lists the forks that no committed cut has reached, at most one for each lane.
+func (s *Store) Forks() []Fork {
+	var open []Fork
+	for _, l := range s.lanes {
+		if l.forkedAfter(l.committed) {
+			open = append(open, *l.fork)
+		}
+	}
+	return open
+}
+
+// Rival is a different batch that the store holds for b's place in its lane, or nil.
+func (s *Store) Rival(b *Batch) *Batch {
+	if e := s.lanes[b.Origin].byParent[b.Parent()]; e != nil && e.Hash != b.Hash {
+		return e.Batch
+	}
+	return nil
+}
+
+func (l *lane) isNews(f *Fork) bool {
+	return l.committed.Before(f.place()) && (l.fork == nil || l.fork.place().Before(f.place()))
+}
+
+func (l *lane) noteFork(f *Fork) {
+	if l.isNews(f) {
+		l.fork = f
+	}
+}
+
+// forkedAfter reports whether the lane has a fork that is still open at tip.
+func (l *lane) forkedAfter(tip block.Tip) bool {
+	return l.fork != nil && tip.Before(l.fork.place())
+}

@@ -1,0 +1,306 @@
+package lane_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// give adds batches whose verdict is taken as read, and reports how many were kept.
+func (w *world) give(now unit.Time, batches ...*lane.Batch) (kept int) {
+	for _, b := range batches {
+		if w.store.Add(lane.Checked{Batch: b, Verdict: lane.Sound}, lane.Relayed, now) {
+			kept++
+		}
+	}
+	return kept
+}
+
+// fetch reads a cut as a witness does, pulling from the holder. It reports whether it got everything.
+func (w *world) fetch(cut block.Cut, holder *world, now unit.Time) bool {
+	walk := w.store.Walk(w.cut, cut, now)
+	defer w.store.Close(walk)
+	for _, gap := range walk.AppendGaps(nil) {
+		w.give(now, slices.Collect(holder.store.Find(gap.Want))...)
+	}
+	_, err := walk.Batches()
+	return walk.Done() && err == nil
+}
+
+// hearForks takes the proofs that a proposer sends ahead of its cut.
+func (w *world) hearForks(proposer *world) {
+	for _, fork := range proposer.store.Forks() {
+		w.store.NoteFork(&fork)
+	}
+}
+
+// remind sends the proposer what its cut left out.
+func (w *world) remind(proposer *world, cut block.Cut, now unit.Time) {
+	omissions, _ := w.store.Omissions(w.cut, cut)
+	for _, o := range omissions {
+		proposer.give(now, slices.Collect(w.store.Find(o.Want))...)
+	}
+}
+
+// fullBatches seals nearly full batches that come to about so much work.
+func fullBatches(o *lanetest.Origin, stamp unit.Time, work lane.Work) (batches []*lane.Batch) {
+	for ; work > 0; work -= batches[0].Work() {
+		batches = append(batches, o.Next(stamp, bulk...))
+	}
+	return batches
+}
+
+func TestAForkProofMustProveAFork(t *testing.T) {
+	w := newWorld(t, 2)
+	left, right, restarted := w.origins[0], w.origins[0], w.origins[0]
+	restarted.Tip = block.Tip{Incarnation: 2}
+	first, second, rival := left.Next(1), left.Next(2), right.Next(3)
+	unsigned := first.SignedHeader()
+	unsigned.Stamp++
+	for name, c := range map[string]struct {
+		fork       lane.Fork
+		valid, lie bool
+	}{
+		"two batches for one place": {lane.Fork{first.SignedHeader(), rival.SignedHeader()}, true, true},
+		"two incarnations":          {lane.Fork{first.SignedHeader(), restarted.Next(4).SignedHeader()}, true, false},
+		"one batch twice":           {fork: lane.Fork{first.SignedHeader(), first.SignedHeader()}},
+		"a batch and its child":     {fork: lane.Fork{first.SignedHeader(), second.SignedHeader()}},
+		"two lanes":                 {fork: lane.Fork{first.SignedHeader(), w.origins[1].Next(1).SignedHeader()}},
+		"an altered header":         {fork: lane.Fork{first.SignedHeader(), unsigned}},
+	} {
+		fork, err := wire.Decode[lane.Fork](c.fork.Append(nil))
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if valid := fork.Verify(w.genesis); valid != c.valid || (valid && fork.IsLie() != c.lie) {
+			t.Errorf("%s: valid %v, a lie %v", name, valid, fork.IsLie())
+		}
+	}
+}
+
+func TestWitnessesExcuseAForkedLaneForAsLongAsAProposerDefersIt(t *testing.T) {
+	witness, proposer := newWorld(t, 4), newWorld(t, 4)
+	twin := proposer.origins[0]
+	for _, w := range []*world{witness, proposer} {
+		w.add(0, w.origins[0].Next(1, lanetest.Cancels(1, 1)))
+		w.add(10*unit.Second, w.origins[1].Next(1, order(2)))
+	}
+	proposer.add(0, twin.Next(2))
+	for height := range 100 { // However long the chain stalls, neither forgets.
+		cut := proposer.store.Fallback(proposer.cut, lane.MaxBlockWork)
+		if cut[0].Number != 0 {
+			t.Fatalf("at height %d the forked lane is read", height)
+		}
+		if height == 0 && witness.store.Judge(witness.cut, cut) == nil {
+			t.Fatal("the lane is excused with no proof")
+		}
+		witness.hearForks(proposer)
+		if err := witness.store.Judge(witness.cut, cut); err != nil {
+			t.Fatalf("at height %d: %v", height, err)
+		}
+		witness.commit(witness.cut, 0)
+		proposer.commit(proposer.cut, 0)
+	}
+
+	// One block picks a branch. The lane is then read and protected like any other.
+	proof := proposer.store.Forks()[0]
+	cut := proposer.store.Choose(proposer.cut, lane.MaxBlockWork)
+	for _, w := range []*world{witness, proposer} {
+		w.commit(cut, 0)
+		w.store.NoteFork(&proof)
+		w.add(20*unit.Second, w.origins[0].Next(3, lanetest.Cancels(3, 1)))
+		w.add(30*unit.Second, w.origins[1].Next(3, order(4)))
+	}
+	proposer.expect(proposer.store.Fallback(cut, lane.MaxBlockWork), 3, 4)
+	if err := witness.store.Judge(cut, block.Cut{cut[0], witness.origins[1].Tip, {}, {}}); !errors.Is(err, lane.ErrNotLevel) {
+		t.Errorf("an old proof still excuses the lane: %v", err)
+	}
+}
+
+// The liar gives the witnesses its second batch early, and the proposer its first just in time.
+func TestABatchThatCameBeforeItsParentIsNotOld(t *testing.T) {
+	witness, proposer := newWorld(t, 4), newWorld(t, 4)
+	first, second := proposer.origins[0].Next(0), proposer.origins[0].Next(0)
+	witness.give(0, second)
+	proposer.give(10*unit.Second, first)
+	cut := proposer.store.Choose(proposer.cut, lane.MaxBlockWork)
+	witness.fetch(cut, proposer, 10*unit.Second)
+	if err := witness.store.Judge(witness.cut, cut); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCutsThatNameLitterCannotGrowALaneOrEvictWhatWasSigned(t *testing.T) {
+	const n = 60
+	witness, liar := newWorld(t, n), newWorld(t, n)
+	origin := liar.origins[0]
+	signed := fullBatches(&origin, 0, 10*lane.MaxBatchWork)
+	rival := liar.origins[0]
+	witness.give(0, rival.Next(1)) // so that the signed cut is not on the witness's own branch
+	liar.give(0, signed...)
+	if !witness.fetch(liar.store.Fallback(liar.cut, lane.MaxBlockWork), liar, 0) {
+		t.Fatal("the first cut cannot be read")
+	}
+	for request := range unit.Time(8) {
+		origin = liar.origins[0]
+		litter := fullBatches(&origin, 2+request, lane.MaxBlockWork-lane.MaxBatchWork)[1:]
+		cut := slices.Clone(witness.cut)
+		cut[0] = origin.Tip
+		walk := witness.store.Walk(witness.cut, cut, 0)
+		slices.Reverse(litter)
+		if kept := witness.give(0, litter...); kept != len(litter) {
+			t.Fatalf("request %d: room for %d batches of %d", request, kept, len(litter))
+		}
+		witness.store.Close(walk)
+		if loose := witness.store.LooseWork(); loose > lane.MaxLooseWork(n) {
+			t.Fatalf("after %d requests the lane holds %d", request+1, loose)
+		}
+	}
+	if !witness.store.Holds(signed[0]) {
+		t.Error("a batch of a cut that may have been signed was evicted")
+	}
+}
+
+func TestCutsThatCanBeReadCannotGrowALaneWithoutBound(t *testing.T) {
+	const n = 60
+	witness := newWorld(t, n)
+	for request := range unit.Time(8) {
+		liar := newWorld(t, n)
+		for _, b := range fullBatches(&liar.origins[0], request, lane.MaxBlockWork-lane.MaxBatchWork) {
+			liar.store.Add(lane.Checked{Batch: b, Verdict: lane.Sound}, lane.Own, 0)
+		}
+		witness.fetch(liar.tips(), liar, 0)
+	}
+	if loose := witness.store.LooseWork(); loose > 4*lane.MaxBlockWork {
+		t.Errorf("the lane holds %d", loose)
+	}
+	if !witness.store.Forked(0) {
+		t.Error("the lane gets no more room, but nothing would keep it out of a fallback cut")
+	}
+}
+
+// Each side of a partition has long had its own lanes, and gets the others' when it heals.
+func TestTheFallbackIsLevelInWhateverOrderABacklogCame(t *testing.T) {
+	witness, proposer := newWorld(t, 4), newWorld(t, 4)
+	near := fullBatches(&proposer.origins[0], 0, 5*lane.MaxBatchWork)
+	far := fullBatches(&proposer.origins[1], 0, 5*lane.MaxBatchWork)
+	proposer.give(0, near...)
+	witness.give(0, far...)
+	proposer.give(10*unit.Second, far...)
+	witness.give(10*unit.Second, near...)
+	if witness.store.Judge(witness.cut, proposer.store.Choose(proposer.cut, 2*lane.MaxBatchWork)) == nil {
+		t.Fatal("a small cut is level, so this tests nothing")
+	}
+	if err := witness.store.Judge(witness.cut, proposer.store.Fallback(proposer.cut, lane.MaxBlockWork)); err != nil {
+		t.Error(err)
+	}
+}
+
+// A laneLiar makes chains, forks, incarnations and litter, and gives any part of them to anyone.
+type laneLiar struct {
+	random *rand.Rand
+	origin lanetest.Origin
+	tips   []block.Tip // from which it may go on
+	unsent [][]*lane.Batch
+}
+
+func (l *laneLiar) act(honest []*world, now unit.Time) {
+	o := l.origin
+	switch l.random.IntN(8) {
+	case 0:
+		o.Tip = block.Tip{Incarnation: 1 + l.random.Uint64N(20)}
+	case 1:
+		o.Tip = l.tips[l.random.IntN(len(l.tips))]
+	case 2:
+		if committed := honest[0].cut[o.Self]; committed.Number > 0 {
+			o.Tip = committed
+		}
+	default:
+		o.Tip = l.tips[len(l.tips)-1]
+	}
+	stretch := []*lane.Batch{o.Next(now)}
+	if l.random.IntN(12) == 0 {
+		stretch = append(stretch, fullBatches(&o, now, lane.MaxBlockWork)...)
+	}
+	stretch = append(stretch, fullBatches(&o, now, lane.Work(l.random.IntN(3))*lane.MaxBatchWork)...)
+	l.tips = append(l.tips, o.Tip)
+	l.unsent = append(l.unsent, stretch[:1], stretch[1:])
+	for _, w := range honest {
+		for _, batches := range l.unsent[max(0, len(l.unsent)-6):] {
+			if l.random.IntN(3) == 0 {
+				w.give(now, batches...)
+			}
+		}
+	}
+}
+
+// Whatever the liars have sent, an honest proposer needs two attempts at most, and every witness signs.
+func TestNoLaneBlocksAnHonestProposersFallback(t *testing.T) {
+	const n, liars, witnesses = 60, 3, 4
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var honest []*world
+		for range witnesses {
+			honest = append(honest, newWorld(t, n))
+		}
+		var lying []*laneLiar
+		for _, o := range honest[0].origins[:liars] {
+			lying = append(lying, &laneLiar{random: random, origin: o, tips: []block.Tip{o.Tip}})
+		}
+		maker := honest[0].origins[liars]
+		var now unit.Time
+		for turn := range 16 {
+			for range 2 {
+				now += unit.Time(random.IntN(2000)) * unit.Millisecond
+				for _, l := range lying {
+					l.act(honest, now)
+				}
+			}
+			now += 2 * lane.LevelTolerance
+			fresh := maker.Next(now)
+			for _, w := range honest {
+				w.give(now, fresh)
+			}
+			cut, err := propose(honest[turn%witnesses], honest, now)
+			if err != nil || cut[liars] != fresh.Tip() {
+				t.Fatalf("seed %d, turn %d: the honest lane got to %v: %v", seed, turn, cut[liars], err)
+			}
+			if random.IntN(3) == 0 {
+				cut = honest[0].cut // The block fails for some other reason.
+			}
+			for _, w := range honest {
+				w.commit(cut, now)
+				w.store.Follow(w.height, cut)
+			}
+		}
+	}
+}
+
+// propose tries the proposer's cut and then its fallback, and returns the first that every witness signs.
+func propose(proposer *world, witnesses []*world, now unit.Time) (block.Cut, error) {
+	try := func(cut block.Cut) (refusals error) {
+		for _, w := range witnesses {
+			w.hearForks(proposer)
+			if !w.fetch(cut, proposer, now) {
+				refusals = errors.Join(refusals, errWaiting)
+				continue
+			}
+			refusals = errors.Join(refusals, w.store.Judge(w.cut, cut))
+			w.remind(proposer, cut, now)
+		}
+		return refusals
+	}
+	cut := proposer.store.Choose(proposer.cut, lane.MaxBlockWork)
+	if try(cut) == nil {
+		return cut, nil
+	}
+	cut = proposer.store.Fallback(proposer.cut, lane.MaxBlockWork)
+	return cut, try(cut)
+}
