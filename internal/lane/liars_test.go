@@ -304,3 +304,17 @@ func propose(proposer *world, witnesses []*world, now unit.Time) (block.Cut, err
 	cut = proposer.store.Fallback(proposer.cut, lane.MaxBlockWork)
 	return cut, try(cut)
 }
+
+func TestAbandonedChainsDoNotPileUp(t *testing.T) {
+	const n = 60
+	w := newWorld(t, n)
+	for range 12 {
+		abandoned := w.origins[0]
+		w.give(0, fullBatches(&abandoned, 1, lane.MaxBlockWork)...)
+		w.origins[0].Next(2)
+		w.commit(w.tips(), 0)
+		if loose := w.store.LooseWork(); loose > lane.MaxLooseWork(n) {
+			t.Fatalf("after %d blocks the lane holds %d", w.height, loose)
+		}
+	}
+}

@@ -49,8 +49,9 @@ func (s *Store) Admits(b *Batch) bool {
 	return fitsAnywhere || fitsTheChain || witnessesMayInsist
 }
 
-// makeRoom prepares a lane for the batches that a proposed cut names, and
-// reports whether there is room for them. Only a liar's lane is ever crowded.
+// makeRoom empties a crowded lane of all but its chain and the batches that cuts
+// still need. It reports whether there is then room for those of another cut.
+// Only a liar's lane is ever crowded.
 func (s *Store) makeRoom(l *lane) bool {
 	if l.looseWork < s.limits.held+MaxBlockWork {
 		return true

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -44,26 +45,37 @@ type Ledgers struct {
 	Config
 	shelf  *shelf
 	finder *finder
-	wanted *watch.Value[time.Time] // when a peer last asked
+
+	mu     sync.Mutex
+	ration *ration // apart from the book's, since a validator that jumps needs both
 }
 
 // NewLedgers registers its messages with the meshes, which must not have started.
 func NewLedgers(cfg Config) *Ledgers {
-	l := &Ledgers{cfg, newShelf(cfg, mesh.KindLedgerChunk), newFinder(cfg, mesh.KindLedgerGet), watch.New(time.Time{})}
-	cfg.Control.Handle(mesh.KindLedgerWant, mesh.Decoded(func(from unit.Validator, _ *want) {
-		l.wanted.Store(time.Now())
-		cfg.Control.Send(int(from), mesh.KindLedgerOffer, (&offer{Checkpoints: l.shelf.checkpoints()}).Append(nil))
-	}))
+	l := &Ledgers{
+		Config: cfg,
+		shelf:  newShelf(cfg, mesh.KindLedgerChunk),
+		finder: newFinder(cfg, mesh.KindLedgerGet),
+		ration: newRation(len(cfg.Genesis.Validators)),
+	}
+	cfg.Control.Handle(mesh.KindLedgerWant, mesh.Decoded(l.onWant))
 	cfg.Control.Handle(mesh.KindLedgerOffer, mesh.Decoded(l.finder.onOffer))
 	cfg.Control.Handle(mesh.KindLedgerGet, mesh.Decoded(l.shelf.onGet))
 	cfg.Orders.Handle(mesh.KindLedgerChunk, mesh.Decoded(l.finder.onChunk))
 	return l
 }
 
+func (l *Ledgers) onWant(from unit.Validator, w *want) {
+	l.mu.Lock()
+	l.ration.ask(from, *w, l.Head.Load().Height, time.Now())
+	l.mu.Unlock()
+	l.Control.Send(int(from), mesh.KindLedgerOffer, (&offer{Checkpoints: l.shelf.checkpoints()}).Append(nil))
+}
+
 // Fetched is how many chunks of a ledger have come, of how many. Both are 0 unless one is coming.
 func (l *Ledgers) Fetched() (done, total uint32) { return l.finder.fetched() }
 
-// Serve writes out the ledger while peers want it, until ctx ends.
+// Serve writes out the ledger for the peers that are due one, until ctx ends.
 func (l *Ledgers) Serve(ctx context.Context) error {
 	defer l.shelf.close()
 	head, since := l.Head.Load(), time.Now()
@@ -72,23 +84,32 @@ func (l *Ledgers) Serve(ctx context.Context) error {
 			head, since = now, time.Now()
 		}
 		s := Snapshot{head.Height, head.State}
-		if time.Since(since) < haltedAfter {
+		halted := time.Since(since) >= haltedAfter
+		if !halted {
 			s.Height -= s.Height % ledgerPeriod
 			s.State = l.Replica.LedgerAt(s.Height)
 		}
-		l.shelf.restock(l.prepare(s))
+		l.shelf.restock(l.prepare(s, halted))
 	}
 	return ctx.Err()
 }
 
-func (l *Ledgers) prepare(s Snapshot) *shelved {
-	if s.State == nil || time.Since(l.wanted.Load()) > askLife || l.shelf.has(s.Height) {
+// prepare writes out a ledger if anybody is due it, and charges them.
+func (l *Ledgers) prepare(s Snapshot, halted bool) *shelved {
+	l.mu.Lock()
+	due := l.ration.dueLedger(s.Height, halted, time.Now())
+	l.mu.Unlock()
+	if s.State == nil || len(due) == 0 || l.shelf.has(s.Height) {
 		return nil
 	}
 	item, err := l.shelf.write(s.Height, func(w io.Writer) error { return writeLedger(w, s.State) })
 	if err != nil {
 		l.Logger.Warn("could not write out the ledger", "height", s.Height, "err", err)
+		return nil
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ration.charge(due, item.bytes/ledgerBytesPerOrder, time.Now())
 	return item
 }
 

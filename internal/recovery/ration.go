@@ -36,6 +36,10 @@ const (
 	repaidPerHour             = 1_000_000
 )
 
+// A ledger is charged as one order for every ledgerBytesPerOrder of its size. At the
+// design peak it then costs an asker about as much as a book, though it is far smaller.
+const ledgerBytesPerOrder = 4
+
 // askLife is how long a validator counts as asking after its last want.
 const askLife = 2 * askEvery
 
@@ -67,6 +71,15 @@ func (a *asker) borrow(orders uint64, now time.Time) {
 	a.clearAt = now.Add(time.Duration(min(a.debt(now)+orders, maxDebt)) * (time.Hour / repaidPerHour))
 }
 
+// doublings is how often the asker's period is doubled, for its debt beyond its credit.
+func (a *asker) doublings(now time.Time) uint64 {
+	debt := a.debt(now)
+	if debt < credit {
+		return 0
+	}
+	return min(1+(debt-credit)/doublingDebt, longestWait)
+}
+
 func newRation(validators int) *ration { return &ration{askers: make([]asker, validators)} }
 
 // ask notes a want, which came when the ledger was at head.
@@ -87,11 +100,29 @@ func (r *ration) grant(height unit.Height, orders uint64, now time.Time) (due []
 			due = append(due, unit.Validator(v))
 		}
 	}
+	r.charge(due, orders, now)
+	if due != nil {
+		r.recent = [maxBurst]unit.Height(slices.Insert(r.recent[:], 0, height))
+	}
+	return due
+}
+
+// charge shares the cost of one checkpoint among those for whom it was written.
+func (r *ration) charge(due []unit.Validator, orders uint64, now time.Time) {
 	for _, v := range due {
 		r.askers[v].borrow(orders/uint64(len(due)), now)
 	}
-	if due != nil {
-		r.recent = [maxBurst]unit.Height(slices.Insert(r.recent[:], 0, height))
+}
+
+// dueLedger returns those who are due the ledger of that height. A halted chain
+// has no other height to wait for, so then everyone who asks is due its head.
+func (r *ration) dueLedger(height unit.Height, halted bool, now time.Time) (due []unit.Validator) {
+	for v := range r.askers {
+		a := &r.askers[v]
+		period := unit.Height(ledgerPeriod) << a.doublings(now)
+		if a.asking(now) && (halted || height%period == 0) {
+			due = append(due, unit.Validator(v))
+		}
 	}
 	return due
 }
@@ -99,9 +130,9 @@ func (r *ration) grant(height unit.Height, orders uint64, now time.Time) (due []
 // step is what a height must be a multiple of for an asker to be due it.
 func (r *ration) step(a *asker, height, period unit.Height, now time.Time) unit.Height {
 	within := func(h, blocks unit.Height) bool { return h > 0 && height <= h+blocks }
-	switch debt, last := a.debt(now), r.recent[0]; {
-	case debt >= credit:
-		return period << min(1+(debt-credit)/doublingDebt, longestWait)
+	switch doublings, last := a.doublings(now), r.recent[0]; {
+	case doublings > 0:
+		return period << doublings
 	case !within(last, period):
 		return quietStep
 	case last >= a.from, within(r.recent[maxBurst-1], maxBurst*period):

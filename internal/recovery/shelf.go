@@ -53,6 +53,7 @@ type shelved struct {
 	height unit.Height
 	file   *os.File
 	tree   merkle.Tree
+	bytes  uint64
 }
 
 // checkpoints lists those that are on offer.
@@ -123,7 +124,8 @@ func (s *shelf) write(height unit.Height, contents func(io.Writer) error) (*shel
 		file.Close()
 		return nil, err
 	}
-	return &shelved{height, file, merkle.Build(len(w.leaves), func(i int) unit.Hash { return w.leaves[i] })}, nil
+	tree := merkle.Build(len(w.leaves), func(i int) unit.Hash { return w.leaves[i] })
+	return &shelved{height: height, file: file, tree: tree, bytes: w.bytes}, nil
 }
 
 // chunker writes to a file, hashing a chunk at a time.
@@ -131,6 +133,7 @@ type chunker struct {
 	file   *os.File
 	chunk  []byte
 	leaves []unit.Hash
+	bytes  uint64 // written so far
 }
 
 func (c *chunker) Write(p []byte) (written int, err error) {
@@ -149,6 +152,7 @@ func (c *chunker) flush() error {
 		return nil
 	}
 	c.leaves = append(c.leaves, merkle.Leaf(c.chunk))
+	c.bytes += uint64(len(c.chunk))
 	_, err := c.file.Write(c.chunk)
 	c.chunk = c.chunk[:0]
 	return err

@@ -50,20 +50,38 @@ type answer struct {
 }
 
 // answers queues them for the proposer. Each sender has room for a fixed
-// number, so that liars cannot crowd out the honest.
+// number, so that liars cannot crowd out the honest. A result may be as large
+// as a block, so one is taken only from a witness that has been asked for it.
 type answers struct {
-	queue chan answer
-	sent  []atomic.Int32 // by sender
+	queue   chan answer
+	sent    []atomic.Int32 // by sender
+	fetched []atomic.Bool  // by sender: it has been asked for a result, and has not given one since
 }
 
-const answersEach = 3 * maxAttempts
+// answersEach is a loan, a verdict and a result for each attempt, and for a cut that is taken over.
+const answersEach = 3 * (maxAttempts + 1)
 
 func newAnswers(validators int) *answers {
-	return &answers{make(chan answer, validators*answersEach), make([]atomic.Int32, validators)}
+	return &answers{
+		queue:   make(chan answer, validators*answersEach),
+		sent:    make([]atomic.Int32, validators),
+		fetched: make([]atomic.Bool, validators),
+	}
 }
 
 func (s *Service) answered(from unit.Validator, message any) {
-	if a := s.answers.Load(); a != nil && a.sent[from].Add(1) <= answersEach {
+	a := s.answers.Load()
+	if a == nil {
+		return
+	}
+	if _, isResult := message.(*result); isResult {
+		asked := a.fetched[from].Swap(false)
+		if !asked {
+			return
+		}
+	}
+	count := a.sent[from].Add(1)
+	if count <= answersEach {
 		a.queue <- answer{from, message}
 	}
 }
@@ -150,7 +168,7 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	// itself may be to blame.
 	if q := s.lastMatched(slotAfter(head)).Load(); q != nil && q.slot == slotAfter(head) &&
 		s.Standing.IsLiar(q.proposer, time.Now()) && time.Since(q.Time.Clock()) < inheritLife {
-		if txs, err := s.gather(ctx, head, &request{q.slot, q.Time, s.Self, q.Cut}, a.queue); err == nil {
+		if txs, err := s.gather(ctx, head, &request{q.slot, q.Time, s.Self, q.Cut}, a); err == nil {
 			return txs, nil
 		}
 	}
@@ -165,7 +183,7 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 		}
 		began := time.Now()
 		s.lastRequest = max(unit.TimeOf(began), head.Earliest(), s.lastRequest+1)
-		txs, err := s.gather(ctx, head, &request{slotAfter(head), s.lastRequest, source, cut}, a.queue)
+		txs, err := s.gather(ctx, head, &request{slotAfter(head), s.lastRequest, source, cut}, a)
 		switch {
 		case source == s.Self, ctx.Err() != nil && time.Since(began) < refusalWait: // the cut had no fair trial
 		case err == nil:
@@ -263,7 +281,7 @@ func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan an
 }
 
 // gather asks everyone to witness a cut, and collects the block.
-func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answers <-chan answer) ([][]byte, error) {
+func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answers *answers) ([][]byte, error) {
 	msg := q.Append(nil)
 	s.Control.Broadcast(mesh.KindRequest, msg)
 	s.send(s.Self, mesh.KindRequest, msg)
@@ -271,6 +289,7 @@ func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answe
 	t, began := newTally(s.Genesis, q.Time), time.Now()
 	askNext := func() {
 		if witness, ok := t.nextToAsk(); ok {
+			answers.fetched[witness].Store(true)
 			s.send(witness, mesh.KindFetch, (&fetch{t.leader.header}).Append(nil))
 		}
 	}
@@ -279,7 +298,7 @@ func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answe
 	var stalled <-chan time.Time // nil until this validator has signed
 	for {
 		select {
-		case a := <-answers:
+		case a := <-answers.queue:
 			switch m := a.message.(type) {
 			case *verdict:
 				t.count(a.from, m)

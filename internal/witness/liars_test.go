@@ -1,0 +1,81 @@
+package witness
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func TestNoRunOfEmptyBlocksWaivesTheLevelCheck(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.send(2, "ana", envelope.Action{Kind: envelope.CancelAll}, 1)
+	for proposer := range 8 {
+		n.decide(proposer%4, nil)
+	}
+	n.awaitBooks(1)
+	time.Sleep((lane.LevelTolerance + 100*unit.Millisecond).Duration())
+	n.send(0, "ben", order(unit.Buy), 1)
+	witness := n.validators[1]
+	head := witness.Head.Load()
+	q := request{slot: slotAfter(head), Time: unit.TimeOf(time.Now()), Cut: witness.choose(head)}
+	q.Cut[2] = block.Tip{}
+	if v := n.ask(q, time.Minute); v == nil || v.Signed {
+		t.Fatalf("got %+v, want a refusal", v)
+	}
+}
+
+// privateTail is a proposer's gossip in which lane 3 has a batch that only the
+// proposer can read, as if liars had given it more than its witnesses can fetch in time.
+type privateTail struct{ Lanes }
+
+var privateTip = block.Tip{Incarnation: 1, Number: 1, Hash: unit.Hash{1}}
+
+func (p privateTail) Choose(from block.Cut, room lane.Work) block.Cut {
+	cut := p.Lanes.Choose(from, room)
+	cut[3] = privateTip
+	return cut
+}
+
+func (p privateTail) public(from, cut block.Cut) block.Cut {
+	cut = slices.Clone(cut)
+	cut[3] = from[3]
+	return cut
+}
+
+func (p privateTail) Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error) {
+	return p.Lanes.Read(ctx, from, p.public(from, to), source)
+}
+
+func (p privateTail) Judge(from, to block.Cut) error { return p.Lanes.Judge(from, p.public(from, to)) }
+
+func TestAProposerFallsBackWhenWitnessesCannotReadItsCut(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.send(1, "ana", order(unit.Sell), 0)
+	n.send(2, "ben", order(unit.Buy), 0)
+	n.validators[0].Lanes = privateTail{n.validators[0].Lanes}
+	if r := n.commit(0); len(r.Fills) != 1 || r.Body.Cut[3] == privateTip {
+		t.Fatalf("%d fills, in the cut %v", len(r.Fills), r.Body.Cut)
+	}
+}
+
+func TestAResultIsTakenOnlyFromAWitnessThatWasAsked(t *testing.T) {
+	s, a := new(Service), newAnswers(2)
+	s.answers.Store(a)
+	a.fetched[1].Store(true)
+	for range answersEach {
+		s.answered(0, new(result))
+		s.answered(1, new(result))
+	}
+	if len(a.queue) != 1 {
+		t.Fatalf("%d results are queued, where one was asked for", len(a.queue))
+	}
+}
