@@ -19,8 +19,9 @@ const (
 	// an account that has placed too fast can still take its orders back.
 	cancelFactor = 2
 	// strangersRate is shared by all senders that have no account, and so can
-	// only be bringing deposits. Keys are free, so they get none each.
-	strangersRate = 500
+	// only be bringing deposits. Keys are free, so they get none each. A deposit
+	// weighs five actions or more.
+	strangersRate = 2500
 	// latecomersRate is shared by all envelopes from before the nonce window. A
 	// cancel is never too old, so anyone can replay one. Were it charged to its
 	// account, that would be a way to stop a trader from cancelling.

@@ -30,6 +30,23 @@ func (rs *requests) fit(share int, more ...*envelope.Request) bool {
 	return count <= block.MaxRequests/wholeBlock*share && bytes <= block.MaxRequestBytes/wholeBlock*share
 }
 
+// requestUnit is the bytes that a block has for each request that it may carry.
+const requestUnit = block.MaxRequestBytes / block.MaxRequests
+
+// RequestCost is the most of RequestRoom that carrying q can take. A nil q takes none.
+func RequestCost(q *envelope.Request) int {
+	if q == nil {
+		return 0
+	}
+	return (len(q.Encoding()) + requestUnit - 1) / requestUnit
+}
+
+// RequestRoom is the room that trades have left for requests, in units of RequestCost.
+func (d *Draft) RequestRoom() int {
+	used := max(len(d.requests.orders), (d.requests.bytes+requestUnit-1)/requestUnit)
+	return max(block.MaxRequests/wholeBlock*tradesShare-used, 0)
+}
+
 func (rs *requests) add(q *envelope.Request) {
 	if q == nil {
 		return

@@ -9,49 +9,38 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
-	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxDepositsTried bounds the deposits whose attestations one block checks.
-// Anyone may send a deposit, so forged ones must not cost unbounded time.
-const maxDepositsTried = block.MaxActions
-
 func (d *Draft) deposit(a *envelope.AccountAction) refusal.Code {
-	next := nextRun(d.deposits.Range(numberKey(a.Number)))
-	switch {
-	case next.holds(a.Number):
-		return refusal.Replayed
-	case !d.mayReceive(a.Address, a.Amount) || a.Amount > genesis.MaxMoney-d.custody:
-		return refusal.BadAmount
-	case d.depositsTried == maxDepositsTried:
-		return refusal.BlockFull
+	if code := d.checkDeposit(a); code != refusal.None {
+		return code
 	}
-	d.depositsTried++
-	if !attested(d.genesis, a) {
+	if !a.Attested(d.genesis) {
 		return refusal.BadDeposit
 	}
-	d.markCredited(a.Number, next)
+	d.markCredited(a.Number, nextRun(d.deposits.Range(numberKey(a.Number))))
 	d.custody += a.Amount
 	d.receiver(a.Address).credit(wide.Of(a.Amount))
 	return refusal.None
 }
 
-// attested reports whether enough custodians, each listed once, vouch for a deposit.
-func attested(g *genesis.Genesis, a *envelope.AccountAction) bool {
-	if a.Number == 0 || len(a.Attestations) < max(g.Custodians.Threshold, 1) {
-		return false
+// checkDeposit makes all the tests of a deposit but that of its signatures, which is slow.
+func (d *Draft) checkDeposit(a *envelope.AccountAction) refusal.Code {
+	switch {
+	case nextRun(d.deposits.Range(numberKey(a.Number))).holds(a.Number):
+		return refusal.Replayed
+	case !d.mayReceive(a.Address, a.Amount) || a.Amount > genesis.MaxMoney-d.custody:
+		return refusal.BadAmount
+	case len(a.Attestations) < d.genesis.Custodians.Threshold:
+		return refusal.BadDeposit
 	}
-	message := envelope.DepositMessage(g.ChainID, a.Number, a.Address, a.Amount)
-	var seen [envelope.MaxAttestations]bool
-	for _, v := range a.Attestations {
-		if int(v.Custodian) >= len(g.Custodians.Keys) || seen[v.Custodian] || !signature.Verify(g.Custodians.Keys[v.Custodian], message, v.Signature) {
-			return false
-		}
-		seen[v.Custodian] = true
-	}
-	return true
+	return refusal.None
 }
+
+// Creditable reports whether Act would credit a deposit now, if its signatures are good.
+// They are in any envelope that gossip has verified.
+func (d *Draft) Creditable(a *envelope.AccountAction) bool { return d.checkDeposit(a) == refusal.None }
 
 // A run is consecutive deposit numbers that have been credited. Keeping runs
 // makes the state grow with the gaps and not with the deposits.

@@ -147,8 +147,8 @@ func (r *run) fitToPosition(p *placement) {
 	if !p.order.ClosesWholePosition() {
 		return
 	}
-	if held := r.tradable(p.trader, &p.order, p.order.Size); held > 0 {
-		p.order.Size = held
+	if held := r.tradable(p.trader, &p.order, p.order.Size-p.filled); held > 0 {
+		p.order.Size = p.filled + held
 	}
 }
 
@@ -213,7 +213,8 @@ func (r *run) armExits(t *trader, bracket unit.ID) {
 		if o, _ := r.book.Order(h); o.Ladder != book.Dormant {
 			continue
 		}
-		p := r.lift(h, r.excerpt(h))
+		p := r.recall(h)
+		r.book.Remove(h)
 		out := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Status: block.Dropped, Reason: refusal.NothingToReduce}
 		if r.tradable(t, &p.order, p.order.Size) > 0 {
 			out.Status = r.add(p, triggerLadder(&p.order), p.order.TriggerPrice, p.order.Size)

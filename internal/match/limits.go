@@ -23,24 +23,32 @@ type limits struct {
 	// stranded is how many orders are dropped because the index has left them
 	// beyond the band. Their side of a market trades again when all are gone.
 	stranded int
-	// evictions is how many resting orders the triggers may evict before the rest
-	// wait for the next block, and likewise the liquidations. A smaller cut
-	// would not lessen that work, as it does other takers'.
+	// evictions is how many resting orders the liquidations may evict before the rest
+	// wait for the next block. A smaller cut would not lessen that work, as it does
+	// a placement's.
 	evictions int
-	// triggers is how many armed orders fire. The others stay armed.
-	triggers int
-	// strangers is how many deposits are heard from senders that have no
-	// account, and so no message rate. Any others leave no trace.
+	// dueTriggers is how many of the triggers whose price has been reached are looked at.
+	// The others stay armed.
+	dueTriggers int
+	// triggerSteps is how many steps the triggers may take in all: one to fire, and one
+	// for each resting order met. What finds no room stays armed.
+	triggerSteps int
+	// actions is how many account actions may succeed. Any others get block_full.
+	actions int
+	// strangers is how many deposits that cannot be credited are answered, from senders
+	// that have no account, and so no message rate. Any others leave no trace.
 	strangers int
 }
 
 var blockLimits = limits{
-	trades:    ledger.MaxTrades,
-	steps:     2048,
-	wasted:    block.MaxMatches,
-	expiries:  1 << 17,
-	stranded:  1 << 15,
-	evictions: 4096,
-	triggers:  4096,
-	strangers: 2 * block.MaxActions,
+	trades:       ledger.MaxTrades,
+	steps:        2048,
+	wasted:       block.MaxMatches,
+	expiries:     1 << 17,
+	stranded:     1 << 15,
+	evictions:    4096,
+	dueTriggers:  1 << 18,
+	triggerSteps: 1 << 14,
+	actions:      block.MaxActions,
+	strangers:    2 * block.MaxActions,
 }

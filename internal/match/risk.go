@@ -110,6 +110,8 @@ type liquidation struct{ *ledger.Liquidation }
 
 func (l liquidation) wants(price unit.Ticks) bool { return l.Side.Accepts(l.Limit, price) && l.Wants() }
 
+func (l liquidation) step() bool { return true }
+
 func (l liquidation) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code) {
 	return l.Fill(maker, offered)
 }

@@ -100,7 +100,8 @@ func (s *script) start(d *datadriven.TestData) {
 	}
 	s.state, s.matcher = ledger.New(g), New(g)
 	l := &s.matcher.limits
-	for name, field := range map[string]*int{"trades": &l.trades, "steps": &l.steps, "wasted": &l.wasted, "expiries": &l.expiries, "stranded": &l.stranded, "triggers": &l.triggers} {
+	for name, field := range map[string]*int{"trades": &l.trades, "steps": &l.steps, "wasted": &l.wasted, "expiries": &l.expiries, "stranded": &l.stranded,
+		"trigger-steps": &l.triggerSteps, "actions": &l.actions, "strangers": &l.strangers} {
 		d.MaybeScanArgs(s.t, name, field)
 	}
 }

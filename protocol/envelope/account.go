@@ -42,6 +42,25 @@ func DepositMessage(chainID string, number uint64, to unit.Address, amount unit.
 	return signature.Message("halyard/deposit", chainID, content)
 }
 
+// Attested reports whether enough custodians, each listed once, vouch for a deposit.
+func (a *AccountAction) Attested(g *genesis.Genesis) bool {
+	if a.Number == 0 || len(a.Attestations) < max(g.Custodians.Threshold, 1) {
+		return false
+	}
+	message := DepositMessage(g.ChainID, a.Number, a.Address, a.Amount)
+	var seen [MaxAttestations]bool
+	for _, v := range a.Attestations {
+		if int(v.Custodian) >= len(g.Custodians.Keys) || seen[v.Custodian] {
+			return false
+		}
+		if !signature.Verify(g.Custodians.Keys[v.Custodian], message, v.Signature) {
+			return false
+		}
+		seen[v.Custodian] = true
+	}
+	return true
+}
+
 // Append encodes a.
 func (a *Attestation) Append(b []byte) []byte {
 	return append(wire.AppendUint(b, a.Custodian), a.Signature[:]...)

@@ -137,13 +137,24 @@ func Sign(chainID string, key ed25519.PrivateKey, account unit.Address, nonce un
 // ID is that of action i.
 func (e *Envelope) ID(i int) unit.ID { return e.Nonce + unit.ID(i) }
 
-// Weight is what e counts for against a quota: one for each action, and more for a Request.
+// Weight is what e counts for against a quota: one for each action, and more
+// for a Request or a deposit.
 func (e *Envelope) Weight() int {
 	if e.Request != nil {
 		return len(e.Actions) + RequestWeight
 	}
-	return len(e.Actions)
+	weight := len(e.Actions)
+	for i := range e.Actions {
+		if a := &e.Actions[i]; a.Kind == Deposit {
+			weight += attestationWeight * len(a.Account.Attestations)
+		}
+	}
+	return weight
 }
+
+// attestationWeight pays for checking one signature alone, which is about as slow as
+// recovering a request's signer.
+const attestationWeight = RequestWeight
 
 // OnlyCancels reports whether every action is a cancel. Such envelopes are shed last.
 func (e *Envelope) OnlyCancels() bool {
@@ -155,11 +166,19 @@ func (e *Envelope) OnlyCancels() bool {
 	return true
 }
 
-// Enlist adds the envelope's one signature to a batch.
+// Enlist adds the envelope's one signature to a batch. A deposit that the custodians
+// have not attested fails as a bad signature would. So gossip carries none, and forged
+// deposits cannot take a block's room from real ones.
 func (e *Envelope) Enlist(batch *signature.Batch, g *genesis.Genesis) {
 	if e.Request != nil {
 		batch.AddVerdict(e.Request.signed(&e.Seal, g))
 		return
+	}
+	for i := range e.Actions {
+		if a := &e.Actions[i]; a.Kind == Deposit && !a.Account.Attested(g) {
+			batch.AddVerdict(false)
+			return
+		}
 	}
 	var stack [messageBytes]byte
 	batch.Add(e.Key, e.appendMessage(stack[:0], g.ChainID, e.Tree.Root()), e.Signature)

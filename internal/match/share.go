@@ -1,0 +1,125 @@
+package match
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A block has room for only so many account actions and triggers. If that room went to
+// whoever came first, a few cheap accounts could keep everybody else out. So part of it
+// is reserved for those who wait, in proportion to their money. Splitting money among
+// many accounts gains nothing, and nor does a good place in the block.
+
+// sharedRounds is how many times room is reserved. A rich account that needs little
+// leaves most of its reserve, which the next round shares among those who still wait.
+const sharedRounds = 3
+
+// A share is one account's claim on scarce room.
+type share struct {
+	stake   int64 // in whole dollars
+	reserve int   // room that no other account may use
+}
+
+// stakeOf rounds money down to dollars, so that no sum of stakes can overflow.
+func stakeOf(money unit.Micros) int64 { return int64(max(money, 0) / unit.USD) }
+
+// stakeAt is the stake of an account's equity.
+func (r *run) stakeAt(account unit.Address) int64 {
+	if funds := r.draft.Trader(account); funds != nil {
+		return stakeOf(funds.Equity())
+	}
+	return 0
+}
+
+// A ration holds the reserves of one kind of room.
+type ration struct {
+	reserved int // the sum of all reserves
+}
+
+// allows reports whether s may use cost, when the block has that much room left.
+func (q *ration) allows(s *share, cost, room int) bool {
+	return room-q.reserved >= cost || s.reserve >= cost
+}
+
+// charge takes an allowed cost from s's reserve, unless unreserved room covers it.
+// The caller then takes it from the room.
+func (q *ration) charge(s *share, cost, room int) {
+	if room-q.reserved < cost {
+		s.reserve -= cost
+		q.reserved -= cost
+	}
+}
+
+// A waiter is something in a queue for scarce room.
+type waiter interface{ claimant() *share }
+
+// serveByShares offers room to a queue, in its order. It calls serve for each waiter,
+// which must use the ration and report false if that left it no room. It returns those
+// for which there was none.
+//
+// The first round reserves only half of the room. So as long as the other half is
+// enough, the order of the queue alone decides, and wealth gives no priority.
+func serveByShares[W waiter](q *ration, queue []W, room func() int, serve func(W) bool) []W {
+	for round := 0; round <= sharedRounds && len(queue) > 0; round++ {
+		var shares []*share
+		if round < sharedRounds {
+			shares = sharesIn(queue)
+		}
+		if round == 0 {
+			q.reserve(shares, room()/2)
+		} else {
+			q.reserve(shares, room())
+		}
+		waiting := queue[:0]
+		for _, w := range queue {
+			served := serve(w)
+			if !served {
+				waiting = append(waiting, w)
+			}
+		}
+		q.release(shares)
+		queue = waiting
+	}
+	return queue
+}
+
+// sharesIn lists each share in a queue once.
+func sharesIn[W waiter](queue []W) (shares []*share) {
+	seen := map[*share]bool{}
+	for _, w := range queue {
+		if s := w.claimant(); !seen[s] {
+			seen[s] = true
+			shares = append(shares, s)
+		}
+	}
+	return shares
+}
+
+// reserve divides room in proportion to the stakes. What rounding leaves goes to the
+// largest, one each: left unreserved, it would go to whoever stands first.
+func (q *ration) reserve(shares []*share, room int) {
+	var total int64
+	for _, s := range shares {
+		total += s.stake
+	}
+	for _, s := range shares {
+		s.reserve = int(int64(room) * s.stake / max(total, 1))
+		q.reserved += s.reserve
+	}
+	slices.SortStableFunc(shares, func(x, y *share) int { return cmp.Compare(y.stake, x.stake) })
+	for _, s := range shares {
+		if q.reserved < room && s.stake > 0 {
+			s.reserve++
+			q.reserved++
+		}
+	}
+}
+
+func (q *ration) release(shares []*share) {
+	for _, s := range shares {
+		s.reserve = 0
+	}
+	q.reserved = 0
+}
