@@ -28,6 +28,7 @@ func TestWhatWouldBeShedCostsNoSignatureCheck(t *testing.T) {
 	deposit.Account.Amount++
 	raw := v.sign("nobody", deposit).Raw
 	equal(t, "the custodians' signatures come last", submit(t, v.client(), flip(raw, inSignature), raw), "bad_signature bad_deposit")
+	equal(t, "a cancel carries no forged deposit", submit(t, v.client(), v.sign("ana", deposit, cancelAll).Raw), "bad_deposit")
 }
 
 func TestReplayedOldCancelsDoNotSpendTheirAccountsAllowance(t *testing.T) {

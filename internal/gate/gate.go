@@ -92,6 +92,8 @@ func newCandidate(e *envelope.Envelope, state *ledger.State, now unit.Time, verd
 func (c candidate) onlyCancels() bool { return c.cancels == c.Weight() }
 func (c candidate) refused() bool     { return *c.verdict != nil }
 
+var errForgedDeposit = refusal.Errorf(refusal.BadDeposit, "the custodians have not attested a deposit; send the cancels without it")
+
 func (c candidate) hasDeposit() bool {
 	return slices.ContainsFunc(c.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Deposit })
 }
@@ -129,6 +131,10 @@ func (g *Gate) admit(from *caller, raws [][]byte, state *ledger.State, height un
 		return func(c candidate) error {
 			if c.hasDeposit() != deposits {
 				return nil
+			}
+			// The ledger lets a cancel carry anything past it, but a forged deposit would void our batch.
+			if deposits && c.cancels > 0 && !c.DepositsAttested(state.Genesis()) {
+				return errForgedDeposit
 			}
 			return state.Admit(c.Envelope, height, now)
 		}

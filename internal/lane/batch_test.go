@@ -9,6 +9,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -38,6 +39,9 @@ func TestVerdictsDoNotDependOnThePool(t *testing.T) {
 		{"orders", o.Next(1, order, lanetest.Cancels(9, 1)), lane.Sound},
 		{"one bad envelope", o.Next(1, order, lanetest.Tampered(9)), lane.Void},
 		{"nothing", o.Next(1), lane.Sound},
+		{"a forged deposit", o.Next(1, testkit.Sign(testkit.Key("ana"), 1, envelope.Action{
+			Kind: envelope.Deposit, Account: &envelope.AccountAction{Number: 1, Attestations: make([]envelope.Attestation, 1)},
+		})), lane.Void},
 		{"a malformed envelope", o.Next(1, &envelope.Envelope{Raw: []byte{1}, Actions: order.Actions}), lane.Void},
 		{"a false count", o.Next(1, &miscounted), lane.Void},
 		{"another's key", impostor.Next(1, order), lane.Forged},

@@ -166,19 +166,22 @@ func (e *Envelope) OnlyCancels() bool {
 	return true
 }
 
-// Enlist adds the envelope's one signature to a batch. A deposit that the custodians
-// have not attested fails as a bad signature would. So gossip carries none, and forged
-// deposits cannot take a block's room from real ones.
+// DepositsAttested reports whether the custodians vouch for every deposit in e. Gossip
+// carries no other envelope, so forged deposits cannot take a block's room from real ones.
+func (e *Envelope) DepositsAttested(g *genesis.Genesis) bool {
+	for i := range e.Actions {
+		if a := &e.Actions[i]; a.Kind == Deposit && !a.Account.Attested(g) {
+			return false
+		}
+	}
+	return true
+}
+
+// Enlist adds the envelope's one signature to a batch.
 func (e *Envelope) Enlist(batch *signature.Batch, g *genesis.Genesis) {
 	if e.Request != nil {
 		batch.AddVerdict(e.Request.signed(&e.Seal, g))
 		return
-	}
-	for i := range e.Actions {
-		if a := &e.Actions[i]; a.Kind == Deposit && !a.Account.Attested(g) {
-			batch.AddVerdict(false)
-			return
-		}
 	}
 	var stack [messageBytes]byte
 	batch.Add(e.Key, e.appendMessage(stack[:0], g.ChainID, e.Tree.Root()), e.Signature)

@@ -36,9 +36,7 @@ var (
 		{Kind: CancelMarket, Order: Order{Market: 300}},
 		{Kind: CancelAll},
 		{Kind: CancelAfter, Deadline: 9},
-		{Kind: Deposit, Account: &AccountAction{Number: 1, Address: unit.Address{2}, Amount: 3, Attestations: []Attestation{
-			{0, signature.Sign(key, DepositMessage(chain, 1, unit.Address{2}, 3))},
-		}}},
+		{Kind: Deposit, Account: &AccountAction{Number: 1, Address: unit.Address{2}, Amount: 3, Attestations: []Attestation{{200, signature.Signature{5}}}}},
 		{Kind: Withdraw, Account: &AccountAction{Amount: 1, Destination: "bank"}},
 		{Kind: Transfer, Account: &AccountAction{Address: unit.Address{1}, Amount: 2}},
 		{Kind: OpenSubaccount, Account: &AccountAction{Number: math.MaxUint16, Amount: 2}},
@@ -62,7 +60,7 @@ func verifies(signed interface {
 	Enlist(*signature.Batch, *genesis.Genesis)
 }, chainID string) bool {
 	var batch signature.Batch
-	signed.Enlist(&batch, &genesis.Genesis{ChainID: chainID, Custodians: genesis.Custodians{Keys: []unit.Key{signature.KeyOf(key)}}})
+	signed.Enlist(&batch, &genesis.Genesis{ChainID: chainID})
 	ok, _ := batch.Verify()
 	return ok
 }
@@ -86,13 +84,6 @@ func TestEveryActionSurvivesSigningAndHasAnExcerpt(t *testing.T) {
 				t.Errorf("kind %d is in the wrong class", a.Kind)
 			}
 		}
-	}
-}
-
-func TestAForgedDepositFailsItsEnvelope(t *testing.T) {
-	forged := Action{Kind: Deposit, Account: &AccountAction{Number: 1, Amount: 3, Attestations: make([]Attestation, 1)}}
-	if verifies(sign(t, own, forged, Action{Kind: CancelAll}), chain) {
-		t.Error("a cancel carries a forged deposit into the gossip")
 	}
 }
 
@@ -205,10 +196,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		// A voter sees only the excerpt, and must judge it as the book judged the envelope.
 		last := e.Excerpt(len(e.Actions) - 1)
-		// Only a forged deposit fails the envelope alone, and then no book sees it.
-		hasDeposit := slices.ContainsFunc(e.Actions, func(a Action) bool { return a.Kind == Deposit })
-		judgedAlike := verifies(&last, chain) == verifies(e, chain) || hasDeposit && !verifies(e, chain)
-		if !bytes.Equal(again, raw) || !judgedAlike {
+		if !bytes.Equal(again, raw) || verifies(&last, chain) != verifies(e, chain) {
 			t.Fatalf("%x is not canonical, or its excerpt is judged otherwise", raw)
 		}
 	})
