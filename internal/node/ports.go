@@ -41,7 +41,7 @@ func (n *node) listen() (err error) {
 	if err != nil {
 		return err
 	}
-	n.control, n.annex = control, control.Annex()
+	n.control, n.annex = control, tapped[mesh.Network](n.Taps.Annex, control.Annex())
 	if n.orders, err = n.newMesh("orders", at.Orders, func(p config.Peer) string { return p.Orders }); err != nil {
 		return err
 	}

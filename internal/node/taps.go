@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
@@ -18,6 +19,7 @@ import (
 // and no setting of the halyard command leads to any.
 type Taps struct {
 	Control, Orders func(mesh.Network) mesh.Network
+	Annex           func(mesh.Network) mesh.Network
 	Consensus       engine.Tap
 	Monitor         func(engine.Monitor) engine.Monitor
 	Seal            lane.Sealer
@@ -31,6 +33,7 @@ type Taps struct {
 type Parts struct {
 	Head    *watch.Value[voter.Head]
 	Replica *replica.Replica
+	Gossip  *gossip.Gossip
 }
 
 func tapped[T any](tap func(T) T, part T) T {
@@ -44,5 +47,5 @@ func (n *node) tappedApp() engine.App {
 	if n.Taps.App == nil {
 		return n.newApp()
 	}
-	return n.Taps.App(n.newApp(), Parts{n.voter.Head, n.replica})
+	return n.Taps.App(n.newApp(), Parts{n.voter.Head, n.replica, n.gossip})
 }

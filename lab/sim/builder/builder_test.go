@@ -14,6 +14,19 @@ func TestEveryEditStillApplies(t *testing.T) {
 	if err := (sources{}).apply(filepath.Join(root, "src", "runtime"), runtimeEdits); err != nil {
 		t.Error("Go's runtime:", err)
 	}
+	if err := (sources{}).apply(filepath.Join(root, "src"), libraryEdits); err != nil {
+		t.Error("Go's library:", err)
+	}
+	patches, _ := filepath.Glob("../../adversary/testdata/*.patch") // fails only for a bad pattern
+	for _, patch := range patches {
+		edits, err := readPatch(patch)
+		if err == nil {
+			err = (sources{}).apply(filepath.Join("..", "..", ".."), edits)
+		}
+		if err != nil {
+			t.Errorf("planting %s: %v", patch, err)
+		}
+	}
 	for name, edits := range plants {
 		if err := (sources{}).apply(filepath.Join("..", "..", ".."), edits); err != nil {
 			t.Errorf("planting %s: %v", name, err)

@@ -1,6 +1,6 @@
-// Command builder compiles the simulator.
+// Command builder compiles the simulator, or the adversary.
 //
-// It edits a few lines of Go's runtime for this one binary, through the go
+// It edits a few lines of Go's runtime and library for this one binary, through the go
 // command's -overlay flag, and can plant a bug in the validator the same way.
 // No file is changed on disk, and the validator has no switch for either.
 package main
@@ -23,19 +23,29 @@ type edit struct{ file, old, new string }
 func main() {
 	out := flag.String("o", "bin/halyard-sim", "where to write the simulator")
 	plant := flag.String("plant", "", "a bug to plant")
+	command := flag.String("command", "./lab/sim", "the package to build")
+	patch := flag.String("patch", "", "a file that holds a bug to plant, as a unified diff")
 	list := flag.Bool("list", false, "list the bugs that can be planted")
 	flag.Parse()
 	if *list {
 		fmt.Println(strings.Join(slices.Sorted(maps.Keys(plants)), "\n"))
-	} else if err := build(*out, *plant); err != nil {
+	} else if err := build(*command, *out, *plant, *patch); err != nil {
 		fmt.Fprintln(os.Stderr, "building the simulator:", err)
 		os.Exit(1)
 	}
 }
 
-func build(out, plant string) error {
+func build(command, out, plant, patch string) error {
 	if plant != "" && plants[plant] == nil {
 		return fmt.Errorf("there is no bug %q to plant; see -list", plant)
+	}
+	bug := plants[plant]
+	if patch != "" {
+		var err error
+		if bug, err = readPatch(patch); err != nil {
+			return err
+		}
+		plant = strings.TrimSuffix(filepath.Base(patch), ".patch")
 	}
 	dir, err := os.MkdirTemp("", "halyard-sim")
 	if err != nil {
@@ -50,7 +60,10 @@ func build(out, plant string) error {
 	if err := files.apply(filepath.Join(root, "src", "runtime"), runtimeEdits); err != nil {
 		return err
 	}
-	if err := files.apply(".", plants[plant]); err != nil {
+	if err := files.apply(filepath.Join(root, "src"), libraryEdits); err != nil {
+		return err
+	}
+	if err := files.apply(".", bug); err != nil {
 		return err
 	}
 	overlay, err := files.write(dir)
@@ -58,7 +71,7 @@ func build(out, plant string) error {
 		return err
 	}
 	compile := exec.Command(filepath.Join(root, "bin", "go"), "build", "-trimpath", "-buildvcs=false", "-tags=seeded",
-		"-overlay", overlay, "-ldflags=-X main.planted="+plant, "-o", out, "./lab/sim")
+		"-overlay", overlay, "-ldflags=-X main.planted="+plant, "-o", out, command)
 	compile.Env = append(os.Environ(), "GOROOT="+root, "GOTOOLCHAIN=local", "CGO_ENABLED=0")
 	compile.Stdout, compile.Stderr = os.Stdout, os.Stderr
 	return compile.Run()

@@ -4,9 +4,9 @@ package main
 // garbage collection, and give each simulated machine a clock of its own.
 var runtimeEdits = []edit{
 	// Each goroutine inherits a clock, and a stream of random numbers, from its parent.
-	{"runtime2.go", "\tvalgrindStackID uintptr\n", "\tvalgrindStackID uintptr\n\tsimRand uint64\n\tsimClock func() int64\n"},
+	{"runtime2.go", "\tvalgrindStackID uintptr\n", "\tvalgrindStackID uintptr\n\tsimRand uint64\n\tsimClock func() int64\n\tsimMeter *uint64\n"},
 	{"proc.go", "\t\tnewg.bubble = callergp.bubble\n", `
-		newg.bubble, newg.simClock = callergp.bubble, callergp.simClock
+		newg.bubble, newg.simClock, newg.simMeter = callergp.bubble, callergp.simClock, callergp.simMeter
 		if newg.bubble != nil {
 			newg.simRand = seededRand(callergp)
 		}
@@ -37,6 +37,31 @@ var runtimeEdits = []edit{
 	{"runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{\n", `var isIdleInSynctest = [len(waitReasonStrings)]bool{
 	waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,
 `},
+
+	// A goroutine's allocations are added to a meter that it inherits. They stand in for the work that it does.
+	{"malloc.go", mallocgc, mallocgc + "\tif meter := getg().simMeter; meter != nil {\n\t\t*meter += uint64(size)\n\t}\n"},
+}
+
+const (
+	mallocgc = "func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {\n"
+	dial     = "func (d *Dialer) DialContext(ctx context.Context, network, address string) (Conn, error) {\n"
+	listen   = "func (lc *ListenConfig) Listen(ctx context.Context, network, address string) (Listener, error) {\n"
+	fileSync = "func (f *File) Sync() error {\n"
+	notify   = "func Notify(c chan<- os.Signal, sig ...os.Signal) {\n"
+)
+
+// libraryEdits let the adversary run code that opens sockets and syncs files, CometBFT included,
+// on the simulated clock. Each adds a hook that does nothing until it is set.
+var libraryEdits = []edit{
+	{"net/dial.go", dial, "var SimulatedDial func(address string) (Conn, error)\n" + dial +
+		"if SimulatedDial != nil { return SimulatedDial(address) }\n"},
+	{"net/dial.go", listen, "var SimulatedListen func(address string) (Listener, error)\n" + listen +
+		"if SimulatedListen != nil { return SimulatedListen(address) }\n"},
+	{"os/file_posix.go", fileSync, "var SimulatedSync func()\n" + fileSync +
+		"if SimulatedSync != nil { SimulatedSync(); return f.checkValid(\"sync\") }\n"},
+
+	// CometBFT's log listens for SIGHUP. A goroutine that waits for a signal would keep the clock from moving.
+	{"os/signal/signal.go", notify, "var Ignoring bool\n" + notify + "if Ignoring { return }\n"},
 }
 
 const runtimeAdditions = `
@@ -56,6 +81,10 @@ func SwapClock(clock func() int64) (old func() int64) {
 	old, gp.simClock = gp.simClock, clock
 	return old
 }
+
+func Meter() *uint64         { return getg().simMeter }
+func SetMeter(meter *uint64) { getg().simMeter = meter }
+func AwaitIdle()             { synctestWait() }
 
 // seededRand is SplitMix64.
 //
