@@ -1,0 +1,161 @@
+package forge
+
+import (
+	"crypto/ed25519"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// These state each message's fields again, in the order in which they are sent, because a liar must be able
+// to write what the validator's own types cannot hold. Message.CheckForm holds them to the real traffic.
+type (
+	served struct{ Sent unit.Time }
+	advert struct {
+		Oldest, Book unit.Height
+		Heads        []place
+		Strained     bool
+	}
+	place struct{ Incarnation, Number uint64 }
+	pull  struct {
+		Sent  unit.Time
+		Wants []lane.Want
+	}
+
+	slot struct {
+		Height unit.Height
+		Parent unit.Hash
+	}
+	loan struct {
+		Slot slot
+		Cut  block.Cut
+	}
+	request struct {
+		Slot   slot
+		Time   unit.Time
+		Source unit.Validator
+		Cut    block.Cut
+	}
+	verdict struct {
+		Request   unit.Time
+		Signed    bool
+		Header    unit.Hash
+		Signature signature.Signature
+	}
+	fetch  struct{ Header unit.Hash }
+	result struct {
+		Header block.Header
+		Body   []byte
+	}
+
+	height struct{ Height unit.Height }
+	offer  struct {
+		HasBook     bool
+		Checkpoints []checkpoint
+	}
+	checkpoint struct {
+		Height unit.Height
+		Chunks block.List
+	}
+	get struct {
+		Height unit.Height
+		Index  uint32
+	}
+	chunk struct {
+		Get  get
+		Data []byte
+		Path []unit.Hash
+	}
+	bookless struct {
+		Ledger    unit.Hash
+		Signature signature.Signature
+	}
+	getPage struct{ From, To unit.Height }
+	page    struct {
+		Top     unit.Height
+		Records [][]byte
+	}
+
+	suspects struct{ Bits rest }
+	bulletin struct {
+		Clock                       unit.Time
+		Height, BookHeight          unit.Height
+		Book                        block.BookSummary
+		HasBook, Voting, Witnessing bool
+		Version, API                []byte
+	}
+	statements struct {
+		Height  unit.Height
+		Encoded rest
+	}
+
+	question struct{ Asked, Proven, SignsFrom int64 }
+	answer   struct {
+		Asked, Base, Height, Open, SignsFrom int64
+		Commit                               *cmtproto.Commit
+		Proposal                             *cmtproto.Proposal
+		Votes                                []*cmtproto.Vote
+	}
+	getBlock  struct{ Height int64 }
+	sentBlock struct {
+		Commit *cmtproto.Commit
+		Block  []byte
+	}
+	sketch struct {
+		Proposal      *cmtproto.Proposal
+		Before, After []byte
+		Omitted       unit.Hash
+	}
+)
+
+// rest is all the bytes that are left, with no length before them.
+type rest []byte
+
+func (r *rest) Append(b []byte) []byte { return append(b, *r...) }
+
+func (r *rest) Read(reader *wire.Reader) {
+	*r = make([]byte, len(reader.Rest()))
+	reader.Fill(*r)
+}
+
+// A batch is one link of a lane.
+type batch struct {
+	Header    lane.Header
+	Actions   uint64
+	Report    *block.Report
+	Envelopes [][]byte
+	Signature signature.Signature
+}
+
+func (m *batch) appendSigned(b []byte) []byte {
+	b = appendFields(b, &m.Header)
+	b = wire.AppendUint(b, m.Actions)
+	b = wire.AppendBool(b, m.Report != nil)
+	if m.Report != nil {
+		b = m.Report.Append(b)
+	}
+	for _, e := range m.Envelopes {
+		b = wire.AppendBytes(b, e)
+	}
+	return b
+}
+
+func (m *batch) Append(b []byte) []byte { return append(m.appendSigned(b), m.Signature[:]...) }
+
+func (m *batch) Read(r *wire.Reader) {
+	readFields(r, &m.Header)
+	m.Actions = wire.Uint[uint64](r)
+	if r.Bool() {
+		m.Report = new(block.Report)
+		m.Report.Read(r)
+	}
+	for len(r.Rest()) > ed25519.SignatureSize {
+		m.Envelopes = append(m.Envelopes, r.Bytes(len(r.Rest())))
+	}
+	r.Fill(m.Signature[:])
+}

@@ -1,0 +1,243 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"os"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/adversary/forge"
+	"github.com/halyard-exchange/halyard/lab/adversary/simnet"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	apiPort = 8080 + iota
+	adminPort
+	consensusPort
+	controlPort
+	ordersPort
+)
+
+// A machine is where one validator runs. It outlives that validator's processes.
+type machine struct {
+	*world
+	id       unit.Validator
+	key      ed25519.PrivateKey
+	power    int64
+	ip       netip.Addr
+	distance time.Duration
+	liar     bool
+
+	process *process // nil while it is down
+	disk    string   // the folder that its next process will use
+	backup  string   // an older copy of it
+	folders int      // how many it has had
+
+	// lostDiskAt lists the height of the chain each time that this machine lost its disk.
+	lostDiskAt []unit.Height
+	// amnesiac is set from then until the validator has come back.
+	amnesiac bool
+
+	consensus map[*machine]*tappedEnd // its newest consensus connection to each peer
+}
+
+// A process is one run of a validator, from its start to its crash.
+type process struct {
+	*machine
+	host   *simnet.Host
+	stop   context.CancelFunc
+	meshes map[forge.Link]mesh.Network
+	parts  *node.Parts // nil until it has loaded its disk
+
+	work      uint64 // the bytes that it has allocated
+	startedAt time.Time
+	loadWork  uint64 // its work until its API first answered
+	backWork  uint64 // its work until it first voted and had a book; zero until then
+	backAfter time.Duration
+}
+
+func newMachine(w *world, id unit.Validator, distance time.Duration) *machine {
+	m := &machine{
+		world: w, id: id, key: testkit.ValidatorKey(int(id)), power: w.genesis.Validators[id].Power,
+		ip: netip.AddrFrom4([4]byte{10, 0, 0, byte(id + 1)}), distance: distance, consensus: map[*machine]*tappedEnd{},
+	}
+	m.disk = m.newFolder()
+	return m
+}
+
+func (m *machine) String() string { return fmt.Sprint("v", m.id) }
+
+func (m *machine) address(port uint16) string { return netip.AddrPortFrom(m.ip, port).String() }
+
+func (m *machine) newFolder() string {
+	m.folders++
+	return fmt.Sprint(m, "-", m.folders)
+}
+
+// copyDisk returns a copy of a folder as it is at this instant.
+func (m *machine) copyDisk(folder string) string {
+	copied := m.newFolder()
+	if err := os.CopyFS(copied, os.DirFS(folder)); err != nil && !os.IsNotExist(err) {
+		m.fail("copying %v's disk: %v", m, err)
+	}
+	return copied
+}
+
+// running returns the parts of the validator that runs here, or nil.
+func (m *machine) running() *node.Parts {
+	if m.process == nil {
+		return nil
+	}
+	return m.process.parts
+}
+
+// isBack reports whether a validator runs here and has finished starting, whatever has happened to it since.
+func (m *machine) isBack() bool { return m.process != nil && m.process.backWork > 0 }
+
+// hasCurrentBook allows for a book that is a few blocks behind the newest.
+func (m *machine) hasCurrentBook() bool {
+	const allowance = 8
+	parts := m.running()
+	if parts == nil {
+		return false
+	}
+	book := parts.Replica.Position.Load()
+	return book.HasBook && book.Height+allowance >= m.judge.height()
+}
+
+func (m *machine) start() {
+	if m.process != nil {
+		return
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	p := &process{
+		machine: m, host: m.network.NewHost(m.ip, m.distance), stop: stop,
+		meshes: map[forge.Link]mesh.Network{}, startedAt: time.Now(),
+	}
+	m.process = p
+	m.processes[&p.work] = p
+	go p.run(ctx, m.disk)
+	go p.watchStart(ctx)
+}
+
+// crash kills the process. What it had written by this instant survives, synced or not.
+//
+// Goroutines cannot be killed. So they are cut off from the network, and left to shut down on a disk that
+// nobody will read again.
+func (m *machine) crash() {
+	if m.process == nil {
+		return
+	}
+	m.disk = m.copyDisk(m.disk)
+	m.process.host.Kill()
+	m.process.stop()
+	m.process = nil
+}
+
+// loseDisk gives a machine that is down an empty disk, or its backup.
+func (m *machine) loseDisk(wiped bool) {
+	m.disk = m.newFolder()
+	if !wiped {
+		m.disk = m.copyDisk(m.backup)
+	}
+	m.lostDiskAt = append(m.lostDiskAt, m.judge.height())
+	m.amnesiac = true
+}
+
+func (p *process) alive() bool { return p.process == p }
+
+func (p *process) run(ctx context.Context, disk string) {
+	setMeter(&p.work)
+	settings := p.settings
+	settings.Listen = config.Listen{
+		API: p.address(apiPort), Admin: p.address(adminPort),
+		Consensus: p.address(consensusPort), Control: p.address(controlPort), Orders: p.address(ordersPort),
+	}
+	err := node.Run(ctx, node.Config{
+		Genesis: p.genesis, Key: p.key, Settings: settings, Dir: disk, Logger: p.logger(),
+		Taps: node.Taps{
+			Control: p.tapMesh(forge.Control), Orders: p.tapMesh(forge.Orders), Annex: p.tapMesh(forge.Annex),
+			App: p.tapApp,
+		},
+	})
+	switch {
+	case !p.alive():
+		_ = os.RemoveAll(disk) // or else it goes when the seed ends
+	case p.liar:
+		p.note("the liar %v stopped: %v", p, err)
+		p.count("liars that stopped")
+		p.crash()
+	default:
+		p.fail("%v stopped: %v", p, err)
+	}
+}
+
+func (p *process) tapApp(app engine.App, parts node.Parts) engine.App {
+	if p.parts != nil {
+		p.count("state syncs, or disks set aside")
+	}
+	p.parts = &parts
+	if p.liar {
+		return app
+	}
+	return judgedApp{app, p}
+}
+
+// watchStart asks the validator's API how it is, until it votes and has a book.
+func (p *process) watchStart(ctx context.Context) {
+	setMeter(nil)
+	transport := new(http.Transport)
+	defer transport.CloseIdleConnections()
+	api := halyardv1connect.NewExchangeClient(&http.Client{Transport: transport}, "http://"+p.address(apiPort))
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		status, err := api.GetStatus(ctx, connect.NewRequest(&pb.GetStatusRequest{}))
+		if err != nil {
+			continue
+		}
+		if p.loadWork == 0 {
+			p.loadWork = p.work
+			p.judge.loaded(p)
+		}
+		if status.Msg.Voting && p.hasCurrentBook() {
+			p.backWork = p.work
+			p.backAfter = time.Since(p.startedAt)
+			p.amnesiac = false
+			p.note("%v is back after %v: %d MB to load, %d MB in all", p, p.backAfter, p.loadWork>>20, p.backWork>>20)
+			return
+		}
+	}
+}
+
+func (p *process) logger() *slog.Logger {
+	withoutTime := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Attr{}
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
+}
+
+// Write takes one line of the validator's log.
+func (p *process) Write(line []byte) (int, error) {
+	if p.alive() {
+		p.note("    %v %.400s", p, strings.TrimSpace(string(line)))
+		p.judge.logged(p, string(line))
+	}
+	return len(line), nil
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"time"
+)
+
+// The promise recovers: soon after the last lie, the network is as it was before the first.
+//
+// Computing takes no time on a simulated clock. So a lasting cost is looked for in the bytes that a validator
+// allocates, which grow with almost any work that Go does.
+const (
+	recoverWithin = 10 * time.Second
+	paceWindow    = 4 * time.Second
+	// Blocks must come at half of their usual pace. Liars that have left no longer propose, and
+	// each block then waits for the vote of the most distant honest validator.
+	slowdownAllowed = 2
+	// A validator may do this many times its usual work for each second, and for a restart.
+	extraWorkAllowed = 4
+	// Loading a disk while the liars are at work may include replaying a full block, or a height's flood.
+	extraLoadAllowed = 40
+	// restartWithin allows for a restart that the chain must wait for, the liars having left.
+	restartWithin = 10 * time.Second
+)
+
+// A pace is what the network did in one paceWindow.
+type pace struct {
+	cuts, fills int
+	mostWork    uint64 // of any honest validator
+}
+
+func (p pace) String() string {
+	return fmt.Sprintf("%d blocks with a cut and %d fills, for %d MB of work", p.cuts, p.fills, p.mostWork>>20)
+}
+
+func (j *judge) measurePace() (p pace) {
+	from := j.height()
+	workBefore := map[*process]uint64{}
+	for _, m := range j.honest() {
+		workBefore[m.process] = m.process.work
+	}
+	time.Sleep(paceWindow)
+	for _, b := range j.chain[from+1:] {
+		p.fills += b.fills
+		if b.cut {
+			p.cuts++
+		}
+	}
+	for process, before := range workBefore {
+		p.mostWork = max(p.mostWork, process.work-before)
+	}
+	j.note("the pace: %v", p)
+	return p
+}
+
+// requireRecovery begins at the last lie, with every honest validator started.
+func (j *judge) requireRecovery(usual pace) {
+	time.Sleep(recoverWithin)
+	now := j.measurePace()
+	if now.cuts*slowdownAllowed < usual.cuts || now.fills == 0 || now.mostWork > extraWorkAllowed*usual.mostWork {
+		j.fail("recovers: %v after the last lie, %v brought %v; before the first, %v", recoverWithin, paceWindow, now, usual)
+	}
+	for _, m := range j.honest() {
+		if !m.isBack() || !m.hasCurrentBook() {
+			j.fail("recovers: %v after the last lie, %v does not vote or has no current book", recoverWithin+paceWindow, m)
+		}
+	}
+}
+
+// loaded hears that a validator has read its disk.
+func (j *judge) loaded(p *process) {
+	usual := j.usualStart
+	if !p.liar && usual != nil && p.loadWork > extraLoadAllowed*usual.loadWork {
+		j.fail("%v did %d MB of work to load its disk; before the lies it took %d MB", p, p.loadWork>>20, usual.loadWork>>20)
+	}
+}
+
+// restart crashes some validators, starts them on the same disks, and waits until they are back.
+func (j *judge) restart(machines ...*machine) {
+	for _, m := range machines {
+		j.note("%v restarts", m)
+		m.crash()
+		m.start()
+	}
+	for _, m := range machines {
+		if !poll(restartWithin-time.Since(m.process.startedAt), m.isBack) {
+			j.fail("recovers: %v is not back %v after a restart", m, restartWithin)
+		}
+		usual := j.usualStart
+		if usual != nil && m.process.backWork > extraWorkAllowed*usual.backWork {
+			j.fail("recovers: %v did %d MB of work to restart; before the lies it took %d MB",
+				m, m.process.backWork>>20, usual.backWork>>20)
+		}
+	}
+}
+
+// requireRestarts restarts every honest validator, as many at a time as leaves f+1 with their books.
+func (j *judge) requireRestarts() {
+	spare := powerOf(j.honest()) - j.genesis.Validators.OneHonest()
+	var group []*machine
+	for _, m := range shuffled(j.honest()) {
+		if powerOf(group)+m.power > min(spare, j.f()) {
+			j.restart(group...)
+			group = nil
+		}
+		if m.power <= spare {
+			group = append(group, m)
+		}
+	}
+	j.restart(group...)
+}

@@ -1,0 +1,30 @@
+//go:build seeded
+
+package main
+
+import (
+	"net"
+	"os"
+	"os/signal"
+	"runtime"
+)
+
+// These exist only in the runtime as lab/sim/builder edits it.
+var (
+	// simulate runs f on a simulated clock. The seed decides all that would be random, math/rand included.
+	simulate = runtime.Simulate
+	// setMeter has the bytes that this goroutine allocates added to a counter, and those of all that it starts.
+	setMeter = runtime.SetMeter
+	// currentMeter is that counter, or nil. It also tells which process a goroutine belongs to.
+	currentMeter = runtime.Meter
+	// awaitIdle returns when every other goroutine is waiting.
+	awaitIdle = runtime.AwaitIdle
+)
+
+// replaceSystem has the standard library call the world in place of the operating system.
+func replaceSystem(w *world) {
+	net.SimulatedDial = w.dial
+	net.SimulatedListen = w.listen
+	os.SimulatedSync = w.syncDisk
+	signal.Ignoring = true
+}

@@ -1,0 +1,13 @@
+//go:build !seeded
+
+package main
+
+// With Go's own runtime the adversary compiles, so that it can be vetted and tested, but runs no seed.
+var (
+	simulate     func(seed uint64, f func())
+	setMeter     func(*uint64)
+	currentMeter func() *uint64
+	awaitIdle    func()
+)
+
+func replaceSystem(w *world) { _, _, _ = w.dial, w.listen, w.syncDisk }

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// beginWithin is how long a new network has to start.
+	beginWithin = 15 * time.Second
+	// rebuildWithin is how long a network has to trade again after more than f validators failed at once.
+	rebuildWithin = 60 * time.Second
+	// fewestKept is the least that keep_blocks may be.
+	fewestKept = 64
+)
+
+// runLies is the usual seed: a quiet start, a few acts of lies with crashes among them, and the recovery.
+func (w *world) runLies() {
+	w.corrupt()
+	w.begin()
+	usual := w.judge.measurePace()
+	sample := slices.MinFunc(shuffled(w.honest()), func(a, b *machine) int { return int(a.power - b.power) })
+	w.judge.restart(sample)
+	w.judge.usualStart = sample.process
+
+	acts := oneOf(1, 2, 2, 3)
+	length := between(18*time.Second, 28*time.Second)
+	if chance(0.65) {
+		go w.harass(time.Now().Add(length))
+	}
+	for range acts {
+		w.plot.beginAct()
+		time.Sleep(length / time.Duration(acts))
+	}
+	w.endLies()
+
+	w.judge.requireRecovery(usual)
+	w.judge.requireRestarts()
+	w.judge.compareBooks()
+}
+
+// corrupt chooses the liars: usually as many as may be, and often with their turns to propose in a row.
+// Fewer than f leave room for honest validators to lose their disks.
+func (w *world) corrupt() {
+	candidates := shuffled(w.machines)
+	if chance(0.4) {
+		turns := w.genesis.Turns()
+		first := between(0, len(turns))
+		for i := range candidates {
+			candidates[i] = w.machines[turns[(first+i)%len(turns)]]
+		}
+	}
+	room, justOne := w.f(), chance(0.25)
+	for _, m := range candidates {
+		if m.power <= room && !(justOne && len(w.liars()) > 0) {
+			m.liar = true
+			room -= m.power
+		}
+	}
+}
+
+// begin starts the network, and returns when every validator is up.
+func (w *world) begin() {
+	w.plot = newPlot(w)
+	w.note("%d validators, with turns %v; the liars are %v", len(w.machines), w.genesis.Turns(), w.liars())
+	for _, m := range w.machines {
+		m.start()
+	}
+	w.startTraders()
+	go w.judge.watchProgress()
+	for _, m := range w.machines {
+		if !poll(beginWithin, m.isBack) {
+			w.fail("%v of a new network has not started", m)
+		}
+		m.backup = m.copyDisk(m.disk)
+	}
+}
+
+// endLies has the liars either vanish, or go on as honest validators would.
+func (w *world) endLies() {
+	w.plot.act = nil
+	vanish := chance(0.65)
+	w.note("the lies end; the liars vanish: %v", vanish)
+	for _, m := range w.machines {
+		if m.liar && vanish {
+			m.crash()
+		} else if !m.liar {
+			m.start()
+		}
+	}
+}
+
+// harass crashes and stalls honest validators until the end. It keeps within what docs/recovery.md assumes:
+// f+1 honest books remain, and the liars with those who have lost their disks are at most f.
+func (w *world) harass(end time.Time) {
+	every := oneOf(2*time.Second, 6*time.Second, 12*time.Second)
+	for {
+		time.Sleep(between(0, 2*every))
+		if time.Now().After(end) {
+			return
+		}
+		m := oneOf(w.honest()...)
+		otherBooks := w.those(func(o *machine) bool { return o != m && !o.liar && o.isBack() && o.hasCurrentBook() })
+		away := min(between(0, oneOf(time.Second, 5*time.Second)), time.Until(end))
+		switch {
+		case m.process == nil || powerOf(otherBooks) < w.genesis.Validators.OneHonest():
+		case chance(0.2):
+			w.note("%v's links stall for %v", m, away)
+			w.count("stalls")
+			m.process.host.StalledUntil = time.Now().Add(away)
+		default:
+			untrusted := w.those(func(o *machine) bool { return o.liar || o.amnesiac || o == m })
+			w.crash(m, powerOf(untrusted) <= w.f() && chance(0.7))
+			time.AfterFunc(away, m.start)
+		}
+	}
+}
+
+func (w *world) crash(m *machine, losesDisk bool) {
+	m.crash()
+	what := "crashes, with the same disk"
+	if losesDisk {
+		wiped := chance(0.6)
+		m.loseDisk(wiped)
+		what = "crashes, with an old disk"
+		if wiped {
+			what = "crashes, with a wiped disk"
+		}
+	}
+	w.note("%v %s", m, what)
+	w.count(what)
+}
+
+// runDisaster has no liars. Any number of validators crash at once, and many may lose their disks, as long as
+// one that has the chain stays up. docs/recovery.md then promises no fork, and that trading resumes if the
+// chain can still be fetched.
+func (w *world) runDisaster() {
+	w.count("disasters")
+	w.settings.KeepBlocks = oneOf[uint64](0, fewestKept)
+	w.begin()
+	time.Sleep(between(time.Second, 35*time.Second))
+
+	w.judge.mayReset = true
+	lossRate := oneOf(0, 0.5, 1, 1)
+	struck := shuffled(w.machines)[:between(len(w.machines)/2, len(w.machines))]
+	if lossRate > 0 {
+		struck = struck[:min(len(struck), len(w.machines)-1)]
+	}
+	for _, m := range struck {
+		w.crash(m, chance(lossRate))
+		time.AfterFunc(between(0, oneOf(100*time.Millisecond, 3*time.Second)), m.start)
+	}
+
+	intact := w.those(func(m *machine) bool { return !m.amnesiac })
+	if w.settings.KeepBlocks > 0 && powerOf(intact) < w.genesis.Validators.OneHonest() {
+		// The old blocks may be gone, and too few remain to vouch for a ledger. A halt is allowed, and a fork is not.
+		time.Sleep(rebuildWithin / 2)
+		return
+	}
+	struckAt := time.Now()
+	rebuilt := func() bool {
+		top := w.judge.chain[w.judge.height()]
+		unwell := w.those(func(m *machine) bool { return !m.isBack() || !m.hasCurrentBook() })
+		return len(unwell) == 0 && top.fills > 0 && top.at.After(struckAt.Add(paceWindow))
+	}
+	if !poll(rebuildWithin, rebuilt) {
+		w.fail("%v after a disaster, not every validator is back and trading", rebuildWithin)
+	}
+	w.judge.compareBooks()
+}

@@ -1,0 +1,208 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/adversary/forge"
+)
+
+// A tactic is one way of lying about one kind of message. It is drawn at random from general operators, and
+// then pursued hard for a whole act. No tactic is written with any particular defect in mind.
+type tactic struct {
+	operator operator
+	kind     *forge.Kind
+
+	// Who lies to whom, and when.
+	liars   []*machine
+	victims []*machine
+	camp    map[*machine]int // victims in one camp are told the same thing
+	trigger trigger
+	rate    float64       // the share of occasions that are taken
+	every   time.Duration // between occasions, if the trigger is a timer
+
+	// What is made of the message.
+	withholds  bool // the original is kept from the victims
+	stale      bool // an earlier message stands in for it
+	keepAuthor bool
+	move       *move
+	fills      bool
+	mutations  int
+	reencodes  bool
+	misroutes  bool
+	depth      forge.Depth
+	choice     forge.Choice
+	wanders    bool // the choice is made afresh at each occasion
+	careful    bool // only what passes the checks that need no state is sent
+
+	// How it is sent.
+	copies int
+	series bool // each copy follows from the one before; otherwise each is mutated afresh
+	order  order
+	delay  time.Duration
+	gap    time.Duration // between copies
+	backed bool          // all the liars vote for any block in it
+
+	// What is left of its allowance, which keeps a seed to seconds of processor time.
+	messages, bytes int
+	told            map[occasion][]forge.Message
+}
+
+type operator string
+
+const (
+	drop     operator = "drop"
+	delay    operator = "delay"
+	replay   operator = "replay"
+	reencode operator = "re-encode"
+	mutate   operator = "mutate"
+	misplace operator = "misplace"
+	misroute operator = "misroute"
+	flood    operator = "flood"
+	chain    operator = "chain"
+)
+
+// operators lists each as often as it is to be drawn.
+var operators = []operator{
+	drop, drop, delay, delay, replay, replay, reencode, reencode, mutate, mutate, mutate, mutate, mutate,
+	misplace, misplace, misplace, misroute, flood, flood, flood, chain, chain,
+}
+
+type trigger string
+
+const (
+	onSending trigger = "as it sends one"
+	onHearing trigger = "as it hears one"
+	onTimer   trigger = "unprompted"
+)
+
+// A move makes a message about another height or round than the one it was made for.
+type move struct {
+	forge.Position      // added to the message's own
+	ownTurn        bool // and then on to the next round that is the liar's to propose
+}
+
+type order string
+
+const (
+	inOrder   order = "in order"
+	reversed  order = "reversed"
+	anyOrder  order = "shuffled"
+	firstLast order = "with the first one last"
+)
+
+func (p *plot) drawTactic() *tactic {
+	t := &tactic{
+		operator: oneOf(operators...), kind: drawKind(),
+		trigger: oneOf(onSending, onSending, onSending, onHearing, onTimer, onTimer),
+		rate:    oneOf(1, 1, 1, 0.5, 0.2), every: oneOf[time.Duration](50, 200, 1000) * time.Millisecond,
+		withholds: chance(0.7), keepAuthor: chance(0.1),
+		depth:  oneOf(forge.Throughout, forge.Throughout, rand.N(forge.Throughout)),
+		choice: forge.Choice(rand.Uint64()), wanders: chance(0.4), careful: chance(0.8),
+		copies: 1, order: inOrder, backed: chance(0.6),
+		messages: 2000, bytes: 24 << 20, told: map[occasion][]forge.Message{},
+	}
+	t.drawCast(p)
+	t.addOperator(t.operator)
+	if t.copies > 0 && chance(0.3) {
+		t.addOperator(oneOf(delay, replay, reencode, mutate, misplace))
+	}
+	return t
+}
+
+func drawKind() *forge.Kind {
+	total := 0
+	for _, kind := range forge.Kinds {
+		total += kind.Weight
+	}
+	lot := rand.IntN(total)
+	for _, kind := range forge.Kinds {
+		lot -= kind.Weight
+		if lot < 0 {
+			return kind
+		}
+	}
+	panic("unreachable")
+}
+
+// drawCast chooses the liars who use the tactic, their victims, and which victims hear the same story.
+func (t *tactic) drawCast(p *plot) {
+	t.liars = p.liars()
+	if chance(0.2) {
+		t.liars = []*machine{oneOf(t.liars...)}
+	}
+	t.victims = shuffled(p.honest())
+	if chance(0.55) {
+		t.victims = t.victims[:between(1, len(t.victims)-1)]
+	}
+	camps := oneOf(1, 1, 2, len(t.victims))
+	t.camp = map[*machine]int{}
+	for i, victim := range t.victims {
+		t.camp[victim] = i % camps
+	}
+}
+
+func (t *tactic) addOperator(o operator) {
+	switch o {
+	case drop:
+		t.trigger = onSending
+		t.withholds = true
+		t.copies = 0
+	case delay:
+		t.delay = between(0, oneOf(300*time.Millisecond, 3*time.Second, 6*time.Second))
+	case replay:
+		t.stale = true
+	case reencode:
+		t.reencodes = true
+	case mutate:
+		t.mutations += oneOf(1, 1, 1, 2, 3)
+		t.fills = t.fills || chance(0.1)
+	case misplace:
+		t.move = &move{ownTurn: chance(0.5)}
+		t.move.Height = oneOf[int64](-2, -1, 0, 0, 1, 1, 2, 3, 4, 30)
+		t.move.Round = oneOf[int64](-1, 0, 0, 0, 1, 2, 30)
+	case misroute:
+		t.misroutes = true
+	case flood, chain:
+		t.series = o == chain
+		t.mutations = 1
+		if t.series {
+			t.mutations = rand.IntN(2)
+		}
+		t.fills = chance(0.4)
+		t.copies = 1 << between(2, 12)
+		t.messages = oneOf(2000, 8000, 16000)
+		t.order = oneOf(inOrder, inOrder, reversed, anyOrder, firstLast)
+		t.gap = oneOf(0, 100*time.Microsecond, time.Millisecond)
+	}
+}
+
+// alters reports whether the tactic changes a message, or only when and to whom it is sent.
+func (t *tactic) alters() bool { return t.mutations > 0 || t.reencodes || t.fills }
+
+func (t *tactic) String() string {
+	words := []string{fmt.Sprintf("%s %v, %s, by %v to %v, rate %v", t.operator, t.kind, t.trigger, t.liars, t.camp, t.rate)}
+	add := func(applies bool, word string) {
+		if applies {
+			words = append(words, word)
+		}
+	}
+	add(t.withholds && t.trigger == onSending, "in place of the original")
+	if t.copies == 0 {
+		return words[0]
+	}
+	add(t.stale, "stale")
+	add(t.keepAuthor, "in its author's name")
+	add(t.move != nil, fmt.Sprintf("moved by %+v", t.move))
+	add(t.fills, "filled")
+	add(t.mutations > 0, fmt.Sprint(t.mutations, " mutations"))
+	add(t.reencodes, "re-encoded")
+	add(t.wanders, "wandering")
+	add(true, t.depth.String())
+	add(t.copies > 1, fmt.Sprint(t.copies, " copies ", t.order, ", ", t.gap, " apart"))
+	add(t.delay > 0, fmt.Sprint("after ", t.delay))
+	add(t.backed, "backed")
+	return strings.Join(words, ", ")
+}

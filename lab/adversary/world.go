@@ -1,0 +1,180 @@
+package main
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"hash"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"time"
+
+	cmtrand "github.com/cometbft/cometbft/libs/rand"
+
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/lab/adversary/simnet"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A world is one seed's network of validators.
+type world struct {
+	genesis   *genesis.Genesis
+	settings  config.Config
+	network   simnet.Network
+	outside   *simnet.Host // for the judge's calls to the validators' APIs
+	machines  []*machine
+	processes map[*uint64]*process // by meter
+	plot      *plot
+	judge     *judge
+
+	trace  hash.Hash
+	counts map[string]int
+}
+
+func newWorld() *world {
+	cmtrand.Seed(rand.Int64()) // CometBFT's own source, which picks what to gossip
+	w := &world{processes: map[*uint64]*process{}, trace: sha256.New(), counts: map[string]int{}}
+	w.genesis = drawGenesis()
+	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
+	w.settings = config.Default()
+	w.settings.StateSyncAfter = oneOf(8, w.settings.StateSyncAfter)
+	reach := oneOf(time.Millisecond, 20*time.Millisecond, 50*time.Millisecond)
+	for v := range w.genesis.Validators {
+		m := newMachine(w, unit.Validator(v), between(0, reach))
+		w.machines = append(w.machines, m)
+		w.settings.Peers = append(w.settings.Peers, config.Peer{
+			Consensus: m.address(consensusPort), Control: m.address(controlPort), Orders: m.address(ordersPort),
+		})
+	}
+	w.judge = newJudge(w)
+	replaceSystem(w)
+	return w
+}
+
+func drawGenesis() *genesis.Genesis {
+	g := testkit.Genesis(oneOf(4, 4, 4, 5, 7, 7, 7, 7, 7, 7, 7, 10), markets, traderNames...)
+	g.Time = time.Now().UTC()
+	g.Draw = fmt.Sprint(rand.Uint64())
+	if chance(0.15) {
+		for v := range g.Validators {
+			g.Validators[v].Power = between[int64](2, 5)
+		}
+	}
+	return g
+}
+
+func (w *world) run() result {
+	go collectGarbage()
+	if chance(0.1) {
+		w.runDisaster()
+	} else {
+		w.runLies()
+	}
+	w.counts["simulated seconds"] = int(w.age().Seconds())
+	w.count(fmt.Sprintf("networks of %2d", len(w.machines)))
+	return result{hex.EncodeToString(w.trace.Sum(nil)), w.counts}
+}
+
+// collectGarbage collects only while every other goroutine waits, so that the order in which they run
+// does not depend on the collector.
+func collectGarbage() {
+	const every = 256 << 20
+	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	var collectedAt uint64
+	for range time.Tick(20 * time.Millisecond) {
+		awaitIdle()
+		metrics.Read(allocated)
+		if total := allocated[0].Value.Uint64(); total > collectedAt+every {
+			collectedAt = total
+			runtime.GC()
+		}
+	}
+}
+
+// listen is net.Listen, for whichever process calls it.
+func (w *world) listen(address string) (net.Listener, error) {
+	return w.processes[currentMeter()].host.Listen(address)
+}
+
+// dial is net.Dial, for whichever process calls it. Every consensus connection passes through a wiretap.
+func (w *world) dial(address string) (net.Conn, error) {
+	caller := w.processes[currentMeter()]
+	if caller == nil {
+		return w.outside.Dial(address, nil)
+	}
+	callee := slices.IndexFunc(w.machines, func(m *machine) bool { return m.address(consensusPort) == address })
+	if callee < 0 {
+		return caller.host.Dial(address, nil)
+	}
+	return caller.host.Dial(address, func(toCaller net.Conn) net.Conn {
+		toCallee, accepted := simnet.Extend(toCaller)
+		go w.wiretap(caller.machine, toCaller, w.machines[callee], toCallee)
+		return accepted
+	})
+}
+
+// syncDisk makes a sync take time, so that a crash can come between two writes.
+func (w *world) syncDisk() { time.Sleep(between(500*time.Microsecond, 2*time.Millisecond)) }
+
+func (w *world) note(format string, args ...any) {
+	if *verbose {
+		fmt.Fprintf(os.Stderr, "%8.3f %s\n", w.age().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) count(what string) { w.counts[what]++ }
+
+// fail ends the run.
+func (w *world) fail(format string, args ...any) {
+	fmt.Fprintf(os.Stderr, "at %.3f s: %s\n", w.age().Seconds(), fmt.Sprintf(format, args...))
+	os.Exit(1)
+}
+
+func (w *world) age() time.Duration { return time.Since(w.genesis.Time) }
+
+// those lists the machines for which keep is true.
+func (w *world) those(keep func(*machine) bool) []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !keep(m) })
+}
+
+func (w *world) honest() []*machine { return w.those(func(m *machine) bool { return !m.liar }) }
+func (w *world) liars() []*machine  { return w.those(func(m *machine) bool { return m.liar }) }
+
+// f is the most power that may be faulty.
+func (w *world) f() int64 { return w.genesis.Validators.OneHonest() - 1 }
+
+func powerOf(machines []*machine) (power int64) {
+	for _, m := range machines {
+		power += m.power
+	}
+	return power
+}
+
+func chance(p float64) bool { return rand.Float64() < p }
+
+func oneOf[T any](options ...T) T { return options[rand.IntN(len(options))] }
+
+func between[N ~int | ~int64](low, high N) N { return low + rand.N(high-low+1) }
+
+func shuffled[T any](items []T) []T {
+	items = slices.Clone(items)
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items
+}
+
+// poll waits for a condition, and reports false if it does not come within the limit.
+func poll(limit time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(limit); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
