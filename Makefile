@@ -9,6 +9,7 @@ JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 SEEDS ?= 1000
 FUZZTIME ?= 10s
 BUILD_SIM = $(GO) run ./lab/sim/builder
+BUILD_ADVERSARY = $(BUILD_SIM) -command ./lab/adversary
 VALIDATORS ?= 60
 
 # The tests of these packages run whole networks in real time. The slowest is first.
@@ -28,7 +29,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: $(NETWORK_TESTS) test-long test-book test-sim test-node node-packages generate help build web devnet test faults model planted sim sim-plants fuzz lint clean go
+.PHONY: $(NETWORK_TESTS) test-long test-book test-sim test-node node-packages generate help build web devnet test faults model planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -74,6 +75,10 @@ faults: build ## Run VALIDATORS processes through lag, crashes and lies, and che
 sim: go ## Simulate SEEDS networks under faults, JOBS at a time, or replay one SEED
 	@$(TIDILY) $(BUILD_SIM) -plant "$(PLANT)"
 	@$(TIDILY) bin/halyard-sim -jobs $(JOBS) $(if $(SEED),-first $(SEED) -seeds 1 -v,-seeds $(SEEDS)) $(ARGS)
+
+adversary: go ## Run SEEDS networks of whole validators against random liars, JOBS at a time, or replay one SEED
+	@$(TIDILY) $(BUILD_ADVERSARY) -o bin/halyard-adversary $(if $(UNDO),-patch lab/adversary/testdata/$(UNDO).patch)
+	@bin/halyard-adversary -jobs $(JOBS) $(if $(SEED),-first $(SEED) -seeds 1 -v,-seeds $(SEEDS)) $(ARGS)
 
 sim-plants: go ## Plant each known bug in turn, and require the simulator to catch it
 	@$(TIDILY) for bug in $$($(BUILD_SIM) -list); do \

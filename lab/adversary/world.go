@@ -123,9 +123,11 @@ func (w *world) dial(address string) (net.Conn, error) {
 // syncDisk makes a sync take time, so that a crash can come between two writes.
 func (w *world) syncDisk() { time.Sleep(between(500*time.Microsecond, 2*time.Millisecond)) }
 
+// note formats its line even when it is not printed, because formatting a map draws a random number.
 func (w *world) note(format string, args ...any) {
+	line := fmt.Sprintf("%8.3f %s\n", w.age().Seconds(), fmt.Sprintf(format, args...))
 	if *verbose {
-		fmt.Fprintf(os.Stderr, "%8.3f %s\n", w.age().Seconds(), fmt.Sprintf(format, args...))
+		fmt.Fprint(os.Stderr, line)
 	}
 }
 
