@@ -12,6 +12,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/skip"
 )
 
@@ -97,7 +98,7 @@ func (d *direct) GetChannels() []*conn.ChannelDescriptor {
 }
 
 func (d *direct) SetSwitch(sw p2p.Switcher) {
-	d.Reactor.SetSwitch(quietSwitch{sw, d.repair})
+	d.Reactor.SetSwitch(comet.RedirectBroadcasts(sw, d.repair.announce))
 }
 
 // AddPeer keeps the peer from CometBFT, which would start to flood it.

@@ -12,6 +12,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 )
 
 const (
@@ -69,6 +71,10 @@ type proved struct {
 	parts  *types.PartSet
 	commit *types.Commit
 	sent   *sentBlock
+}
+
+func (b *proved) decided() comet.Decided {
+	return comet.Decided{Block: b.Block, Parts: b.parts, Commit: b.commit}
 }
 
 // reliability is how a peer met our last request. A failure counts down further.

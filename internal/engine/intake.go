@@ -13,26 +13,22 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/engine/intake"
 	"github.com/halyard-exchange/halyard/internal/skip"
 )
-
-// intakePeer is the sender that CometBFT is told for a checked block. With no
-// name, it would take the block for this validator's own and sync its log for it.
-const intakePeer = p2p.ID("intake")
 
 func (e *Engine) rules() intake.Rules {
 	return intake.Rules{ChainID: e.cfg.ChainID, Validators: e.validators, MaxBlockBytes: e.cfg.wireBlockBytes()}
 }
 
-// newBlockIntake ignores CometBFT's errors: these calls only put a message in its queue.
 func (e *Engine) newBlockIntake() *intake.Blocks {
 	return intake.NewBlocks(e.rules(), intake.Outlets{
 		Proposal: func(proposal *types.Proposal) {
-			_ = e.state.SetProposal(proposal, intakePeer)
+			comet.QueueProposal(e.state, proposal)
 		},
 		Part: func(height int64, part *types.Part) {
-			_ = e.state.AddProposalBlockPart(height, 0, part, intakePeer) // CometBFT ignores a part's round.
+			comet.QueuePart(e.state, height, part)
 		},
 		Refused: func(proposal *types.Proposal, encoded []byte, why error) {
 			e.cfg.Logger.Warn("refusing a proposed block", "height", proposal.Height, "round", proposal.Round, "err", why)
@@ -72,9 +68,7 @@ func (e *Engine) takeInVote(vote *types.Vote, from p2p.ID) error {
 		Counted:       e.seen.counted(vote.Height),
 	})
 	if admitted {
-		// CometBFT lets each peer open only two rounds beyond the next, and drops its
-		// votes for the rest. The intake has its own bound, so each round plays a peer.
-		_, _ = e.state.AddVote(vote, p2p.ID(fmt.Sprint("round ", vote.Round))) // This only queues it.
+		comet.QueueVote(e.state, vote)
 	}
 	return err
 }
@@ -82,7 +76,8 @@ func (e *Engine) takeInVote(vote *types.Vote, from p2p.ID) error {
 // noteCollecting tells the intake which parts CometBFT lacks. It reads the round's
 // state without the lock, so it is only for the consensus goroutine.
 func (e *Engine) noteCollecting() {
-	e.blocks.Collecting(e.state.Height, e.state.ProposalBlockParts)
+	round := comet.RoundState(e.state)
+	e.blocks.Collecting(round.Height, round.ProposalBlockParts)
 }
 
 // errAuthorUnknown refuses a block without blaming anyone: the votes that would
@@ -97,7 +92,7 @@ var errAuthorUnknown = errors.New("too few votes have been seen for a block that
 // same check. The proposal's POLRound shows no such thing: CometBFT is content if that
 // round had a quorum for anything, even nil.
 func (e *Engine) checkAuthor(hash []byte, named types.Address) error {
-	state := e.state
+	state := comet.RoundState(e.state)
 	proposed := state.Proposal != nil && bytes.Equal(hash, state.Proposal.BlockID.Hash)
 	if proposed && bytes.Equal(named, state.Validators.GetProposer().Address) {
 		return nil

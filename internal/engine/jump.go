@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	abci "github.com/cometbft/cometbft/abci/types"
-	cmtstore "github.com/cometbft/cometbft/proto/tendermint/store"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -67,62 +64,14 @@ func (e *Engine) land(first sm.State, app App) error {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if height, root := app.Last(); int64(height) == b.Height {
-		if err := e.stores.restartFrom(b, stateAfter(first, b, root)); err != nil {
+		state := comet.StateAfter(first, b.decided(), root[:])
+		blocks, err := comet.RestartStores(e.stores.blockDB, e.stores.state, b.decided(), state)
+		if err != nil {
 			return err
 		}
+		e.stores.blocks = blocks
 	}
 	return e.stores.db.DeleteSync(jumpKey)
-}
-
-// restartFrom makes b the first block of the store, which must be contiguous.
-// The older blocks are no longer offered to peers, but can still be read.
-func (s *stores) restartFrom(b *proved, state sm.State) error {
-	batch := s.blockDB.NewBatch()
-	store.SaveBlockStoreStateBatch(&cmtstore.BlockStoreState{}, batch)
-	if err := errors.Join(batch.WriteSync(), batch.Close()); err != nil {
-		return err
-	}
-	s.blocks = store.NewBlockStore(s.blockDB)
-	s.blocks.SaveBlock(b.Block, b.parts, b.commit)
-	return s.state.Bootstrap(state)
-}
-
-// stateAfter is CometBFT's state after a block. With fixed validators and
-// parameters, all of it follows from the first state, that block and the app's root.
-// The next block's header repeats that root, so a wrong one stops the engine.
-func stateAfter(first sm.State, b *proved, root [32]byte) sm.State {
-	state := first.Copy()
-	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = b.Height, b.commit.BlockID, b.Time
-	state.LastValidators = rotated(state.Validators, b.Height-1)
-	state.Validators = state.LastValidators.CopyIncrementProposerPriority(1)
-	state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
-	state.LastHeightValidatorsChanged, state.LastHeightConsensusParamsChanged = b.Height+2, b.Height+1
-	state.LastResultsHash, state.AppHash = sm.TxResultsHash(blankResults(len(b.Txs))), root[:]
-	return state
-}
-
-func blankResults(txs int) []*abci.ExecTxResult {
-	results := make([]*abci.ExecTxResult, txs)
-	for i := range results {
-		results[i] = &abci.ExecTxResult{}
-	}
-	return results
-}
-
-// rotated is a set after that many turns. The rotation comes to repeat, with equal
-// powers after one turn each, so the cost does not grow with the chain. The repeat is
-// looked for against a mark that moves up at each power of two (Brent's method).
-func rotated(first *types.ValidatorSet, turns int64) *types.ValidatorSet {
-	set, mark, marked := first.Copy(), first, int64(0)
-	for done := int64(1); done <= turns; done++ {
-		set.IncrementProposerPriority(1)
-		if slices.EqualFunc(set.Validators, mark.Validators, func(a, b *types.Validator) bool { return a.ProposerPriority == b.ProposerPriority }) {
-			turns = done + (turns-done)%(done-marked)
-		} else if done >= 2*marked {
-			mark, marked = set.Copy(), done
-		}
-	}
-	return set
 }
 
 // Verify checks the Commit of a Decided that a peer supplied. It returns the

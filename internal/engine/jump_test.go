@@ -6,22 +6,6 @@ import (
 	"testing"
 )
 
-func TestRotatedEqualsTakingEveryTurn(t *testing.T) {
-	for _, powers := range [][]int64{{1}, {1, 1, 1, 1}, {5, 3, 1, 1}, {1, 2, 1, 2, 1, 1, 3}, {1000, 7, 6, 90, 2}} {
-		cfg := testConfig("", 0, make([]string, len(powers))).withDefaults()
-		for v, power := range powers {
-			cfg.Validators[v].Power = power
-		}
-		state := firstState(t, cfg)
-		for turns, want := int64(0), state.Validators; turns < 50; turns, want = turns+1, want.CopyIncrementProposerPriority(1) {
-			if got := rotated(state.Validators, turns); got.String() != want.String() {
-				t.Fatalf("powers %v after %d turns: %v, want %v", powers, turns, got, want)
-			}
-		}
-		rotated(state.Validators, 1<<50) // must not take that many
-	}
-}
-
 func TestValidatorJumpsOverPrunedBlocksAndVotes(t *testing.T) {
 	w := newNetwork(t, 4)
 	for i := range w.configs {

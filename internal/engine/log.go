@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	cmtlog "github.com/cometbft/cometbft/libs/log"
+
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 )
 
 // logger passes CometBFT's log to slog one level down. Its debug lines are
@@ -19,7 +21,9 @@ func (l logger) Warn(msg string, keyvals ...any) { l.engine.cfg.Logger.Info(msg,
 func (l logger) With(...any) cmtlog.Logger       { return l }
 
 func (l logger) Error(msg string, keyvals ...any) {
-	l.engine.noteFailure(msg, keyvals)
+	if panicked, failed := comet.Failure(msg, keyvals); failed {
+		l.engine.fail(asError(panicked))
+	}
 	// An orderly stop is full of "already stopped", and sitting out of refusals.
 	if l.engine.ctx.Err() != nil || slices.ContainsFunc(keyvals, isSittingOut) {
 		l.Info(msg, keyvals...)

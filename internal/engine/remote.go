@@ -9,6 +9,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/watch"
 )
 
@@ -22,13 +23,6 @@ type RemoteSigner interface {
 	SignProposal(*cmtproto.Proposal) error
 }
 
-// The steps of a round, as FilePV's record numbers them.
-const (
-	proposeStep int8 = 1 + iota
-	prevoteStep
-	precommitStep
-)
-
 // makeUpEvery is how soon after a remote signer returns its missed votes are cast.
 const makeUpEvery = 100 * time.Millisecond
 
@@ -40,9 +34,9 @@ func (s *signer) ready() bool { return s.remote == nil || s.remote.Connected() }
 
 // signVoteRemotely needs s.mu.
 func (s *signer) signVoteRemotely(vote *cmtproto.Vote) error {
-	step := prevoteStep
+	step := comet.PrevoteStep
 	if vote.Type == cmtproto.PrecommitType {
-		step = precommitStep
+		step = comet.PrecommitStep
 	}
 	err := s.onRecord(roundOf(vote), step, func() (message, signature []byte, err error) {
 		err = s.remote.SignVote(vote)
@@ -57,7 +51,7 @@ func (s *signer) signVoteRemotely(vote *cmtproto.Vote) error {
 
 // signProposalRemotely needs s.mu.
 func (s *signer) signProposalRemotely(proposal *cmtproto.Proposal) error {
-	return s.onRecord(roundOf(proposal), proposeStep, func() (message, signature []byte, err error) {
+	return s.onRecord(roundOf(proposal), comet.ProposeStep, func() (message, signature []byte, err error) {
 		err = s.remote.SignProposal(proposal)
 		return types.ProposalSignBytes(s.chainID, proposal), proposal.Signature, err
 	})

@@ -10,6 +10,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 )
 
 const (
@@ -50,16 +52,6 @@ type helper struct {
 }
 
 func newRepair(d *direct) *repair { return &repair{direct: d, next: rand.IntN(len(d.links))} }
-
-// quietSwitch takes the place of the switch in CometBFT's reactor, so that its
-// announcements go to our helpers alone.
-type quietSwitch struct {
-	p2p.Switcher
-	repair *repair
-}
-
-func (s quietSwitch) BroadcastAsync(e p2p.Envelope) { s.repair.announce(e) }
-func (s quietSwitch) TryBroadcast(e p2p.Envelope)   { s.repair.announce(e) }
 
 // announce is called from a new goroutine each time, so in no certain order.
 func (r *repair) announce(e p2p.Envelope) {
@@ -150,20 +142,19 @@ func (r *repair) help(l *link, e p2p.Envelope, at position) {
 	defer r.drawOn(l, at)
 	defer r.shareParts(l, at)
 	reactor := r.direct.Reactor
-	if s := l.session.Load(); s != nil && s.Peer == e.Src && s.renew() {
-		reactor.Receive(e)
-		return
+	if s := l.session.Load(); s != nil && s.lease.Peer == e.Src {
+		renewed := s.lease.Renew()
+		if renewed {
+			reactor.Receive(e)
+			return
+		}
 	}
-	s := &session{Peer: e.Src, until: time.Now().Add(lease)}
-	l.session.Store(s)
-	reactor.InitPeer(s)
-	reactor.Receive(e)
-	reactor.AddPeer(s)
+	l.session.Store(&session{lease: comet.Gossip(reactor, e, lease)})
 }
 
 // drawOn sends a peer the votes that let it skip to a later round. CometBFT
-// gossips only those of the peer's own, and a round that some passed over and
-// others skipped may never have a quorum's.
+// gossips only those of the peer's own, and a round that some skipped and
+// others were drawn past may never have a quorum's.
 func (r *repair) drawOn(l *link, at position) {
 	if !l.session.Load().mayDraw() {
 		return
@@ -187,12 +178,11 @@ func (r *repair) shareParts(l *link, at position) {
 	}
 }
 
-// A session is a peer as CometBFT's gossip sees it: one that leaves for good
-// when its lease runs out.
+// A session is one spell of helping a peer. It ends when its lease runs out.
 type session struct {
-	p2p.Peer
+	lease *comet.Lease
+
 	mu    sync.Mutex
-	until time.Time
 	drawn time.Time
 
 	sharedAt position
@@ -229,29 +219,4 @@ func (s *session) mayDraw() bool {
 	}
 	s.drawn = time.Now()
 	return true
-}
-
-func (s *session) renew() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Now()
-	if now.After(s.until) {
-		return false
-	}
-	s.until = now.Add(lease)
-	return true
-}
-
-func (s *session) IsRunning() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return !time.Now().After(s.until) && s.Peer.IsRunning()
-}
-
-// Send withholds our own step, which the peer would take for a request.
-func (s *session) Send(e p2p.Envelope) bool {
-	if _, ok := e.Message.(*cmtcons.NewRoundStep); ok {
-		return true
-	}
-	return s.Peer.Send(e)
 }

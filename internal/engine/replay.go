@@ -5,17 +5,13 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"strings"
-	"unsafe"
 
 	"github.com/cometbft/cometbft/consensus"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
-	"github.com/cometbft/cometbft/libs/protoio"
-	"github.com/cometbft/cometbft/privval"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/engine/wal"
 )
 
@@ -33,7 +29,7 @@ func (e *Engine) prepareLog(height int64) error {
 		Key:      cmted25519.PubKey(e.cfg.Validators[e.self].PubKey),
 		Rules:    e.rules(),
 		Logger:   e.cfg.Logger,
-		LastVote: recordedVote(e.signer.LastSignState),
+		LastVote: comet.RecordedVote(e.signer.LastSignState),
 	}
 	all, salvaged, err := e.log.Prepare()
 	if err != nil {
@@ -47,25 +43,6 @@ func (e *Engine) prepareLog(height int64) error {
 	return nil
 }
 
-// recordedVote returns nil unless the last signature was a vote's.
-func recordedVote(record privval.FilePVLastSignState) *cmtproto.Vote {
-	var signed cmtproto.CanonicalVote
-	if record.Step <= proposeStep || protoio.UnmarshalDelimited(record.SignBytes, &signed) != nil {
-		return nil
-	}
-	vote := &cmtproto.Vote{
-		Type:      signed.Type,
-		Height:    signed.Height,
-		Round:     int32(signed.Round),
-		Timestamp: signed.Timestamp,
-		Signature: record.Signature,
-	}
-	if id := signed.BlockID; id != nil {
-		vote.BlockID = cmtproto.BlockID{Hash: id.Hash, PartSetHeader: cmtproto.PartSetHeader(id.PartSetHeader)}
-	}
-	return vote
-}
-
 // restoreLock gives CometBFT, before it starts, the block that it was locked on.
 // Safety does not need that, as the guard keeps the lock. But if nobody held the
 // block, nobody could propose it again, and those locked on it could vote for no other.
@@ -73,12 +50,7 @@ func restoreLock(state *consensus.State, past wal.Past) {
 	if past.Block == nil {
 		return
 	}
-	state.LockedRound = past.Lock.Round
-	state.LockedBlock = past.Block.Block
-	state.LockedBlockParts = past.Block.Parts
-	state.ValidRound = past.Lock.Round
-	state.ValidBlock = past.Block.Block
-	state.ValidBlockParts = past.Block.Parts
+	comet.RestoreLock(state, past.Lock.Round, past.Block.Block, past.Block.Parts)
 }
 
 // begin replays the log and starts consensus, or fails the engine.
@@ -88,7 +60,7 @@ func (e *Engine) begin(state sm.State) bool {
 		return nil
 	})
 	if err != nil {
-		abandon(e.state)
+		comet.Abandon(e.state)
 		e.fail(e.afterFailedReplay(err))
 		return false
 	}
@@ -112,16 +84,4 @@ func (e *Engine) afterFailedReplay(cause error) error {
 		return fmt.Errorf("setting aside the write-ahead log, whose replay failed with %q: %w", reason, err)
 	}
 	return fmt.Errorf("%w: %s", ErrLogSetAside, reason)
-}
-
-// abandon ends the goroutines of a CometBFT whose replay has failed. CometBFT closes
-// its log only from the goroutine that a successful replay starts, and the field is
-// private. Left open, the log would go on writing to a folder that may have moved.
-func abandon(state *consensus.State) {
-	_ = state.Stop() // It reports an error if the start was never begun.
-	field := reflect.ValueOf(state).Elem().FieldByName("wal")
-	log := *(*consensus.WAL)(unsafe.Pointer(field.UnsafeAddr()))
-	if log.Stop() == nil {
-		log.Wait()
-	}
 }

@@ -54,36 +54,6 @@ func TestTurnsAreTakenInTheOrderGivenAcrossARestart(t *testing.T) {
 	}
 }
 
-// CometBFT rescales priorities that are far apart once a call. If it ever did, a
-// validator that skipped rounds would disagree with the rest on the proposer.
-func TestUnequalValidatorsGetTheirShareAndAgreeAfterSkippingRounds(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 100 {
-		cfg := testConfig("", 0, make([]string, 1+random.IntN(12)))
-		cfg.Turns = random.Perm(len(cfg.Validators))
-		var totalPower int64
-		for v := range cfg.Validators {
-			cfg.Validators[v].Power = 1 + random.Int64N(1<<random.IntN(5))
-			totalPower += cfg.Validators[v].Power
-		}
-		const cycles = 3
-		first, roster, turns := firstState(t, cfg).Validators, newRoster(cfg.Validators), make([]int64, len(cfg.Validators))
-		stepped := first.Copy()
-		for round := int32(1); int64(round) <= cycles*totalPower; round++ {
-			stepped.IncrementProposerPriority(1)
-			proposer := roster.index(stepped.GetProposer().Address)
-			if turns[proposer]++; roster.index(first.CopyIncrementProposerPriority(round).GetProposer().Address) != proposer {
-				t.Fatalf("%v: skipping to round %d gives another proposer", first, round)
-			}
-		}
-		for v, validator := range cfg.Validators {
-			if extra := turns[v] - cycles*validator.Power; extra < -1 || extra > 1 {
-				t.Fatalf("%v: validator %d had %d turns in %d cycles", first, v, turns[v], cycles)
-			}
-		}
-	}
-}
-
 // voteFilter drops the votes that it does not like.
 type voteFilter struct {
 	p2p.Reactor

@@ -4,8 +4,12 @@ package engine
 // can be read and tested without the rest.
 
 import (
+	"fmt"
+
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 )
 
 // signerNeeds may be called before the other parts exist, as its functions look them up when they run.
@@ -46,6 +50,15 @@ func (e *Engine) fetcherNeeds() fetcherNeeds {
 	}
 }
 
+// ingest has consensus commit a block that was decided without it. The block's commit has been checked, so if it is
+// invalid, this validator has diverged. Its last commit is not checked again, since the intake's rules have done that.
+func (e *Engine) ingest(b *proved) error {
+	if err := comet.Ingest(e.state, b.decided(), e.executor.ValidateBlockSkipLastCommit); err != nil {
+		return fmt.Errorf("decided block %d: %w", b.Height, err)
+	}
+	return nil
+}
+
 // cast sends a signed vote of ours that CometBFT did not get from SignVote. It goes to the peers, and to CometBFT,
 // which logs it as it would any of its own.
 func (e *Engine) cast(signed cmtproto.Vote) {
@@ -59,5 +72,5 @@ func (e *Engine) cast(signed cmtproto.Vote) {
 		return
 	}
 	e.direct.sendVote(signed)
-	_, _ = e.state.AddVote(vote, "") // only queues it
+	comet.QueueOwnVote(e.state, vote)
 }

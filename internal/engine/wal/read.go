@@ -8,6 +8,8 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 )
 
 // recentBlocks is how many of the log's blocks are kept while it is read. A
@@ -32,7 +34,7 @@ type reader struct {
 }
 
 func (r *reader) read() error {
-	err := With(r.log.Path, func(wal *consensus.BaseWAL) error {
+	err := comet.WithLog(r.log.Path, func(wal *consensus.BaseWAL) error {
 		var err error
 		r.marked, err = r.readAfter(wal, r.log.Height-1)
 		if err != nil || r.marked || r.log.Height == 1 {
@@ -86,12 +88,11 @@ func (r *reader) readAfter(wal *consensus.BaseWAL, height int64) (found bool, er
 
 func (r *reader) take(entry consensus.WALMessage) {
 	r.entries++
-	encoded, err := consensus.WALToProto(entry) // The entry's own type is private.
+	info, err := comet.LoggedMessage(entry)
 	if err != nil {
 		r.reject(err)
 		return
 	}
-	info := encoded.GetMsgInfo()
 	if info == nil {
 		return
 	}

@@ -14,10 +14,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/engine/intake"
 )
 
@@ -98,9 +98,7 @@ func (l *Log) SetAside(why error) error {
 // begin makes a log that holds only the mark after which the open height's entries go.
 func (l *Log) begin() error {
 	l.entries = 0
-	err := With(l.Path, func(wal *consensus.BaseWAL) error {
-		return wal.WriteSync(consensus.EndHeightMessage{Height: l.Height - 1})
-	})
+	err := comet.MarkLog(l.Path, l.Height-1)
 	return errors.Join(err, syncDir(l.dir()), syncDir(filepath.Dir(l.dir())))
 }
 
@@ -135,20 +133,6 @@ func (l *Log) saveSalvage() error {
 func (l *Log) dir() string { return filepath.Dir(l.Path) }
 
 func (l *Log) beside(name string) string { return filepath.Join(filepath.Dir(l.dir()), name) }
-
-// With opens the log at path, creating it if need be, for as long as use runs.
-func With(path string, use func(*consensus.BaseWAL) error) error {
-	wal, err := consensus.NewWAL(path)
-	if err != nil {
-		return err
-	}
-	if err := wal.Start(); err != nil {
-		return err
-	}
-	err = errors.Join(use(wal), wal.Stop())
-	wal.Wait()
-	return err
-}
 
 func syncDir(path string) error {
 	dir, err := os.Open(path)

@@ -11,7 +11,6 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
-	"github.com/cometbft/cometbft/types"
 )
 
 func TestProposerThatGoesAbsentIsNotWaitedFor(t *testing.T) {
@@ -82,16 +81,6 @@ func TestDivergedValidatorFails(t *testing.T) {
 	w.start(w.all()...)
 	if err := w.expectFailure(3); !strings.Contains(err.Error(), "AppHash") {
 		t.Errorf("got %v, want a complaint about the root", err)
-	}
-}
-
-func TestSilentEventBusNeverBlocks(t *testing.T) {
-	bus, err := silentEventBus()
-	for range 1000 {
-		err = errors.Join(err, bus.PublishEventVote(types.EventDataVote{}))
-	}
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 

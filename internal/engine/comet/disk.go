@@ -1,0 +1,114 @@
+package comet
+
+import (
+	"errors"
+	"reflect"
+	"unsafe"
+
+	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/protoio"
+	"github.com/cometbft/cometbft/privval"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtstore "github.com/cometbft/cometbft/proto/tendermint/store"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+)
+
+// The steps of a round, as FilePV's record of the last signature numbers them. Its own constants are private.
+const (
+	ProposeStep int8 = 1 + iota
+	PrevoteStep
+	PrecommitStep
+)
+
+// RecordedVote rebuilds a vote from FilePV's record. It returns nil unless the last signature was a vote's.
+func RecordedVote(record privval.FilePVLastSignState) *cmtproto.Vote {
+	var signed cmtproto.CanonicalVote
+	if record.Step <= ProposeStep || protoio.UnmarshalDelimited(record.SignBytes, &signed) != nil {
+		return nil
+	}
+	vote := &cmtproto.Vote{
+		Type:      signed.Type,
+		Height:    signed.Height,
+		Round:     int32(signed.Round),
+		Timestamp: signed.Timestamp,
+		Signature: record.Signature,
+	}
+	if id := signed.BlockID; id != nil {
+		vote.BlockID = cmtproto.BlockID{Hash: id.Hash, PartSetHeader: cmtproto.PartSetHeader(id.PartSetHeader)}
+	}
+	return vote
+}
+
+// WithLog opens the write-ahead log at path, creating it if need be, for as long as use runs.
+func WithLog(path string, use func(*consensus.BaseWAL) error) error {
+	wal, err := consensus.NewWAL(path)
+	if err != nil {
+		return err
+	}
+	if err := wal.Start(); err != nil {
+		return err
+	}
+	err = errors.Join(use(wal), wal.Stop())
+	wal.Wait()
+	return err
+}
+
+// MarkLog records the end of a height in the write-ahead log at path.
+//
+// At a start, CometBFT recovers its votes and its lock by replaying the log from the mark that ends the last decided
+// height. If that mark is missing, it carries on with neither.
+func MarkLog(path string, height int64) error {
+	return WithLog(path, func(wal *consensus.BaseWAL) error {
+		return wal.WriteSync(consensus.EndHeightMessage{Height: height})
+	})
+}
+
+// LoggedMessage returns the vote, proposal or part in an entry of the log, or nil for any other kind of entry. Its
+// PeerID is empty if the message is this validator's own.
+func LoggedMessage(entry consensus.WALMessage) (*cmtcons.MsgInfo, error) {
+	encoded, err := consensus.WALToProto(entry) // The entry's own type is private.
+	return encoded.GetMsgInfo(), err
+}
+
+// RestoreLock gives a consensus that has not started the block that it was locked on, and the round of that lock.
+// The start keeps both, as it resets the round's state only when the height changes.
+func RestoreLock(state *consensus.State, round int32, block *types.Block, parts *types.PartSet) {
+	state.LockedRound = round
+	state.LockedBlock = block
+	state.LockedBlockParts = parts
+	state.ValidRound = round
+	state.ValidBlock = block
+	state.ValidBlockParts = parts
+}
+
+// Abandon ends the goroutines of a CometBFT whose replay has failed. CometBFT closes
+// its log only from the goroutine that a successful replay starts, and the field is
+// private. Left open, the log would go on writing to a folder that may have moved.
+func Abandon(state *consensus.State) {
+	_ = state.Stop() // It reports an error if the start was never begun.
+	field := reflect.ValueOf(state).Elem().FieldByName("wal")
+	log := *(*consensus.WAL)(unsafe.Pointer(field.UnsafeAddr()))
+	if log.Stop() == nil {
+		log.Wait()
+	}
+}
+
+// RestartStores makes a block the first of the block store, and state the state after it. It returns the block store
+// to use from then on.
+//
+// CometBFT requires the store's blocks to be contiguous, but knows their range only from one record, which is reset
+// here. The older blocks are then no longer offered to peers, but can still be read.
+func RestartStores(blockDB dbm.DB, states sm.Store, d Decided, state sm.State) (*store.BlockStore, error) {
+	batch := blockDB.NewBatch()
+	store.SaveBlockStoreStateBatch(&cmtstore.BlockStoreState{}, batch)
+	if err := errors.Join(batch.WriteSync(), batch.Close()); err != nil {
+		return nil, err
+	}
+	blocks := store.NewBlockStore(blockDB)
+	blocks.SaveBlock(d.Block, d.Parts, d.Commit)
+	return blocks, states.Bootstrap(state)
+}

@@ -1,0 +1,153 @@
+package comet
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/privval"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+func TestFilePVsRecordIsReadAsItIsWritten(t *testing.T) {
+	pv := privval.NewFilePV(keyOf(0), "", filepath.Join(t.TempDir(), "last-signature"))
+	expect := func(want int8, err error) {
+		t.Helper()
+		must(t, err)
+		if pv.LastSignState.Step != want {
+			t.Errorf("the record has step %d, want %d", pv.LastSignState.Step, want)
+		}
+	}
+	expect(ProposeStep, pv.SignProposal(chainID, &cmtproto.Proposal{Height: 1}))
+	if vote := RecordedVote(pv.LastSignState); vote != nil {
+		t.Errorf("a proposal's record gave the vote %v", vote)
+	}
+	expect(PrevoteStep, pv.SignVote(chainID, &cmtproto.Vote{Height: 1, Type: prevote}))
+	id := chainOf(t, 1).decided(1).Commit.BlockID
+	signed := &cmtproto.Vote{Height: 1, Round: 2, Type: precommit, BlockID: id.ToProto(), Timestamp: time.Now()}
+	expect(PrecommitStep, pv.SignVote(chainID, signed))
+	rebuilt := RecordedVote(pv.LastSignState)
+	if !keyOf(0).PubKey().VerifySignature(types.VoteSignBytes(chainID, rebuilt), signed.Signature) {
+		t.Errorf("the record gave %v, but %v was signed", rebuilt, signed)
+	}
+}
+
+func TestALockSetBeforeTheStartIsKept(t *testing.T) {
+	d := chainOf(t, 1).decided(1)
+	n := newNode(t, lopsided...)
+	n.build(1)
+	RestoreLock(n.state, 0, d.Block, d.Parts)
+	n.replay()
+	n.enter(1, 0).Set(0)
+	await(t, "the prevote", func() bool { return n.counted(1, prevote, 0) })
+	state := n.state.GetRoundState()
+	vote := state.Votes.Prevotes(0).GetByAddress(keyOf(1).PubKey().Address())
+	if !vote.BlockID.Equals(d.Commit.BlockID) || state.ValidBlock != d.Block {
+		t.Errorf("it prevoted %v, or would not propose its locked block", vote)
+	}
+}
+
+func TestAFailedReplayLeavesTheLogOpenUntilItIsAbandoned(t *testing.T) {
+	n := newNode(t, four...)
+	n.start(3)
+	n.enter(1, 0).Set(0)
+	await(t, "the prevote", func() bool { return n.counted(3, prevote, 0) })
+	n.stop()
+
+	logIsOpen := func() bool { return goroutineIn("autofile.(*Group).processTicks") }
+	await(t, "the first log to close", func() bool { return !logIsOpen() })
+	n.callback = func(name string) {
+		if name == "SignVote" {
+			panic("in the replay")
+		}
+	}
+	n.build(3)
+	func() {
+		defer func() { _ = recover() }()
+		n.replay()
+		t.Error("the panic did not reach the caller")
+	}()
+	await(t, "the log that Abandon is there to close", logIsOpen)
+	Abandon(n.state)
+	await(t, "the log to close", func() bool { return !logIsOpen() })
+}
+
+// jumped returns a stopped node that had block 1 of the chain, and whose stores then restarted from a later block.
+func jumped(t *testing.T, chain *node, height int64) *node {
+	n := newNode(t, lopsided...)
+	first := chain.decided(1)
+	n.blocks.SaveBlock(first.Block, first.Parts, first.Commit)
+	d := chain.decided(height)
+	var err error
+	n.blocks, err = RestartStores(n.blockDB, n.states, d, StateAfter(n.first, d, appRoot))
+	must(t, err)
+	return n
+}
+
+func TestConsensusGoesOnFromRestartedStores(t *testing.T) {
+	chain := chainOf(t, 8)
+	n := jumped(t, chain, 5)
+	if n.blocks.Base() != 5 || n.blocks.LoadBlock(1) == nil {
+		t.Errorf("the store begins at block %d, or has lost block 1", n.blocks.Base())
+	}
+	n.start(1)
+	for height := int64(6); height <= 8; height++ {
+		must(t, Ingest(n.state, chain.decided(height), n.executor.ValidateBlock))
+	}
+	_, err := n.states.LoadValidators(9)
+	must(t, err)
+	params, err := n.states.LoadConsensusParams(9)
+	must(t, err)
+	if params.Block != n.first.ConsensusParams.Block {
+		t.Errorf("the state store has the parameters %v", params)
+	}
+}
+
+func TestTheLogIsReplayedOnlyFromAMark(t *testing.T) {
+	chain := chainOf(t, 5)
+	for _, marked := range []bool{false, true} {
+		n := jumped(t, chain, 5)
+		if marked {
+			must(t, MarkLog(n.config.WalFile(), 5))
+		}
+		n.start(1)
+		QueueOwnVote(n.state, n.nilPrevote(1, 6, 0))
+		await(t, "the vote to count", func() bool { return n.counted(1, prevote, 0) })
+		n.stop()
+		n.start(1)
+		if recovered := n.counted(1, prevote, 0); recovered != marked {
+			t.Errorf("marked is %v, but recovered is %v", marked, recovered)
+		}
+	}
+}
+
+func TestTheLogTellsOwnMessagesFromOthers(t *testing.T) {
+	n := newNode(t, four...)
+	n.start(3)
+	QueueVote(n.state, n.nilPrevote(0, 1, 0))
+	QueueOwnVote(n.state, n.nilPrevote(3, 1, 0))
+	await(t, "both votes to count", func() bool { return n.counted(0, prevote, 0) && n.counted(3, prevote, 0) })
+	n.stop()
+
+	var own, others int
+	must(t, WithLog(n.config.WalFile(), func(wal *consensus.BaseWAL) error {
+		rest, _, err := wal.SearchForEndHeight(0, &consensus.WALSearchOptions{})
+		must(t, err)
+		decoder := consensus.NewWALDecoder(rest)
+		for entry, err := decoder.Decode(); err == nil; entry, err = decoder.Decode() {
+			message, err := LoggedMessage(entry.Msg)
+			must(t, err)
+			if message != nil && message.PeerID == "" {
+				own++
+			} else if message != nil {
+				others++
+			}
+		}
+		return rest.Close()
+	}))
+	if own != 1 || others != 1 {
+		t.Errorf("the log has %d messages of its own and %d of others, want one of each", own, others)
+	}
+}

@@ -1,0 +1,32 @@
+// Package comet holds everything in which Halyard relies on how CometBFT v0.40 behaves, as opposed to what it
+// documents. CometBFT is not forked, so most of these reliances would still compile after an upgrade had broken them.
+//
+// Each therefore has a test in this package, which runs CometBFT with no other part of Halyard, and fails if the
+// behaviour changes. Before an upgrade, run these tests and read this package again. A new reliance belongs here too.
+//
+//	File         What is relied on                                        If it changed
+//	timeouts.go  Private fields, read by reflection                       A panic at the start
+//	             Each round begins by setting a propose timeout           Skipping stalls
+//	             A timeout is obeyed without the quorum that precedes it  Skipping stalls
+//	             The ticker's channel is asked for at each loop           A crash loses signed votes
+//	consensus.go Callbacks run on the goroutine that owns the round       Data races
+//	             The text of the log line that reports a panic            A dead engine goes unnoticed
+//	             Early rounds are rationed by the name of the peer        Early votes are dropped
+//	             The round that a block part names is ignored             Blocks are not taken
+//	             A stopped event bus takes events without blocking        Consensus blocks
+//	             IngestVerifiedBlock works on a running validator         No catching up
+//	gossip.go    The reactor broadcasts through its switch                Repair stops, or floods
+//	             Its gossip ends when a peer says that it has stopped     Repair floods
+//	             It announces a wrong step when it ingests block 1        The mending is no longer needed
+//	state.go     Proposer priorities may be set by hand                   Validators disagree on the proposer
+//	             The state after a block follows from a few fields        A validator that jumps stops
+//	             A validator set has caches that reading fills            Data races
+//	disk.go      The log is replayed from an end-of-height mark           A lock is lost in a restart
+//	             The block store keeps its range in one record            A validator that jumps cannot start
+//	             A lock that is set before the start is kept              A height may never be decided
+//	             A failed replay leaves the private log open              A panic, or a log left open
+//	             The form of FilePV's record, and its step numbers        A step may be signed twice
+//
+// The package has no policy. When to skip a round or help a peer is decided in package engine, and what CometBFT
+// fails to check in a block or a vote is checked in package intake.
+package comet
