@@ -21,6 +21,7 @@ type (
 		Heads        []place
 		Strained     bool
 	}
+	forks struct{ Proofs []lane.Fork }
 	place struct{ Incarnation, Number uint64 }
 	pull  struct {
 		Sent  unit.Time
@@ -132,8 +133,7 @@ type batch struct {
 	Signature signature.Signature
 }
 
-func (m *batch) appendSigned(b []byte) []byte {
-	b = appendFields(b, &m.Header)
+func (m *batch) appendBody(b []byte) []byte {
 	b = wire.AppendUint(b, m.Actions)
 	b = wire.AppendBool(b, m.Report != nil)
 	if m.Report != nil {
@@ -145,7 +145,15 @@ func (m *batch) appendSigned(b []byte) []byte {
 	return b
 }
 
-func (m *batch) Append(b []byte) []byte { return append(m.appendSigned(b), m.Signature[:]...) }
+func (m *batch) Append(b []byte) []byte {
+	b = m.appendBody(appendFields(b, &m.Header))
+	return append(b, m.Signature[:]...)
+}
+
+// digestOf is what the origin of a batch signs.
+func digestOf(header *lane.Header, body unit.Hash) unit.Hash {
+	return unit.Sum(append(appendFields(nil, header), body[:]...))
+}
 
 func (m *batch) Read(r *wire.Reader) {
 	readFields(r, &m.Header)

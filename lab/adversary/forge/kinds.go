@@ -79,6 +79,7 @@ var (
 var Kinds = []*Kind{
 	Push, Relay, Pull,
 	meshKind[served](Orders, mesh.KindServed, 1),
+	meshKind[forks](Control, mesh.KindForks, 3),
 	meshKind[advert](Control, mesh.KindAdvert, 3),
 
 	meshKind[slot](Control, mesh.KindBorrow, 1),

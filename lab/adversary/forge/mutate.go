@@ -44,6 +44,8 @@ func (m *mutation) apply(v, other reflect.Value) {
 		v.SetString(string(m.resize([]byte(v.String()))))
 	case v.Kind() == reflect.Array && v.Type().Elem().Kind() == reflect.Uint8:
 		m.scramble(v.Bytes())
+	case v.Kind() == reflect.Array:
+		m.apply(v.Index(m.choice.IntN(v.Len())), reflect.Value{})
 	case isBytes(v) && v.Len() > 0 && m.choice.IntN(3) > 0:
 		m.scramble(v.Bytes())
 	case isBytes(v):

@@ -14,6 +14,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -96,6 +97,8 @@ func (d *Draft) sign(depth Depth) {
 		d.signCommit(m.Commit)
 	case *batch:
 		d.signBatch(m, depth)
+	case *forks:
+		d.signForks(m)
 	case *verdict:
 		m.Signature = signature.Sign(key, block.WitnessMessage(chainID, m.Header))
 	case *bookless:
@@ -200,8 +203,24 @@ func (d *Draft) signBatch(b *batch, depth Depth) {
 	if key == nil {
 		key = d.keys[d.sender]
 	}
-	digest := unit.Sum(b.appendSigned(nil))
-	b.Signature = signature.Sign(key, signature.Message("halyard/batch", d.genesis.ChainID, digest[:]))
+	b.Signature = d.signHeader(key, &b.Header, unit.Sum(b.appendBody(nil)))
+}
+
+func (f *Forger) signHeader(key ed25519.PrivateKey, header *lane.Header, body unit.Hash) signature.Signature {
+	digest := digestOf(header, body)
+	return signature.Sign(key, signature.Message("halyard/batch", f.genesis.ChainID, digest[:]))
+}
+
+// signForks signs the proofs that concern the liars' own lanes.
+func (f *Forger) signForks(m *forks) {
+	for i := range m.Proofs {
+		for side := range m.Proofs[i] {
+			h := &m.Proofs[i][side]
+			if key := f.keys[h.Origin]; key != nil {
+				h.Signature = f.signHeader(key, &h.Header, h.Body)
+			}
+		}
+	}
 }
 
 func (f *Forger) countActions(envelopes [][]byte) (actions uint64) {
@@ -216,7 +235,7 @@ func (f *Forger) countActions(envelopes [][]byte) (actions uint64) {
 }
 
 func (m *batch) hash() unit.Hash {
-	digest := unit.Sum(m.appendSigned(nil))
+	digest := digestOf(&m.Header, unit.Sum(m.appendBody(nil)))
 	return unit.Sum(append(digest[:], m.Signature[:]...))
 }
 
