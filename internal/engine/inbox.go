@@ -11,6 +11,9 @@ import (
 // maxHeldVotes is an inbox's room for votes: those of about 32 heights.
 const maxHeldVotes = 64
 
+// sliceHeaderBytes is the memory that a slice takes beside its contents.
+const sliceHeaderBytes = 24
+
 // A message is a vote, a proposal or a block part.
 type message struct {
 	p2p.Envelope
@@ -27,7 +30,9 @@ func newMessage(e p2p.Envelope) (message, bool) {
 	case *cmtcons.Proposal:
 		return message{e, position{m.Proposal.Height, m.Proposal.Round}, false, m.Size()}, true
 	case *cmtcons.BlockPart:
-		return message{e, position{m.Height, m.Round}, false, m.Size()}, true
+		// Nothing has checked the proof yet, and a hash in it may be two bytes on the wire.
+		bytes := m.Size() + sliceHeaderBytes*cap(m.Part.Proof.Aunts)
+		return message{e, position{m.Height, m.Round}, false, bytes}, true
 	}
 	return message{}, false
 }
