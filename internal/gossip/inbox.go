@@ -16,6 +16,15 @@ type delivery struct {
 	route   lane.Route
 	checked lane.Checked
 	served  *served
+
+	duplicate bool      // Another sender's copy is in the store, or is being verified in this round.
+	original  *delivery // that copy, in the second case
+}
+
+// A copyID names one sender's copy of a batch.
+type copyID struct {
+	from unit.Validator
+	hash unit.Hash
 }
 
 func (d *delivery) work() lane.Work {
@@ -26,15 +35,19 @@ func (d *delivery) work() lane.Work {
 }
 
 // unverified reports whether d has signatures to check.
-func (d *delivery) unverified() bool { return d.served == nil && d.route != lane.Own }
+func (d *delivery) unverified() bool { return d.served == nil && d.route != lane.Own && !d.duplicate }
 
 // An inbox shares verification among peers. It queues by sender and not by
 // lane, since until a batch is verified anyone can claim that it is anyone's.
+//
+// Each sender's copy of a batch is queued, and the first to reach the front is
+// verified. If only the first to arrive were queued, a liar could delay any batch
+// by sending it first, at the back of a long queue of its own.
 type inbox struct {
 	queues  []queue
 	turn    int
 	work    lane.Work
-	pending map[unit.Hash]struct{} // batches queued or being verified
+	pending map[copyID]struct{} // batches queued or being verified
 }
 
 type queue struct {
@@ -44,7 +57,7 @@ type queue struct {
 }
 
 func newInbox(peers int) inbox {
-	return inbox{queues: make([]queue, peers), pending: map[unit.Hash]struct{}{}}
+	return inbox{queues: make([]queue, peers), pending: map[copyID]struct{}{}}
 }
 
 // put reports false if the sender's queue is full.
@@ -57,7 +70,7 @@ func (in *inbox) put(d *delivery, now unit.Time) bool {
 	q.work += d.work()
 	in.work += d.work()
 	if d.served == nil {
-		in.pending[d.checked.Hash] = struct{}{}
+		in.pending[copyID{d.from, d.checked.Hash}] = struct{}{}
 	}
 	return true
 }
@@ -65,8 +78,9 @@ func (in *inbox) put(d *delivery, now unit.Time) bool {
 // done follows the verdict on a delivery that was taken, in the order taken.
 func (in *inbox) done(d *delivery) {
 	q := &in.queues[d.from]
-	if q.since = q.since[1:]; d.served == nil {
-		delete(in.pending, d.checked.Hash)
+	q.since = q.since[1:]
+	if d.served == nil {
+		delete(in.pending, copyID{d.from, d.checked.Hash})
 	}
 }
 

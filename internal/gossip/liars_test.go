@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -141,4 +142,25 @@ func TestACutThatNobodyCanServeDoesNotTurnAWitnessFromTheNextProposer(t *testing
 			t.Errorf("pulled %v: %v", p, err)
 		}
 	})
+}
+
+// A liar with a quicker route than the origin's sends an honest batch first, behind much of its own.
+func TestALiarCannotDelayABatchBySendingItFirst(t *testing.T) {
+	const origin, liar = 1, 3
+	g, _ := recorded(4)
+	junk := originOf(liar)
+	for range 20 {
+		g.onBatch(liar, lane.Direct, junk.Next(1, slices.Repeat([]*envelope.Envelope{lanetest.Cancels(1, 128)}, 15)...).Raw)
+	}
+	cancel := originOf(origin).Next(1, lanetest.Cancels(2, 1))
+	g.onBatch(liar, lane.Relayed, cancel.Raw)
+	g.receive(cancel)
+	if !g.store.Holds(cancel) {
+		t.Fatal("the batch waits in the liar's queue")
+	}
+	for g.verifyRound(1, roundWork) {
+	}
+	if s := g.Stats(); s.Kept != 21 || s.Duplicates != 1 {
+		t.Errorf("%d batches were kept, and %d were duplicates", s.Kept, s.Duplicates)
+	}
 }
