@@ -8,7 +8,7 @@ import (
 
 // lenders is what a proposer has learnt of those that it borrows cuts from.
 //
-// A loan that names a batch which nobody has costs the borrower its whole turn, since
+// A loan that names a batch which nobody has costs the borrower most of its turn, since
 // witnesses cannot tell that batch from a late one. And a liar can always answer first,
 // because it need do no work. So the first offer is taken only until one has failed.
 // After that the borrower keeps to a lender that has served it, and draws one by lot

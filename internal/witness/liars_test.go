@@ -3,6 +3,7 @@ package witness
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,4 +79,33 @@ func TestAResultIsTakenOnlyFromAWitnessThatWasAsked(t *testing.T) {
 	if len(a.queue) != 1 {
 		t.Fatalf("%d results are queued, where one was asked for", len(a.queue))
 	}
+}
+
+// behindOnce is a proposer's gossip that has caught up by the second time that it is asked.
+type behindOnce struct {
+	Lanes
+	asked atomic.Bool
+}
+
+func (b *behindOnce) Behind() bool { return !b.asked.Swap(true) }
+
+func TestABorrowerThatHasCaughtUpGivesUpAFalseLoan(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.send(1, "ana", order(unit.Sell), 0)
+	n.send(2, "ben", order(unit.Buy), 0)
+	n.validators[0].Lanes = &behindOnce{Lanes: n.validators[0].Lanes}
+	for _, lender := range n.validators[1:] {
+		lender.Lanes = falseLender{lender.Lanes}
+	}
+	if r := n.commit(0); len(r.Fills) != 1 {
+		t.Fatalf("%d fills, want 1", len(r.Fills))
+	}
+}
+
+// A falseLender offers a cut that nobody can read.
+type falseLender struct{ Lanes }
+
+func (f falseLender) Choose(from block.Cut, room lane.Work) block.Cut {
+	return privateTail(f).Choose(from, room)
 }

@@ -174,12 +174,11 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	}
 
 	var failures error
-	var ownFailed block.Cut // the first cut, if it was this validator's own
+	var own []block.Cut // those of this validator's own cuts that have been tried
 	for attempt := 0; attempt < maxAttempts && ctx.Err() == nil; attempt++ {
-		source, cut := s.findCut(ctx, head, attempt, ownFailed, a.queue)
-		ownFailed = nil
-		if attempt == 0 && source == s.Self {
-			ownFailed = cut
+		source, cut := s.findCut(ctx, head, own, a.queue)
+		if source == s.Self {
+			own = append(own, cut)
 		}
 		began := time.Now()
 		s.lastRequest = max(unit.TimeOf(began), head.Earliest(), s.lastRequest+1)
@@ -199,29 +198,39 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	return nil, errors.Join(failures, ctx.Err())
 }
 
-// findCut picks the cut for one attempt. A validator that is current tries its own,
-// then its fallback, and then borrows. One that is not current borrows at once.
-// ownFailed is its own cut if that has just failed as the first attempt, and otherwise nil.
+// findCut picks the cut for one attempt, given the validator's own cuts that have
+// failed. While it is current it tries its own cut and then its fallback. Otherwise,
+// and after those, it borrows. Its own are also the last resort.
 func (s *Service) findCut(
-	ctx context.Context, head voter.Head, attempt int, ownFailed block.Cut, answers <-chan answer,
+	ctx context.Context, head voter.Head, failed []block.Cut, answers <-chan answer,
 ) (unit.Validator, block.Cut) {
-	mayUseOwn := attempt == 0 || ownFailed != nil
-	current := mayUseOwn && !s.Lanes.Behind() && s.bookIsCurrent(ctx, head)
-	if current && attempt == 0 {
-		return s.Self, s.choose(head)
+	nextOwn := s.choose
+	if len(failed) > 0 {
+		nextOwn = s.fallback
 	}
-	if current {
-		if cut := s.fallback(head); !slices.Equal(cut, ownFailed) {
+	const ownCuts = 2
+	if len(failed) < ownCuts && !s.Lanes.Behind() && s.bookIsCurrent(ctx, head) {
+		cut := nextOwn(head)
+		if len(failed) == 0 || !slices.Equal(cut, failed[0]) {
 			return s.Self, cut
 		}
 	}
 	if lender, cut, ok := s.borrow(ctx, head, answers); ok {
 		return lender, cut
 	}
-	if attempt == 0 {
-		return s.Self, s.choose(head)
+	return s.Self, nextOwn(head)
+}
+
+// loanLooksFalse reports whether this validator has caught up since it borrowed a
+// cut, and still cannot read that cut. A lying lender can name batches that nobody
+// has, and witnesses cannot tell those from late ones.
+func (s *Service) loanLooksFalse(head voter.Head, q *request) bool {
+	if taken := s.lastMatched(q.slot).Load(); taken != nil && taken.Time == q.Time {
+		return false
 	}
-	return s.Self, s.fallback(head)
+	book := s.Replica.Position.Load()
+	bookIsReady := book.At(head.Height) || book.Expects(head.Height, q.Parent)
+	return bookIsReady && !s.Lanes.Behind()
 }
 
 func hasTimeToRetry(ctx context.Context) bool {
@@ -296,6 +305,10 @@ func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answe
 	impatience := time.NewTicker(fetchWait)
 	defer impatience.Stop()
 	var stalled <-chan time.Time // nil until this validator has signed
+	var loanDue <-chan time.Time // nil unless the cut is borrowed
+	if q.Source != s.Self {
+		loanDue = time.After(refusalWait)
+	}
 	for {
 		select {
 		case a := <-answers.queue:
@@ -312,6 +325,10 @@ func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answe
 		case <-impatience.C:
 			for range max(1, t.leader.asked) { // doubling, so that f who sign and do not deliver cost log f waits
 				askNext()
+			}
+		case <-loanDue:
+			if !t.certified() && hasTimeToRetry(ctx) && s.loanLooksFalse(head, q) {
+				return nil, errors.New("its batches did not come")
 			}
 		case <-stalled:
 			if !t.certified() && hasTimeToRetry(ctx) && s.fallbackMayDoBetter(head, q.Cut, t) {
