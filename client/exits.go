@@ -34,9 +34,9 @@ func MarketExit(
 	return exit
 }
 
-// exitLifetime is that of an exit in a bracket that is sent with no Expiry. Such an exit ends
-// with its position, and must not expire before that, so it lives nearly as long as an order
-// can. The margin is for a validator whose height trails the client's.
+// exitLifetime is that of an exit in a bracket, or its replacement, that is sent with no Expiry.
+// Such an exit ends with its position, and must not expire before that, so it lives nearly as
+// long as an order can. The margin is for a validator whose height trails the client's.
 func (c *Client) exitLifetime() time.Duration {
 	return c.config.Genesis.Rules.MaxSpan().Duration() / 100 * 99
 }

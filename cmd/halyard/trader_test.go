@@ -59,6 +59,23 @@ func TestEveryKindOfOrder(t *testing.T) {
 	}
 }
 
+func TestExitsOfAnOrderAndOfAPosition(t *testing.T) {
+	u, _ := newTraders(t)
+	u.fails("order sell all BTC --stop 60000", "nothing_to_reduce")
+	u.says("order buy 0.02 BTC --price 65000 --with-stop 60000 --with-take-profit 70000",
+		`is resting: .*\nOrder \d+ is its stop-loss, at 60000.\nOrder \d+ is its take-profit, at 70000`)
+	u.says("orders", `limit, with exits.*\n.* sell +0.02 .* 54000 .* stop at 60000 once its entry fills`)
+	u.run("order sell 0.02 BTC --price 65000 --key bob")
+
+	stop := u.says("order sell all BTC --stop 61000 --take-profit 69000", `Order (\d+) is armed: sell all BTC at 54900 .*\n.* rises to 69000`)
+	u.says("order sell all BTC --stop 62000 --exit-slippage 1% --replace "+stop, `is armed: sell all BTC at 61380`)
+	u.says("orders", `stop at 60000 *\n.* take_profit at 70000 *\n.* sell +all .* take_profit at 69000 *\n.* sell +all .* stop at 62000 *$`)
+
+	u.run("order buy 0.02 BTC --price 65000 --key bob")
+	u.says("order sell 0.02 BTC --price 65000", `is filled`)
+	u.says("orders", `^No open orders`)
+}
+
 func TestEveryKindOfCancel(t *testing.T) {
 	u, _ := newTraders(t)
 	first := u.says("order buy 1 SOL --price 100", `Order (\d+)`)

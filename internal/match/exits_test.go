@@ -3,10 +3,15 @@ package match
 import (
 	"cmp"
 	"slices"
+	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -224,5 +229,53 @@ func (m *model) dropOrphans() {
 	})
 	for _, o := range orphans {
 		m.settle(o, block.Dropped, refusal.EntryUnfilled)
+	}
+}
+
+// BenchmarkClosingAPosition ends as many reduce-only orders as an account may have, by the
+// fill that closes their position and, for comparison, by a cancel of everything.
+func BenchmarkClosingAPosition(b *testing.B) {
+	g := testkit.Genesis(1, 1)
+	ana, ben := signature.KeyOf(testkit.Key("ana")), signature.KeyOf(testkit.Key("ben"))
+	g.Accounts = []genesis.Account{
+		{Address: ana.Address(), Collateral: 10_000_000 * unit.USD, Positions: []genesis.Position{{Size: 100}}},
+		{Address: ben.Address(), Collateral: 10_000_000 * unit.USD, Positions: []genesis.Position{{Size: -100}}},
+	}
+	now, index := unit.TimeOf(testkit.Start)+unit.Second, g.Markets[0].StartPrice()
+	state, m := ledger.New(g), New(g)
+	input := func(height unit.Height, envelopes ...*envelope.Envelope) Input {
+		at := now + unit.Time(height)
+		return Input{Height: height, Time: at, Cut: state.Cut(), Reports: testkit.Reports(g, at, index), Envelopes: envelopes}
+	}
+	id := unit.ID(now - unit.Second)
+	send := func(key unit.Key, actions ...envelope.Action) *envelope.Envelope {
+		id += envelope.MaxActions
+		return unsigned(key, key.Address(), id, actions...)
+	}
+	offer := envelope.Order{Side: unit.Sell, ReduceOnly: true, Price: index + 1, Size: 1, Expiry: 100}
+	var offers []*envelope.Envelope
+	for range ledger.MaxOpenOrders / 100 {
+		offers = append(offers, send(ana, slices.Repeat([]envelope.Action{testkit.Place(offer)}, 100)...))
+	}
+	state = m.Run(state, input(1, offers...)).State
+	m.Commit()
+
+	bid := envelope.Order{Price: index, Size: 100, Expiry: 100}
+	sale := envelope.Order{Side: unit.Sell, Price: index, Size: 100, Expiry: 100}
+	for name, in := range map[string]Input{
+		"fill":       input(2, send(ben, testkit.Place(bid)), send(ana, testkit.Place(sale))),
+		"cancel-all": input(2, send(ana, envelope.Action{Kind: envelope.CancelAll})),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				left := m.Run(state, in).Header.Book.Orders
+				b.StopTimer()
+				m.Undo()
+				if left != 0 || m.Summary().Orders != ledger.MaxOpenOrders {
+					b.Fatalf("%d of %d orders are left", left, m.Summary().Orders)
+				}
+				b.StartTimer()
+			}
+		})
 	}
 }

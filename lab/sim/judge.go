@@ -22,6 +22,7 @@ type judge struct {
 	verdicts  map[*proposal]bool
 	batches   map[unit.Hash]*lane.Batch
 	orders    map[unit.ID]*order
+	positions map[holding]unit.Lots
 	envelopes map[string]bool // all that traders signed
 
 	lastCarried []unit.Time // by lane: the stamp of its newest committed batch
@@ -40,6 +41,7 @@ func newJudge(w *world) *judge {
 	return &judge{
 		world: w, heights: []*committed{{state: ledger.New(w.genesis)}},
 		verdicts: map[*proposal]bool{}, batches: map[unit.Hash]*lane.Batch{}, orders: map[unit.ID]*order{},
+		positions:   startingPositions(w),
 		envelopes:   map[string]bool{},
 		lastCarried: make([]unit.Time, len(w.genesis.Validators)),
 	}
@@ -117,7 +119,7 @@ func (j *judge) reset(height unit.Height, certificate block.Certificate) {
 		j.fail("block %d resets the book, but honest validators of power %d have one", height, live)
 	}
 	for _, o := range j.orders {
-		if o.arrived {
+		if o.arrived != 0 {
 			o.kill(height, "the reset")
 		}
 	}

@@ -1,6 +1,10 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
+	"strings"
+
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -12,7 +16,7 @@ type order struct {
 	envelope.Order
 	account unit.Address
 
-	arrived  bool // it has been below a committed cut
+	arrived  unit.Height // the first block whose cut it was below, or 0
 	filled   unit.Lots
 	lastFill unit.Height
 	ended    unit.Height // by a committed outcome
@@ -77,7 +81,8 @@ func (j *judge) readEnvelope(h *block.Header, e *envelope.Envelope) {
 		}
 		switch a.Kind {
 		case envelope.Place:
-			j.orders[e.ID(i)].arrived = true
+			o := j.orders[e.ID(i)]
+			o.arrived = cmp.Or(o.arrived, h.Height)
 		case envelope.Cancel:
 			if o := j.orders[a.Target]; o != nil {
 				o.kill(h.Height, "its cancel")
@@ -97,6 +102,8 @@ func (j *judge) filled(h *block.Header, f *block.Fill) {
 	j.lastTraded = max(j.lastTraded, f.Maker.Order)
 	j.filledSide(h, f, f.Maker, f.TakerSide.Opposite())
 	j.filledSide(h, f, f.Taker, f.TakerSide)
+	j.movePosition(h.Height, f, f.Maker.Account, f.TakerSide.Opposite())
+	j.movePosition(h.Height, f, f.Taker.Account, f.TakerSide)
 }
 
 func (j *judge) filledSide(h *block.Header, f *block.Fill, p block.Party, side unit.Side) {
@@ -105,7 +112,7 @@ func (j *judge) filledSide(h *block.Header, f *block.Fill, p block.Party, side u
 		return
 	}
 	o := j.orders[p.Order]
-	if o == nil || !o.arrived || o.account != p.Account || o.Market != f.Market || o.Side != side {
+	if o == nil || o.arrived == 0 || o.account != p.Account || o.Market != f.Market || o.Side != side {
 		j.fail("block %d fills order %d, which no cut has carried as such", height, p.Order)
 	}
 	o.filled, o.lastFill = o.filled+f.Size, height
@@ -133,6 +140,9 @@ func (j *judge) told(height unit.Height, statements []block.Statement) {
 				continue
 			}
 			j.count("orders " + outcome.Status.String())
+			if o.Link != envelope.Unlinked {
+				j.count(strings.TrimSpace(fmt.Sprint("orders in brackets ", outcome.Status, " ", outcome.Reason)))
+			}
 			switch {
 			case o.ended != 0:
 				j.fail("order %d ended in block %d, and again in %d: %+v", outcome.ID, o.ended, height, outcome)

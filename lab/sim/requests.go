@@ -49,6 +49,11 @@ func (t *traders) composeRequest(trader int, key *signature.WalletKey) *envelope
 			m, actions = longer, append(actions, a)
 		}
 	}
+	if chance(0.15) {
+		if bracket, err := hyperliquid.MessageOf(t.genesis, nonce, t.bracket()...); err == nil {
+			m = bracket
+		}
+	}
 	if !m.Type.ByOwner() && chance(0.3) {
 		m.ExpiresAfter = m.Nonce + uint64(between(0, 3000))
 	}

@@ -93,7 +93,13 @@ func (t *traders) compose(trader int) *envelope.Envelope {
 	nonce := max(t.nonce, unit.ID(unit.TimeOf(now())))
 	actions := make([]envelope.Action, between(1, 8))
 	for i := range actions {
-		if actions[i] = t.action(trader); actions[i].Kind == envelope.Place {
+		actions[i] = t.action(trader)
+	}
+	if chance(0.15) {
+		actions = t.bracket()
+	}
+	for i := range actions {
+		if actions[i].Kind == envelope.Place {
 			t.placed[trader] = append(t.placed[trader], nonce+unit.ID(i))
 		}
 	}

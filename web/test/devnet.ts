@@ -14,6 +14,10 @@ export class Devnet {
 
   url = (validator = 0) => this.running.endpoints[validator]!;
 
+  /** Runs a trader's command against this devnet, and gives what it printed. */
+  halyard = (command: string) =>
+    execFileSync(BINARY, command.split(" "), { encoding: "utf8", env: { ...process.env, HALYARD_HOME: this.running.home } });
+
   signal(validator: number, signal: "SIGKILL" | "SIGSTOP" | "SIGCONT") {
     const home = new RegExp(`^ *(\\d+) +${this.running.pid} .*validator-0*${validator} `, "m");
     const pid = home.exec(

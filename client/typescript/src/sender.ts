@@ -103,7 +103,8 @@ export class Sender {
   }
 
   #lifetimeMsOf(order: Order): number {
-    if (order.link === "entry_exit" || order.link === "position_exit") {
+    const isExit = order.reduceOnly && order.trigger;
+    if (isExit && (order.link || order.replaces)) {
       // An exit ends with its position, and must not expire before that. The margin is for a validator that trails.
       const longestMs = (this.rules.maxLifetime * this.rules.blockInterval) / 1000;
       return Math.max(this.lifetimeMs, longestMs * 0.99);

@@ -6,22 +6,25 @@ import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
 import {
   api,
+  bracket,
   Client,
   type Config,
   type Failover,
   fetchGenesis,
   type Fill,
   Key,
+  marketExit,
   marketOrder,
   type Order,
   pages,
   parseMicros,
+  positionExits,
   subaccount,
   Verifier,
 } from "../src/index.js";
 import { type Devnet, relay, startDevnet, tampering, through } from "./devnet.js";
 
-const keys = Array.from({ length: 16 }, () => Key.generate());
+const keys = Array.from({ length: 18 }, () => Key.generate());
 let net: Devnet;
 
 /** A client with a funded account of its own, unless config says otherwise, and what it says of failovers. */
@@ -170,6 +173,44 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     assert.deepEqual(
       new Set(await Promise.all(tickets.map(async (ticket) => (await ticket.final).status))),
       new Set(["cancelled"]),
+    );
+  });
+
+  test("exits wait for their entry, end each other, and end with the position", async (t) => {
+    const [maker, trader] = [connect(t), connect(t)];
+    const market = trader.genesis.markets[20]!;
+    const entry = await orderIn(trader, market.index, "buy");
+    const exit = (kind: "stop" | "take_profit", percent: bigint) =>
+      marketExit("sell", { kind, price: (entry.price * percent) / 100n }, 100_000n);
+    const filler = Array.from({ length: 127 }, () => ({ kind: "cancel_market", market: 21 }) as const); // an envelope is 128
+    const tickets = await trader.send(...filler, ...bracket(entry, exit("stop", 95n), exit("take_profit", 105n)));
+    const [, stop, profit] = tickets.slice(filler.length);
+    assert.equal((await stop!.first).status, "waiting");
+
+    await maker.do({ ...entry, side: "sell" });
+    const [whole] = await trader.send(...positionExits(market.index, "sell", exit("take_profit", 106n)));
+    assert.equal((await whole!.first).status, "armed");
+    const { orders } = await eventually(
+      () => trader.query.getOpenOrders({ account: trader.account }),
+      ({ orders }) => orders.length === 3,
+    );
+    const size = market.formatSize(entry.size);
+    assert.deepEqual(
+      orders.map((o) => [o.link, o.armed, o.size, o.wholePosition]),
+      [
+        ["entry_exit", true, size, false],
+        ["entry_exit", true, size, false],
+        ["position_exit", true, "0", true],
+      ],
+    );
+
+    const fall = (entry.price * 94n) / 100n;
+    await maker.do({ ...entry, price: fall });
+    await net.pinIndex(market.name, market.formatPrice(fall));
+    const ends = await Promise.all([stop!.final, profit!.final, whole!.final]);
+    assert.deepEqual(
+      ends.map(({ status, reason }) => reason || status),
+      ["filled", "sibling_filled", "position_closed"],
     );
   });
 

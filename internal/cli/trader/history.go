@@ -134,7 +134,7 @@ func listOrderHistory(ctx context.Context, s *session, account unit.Address, r *
 func orderTable(orders ...*halyardv1.Order) *table {
 	t := newTable("ENDED", "ID", "MARKET", "SIDE", "SIZE", "PRICE", "FILLED", "STATUS", "CLIENT ID")
 	for _, o := range orders {
-		t.add(momentOr(o.Time, "-"), o.Id, o.Market, o.Side, o.Size, o.Price, o.Filled, o.Status+when(o.Reason != "", ": "+o.Reason), formatClientID(o.ClientId))
+		t.add(momentOr(o.Time, "-"), o.Id, o.Market, o.Side, listedSize(o.Size, o.WholePosition), o.Price, o.Filled, o.Status+when(o.Reason != "", ": "+o.Reason), formatClientID(o.ClientId))
 	}
 	return t
 }

@@ -26,6 +26,7 @@ const defaultLifetime = 24 * time.Hour
 
 type orderFlags struct {
 	price, slippage, stop, takeProfit, clientID string
+	withStop, withTakeProfit, exitSlippage      string
 	postOnly, ioc, fok, reduceOnly, wait        bool
 	lifetime                                    time.Duration
 	replace                                     uint64
@@ -41,10 +42,18 @@ func orderCommand() *cobra.Command {
 With --price it is a limit order, and what does not trade at once rests on the book.
 Without, it is a market order: it trades at once, within --slippage of the index
 price (or of its trigger), and the rest is dropped. Every fill and outcome printed
-has been checked against the validators' signatures.`,
+has been checked against the validators' signatures.
+
+--with-stop and --with-take-profit attach exits to the order. They are armed once
+it has filled. To attach exits to a position that you hold, give --stop,
+--take-profit or both with a SIZE of "all", which is the position as it is when the
+exit fires; or give both with a number and --reduce-only. An exit that fills ends
+the other, and every reduce-only order ends with its position.`,
 		Example: `  halyard order buy 0.01 BTC
   halyard order sell 0.5 ETH --price 3300 --post-only --lifetime 2h
   halyard order sell 0.01 BTC --stop 60000 --reduce-only
+  halyard order buy 0.01 BTC --with-stop 60000 --with-take-profit 70000
+  halyard order sell all BTC --stop 60000 --take-profit 70000
   halyard order buy 0.02 BTC --price 64100 --replace 1798761600000000`,
 		Args: usage.Arguments(3, 3),
 	}, needsSigner, f.run)
@@ -57,6 +66,9 @@ has been checked against the validators' signatures.`,
 	flags.BoolVar(&f.reduceOnly, "reduce-only", false, "only ever shrink the position")
 	flags.StringVar(&f.stop, "stop", "", "wait until the index moves against you to this `PRICE`")
 	flags.StringVar(&f.takeProfit, "take-profit", "", "wait until the index moves in your favour to this `PRICE`")
+	flags.StringVar(&f.withStop, "with-stop", "", "attach a stop-loss at this `PRICE`")
+	flags.StringVar(&f.withTakeProfit, "with-take-profit", "", "attach a take-profit at this `PRICE`")
+	flags.StringVar(&f.exitSlippage, "exit-slippage", "10%", "how far an attached exit may trade from its trigger, as a `PERCENT`")
 	flags.DurationVar(&f.lifetime, "lifetime", 0, "expire after about this long (default 24h)")
 	flags.StringVar(&f.clientID, "client-id", "", "your own `NAME` for the order: up to 16 bytes, or 32 hex digits")
 	flags.Uint64Var(&f.replace, "replace", 0, "cancel the order with this `ID`, and place this one only if that succeeds")
@@ -65,6 +77,9 @@ has been checked against the validators' signatures.`,
 }
 
 func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
+	if f.guardsPosition(args) {
+		return f.guardPosition(ctx, s, args)
+	}
 	if err := cmp.Or(s.atMostOne("post-only", "ioc", "fok"), s.atMostOne("stop", "take-profit"), s.atMostOne("price", "slippage")); err != nil {
 		return err
 	}
@@ -72,10 +87,20 @@ func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	ticket, result, err := s.send(ctx, client.Place(o))
+	actions, err := f.withExits(s, o)
 	if err != nil {
 		return err
 	}
+	tickets, err := s.sendAll(ctx, actions...)
+	if err != nil {
+		return err
+	}
+	ticket := tickets[0]
+	result, err := await(ctx, ticket, ticket.First)
+	if err != nil {
+		return err
+	}
+	exits, aboutExits, exitsErr := s.awaitExits(ctx, tickets[1:])
 	placed := result.Height
 	if f.wait && !result.Status.Ends() {
 		fmt.Fprintf(s.cmd.ErrOrStderr(), "Order %d is %v. Waiting for it to end; Ctrl-C leaves it open.\n", ticket.ID, result.Status)
@@ -87,9 +112,9 @@ func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
 		}
 	}
 	if result.Filled == 0 && (result.Status == block.Dropped || result.Status == block.Refused || result.Inferred) {
-		return failure(envelope.Place, result, fmt.Sprint("order ", ticket.ID))
+		return errors.Join(failure(envelope.Place, result, fmt.Sprint("order ", ticket.ID)), exitsErr)
 	}
-	return s.reportOrder(ctx, &ticket.Action.Order, placed, result)
+	return errors.Join(s.reportOrder(ctx, &ticket.Action.Order, placed, result, exits, aboutExits), exitsErr)
 }
 
 func (s *session) atMostOne(flags ...string) error {
@@ -100,7 +125,8 @@ func (s *session) atMostOne(flags ...string) error {
 	return nil
 }
 
-func (f *orderFlags) order(ctx context.Context, s *session, side, size, market string) (o envelope.Order, err error) {
+// terms reads the arguments, and the flags that say nothing of prices.
+func (f *orderFlags) terms(s *session, side, size, market string) (o envelope.Order, err error) {
 	o = envelope.Order{ReduceOnly: f.reduceOnly, Replaces: unit.ID(f.replace), TimeInForce: f.timeInForce()}
 	if side = strings.ToLower(side); side == "sell" {
 		o.Side = unit.Sell
@@ -114,12 +140,23 @@ func (f *orderFlags) order(ctx context.Context, s *session, side, size, market s
 	if o.Market, m, err = s.market(market); err != nil {
 		return o, err
 	}
+	if strings.EqualFold(size, wholePosition) {
+		o.Size = envelope.WholePosition
+		return o, nil
+	}
 	if o.Size, err = m.ParseSize(size); err != nil || o.Size <= 0 {
 		return o, cmp.Or(err, refusal.Errorf(refusal.BadSize, "the size must be above zero"))
 	}
-	if o.ClientID, err = parseClientID(f.clientID); err != nil {
+	o.ClientID, err = parseClientID(f.clientID)
+	return o, err
+}
+
+func (f *orderFlags) order(ctx context.Context, s *session, side, size, market string) (envelope.Order, error) {
+	o, err := f.terms(s, side, size, market)
+	if err != nil {
 		return o, err
 	}
+	m := &s.genesis.Markets[o.Market]
 	if trigger := f.stop + f.takeProfit; trigger != "" {
 		if o.Trigger = envelope.Stop; f.stop == "" {
 			o.Trigger = envelope.TakeProfit
@@ -164,10 +201,9 @@ func (f *orderFlags) slippageBound(ctx context.Context, s *session, o *envelope.
 	if f.postOnly {
 		return 0, fmt.Errorf("%w: --post-only needs a --price", usage.Err)
 	}
-	number, isPercent := strings.CutSuffix(f.slippage, "%")
-	slippage, err := unit.ParseSteps(number, 100)
-	if !isPercent || err != nil || slippage < 0 || slippage > unit.Million {
-		return 0, fmt.Errorf("%w: --slippage is a percentage from 0%% to 100%%, such as 0.5%%", usage.Err)
+	slippage, err := parseSlippage("slippage", f.slippage)
+	if err != nil {
+		return 0, err
 	}
 	reference := o.TriggerPrice
 	if o.Trigger == envelope.NoTrigger {
@@ -175,7 +211,16 @@ func (f *orderFlags) slippageBound(ctx context.Context, s *session, o *envelope.
 			return 0, err
 		}
 	}
-	return client.MarketOrder(o.Market, o.Side, o.Size, reference, unit.Decimal(slippage)).Price, nil
+	return client.MarketOrder(o.Market, o.Side, o.Size, reference, slippage).Price, nil
+}
+
+func parseSlippage(flag, text string) (unit.Decimal, error) {
+	number, isPercent := strings.CutSuffix(text, "%")
+	slippage, err := unit.ParseSteps(number, 100)
+	if !isPercent || err != nil || slippage < 0 || slippage > unit.Million {
+		return 0, fmt.Errorf("%w: --%s is a percentage from 0%% to 100%%, such as 0.5%%", usage.Err, flag)
+	}
+	return unit.Decimal(slippage), nil
 }
 
 func (s *session) indexPrice(ctx context.Context, m unit.Market) (unit.Ticks, error) {
@@ -191,8 +236,10 @@ func (s *session) indexPrice(ctx context.Context, m unit.Market) (unit.Ticks, er
 	return parsePrice(market, response.Markets[i].IndexPrice)
 }
 
-// reportOrder prints an order's outcome, and its fills since it was placed.
-func (s *session) reportOrder(ctx context.Context, o *envelope.Order, placed unit.Height, result client.Result) error {
+// reportOrder prints an order's outcome, its fills since it was placed, and its exits.
+func (s *session) reportOrder(
+	ctx context.Context, o *envelope.Order, placed unit.Height, result client.Result, exits []outcomeView, aboutExits string,
+) error {
 	m := &s.genesis.Markets[o.Market]
 	blocks, err := s.client.PastFills(ctx, placed, result.Height, result.Account)
 	if err != nil { // the order stands all the same, so this must not look like its failure
@@ -207,21 +254,22 @@ func (s *session) reportOrder(ctx context.Context, o *envelope.Order, placed uni
 		fmt.Fprintf(&text, "%s %s %s at %s as %s, fee %v (height %d, sequence %d)\n",
 			[]string{unit.Buy: "Bought", unit.Sell: "Sold"}[o.Side], f.Size, f.Market, f.Price, role, own.Fee, f.Height, f.Sequence)
 	}
-	fmt.Fprintf(&text, "Order %d %s", result.ID, describeOrder(m, o, result))
+	fmt.Fprintf(&text, "Order %d %s%s", result.ID, describeOrder(m, o, result), aboutExits)
 	return s.report(struct {
 		outcomeView
-		Market string      `json:"market"`
-		Side   string      `json:"side"`
-		Price  string      `json:"price"`
-		Size   string      `json:"size"`
-		Filled string      `json:"filled"`
-		Expiry unit.Height `json:"expiry,string"`
-		Fills  []fillView  `json:"fills"`
-	}{viewOutcome(result), m.Name, o.Side.String(), m.FormatPrice(o.Price), m.FormatSize(o.Size), m.FormatSize(result.Filled), o.Expiry, fills}, "%s", text.String())
+		Market string        `json:"market"`
+		Side   string        `json:"side"`
+		Price  string        `json:"price"`
+		Size   string        `json:"size"`
+		Filled string        `json:"filled"`
+		Expiry unit.Height   `json:"expiry,string"`
+		Fills  []fillView    `json:"fills"`
+		Exits  []outcomeView `json:"exits,omitempty"`
+	}{viewOutcome(result), m.Name, o.Side.String(), m.FormatPrice(o.Price), m.FormatSize(o.Size), m.FormatSize(result.Filled), o.Expiry, fills, exits}, "%s", text.String())
 }
 
 func describeOrder(m *genesis.Market, o *envelope.Order, r client.Result) string {
-	left := fmt.Sprintf("%v %s %s at %s", o.Side, m.FormatSize(o.Size-r.Filled), m.Name, m.FormatPrice(o.Price))
+	left := fmt.Sprintf("%v %s %s at %s", o.Side, formatSizeLeft(m, o, r.Filled), m.Name, m.FormatPrice(o.Price))
 	switch r.Status {
 	case block.Resting:
 		return fmt.Sprintf("is resting: %s (height %d, expires at %d).", left, r.Height, o.Expiry)

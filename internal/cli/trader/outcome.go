@@ -102,10 +102,19 @@ func await(ctx context.Context, t *client.Ticket, next func(context.Context) (cl
 	return result, nil
 }
 
+// sendAll sends actions. It fails only if they were not sent or were refused: otherwise their tickets will tell.
+func (s *session) sendAll(ctx context.Context, actions ...envelope.Action) ([]*client.Ticket, error) {
+	tickets, err := s.client.Send(ctx, actions...)
+	if err != nil && (len(tickets) == 0 || refusal.CodeOf(err) != refusal.None) {
+		return nil, err
+	}
+	return tickets, nil
+}
+
 // send sends one action, and gives its ticket and first outcome.
 func (s *session) send(ctx context.Context, action envelope.Action) (*client.Ticket, client.Result, error) {
-	tickets, err := s.client.Send(ctx, action)
-	if err != nil && (len(tickets) == 0 || refusal.CodeOf(err) != refusal.None) {
+	tickets, err := s.sendAll(ctx, action)
+	if err != nil {
 		return nil, client.Result{}, err
 	}
 	result, err := await(ctx, tickets[0], tickets[0].First)

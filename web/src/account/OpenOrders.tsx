@@ -10,8 +10,18 @@ export const ORDER_HEADINGS = ["<Market", "<Side", "Price", "Size", "Filled", "<
 
 const TYPES: Record<string, string> = { limit: "Limit", post_only: "Post-only", ioc: "IOC", fok: "FOK" };
 
+type Listed = api.OpenOrder | api.Order;
+
+/** An exit of the whole position has no size until it fires. */
+const sizeText = (market: Market, order: Listed) => (order.wholePosition ? "All" : sizeOf(market, order.size));
+
+function linkText(order: Listed): string | undefined {
+  if ("waiting" in order && order.waiting) return "once its entry fills";
+  return { entry: "with exits", entry_exit: "exit of an order", position_exit: "exit of the position" }[order.link];
+}
+
 /** The cells under ORDER_HEADINGS. */
-export function OrderCells({ market, order }: { market: Market; order: api.OpenOrder | api.Order }) {
+export function OrderCells({ market, order }: { market: Market; order: Listed }) {
   const trigger = order.trigger && `${words(order.trigger)} at ${priceOf(market, order.triggerPrice)}`;
   return (
     <>
@@ -20,10 +30,10 @@ export function OrderCells({ market, order }: { market: Market; order: api.OpenO
       </td>
       <td className={order.side === "buy" ? "left buy" : "left sell"}>{words(order.side)}</td>
       <td>{priceOf(market, order.price)}</td>
-      <td>{sizeOf(market, order.size)}</td>
+      <td>{sizeText(market, order)}</td>
       <td>{sizeOf(market, order.filled)}</td>
       <td className="left">
-        {[trigger, TYPES[order.timeInForce], order.reduceOnly && "reduce only"].filter(Boolean).join(", ")}
+        {[trigger, TYPES[order.timeInForce], order.reduceOnly && "reduce only", linkText(order)].filter(Boolean).join(", ")}
       </td>
       <td className="left">{dateTime(order.id)}</td>
     </>
@@ -42,7 +52,7 @@ export function OpenOrders({ address, orders }: { address: Address; orders: Answ
     <Table what="open orders" answer={orders} empty="No open orders." headings={[...ORDER_HEADINGS, cancelAll]}>
       {(order) => {
         const market = client.market(order.market);
-        const what = `Cancel ${order.side} ${sizeOf(market, order.size)} ${market.name} at ${priceOf(market, order.price)}`;
+        const what = `Cancel ${order.side} ${sizeText(market, order)} ${market.name} at ${priceOf(market, order.price)}`;
         return (
           <tr key={order.id}>
             <OrderCells market={market} order={order} />
