@@ -67,7 +67,7 @@ func (s *Server) describeOrder(o *history.Order) order {
 	}
 	return order{
 		Coin: s.coin(o.Market), Side: side(o.Side), LimitPx: m.FormatPrice(o.Price),
-		Sz: m.FormatSize(o.ShownSize() - o.Filled), OrigSz: m.FormatSize(o.ShownSize()),
+		Sz: m.FormatSize(max(o.ShownSize()-o.Filled, 0)), OrigSz: m.FormatSize(o.ShownSize()),
 		Oid: o.ID, Cloid: cloid(o.ClientID), Timestamp: millis(o.ID.Time()), Tif: tifNames[o.TimeInForce], ReduceOnly: o.ReduceOnly,
 		OrderType: triggerNames[o.Trigger] + kind, IsTrigger: o.Trigger != envelope.NoTrigger, TriggerPx: m.FormatPrice(o.TriggerPrice),
 		TriggerCondition: triggerCondition(m, o), IsPositionTpsl: o.Link == envelope.PositionExit, Children: []order{},

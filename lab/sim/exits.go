@@ -8,10 +8,25 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// bracket draws an order with its exits, or the exits of a position that may or may not exist.
-func (t *traders) bracket() []envelope.Action {
+// bracket draws an order with its exits, or the exits of the trader's position, or an order
+// that closes the position by hand. The position may have changed by the time they arrive.
+func (t *traders) bracket(trader int) []envelope.Action {
 	entry := t.order()
 	entry.ReduceOnly = false
+	held := t.judge.positions[holding{t.genesis.Accounts[trader].Address, entry.Market}]
+	ofPosition := held != 0 && chance(0.7)
+	if ofPosition {
+		entry.Side = unit.Buy
+		if held < 0 {
+			entry.Side = unit.Sell
+		}
+	}
+	if ofPosition && chance(0.4) {
+		closing := envelope.Order{Market: entry.Market, Side: entry.Side.Opposite(), Expiry: entry.Expiry}
+		closing.Size = max(held, -held) + between[unit.Lots](0, 2)
+		closing.Price = t.index[entry.Market] + unit.Ticks(closing.Side.Signed(50))
+		return []envelope.Action{{Kind: envelope.Place, Order: closing}}
+	}
 	var exits []envelope.Order
 	for _, trigger := range []envelope.Trigger{envelope.Stop, envelope.TakeProfit}[rand.IntN(2):] {
 		exit := t.order()
@@ -24,7 +39,7 @@ func (t *traders) bracket() []envelope.Action {
 		exit.Price = exit.TriggerPrice + 10*between[unit.Ticks](-5, 5)
 		exits = append(exits, exit)
 	}
-	if chance(0.5) {
+	if ofPosition {
 		return envelope.PositionExits(exits...)
 	}
 	return envelope.Bracket(entry, exits...)

@@ -49,8 +49,8 @@ func (t *traders) composeRequest(trader int, key *signature.WalletKey) *envelope
 			m, actions = longer, append(actions, a)
 		}
 	}
-	if chance(0.15) {
-		if bracket, err := hyperliquid.MessageOf(t.genesis, nonce, t.bracket()...); err == nil {
+	if chance(0.3) {
+		if bracket, err := hyperliquid.MessageOf(t.genesis, nonce, t.bracket(trader)...); err == nil {
 			m = bracket
 		}
 	}

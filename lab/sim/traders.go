@@ -95,8 +95,8 @@ func (t *traders) compose(trader int) *envelope.Envelope {
 	for i := range actions {
 		actions[i] = t.action(trader)
 	}
-	if chance(0.15) {
-		actions = t.bracket()
+	if chance(0.3) {
+		actions = t.bracket(trader)
 	}
 	for i := range actions {
 		if actions[i].Kind == envelope.Place {

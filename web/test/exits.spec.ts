@@ -1,5 +1,5 @@
 import { expect } from "@playwright/test";
-import { rows, test } from "./devnet";
+import { rows, showTable, test } from "./devnet";
 
 test.use({ bots: false });
 
@@ -14,6 +14,7 @@ test("an account's page shows the exits that another client has placed", async (
   devnet.halyard("order buy 0.02 BTC --price 60000 --with-take-profit 70000");
 
   await page.goto(`${devnet.url()}/#/account/${devnet.halyard("keys show").trim()}`);
+  await showTable(page, "Open orders");
   await expect(rows(page, "open orders")).toContainText([
     /Sell.*All.*Stop at 61,000.*exit of the position/,
     /Buy.*0\.02000.*with exits/,

@@ -11,14 +11,15 @@ import { inRepository } from "./support.js";
 export interface Devnet {
   genesis: Genesis;
   endpoints: string[];
+  pinIndex(market: string, price?: string): Promise<void>;
   stop(): Promise<void>;
 }
 
 /** Starts four validators of bin/halyard, which `make build` makes, with empty books and $100,000 for each account. */
 export async function startDevnet(accounts: Address[]): Promise<Devnet> {
   const funds = accounts.flatMap((account) => ["--fund", `${account}=100000`]);
-  const { genesis, endpoints, stop } = await devnet.startDevnet(inRepository("bin/halyard"), ["--no-bots", ...funds]);
-  return { genesis: parseGenesis(genesis), endpoints, stop };
+  const { genesis, endpoints, pinIndex, stop } = await devnet.startDevnet(inRepository("bin/halyard"), ["--no-bots", ...funds]);
+  return { genesis: parseGenesis(genesis), endpoints, pinIndex, stop };
 }
 
 /** Relays to a validator until it is cut, which looks to a client as a crash does. */
