@@ -13,8 +13,8 @@ import (
 
 // Act carries out an account action, or refuses it and changes nothing.
 func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
-	if len(d.fills) > 0 {
-		panic("ledger: an account action after a fill, which voters would take before it")
+	if len(d.fills) > d.openingFills {
+		panic("ledger: an account action after a trade, which voters would take before it")
 	}
 	if !x.Action.Kind.IsAccount() || x.Action.Account == nil {
 		return refusal.Malformed
@@ -70,6 +70,9 @@ func authorize(a *Account, wallets bindings, seal *envelope.Seal, kind envelope.
 
 func (d *Draft) perform(x *envelope.Excerpt) refusal.Code {
 	t, a := d.Trader(x.Account), x.Action.Account
+	if d.settling() && movesMoney(x.Action.Kind) {
+		return refusal.Settling
+	}
 	switch x.Action.Kind {
 	case envelope.Deposit:
 		return d.deposit(a)

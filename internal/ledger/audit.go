@@ -2,19 +2,24 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/margin"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Audit visits every account and reports the first invariant that is broken:
-// money is conserved to the micro, longs equal shorts, and an account with no
-// position owes nothing.
+// money is conserved to the micro, longs equal shorts, the fund is not in debt, and
+// no pool is below zero unless the next block is to close it.
 func (s *State) Audit() error {
-	money := s.insurance.Add(s.treasury)
+	money := s.insurance.Add(s.treasury).Sub(s.advanced())
 	long, short := make([]unit.Lots, len(s.markets)), make([]unit.Lots, len(s.markets))
 	for address, a := range s.accounts.Range(nil) {
 		money = money.Add(s.standing(a).equity())
+		if !s.unsettled && s.anyBankrupt(a) {
+			return fmt.Errorf("account %v has a pool with less than nothing", unit.Address(address))
+		}
 		exposed := false
 		for _, p := range a.positions {
 			long[p.Market] += max(p.Size, 0)
@@ -33,8 +38,18 @@ func (s *State) Audit() error {
 			return fmt.Errorf("%s has %d lots long, %d short and an open interest of %d", m.spec.Name, long[i], short[i], m.openInterest)
 		}
 	}
+	if s.insurance.Negative() {
+		return fmt.Errorf("the insurance fund owes %v micros", s.insurance.Neg())
+	}
 	if money != wide.Of(s.custody) {
 		return fmt.Errorf("the ledger holds %v micros, but %d are in custody", money, int64(s.custody))
 	}
 	return s.auditWallets()
+}
+
+func (s *State) anyBankrupt(a *Account) bool {
+	isolatedAndBankrupt := func(p margin.Position) bool {
+		return p.Isolated && p.Health(&s.markets[p.Market].mark).Equity.Negative()
+	}
+	return s.standing(a).cross.Equity.Negative() || slices.ContainsFunc(a.positions, isolatedAndBankrupt)
 }

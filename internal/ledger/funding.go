@@ -87,6 +87,9 @@ func (m *market) premium(impact block.Impact, limit unit.Decimal) unit.Decimal {
 func (d *Draft) payFunding() {
 	for i := range d.markets {
 		m := &d.markets[i]
+		if m.stale {
+			continue // a payment could bankrupt a position that cannot be closed at a true price
+		}
 		m.funding.pay(m.mark.Value, d.rules)
 		m.mark.Funding = m.funding.total
 	}

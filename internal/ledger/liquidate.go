@@ -28,6 +28,9 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	}
 	d.liquidated = true
 	due := d.duePools()
+	if d.settling() {
+		return
+	}
 	// Half the room is kept for deleveraging.
 	end := len(d.fills) + min(maxLiquidationFills, (block.MaxMatches-len(d.fills))/2)
 	for _, p := range due {
@@ -77,26 +80,21 @@ func (p pool) closable() []margin.Position {
 			positions = append(positions, position)
 		}
 	}
-	weight := func(p *margin.Position) wide.Int { return wide.Product(p.Lots(), markets[p.Market].mark.Maintenance) }
+	weight := func(p *margin.Position) wide.Int { return markets[p.Market].mark.MaintenanceOf(p.Lots()) }
 	slices.SortStableFunc(positions, func(a, b margin.Position) int { return weight(&b).Cmp(weight(&a)) })
 	return positions
 }
 
 // duePools finds the pools to liquidate, in order, and counts each account's wait.
 func (d *Draft) duePools() []pool {
-	suspects := d.suspects()
+	suspects := slices.Clone(d.suspects())
 	for _, t := range d.edited {
 		if d.anyDue(t.account) {
 			suspects = append(suspects, t.address)
 		}
 	}
 	slices.SortFunc(suspects, compareAddresses)
-	type ranked struct {
-		pool
-		ratio wide.Int
-		place int
-	}
-	var found []ranked
+	var found []pool
 	for _, address := range slices.Compact(suspects) {
 		t := d.Trader(address)
 		pools := t.duePools()
@@ -105,17 +103,28 @@ func (d *Draft) duePools() []pool {
 		} else if t.account.overdue > 0 {
 			t.edit().overdue = 0
 		}
-		for _, p := range pools {
-			h := p.health()
-			found = append(found, ranked{p, wide.Floor(h.Equity, margin.Million, h.Maintenance), len(found)})
-		}
+		found = append(found, pools...)
 	}
-	slices.SortFunc(found, func(a, b ranked) int { return cmp.Or(a.ratio.Cmp(b.ratio), a.place-b.place) })
-	due := make([]pool, len(found))
-	for i := range found {
-		due[i] = found[i].pool
+	return worstFirst(found)
+}
+
+// worstFirst sorts pools by their ratio of equity to maintenance margin, and keeps the order of equals.
+func worstFirst(pools []pool) []pool {
+	type ranked struct {
+		pool
+		ratio wide.Int
+		place int
 	}
-	return due
+	ranks := make([]ranked, len(pools))
+	for i, p := range pools {
+		h := p.health()
+		ranks[i] = ranked{p, wide.Floor(h.Equity, margin.Million, h.Maintenance), i}
+	}
+	slices.SortFunc(ranks, func(a, b ranked) int { return cmp.Or(a.ratio.Cmp(b.ratio), a.place-b.place) })
+	for i := range ranks {
+		pools[i] = ranks[i].pool
+	}
+	return pools
 }
 
 // survey lists the accounts that were due in the last block, or would be in this
@@ -146,16 +155,20 @@ func (d *Draft) anyDue(a *Account) bool {
 	return cross.Negative()
 }
 
-// duePools is t's pools that are due and have a position to close: the cross
-// pool, then the others by market.
+// duePools is t's pools that are due and have a position to close.
 func (t *Trader) duePools() []pool {
+	return slices.DeleteFunc(t.pools(), func(p pool) bool { return !p.health().Due() || len(p.closable()) == 0 })
+}
+
+// pools is t's cross pool, and then the others by market.
+func (t *Trader) pools() []pool {
 	pools := []pool{{trader: t}}
 	for i := range t.account.positions {
 		if p := &t.account.positions[i]; p.Isolated {
 			pools = append(pools, t.poolOf(p))
 		}
 	}
-	return slices.DeleteFunc(pools, func(p pool) bool { return !p.health().Due() || len(p.closable()) == 0 })
+	return pools
 }
 
 // A Liquidation is one position on offer to the book, much like an IOC order.
@@ -164,19 +177,32 @@ type Liquidation struct {
 	Account unit.Address
 	Market  unit.Market
 	Side    unit.Side  // on which the account trades
-	Limit   unit.Ticks // the worst price that it takes
+	Limit   unit.Ticks // the worst price that it takes; each fill sets it anew
 
 	trader *Trader
 	end    int // the block's count of fills at which to stop
 }
 
 func newLiquidation(t *Trader, p *margin.Position, end int) *Liquidation {
-	m := &t.draft.markets[p.Market]
-	reach := min(m.shareOfIndex(m.spec.MaintenanceMargin), m.band)
-	if p.ClosingSide() == unit.Sell {
+	l := &Liquidation{Account: t.address, Market: p.Market, Side: p.ClosingSide(), trader: t, end: end}
+	l.setLimit()
+	return l
+}
+
+// setLimit lets each lot lose, against the index, no more than its share of the pool's
+// equity. So a liquidation stops at the bankruptcy price, and never costs the fund anything.
+func (l *Liquidation) setLimit() {
+	s := l.trader.stake(l.Market)
+	m, health := s.market, s.health()
+	reach := m.shareOfIndex(m.spec.MaintenanceMargin)
+	if health.Due() {
+		reach = unit.Ticks(wide.Floor(wide.Of(reach), health.Equity, health.Maintenance).Int64())
+	}
+	reach = min(reach, m.band)
+	if l.Side == unit.Sell {
 		reach = -reach
 	}
-	return &Liquidation{Account: t.address, Market: p.Market, Side: p.ClosingSide(), Limit: m.index + reach, trader: t, end: end}
+	l.Limit = m.index + reach
 }
 
 // Wants reports whether more is to be closed.
@@ -188,7 +214,7 @@ func (l *Liquidation) Wants() bool {
 // Fill takes up to available lots from a resting order, and returns how many. A
 // refusal is the maker's fault. No lots and no refusal mean that the
 // liquidation goes no further: it is done, or the price is past its limit, or
-// the insurance fund cannot bear the loss, or the block has no room for the maker's request.
+// the block has no room for the maker's request.
 func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.Lots, refusal.Code) {
 	d, price := l.trader.draft, maker.Action.Order.Price
 	if !l.Wants() || !l.Side.Accepts(l.Limit, price) || !d.requests.fit(wholeBlock, maker.Request) {
@@ -200,7 +226,7 @@ func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.L
 	taker := l.trader.stake(l.Market)
 	m := taker.market
 	cost := margin.LotValue(m.spec, m.slippage(l.Side, min(price, m.maxPrice))) + d.liquidationFee(m)
-	size, _ := taker.health().Shortfall().Close(&m.mark, cost, min(available, taker.position.Lots()))
+	size := min(available, taker.health().Shortfall().Close(&m.mark, cost, taker.position.Lots()))
 
 	var resting leg
 	if code := d.checkMaker(&resting, maker, size, l.Account, l.Market, l.Side); code != refusal.None {
@@ -210,11 +236,8 @@ func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.L
 		return 0, code
 	}
 	fee := taker.close(size, price, wide.Product(size, d.liquidationFee(m)))
-	if fee.Negative() && d.insurance.Less(fee.Neg()) {
-		return 0, refusal.None
-	}
-
 	taker.store()
+	l.setLimit()
 	d.insurance = d.insurance.Add(fee)
 	d.record(
 		block.Match{Kind: block.Liquidation, Size: size, Maker: d.settle(&resting, size), Account: l.Account},
@@ -229,9 +252,9 @@ func (d *Draft) liquidationFee(m *market) unit.Micros {
 	return margin.Share(wide.Of(m.mark.Value), d.rules.LiquidationFee).Micros()
 }
 
-// close reduces the position by force and charges the pool for the insurance
-// fund, but no more than its equity. So if that is negative the charge is too,
-// and makes the pool whole. It returns what it charged.
+// close reduces the position by force and charges the pool, but no more than its
+// equity. So if that is negative the charge is too, and makes the pool whole. It
+// returns what it charged.
 func (s *stake) close(size unit.Lots, price unit.Ticks, charge wide.Int) wide.Int {
 	s.trade(s.position.ClosingSide().Signed(size), price)
 	charge = wide.Min(charge, s.health().Equity)

@@ -12,9 +12,15 @@ import (
 type market struct {
 	index        unit.Ticks
 	stale        bool
+	opened       bool // it has had an index from the validators, and not only the genesis's price
 	openInterest unit.Lots
 	funding      funding
 	highs, lows  peaks // lows holds negated prices
+
+	// move is what one long lot gained when the index and funding last changed.
+	move unit.Micros
+	// insuranceUsed is the part of InsurancePerDay that is not yet available again.
+	insuranceUsed unit.Micros
 
 	// These follow from genesis and from the fields above.
 	spec     *genesis.Market
@@ -44,14 +50,28 @@ func (m *market) slippage(side unit.Side, price unit.Ticks) unit.Ticks {
 	return price - m.index
 }
 
+// hasRoomFor reports whether the open interest may change by so many lots. It may
+// always fall, also when a rise of the index has taken its value over the cap.
+func (m *market) hasRoomFor(added unit.Lots) bool {
+	if added <= 0 {
+		return true
+	}
+	lots := m.openInterest + added
+	return lots <= genesis.MaxOpenInterest && !wide.Of(m.spec.OpenInterestCap).Less(wide.Product(lots, m.mark.Value))
+}
+
 func (m *market) append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendBool(wire.AppendInt(b, m.index), m.stale), m.openInterest)
+	b = wire.AppendInt(wire.AppendInt(wire.AppendBool(b, m.opened), m.move), m.insuranceUsed)
 	return wire.AppendList(wire.AppendList(m.funding.append(b), m.highs), m.lows)
 }
 
 func (m *market) read(r *wire.Reader, spec *genesis.Market) {
 	m.spec = spec
 	m.index, m.stale, m.openInterest = wire.Int[unit.Ticks](r), r.Bool(), wire.Int[unit.Lots](r)
+	m.opened = r.Bool()
+	m.move = wire.Int[unit.Micros](r)
+	m.insuranceUsed = wire.Int[unit.Micros](r)
 	m.funding.read(r)
 	m.highs, m.lows = wire.List[peak](r, maxPeaks), wire.List[peak](r, maxPeaks)
 	if m.index < 1 || m.index > spec.MaxPrice() {

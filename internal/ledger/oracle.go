@@ -55,7 +55,9 @@ func (d *Draft) updateIndexes() {
 		}
 		m := &d.markets[i]
 		index, ok := median(votes, quorum)
-		if m.stale = !ok; ok {
+		m.stale = !ok
+		if ok {
+			m.opened = true
 			m.setIndex(index)
 		}
 		m.highs, m.lows = m.highs.with(d.time, m.index), m.lows.with(d.time, -m.index)

@@ -30,7 +30,8 @@ func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Cod
 		size = min(size, p.Lots())
 	}
 	free := t.cross.Free()
-	if !p.Isolated && !t.isolated.Negative() && !free.Less(wide.Product(size, m.mark.InitialAt(p.Leverage))) {
+	mostAdded := m.mark.InitialOf(p.Lots()+size, p.Leverage)
+	if !p.Isolated && !free.Less(mostAdded) {
 		return refusal.None // the usual case, and a sufficient condition for the next
 	}
 	if s := t.stake(o.Market); !s.tryFill(o.Side.Signed(size), m.index, wide.Zero) {

@@ -26,6 +26,7 @@ import (
 // and sizes in contracts. ana/1 is ana's first subaccount. The commands are
 //
 //	genesis [insurance=USD] [maker_fee=RATE] [grace=BLOCKS]
+//	        [cap=USD] [insurance_per_day=USD] [tier=USD:INITIAL:MAINTENANCE] [withdrawal_floor=USD]
 //	  NAME USD [long|short SIZE MARKET]...
 //	block
 //	  wait DURATION | index MARKET=PRICE... | silence | impact MARKET BID ASK
@@ -134,6 +135,7 @@ func (s *script) genesis(t *testing.T, args []string, lines [][]string) {
 	if blocks := option(args, "grace"); blocks != "" {
 		g.Rules.LiquidationGrace = uint32(integer(blocks))
 	}
+	setRiskOptions(g, args)
 	s.names, s.prices = map[unit.Address]string{}, slices.Repeat([]unit.Ticks{steps.StartPrice()}, len(g.Markets))
 	for _, w := range lines {
 		a := genesis.Account{Address: s.address(w[0]), Collateral: usd(w[1])}
@@ -146,6 +148,26 @@ func (s *script) genesis(t *testing.T, args []string, lines [][]string) {
 	s.chain = newChain(t, g)
 	s.evicted = func(o *order, code refusal.Code) {
 		s.printf("%s's order at %s leaves the book: %v\n", s.names[o.Account], steps.FormatPrice(o.Action.Order.Price), code)
+	}
+}
+
+// setRiskOptions applies a script's bounds to every market.
+func setRiskOptions(g *genesis.Genesis, args []string) {
+	set := func(key string, field *unit.Micros) {
+		if value := option(args, key); value != "" {
+			*field = usd(value)
+		}
+	}
+	set("withdrawal_floor", &g.Rules.WithdrawalFloor)
+	for i := range g.Markets {
+		m := &g.Markets[i]
+		set("cap", &m.OpenInterestCap)
+		set("insurance_per_day", &m.InsurancePerDay)
+		if tier := strings.Split(option(args, "tier"), ":"); len(tier) == 3 {
+			m.Tiers = []genesis.Tier{{
+				Above: usd(tier[0]), InitialMargin: unit.Decimal(usd(tier[1])), MaintenanceMargin: unit.Decimal(usd(tier[2])),
+			}}
+		}
 	}
 }
 

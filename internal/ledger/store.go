@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/trie"
@@ -117,6 +118,8 @@ func (h *head) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.floor), h.resets), h.withdrawals)
 	b = wire.AppendInt(wire.AppendUint(append(b, h.reviewed.account[:]...), h.reviewed.id), h.spent)
 	b = h.treasury.Append(h.insurance.Append(wire.AppendInt(b, h.custody)))
+	b = wire.AppendList(wire.AppendBool(b, h.unsettled), h.advances)
+	b = wire.AppendInt(wire.AppendInt(b, h.pausedUntil), h.outflow)
 	for i := range h.markets {
 		b = h.markets[i].append(b)
 	}
@@ -132,6 +135,10 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	r.Fill(h.reviewed.account[:])
 	h.reviewed.id, h.spent = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
 	h.custody, h.insurance, h.treasury = wire.Int[unit.Micros](r), wide.Read(r), wide.Read(r)
+	h.unsettled = r.Bool()
+	h.advances = wire.List[advance](r, math.MaxInt32)
+	h.pausedUntil = wire.Int[unit.Time](r)
+	h.outflow = wire.Int[unit.Micros](r)
 	h.markets = make([]market, len(g.Markets))
 	for i := range h.markets {
 		h.markets[i].read(r, &g.Markets[i])

@@ -20,7 +20,7 @@ func (d *Draft) deposit(a *envelope.AccountAction) refusal.Code {
 		return refusal.BadDeposit
 	}
 	d.markCredited(a.Number, nextRun(d.deposits.Range(numberKey(a.Number))))
-	d.custody += a.Amount
+	d.changeCustody(a.Amount)
 	d.receiver(a.Address).credit(wide.Of(a.Amount))
 	return refusal.None
 }
@@ -78,29 +78,21 @@ func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refus
 	if code := d.checkPayer(t, a.Amount); code != refusal.None {
 		return code
 	}
-	paid := d.payout(a.Amount)
 	switch {
 	case d.allStale():
 		return refusal.StalePrices
-	case paid < 1 || paid > d.custody:
-		return refusal.InsufficientFunds
+	case d.time < d.pausedUntil:
+		return refusal.WithdrawalsPaused
+	case a.Amount > d.withdrawalRoom():
+		return refusal.WithdrawalLimit
 	}
 	d.debit(t, a.Amount)
-	d.custody, d.insurance = d.custody-paid, d.insurance.Add(wide.Of(a.Amount-paid))
+	d.changeCustody(-a.Amount)
 	d.withdrawals++
-	d.receipts = append(d.receipts, block.Withdrawal{Number: d.withdrawals, Account: t.address, ID: id, Amount: paid, Destination: a.Destination})
+	d.receipts = append(d.receipts, block.Withdrawal{
+		Number: d.withdrawals, Account: t.address, ID: id, Amount: a.Amount, Destination: a.Destination,
+	})
 	return refusal.None
-}
-
-// payout is what custody pays for a withdrawal of amount. While the fund owes
-// more than the treasury holds, custody is less than the accounts' equity, and
-// each withdrawal bears its share of the gap. So leaving first gains nothing.
-func (d *Draft) payout(amount unit.Micros) unit.Micros {
-	gap, custody := d.insurance.Add(d.treasury).Neg(), wide.Of(d.custody)
-	if !gap.Positive() {
-		return amount
-	}
-	return wide.Floor(wide.Of(amount), custody, custody.Add(gap)).Micros()
 }
 
 func (h *head) allStale() bool {

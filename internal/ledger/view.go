@@ -26,7 +26,7 @@ type AccountView struct {
 	Free              unit.Micros // equity beyond initial margin; may be negative
 	Withdrawable      unit.Micros
 
-	WithdrawalsSuspended bool // by stale prices
+	WithdrawalsSuspended bool // by stale prices, or after a bankruptcy
 	MaxOpenOrders        int
 	MessageRate          int
 	Positions            []PositionView // by market, with those that have only settings
@@ -61,7 +61,7 @@ func (s *State) View(address unit.Address) (AccountView, bool) {
 		Balance: a.balance.Micros(), CrossEquity: cross.Equity.Micros(),
 		InitialMargin: cross.Initial.Micros(), MaintenanceMargin: cross.Maintenance.Micros(),
 		Free: cross.Free().Micros(), Withdrawable: cross.Withdrawable().Micros(),
-		WithdrawalsSuspended: s.allStale() || s.crossIsStale(a),
+		WithdrawalsSuspended: s.allStale() || s.crossIsStale(a) || s.unsettled || s.time < s.pausedUntil,
 		MaxOpenOrders:        maxOpenOrders(equity, &s.genesis.Rules),
 		MessageRate:          messageRate(equity, &s.genesis.Rules),
 	}
@@ -139,6 +139,7 @@ type MarketView struct {
 	Price        unit.Ticks // the index
 	Stale        bool
 	OpenInterest unit.Lots
+	Insured      unit.Micros  // the most that the fund would pay toward a bankruptcy now
 	Premium      unit.Decimal // so far in this funding interval
 	LastPremium  unit.Decimal // of the last payment
 	FundingRate  unit.Decimal // the share of their value that longs would pay next at Premium
@@ -152,6 +153,7 @@ func (s *State) Market(id unit.Market) MarketView {
 	elapsed := s.time - unit.TimeOf(s.genesis.Time)
 	return MarketView{
 		Price: m.index, Stale: m.stale, OpenInterest: m.openInterest,
+		Insured: min(m.spec.InsurancePerDay-m.insuranceUsed, s.insurance.Micros()),
 		Premium: m.funding.premium(), LastPremium: m.funding.last,
 		FundingRate:  m.funding.premium() * unit.Decimal(rules.FundingInterval) / unit.Decimal(rules.FundingPeriod),
 		FundingTotal: m.funding.total.Micros(),
@@ -161,12 +163,24 @@ func (s *State) Market(id unit.Market) MarketView {
 
 // FundsView is the money that is in no account, and the total.
 type FundsView struct {
-	Custody   unit.Micros // deposits less withdrawals: all equity, Insurance and Treasury together
-	Insurance unit.Micros // negative while the fund is in debt
+	Custody   unit.Micros // deposits less withdrawals: all equity, Insurance and Treasury, less Advanced
+	Insurance unit.Micros
 	Treasury  unit.Micros // the fees that did not go to the fund
+
+	// Settling is set if the last block had no room to close every bankrupt pool. Advanced
+	// is what those pools have been credited ahead of the haircuts that will pay for it.
+	Settling bool
+	Advanced unit.Micros
+
+	WithdrawalsResume unit.Time   // the end of the last pause; 0 if there has been none
+	WithdrawalRoom    unit.Micros // how much all accounts together may withdraw now
 }
 
 // Funds describes them.
 func (s *State) Funds() FundsView {
-	return FundsView{s.custody, s.insurance.Micros(), s.treasury.Micros()}
+	return FundsView{
+		Custody: s.custody, Insurance: s.insurance.Micros(), Treasury: s.treasury.Micros(),
+		Settling: s.unsettled, Advanced: s.advanced().Micros(),
+		WithdrawalsResume: s.pausedUntil, WithdrawalRoom: s.withdrawalRoom(),
+	}
 }

@@ -25,36 +25,36 @@ func Share(amount wide.Int, rate unit.Decimal) wide.Int {
 }
 
 // A Mark values one lot of a market. Requirements are rounded once per lot, so
-// that they are exactly proportional to size and need no division per position.
+// that within a tier they are exactly proportional to size and need no division.
 type Mark struct {
 	Value       unit.Micros // at the index
-	Initial     unit.Micros
-	Maintenance unit.Micros
-	Funding     wide.Int // all that one long lot has had to pay since genesis
+	Initial     unit.Micros // below the first tier
+	Maintenance unit.Micros // below the first tier
+	Funding     wide.Int    // all that one long lot has had to pay since genesis
+
+	// A position of plainFrom to plainTo lots is above the least margin and below the
+	// first tier. Nearly all are, and their margins take one multiplication.
+	plainFrom, plainTo unit.Lots
+	market             *genesis.Market
 }
 
 // NewMark values a lot at an index between 1 and m.MaxPrice().
 func NewMark(m *genesis.Market, index unit.Ticks, funding wide.Int) Mark {
-	value := LotValue(m, index)
-	return Mark{
-		Value:       value,
-		Initial:     Share(wide.Of(value), m.InitialMargin).Micros(),
-		Maintenance: Share(wide.Of(value), m.MaintenanceMargin).Micros(),
-		Funding:     funding,
+	mark := Mark{Value: LotValue(m, index), Funding: funding, market: m, plainTo: genesis.MaxOpenInterest}
+	mark.Initial = mark.perLot(m.InitialMargin)
+	mark.Maintenance = mark.perLot(m.MaintenanceMargin)
+	mark.plainFrom = unit.Lots(2*m.MinMargin/mark.Maintenance) + 1
+	if len(m.Tiers) > 0 {
+		mark.plainTo = mark.lotsBelow(m.Tiers[0])
 	}
+	return mark
 }
+
+func (m *Mark) perLot(rate unit.Decimal) unit.Micros { return Share(wide.Of(m.Value), rate).Micros() }
 
 // LotValue is the value of one lot at a price of at most m.MaxPrice().
 func LotValue(m *genesis.Market, price unit.Ticks) unit.Micros {
 	return unit.Micros(price) * m.StepValue()
-}
-
-// InitialAt is a lot's initial margin at a chosen leverage; 0 means the market's own.
-func (m *Mark) InitialAt(leverage uint16) unit.Micros {
-	if leverage == 0 {
-		return m.Initial
-	}
-	return (m.Value + unit.Micros(leverage) - 1) / unit.Micros(leverage)
 }
 
 // Health describes a pool: the money and the positions that stand or fall
@@ -113,12 +113,26 @@ func (h Health) Shortfall() Shortfall {
 // Remains reports whether the pool has yet to reach its target.
 func (s Shortfall) Remains() bool { return s.halves.Positive() }
 
-// Close gives the fewest lots, up to most, whose closing makes up s when each
-// costs the pool so much; and what is then left of s.
-func (s Shortfall) Close(m *Mark, cost unit.Micros, most unit.Lots) (unit.Lots, Shortfall) {
-	gain := 3*m.Maintenance - 2*cost
-	if gain > 0 {
-		most = min(most, unit.Lots(wide.Ceil(s.halves, wide.Of[int64](1), wide.Of(gain)).Int64()))
+// Close gives the fewest lots of a position of held lots whose closing makes up s,
+// when each costs the pool so much. That is all of them if fewer will not do, or if
+// what stayed would be held to the least margin.
+func (s Shortfall) Close(m *Mark, cost unit.Micros, held unit.Lots) unit.Lots {
+	left := held
+	for b := range m.bracketsOf(held) {
+		lots := b.lots
+		gain := 3*b.maintenance - 2*cost
+		if gain > 0 {
+			needed := wide.Ceil(s.halves, wide.Of[int64](1), wide.Of(gain))
+			lots = min(lots, unit.Lots(needed.Int64()))
+		}
+		left -= lots
+		s.halves = s.halves.Sub(wide.Product(lots, gain))
+		if !s.Remains() {
+			break
+		}
 	}
-	return most, Shortfall{s.halves.Sub(wide.Product(most, gain))}
+	if m.tieredMaintenance(left).Less(wide.Of(m.market.MinMargin)) {
+		return held
+	}
+	return held - left
 }

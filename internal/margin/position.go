@@ -46,18 +46,15 @@ func (p *Position) Health(m *Mark) Health {
 	return Health{
 		Equity:      p.Margin.Add(unrealised).Sub(p.FundingOwed(m)),
 		Unrealised:  unrealised,
-		Initial:     wide.Product(p.Lots(), m.InitialAt(p.Leverage)),
-		Maintenance: wide.Product(p.Lots(), m.Maintenance),
+		Initial:     m.InitialOf(p.Lots(), p.Leverage),
+		Maintenance: m.MaintenanceOf(p.Lots()),
 	}
 }
 
 // Excess is Health's equity less its maintenance margin, at a fraction of the cost.
 func (p *Position) Excess(m *Mark) wide.Int {
-	value := m.Value - m.Maintenance
-	if p.Size < 0 {
-		value = m.Value + m.Maintenance
-	}
-	return wide.Of(value).Sub(m.Funding).Add(p.Funding).Mul(int64(p.Size)).Sub(p.Cost).Add(p.Margin)
+	value := wide.Of(m.Value).Sub(m.Funding).Add(p.Funding).Mul(int64(p.Size))
+	return value.Sub(p.Cost).Add(p.Margin).Sub(m.MaintenanceOf(p.Lots()))
 }
 
 // Trade changes the size at so much a lot. It settles funding, and returns that

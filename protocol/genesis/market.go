@@ -16,14 +16,35 @@ type Market struct {
 	Band              unit.Decimal `json:"band"`      // how far from the index a trade may be, as a share of it
 	MakerFee          unit.Decimal `json:"maker_fee"` // negative for a rebate
 	TakerFee          unit.Decimal `json:"taker_fee"`
+
+	// Tiers raise both margins for the part of a position that is above a size.
+	Tiers []Tier `json:"tiers,omitempty"`
+	// MinMargin is the least maintenance margin of a position, and half its least initial
+	// margin. Closing a position takes room in a block, so none may be almost free to hold.
+	MinMargin unit.Micros `json:"min_margin"`
+	// OpenInterestCap is the value of all long positions, at the index, beyond which
+	// no trade may add to them. It bounds what a wrong index can move between traders.
+	OpenInterestCap unit.Micros `json:"open_interest_cap"`
+	// InsurancePerDay is the most that the insurance fund pays toward this market's
+	// bankruptcies at once. What it has paid is available again over a day.
+	InsurancePerDay unit.Micros `json:"insurance_per_day"`
 }
 
-// NewMarket is a market with ordinary margins and fees.
+// A Tier gives the margins of the part of a position that is worth more than Above.
+type Tier struct {
+	Above             unit.Micros  `json:"above"`
+	InitialMargin     unit.Decimal `json:"initial_margin"`
+	MaintenanceMargin unit.Decimal `json:"maintenance_margin"`
+}
+
+// NewMarket is a market with ordinary margins and fees. It has no tiers and the
+// highest cap: those depend on how deep the coin's spot markets are.
 func NewMarket(name string, tick unit.Micros, lot unit.Decimal, price unit.Micros) Market {
 	return Market{
 		Name: name, Tick: tick, Lot: lot, Price: price,
 		InitialMargin: 50_000, MaintenanceMargin: 25_000, Band: 100_000,
 		MakerFee: 100, TakerFee: 350,
+		MinMargin: unit.USD, OpenInterestCap: MaxMoney, InsurancePerDay: 1000 * unit.USD,
 	}
 }
 

@@ -38,6 +38,15 @@ type Rules struct {
 	// the book to take its position, before it is deleveraged.
 	LiquidationGrace uint32 `json:"liquidation_grace_blocks"`
 
+	// Withdrawals stop for WithdrawalPause after a block whose bankruptcies
+	// come to PauseDeficit or more.
+	PauseDeficit    unit.Micros `json:"pause_deficit"`
+	WithdrawalPause unit.Time   `json:"withdrawal_pause_us"`
+	// In an hour, withdrawals may exceed deposits by WithdrawalShare of the money
+	// in custody, or by WithdrawalFloor if that is more.
+	WithdrawalShare unit.Decimal `json:"withdrawal_share"`
+	WithdrawalFloor unit.Micros  `json:"withdrawal_floor"`
+
 	// An account may keep one order open for each EquityPerOrder that it has,
 	// and send one more message a second for each EquityPerMessage.
 	EquityPerOrder   unit.Micros `json:"equity_per_order"`
@@ -64,6 +73,11 @@ func DefaultRules() Rules {
 		LiquidationFee:   5_000,
 		LiquidationGrace: 5,
 
+		PauseDeficit:    10_000 * unit.USD,
+		WithdrawalPause: 300 * unit.Second,
+		WithdrawalShare: 100_000,
+		WithdrawalFloor: 5_000_000 * unit.USD,
+
 		EquityPerOrder:   5 * unit.USD,
 		EquityPerMessage: 100 * unit.USD,
 	}
@@ -84,6 +98,10 @@ func (r *Rules) validate(c *checker) {
 	within(c, "insurance_share", r.InsuranceShare, 0, unit.Million)
 	within(c, "liquidation_fee", r.LiquidationFee, 0, unit.Million/10)
 	within(c, "liquidation_grace_blocks", r.LiquidationGrace, 0, 1<<20)
+	within(c, "pause_deficit", r.PauseDeficit, 1, MaxMoney)
+	within(c, "withdrawal_pause_us", r.WithdrawalPause, 0, 24*hour)
+	within(c, "withdrawal_share", r.WithdrawalShare, 0, unit.Million)
+	within(c, "withdrawal_floor", r.WithdrawalFloor, 1, MaxMoney)
 	within(c, "equity_per_order", r.EquityPerOrder, 1, MaxMoney)
 	within(c, "equity_per_message", r.EquityPerMessage, 1, MaxMoney)
 }

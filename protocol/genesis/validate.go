@@ -14,6 +14,7 @@ const (
 	MaxValidators   = 1024
 	MaxCustodians   = 16
 	MaxMarkets      = 1024
+	MaxTiers        = 8
 	MaxMoney        = 1_000_000_000_000 * unit.USD // all that may be deposited at one time
 	MaxLotValue     = 10_000_000 * unit.USD        // of one lot, at any price
 	MaxOpenInterest = unit.Lots(1e15)              // the sum of a market's long positions
@@ -77,6 +78,10 @@ func (m *Market) validate(c *checker) {
 	within(c, m.Name+" band", m.Band, 1, unit.Million/2)
 	within(c, m.Name+" taker_fee", m.TakerFee, 0, unit.Million/100)
 	within(c, m.Name+" maker_fee", m.MakerFee, -m.TakerFee, unit.Million/100)
+	within(c, m.Name+" min_margin", m.MinMargin, 0, MaxLotValue)
+	within(c, m.Name+" open_interest_cap", m.OpenInterestCap, 1, MaxMoney)
+	within(c, m.Name+" insurance_per_day", m.InsurancePerDay, 0, MaxMoney)
+	m.validateTiers(c)
 	if c.err == nil {
 		step, ok := unit.Mul(int64(m.Tick), int64(m.Lot))
 		c.require(ok && step%unit.Million == 0, "%s: tick times lot must be a whole number of millionths of a dollar", m.Name)
@@ -84,6 +89,19 @@ func (m *Market) validate(c *checker) {
 	}
 	if c.err == nil {
 		c.require(m.StartPrice() <= m.MaxPrice(), "%s: a lot must be worth at most %v", m.Name, MaxLotValue)
+	}
+}
+
+// validateTiers requires that sizes rise from tier to tier, and that margins never fall.
+func (m *Market) validateTiers(c *checker) {
+	within(c, m.Name+"'s number of tiers", len(m.Tiers), 0, MaxTiers)
+	below := Tier{InitialMargin: m.InitialMargin, MaintenanceMargin: m.MaintenanceMargin}
+	for i, tier := range m.Tiers {
+		name := fmt.Sprintf("%s tier %d's ", m.Name, i)
+		within(c, name+"above", tier.Above, below.Above+1, MaxMoney)
+		within(c, name+"initial_margin", tier.InitialMargin, below.InitialMargin, unit.Million)
+		within(c, name+"maintenance_margin", tier.MaintenanceMargin, below.MaintenanceMargin, tier.InitialMargin)
+		below = tier
 	}
 }
 

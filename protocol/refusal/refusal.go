@@ -60,6 +60,10 @@ const (
 	SiblingFilled
 	EntryUnfilled
 	ExitRefused
+	OpenInterestCap
+	WithdrawalsPaused
+	WithdrawalLimit
+	Settling
 )
 
 var names = [...]string{
@@ -78,6 +82,8 @@ var names = [...]string{
 	NotTriggered: "not_triggered", MatchLimit: "match_limit",
 	PositionClosed: "position_closed", SiblingFilled: "sibling_filled", EntryUnfilled: "entry_unfilled",
 	ExitRefused: "exit_refused",
+	OpenInterestCap: "open_interest_cap", WithdrawalsPaused: "withdrawals_paused",
+	WithdrawalLimit: "withdrawal_limit", Settling: "settling",
 }
 
 func (c Code) String() string {

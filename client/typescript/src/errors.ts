@@ -46,6 +46,10 @@ export const REASONS: readonly string[] = [
   "sibling_filled",
   "entry_unfilled",
   "exit_refused",
+  "open_interest_cap",
+  "withdrawals_paused",
+  "withdrawal_limit",
+  "settling",
 ];
 
 const RETRYABLE = ["overloaded", "catching_up", "not_kept"];

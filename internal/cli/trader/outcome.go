@@ -46,6 +46,10 @@ var explanations = map[refusal.Code]string{
 	refusal.TooManyKeys:        "the account has all the keys that it may; revoke one",
 	refusal.BookReset:          "the book was reset, and every earlier order with it",
 	refusal.MatchLimit:         "it met as many resting orders as one order may; send the rest again",
+	refusal.OpenInterestCap:    "the market's open interest is at its cap; orders that reduce a position still fill",
+	refusal.WithdrawalsPaused:  "withdrawals pause for a few minutes after a large bankruptcy; try again later",
+	refusal.WithdrawalLimit:    "that is more than may leave the exchange just now; withdraw less, or wait",
+	refusal.Settling:           "the exchange was closing bankrupt accounts, and no money could move; send it again",
 }
 
 const tooPoor = "the account is all but empty; deposit first"
