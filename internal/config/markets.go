@@ -2,12 +2,13 @@ package config
 
 import (
 	"math"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// listings are forty familiar coins, at round prices that only look the part.
+// listings are forty familiar coins, the largest first, at round prices that only look the part.
 var listings = []struct {
 	name    string
 	dollars float64
@@ -22,6 +23,36 @@ var listings = []struct {
 	{"SAND", 0.4}, {"MANA", 0.38}, {"XTZ", 0.8}, {"COMP", 55}, {"ZEC", 45},
 }
 
+// A riskClass is how far a coin's index can be trusted, which follows from the depth of
+// its spot markets. The cheaper the index is to push, the less may ride on it.
+type riskClass struct {
+	listings    int         // how many of them, in their order, are in this class or a safer one
+	maxLeverage int64       // for the smallest positions
+	cap         unit.Micros // on open interest
+}
+
+var riskClasses = []riskClass{
+	{listings: 2, maxLeverage: 20, cap: 250_000_000 * unit.USD},
+	{listings: 5, maxLeverage: 20, cap: 50_000_000 * unit.USD},
+	{listings: 15, maxLeverage: 10, cap: 10_000_000 * unit.USD},
+	{listings: 40, maxLeverage: 5, cap: 2_000_000 * unit.USD},
+}
+
+// apply sets a market's margins and bounds. Margins double for the part of a position
+// above a tenth of the cap, and again above a quarter. In a day the fund pays at most
+// 0.02% of the cap, which is less than the fees of trading that much.
+func (c riskClass) apply(m *genesis.Market) {
+	initial := unit.Decimal(unit.Million / c.maxLeverage)
+	m.InitialMargin = initial
+	m.MaintenanceMargin = initial / 2
+	m.Tiers = []genesis.Tier{
+		{Above: c.cap / 10, InitialMargin: 2 * initial, MaintenanceMargin: initial},
+		{Above: c.cap / 4, InitialMargin: 4 * initial, MaintenanceMargin: 2 * initial},
+	}
+	m.OpenInterestCap = c.cap
+	m.InsurancePerDay = c.cap / 5000
+}
+
 // DefaultMarkets are the markets of a new network. Each has a lot worth from 10 cents to a
 // dollar, and the finest tick that Hyperliquid's clients may use with that lot.
 func DefaultMarkets() []genesis.Market {
@@ -30,6 +61,8 @@ func DefaultMarkets() []genesis.Market {
 		magnitude := int(math.Floor(math.Log10(l.dollars)))
 		tick, lot := unit.Micros(math.Pow10(magnitude+1)), unit.Decimal(math.Pow10(5-magnitude))
 		markets[i] = genesis.NewMarket(l.name, tick, lot, unit.Micros(math.Round(l.dollars*unit.Million)))
+		class := slices.IndexFunc(riskClasses, func(c riskClass) bool { return i < c.listings })
+		riskClasses[class].apply(&markets[i])
 	}
 	return markets
 }

@@ -8,8 +8,8 @@ import (
 
 // Money that has left custody cannot be brought back, whatever is found out later.
 // So two rules give operators and custodians time to notice a theft. Withdrawals
-// pause after a large bankruptcy, which is the usual sign of a wrong index. And only
-// so much may leave in an hour.
+// pause after a large bankruptcy or a leap of an index, which are the usual signs of a
+// wrong price. And only so much may leave in an hour.
 //
 // The outflow is recent withdrawals less recent deposits, and fades to 0 at the hourly
 // limit's pace. Deposits count so that nobody can use up the limit by going in and out.
@@ -52,10 +52,10 @@ func (d *Draft) accrued(amount unit.Micros, period unit.Time) unit.Micros {
 	return wide.Floor(wide.Of(amount), wide.Of(elapsed), wide.Of(period)).Micros()
 }
 
-// pauseWithdrawalsAfter starts a pause if a block's bankruptcies were large enough. Small
-// ones do not count, or anyone could keep withdrawals shut for a few dollars.
-func (d *Draft) pauseWithdrawalsAfter(deficit wide.Int) {
-	if !deficit.Less(wide.Of(d.rules.PauseDeficit)) {
-		d.pausedUntil = d.time + d.rules.WithdrawalPause
-	}
+func (d *Draft) pauseWithdrawals() { d.pausedUntil = d.time + d.rules.WithdrawalPause }
+
+// leapsFrom reports whether the index has moved by more than twice the band since before.
+func (m *market) leapsFrom(before *market) bool {
+	step := m.index - before.index
+	return before.opened && max(step, -step) > 2*before.band
 }

@@ -42,12 +42,41 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 			g.Accounts = append(g.Accounts, account(w.Seed, a))
 		}
 	}
+	boundRisk(g)
 	addGuests(g, w)
 	if err := g.Validate(); err != nil {
 		return nil, fmt.Errorf("no chain can run this workload: %w", err)
 	}
 	return g, nil
 }
+
+// boundRisk gives each market a tier and a cap, as a public network has, but beyond the
+// workload's reach, so that its accounts keep the margins that its file states. The tier
+// starts at the largest position that any one account's collateral could back, and the cap
+// is what all their collateral could.
+func boundRisk(g *genesis.Genesis) {
+	var richest, total unit.Micros
+	for _, a := range g.Accounts {
+		richest = max(richest, a.Collateral)
+		total += a.Collateral
+	}
+	for i := range g.Markets {
+		m := &g.Markets[i]
+		backedBy := func(collateral unit.Micros) unit.Micros {
+			value := float64(collateral) * unit.Million / float64(m.InitialMargin)
+			return unit.Micros(min(max(value, leastBound), float64(genesis.MaxMoney)))
+		}
+		m.OpenInterestCap = backedBy(total)
+		m.Tiers = []genesis.Tier{{
+			Above:             backedBy(richest),
+			InitialMargin:     min(2*m.InitialMargin, unit.Million),
+			MaintenanceMargin: min(2*m.MaintenanceMargin, unit.Million),
+		}}
+	}
+}
+
+// leastBound leaves room for guests, and for workloads whose accounts start empty.
+const leastBound = float64(100_000_000 * unit.USD)
 
 const guestCollateral = 100_000 * unit.Million
 

@@ -39,7 +39,7 @@ type Rules struct {
 	LiquidationGrace uint32 `json:"liquidation_grace_blocks"`
 
 	// Withdrawals stop for WithdrawalPause after a block whose bankruptcies
-	// come to PauseDeficit or more.
+	// come to PauseDeficit or more, or in which an index moves by over twice its band.
 	PauseDeficit    unit.Micros `json:"pause_deficit"`
 	WithdrawalPause unit.Time   `json:"withdrawal_pause_us"`
 	// In an hour, withdrawals may exceed deposits by WithdrawalShare of the money

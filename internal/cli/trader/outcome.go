@@ -47,7 +47,7 @@ var explanations = map[refusal.Code]string{
 	refusal.BookReset:          "the book was reset, and every earlier order with it",
 	refusal.MatchLimit:         "it met as many resting orders as one order may; send the rest again",
 	refusal.OpenInterestCap:    "the market's open interest is at its cap; orders that reduce a position still fill",
-	refusal.WithdrawalsPaused:  "withdrawals pause for a few minutes after a large bankruptcy; try again later",
+	refusal.WithdrawalsPaused:  "withdrawals pause for a few minutes after a large bankruptcy or a leap of an index; try again later",
 	refusal.WithdrawalLimit:    "that is more than may leave the exchange just now; withdraw less, or wait",
 	refusal.Settling:           "the exchange was closing bankrupt accounts, and no money could move; send it again",
 }
