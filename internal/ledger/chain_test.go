@@ -23,6 +23,7 @@ type chain struct {
 	height unit.Height
 	nonce  unit.ID
 	disk   map[string][]byte
+	silent bool // validators send no reports
 
 	draft   *ledger.Draft
 	book    []*order // oldest first
@@ -43,11 +44,11 @@ func newChain(t testing.TB, g *genesis.Genesis) *chain {
 	return c
 }
 
-// open begins a block at least wait after the last. Nil prices mean no reports.
+// open begins a block at least wait after the last. Markets with no price given are reported at their first.
 func (c *chain) open(wait unit.Time, prices []unit.Ticks, impacts ...block.Impact) {
 	now := c.state.Time() + max(wait, c.g.Rules.BlockInterval)
 	var reports []block.Report
-	if prices != nil {
+	if !c.silent {
 		reports = testkit.Reports(c.g, now, prices...)
 	}
 	c.height++

@@ -40,7 +40,7 @@ func holding(name string, collateral unit.Micros, size unit.Lots) genesis.Accoun
 func busyBlock(t testing.TB) (*chain, *ledger.Result) {
 	g := testkit.Genesis(4, 2, "ana", "ben")
 	g.Insurance = 1000 * unit.USD
-	g.Accounts = append(g.Accounts, holding("weak", 500*unit.USD, 1000), holding("short", 1000*unit.USD, -600), holding("safer", 9000*unit.USD, -400))
+	g.Accounts = append(g.Accounts, holding("weak", 1010*unit.USD, 1000), holding("short", 1000*unit.USD, -600), holding("safer", 9000*unit.USD, -400))
 	c := newChain(t, g)
 	c.draft = c.state.Begin(1, c.state.Time()+unit.Second, block.Cut{{Incarnation: 5, Number: 5}, {}, {}, {}})
 	c.draft.Open(testkit.Reports(g, c.draft.Time()), nil)

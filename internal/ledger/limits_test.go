@@ -56,7 +56,7 @@ func TestOpenInterestIsBounded(t *testing.T) {
 	c := newChain(t, g)
 	c.open(0, nil)
 	maker, taker := c.order("ana", sell(2, 100)), c.order("ben", buy(2, 100))
-	for _, want := range []refusal.Code{refusal.None, refusal.BadSize} {
+	for _, want := range []refusal.Code{refusal.None, refusal.OpenInterestCap} {
 		if _, code := c.draft.Trade(maker, taker, 1); code != want {
 			t.Errorf("got %q, want %q", code, want)
 		}

@@ -175,13 +175,13 @@ func (s *script) block(lines [][]string) {
 	var wait unit.Time
 	var impacts []block.Impact
 	var messages [][]string
-	prices := s.prices
+	s.silent = false
 	for _, w := range lines {
 		switch w[0] {
 		case "wait":
 			wait = span(w[1])
 		case "silence":
-			prices = nil
+			s.silent = true
 		case "impact":
 			impacts = append(impacts, block.Impact{Market: market(w[1]), Bid: price(w[2]), Ask: price(w[3])})
 		case "index":
@@ -193,7 +193,7 @@ func (s *script) block(lines [][]string) {
 			messages = append(messages, w)
 		}
 	}
-	s.open(wait, prices, impacts...)
+	s.open(wait, s.prices, impacts...)
 	for _, w := range messages {
 		if code := s.send(w); code != refusal.None {
 			s.printf("%s: %v\n", strings.Join(w, " "), code)

@@ -110,6 +110,7 @@ func (x *exchange) deposit(args *envelope.AccountAction) verdict {
 		return "too little"
 	}
 	x.credited[args.Number], x.custody = true, x.custody.add(amount)
+	x.outflow = x.outflow.sub(amount)
 	x.receive(args.Address, amount)
 	return allowed
 }
@@ -162,10 +163,6 @@ func (a *account) spend(amount num) {
 
 func (x *exchange) withdraw(a *account, e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
 	amount, anyLive := of(e.Action.Account.Amount), false
-	paid, hole := amount, x.fund.add(x.treasury).neg()
-	if hole.sign() > 0 {
-		paid = amount.mul(x.custody).div(x.custody.add(hole)).floor()
-	}
 	for _, m := range x.markets {
 		anyLive = anyLive || !m.stale
 	}
@@ -174,15 +171,17 @@ func (x *exchange) withdraw(a *account, e *envelope.Excerpt, receipts *[]block.W
 		return v
 	case !anyLive:
 		return "stale"
-	case x.custody.less(paid) || paid.sign() == 0:
-		return "custody is short"
+	case x.time < x.pausedUntil:
+		return "paused"
+	case x.hourlyLimit().less(x.outflow.add(amount)):
+		return "over the hourly limit"
 	}
 	a.spend(amount)
-	x.custody, x.fund = x.custody.sub(paid), x.fund.add(amount.sub(paid))
+	x.custody = x.custody.sub(amount)
+	x.outflow = x.outflow.add(amount)
 	x.withdrawals++
-	x.seen.count(hole.sign() > 0, "withdrawal: bears its share of a loss")
 	*receipts = append(*receipts, block.Withdrawal{
-		Number: x.withdrawals, Account: a.address, ID: e.ID(), Amount: paid.micros(), Destination: e.Action.Account.Destination,
+		Number: x.withdrawals, Account: a.address, ID: e.ID(), Amount: amount.micros(), Destination: e.Action.Account.Destination,
 	})
 	return allowed
 }

@@ -37,7 +37,8 @@ func (w *world) compareFunds() {
 	}
 	same(w, "all money against custody", real.Custody, money.micros())
 	x.seen.count(x.fund.sign() == 0, "fund: empty")
-	x.seen.count(x.fund.sign() < 0, "fund: in debt")
+	same(w, "end of the pause", real.WithdrawalsResume, x.pausedUntil)
+	same(w, "room for withdrawals", real.WithdrawalRoom, x.hourlyLimit().sub(x.outflow).max(zero).micros())
 }
 
 func (w *world) compareAccounts() {

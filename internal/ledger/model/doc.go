@@ -2,8 +2,9 @@
 // specification.
 //
 // The model is docs/trading.md in exact rational arithmetic. It was written from
-// that document, without sight of the ledger's code, and shares none of it. Since
-// the document gives every rounding, the two must agree to the micro.
+// that document, without sight of the ledger's code, and shares none of it.
+// The rules on bankruptcy, tiers and withdrawals came later, and one author wrote
+// them in both. Since the document gives every rounding, the two must agree to the micro.
 //
 // Random traffic goes through the real matcher, the real ledger and a voter's
 // check. The model takes from each block only which orders met, and for how much.

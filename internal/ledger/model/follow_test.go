@@ -13,9 +13,6 @@ import (
 // followActions requires that just those account actions succeeded that the model allows.
 func (w *world) followActions(envelopes []*envelope.Envelope, made *match.Result) {
 	var receipts []block.Withdrawal
-	for _, a := range w.x.accounts {
-		a.beganPoor = w.x.nearlyEmpty(a)
-	}
 	done := made.Body.Actions
 	for _, sent := range envelopes {
 		e := sent.Excerpt(0)
@@ -58,8 +55,18 @@ type fills struct {
 	next int
 }
 
-func (w *world) followFills(made *match.Result) {
+// followBankruptcies explains the fills that open a block, and returns the rest.
+func (w *world) followBankruptcies(made *match.Result) *fills {
+	for _, a := range w.x.accounts {
+		a.beganPoor = w.x.nearlyEmpty(a)
+	}
 	f := &fills{world: w, made: made}
+	w.x.closeBankrupt(f.expect)
+	return f
+}
+
+func (w *world) followFills(f *fills) {
+	made := f.made
 	for f.nextIs(block.Trade) {
 		m := made.Body.Matches[f.next]
 		f.settle(w.x.try(&made.Body.Orders[m.Maker], &made.Body.Orders[m.Taker], m.Size))
@@ -82,7 +89,7 @@ func (w *world) followFills(made *match.Result) {
 	}
 	for _, a := range w.x.accounts {
 		for _, p := range a.pools() {
-			if s := w.x.standing(p); s.equity.sign() < 0 && (s.live || !s.stale) {
+			if s := w.x.standing(p); s.equity.sign() < 0 {
 				w.failf("%v is left with a pool of equity %v", a.address, s.equity)
 			}
 		}
@@ -130,8 +137,7 @@ func (f *fills) liquidate(p pool, id unit.Market) {
 	f.x.seen.count(len(f.depth(id, p.positions[id].closingSide().Opposite())) == 0, "liquidation: the book is empty")
 	for _, maker := range f.resting(id) {
 		_, v := f.x.offer(p, maker)
-		f.x.seen.count(v == "fund", "liquidation: the fund cannot pay")
-		if v == allowed && f.x.fundCovers(p, id) {
+		if v == allowed {
 			f.failf("%v was not liquidated into %+v", p.address, maker.Action.Order)
 		}
 	}

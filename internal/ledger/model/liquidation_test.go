@@ -2,13 +2,14 @@ package model
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// This file is the sections "Liquidation" and "Deleveraging". The test's blocks
+// This file is the sections "Bankruptcy", "Liquidation" and "Deleveraging". The test's blocks
 // are far too small to meet the bounds on fills.
 
 // listDue lists the pools to liquidate, and counts who is overdue.
@@ -34,7 +35,7 @@ func (x *exchange) listDue() (list []pool) {
 // closable lists the markets in which a pool's positions may be closed, in order.
 func (x *exchange) closable(p pool) []unit.Market {
 	ids := slices.DeleteFunc(p.held(), func(id unit.Market) bool { return x.markets[id].stale })
-	margin := func(id unit.Market) num { return p.positions[id].size.abs().mul(x.markets[id].m) }
+	margin := func(id unit.Market) num { return x.markets[id].maintenance(p.positions[id].size.abs()) }
 	slices.SortStableFunc(ids, func(a, b unit.Market) int { return margin(b).cmp(margin(a)) })
 	return ids
 }
@@ -46,17 +47,29 @@ func (p position) closingSide() unit.Side {
 	return unit.Buy
 }
 
-// slippage is how many ticks worse than the index a liquidation may trade.
-func (m *market) slippage() num {
-	return of(m.index).mul(rate(min(m.MaintenanceMargin, m.Band))).floor()
+// slippage is how many ticks worse than the index a liquidation of p may trade.
+func (x *exchange) slippage(p pool, m *market) num {
+	s := x.standing(p)
+	reach := of(m.index).mul(rate(m.MaintenanceMargin)).floor()
+	reach = reach.mul(s.equity.div(s.maintenance).min(one)).floor()
+	return reach.min(of(m.index).mul(rate(m.Band)).floor())
 }
 
-// toClose is how many of lots it takes to cover a shortfall.
-func toClose(lots, shortfall, gain num) num {
-	if gain.sign() <= 0 {
-		return lots
+// toClose is how many of the held lots it takes to cover a shortfall, when each costs so much.
+func (m *market) toClose(held, shortfall, cost num) num {
+	madeUp := func(lots num) num {
+		freed := m.tieredMaintenance(held).sub(m.tieredMaintenance(held.sub(lots)))
+		return oneAndHalf.mul(freed).sub(lots.mul(cost))
 	}
-	return lots.min(shortfall.div(gain).ceil())
+	// The first lots free the most margin. So the numbers that are enough, if any, are
+	// next to each other, and the fewest comes before closing more stops paying.
+	lots := of(sort.Search(int(held.lots()), func(n int) bool {
+		return !madeUp(of(n)).less(shortfall) || !madeUp(of(n)).less(madeUp(of(n+1)))
+	}))
+	if madeUp(lots).less(shortfall) || m.tieredMaintenance(held.sub(lots)).less(of(m.MinMargin)) {
+		return held
+	}
+	return lots
 }
 
 // forceClose closes lots of a position and takes the charge, which it returns.
@@ -78,18 +91,18 @@ func (x *exchange) offer(p pool, maker *envelope.Excerpt) (settle func() block.F
 	switch {
 	case o.Side == side || maker.Account == p.address || x.accounts[maker.Account] == nil:
 		return nil, "no counterparty"
-	case m.slippage().less(signed(side, of(o.Price).sub(of(m.index)))):
+	case x.slippage(p, m).less(signed(side, of(o.Price).sub(of(m.index)))):
 		return nil, "limit price"
 	case o.ReduceOnly:
 		available = available.min(x.accounts[maker.Account].positions[o.Market].size.abs())
 	}
-	gain := oneAndHalf.mul(m.m).sub(m.f).sub(signed(side, m.value(o.Price).sub(m.v)))
-	lots := toClose(available.min(held.size.abs()), x.standing(p).shortfall(), gain)
+	cost := m.f.add(signed(side, m.value(o.Price).sub(m.v)))
+	lots := m.toClose(held.size.abs(), x.standing(p).shortfall(), cost).min(available)
 	fee := m.fee(lots.lots(), o.Price, max(0, m.MakerFee))
 	after := p.copy()
 	charge := x.forceClose(after, o.Market, lots, o.Price)
-	if charge.sign() < 0 && x.fund.less(charge.neg()) {
-		return nil, "fund"
+	if charge.sign() < 0 {
+		return nil, "the fund would pay"
 	}
 	other, v := x.side(maker, lots.lots(), o.Price, fee)
 	if v != allowed {
@@ -99,7 +112,7 @@ func (x *exchange) offer(p pool, maker *envelope.Excerpt) (settle func() block.F
 		x.seen.count(true, "liquidation: fill")
 		x.seen.count(held.isolated, "liquidation: isolated")
 		x.seen.count(lots.less(available.min(held.size.abs())), "liquidation: only a part is needed")
-		x.seen.count(charge.sign() < 0, "liquidation: the fund pays")
+		x.seen.count(charge.less(lots.mul(m.f)), "liquidation: too little is left for the fee")
 		*p.account, x.fund = *after, x.fund.add(charge)
 		x.collect(fee)
 		return block.Fill{
@@ -109,20 +122,16 @@ func (x *exchange) offer(p pool, maker *envelope.Excerpt) (settle func() block.F
 	}, allowed
 }
 
-// fundCovers reports whether the fund could bear any liquidation of a position.
-func (x *exchange) fundCovers(p pool, id unit.Market) bool {
-	m := x.markets[id]
-	worst := p.positions[id].size.abs().mul(m.value(m.slippage().ticks()))
-	return !x.standing(p).equity.add(x.fund.max(zero)).less(worst)
-}
-
-// deleveraging is one block's.
+// deleveraging is one of a block's two rounds of it.
 type deleveraging struct {
 	*exchange
-	list   []pool
-	ranks  map[marketSide][]*account
-	unpaid map[pool]num
-	made   func(block.Fill)
+	ranks map[marketSide][]*account
+	made  func(block.Fill)
+
+	// These are for bankruptcies.
+	advances map[pool]num
+	debtors  []pool
+	covered  num
 }
 
 // marketSide is the positions in a market that close on one side.
@@ -133,25 +142,24 @@ type marketSide struct {
 
 // handover is one fill that deleveraging plans.
 type handover struct {
-	market       unit.Market
-	to           *account
-	lots, weight num
+	market unit.Market
+	to     *account
+	lots   num
 }
 
 func (x *exchange) deleverage(list []pool, made func(block.Fill)) {
-	d := &deleveraging{exchange: x, unpaid: map[pool]num{}, made: made}
-	d.list = slices.DeleteFunc(list, func(p pool) bool {
+	d := &deleveraging{exchange: x, made: made}
+	list = slices.DeleteFunc(list, func(p pool) bool {
 		s := x.standing(p)
 		return !s.due() || s.equity.sign() > 0 && p.overdue <= x.g.Rules.LiquidationGrace
 	})
-	if len(d.list) > 0 {
+	if len(list) > 0 {
 		d.rank()
 	}
-	for i := 0; i < len(d.list); i++ {
-		if p := d.list[i]; x.standing(p).due() {
-			d.close(p)
+	for _, p := range list {
+		if x.standing(p).due() {
+			d.restore(p)
 		}
-		delete(d.unpaid, d.list[i])
 	}
 }
 
@@ -183,54 +191,134 @@ func (d *deleveraging) score(a *account, id unit.Market) num {
 	return profit.mul(s.notional).div(s.equity).floor()
 }
 
-func (d *deleveraging) plan(p pool) (plan []handover, weights num) {
-	s := d.standing(p)
-	shortfall := oneAndHalf.mul(s.maintenance).sub(s.equity.max(zero))
-	for _, id := range d.closable(p) {
-		if shortfall.sign() <= 0 {
-			break
+// plan finds who takes lots of p's position in a market.
+func (d *deleveraging) plan(p pool, id unit.Market, lots num) (plan []handover) {
+	for _, to := range d.ranks[marketSide{id, p.positions[id].closingSide().Opposite()}] {
+		if taken := lots.min(to.positions[id].size.abs()); taken.sign() > 0 {
+			plan = append(plan, handover{id, to, taken})
+			lots = lots.sub(taken)
 		}
-		m, held := d.markets[id], p.positions[id]
-		gain, loss := oneAndHalf.mul(m.m).sub(m.f), held.unrealised(m).neg().div(held.size.abs()).floor().max(one)
-		left := toClose(held.size.abs(), shortfall, gain)
-		shortfall = shortfall.sub(left.mul(gain))
-		for _, to := range d.ranks[marketSide{id, held.closingSide().Opposite()}] {
-			if lots := left.min(to.positions[id].size.abs()); lots.sign() > 0 {
-				plan = append(plan, handover{id, to, lots, lots.mul(loss)})
-				left, weights = left.sub(lots), weights.add(lots.mul(loss))
+	}
+	return plan
+}
+
+// restore deleverages a solvent pool.
+func (d *deleveraging) restore(p pool) {
+	for _, id := range d.closable(p) {
+		m, shortfall := d.markets[id], d.standing(p).shortfall()
+		if shortfall.sign() <= 0 {
+			return
+		}
+		side := p.positions[id].closingSide()
+		for _, h := range d.plan(p, id, m.toClose(p.positions[id].size.abs(), shortfall, m.f)) {
+			charge := d.forceClose(p.account, id, h.lots, m.index)
+			d.move(h.to, id, signed(side.Opposite(), h.lots), m.index)
+			h.to.release(id)
+			d.fund = d.fund.add(charge)
+			d.seen.count(true, "deleveraging: of a solvent pool")
+			d.announce(p, h, side, charge, zero)
+		}
+	}
+}
+
+func (d *deleveraging) announce(p pool, h handover, side unit.Side, takerFee, makerFee num) {
+	d.seen.count(d.openInterest(h.market).sign() == 0, "deleveraging: closes the whole market")
+	d.made(block.Fill{
+		Kind: block.Deleverage, Market: h.market, TakerSide: side, Price: d.markets[h.market].index, Size: h.lots.lots(),
+		Maker: block.Party{Account: h.to.address, Fee: makerFee.micros()},
+		Taker: block.Party{Account: p.address, Fee: takerFee.micros()},
+	})
+}
+
+// closeBankrupt is the section "Bankruptcy".
+func (x *exchange) closeBankrupt(made func(block.Fill)) {
+	var list []pool
+	health := map[pool]num{}
+	for _, a := range x.byAddress() {
+		for _, p := range a.pools() {
+			if s := x.standing(p); s.equity.sign() < 0 {
+				list = append(list, p)
+				health[p] = million.mul(s.equity).div(s.maintenance).floor()
 			}
 		}
 	}
-	return plan, weights
+	if len(list) == 0 {
+		return
+	}
+	slices.SortStableFunc(list, func(p, q pool) int { return health[p].cmp(health[q]) })
+	d := &deleveraging{exchange: x, made: made, advances: map[pool]num{}}
+	d.rank()
+	for _, p := range list {
+		d.turn(p)
+		for ; len(d.debtors) > 0; d.debtors = d.debtors[1:] {
+			d.turn(d.debtors[0])
+		}
+	}
+	if !d.covered.less(of(x.g.Rules.PauseDeficit)) {
+		x.pausedUntil = x.time + x.g.Rules.WithdrawalPause
+	}
 }
 
-func (d *deleveraging) close(p pool) {
-	deficit := d.standing(p).equity.neg().max(zero)
-	owed := deficit.add(d.unpaid[p]).min(deficit.sub(d.fund).max(zero))
-	plan, weights := d.plan(p)
-	for _, h := range plan {
-		m, side, other := d.markets[h.market], p.positions[h.market].closingSide(), h.to.poolOf(h.market)
-		share := owed.mul(h.weight).div(weights).ceil()
-		charge := d.forceClose(p.account, h.market, h.lots, m.index)
-		d.move(h.to, h.market, signed(side.Opposite(), h.lots), m.index)
-		haircut := share.min(d.standing(other).equity)
-		other.credit(haircut.neg())
-		h.to.release(h.market)
-		d.fund, weights = d.fund.add(charge).add(haircut), weights.sub(h.weight)
-		if d.seen.count(haircut.less(share) && d.standing(other).live, "deleveraging: the loss is passed on") {
-			d.list, d.unpaid[other], owed = append(d.list, other), d.unpaid[other].add(share.sub(haircut)), owed.sub(share)
-		} else {
-			owed = owed.sub(haircut)
-		}
-		d.seen.count(deficit.sign() > 0, "deleveraging: of a bankrupt pool")
-		d.seen.count(deficit.sign() == 0, "deleveraging: of a solvent pool")
-		d.seen.count(of(deficit.shown()).less(deficit), "deleveraging: of a deficit beyond 64 bits")
-		d.seen.count(haircut.sign() > 0, "deleveraging: with a haircut")
-		d.seen.count(haircut.sign() < 0, "deleveraging: against a bankrupt pool")
-		d.seen.count(d.openInterest(h.market).sign() == 0, "deleveraging: closes the whole market")
-		d.made(block.Fill{
-			Kind: block.Deleverage, Market: h.market, TakerSide: side, Price: m.index, Size: h.lots.lots(),
-			Maker: block.Party{Account: h.to.address, Fee: haircut.micros()}, Taker: block.Party{Account: p.address, Fee: charge.micros()},
-		})
+func (d *deleveraging) turn(p pool) {
+	deficit := d.advances[p].sub(d.standing(p).equity)
+	if deficit.sign() <= 0 {
+		return
 	}
+	lossPerLot := map[unit.Market]num{}
+	var netLoss num
+	for _, id := range p.held() {
+		lossPerLot[id] = signed(p.positions[id].closingSide(), d.markets[id].move)
+		netLoss = netLoss.add(p.positions[id].size.abs().mul(lossPerLot[id]))
+	}
+	var plan []handover
+	var loss num
+	for _, id := range d.closable(p) {
+		if lossPerLot[id].sign() <= 0 {
+			continue
+		}
+		lots := p.positions[id].size.abs()
+		if d.advances[p].sign() == 0 {
+			lots = lots.min(netLoss.sub(loss).div(lossPerLot[id]).ceil().max(zero))
+		}
+		plan = append(plan, d.plan(p, id, lots)...)
+		loss = loss.add(lots.mul(lossPerLot[id]))
+	}
+	d.seen.count(d.advances[p].sign() > 0, "bankruptcy: the loss is passed on")
+	d.seen.count(of(deficit.shown()).less(deficit), "bankruptcy: a deficit beyond 64 bits")
+	owed := deficit.add(loss).sub(netLoss)
+	for _, h := range plan {
+		m, lost := d.markets[h.market], h.lots.mul(lossPerLot[h.market])
+		share := owed.mul(lost).div(loss).ceil()
+		owed = owed.sub(share)
+		loss = loss.sub(lost)
+		insured := share.min(d.fund).min(of(m.InsurancePerDay).sub(m.insured))
+		d.fund = d.fund.sub(insured)
+		m.insured = m.insured.add(insured)
+		d.covered = d.covered.add(share)
+		d.seen.count(insured.sign() > 0, "bankruptcy: the fund pays")
+		d.seen.count(insured.less(share), "bankruptcy: with a haircut")
+
+		side := p.positions[h.market].closingSide()
+		takerFee := d.charge(p.account, h, share.neg())
+		makerFee := d.charge(h.to, h, share.sub(insured))
+		if lost.less(makerFee) {
+			panic("a haircut is more than the closed lots gained")
+		}
+		d.announce(p, h, side, takerFee, makerFee)
+	}
+}
+
+// charge closes one side of a handover, and takes from it an amount and its advance as far as it can.
+func (d *deleveraging) charge(a *account, h handover, amount num) (fee num) {
+	p := a.poolOf(h.market)
+	d.move(a, h.market, signed(a.positions[h.market].closingSide(), h.lots), d.markets[h.market].index)
+	due := amount.add(d.advances[p])
+	fee = due.min(d.standing(p).equity)
+	p.credit(fee.neg())
+	a.release(h.market)
+	if d.advances[p].sign() == 0 && fee.less(due) {
+		d.debtors = append(d.debtors, p)
+	}
+	d.advances[p] = due.sub(fee)
+	return fee
 }

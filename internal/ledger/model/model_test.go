@@ -28,8 +28,11 @@ var (
 var needed = []string{
 	"price: falls 90%", "price: rises tenfold", "price: stale", "funding: longs pay", "funding: shorts pay",
 	"trade: with a rebate", "trade: isolated", "probe: refused: initial margin", "action: refused: not withdrawable",
-	"liquidation: only a part is needed", "liquidation: the fund pays", "liquidation: the book is empty",
-	"deleveraging: of a solvent pool", "deleveraging: with a haircut", "fund: empty", "order: filled from a request",
+	"liquidation: only a part is needed", "liquidation: the book is empty",
+	"deleveraging: of a solvent pool",
+	"bankruptcy: with a haircut", "bankruptcy: the fund pays", "bankruptcy: the loss is passed on",
+	"probe: refused: stale", "probe: refused: open interest", "action: refused: paused",
+	"fund: empty", "order: filled from a request",
 }
 
 func TestLedgerAgreesWithModel(t *testing.T) {
@@ -131,8 +134,9 @@ func (w *world) step() {
 	w.matcher.Commit()
 	w.vote(made)
 
+	rest := w.followBankruptcies(made)
 	w.followActions(envelopes, made)
-	w.followFills(made)
+	w.followFills(rest)
 	for _, x := range made.Body.Orders {
 		w.x.seen.count(x.Request != nil, "order: filled from a request")
 	}

@@ -30,11 +30,30 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 		}
 	}
 	for id, m := range x.markets {
+		was := *m
 		x.reprice(m, id)
-		if firstIn(x.g.Rules.FundingInterval) {
+		if firstIn(x.g.Rules.FundingInterval) && !m.stale {
 			x.payFunding(m)
 		}
+		m.move = m.v.sub(was.v).sub(m.fundingTotal().sub(was.fundingTotal()))
+		band := of(was.index).mul(rate(m.Band)).floor()
+		if was.opened && band.mul(of(2)).less(of(m.index-was.index).abs()) {
+			x.pausedUntil = now + x.g.Rules.WithdrawalPause
+		}
+		m.insured = m.insured.sub(accrued(of(m.InsurancePerDay), now-before, 24*hour)).max(zero)
 	}
+	faded := accrued(x.hourlyLimit(), now-before, hour).min(x.outflow.abs())
+	x.outflow = x.outflow.sub(faded.mul(of(x.outflow.sign())))
+}
+
+const hour = 3600 * unit.Second
+
+func accrued(amount num, elapsed, period unit.Time) num {
+	return amount.mul(of(min(elapsed, period))).div(of(period)).floor()
+}
+
+func (x *exchange) hourlyLimit() num {
+	return x.custody.add(x.outflow).mul(rate(x.g.Rules.WithdrawalShare)).floor().max(of(x.g.Rules.WithdrawalFloor))
 }
 
 func (x *exchange) impact(m *market, levels []block.Level) num {
@@ -86,6 +105,7 @@ func (x *exchange) reprice(m *market, id int) {
 	if x.seen.count(m.stale, "price: stale") {
 		return
 	}
+	m.opened = true
 	slices.Sort(prices)
 	index := min(prices[(len(prices)-1)/2], m.highest())
 	x.seen.count(index <= m.index/10, "price: falls 90%")

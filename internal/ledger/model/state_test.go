@@ -36,6 +36,8 @@ type exchange struct {
 
 	fund, treasury, custody num
 	withdrawals             uint64
+	pausedUntil             unit.Time
+	outflow                 num
 	allowance               unit.Time // the shared one holds what has been earned since then
 }
 
@@ -49,10 +51,14 @@ type market struct {
 	genesis.Market
 	index   unit.Ticks
 	stale   bool
+	opened  bool
 	samples []num
 	funded  num // the sum of all payments, unrounded
 
-	v, m, i, f num // V, m, the default i, and f, at the index
+	move    num // what a long lot gained in this block
+	insured num // what the fund has paid here, and may not yet pay again
+
+	v, f num // V and f, at the index
 }
 
 type account struct {
@@ -117,14 +123,38 @@ func (a *account) flat() bool {
 
 func (x *exchange) setIndex(m *market, index unit.Ticks) {
 	m.index, m.v = index, m.value(index)
-	m.m = m.v.mul(rate(m.MaintenanceMargin)).ceil()
-	m.i = m.v.mul(rate(m.InitialMargin)).ceil()
 	m.f = m.v.mul(rate(x.g.Rules.LiquidationFee)).ceil()
 }
 
 func (m *market) value(price unit.Ticks) num { return of(price).mul(of(m.Tick)).mul(rate(m.Lot)) }
 func (m *market) highest() unit.Ticks        { return of(maxLotValue).div(m.value(1)).floor().ticks() }
 func (m *market) fundingTotal() num          { return m.funded.floor() }
+
+// tiered sums over a position's lots what each needs in its own tier.
+func (m *market) tiered(lots num, perLot func(genesis.Tier) num) (sum num) {
+	tiers := append([]genesis.Tier{{InitialMargin: m.InitialMargin, MaintenanceMargin: m.MaintenanceMargin}}, m.Tiers...)
+	for _, tier := range slices.Backward(tiers) {
+		above := lots.sub(of(tier.Above).div(m.v).floor()).max(zero)
+		sum = sum.add(above.mul(perLot(tier)))
+		lots = lots.sub(above)
+	}
+	return sum
+}
+
+func (m *market) tieredMaintenance(lots num) num {
+	return m.tiered(lots, func(t genesis.Tier) num { return m.v.mul(rate(t.MaintenanceMargin)).ceil() })
+}
+
+func (m *market) maintenance(lots num) num { return m.tieredMaintenance(lots).max(of(m.MinMargin)) }
+
+func (m *market) initial(lots num, leverage uint16) num {
+	var chosen num
+	if leverage != 0 {
+		chosen = m.v.div(of(leverage)).ceil()
+	}
+	sum := m.tiered(lots, func(t genesis.Tier) num { return m.v.mul(rate(t.InitialMargin)).ceil().max(chosen) })
+	return sum.max(of(2 * m.MinMargin))
+}
 
 func (x *exchange) openInterest(id unit.Market) (longs num) {
 	for _, a := range x.accounts {
@@ -190,14 +220,11 @@ func (x *exchange) standing(p pool) (s standing) {
 	}
 	for _, id := range p.held() {
 		m, held := x.markets[id], p.positions[id]
-		lots, i := held.size.abs(), m.i
-		if held.leverage != 0 {
-			i = m.v.div(of(held.leverage)).ceil()
-		}
+		lots := held.size.abs()
 		s.unrealised = s.unrealised.add(held.unrealised(m))
 		s.equity = s.equity.add(held.unrealised(m)).sub(held.fundingOwed(m))
-		s.maintenance = s.maintenance.add(lots.mul(m.m))
-		s.initial = s.initial.add(lots.mul(i))
+		s.maintenance = s.maintenance.add(m.maintenance(lots))
+		s.initial = s.initial.add(m.initial(lots, held.leverage))
 		s.notional = s.notional.add(lots.mul(m.v))
 		s.stale, s.live = s.stale || m.stale, s.live || !m.stale
 	}

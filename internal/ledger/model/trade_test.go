@@ -41,26 +41,46 @@ func (x *exchange) margined(a *account, id unit.Market, change num, price unit.T
 	x.move(b, id, change, price)
 	p.credit(fee.neg())
 	after := x.standing(p)
-	if need := after.initial.sub(after.equity); p.market != cross && !reduces && need.sign() > 0 {
-		if x.standing(b.cross()).withdrawable().less(need) {
-			return nil, "isolated margin"
-		}
-		b.cross().credit(need.neg())
-		p.credit(need)
-		after = x.standing(p)
+	if p.market != cross && !reduces {
+		return x.drawMargin(a, b, id, change)
 	}
 	b.release(id)
 	switch {
 	case after.equity.sign() < 0:
 		return nil, "pool below zero"
-	case x.equity(b).sign() < 0:
-		return nil, "account below zero"
 	case !after.equity.less(after.initial):
 		return b, allowed
 	case !reduces:
 		return nil, "initial margin"
 	case after.equity.div(after.maintenance).less(before.equity.div(before.maintenance)):
 		return nil, "worse margin ratio"
+	}
+	return b, allowed
+}
+
+// drawMargin finishes an isolated fill that does not reduce, and that has made b of a.
+func (x *exchange) drawMargin(a, b *account, id unit.Market, change num) (*account, verdict) {
+	p, held := b.poolOf(id), a.positions[id].size
+	before, after := x.standing(a.poolOf(id)), x.standing(p)
+	draw := after.initial.sub(after.equity)
+	if held.sign()*change.sign() < 0 {
+		closingPart := held.abs().div(change.abs())
+		if before.equity.less(before.equity.sub(after.equity).mul(closingPart)) {
+			return nil, "isolated loss beyond the margin"
+		}
+	} else if before.due() {
+		return nil, "isolated pool is due"
+	} else {
+		draw = draw.sub(before.initial.sub(before.equity).max(zero))
+	}
+	draw = draw.max(zero)
+	if x.standing(b.cross()).withdrawable().less(draw) {
+		return nil, "isolated margin"
+	}
+	b.cross().credit(draw.neg())
+	p.credit(draw)
+	if x.standing(p).due() {
+		return nil, "isolated pool is due"
 	}
 	return b, allowed
 }
@@ -85,6 +105,8 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 		return nil, "limit price"
 	case o.ReduceOnly && !a.positions[o.Market].reducedBy(change):
 		return nil, "reduce-only"
+	case !m.opened || m.stale && !a.positions[o.Market].reducedBy(change):
+		return nil, "stale"
 	case of(m.index).mul(rate(m.Band)).floor().less(cheated):
 		return nil, "band"
 	}
@@ -136,7 +158,8 @@ func (x *exchange) try(maker, taker *envelope.Excerpt, lots unit.Lots) (settle f
 	for _, after := range []*account{a, b} {
 		longs = longs.add(after.positions[id].size.max(zero)).sub(x.accounts[after.address].positions[id].size.max(zero))
 	}
-	if of(maxOpenInterest).less(longs) {
+	overCap := of(maxOpenInterest).less(longs) || of(m.OpenInterestCap).less(longs.mul(m.v))
+	if overCap && x.openInterest(id).less(longs) {
 		return nil, "open interest"
 	}
 	return func() block.Fill {

@@ -62,6 +62,12 @@ func (d dice) genesis() *genesis.Genesis {
 	}
 	scale := pick(d, 1000*unit.USD, 1e6*unit.USD, 1e9*unit.USD, maxCustody/unit.Micros(len(owners)+1))
 	g.Insurance = pick(d, 0, 0, scale/100, scale)
+	r.PauseDeficit = pick(d, r.PauseDeficit, scale)
+	r.WithdrawalPause = pick(d, 0, 10*unit.Second, r.WithdrawalPause)
+	r.WithdrawalFloor = pick(d, scale/50, r.WithdrawalFloor, maxCustody)
+	for i := range g.Markets {
+		d.boundRisk(&g.Markets[i], scale)
+	}
 	for i := range owners {
 		g.Accounts = append(g.Accounts, genesis.Account{Address: owners[i].address, Collateral: scale / upTo(d, unit.Micros(30))})
 	}
@@ -75,6 +81,20 @@ func (d dice) genesis() *genesis.Genesis {
 		}
 	}
 	return g
+}
+
+// boundRisk gives a market bounds that accounts with money of that scale will meet.
+func (d dice) boundRisk(m *genesis.Market, scale unit.Micros) {
+	m.MinMargin = pick(d, 0, unit.USD, unit.USD, min(scale/100, maxLotValue))
+	m.OpenInterestCap = pick(d, scale, min(20*scale, maxCustody), maxCustody, maxCustody)
+	m.InsurancePerDay = pick(d, 0, scale/1000, scale)
+	tier := genesis.Tier{InitialMargin: m.InitialMargin, MaintenanceMargin: m.MaintenanceMargin}
+	for range d.IntN(3) {
+		tier.Above += upTo(d, scale)
+		tier.InitialMargin = min(unit.Million, tier.InitialMargin*pick[unit.Decimal](d, 1, 2, 3))
+		tier.MaintenanceMargin = min(tier.InitialMargin, tier.MaintenanceMargin*pick[unit.Decimal](d, 1, 2, 3))
+		m.Tiers = append(m.Tiers, tier)
+	}
 }
 
 func (d dice) market(name string) genesis.Market {
