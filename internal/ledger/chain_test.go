@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -123,7 +124,9 @@ func (c *chain) sweep(m unit.Market, side unit.Side, limit unit.Ticks, take func
 
 func (c *chain) seal() *ledger.Result {
 	c.draft.Liquidate(func(l *ledger.Liquidation) {
-		c.sweep(l.Market, l.Side, l.Limit, func(maker *order) (unit.Lots, refusal.Code) { return l.Fill(&maker.Excerpt, maker.left) })
+		// Each fill sets a new limit, so Fill is left to refuse the makers beyond it.
+		anyPrice := map[unit.Side]unit.Ticks{unit.Buy: math.MaxInt64, unit.Sell: 0}[l.Side]
+		c.sweep(l.Market, l.Side, anyPrice, func(maker *order) (unit.Lots, refusal.Code) { return l.Fill(&maker.Excerpt, maker.left) })
 	})
 	c.book = slices.DeleteFunc(c.book, func(o *order) bool { return o.left == 0 })
 	return c.draft.Seal()

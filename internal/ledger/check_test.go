@@ -39,6 +39,7 @@ func holding(name string, collateral unit.Micros, size unit.Lots) genesis.Accoun
 // matches are a trade, a liquidation of weak, and then weak's deleveraging.
 func busyBlock(t testing.TB) (*chain, *ledger.Result) {
 	g := testkit.Genesis(4, 2, "ana", "ben")
+	g.Rules.LiquidationGrace = 0
 	g.Insurance = 1000 * unit.USD
 	g.Accounts = append(g.Accounts, holding("weak", 1010*unit.USD, 1000), holding("short", 1000*unit.USD, -600), holding("safer", 9000*unit.USD, -400))
 	c := newChain(t, g)

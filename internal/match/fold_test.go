@@ -44,13 +44,16 @@ func (w *wash) second(trades int, envelopes ...*envelope.Envelope) int {
 		w.orders(0, trades, envelope.Order{Side: w.side, Price: 100_000, Size: 1}),
 		w.orders(1, trades, envelope.Order{Side: w.side.Opposite(), Price: 100_000, Size: 1}))
 	w.height++
-	r, _ := w.follow(Input{Height: w.height, Time: w.timeOf(w.height), Cut: w.state.Cut(), Envelopes: envelopes})
+	now := w.timeOf(w.height)
+	reports := testkit.Reports(w.genesis, now)
+	r, _ := w.follow(Input{Height: w.height, Time: now, Cut: w.state.Cut(), Reports: reports, Envelopes: envelopes})
 	return len(r.Fills)
 }
 
 func TestWashTradesLeaveNoRecordsButBetweenOpenOrders(t *testing.T) {
 	const seconds, trades, keptEvery = 600, 20, 20
 	w := newWash()
+	w.second(0) // the validator's price report is a record too
 	idle, most := w.state.Records(), 0
 	for i := range seconds {
 		var kept []*envelope.Envelope

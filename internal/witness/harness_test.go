@@ -51,6 +51,7 @@ func newNetwork(t *testing.T) *network {
 	const size = 4
 	n := &network{T: t, genesis: testkit.Genesis(size, 1, "ana", "ben"), orders: meshtest.New(t, size)}
 	n.genesis.Rules.BlockInterval = 10 * unit.Millisecond
+	n.genesis.Rules.ReportLife = 3600 * unit.Second // one report lasts the test
 	control := meshtest.New(t, size)
 	for i := range size {
 		n.genesis.Validators[i].Key = signature.KeyOf(control.Keys[i])
@@ -85,7 +86,22 @@ func newNetwork(t *testing.T) *network {
 			meshtest.Eventually(t, "the meshes connect", func() bool { return peer == i/2 || m.Connected(peer) })
 		}
 	}
+	n.reportPrices()
 	return n
+}
+
+// reportPrices gives every validator everyone's report, since no market trades before it has an index.
+func (n *network) reportPrices() {
+	for _, v := range n.validators {
+		v.gossip.Report([]unit.Ticks{n.genesis.Markets[0].StartPrice()})
+	}
+	for _, v := range n.validators {
+		meshtest.Eventually(n, "the reports arrive", func() bool {
+			head := v.Head.Load()
+			span, _ := v.gossip.Read(n.Context(), head.State.Cut(), v.choose(head), v.Self)
+			return len(span.Reports) == len(n.validators)
+		})
+	}
 }
 
 // send publishes one action through a validator, and waits until the listed ones hold it.

@@ -18,6 +18,8 @@ type accounts struct {
 	insurance, treasury, custody unit.Micros
 	deposits                     map[uint64]bool // by number
 	withdrawals                  uint64
+	outflow                      unit.Micros              // recent withdrawals less recent deposits
+	advances                     map[*account]unit.Micros // to bankrupt accounts, ahead of their haircuts
 
 	// What validators served at the end, by the height that each answer names.
 	servedAccounts map[unit.Height][]*halyardv1.GetAccountResponse
@@ -44,6 +46,7 @@ func (s standing) due() bool { return s.equity < s.maintenance }
 func newAccounts(c *checker) (*accounts, error) {
 	l := &accounts{
 		prices: newPrices(c), byAddress: map[unit.Address]*account{}, deposits: map[uint64]bool{},
+		advances:  map[*account]unit.Micros{},
 		insurance: c.Genesis.Insurance, custody: c.Genesis.Insurance,
 	}
 	for _, start := range c.Genesis.Accounts {
@@ -53,6 +56,7 @@ func newAccounts(c *checker) (*accounts, error) {
 		for _, p := range start.Positions {
 			m := &l.markets[p.Market]
 			a.positions[p.Market] = position{size: p.Size, cost: unit.Micros(p.Size) * m.value(m.index)}
+			m.openInterest += max(0, p.Size)
 		}
 	}
 	return l, l.readBalances()
@@ -74,8 +78,9 @@ func (l *accounts) standing(a *account) standing {
 			m, size := &l.markets[i], unit.Micros(p.size)
 			s.unrealised += size*m.lot - p.cost
 			s.equity -= size * (m.funding - p.funding)
-			s.maintenance += abs(size) * m.maintenance
-			s.initial += abs(size) * m.initial
+			maintenance, initial := m.margins(abs(p.size))
+			s.maintenance += maintenance
+			s.initial += initial
 		}
 	}
 	s.equity += s.unrealised
@@ -88,9 +93,18 @@ func (l *accounts) apply(b *contents, resting *book) {
 		l.expect(Conserved, len(b.fills)+len(b.withdrawals) == 0, b.height, "a reset moved money")
 		return
 	}
+	elapsed, wasHeld := b.Header.Time-l.time, l.held
 	l.open(b)
+	l.renewLimits(elapsed)
+	trades := l.closeBankrupt(b)
+	settling := wasHeld || l.held
+	custody := l.custody
 	l.transfer(b)
-	trades := 0
+	if settling {
+		l.expect(Margin, trades == len(b.fills) && l.custody == custody, b.height, "money moved while bankruptcies were open")
+		l.listDue()
+		return
+	}
 	for ; trades < len(b.fills) && b.fills[trades].Kind == block.Trade; trades++ {
 		l.trade(b.height, trades, &b.fills[trades])
 	}
@@ -117,6 +131,7 @@ func (l *accounts) transfer(b *contents) {
 			l.deposits[action.Number] = true
 			l.account(action.Address).balance += action.Amount
 			l.custody += action.Amount
+			l.outflow -= action.Amount
 		} else {
 			receipts = append(receipts, l.withdraw(b.height, x))
 		}
@@ -135,16 +150,29 @@ func (l *accounts) withdraw(h unit.Height, x *envelope.Excerpt) block.Withdrawal
 	}
 	l.expect(Margin, amount <= s.equity-s.initial-max(0, s.unrealised) && !stale, h,
 		"%v withdrew %v with %+v; stale prices: %v", a.address, amount, s, stale)
-	paid := amount
-	if gap := -l.insurance - l.treasury; gap > 0 {
-		share := times(amount, l.custody)
-		paid = unit.Micros(share.Div(share, big.NewInt(int64(l.custody+gap))).Int64())
-	}
+	l.expect(Margin, l.time >= l.pausedUntil && l.outflow+amount <= l.hourlyLimit(), h,
+		"%v withdrew %v at %d, with withdrawals paused until %d and %v gone lately", a.address, amount, l.time, l.pausedUntil, l.outflow)
 	a.balance -= amount
-	l.insurance += amount - paid
-	l.custody -= paid
+	l.custody -= amount
+	l.outflow += amount
 	l.withdrawals++
-	return block.Withdrawal{Number: l.withdrawals, Account: a.address, ID: x.ID(), Amount: paid, Destination: x.Action.Account.Destination}
+	return block.Withdrawal{Number: l.withdrawals, Account: a.address, ID: x.ID(), Amount: amount, Destination: x.Action.Account.Destination}
+}
+
+func (l *accounts) hourlyLimit() unit.Micros {
+	rules := &l.Genesis.Rules
+	return max(rules.WithdrawalFloor, scaled(l.custody+l.outflow, rules.WithdrawalShare, unit.Million))
+}
+
+// renewLimits lets time restore what may be withdrawn, and what the fund may pay.
+func (l *accounts) renewLimits(elapsed unit.Time) {
+	const hour, day = 3600 * unit.Second, 24 * 3600 * unit.Second
+	faded := scaled(l.hourlyLimit(), min(elapsed, hour), hour)
+	l.outflow -= max(-faded, min(faded, l.outflow))
+	for i := range l.markets {
+		m := &l.markets[i]
+		m.insured = max(0, m.insured-scaled(m.InsurancePerDay, min(elapsed, day), day))
+	}
 }
 
 // known reports whether f is in a market that exists.
@@ -161,12 +189,16 @@ func (l *accounts) trade(h unit.Height, sequence int, f *block.Fill) {
 		return
 	}
 	m := &l.markets[f.Market]
+	openInterest := m.openInterest
 	if abs(f.Price-m.index) > m.reach(m.Band) {
 		l.broke(Margin, h, "fill %d, at %d, is outside the band around %d", sequence, f.Price, m.index)
 	}
 	l.tradeSide(h, sequence, f, f.Maker, f.TakerSide.Opposite(), m.MakerFee)
 	l.tradeSide(h, sequence, f, f.Taker, f.TakerSide, m.TakerFee)
 	l.shareFees(f.Maker.Fee + f.Taker.Fee)
+	if m.openInterest > openInterest && m.openInterest > unit.Lots(m.OpenInterestCap/m.lot) {
+		l.broke(Margin, h, "fill %d takes %s to %d lots of open interest, over its cap", sequence, m.Name, m.openInterest)
+	}
 }
 
 func (l *accounts) shareFees(fees unit.Micros) {
@@ -185,6 +217,9 @@ func (l *accounts) tradeSide(h unit.Height, sequence int, f *block.Fill, party b
 	if l.fails(Margin, after.equity >= after.initial ||
 		reduced && times(after.equity, before.maintenance).Cmp(times(before.equity, after.maintenance)) >= 0) {
 		l.broke(Margin, h, "fill %d takes %v from %+v to %+v", sequence, party.Account, before, after)
+	}
+	if m := &l.markets[f.Market]; !m.opened || m.stale && !reduced {
+		l.broke(Margin, h, "fill %d is at a stale price, and its market is not open or it adds to %v's risk", sequence, party.Account)
 	}
 	if o := l.trader(party.Account).order(party.Order); o != nil && o.reduceOnly && !reduced {
 		l.broke(WithinOrder, h, "fill %d does not reduce, but %v may do nothing else", sequence, o)
@@ -205,6 +240,7 @@ func (l *accounts) settle(h unit.Height, sequence int, f *block.Fill, party bloc
 	}
 	a.balance += next.cost - paid - unit.Micros(p.size)*(m.funding-p.funding) - party.Fee
 	a.positions[f.Market] = next
+	m.openInterest += max(0, next.size) - max(0, p.size)
 	if after = l.standing(a); l.fails(Solvent, after.equity >= 0) {
 		l.broke(Solvent, h, "fill %d, %+v, leaves %v with equity of %v", sequence, *f, a.address, after.equity)
 	}

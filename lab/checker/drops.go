@@ -53,5 +53,8 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 func (l *accounts) surelyCovers(a *account, o *order) bool {
 	m, s := &l.markets[o.market], l.standing(a)
 	fee := shareOf(m.value(max(o.price, m.index+m.reach(m.Band))), max(m.MakerFee, m.TakerFee))
-	return s.equity-s.initial >= unit.Micros(o.size-o.filled)*(m.initial+m.value(abs(o.price-m.index))+fee)
+	lots, held := o.size-o.filled, abs(a.positions[o.market].size)
+	_, initial := m.margins(held + lots)
+	_, initialNow := m.tieredMargins(held)
+	return s.equity-s.initial >= initial-initialNow+unit.Micros(lots)*(m.value(abs(o.price-m.index))+fee)
 }

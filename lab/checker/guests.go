@@ -39,6 +39,7 @@ func (l *accounts) guestAction(h unit.Height, x *envelope.Excerpt) []block.Withd
 	case envelope.Deposit:
 		l.account(action.Address).balance += action.Amount
 		l.custody += action.Amount
+		l.outflow -= action.Amount
 	case envelope.Transfer:
 		l.account(x.Account).balance -= action.Amount
 		l.account(action.Address).balance += action.Amount

@@ -19,26 +19,16 @@ type closing struct {
 	closed, took map[*account]bool
 	liquidations int
 
-	// Whom the last deleveraging was of, and twice the shortfall that its turn has yet to make up.
-	turn      *account
-	shortfall unit.Micros
+	// The position that the last deleveraging was of, and how many more of its lots may go.
+	turn       *account
+	turnMarket unit.Market
+	turnLots   unit.Lots
 }
 
 // liquidate applies and checks the fills that follow a block's trades.
 func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 	c := closing{accounts: l, height: b.height, listed: map[*account]bool{}, closed: map[*account]bool{}, took: map[*account]bool{}}
-	var due [parts][]*account
-	inParts(func(part int) {
-		for _, a := range share(l.all, part) {
-			if l.liable(a) {
-				due[part] = append(due[part], a)
-				a.overdue++
-			} else {
-				a.overdue = 0
-			}
-		}
-	})
-	for _, a := range slices.Concat(due[:]...) {
+	for _, a := range l.listDue() {
 		c.listed[a] = true
 	}
 	for i := trades; i < len(b.fills); i++ {
@@ -54,6 +44,31 @@ func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 	}
 }
 
+// listDue finds the accounts to liquidate, and counts how long each has waited.
+func (l *accounts) listDue() []*account {
+	return l.accountsThat(func(a *account) bool {
+		if l.liable(a) {
+			a.overdue++
+		} else {
+			a.overdue = 0
+		}
+		return a.overdue > 0
+	})
+}
+
+// accountsThat tests all accounts, several at a time.
+func (l *accounts) accountsThat(test func(*account) bool) []*account {
+	var found [parts][]*account
+	inParts(func(part int) {
+		for _, a := range share(l.all, part) {
+			if test(a) {
+				found[part] = append(found[part], a)
+			}
+		}
+	})
+	return slices.Concat(found[:]...)
+}
+
 // liable reports whether a is due, with a position in a market that is not stale.
 func (l *accounts) liable(a *account) bool {
 	if !l.standing(a).due() {
@@ -67,9 +82,13 @@ func (l *accounts) liable(a *account) bool {
 	return false
 }
 
-// limit is the worst price at which a liquidation trades on a side.
-func (m *market) limit(side unit.Side) unit.Ticks {
-	return m.index + unit.Ticks(side.Signed(1))*m.reach(min(m.MaintenanceMargin, m.Band))
+// limit is the worst price at which an account that stands as s is liquidated on a side.
+func (m *market) limit(side unit.Side, s standing) unit.Ticks {
+	reach := m.reach(m.MaintenanceMargin)
+	if s.due() && s.maintenance > 0 {
+		reach = scaled(reach, s.equity, s.maintenance)
+	}
+	return m.index + unit.Ticks(side.Signed(1))*min(reach, m.reach(m.Band))
 }
 
 func (c *closing) fill(sequence int, f *block.Fill) {
@@ -78,10 +97,9 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 	grounds := c.grounds(f, a, before)
 	c.checkSize(sequence, f, a, before)
 	if f.Kind == block.Deleverage {
-		left, reduced := c.settle(c.height, sequence, f, f.Maker, f.TakerSide.Opposite())
+		_, reduced := c.settle(c.height, sequence, f, f.Maker, f.TakerSide.Opposite())
 		grounds = grounds && reduced
-		c.insurance += f.Maker.Fee
-		c.checkHaircut(sequence, f, before, left)
+		c.expect(Fees, f.Maker.Fee == 0, c.height, "fill %d takes a haircut of %v for a solvent account", sequence, f.Maker.Fee)
 	} else {
 		c.tradeSide(c.height, sequence, f, f.Maker, f.TakerSide.Opposite(), max(0, m.MakerFee))
 		c.shareFees(f.Maker.Fee)
@@ -92,32 +110,45 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 	c.expect(OnlyDue, grounds && reduced, c.height, "fill %d, %+v, has no grounds: index %d, %+v, overdue by %d blocks",
 		sequence, *f, m.index, before, a.overdue)
 	charge := min(unit.Micros(f.Size)*m.perLot(c.Genesis.Rules.LiquidationFee), after.equity+f.Taker.Fee)
-	c.expect(Fees, f.Taker.Fee == charge, c.height, "fill %d charges %v %v, not %v", sequence, a.address, f.Taker.Fee, charge)
+	c.expect(Fees, f.Taker.Fee == charge && charge >= 0, c.height, "fill %d charges %v %v, not %v", sequence, a.address, f.Taker.Fee, charge)
 	c.closed[a], c.took[maker] = true, true
 }
 
 // checkSize checks that f closes no lot more than is needed to restore a, which stands as s.
 func (c *closing) checkSize(sequence int, f *block.Fill, a *account, s standing) {
-	m, shortfall := &c.markets[f.Market], 3*s.maintenance-2*s.equity
+	m := &c.markets[f.Market]
 	loss := m.value(f.Price-m.index) * unit.Micros(f.TakerSide.Signed(1))
-	gain := 3*m.maintenance - 2*(m.perLot(c.Genesis.Rules.LiquidationFee)+loss)
+	most := m.lotsToRestore(abs(a.positions[f.Market].size), s, m.perLot(c.Genesis.Rules.LiquidationFee)+loss)
 	if f.Kind == block.Deleverage {
-		if c.turn != a {
-			c.turn, c.shortfall = a, 3*s.maintenance-2*max(0, s.equity)
+		if c.turn == a && c.turnMarket == f.Market {
+			most = c.turnLots
 		}
-		shortfall = c.shortfall
-		c.shortfall -= unit.Micros(f.Size) * gain
+		c.turn = a
+		c.turnMarket = f.Market
+		c.turnLots = most - f.Size
 	}
-	c.expect(OnlyDue, gain <= 0 || unit.Micros(f.Size-1)*gain < shortfall, c.height,
-		"fill %d, %+v, closes more than it must: each lot makes up %v of %v", sequence, *f, gain/2, shortfall/2)
+	c.expect(OnlyDue, f.Size <= most, c.height, "fill %d, %+v, closes more than it must, which is %d lots", sequence, *f, most)
 }
 
-// checkHaircut checks that the counterparty of a deleveraging pays only for a bankrupt, and only
-// what the fund cannot; and that it is paid only what makes it whole.
-func (c *closing) checkHaircut(sequence int, f *block.Fill, takerBefore, makerAfter standing) {
-	haircut, fund := f.Maker.Fee, c.insurance+f.Taker.Fee
-	c.expect(Fees, haircut == 0 || haircut > 0 && takerBefore.equity <= 0 && fund <= 0 || haircut < 0 && makerAfter.equity == 0, c.height,
-		"fill %d takes a haircut of %v for an account with %v, and leaves the fund with %v", sequence, haircut, takerBefore.equity, fund)
+// lotsToRestore is how many of the held lots must close, at a cost for each, to bring an
+// account that stands as s to 1.5 times its maintenance margin.
+func (m *market) lotsToRestore(held unit.Lots, s standing, cost unit.Micros) unit.Lots {
+	left, shortfall := held, 3*s.maintenance-2*s.equity // in halves of a micro
+	for _, t := range slices.Backward(m.tiers) {
+		lots, gain := max(0, left-t.above), 3*t.maintenance-2*cost
+		if shortfall <= 0 {
+			break
+		}
+		if gain > 0 {
+			lots = min(lots, unit.Lots((shortfall+gain-1)/gain))
+		}
+		left -= lots
+		shortfall -= unit.Micros(lots) * gain
+	}
+	if maintenance, _ := m.tieredMargins(left); maintenance < m.MinMargin {
+		return held
+	}
+	return held - left
 }
 
 // grounds reports whether f may take a's position, a standing as s.
@@ -127,11 +158,10 @@ func (c *closing) grounds(f *block.Fill, a *account, s standing) bool {
 	owing := c.listed[a] && (s.due() || c.closed[a] && 2*s.equity < 3*s.maintenance)
 	switch f.Kind {
 	case block.Liquidation:
-		return owing && !m.stale && f.TakerSide.Accepts(m.limit(f.TakerSide), f.Price)
+		return owing && !m.stale && f.TakerSide.Accepts(m.limit(f.TakerSide, s), f.Price)
 	case block.Deleverage:
-		// Its size is fixed before its first fill. And one that took a position but could
-		// not pay its haircut joins the list.
-		ripe := c.closed[a] || c.took[a] && s.due() || owing && c.pastGrace(a, s)
+		// Each position's size is fixed before its first fill.
+		ripe := c.turn == a || owing && c.pastGrace(a, s)
 		return ripe && !m.stale && f.Price == m.index
 	}
 	return false
@@ -155,7 +185,7 @@ func (c *closing) checkDealtWith(a *account, resting *book, room int) {
 	}
 }
 
-// buyer is a resting order that could take some position of a's with no help from the fund, or nil.
+// buyer is a resting order that could take some position of a's, or nil.
 func (c *closing) buyer(a *account, s standing, resting *book) *order {
 	for i, p := range a.positions {
 		m, side := &c.markets[i], unit.Sell
@@ -166,7 +196,7 @@ func (c *closing) buyer(a *account, s standing, resting *book) *order {
 			side = unit.Buy
 		}
 		o := resting.best(unit.Market(i), side.Opposite())
-		if o != nil && side.Accepts(m.limit(side), o.price) && s.equity >= unit.Micros(abs(p.size))*m.value(abs(o.price-m.index)) {
+		if o != nil && side.Accepts(m.limit(side, s), o.price) {
 			return o
 		}
 	}

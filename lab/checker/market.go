@@ -14,10 +14,15 @@ import (
 // A market is the model of one market's index and funding, as docs/trading.md gives them.
 type market struct {
 	*genesis.Market
-	index unit.Ticks
-	stale bool
-	// One lot at the index: its value and its margins.
-	lot, maintenance, initial unit.Micros
+	index  unit.Ticks
+	stale  bool
+	opened bool        // it has had an index from the validators
+	lot    unit.Micros // one lot's value at the index
+	tiers  []tier      // at the index, lowest first; the first is the market's own margins
+
+	openInterest unit.Lots
+	move         unit.Micros // what a long lot gained when prices last changed
+	insured      unit.Micros // what the fund has paid here, and may not yet pay again
 
 	funding           unit.Micros // F
 	accrued           big.Int     // F before it is divided and rounded
@@ -26,7 +31,33 @@ type market struct {
 
 func (m *market) moveTo(index unit.Ticks) {
 	m.index, m.lot = index, m.value(index)
-	m.maintenance, m.initial = m.perLot(m.MaintenanceMargin), m.perLot(m.InitialMargin)
+	m.tiers = []tier{{0, m.perLot(m.MaintenanceMargin), m.perLot(m.InitialMargin)}}
+	for _, t := range m.Tiers {
+		m.tiers = append(m.tiers, tier{unit.Lots(t.Above / m.lot), m.perLot(t.MaintenanceMargin), m.perLot(t.InitialMargin)})
+	}
+}
+
+// A tier is the margins of each lot of a position beyond so many.
+type tier struct {
+	above                unit.Lots
+	maintenance, initial unit.Micros
+}
+
+// tieredMargins is those of a position before the least margin is applied.
+func (m *market) tieredMargins(lots unit.Lots) (maintenance, initial unit.Micros) {
+	for _, t := range slices.Backward(m.tiers) {
+		within := max(0, lots-t.above)
+		maintenance += unit.Micros(within) * t.maintenance
+		initial += unit.Micros(within) * t.initial
+		lots -= within
+	}
+	return maintenance, initial
+}
+
+// margins is those of a position of at least one lot.
+func (m *market) margins(lots unit.Lots) (maintenance, initial unit.Micros) {
+	maintenance, initial = m.tieredMargins(lots)
+	return max(maintenance, m.MinMargin), max(initial, 2*m.MinMargin)
 }
 
 // value is one lot's worth at a price.
@@ -49,6 +80,12 @@ func shareOf(amount unit.Micros, share unit.Decimal) unit.Micros {
 func times[A, B ~int64](a A, b B) *big.Int {
 	product := big.NewInt(int64(a))
 	return product.Mul(product, big.NewInt(int64(b)))
+}
+
+// scaled is floor(amount × part / whole), for whole above 0.
+func scaled[A, B ~int64](amount A, part, whole B) A {
+	product := times(amount, part)
+	return A(product.Div(product, big.NewInt(int64(whole))).Int64())
 }
 
 func abs[N ~int64](n N) N { return max(n, -n) }
@@ -75,16 +112,21 @@ func (m *market) payFunding(rules *genesis.Rules) {
 // prices is the model of all markets.
 type prices struct {
 	*checker
-	markets []market
-	reports []block.Report // each validator's latest
-	time    unit.Time      // of the last cut
+	markets     []market
+	reports     []block.Report // each validator's latest
+	time        unit.Time      // of the last cut
+	held        bool           // the last block had no room for all its bankruptcies, so prices stand
+	pausedUntil unit.Time      // of withdrawals
 }
 
 const samplesPerInterval = 60
 
 func newPrices(c *checker) prices {
 	g := c.Genesis
-	p := prices{c, make([]market, len(g.Markets)), make([]block.Report, len(g.Validators)), unit.TimeOf(g.Time)}
+	p := prices{
+		checker: c, time: unit.TimeOf(g.Time),
+		markets: make([]market, len(g.Markets)), reports: make([]block.Report, len(g.Validators)),
+	}
 	for i := range p.markets {
 		p.markets[i] = market{Market: &g.Markets[i], stale: true}
 		p.markets[i].moveTo(g.Markets[i].StartPrice())
@@ -110,10 +152,27 @@ func (p *prices) open(b *contents) {
 		if sample && !m.stale {
 			m.sample(impacts[i], rules.MaxPremium)
 		}
-		p.setIndex(b.height, i)
-		if pay {
+		if !p.held {
+			p.move(b.height, i, pay)
+		}
+	}
+}
+
+// move sets a market's index, and pays its funding if that is due.
+func (p *prices) move(h unit.Height, number unit.Market, fundingDue bool) {
+	m, rules := &p.markets[number], &p.Genesis.Rules
+	lot, funding, index, opened := m.lot, m.funding, m.index, m.opened
+	leap := 2 * m.reach(m.Band)
+	p.setIndex(h, number)
+	if !m.stale {
+		m.opened = true
+		if fundingDue {
 			m.payFunding(rules)
 		}
+	}
+	m.move = m.lot - lot - (m.funding - funding)
+	if opened && abs(m.index-index) > leap {
+		p.pausedUntil = p.time + rules.WithdrawalPause
 	}
 }
 

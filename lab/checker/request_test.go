@@ -69,6 +69,7 @@ func (s *story) request(label string, patience unit.Time, action envelope.Action
 func newWalletStory(t *testing.T) *story {
 	s := newStory(t, func(g *genesis.Genesis) {
 		g.Rules.MaxLifetime = unit.Height((g.Rules.NonceAhead + 4*interval) / g.Rules.BlockInterval)
+		g.Rules.WithdrawalPause = 0 // the wallet withdraws soon after the story's crash
 		g.Accounts = append(g.Accounts, genesis.Account{Address: wallet.Address(), Collateral: 100_000 * unit.USD})
 	})
 	s.matcher = match.New(s.genesis)
