@@ -19,19 +19,16 @@ var stormCount = flag.Int("storms", 8, "how many random histories of 50 blocks t
 // TestStorms plays random blocks through violent prices, at ordinary amounts and
 // at the limits. The chain has each one checked, audited and loaded back.
 func TestStorms(t *testing.T) {
-	kinds, indebted := map[block.FillKind]int{}, 0
+	kinds := map[block.FillKind]int{}
 	for seed := range *stormCount {
 		s := newStorm(t, uint64(seed))
 		for range 50 {
 			for _, f := range s.step().Fills {
 				kinds[f.Kind]++
 			}
-			if s.state.Funds().Insurance < 0 {
-				indebted++
-			}
 		}
 	}
-	t.Logf("fills %v; the fund was in debt after %d blocks", kinds, indebted)
+	t.Logf("fills %v", kinds)
 	if len(kinds) < 3 {
 		t.Errorf("the storms made only %v", kinds)
 	}
@@ -129,7 +126,7 @@ func (s *storm) randomOrder() envelope.Order {
 	}
 }
 
-// checkPools requires that no pool that could be closed is left bankrupt.
+// checkPools requires that no pool is left bankrupt.
 func (s *storm) checkPools(r *ledger.Result) {
 	for address := range s.state.Addresses() {
 		v, _ := s.state.View(address)
@@ -141,7 +138,7 @@ func (s *storm) checkPools(r *ledger.Result) {
 					continue // too large to add up from a view
 				}
 			}
-			if p.Size != 0 && !s.state.Stale(p.Market) && equity < 0 {
+			if p.Size != 0 && equity < 0 {
 				s.t.Fatalf("block %d with fills %+v leaves %+v bankrupt", s.height, r.Fills, v)
 			}
 		}
