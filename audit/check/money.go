@@ -56,11 +56,16 @@ func (a *account) pool(value int64) int64 {
 	return a.equity(value)
 }
 
+// initial knows no tiers: the guests' money is far below the first.
 func (c *checker) initial(a *account, value int64) int64 {
-	if a.leverage != 0 {
-		return abs(a.size) * ((value + a.leverage - 1) / a.leverage)
+	if a.size == 0 {
+		return 0
 	}
-	return abs(a.size) * shareOf(value, c.market.InitialMargin)
+	perLot := shareOf(value, c.market.InitialMargin)
+	if a.leverage != 0 {
+		perLot = (value + a.leverage - 1) / a.leverage
+	}
+	return max(abs(a.size)*perLot, 2*int64(c.market.MinMargin))
 }
 
 func abs(n int64) int64 { return max(n, -n) }
@@ -107,17 +112,21 @@ func (c *checker) trade(a *account, o *action, f wire.Fill, sells bool, fee int6
 
 	index, known := c.index[h]
 	value := c.market.Value(index)
+	var stillLacking int64 // an isolated pool that grows draws nothing for what its old lots lack
+	if a.isolated && before.size*change > 0 {
+		stillLacking = max(0, c.initial(&before, value)-before.pool(value))
+	}
 	if a.isolated {
 		a.margin += a.cost - paid - fee
 		if a.size == 0 {
 			a.margin, a.unsure = 0, false
 		} else if !reduced {
-			a.margin, a.unsure = a.margin+max(0, c.initial(a, value)-a.pool(value)), a.unsure || !known
+			a.margin, a.unsure = a.margin+max(0, c.initial(a, value)-a.pool(value)-stillLacking), a.unsure || !known
 		}
 	}
 	if known && !a.unsure {
 		healthier := reduced && (a.size == 0 || mulDiv(a.pool(value), abs(before.size), abs(a.size)) >= before.pool(value))
-		c.expect(Solvent, a.pool(value) >= 0 && a.equity(value) >= 0 && (a.pool(value) >= c.initial(a, value) || healthier),
+		c.expect(Solvent, a.pool(value) >= 0 && a.equity(value) >= 0 && (a.pool(value)+stillLacking >= c.initial(a, value) || healthier),
 			"height %d fills %v, leaving equity of %d for a margin of %d", h, o, a.pool(value), c.initial(a, value))
 	}
 	return reduced

@@ -66,6 +66,7 @@ type Market struct {
 	Tick, Lot, Price  Decimal
 	InitialMargin     Decimal `json:"initial_margin"`
 	MaintenanceMargin Decimal `json:"maintenance_margin"`
+	MinMargin         Decimal `json:"min_margin"`
 	MakerFee          Decimal `json:"maker_fee"`
 	TakerFee          Decimal `json:"taker_fee"`
 }

@@ -82,6 +82,10 @@ func (x *exchange) GetMarkets(context.Context, *connect.Request[pb.GetMarketsReq
 	funds := state.Funds()
 	response := &pb.GetMarketsResponse{
 		Height: uint64(height), InsuranceFund: funds.Insurance.String(), Treasury: funds.Treasury.String(), Custody: funds.Custody.String(),
+		WithdrawalRoom: funds.WithdrawalRoom.String(), Settling: funds.Settling,
+	}
+	if state.Time() < funds.WithdrawalsResume {
+		response.WithdrawalsPausedUntil = int64(funds.WithdrawalsResume)
 	}
 	for i := range x.genesis.Markets {
 		m, view := &x.genesis.Markets[i], state.Market(unit.Market(i))
@@ -92,9 +96,20 @@ func (x *exchange) GetMarkets(context.Context, *connect.Request[pb.GetMarketsReq
 			Band: m.Band.String(), MakerFee: m.MakerFee.String(), TakerFee: m.TakerFee.String(),
 			FundingRate: view.FundingRate.String(), NextFundingTime: int64(view.NextFunding),
 			Premium: view.Premium.String(), LastPremium: view.LastPremium.String(),
+			OpenInterestCap: m.OpenInterestCap.String(), Tiers: describeTiers(m), MinMargin: m.MinMargin.String(),
+			InsuranceAvailable: view.Insured.String(),
 		})
 	}
 	return connect.NewResponse(response), nil
+}
+
+func describeTiers(m *genesis.Market) (tiers []*pb.MarginTier) {
+	for _, t := range m.Tiers {
+		tiers = append(tiers, &pb.MarginTier{
+			Above: t.Above.String(), InitialMargin: t.InitialMargin.String(), MaintenanceMargin: t.MaintenanceMargin.String(),
+		})
+	}
+	return tiers
 }
 
 func (x *exchange) GetAccount(ctx context.Context, request *connect.Request[pb.GetAccountRequest]) (*connect.Response[pb.GetAccountResponse], error) {

@@ -21,6 +21,7 @@ var stockTexts = map[refusal.Code]string{
 	refusal.OffTick:            "Price must be divisible by tick size.",
 	refusal.BadSize:            "Order has invalid size.",
 	refusal.OrderClosed:        "Order was never placed, already canceled, or filled.",
+	refusal.OpenInterestCap:    "Cannot increase position when open interest is at cap.",
 	refusal.RateLimited:        "Too many cumulative requests sent.",
 }
 

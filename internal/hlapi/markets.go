@@ -3,28 +3,48 @@ package hlapi
 import (
 	"encoding/json"
 
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func (s *Server) coin(m unit.Market) string { return s.genesis.Markets[m].Name }
 
-// meta lists the markets; an asset's id is its index. Margin does not vary with
-// a position's size, so each table has one tier, and goes by its leverage.
+// firstTieredTable is the lowest id of a margin table with tiers. Clients take an id
+// below 50 to mean one tier with that leverage.
+const firstTieredTable = 1000
+
+// meta lists the markets; an asset's id is its index.
 func (s *Server) meta() object {
 	var universe []object
 	var tables [][2]any
 	listed := map[int64]bool{}
 	for i := range s.genesis.Markets {
 		m := &s.genesis.Markets[i]
-		most := m.MaxLeverage()
-		universe = append(universe, object{"name": s.coin(unit.Market(i)), "szDecimals": hyperliquid.SizeDecimals(m), "maxLeverage": most, "marginTableId": most})
-		if !listed[most] {
-			listed[most] = true
-			tables = append(tables, [2]any{most, object{"description": "", "marginTiers": []object{{"lowerBound": "0", "maxLeverage": most}}}})
+		table := m.MaxLeverage()
+		if len(m.Tiers) > 0 {
+			table = firstTieredTable + int64(i)
+		}
+		universe = append(universe, object{
+			"name": s.coin(unit.Market(i)), "szDecimals": hyperliquid.SizeDecimals(m),
+			"maxLeverage": m.MaxLeverage(), "marginTableId": table,
+		})
+		if !listed[table] {
+			listed[table] = true
+			tables = append(tables, [2]any{table, object{"description": "", "marginTiers": marginTiers(m)}})
 		}
 	}
 	return object{"universe": universe, "marginTables": tables, "collateralToken": 0}
+}
+
+// marginTiers gives each tier's leverage. Here that binds only the part of a position
+// within the tier, so a client that applies it to the whole errs on the safe side.
+func marginTiers(m *genesis.Market) []object {
+	tiers := []object{{"lowerBound": "0", "maxLeverage": m.MaxLeverage()}}
+	for _, t := range m.Tiers {
+		tiers = append(tiers, object{"lowerBound": t.Above, "maxLeverage": int64(unit.Million / t.InitialMargin)})
+	}
+	return tiers
 }
 
 // There is no spot trading, but the clients do not start without a list of

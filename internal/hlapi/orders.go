@@ -102,7 +102,7 @@ func statusName(o *block.Outcome) string {
 
 var dropsOfResting = []refusal.Code{
 	refusal.InsufficientMargin, refusal.NothingToReduce, refusal.OutsideBand, refusal.SelfTrade,
-	refusal.TooManyOrders, refusal.KeyNotAllowed, refusal.UnknownAccount,
+	refusal.TooManyOrders, refusal.KeyNotAllowed, refusal.UnknownAccount, refusal.StalePrices,
 }
 
 // withTerms leaves out the orders that a cancel ended before they were heard of.

@@ -2809,12 +2809,20 @@ type GetMarketsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Height  uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Markets []*Market              `protobuf:"bytes,2,rep,name=markets,proto3" json:"markets,omitempty"`
-	// Negative while it is in debt.
+	// It is never in debt.
 	InsuranceFund string `protobuf:"bytes,3,opt,name=insurance_fund,json=insuranceFund,proto3" json:"insurance_fund,omitempty"`
 	// The fees that did not go to the fund.
 	Treasury string `protobuf:"bytes,4,opt,name=treasury,proto3" json:"treasury,omitempty"`
 	// Deposits less withdrawals: all accounts' equity and the two above.
-	Custody       string `protobuf:"bytes,5,opt,name=custody,proto3" json:"custody,omitempty"`
+	Custody string `protobuf:"bytes,5,opt,name=custody,proto3" json:"custody,omitempty"`
+	// Withdrawals are paused until this time, after a large bankruptcy or a leap
+	// of an index. It is 0 if they are not paused.
+	WithdrawalsPausedUntil int64 `protobuf:"varint,6,opt,name=withdrawals_paused_until,json=withdrawalsPausedUntil,proto3" json:"withdrawals_paused_until,omitempty"`
+	// How much all accounts together may withdraw now, under the hourly limit.
+	WithdrawalRoom string `protobuf:"bytes,7,opt,name=withdrawal_room,json=withdrawalRoom,proto3" json:"withdrawal_room,omitempty"`
+	// The last block had no room to close every bankrupt account. Until that is
+	// done nothing trades, no money moves, and the sums above may not add up.
+	Settling      bool `protobuf:"varint,8,opt,name=settling,proto3" json:"settling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2884,6 +2892,27 @@ func (x *GetMarketsResponse) GetCustody() string {
 	return ""
 }
 
+func (x *GetMarketsResponse) GetWithdrawalsPausedUntil() int64 {
+	if x != nil {
+		return x.WithdrawalsPausedUntil
+	}
+	return 0
+}
+
+func (x *GetMarketsResponse) GetWithdrawalRoom() string {
+	if x != nil {
+		return x.WithdrawalRoom
+	}
+	return ""
+}
+
+func (x *GetMarketsResponse) GetSettling() bool {
+	if x != nil {
+		return x.Settling
+	}
+	return false
+}
+
 type Market struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What an order calls it.
@@ -2893,8 +2922,8 @@ type Market struct {
 	Tick       string `protobuf:"bytes,3,opt,name=tick,proto3" json:"tick,omitempty"`
 	Lot        string `protobuf:"bytes,4,opt,name=lot,proto3" json:"lot,omitempty"`
 	IndexPrice string `protobuf:"bytes,5,opt,name=index_price,json=indexPrice,proto3" json:"index_price,omitempty"`
-	// No quorum has reported a price lately. Trading goes on at the last one;
-	// liquidations and withdrawals that depend on it wait.
+	// No quorum has reported a price lately. Only trades that reduce both
+	// positions fill; liquidations and withdrawals that depend on it wait.
 	Stale bool `protobuf:"varint,6,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The size of all long positions.
 	OpenInterest string `protobuf:"bytes,7,opt,name=open_interest,json=openInterest,proto3" json:"open_interest,omitempty"`
@@ -2909,10 +2938,18 @@ type Market struct {
 	FundingRate     string `protobuf:"bytes,14,opt,name=funding_rate,json=fundingRate,proto3" json:"funding_rate,omitempty"`
 	NextFundingTime int64  `protobuf:"varint,15,opt,name=next_funding_time,json=nextFundingTime,proto3" json:"next_funding_time,omitempty"`
 	// The book's premium over the index: so far in this interval, and in the last.
-	Premium       string `protobuf:"bytes,16,opt,name=premium,proto3" json:"premium,omitempty"`
-	LastPremium   string `protobuf:"bytes,17,opt,name=last_premium,json=lastPremium,proto3" json:"last_premium,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Premium     string `protobuf:"bytes,16,opt,name=premium,proto3" json:"premium,omitempty"`
+	LastPremium string `protobuf:"bytes,17,opt,name=last_premium,json=lastPremium,proto3" json:"last_premium,omitempty"`
+	// In dollars. No trade may raise the open interest's value at the index above it.
+	OpenInterestCap string `protobuf:"bytes,18,opt,name=open_interest_cap,json=openInterestCap,proto3" json:"open_interest_cap,omitempty"`
+	// The higher margins of large positions, smallest first.
+	Tiers []*MarginTier `protobuf:"bytes,19,rep,name=tiers,proto3" json:"tiers,omitempty"`
+	// In dollars: a position's least maintenance margin, and half its least initial margin.
+	MinMargin string `protobuf:"bytes,20,opt,name=min_margin,json=minMargin,proto3" json:"min_margin,omitempty"`
+	// In dollars: the most that the fund would pay toward bankruptcies here now.
+	InsuranceAvailable string `protobuf:"bytes,21,opt,name=insurance_available,json=insuranceAvailable,proto3" json:"insurance_available,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Market) Reset() {
@@ -3064,6 +3101,95 @@ func (x *Market) GetLastPremium() string {
 	return ""
 }
 
+func (x *Market) GetOpenInterestCap() string {
+	if x != nil {
+		return x.OpenInterestCap
+	}
+	return ""
+}
+
+func (x *Market) GetTiers() []*MarginTier {
+	if x != nil {
+		return x.Tiers
+	}
+	return nil
+}
+
+func (x *Market) GetMinMargin() string {
+	if x != nil {
+		return x.MinMargin
+	}
+	return ""
+}
+
+func (x *Market) GetInsuranceAvailable() string {
+	if x != nil {
+		return x.InsuranceAvailable
+	}
+	return ""
+}
+
+// A MarginTier gives the margins of the part of a position that is worth more than `above` dollars.
+type MarginTier struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Above             string                 `protobuf:"bytes,1,opt,name=above,proto3" json:"above,omitempty"`
+	InitialMargin     string                 `protobuf:"bytes,2,opt,name=initial_margin,json=initialMargin,proto3" json:"initial_margin,omitempty"`
+	MaintenanceMargin string                 `protobuf:"bytes,3,opt,name=maintenance_margin,json=maintenanceMargin,proto3" json:"maintenance_margin,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *MarginTier) Reset() {
+	*x = MarginTier{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarginTier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarginTier) ProtoMessage() {}
+
+func (x *MarginTier) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarginTier.ProtoReflect.Descriptor instead.
+func (*MarginTier) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *MarginTier) GetAbove() string {
+	if x != nil {
+		return x.Above
+	}
+	return ""
+}
+
+func (x *MarginTier) GetInitialMargin() string {
+	if x != nil {
+		return x.InitialMargin
+	}
+	return ""
+}
+
+func (x *MarginTier) GetMaintenanceMargin() string {
+	if x != nil {
+		return x.MaintenanceMargin
+	}
+	return ""
+}
+
 type GetDepthRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -3075,7 +3201,7 @@ type GetDepthRequest struct {
 
 func (x *GetDepthRequest) Reset() {
 	*x = GetDepthRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3213,7 @@ func (x *GetDepthRequest) String() string {
 func (*GetDepthRequest) ProtoMessage() {}
 
 func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3226,7 @@ func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthRequest.ProtoReflect.Descriptor instead.
 func (*GetDepthRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetDepthRequest) GetMarket() string {
@@ -3130,7 +3256,7 @@ type GetDepthResponse struct {
 
 func (x *GetDepthResponse) Reset() {
 	*x = GetDepthResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3268,7 @@ func (x *GetDepthResponse) String() string {
 func (*GetDepthResponse) ProtoMessage() {}
 
 func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3281,7 @@ func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthResponse.ProtoReflect.Descriptor instead.
 func (*GetDepthResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetDepthResponse) GetHeight() uint64 {
@@ -3189,7 +3315,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3327,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3340,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Level) GetPrice() string {
@@ -3240,7 +3366,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3378,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3391,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetAccountRequest) GetAccount() string {
@@ -3305,7 +3431,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3443,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3456,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -3464,7 +3590,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3602,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3615,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Position) GetMarket() string {
@@ -3587,7 +3713,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3725,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3738,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Key) GetAddress() string {
@@ -3644,7 +3770,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3782,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3795,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -3714,7 +3840,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3852,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3865,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -3799,7 +3925,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3937,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3950,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -3961,7 +4087,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4099,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4112,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -4032,7 +4158,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4170,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4183,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -4112,7 +4238,7 @@ type GetFillRequest struct {
 
 func (x *GetFillRequest) Reset() {
 	*x = GetFillRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4250,7 @@ func (x *GetFillRequest) String() string {
 func (*GetFillRequest) ProtoMessage() {}
 
 func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4263,7 @@ func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillRequest.ProtoReflect.Descriptor instead.
 func (*GetFillRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetFillRequest) GetHeight() uint64 {
@@ -4166,7 +4292,7 @@ type GetFillResponse struct {
 
 func (x *GetFillResponse) Reset() {
 	*x = GetFillResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4304,7 @@ func (x *GetFillResponse) String() string {
 func (*GetFillResponse) ProtoMessage() {}
 
 func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4317,7 @@ func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillResponse.ProtoReflect.Descriptor instead.
 func (*GetFillResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetFillResponse) GetFill() *Fill {
@@ -4228,7 +4354,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4366,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4379,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -4289,7 +4415,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4427,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4440,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -4355,7 +4481,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4493,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4506,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -4434,7 +4560,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4446,7 +4572,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4459,7 +4585,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -4498,7 +4624,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +4636,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +4649,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -4557,7 +4683,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4569,7 +4695,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4582,7 +4708,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -4609,7 +4735,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4747,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4760,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -4661,7 +4787,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4673,7 +4799,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4686,7 +4812,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -4735,7 +4861,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4747,7 +4873,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4760,7 +4886,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -4878,7 +5004,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4890,7 +5016,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4903,7 +5029,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -4938,7 +5064,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5076,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5089,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -5039,7 +5165,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5051,7 +5177,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5064,7 +5190,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -5113,7 +5239,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5125,7 +5251,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5138,7 +5264,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Order) GetId() uint64 {
@@ -5279,7 +5405,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5291,7 +5417,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5304,7 +5430,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -5338,7 +5464,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5350,7 +5476,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5363,7 +5489,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -5385,7 +5511,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5397,7 +5523,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5410,7 +5536,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -5445,7 +5571,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5457,7 +5583,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5470,7 +5596,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -5506,7 +5632,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5518,7 +5644,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5531,7 +5657,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -5598,7 +5724,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5610,7 +5736,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,7 +5749,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 type GetDayResponse struct {
@@ -5637,7 +5763,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5649,7 +5775,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5662,7 +5788,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -5691,7 +5817,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5703,7 +5829,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5716,7 +5842,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -5750,7 +5876,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5762,7 +5888,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5775,7 +5901,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -5811,7 +5937,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5823,7 +5949,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5836,7 +5962,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -5905,7 +6031,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5917,7 +6043,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5930,7 +6056,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -5968,7 +6094,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5980,7 +6106,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5993,7 +6119,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -6069,7 +6195,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6081,7 +6207,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6094,7 +6220,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -6115,7 +6241,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6127,7 +6253,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6140,7 +6266,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -6388,13 +6514,16 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"witnessing\x12\x10\n" +
 	"\x03api\x18\x0e \x01(\tR\x03api\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\tR\aversion\"\x13\n" +
-	"\x11GetMarketsRequest\"\xb7\x01\n" +
+	"\x11GetMarketsRequest\"\xb6\x02\n" +
 	"\x12GetMarketsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12,\n" +
 	"\amarkets\x18\x02 \x03(\v2\x12.halyard.v1.MarketR\amarkets\x12%\n" +
 	"\x0einsurance_fund\x18\x03 \x01(\tR\rinsuranceFund\x12\x1a\n" +
 	"\btreasury\x18\x04 \x01(\tR\btreasury\x12\x18\n" +
-	"\acustody\x18\x05 \x01(\tR\acustody\"\x87\x04\n" +
+	"\acustody\x18\x05 \x01(\tR\acustody\x128\n" +
+	"\x18withdrawals_paused_until\x18\x06 \x01(\x03R\x16withdrawalsPausedUntil\x12'\n" +
+	"\x0fwithdrawal_room\x18\a \x01(\tR\x0ewithdrawalRoom\x12\x1a\n" +
+	"\bsettling\x18\b \x01(\bR\bsettling\"\xb1\x05\n" +
 	"\x06Market\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -6414,7 +6543,17 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\ffunding_rate\x18\x0e \x01(\tR\vfundingRate\x12*\n" +
 	"\x11next_funding_time\x18\x0f \x01(\x03R\x0fnextFundingTime\x12\x18\n" +
 	"\apremium\x18\x10 \x01(\tR\apremium\x12!\n" +
-	"\flast_premium\x18\x11 \x01(\tR\vlastPremium\"A\n" +
+	"\flast_premium\x18\x11 \x01(\tR\vlastPremium\x12*\n" +
+	"\x11open_interest_cap\x18\x12 \x01(\tR\x0fopenInterestCap\x12,\n" +
+	"\x05tiers\x18\x13 \x03(\v2\x16.halyard.v1.MarginTierR\x05tiers\x12\x1d\n" +
+	"\n" +
+	"min_margin\x18\x14 \x01(\tR\tminMargin\x12/\n" +
+	"\x13insurance_available\x18\x15 \x01(\tR\x12insuranceAvailable\"x\n" +
+	"\n" +
+	"MarginTier\x12\x14\n" +
+	"\x05above\x18\x01 \x01(\tR\x05above\x12%\n" +
+	"\x0einitial_margin\x18\x02 \x01(\tR\rinitialMargin\x12-\n" +
+	"\x12maintenance_margin\x18\x03 \x01(\tR\x11maintenanceMargin\"A\n" +
 	"\x0fGetDepthRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x16\n" +
 	"\x06levels\x18\x02 \x01(\rR\x06levels\"x\n" +
@@ -6721,7 +6860,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -6763,47 +6902,48 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*GetMarketsRequest)(nil),        // 37: halyard.v1.GetMarketsRequest
 	(*GetMarketsResponse)(nil),       // 38: halyard.v1.GetMarketsResponse
 	(*Market)(nil),                   // 39: halyard.v1.Market
-	(*GetDepthRequest)(nil),          // 40: halyard.v1.GetDepthRequest
-	(*GetDepthResponse)(nil),         // 41: halyard.v1.GetDepthResponse
-	(*Level)(nil),                    // 42: halyard.v1.Level
-	(*GetAccountRequest)(nil),        // 43: halyard.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 44: halyard.v1.GetAccountResponse
-	(*Position)(nil),                 // 45: halyard.v1.Position
-	(*Key)(nil),                      // 46: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),     // 47: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil),    // 48: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),                // 49: halyard.v1.OpenOrder
-	(*GetBlockRequest)(nil),          // 50: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),         // 51: halyard.v1.GetBlockResponse
-	(*GetFillRequest)(nil),           // 52: halyard.v1.GetFillRequest
-	(*GetFillResponse)(nil),          // 53: halyard.v1.GetFillResponse
-	(*GetWithdrawalRequest)(nil),     // 54: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 55: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 56: halyard.v1.Range
-	(*Coverage)(nil),                 // 57: halyard.v1.Coverage
-	(*Gap)(nil),                      // 58: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 59: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 60: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 61: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 62: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 63: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 64: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 65: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 66: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 67: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 68: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 69: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 70: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 71: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 72: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 73: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 74: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 75: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 76: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 77: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 78: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 79: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 80: halyard.v1.AuditBookResponse
+	(*MarginTier)(nil),               // 40: halyard.v1.MarginTier
+	(*GetDepthRequest)(nil),          // 41: halyard.v1.GetDepthRequest
+	(*GetDepthResponse)(nil),         // 42: halyard.v1.GetDepthResponse
+	(*Level)(nil),                    // 43: halyard.v1.Level
+	(*GetAccountRequest)(nil),        // 44: halyard.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 45: halyard.v1.GetAccountResponse
+	(*Position)(nil),                 // 46: halyard.v1.Position
+	(*Key)(nil),                      // 47: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),     // 48: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil),    // 49: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),                // 50: halyard.v1.OpenOrder
+	(*GetBlockRequest)(nil),          // 51: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),         // 52: halyard.v1.GetBlockResponse
+	(*GetFillRequest)(nil),           // 53: halyard.v1.GetFillRequest
+	(*GetFillResponse)(nil),          // 54: halyard.v1.GetFillResponse
+	(*GetWithdrawalRequest)(nil),     // 55: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 56: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 57: halyard.v1.Range
+	(*Coverage)(nil),                 // 58: halyard.v1.Coverage
+	(*Gap)(nil),                      // 59: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 60: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 61: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 62: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 63: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 64: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 65: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 66: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 67: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 68: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 69: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 70: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 71: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 72: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 73: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 74: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 75: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 76: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 77: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 78: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 79: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 80: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 81: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,  // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -6838,106 +6978,107 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	36, // 29: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
 	6,  // 30: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
 	39, // 31: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
-	42, // 32: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
-	42, // 33: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	45, // 34: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	46, // 35: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	49, // 36: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	0,  // 37: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	6,  // 38: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	9,  // 39: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	8,  // 40: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	12, // 41: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	8,  // 42: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	9,  // 43: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
-	8,  // 44: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
-	6,  // 45: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
-	12, // 46: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	8,  // 47: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	6,  // 48: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	58, // 49: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	56, // 50: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	56, // 51: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	62, // 52: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	57, // 53: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	64, // 54: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	57, // 55: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	66, // 56: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	57, // 57: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	66, // 58: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	56, // 59: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	71, // 60: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	57, // 61: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	71, // 62: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	57, // 63: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	56, // 64: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	76, // 65: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	57, // 66: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	78, // 67: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	57, // 68: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,  // 69: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,  // 70: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	23, // 71: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	30, // 72: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	34, // 73: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	37, // 74: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	40, // 75: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	43, // 76: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	47, // 77: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	50, // 78: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	52, // 79: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	54, // 80: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	25, // 81: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	28, // 82: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	13, // 83: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	14, // 84: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	16, // 85: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	18, // 86: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	14, // 87: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	16, // 88: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	59, // 89: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	60, // 90: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	59, // 91: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	67, // 92: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	69, // 93: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	72, // 94: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	74, // 95: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	59, // 96: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	79, // 97: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,  // 98: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,  // 99: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	24, // 100: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	31, // 101: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	35, // 102: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	38, // 103: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	41, // 104: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	44, // 105: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	48, // 106: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	51, // 107: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	53, // 108: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	55, // 109: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	26, // 110: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	29, // 111: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	6,  // 112: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	15, // 113: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	17, // 114: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	19, // 115: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	21, // 116: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	22, // 117: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	61, // 118: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	63, // 119: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	65, // 120: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	68, // 121: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	70, // 122: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	73, // 123: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	75, // 124: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	77, // 125: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	80, // 126: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	98, // [98:127] is the sub-list for method output_type
-	69, // [69:98] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	40, // 32: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
+	43, // 33: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
+	43, // 34: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
+	46, // 35: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	47, // 36: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	50, // 37: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	0,  // 38: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	6,  // 39: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	9,  // 40: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	8,  // 41: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	12, // 42: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	8,  // 43: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	9,  // 44: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
+	8,  // 45: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
+	6,  // 46: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
+	12, // 47: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	8,  // 48: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	6,  // 49: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	59, // 50: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	57, // 51: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	57, // 52: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	63, // 53: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	58, // 54: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	65, // 55: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	58, // 56: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	67, // 57: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	58, // 58: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	67, // 59: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	57, // 60: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	72, // 61: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	58, // 62: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	72, // 63: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	58, // 64: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	57, // 65: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	77, // 66: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	58, // 67: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	79, // 68: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	58, // 69: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,  // 70: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,  // 71: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	23, // 72: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	30, // 73: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	34, // 74: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	37, // 75: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	41, // 76: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	44, // 77: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	48, // 78: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	51, // 79: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	53, // 80: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	55, // 81: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	25, // 82: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	28, // 83: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	13, // 84: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	14, // 85: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	16, // 86: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	18, // 87: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	14, // 88: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	16, // 89: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	60, // 90: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	61, // 91: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	60, // 92: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	68, // 93: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	70, // 94: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	73, // 95: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	75, // 96: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	60, // 97: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	80, // 98: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,  // 99: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,  // 100: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	24, // 101: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	31, // 102: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	35, // 103: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	38, // 104: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	42, // 105: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	45, // 106: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	49, // 107: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	52, // 108: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	54, // 109: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	56, // 110: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	26, // 111: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	29, // 112: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	6,  // 113: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	15, // 114: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	17, // 115: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	19, // 116: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	21, // 117: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	22, // 118: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	62, // 119: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	64, // 120: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	66, // 121: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	69, // 122: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	71, // 123: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	74, // 124: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	76, // 125: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	78, // 126: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	81, // 127: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	99, // [99:128] is the sub-list for method output_type
+	70, // [70:99] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -6951,7 +7092,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   80,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -14,10 +14,10 @@ type AccountView = Figures<"Equity" | "CrossEquity" | "InitialMargin" | "Mainten
   Positions: PositionView[] | null;
 };
 type Case = Figures<
-  "Market" | "StepValue" | "InitialMargin" | "MaintenanceMargin" | "Fee" | "Index" | "Price" | "Change",
+  "Market" | "StepValue" | "InitialMargin" | "MaintenanceMargin" | "MinMargin" | "Fee" | "Index" | "Price" | "Change",
   number
 > &
-  Figures<"Before" | "After", AccountView> & { Allowed: boolean };
+  Figures<"Before" | "After", AccountView> & { Allowed: boolean; Tiers: [number, number, number][] | null };
 
 const positionIn = (account: AccountView, market: number) => account.Positions?.find((p) => p.Market === market);
 const micros = (text = "0") => parseMicros(text);
@@ -54,6 +54,12 @@ test("the form's margin, liquidation price and refusals are the ledger's, to the
       stepValue: BigInt(c.StepValue),
       initialMargin: BigInt(c.InitialMargin),
       maintenanceMargin: BigInt(c.MaintenanceMargin),
+      minMargin: BigInt(c.MinMargin),
+      tiers: (c.Tiers ?? []).map(([above, initial, maintenance]) => ({
+        above: BigInt(above),
+        initialMargin: BigInt(initial),
+        maintenanceMargin: BigInt(maintenance),
+      })),
     };
     const [stake, change] = [stakeOf(c), BigInt(c.Change)];
     const got = preview(terms, stake, change, change * BigInt(c.Price) * terms.stepValue, BigInt(c.Fee));

@@ -34,6 +34,13 @@ export interface Rules {
   minDeposit: Micros;
 }
 
+/** The margins, in millionths, of the part of a position that is worth more than `above`. */
+export interface Tier {
+  above: Micros;
+  initialMargin: bigint;
+  maintenanceMargin: bigint;
+}
+
 /** One perpetual contract, and the exact conversions between its decimals and what is signed. */
 export class Market {
   readonly name: string;
@@ -47,6 +54,12 @@ export class Market {
   readonly band: bigint;
   readonly makerFee: bigint;
   readonly takerFee: bigint;
+  /** The higher margins of large positions, smallest first. */
+  readonly tiers: readonly Tier[];
+  /** A position's least maintenance margin, and half its least initial margin. */
+  readonly minMargin: Micros;
+  /** No trade may raise the value of all long positions, at the index, above it. */
+  readonly openInterestCap: Micros;
 
   constructor(
     /** What orders and fills call it. */
@@ -61,6 +74,13 @@ export class Market {
     this.band = parseMicros(file.band);
     this.makerFee = parseMicros(file.maker_fee);
     this.takerFee = parseMicros(file.taker_fee);
+    this.tiers = (file.tiers ?? []).map((tier) => ({
+      above: parseMicros(tier.above),
+      initialMargin: parseMicros(tier.initial_margin),
+      maintenanceMargin: parseMicros(tier.maintenance_margin),
+    }));
+    this.minMargin = parseMicros(file.min_margin);
+    this.openInterestCap = parseMicros(file.open_interest_cap);
   }
 
   /** Reads dollars. It throws `off_tick` rather than round. */
@@ -87,10 +107,13 @@ export class Market {
   }
 }
 
+type MarginsFile = Record<"initial_margin" | "maintenance_margin", string>;
+
 type MarketFile = Record<
-  "name" | "tick" | "lot" | "initial_margin" | "maintenance_margin" | "band" | "maker_fee" | "taker_fee",
+  "name" | "tick" | "lot" | "band" | "maker_fee" | "taker_fee" | "min_margin" | "open_interest_cap",
   string
->;
+> &
+  MarginsFile & { tiers?: (MarginsFile & { above: string })[] };
 
 interface GenesisFile {
   chain_id: string;

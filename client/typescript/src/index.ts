@@ -8,7 +8,7 @@ export { fetchGenesis, fetchTransport } from "./conn.js";
 export { HalyardError, Refusal } from "./errors.js";
 export { bracket, type Exit, marketExit, positionExits, WHOLE_POSITION } from "./exits.js";
 export * as api from "./gen/halyard/v1/exchange_pb.js";
-export { type Genesis, Market, marketNamed, parseGenesis, type Rules, type Validator } from "./genesis.js";
+export { type Genesis, Market, marketNamed, parseGenesis, type Rules, type Tier, type Validator } from "./genesis.js";
 export { pages } from "./history.js";
 export type { Failover } from "./pool.js";
 export { MAX_SEND } from "./sender.js";

@@ -38,7 +38,7 @@ var explanations = map[refusal.Code]string{
 	refusal.OrderClosed:        "that order is not open; see `halyard orders`",
 	refusal.Replaced:           "another order replaced it",
 	refusal.DeadMan:            "the dead-man switch went off",
-	refusal.StalePrices:        "index prices are stale; try again when `halyard markets` shows them fresh",
+	refusal.StalePrices:        "index prices are stale, so positions can only be reduced and no money can leave; try again when `halyard markets` shows them fresh",
 	refusal.InsufficientFunds:  "that is more than the account can spare; see `halyard account`",
 	refusal.BadAmount:          "an account cannot pay itself, and an empty one takes at least the minimum deposit",
 	refusal.BadLeverage:        "close the position before changing between cross and isolated",

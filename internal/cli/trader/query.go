@@ -37,7 +37,9 @@ func marketsCommand() *cobra.Command {
 			t.add(m.Name, m.IndexPrice+when(m.Stale, " (stale)"), m.OpenInterest, percent(m.FundingRate), m.Tick, m.Lot,
 				fmt.Sprint(m.MaxLeverage, "x"), percent(m.Band), percent(m.MakerFee), percent(m.TakerFee))
 		}
-		return s.report(response, "%s\n\nInsurance fund: %s USD (height %d)", t.or("No markets."), cents(response.InsuranceFund), response.Height)
+		paused := when(response.WithdrawalsPausedUntil != 0, "\nWithdrawals are paused for a few minutes, after a sharp move.")
+		return s.report(response, "%s\n\nInsurance fund: %s USD (height %d)%s",
+			t.or("No markets."), cents(response.InsuranceFund), response.Height, paused)
 	})
 }
 

@@ -11,6 +11,10 @@ export interface Problem {
 const REASONS: Record<string, string> = {
   unreachable: "No validator is answering.",
   insufficient_margin: "Not enough margin.",
+  open_interest_cap: "This market's open interest is at its cap. Positions can still be reduced.",
+  withdrawals_paused: "Withdrawals are paused for a few minutes, after a sharp move.",
+  withdrawal_limit: "That is more than may leave the exchange just now. Withdraw less, or wait.",
+  settling: "The exchange is closing bankrupt accounts. Try again in a moment.",
   would_cross: "Post-only, and it would have traded at once.",
   no_liquidity: "Too little on the book within its price.",
   nothing_to_reduce: "Reduce-only, and no position is left to reduce.",

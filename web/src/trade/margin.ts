@@ -12,6 +12,10 @@ export interface Terms {
   stepValue: bigint;
   initialMargin: bigint;
   maintenanceMargin: bigint;
+  /** The margins of the part of a position that is worth more than `above`, smallest first. */
+  tiers: readonly { above: bigint; initialMargin: bigint; maintenanceMargin: bigint }[];
+  /** A position's least maintenance margin, and half its least initial margin. */
+  minMargin: bigint;
 }
 
 /** An account as it bears on one market, valued at `index`. */
@@ -60,6 +64,8 @@ const ceil = (a: bigint, b: bigint) => -floor(-a, b);
 
 const NOTHING: Health = { equity: 0n, unrealised: 0n, initial: 0n, maintenance: 0n };
 
+const isDue = (pool: Health) => pool.equity < pool.maintenance;
+
 function add(a: Health, b: Health, sign = 1n): Health {
   return {
     equity: a.equity + sign * b.equity,
@@ -75,9 +81,24 @@ function health(terms: Terms, p: Position, index: bigint): Health {
   return {
     equity: p.margin + unrealised - p.fundingOwed,
     unrealised,
-    initial: abs(p.size) * (p.leverage ? ceil(value, p.leverage) : ceil(value * terms.initialMargin, MILLION)),
-    maintenance: abs(p.size) * ceil(value * terms.maintenanceMargin, MILLION),
+    ...margins(terms, p, value),
   };
+}
+
+/** Each lot, worth `value`, needs the margins of the tier that it falls in. */
+function margins(terms: Terms, p: Position, value: bigint): Pick<Health, "initial" | "maintenance"> {
+  if (p.size === 0n) return { initial: 0n, maintenance: 0n };
+  const chosen = p.leverage ? ceil(value, p.leverage) : 0n;
+  let left = abs(p.size);
+  let initial = 0n;
+  let maintenance = 0n;
+  for (const tier of [{ ...terms, above: 0n }, ...terms.tiers].reverse()) {
+    const lots = max(0n, left - tier.above / value);
+    initial += lots * max(chosen, ceil(value * tier.initialMargin, MILLION));
+    maintenance += lots * ceil(value * tier.maintenanceMargin, MILLION);
+    left -= lots;
+  }
+  return { initial: max(initial, 2n * terms.minMargin), maintenance: max(maintenance, terms.minMargin) };
 }
 
 /** The last n from 0 to `most` up to which `holds` is true. It is not asked about 0. */
@@ -98,11 +119,21 @@ function liquidationPrice(terms: Terms, p: Position, rest: Health): bigint {
   const maxPrice = MAX_LOT_VALUE / terms.stepValue;
   const low = lastWhere(maxPrice, (index) => {
     const pool = add(rest, health(terms, p, index));
-    const due = pool.equity < pool.maintenance;
-    return due === long;
+    return isDue(pool) === long;
   });
   if (long) return low;
   return low === maxPrice ? 0n : low + 1n;
+}
+
+/** What a fill that does not reduce moves into an isolated pool, or undefined if it is refused. */
+function drawForNewLots(before: Health, after: Health, held: bigint, change: bigint): bigint | undefined {
+  const lacking = after.initial - after.equity;
+  const turnsRound = held * change < 0n;
+  if (turnsRound) {
+    const closesWithinMargin = (before.equity - after.equity) * abs(held) <= before.equity * abs(change);
+    return closesWithinMargin ? max(0n, lacking) : undefined;
+  }
+  return isDue(before) ? undefined : max(0n, lacking - max(0n, before.initial - before.equity));
 }
 
 /** Previews a fill of `change` lots, negative to sell, that costs `paid` in all: negative too for a sale. */
@@ -114,21 +145,22 @@ export function preview(terms: Terms, stake: Stake, change: bigint, paid: bigint
 
   // How a fill divides its cost between balance and position never changes equity, so it is all left in the position.
   const after = { ...before, size: before.size + change, cost: before.cost + paid, margin: before.margin - fee };
-  let funded = true;
+  const was = add(rest, health(terms, before, index));
+  let allowed: boolean;
   if (before.isolated && !reduces) {
-    const own = health(terms, after, index);
-    const topUp = max(0n, own.initial - own.equity);
-    funded = topUp <= max(0n, cross.equity - cross.initial - max(0n, cross.unrealised));
-    after.margin += topUp;
+    const draw = drawForNewLots(was, health(terms, after, index), before.size, change);
+    after.margin += draw ?? 0n;
+    const withdrawable = max(0n, cross.equity - cross.initial - max(0n, cross.unrealised));
+    allowed = draw !== undefined && draw <= withdrawable && !isDue(health(terms, after, index));
+  } else {
+    const pool = add(rest, health(terms, after, index));
+    const noWeaker = reduces && pool.equity * was.maintenance >= was.equity * pool.maintenance;
+    allowed = pool.equity >= 0n && (pool.equity >= pool.initial || noWeaker);
   }
 
-  const was = add(rest, health(terms, before, index));
   const own = health(terms, after, index);
-  const pool = add(rest, own);
-  const equity = stake.equity + change * index * terms.stepValue - paid - fee;
-  const margined = pool.equity >= pool.initial || (reduces && pool.equity * was.maintenance >= was.equity * pool.maintenance);
   return {
-    allowed: funded && margined && pool.equity >= 0n && equity >= 0n,
+    allowed,
     value: abs(paid),
     fee,
     size: after.size,

@@ -25,6 +25,8 @@ type fillCase struct {
 	StepValue         int64
 	InitialMargin     int64
 	MaintenanceMargin int64
+	MinMargin         int64
+	Tiers             [][3]int64 // above, initial and maintenance
 	Fee               int64
 	Index, Price      unit.Ticks
 	Change            unit.Lots
@@ -60,6 +62,8 @@ func newChain(seed uint64) *chain {
 	// Rates and steps that do not divide, so that every rounding shows.
 	odd := genesis.NewMarket("M1", 100, 10_000, 3_330_700)
 	odd.InitialMargin, odd.MaintenanceMargin, odd.TakerFee = 70_001, 33_333, 777
+	odd.MinMargin = 40 * unit.USD
+	odd.Tiers = []genesis.Tier{{Above: 12_345 * unit.USD, InitialMargin: 110_001, MaintenanceMargin: 55_555}}
 	c.g.Markets[1] = odd
 	c.g.Accounts[0].Collateral = unit.Micros(500*unit.Million + c.Int64N(5000*unit.Million))
 	if err := c.g.Validate(); err != nil {
@@ -103,6 +107,10 @@ func (c *chain) fill(m unit.Market) fillCase {
 	f := fillCase{
 		Market: m, StepValue: int64(spec.StepValue()), Index: c.prices[m], Price: c.near(c.prices[m]),
 		InitialMargin: int64(spec.InitialMargin), MaintenanceMargin: int64(spec.MaintenanceMargin), Fee: int64(spec.TakerFee),
+	}
+	f.MinMargin = int64(spec.MinMargin)
+	for _, t := range spec.Tiers {
+		f.Tiers = append(f.Tiers, [3]int64{int64(t.Above), int64(t.InitialMargin), int64(t.MaintenanceMargin)})
 	}
 	f.Before, _ = c.state.View(testkit.Address("ana"))
 	size := unit.Lots((10*unit.USD + unit.Micros(c.Int64N(20_000*unit.Million))) / spec.StepValue() / unit.Micros(f.Price))
