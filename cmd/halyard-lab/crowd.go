@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	defaultBots = 2000
+	defaultBots   = 2000
+	defaultPrices = "127.0.0.1:8079"
 	// probeAllowance is what a ccxt order may take at p99, beyond two block intervals.
 	probeAllowance = 300 * time.Millisecond
 )
@@ -29,12 +30,13 @@ func crowdCommand() *cobra.Command {
 func crowdInitCommand() *cobra.Command {
 	var hosts []string
 	var port, bots int
+	var prices string
 	cmd := &cobra.Command{
 		Use:   "init DIR",
 		Short: "Write a genesis that funds the bots, and a home folder for each validator",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if _, err := crowd.Found(args[0], hosts, port, bots); err != nil {
+			if _, err := crowd.Found(args[0], hosts, port, bots, prices); err != nil {
 				return err
 			}
 			for i, host := range hosts {
@@ -46,6 +48,7 @@ func crowdInitCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&hosts, "hosts", []string{"127.0.0.1", "127.0.0.1", "127.0.0.1", "127.0.0.1"}, "each validator's machine")
 	cmd.Flags().IntVar(&port, "port", 8080, "the first validator's API; each takes five ports, after those of the one before")
 	cmd.Flags().IntVar(&bots, "bots", defaultBots, "how many accounts to fund")
+	cmd.Flags().StringVar(&prices, "prices", defaultPrices, "the address at which the load will serve prices")
 	return cmd
 }
 
@@ -70,6 +73,7 @@ func crowdRunCommand() *cobra.Command {
 	flags.Float64Var(&o.HTTPShare, "http", 0.5, "the share of bots that send by POST /exchange, and not on their sockets")
 	flags.DurationVar(&o.Warmup, "warmup", 10*time.Second, "how long to load before timing")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "how long to time")
+	flags.StringVar(&o.Prices, "prices", defaultPrices, "the address at which to serve prices, as given to init")
 	flags.StringVar(&probe, "probe", "", "a Node `script` to run meanwhile, such as compat/bench/probe.js")
 	return cmd
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // network is four validators, as `halyard init` and `halyard node` run them,
-// with no price source and two funded accounts.
+// with steady prices and two funded accounts.
 type network struct {
 	*user
 	dir   string
@@ -36,8 +36,8 @@ func newNetwork(t *testing.T) *network {
 	n.dir = filepath.Join(n.home, "net")
 	n.run("keys new alice")
 	n.run("keys new bob")
-	n.run("init --dir %s --port %d --hosts 127.0.0.1%s --prices http://127.0.0.1:1 --fund %s=10000 --fund %s=10000",
-		n.dir, n.apiPort, strings.Repeat(",127.0.0.1", len(n.nodes)-1), n.run("keys show alice"), n.run("keys show bob"))
+	n.run("init --dir %s --port %d --hosts 127.0.0.1%s --prices %s --fund %s=10000 --fund %s=10000",
+		n.dir, n.apiPort, strings.Repeat(",127.0.0.1", len(n.nodes)-1), steadyPrices(t), n.run("keys show alice"), n.run("keys show bob"))
 	t.Cleanup(n.killAll)
 	n.start()
 	return n
@@ -101,6 +101,10 @@ func TestAClientLearnsThatTheBookWasLost(t *testing.T) {
 func TestClientsTradeOnWhenTheirValidatorIsKilled(t *testing.T) {
 	const rounds = 6
 	n := newNetwork(t)
+	n.await("the markets to open", func() bool {
+		out, err := n.command("markets BTC --network " + n.dir).Output()
+		return err == nil && !strings.Contains(string(out), "stale")
+	})
 	traders := []*client.Client{unit.Buy: n.connect("alice"), unit.Sell: n.connect("bob")}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()

@@ -49,7 +49,7 @@ func (d *Draft) deleveragePosition(p pool, position *margin.Position, others *co
 		maker.close(lots, m.index, wide.Zero)
 		taker.store()
 		maker.store()
-		d.insurance = d.insurance.Add(fee)
+		d.collectCharge(m, fee)
 		d.recordDeleveraging(position.Market, side, lots,
 			block.Party{Account: p.trader.address, Fee: fee.Micros()}, block.Party{Account: to.address})
 		left -= lots

@@ -238,13 +238,19 @@ func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.L
 	fee := taker.close(size, price, wide.Product(size, d.liquidationFee(m)))
 	taker.store()
 	l.setLimit()
-	d.insurance = d.insurance.Add(fee)
+	d.collectCharge(m, fee)
 	d.record(
 		block.Match{Kind: block.Liquidation, Size: size, Maker: d.settle(&resting, size), Account: l.Account},
 		block.Fill{Market: l.Market, TakerSide: l.Side, Price: price, Maker: resting.party(), Taker: block.Party{Account: l.Account, Fee: fee.Micros()}},
 	)
-	d.collect(resting.fee)
+	d.collect(m, resting.fee)
 	return size, refusal.None
+}
+
+// collectCharge gives the fund what a pool has paid for being closed by force.
+func (d *Draft) collectCharge(m *market, charge wide.Int) {
+	m.paidIn = m.paidIn.Add(charge)
+	d.insurance = d.insurance.Add(charge)
 }
 
 // liquidationFee is the fee on one lot.

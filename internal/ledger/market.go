@@ -21,6 +21,8 @@ type market struct {
 	move unit.Micros
 	// insuranceUsed is the part of InsurancePerDay that is not yet available again.
 	insuranceUsed unit.Micros
+	// paidIn is all fees and liquidation charges paid here, less what the fund has paid here.
+	paidIn wide.Int
 
 	// These follow from genesis and from the fields above.
 	spec     *genesis.Market
@@ -60,9 +62,17 @@ func (m *market) hasRoomFor(added unit.Lots) bool {
 	return lots <= genesis.MaxOpenInterest && !wide.Of(m.spec.OpenInterestCap).Less(wide.Product(lots, m.mark.Value))
 }
 
+// insurable is the most that the fund may pay toward this market's bankruptcies now. Anyone
+// can arrange a bankruptcy with two accounts and wait for a gap. So the fund pays no more than
+// traders have paid here, and such a pair can at best win back its own fees and other people's.
+func (m *market) insurable() wide.Int {
+	return wide.Min(m.paidIn, wide.Of(m.spec.InsurancePerDay-m.insuranceUsed))
+}
+
 func (m *market) append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendBool(wire.AppendInt(b, m.index), m.stale), m.openInterest)
 	b = wire.AppendInt(wire.AppendInt(wire.AppendBool(b, m.opened), m.move), m.insuranceUsed)
+	b = m.paidIn.Append(b)
 	return wire.AppendList(wire.AppendList(m.funding.append(b), m.highs), m.lows)
 }
 
@@ -72,6 +82,7 @@ func (m *market) read(r *wire.Reader, spec *genesis.Market) {
 	m.opened = r.Bool()
 	m.move = wire.Int[unit.Micros](r)
 	m.insuranceUsed = wire.Int[unit.Micros](r)
+	m.paidIn = wide.Read(r)
 	m.funding.read(r)
 	m.highs, m.lows = wire.List[peak](r, maxPeaks), wire.List[peak](r, maxPeaks)
 	if m.index < 1 || m.index > spec.MaxPrice() {

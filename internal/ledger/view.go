@@ -153,7 +153,7 @@ func (s *State) Market(id unit.Market) MarketView {
 	elapsed := s.time - unit.TimeOf(s.genesis.Time)
 	return MarketView{
 		Price: m.index, Stale: m.stale, OpenInterest: m.openInterest,
-		Insured: min(m.spec.InsurancePerDay-m.insuranceUsed, s.insurance.Micros()),
+		Insured: wide.Min(m.insurable(), s.insurance).Micros(),
 		Premium: m.funding.premium(), LastPremium: m.funding.last,
 		FundingRate:  m.funding.premium() * unit.Decimal(rules.FundingInterval) / unit.Decimal(rules.FundingPeriod),
 		FundingTotal: m.funding.total.Micros(),

@@ -195,13 +195,14 @@ func (l *accounts) trade(h unit.Height, sequence int, f *block.Fill) {
 	}
 	l.tradeSide(h, sequence, f, f.Maker, f.TakerSide.Opposite(), m.MakerFee)
 	l.tradeSide(h, sequence, f, f.Taker, f.TakerSide, m.TakerFee)
-	l.shareFees(f.Maker.Fee + f.Taker.Fee)
+	l.shareFees(m, f.Maker.Fee+f.Taker.Fee)
 	if m.openInterest > openInterest && m.openInterest > unit.Lots(m.OpenInterestCap/m.lot) {
 		l.broke(Margin, h, "fill %d takes %s to %d lots of open interest, over its cap", sequence, m.Name, m.openInterest)
 	}
 }
 
-func (l *accounts) shareFees(fees unit.Micros) {
+func (l *accounts) shareFees(m *market, fees unit.Micros) {
+	m.paidIn += fees
 	insured := shareOf(fees, l.Genesis.Rules.InsuranceShare)
 	l.insurance += insured
 	l.treasury += fees - insured

@@ -92,8 +92,9 @@ func (l *accounts) handOver(h unit.Height, sequence int, f *block.Fill, turn *ba
 	turn.lots[f.Market] -= f.Size
 	turn.owed -= share
 	turn.loss -= gained
-	insured := min(share, l.insurance, m.InsurancePerDay-m.insured)
+	insured := min(share, l.insurance, m.paidIn, m.InsurancePerDay-m.insured)
 	l.insurance -= insured
+	m.paidIn -= insured
 	m.insured += insured
 
 	takerReduced := l.charge(h, sequence, f, f.Taker, f.TakerSide, -share)

@@ -102,11 +102,12 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 		c.expect(Fees, f.Maker.Fee == 0, c.height, "fill %d takes a haircut of %v for a solvent account", sequence, f.Maker.Fee)
 	} else {
 		c.tradeSide(c.height, sequence, f, f.Maker, f.TakerSide.Opposite(), max(0, m.MakerFee))
-		c.shareFees(f.Maker.Fee)
+		c.shareFees(m, f.Maker.Fee)
 		c.liquidations++
 	}
 	after, reduced := c.settle(c.height, sequence, f, f.Taker, f.TakerSide)
 	c.insurance += f.Taker.Fee
+	m.paidIn += f.Taker.Fee
 	c.expect(OnlyDue, grounds && reduced, c.height, "fill %d, %+v, has no grounds: index %d, %+v, overdue by %d blocks",
 		sequence, *f, m.index, before, a.overdue)
 	charge := min(unit.Micros(f.Size)*m.perLot(c.Genesis.Rules.LiquidationFee), after.equity+f.Taker.Fee)

@@ -22,6 +22,7 @@ type market struct {
 
 	openInterest unit.Lots
 	move         unit.Micros // what a long lot gained when prices last changed
+	paidIn       unit.Micros // fees and charges paid here, less what the fund has paid here
 	insured      unit.Micros // what the fund has paid here, and may not yet pay again
 
 	funding           unit.Micros // F

@@ -26,6 +26,7 @@ import (
 // Options describe a run.
 type Options struct {
 	URL     string // of the validator
+	Prices  string // the address at which to serve prices, as given to Found
 	Genesis *genesis.Genesis
 	Bots    int
 	Rate    float64 // requests a second, of all bots together
@@ -64,7 +65,12 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	transport := &http.Transport{MaxIdleConnsPerHost: 8 * o.Bots}
 	defer transport.CloseIdleConnections()
 	c := &crowd{Options: o, http: &http.Client{Transport: transport, Timeout: answerPatience}, tally: newTally()}
-	if err := eventually(ctx, func() error { return c.post(ctx, "/info", []byte(`{"type":"allMids"}`), new(any)) }); err != nil {
+	prices, err := c.servePrices()
+	if err != nil {
+		return nil, err
+	}
+	defer prices.Close()
+	if err := eventually(ctx, func() error { return c.checkPriced(ctx) }); err != nil {
 		return nil, fmt.Errorf("%s does not serve: %w", o.URL, err)
 	}
 
@@ -73,7 +79,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
 	bots := make([]*bot, o.Bots)
-	err := forEach(bots, func(i int) error {
+	err = forEach(bots, func(i int) error {
 		bots[i] = newBot(c, i)
 		return bots[i].join(ctx, &listeners)
 	})

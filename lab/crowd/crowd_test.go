@@ -35,8 +35,13 @@ func startValidator(t *testing.T) Options {
 		}
 	}
 	o := Options{URL: fmt.Sprint("http://127.0.0.1:", first), Bots: 20, Rate: 100, HTTPShare: 0.5, Duration: 3 * time.Second}
+	prices, err := pool.Take()
+	if err != nil {
+		t.Fatal(err)
+	}
+	o.Prices = prices.String()
 	dir := t.TempDir()
-	_, err := Found(dir, []string{"127.0.0.1"}, first, o.Bots)
+	_, err = Found(dir, []string{"127.0.0.1"}, first, o.Bots, o.Prices)
 	if err != nil {
 		t.Fatal(err)
 	}

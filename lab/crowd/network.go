@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -20,8 +21,9 @@ const (
 // each host. Validator i takes five ports from port+5i, of which the first is its API.
 //
 // Rules and settings are the defaults, but for two. One machine stands in for
-// all the bots, so no address is limited; and no price source moves the indexes.
-func Found(dir string, hosts []string, port, bots int) (*genesis.Genesis, error) {
+// all the bots, so no address is limited; and the only price source is the one that
+// Run serves at the address prices.
+func Found(dir string, hosts []string, port, bots int, prices string) (*genesis.Genesis, error) {
 	g := &genesis.Genesis{
 		ChainID: config.RandomChainID("crowd"), Time: time.Now().UTC().Truncate(time.Second),
 		Rules: genesis.DefaultRules(), Markets: config.DefaultMarkets(),
@@ -36,6 +38,7 @@ func Found(dir string, hosts []string, port, bots int) (*genesis.Genesis, error)
 		c.Listen, peers[i] = config.Place(host, port+config.PortsEach*i)
 		c.API.Exempt = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
 		c.Peers = peers
+		c.Prices.Sources = []feed.Source{{Preset: "halyard", URL: "http://" + prices}}
 		configs[i] = c
 	}
 	if err := config.Found(dir, g, configs); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/lab/keyring"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -35,11 +36,20 @@ func turnOf(liars int) *turn {
 	l.plot.Store(&Plot{Seed: seed, Spells: []Spell{spell}})
 	state := ledger.New(g)
 	draft := state.Begin(height, state.Time()+unit.Second, state.Cut())
-	draft.Open(nil, nil)
+	draft.Open(reportsOf(g, seed, draft.Time()), nil)
 	r := draft.Seal()
 	sig := signature.Sign(keyring.Validator(seed, 59), block.WitnessMessage(g.ChainID, r.Header.Hash()))
 	honest := &block.Block{Header: r.Header, Body: r.Body, Certificate: block.Certificate{{Validator: 59, Signature: sig}}}
 	return &turn{proposer: &proposer{liar: l}, height: height, state: state, block: honest}
+}
+
+// reportsOf gives every market an index, without which it does not trade.
+func reportsOf(g *genesis.Genesis, seed int64, now unit.Time) []block.Report {
+	reports := testkit.Reports(g, now)
+	for v := range reports {
+		reports[v].Signature = signature.Sign(keyring.Validator(seed, v), reports[v].Message(g.ChainID))
+	}
+	return reports
 }
 
 func (t *turn) vote(txs [][]byte) error {

@@ -114,7 +114,8 @@ func (x *exchange) offer(p pool, maker *envelope.Excerpt) (settle func() block.F
 		x.seen.count(lots.less(available.min(held.size.abs())), "liquidation: only a part is needed")
 		x.seen.count(charge.less(lots.mul(m.f)), "liquidation: too little is left for the fee")
 		*p.account, x.fund = *after, x.fund.add(charge)
-		x.collect(fee)
+		m.paidIn = m.paidIn.add(charge)
+		x.collect(m, fee)
 		return block.Fill{
 			Kind: block.Liquidation, Market: o.Market, TakerSide: side, Price: o.Price, Size: lots.lots(),
 			Maker: x.keep(other, maker, lots.lots(), fee), Taker: block.Party{Account: p.address, Fee: charge.micros()},
@@ -215,6 +216,7 @@ func (d *deleveraging) restore(p pool) {
 			d.move(h.to, id, signed(side.Opposite(), h.lots), m.index)
 			h.to.release(id)
 			d.fund = d.fund.add(charge)
+			m.paidIn = m.paidIn.add(charge)
 			d.seen.count(true, "deleveraging: of a solvent pool")
 			d.announce(p, h, side, charge, zero)
 		}
@@ -291,8 +293,9 @@ func (d *deleveraging) turn(p pool) {
 		share := owed.mul(lost).div(loss).ceil()
 		owed = owed.sub(share)
 		loss = loss.sub(lost)
-		insured := share.min(d.fund).min(of(m.InsurancePerDay).sub(m.insured))
+		insured := share.min(d.fund).min(m.paidIn).min(of(m.InsurancePerDay).sub(m.insured))
 		d.fund = d.fund.sub(insured)
+		m.paidIn = m.paidIn.sub(insured)
 		m.insured = m.insured.add(insured)
 		d.covered = d.covered.add(share)
 		d.seen.count(insured.sign() > 0, "bankruptcy: the fund pays")

@@ -56,6 +56,7 @@ type market struct {
 	funded  num // the sum of all payments, unrounded
 
 	move    num // what a long lot gained in this block
+	paidIn  num // fees and charges paid here, less what the fund has paid here
 	insured num // what the fund has paid here, and may not yet pay again
 
 	v, f num // V and f, at the index

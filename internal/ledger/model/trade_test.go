@@ -169,7 +169,7 @@ func (x *exchange) try(maker, taker *envelope.Excerpt, lots unit.Lots) (settle f
 		x.seen.count(b.positions[id].isolated, "trade: isolated")
 		x.seen.count(b.positions[id].size.sign()*x.accounts[b.address].positions[id].size.sign() < 0, "trade: turns a position round")
 		x.seen.count(lots == maxOrderLots, "trade: of the largest size")
-		x.collect(makerFee.add(takerFee))
+		x.collect(m, makerFee.add(takerFee))
 		return block.Fill{
 			Kind: block.Trade, Market: id, TakerSide: taker.Action.Order.Side, Price: price, Size: lots,
 			Maker: x.keep(a, maker, lots, makerFee), Taker: x.keep(b, taker, lots, takerFee),
@@ -184,7 +184,8 @@ func (x *exchange) keep(after *account, e *envelope.Excerpt, lots unit.Lots, fee
 	return block.Party{Account: e.Account, Order: e.ID(), Fee: fee.micros()}
 }
 
-func (x *exchange) collect(fees num) {
+func (x *exchange) collect(m *market, fees num) {
+	m.paidIn = m.paidIn.add(fees)
 	share := fees.mul(rate(x.g.Rules.InsuranceShare)).ceil()
 	x.fund, x.treasury = x.fund.add(share), x.treasury.add(fees.sub(share))
 }
