@@ -90,16 +90,18 @@ func newNetwork(t *testing.T) *network {
 	return n
 }
 
-// reportPrices gives every validator everyone's report, since no market trades before it has an index.
+// reportPrices gives every validator a quorum's reports, since no market trades before it
+// has an index. The last lane stays empty, for tests that make up its contents.
 func (n *network) reportPrices() {
-	for _, v := range n.validators {
+	reporters := n.validators[:len(n.validators)-1]
+	for _, v := range reporters {
 		v.gossip.Report([]unit.Ticks{n.genesis.Markets[0].StartPrice()})
 	}
 	for _, v := range n.validators {
 		meshtest.Eventually(n, "the reports arrive", func() bool {
 			head := v.Head.Load()
 			span, _ := v.gossip.Read(n.Context(), head.State.Cut(), v.choose(head), v.Self)
-			return len(span.Reports) == len(n.validators)
+			return len(span.Reports) == len(reporters)
 		})
 	}
 }
