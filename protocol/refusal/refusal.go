@@ -81,7 +81,7 @@ var names = [...]string{
 	Overloaded: "overloaded", CatchingUp: "catching_up", NotKept: "not_kept", BadRequest: "bad_request",
 	NotTriggered: "not_triggered", MatchLimit: "match_limit",
 	PositionClosed: "position_closed", SiblingFilled: "sibling_filled", EntryUnfilled: "entry_unfilled",
-	ExitRefused: "exit_refused",
+	ExitRefused:     "exit_refused",
 	OpenInterestCap: "open_interest_cap", WithdrawalsPaused: "withdrawals_paused",
 	WithdrawalLimit: "withdrawal_limit", Settling: "settling",
 }
