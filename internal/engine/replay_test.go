@@ -16,6 +16,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/engine/wal"
 )
 
@@ -46,7 +47,7 @@ func (w *network) logPath(v int) string { return filepath.Join(w.configs[v].Dir,
 func (w *network) appendToLog(v int, encoded *cmtcons.WALMessage) {
 	entry, err := consensus.WALFromProto(encoded)
 	w.check(err)
-	w.check(wal.With(w.logPath(v), func(log *consensus.BaseWAL) error { return log.WriteSync(entry) }))
+	w.check(comet.WithLog(w.logPath(v), func(log *consensus.BaseWAL) error { return log.WriteSync(entry) }))
 }
 
 // garble changes the last byte of the entry that is so many after the mark at which a height begins.
@@ -172,6 +173,35 @@ func TestABlockThatAllAreLockedOnOutlivesAllTheirLogs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Everyone has prevoted, and nobody has heard of that. After the restart those prevotes are
+// sent again, and a quorum of them comes while the round still waits for its proposal.
+func TestPrevotesThatOutliveTheirLogsEndTheirRound(t *testing.T) {
+	const height = 4
+	w := newNetwork(t, 4)
+	var prevoted [4]atomic.Bool
+	for v := range w.configs {
+		w.sift(v, func(vote *cmtproto.Vote) bool {
+			if vote.Height == height {
+				prevoted[vote.ValidatorIndex].Store(true)
+			}
+			return vote.Height == height
+		})
+	}
+	w.start(w.all()...)
+	for i := range prevoted {
+		await(t, "a prevote", prevoted[i].Load)
+	}
+	for v := range w.configs {
+		w.engines[v].Stop()
+		addFatalTimeout(w, v, height)
+		w.configs[v].Tap = nil
+	}
+	for v := range w.configs {
+		w.revive(v)
+	}
+	w.reach(height+2, w.all()...)
 }
 
 // Only the victim sees a quorum's prevotes in round 0, and no peer can hand its precommit

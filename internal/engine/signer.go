@@ -47,6 +47,8 @@ type signerNeeds struct {
 	// beforeVote is called whenever CometBFT asks for a vote, and afterVote if that vote was signed.
 	beforeVote func()
 	afterVote  func(*cmtproto.Vote)
+	// withheld is called in place of afterVote if the guard did not admit the vote.
+	withheld func(*cmtproto.Vote)
 	// cast sends a vote that was signed later than CometBFT asked for it.
 	cast func(cmtproto.Vote)
 	// fail stops the engine.
@@ -92,6 +94,7 @@ func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 	s.beforeVote()
 	admitted := s.admitVote(vote)
 	if !admitted {
+		s.withheld(vote)
 		return errSittingOut
 	}
 	if err := s.sign(vote); err != nil {

@@ -200,6 +200,22 @@ func (e *Engine) voted(vote *cmtproto.Vote) {
 	}
 }
 
+// withheld is told that CometBFT has asked for a vote that will not be signed now.
+//
+// CometBFT leaves the prevote step only when a prevote arrives, and it counts on its own to be one. After a restart,
+// its own may have been signed before and have arrived already, with all the others. It would then wait for ever.
+func (e *Engine) withheld(vote *cmtproto.Vote) {
+	x := e.exit.Load()
+	counted := e.seen.counted(vote.Height)
+	if vote.Type != cmtproto.PrevoteType || x == nil || x.at != roundOf(vote) || counted == nil {
+		return
+	}
+	prevotes := counted.Prevotes(vote.Round)
+	if prevotes.HasTwoThirdsAny() && prevotes.GetByAddress(e.addresses[e.self]) != nil {
+		x.precommit()
+	}
+}
+
 // MayPropose reports whether height is the open one and validator is its
 // proposer in some round up to the next that will be waited for. Height H+1 is
 // open from the moment that App.Apply is called for H.

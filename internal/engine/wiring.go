@@ -22,8 +22,9 @@ func (e *Engine) signerNeeds() signerNeeds {
 			e.direct.sendVote(*vote)
 			e.voted(vote)
 		},
-		cast: e.cast,
-		fail: e.fail,
+		withheld: e.withheld,
+		cast:     e.cast,
+		fail:     e.fail,
 	}
 }
 
