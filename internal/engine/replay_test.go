@@ -206,6 +206,7 @@ func TestPrevotesThatOutliveTheirLogsEndTheirRound(t *testing.T) {
 
 // Only the victim sees a quorum's prevotes in round 0, and no peer can hand its precommit
 // back. After two logs have been set aside, it must still prevote for that block in round 1.
+// The second time CometBFT is not given the block, so the guard alone has to keep the lock.
 func TestALockOutlivesItsLog(t *testing.T) {
 	const height = 6
 	w := newNetwork(t, 4)
@@ -241,6 +242,9 @@ func TestALockOutlivesItsLog(t *testing.T) {
 		addFatalTimeout(w, victim, height)
 		w.revive(victim)
 		w.engines[victim].Stop()
+	}
+	if w.engines[victim].state.GetRoundState().LockedBlock != nil {
+		t.Error("the block was restored again, though it may be what the replay panics at")
 	}
 	w.start(order[:3]...)
 	for _, m := range w.bothVotes(gone, position{height, 0}, cmtproto.BlockID{}) {

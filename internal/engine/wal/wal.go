@@ -40,8 +40,9 @@ type Log struct {
 	// sent before it is logged, so the log may lack it.
 	LastVote *cmtproto.Vote
 
-	past    Past
-	entries int // to be replayed
+	past     Past
+	entries  int  // to be replayed
+	restored bool // CometBFT has been given a salvaged block.
 }
 
 // Prepare leaves a log that CometBFT can replay from the start of the open height.
@@ -58,9 +59,10 @@ func (l *Log) Prepare() (all, salvaged Past, err error) {
 	}
 	l.past = r.past
 	l.entries = r.entries
+	l.restored = salvaged.Block != nil
 	switch {
 	case r.fault != nil:
-		return l.past, l.past, l.SetAside(r.fault)
+		return l.past, l.past, l.setAside(r.fault)
 	case !r.marked:
 		// CometBFT writes no mark for a height reached by a jump, nor if it crashed
 		// just after storing a block. Without one it would replay nothing after the
@@ -77,9 +79,19 @@ func (l *Log) Prepare() (all, salvaged Past, err error) {
 // Empty reports whether Prepare left nothing to replay. A failure is then not the log's.
 func (l *Log) Empty() bool { return l.entries == 0 }
 
-// SetAside replaces a log that has been prepared with an empty one. The votes are
-// saved first, so a crash at any point leaves them in one place or the other.
+// SetAside replaces a log whose replay has failed with an empty one.
+//
+// If the replay began with a salvaged block, that block may be the cause, so this
+// time only the votes are kept. They are all that safety needs.
 func (l *Log) SetAside(why error) error {
+	if l.restored {
+		l.past.Block = nil
+	}
+	return l.setAside(why)
+}
+
+// setAside saves the votes first, so a crash at any point leaves them in one place or the other.
+func (l *Log) setAside(why error) error {
 	if err := l.saveSalvage(); err != nil {
 		return fmt.Errorf("saving this validator's votes: %w", err)
 	}
