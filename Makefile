@@ -80,6 +80,13 @@ adversary: go ## Run SEEDS networks of whole validators against random liars, JO
 	@$(TIDILY) $(BUILD_ADVERSARY) -o bin/halyard-adversary $(if $(UNDO),-patch lab/adversary/testdata/$(UNDO).patch)
 	@bin/halyard-adversary -jobs $(JOBS) $(if $(SEED),-first $(SEED) -seeds 1 -v,-seeds $(SEEDS)) $(ARGS)
 
+adversary-undone: go ## Undo each of the fixes in lab/adversary/testdata in turn, and say how soon the adversary finds the defect
+	@$(TIDILY) missed=; for patch in lab/adversary/testdata/*.patch; do \
+		echo "$$patch"; \
+		$(BUILD_ADVERSARY) -o bin/halyard-adversary-undone -patch $$patch || exit 1; \
+		bin/halyard-adversary-undone -jobs $(JOBS) -seeds $(SEEDS) -expect-failure || missed="$$missed $$patch"; \
+	done; test -z "$$missed" || { echo "Not found in $(SEEDS) seeds:$$missed"; exit 1; }
+
 sim-plants: go ## Plant each known bug in turn, and require the simulator to catch it
 	@$(TIDILY) for bug in $$($(BUILD_SIM) -list); do \
 		$(BUILD_SIM) -plant $$bug -o bin/halyard-sim-planted && \

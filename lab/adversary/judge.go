@@ -203,11 +203,11 @@ func (j *judge) signed(step signingStep, id cmtproto.BlockID) {
 	j.count("second signatures excused by a lost disk")
 }
 
-// logged sees a line of a validator's log. No disk here is ever damaged, so an honest validator that sets
-// its data aside was made to by a message.
+// logged sees a line of a validator's log. A validator logs an error when it survives a panic, or sets its log or
+// its data aside. No disk here is ever damaged, so a message must have made it do that.
 func (j *judge) logged(p *process, line string) {
-	if !p.liar && strings.Contains(line, "the data is damaged") {
-		j.fail("%v gave up its disk: %s", p, strings.TrimSpace(line))
+	if !p.liar && strings.HasPrefix(line, "level=ERROR") {
+		j.fail("%v logged an error: %.300s", p, strings.TrimSpace(line))
 	}
 }
 

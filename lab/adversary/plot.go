@@ -21,6 +21,7 @@ const remembered = 32
 type plot struct {
 	*world
 	forger  *forge.Forger
+	subject []*forge.Kind                    // what most of the lies are about
 	memory  map[reflect.Type][]forge.Message // by form, oldest first
 	stories map[*machine]*story
 	act     *act // nil while the liars behave
@@ -29,6 +30,8 @@ type plot struct {
 // An act is a stretch of time in which the liars keep to a few tactics.
 type act struct {
 	tactics []*tactic
+	// sides divides the honest validators, so that several tactics can have the same victims.
+	sides [2][]*machine
 	// backsAll has the liars vote at once, unread, for every proposal that they hear.
 	backsAll bool
 	// keepsStories has what they say of their lanes agree with the batches that they made for each victim.
@@ -57,10 +60,13 @@ func newPlot(w *world) *plot {
 // beginAct ends the act before, with whatever it had yet to send.
 func (p *plot) beginAct() {
 	a := &act{backsAll: chance(0.15), keepsStories: chance(0.6)}
+	honest := shuffled(p.honest())
+	split := between(1, len(honest)-1)
+	a.sides = [2][]*machine{honest[:split], honest[split:]}
 	p.act = a
 	p.note("a new act; the liars back all: %v; they keep to their stories: %v", a.backsAll, a.keepsStories)
 	for range between(1, 8) {
-		t := p.drawTactic()
+		t := p.drawTactic(a)
 		p.note("  tactic: %v", t)
 		a.tactics = append(a.tactics, t)
 		if t.trigger == onTimer {

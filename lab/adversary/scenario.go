@@ -3,6 +3,8 @@ package main
 import (
 	"slices"
 	"time"
+
+	"github.com/halyard-exchange/halyard/lab/adversary/forge"
 )
 
 const (
@@ -16,8 +18,15 @@ const (
 
 // runLies is the usual seed: a quiet start, a few acts of lies with crashes among them, and the recovery.
 func (w *world) runLies() {
-	w.corrupt()
+	subject := oneOf(forge.ConsensusKinds, forge.ConsensusKinds, forge.LaneKinds, forge.LaneKinds, forge.Kinds)
+	crashRate, roomRate := 0.6, 0.15
+	if chance(0.15) {
+		subject = forge.RecoveryKinds
+		crashRate, roomRate = 1, 0.7
+	}
+	w.corrupt(chance(roomRate))
 	w.begin()
+	w.plot.subject = subject
 	usual := w.judge.measurePace()
 	sample := slices.MinFunc(shuffled(w.honest()), func(a, b *machine) int { return int(a.power - b.power) })
 	w.judge.restart(sample)
@@ -25,7 +34,7 @@ func (w *world) runLies() {
 
 	acts := oneOf(1, 2, 2, 3)
 	length := between(18*time.Second, 28*time.Second)
-	if chance(0.65) {
+	if chance(crashRate) {
 		go w.harass(time.Now().Add(length))
 	}
 	for range acts {
@@ -39,9 +48,9 @@ func (w *world) runLies() {
 	w.judge.compareBooks()
 }
 
-// corrupt chooses the liars: usually as many as may be, and often with their turns to propose in a row.
-// Fewer than f leave room for honest validators to lose their disks.
-func (w *world) corrupt() {
+// corrupt chooses as many liars as there may be, often with their turns to propose in a row. Or it chooses
+// just one, which in a larger network leaves room for honest validators to lose their disks.
+func (w *world) corrupt(justOne bool) {
 	candidates := shuffled(w.machines)
 	if chance(0.4) {
 		turns := w.genesis.Turns()
@@ -50,7 +59,7 @@ func (w *world) corrupt() {
 			candidates[i] = w.machines[turns[(first+i)%len(turns)]]
 		}
 	}
-	room, justOne := w.f(), chance(0.25)
+	room := w.f()
 	for _, m := range candidates {
 		if m.power <= room && !(justOne && len(w.liars()) > 0) {
 			m.liar = true

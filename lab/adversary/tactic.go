@@ -93,9 +93,9 @@ const (
 	firstLast order = "with the first one last"
 )
 
-func (p *plot) drawTactic() *tactic {
+func (p *plot) drawTactic(a *act) *tactic {
 	t := &tactic{
-		operator: oneOf(operators...), kind: drawKind(),
+		operator: oneOf(operators...), kind: drawKind(p.subject),
 		trigger: oneOf(onSending, onSending, onSending, onHearing, onTimer, onTimer),
 		rate:    oneOf(1, 1, 1, 0.5, 0.2), every: oneOf[time.Duration](50, 200, 1000) * time.Millisecond,
 		withholds: chance(0.7), keepAuthor: chance(0.1),
@@ -104,7 +104,7 @@ func (p *plot) drawTactic() *tactic {
 		copies: 1, order: inOrder, backed: chance(0.6),
 		messages: 2000, bytes: 24 << 20, told: map[occasion][]forge.Message{},
 	}
-	t.drawCast(p)
+	t.drawCast(p, a)
 	t.addOperator(t.operator)
 	if t.copies > 0 && chance(0.3) {
 		t.addOperator(oneOf(delay, replay, reencode, mutate, misplace))
@@ -112,13 +112,16 @@ func (p *plot) drawTactic() *tactic {
 	return t
 }
 
-func drawKind() *forge.Kind {
+func drawKind(subject []*forge.Kind) *forge.Kind {
+	if chance(0.2) {
+		subject = forge.Kinds
+	}
 	total := 0
-	for _, kind := range forge.Kinds {
+	for _, kind := range subject {
 		total += kind.Weight
 	}
 	lot := rand.IntN(total)
-	for _, kind := range forge.Kinds {
+	for _, kind := range subject {
 		lot -= kind.Weight
 		if lot < 0 {
 			return kind
@@ -128,15 +131,13 @@ func drawKind() *forge.Kind {
 }
 
 // drawCast chooses the liars who use the tactic, their victims, and which victims hear the same story.
-func (t *tactic) drawCast(p *plot) {
+func (t *tactic) drawCast(p *plot, a *act) {
 	t.liars = p.liars()
 	if chance(0.2) {
 		t.liars = []*machine{oneOf(t.liars...)}
 	}
-	t.victims = shuffled(p.honest())
-	if chance(0.55) {
-		t.victims = t.victims[:between(1, len(t.victims)-1)]
-	}
+	everyone := shuffled(p.honest())
+	t.victims = oneOf(everyone, everyone, everyone, a.sides[0], a.sides[0], a.sides[1], everyone[:between(1, len(everyone))])
 	camps := oneOf(1, 1, 2, len(t.victims))
 	t.camp = map[*machine]int{}
 	for i, victim := range t.victims {

@@ -1,7 +1,6 @@
 package forge
 
 import (
-	"math/rand/v2"
 	"reflect"
 	"slices"
 
@@ -59,8 +58,7 @@ func (d *Draft) fillBatch(b *batch) {
 
 // fillEvidence adds true evidence of the liars' own double votes.
 func (d *Draft) fillEvidence(b *cmtproto.Block) {
-	const mostThatFit = 128
-	for range 1 + rand.IntN(mostThatFit) {
+	for range oneOf(1, 1, len(d.keys), 128) {
 		voter := d.anyLiar()
 		var votes [2]*types.Vote
 		for i := range votes {

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/cometbft/cometbft/consensus"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
@@ -75,39 +76,11 @@ var (
 	Propose = consensusKind[cmtcons.Proposal]("proposal", consensus.DataChannel, 4)
 )
 
-// Kinds lists every kind. A block is a proposal with all of its parts, taken as one message.
-var Kinds = []*Kind{
-	Push, Relay, Pull,
-	meshKind[served](Orders, mesh.KindServed, 1),
-	meshKind[forks](Control, mesh.KindForks, 3),
-	meshKind[advert](Control, mesh.KindAdvert, 3),
+// Kinds lists every kind.
+var Kinds = slices.Concat(ConsensusKinds, LaneKinds, RecoveryKinds)
 
-	meshKind[slot](Control, mesh.KindBorrow, 1),
-	meshKind[loan](Control, mesh.KindLoan, 2),
-	meshKind[request](Control, mesh.KindRequest, 8),
-	meshKind[verdict](Control, mesh.KindVerdict, 3),
-	meshKind[fetch](Control, mesh.KindFetch, 1),
-	meshKind[result](Control, mesh.KindResult, 2),
-	meshKind[slot](Control, mesh.KindPresence, 1),
-
-	meshKind[height](Control, mesh.KindWant, 1),
-	meshKind[offer](Control, mesh.KindOffer, 2),
-	meshKind[get](Control, mesh.KindGet, 1),
-	meshKind[chunk](Orders, mesh.KindChunk, 1),
-	meshKind[bookless](Control, mesh.KindBookless, 1),
-	meshKind[height](Control, mesh.KindLedgerWant, 1),
-	meshKind[offer](Control, mesh.KindLedgerOffer, 1),
-	meshKind[get](Control, mesh.KindLedgerGet, 1),
-	meshKind[chunk](Orders, mesh.KindLedgerChunk, 1),
-	meshKind[getPage](Control, mesh.KindGetPage, 1),
-	meshKind[page](Orders, mesh.KindPage, 1),
-
-	meshKind[suspects](Control, mesh.KindSuspects, 2),
-	meshKind[bulletin](Control, mesh.KindBulletin, 1),
-	meshKind[height](Control, mesh.KindAskStatements, 1),
-	meshKind[height](Control, mesh.KindNoStatements, 1),
-	meshKind[statements](Annex, mesh.KindStatements, 1),
-
+// ConsensusKinds decide which block is next. A block is a proposal with all of its parts, taken as one message.
+var ConsensusKinds = []*Kind{
 	Vote, Block, Propose,
 	consensusKind[cmtcons.BlockPart]("part", consensus.DataChannel, 4),
 	consensusKind[cmtcons.ProposalPOL]("proposal-pol", consensus.DataChannel, 1),
@@ -119,13 +92,47 @@ var Kinds = []*Kind{
 	consensusKind[proposedBlock]("relayed-block", relayChannel, 6),
 	consensusKind[cmtcons.Proposal]("relayed-proposal", relayChannel, 4),
 	consensusKind[cmtcons.BlockPart]("relayed-part", relayChannel, 4),
+	consensusKind[proposedBlock]("sketched-block", sketchChannel, 4),
+	consensusKind[sketch]("sketch", sketchChannel, 1),
+	meshKind[suspects](Control, mesh.KindSuspects, 2),
+}
 
+// LaneKinds spread the orders, and have a cut of them witnessed.
+var LaneKinds = []*Kind{
+	Push, Relay, Pull,
+	meshKind[served](Orders, mesh.KindServed, 1),
+	meshKind[forks](Control, mesh.KindForks, 3),
+	meshKind[advert](Control, mesh.KindAdvert, 3),
+	meshKind[slot](Control, mesh.KindBorrow, 1),
+	meshKind[loan](Control, mesh.KindLoan, 2),
+	meshKind[request](Control, mesh.KindRequest, 8),
+	meshKind[verdict](Control, mesh.KindVerdict, 3),
+	meshKind[fetch](Control, mesh.KindFetch, 1),
+	meshKind[result](Control, mesh.KindResult, 2),
+	meshKind[slot](Control, mesh.KindPresence, 1),
+}
+
+// RecoveryKinds bring back a validator that has been away.
+var RecoveryKinds = []*Kind{
+	meshKind[height](Control, mesh.KindWant, 1),
+	meshKind[offer](Control, mesh.KindOffer, 2),
+	meshKind[get](Control, mesh.KindGet, 1),
+	meshKind[chunk](Orders, mesh.KindChunk, 1),
+	meshKind[bookless](Control, mesh.KindBookless, 1),
+	meshKind[height](Control, mesh.KindLedgerWant, 1),
+	meshKind[offer](Control, mesh.KindLedgerOffer, 1),
+	meshKind[get](Control, mesh.KindLedgerGet, 1),
+	meshKind[chunk](Orders, mesh.KindLedgerChunk, 1),
+	meshKind[getPage](Control, mesh.KindGetPage, 1),
+	meshKind[page](Orders, mesh.KindPage, 1),
+	meshKind[bulletin](Control, mesh.KindBulletin, 1),
+	meshKind[height](Control, mesh.KindAskStatements, 1),
+	meshKind[height](Control, mesh.KindNoStatements, 1),
+	meshKind[statements](Annex, mesh.KindStatements, 1),
 	consensusKind[question]("question", questionChannel, 3),
 	consensusKind[answer]("answer", answerChannel, 4),
 	consensusKind[getBlock]("get-block", getBlockChannel, 1),
 	consensusKind[sentBlock]("sent-block", blockChannel, 2),
-	consensusKind[proposedBlock]("sketched-block", sketchChannel, 4),
-	consensusKind[sketch]("sketch", sketchChannel, 1),
 }
 
 // KnowsChannel reports whether some kind travels on a channel of the consensus link.
