@@ -34,6 +34,7 @@ type statusPoll struct {
 	pollNeeds
 	logger  *slog.Logger
 	indexes map[p2p.ID]int
+	powers  signguard.PeerPowers
 	began   time.Time
 	wake    chan struct{}
 
@@ -77,6 +78,7 @@ func newStatusPoll(cfg Config, self int, applied int64, needs pollNeeds) *status
 		pollNeeds: needs,
 		logger:    cfg.Logger,
 		indexes:   cfg.peerIndexes(),
+		powers:    powers,
 		began:     now,
 		wake:      make(chan struct{}, 1),
 		guard:     signguard.New(guarded, applied+1, now),
@@ -294,16 +296,20 @@ func (p *statusPoll) aboutToClear() bool {
 	return p.guard.SittingOut() && p.guard.Awaited()
 }
 
-// sitsOut reports whether a peer has lately said that it does not sign at a height. If the chain needs this
-// validator at a height in doubt, it needs that peer too, which is then about to sign after all.
-func (p *statusPoll) sitsOut(validator int, height int64) bool {
+// sitsOut reports whether a peer has lately said that it does not sign at a height, and the chain can do without it.
+// If the chain needs those who sit out, they are about to sign after all. To skip one of them then would fail its
+// round, which needs every vote, and leave it waiting in vain for witnesses.
+func (p *statusPoll) sitsOut(validator int, height int64, reachable func(validator int) bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.guard.InDoubt(height) && p.guard.Needed() {
+	saysSo := func(v int) bool { return time.Since(p.peers[v].asked) < sittingOutLife && height < p.peers[v].signsFrom }
+	switch {
+	case !saysSo(validator):
 		return false
+	case p.guard.InDoubt(height):
+		return !p.guard.Needed()
 	}
-	peer := p.peers[validator]
-	return time.Since(peer.asked) < sittingOutLife && height < peer.signsFrom
+	return p.powers.Quorum(func(v int) bool { return reachable(v) && !saysSo(v) })
 }
 
 // awaited reports whether the chain is probably waiting for this validator, which then lacks the votes that were

@@ -11,6 +11,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/signguard"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -38,6 +39,23 @@ func TestOnlyAPeersOwnVotesShowItsHeight(t *testing.T) {
 		if seen.overtaken(8) != c.counts || seen.overtaken(9) {
 			t.Errorf("after %s, overtaken(8) = %v and overtaken(9) = %v", name, seen.overtaken(8), seen.overtaken(9))
 		}
+	}
+}
+
+func TestAPeerThatTheChainNeedsIsNotSkippedForSittingOut(t *testing.T) {
+	const height, restarted, other = 20, 1, 2
+	poll := newStatusPoll(testConfig("", 0, make([]string, 4)), 0, 9, pollNeeds{})
+	for peer := 1; peer < 4; peer++ {
+		poll.guard.Hear(peer, signguard.Answer{})
+	}
+	poll.guard.Review(time.Now()) // which leaves this validator in no doubt about that height
+	poll.admit(restarted, &question{SignsFrom: height + 1})
+
+	if !poll.sitsOut(restarted, height, func(int) bool { return true }) {
+		t.Error("it is waited for, though the other three can decide without it")
+	}
+	if poll.sitsOut(restarted, height, func(v int) bool { return v != other }) {
+		t.Error("it is skipped, though with another down there is no quorum without it")
 	}
 }
 

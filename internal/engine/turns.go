@@ -42,7 +42,7 @@ func (e *Engine) factsOf(proposer int, p position, left func(validator int) bool
 		Own:          proposer == e.self,
 		Silent:       e.cfg.Absent(proposer),
 		Disconnected: e.direct.links[proposer].broken(),
-		SittingOut:   e.poll.sitsOut(proposer, p.height),
+		SittingOut:   e.poll.sitsOut(proposer, p.height, e.reachable),
 		GaveUp:       left(proposer),
 		Tally:        e.cfg.Monitor.Tally(proposer, left),
 	}
@@ -180,13 +180,17 @@ func (w *wait) elapsed(now time.Time, quorumReached bool) time.Duration {
 // One that cannot reach a quorum stays. It may be the one that is cut off, and
 // every round that it voted away would fail once the others needed it again.
 func (e *Engine) giveUp(p position) {
-	reachable := func(v int) bool { return !e.cfg.Absent(v) && !e.direct.links[v].broken() }
-	if x := e.exit.Load(); x != nil && x.at == p && e.cfg.peerPowers(e.self).Quorum(reachable) {
+	if x := e.exit.Load(); x != nil && x.at == p && e.cfg.peerPowers(e.self).Quorum(e.reachable) {
 		x.open.Store(true)
 	}
 	if e.schedule.proposer(e.awaited(position{p.height, p.round + 1})) == e.self {
 		e.cfg.Monitor.NextUp()
 	}
+}
+
+// reachable reports whether a validator has been heard from lately, and its connection has not closed.
+func (e *Engine) reachable(validator int) bool {
+	return !e.cfg.Absent(validator) && !e.direct.links[validator].broken()
 }
 
 // voted is told that a vote of this validator's is signed and sent.

@@ -42,11 +42,14 @@ const (
 	// Deserted: over half of the voting power either suspects the proposer or has left the round. Without this, a
 	// liar could get some validators to skip it, who then find no fault with it, and keep the rest waiting.
 	Deserted Reason = "deserted"
+	// Hopeless: the round is too late to be skipped, but no block can come of it. The proposer is both silent and
+	// disconnected, or has itself given the round up or spoiled it.
+	Hopeless Reason = "hopeless"
 )
 
 // Skips reports whether the round is skipped, as opposed to waited for or failed.
 func (r Reason) Skips() bool {
-	return r != None && r != Overdue && r != Deserted
+	return r != None && r != Overdue && r != Deserted && r != Hopeless
 }
 
 // Facts are what a validator knows about one round and its proposer at one moment. The zero value is a first round
@@ -91,7 +94,7 @@ func Decide(f Facts) Reason {
 	case f.Own && f.Declined:
 		return Declined
 	case f.Round > LastRound(f.Validators):
-		return None
+		return decideLateRound(f)
 
 	// It takes a majority to skip a proposer that is up. With f validators down, a block needs every other vote, so
 	// one validator that acted on its own suspicion would fail the round for all.
@@ -116,6 +119,16 @@ func Decide(f Facts) Reason {
 		return Spoiled
 	case f.Tally.majority(f.Tally.SuspectingOrLeft):
 		return Deserted
+	}
+	return None
+}
+
+// decideLateRound trusts no opinion, since opinions may be what has kept the height open so long. An honest proposer
+// that can be reached is always waited for, which is all that Tendermint needs in order to decide.
+func decideLateRound(f Facts) Reason {
+	gone := f.Silent && f.Disconnected
+	if !f.Own && (gone || f.GaveUp || f.Spoiled) {
+		return Hopeless
 	}
 	return None
 }

@@ -31,6 +31,12 @@ func TestDecide(t *testing.T) {
 		"the last round to skip":         {Facts{Round: last, Silent: true}, Silent, true},
 		"too many rounds have been lost": {Facts{Round: last + 1, Silent: true, Tally: everything}, None, false},
 
+		"gone, in a late round":    {Facts{Round: last + 1, Silent: true, Disconnected: true}, Hopeless, false},
+		"gave up a late round":     {Facts{Round: last + 1, GaveUp: true}, Hopeless, false},
+		"spoiled a late round":     {Facts{Round: last + 1, Spoiled: true}, Hopeless, false},
+		"one link down, late":      {Facts{Round: last + 1, Disconnected: true, SittingOut: true}, None, false},
+		"our own turn, late round": {Facts{Round: last + 1, Own: true, Silent: true, Disconnected: true}, None, false},
+
 		"our own turn":               {Facts{Own: true, Silent: true, Disconnected: true, SittingOut: true}, None, false},
 		"others have left our turn":  {Facts{Own: true, Tally: Tally{SuspectingOrLeft: 59}}, None, false},
 		"we are suspected":           {Facts{Own: true, Tally: Tally{Suspecting: 31}}, Suspected, true},
