@@ -36,6 +36,7 @@ type act struct {
 	backsAll bool
 	// keepsStories has what they say of their lanes agree with the batches that they made for each victim.
 	keepsStories bool
+	censors      *censorship // or nil
 }
 
 // A story is the liars' lanes as they were made up for one victim.
@@ -65,6 +66,10 @@ func (p *plot) beginAct() {
 	a.sides = [2][]*machine{honest[:split], honest[split:]}
 	p.act = a
 	p.note("a new act; the liars back all: %v; they keep to their stories: %v", a.backsAll, a.keepsStories)
+	if chance(0.2) {
+		a.censors = &censorship{oneOf(honest, honest, a.sides[0]), oneOf(0, between(0, 2*time.Second))}
+		p.note("  tactic: censor the lanes of %v, after %v", a.censors.lanes, a.censors.stall)
+	}
 	for range between(1, 8) {
 		t := p.drawTactic(a)
 		p.note("  tactic: %v", t)
@@ -91,7 +96,7 @@ func (p *plot) recall(form reflect.Type, few int) *forge.Message {
 	return new(oneOf(kept[max(0, len(kept)-few):]...))
 }
 
-// tactics lists those that are set off by such a message.
+// tacticsFor lists the tactics that are set off by such a message.
 func (a *act) tacticsFor(when trigger, kind *forge.Kind, liar *machine) (tactics []*tactic) {
 	for _, t := range a.tactics {
 		if t.trigger == when && t.kind.Form == kind.Form && slices.Contains(t.liars, liar) {

@@ -56,6 +56,7 @@ func (j *judge) measurePace() (p pace) {
 // requireRecovery begins at the last lie, with every honest validator started.
 func (j *judge) requireRecovery(usual pace) {
 	time.Sleep(recoverWithin)
+	cutBefore := j.chain[j.height()].state.Cut()
 	now := j.measurePace()
 	if now.cuts*slowdownAllowed < usual.cuts || now.fills == 0 || now.mostWork > extraWorkAllowed*usual.mostWork {
 		j.fail("recovers: %v after the last lie, %v brought %v; before the first, %v", recoverWithin, paceWindow, now, usual)
@@ -63,6 +64,9 @@ func (j *judge) requireRecovery(usual pace) {
 	for _, m := range j.honest() {
 		if !m.isBack() || !m.hasCurrentBook() {
 			j.fail("recovers: %v after the last lie, %v does not vote or has no current book", recoverWithin+paceWindow, m)
+		}
+		if j.chain[j.height()].state.Cut()[m.id] == cutBefore[m.id] {
+			j.fail("recovers: %v after the last lie, no block reads %v's lane", recoverWithin, m)
 		}
 	}
 }

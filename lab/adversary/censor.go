@@ -1,0 +1,43 @@
+package main
+
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/witness"
+	"github.com/halyard-exchange/halyard/protocol/block"
+)
+
+// A censorship has the liars propose and lend cuts that leave out some honest lanes. It is the one lie that is
+// not made on the wire, because such a cut must be built on the last one to be worth anything.
+type censorship struct {
+	lanes []*machine
+	stall time.Duration // before the cut is chosen, so that more is left out of it
+}
+
+// A censor stands between a liar's witness round and its lanes.
+type censor struct {
+	witness.Lanes
+	plot *plot
+}
+
+func (p *process) tapLanes(lanes witness.Lanes) witness.Lanes {
+	if !p.liar {
+		return lanes
+	}
+	return censor{lanes, p.plot}
+}
+
+func (c censor) Choose(from block.Cut, room lane.Work) block.Cut {
+	a := c.plot.act
+	if a == nil || a.censors == nil {
+		return c.Lanes.Choose(from, room)
+	}
+	time.Sleep(a.censors.stall)
+	cut := c.Lanes.Choose(from, room)
+	for _, m := range a.censors.lanes {
+		cut[m.id] = from[m.id]
+	}
+	c.plot.count("cuts censored")
+	return cut
+}
