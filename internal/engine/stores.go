@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -33,7 +34,10 @@ func openStores(dir string, onDamage func(error)) (s *stores, err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	opened, err := dbm.NewGoLevelDB("chain", dir)
+	if err := createDatabase(dir); err != nil {
+		return nil, fmt.Errorf("creating the database in %s: %w", dir, err)
+	}
+	opened, err := dbm.NewGoLevelDB(databaseName, dir)
 	if err = nameDamage(err); errors.Is(err, ErrDamaged) {
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	} else if err != nil {
@@ -49,6 +53,34 @@ func openStores(dir string, onDamage func(error)) (s *stores, err error) {
 		return nil, errors.Join(err, db.Close())
 	}
 	return s, nil
+}
+
+// The database is a folder with this name and suffix, the latter being CometBFT's choice.
+const databaseName, databaseSuffix = "chain", ".db"
+
+// createDatabase makes an empty database if there is none. LevelDB does that in several steps, and reports one that
+// a crash left half made as corrupted. So it is made under another name, and then moved into place.
+func createDatabase(dir string) error {
+	const draftName = "new-" + databaseName
+	final := filepath.Join(dir, databaseName+databaseSuffix)
+	draft := filepath.Join(dir, draftName+databaseSuffix)
+	if _, err := os.Stat(final); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.RemoveAll(draft); err != nil {
+		return err
+	}
+	db, err := dbm.NewGoLevelDB(draftName, dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(db.Close(), syncDir(draft)); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, final); err != nil {
+		return err
+	}
+	return syncDir(dir)
 }
 
 // nameDamage wraps ErrDamaged around an error of LevelDB that shows it.
