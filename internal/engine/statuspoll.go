@@ -302,7 +302,9 @@ func (p *statusPoll) aboutToClear() bool {
 func (p *statusPoll) sitsOut(validator int, height int64, reachable func(validator int) bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	saysSo := func(v int) bool { return time.Since(p.peers[v].asked) < sittingOutLife && height < p.peers[v].signsFrom }
+	saysSo := func(v int) bool {
+		return time.Since(p.peers[v].asked) < sittingOutLife && height < p.peers[v].signsFrom
+	}
 	switch {
 	case !saysSo(validator):
 		return false
