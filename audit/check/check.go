@@ -30,6 +30,8 @@ type checker struct {
 	index    map[int64]int64 // in ticks, at the heights for which an honest validator gave it
 	deposits map[int64]bool
 	book     map[name]*action // the open orders
+
+	arrivals int // orders that have rested
 }
 
 // Judge returns an error only if the record cannot be judged.

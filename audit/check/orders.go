@@ -86,11 +86,14 @@ func (c *checker) takeOutcome(r report, all []report) {
 	}
 	switch r.Status {
 	case wire.Armed:
-		c.expect(Outcomes, o.Trigger != 0 && o.armed == 0, "height %d arms %v", h, o)
-		o.armed, c.book[o.name] = h, o
+		cutShort := r.Filled > 0 // by a full block, which leaves it armed
+		c.expect(Outcomes, o.Trigger != 0 && (o.armed == 0 || cutShort), "height %d arms %v", h, o)
+		o.armed, c.book[o.name] = cmp.Or(o.armed, h), o
 	case wire.Resting:
 		c.expect(Outcomes, o.TimeInForce < wire.IOC && r.Filled <= o.filled, "height %d rests %v", h, o)
 		o.rested, c.book[o.name] = h, o
+		c.arrivals++
+		o.arrival = c.arrivals
 	case wire.Cancelled:
 		if c.expect(Cancels, c.cancelSigned(o, 0) || c.cancelSigned(o, deadMan), "height %d cancels %v, which its owner did not ask", h, o) {
 			c.expect(Reasons, c.cancelSigned(o, r.Reason), "height %d gives reason %d, which is not what can have cancelled %v", h, r.Reason, o)
@@ -152,8 +155,37 @@ func (c *checker) fairDrop(r report, all []report) bool {
 	return o.rested == 0 // a block's limits turn orders away, but take none off the book
 }
 
+// cutReduceOnly limits each account's resting reduce-only orders to its position, in their order of priority.
+func (c *checker) cutReduceOnly() {
+	var orders []*action
+	for _, o := range c.book {
+		if o.onBook() && o.ReduceOnly {
+			orders = append(orders, o)
+		}
+	}
+	rank := func(o *action) int64 {
+		if o.Sell {
+			return o.Price
+		}
+		return -o.Price
+	}
+	slices.SortFunc(orders, func(x, y *action) int { return cmp.Or(cmp.Compare(rank(x), rank(y)), x.arrival-y.arrival) })
+	promised := map[wire.Address]int64{}
+	for _, o := range orders {
+		size := c.accounts[o.account].size
+		free := max(size, -size) - promised[o.account]
+		c.expect(OpenOrders, free > 0, "height %d leaves %v on the book, with no position left for it", c.last.Height, o)
+		o.cut = max(o.cut, o.Size-o.filled-free)
+		promised[o.account] += o.shown()
+	}
+}
+
+// shown is what a resting order adds to the depth.
+func (o *action) shown() int64 { return o.Size - o.filled - o.cut }
+
 // checkBook checks what a block leaves open.
 func (c *checker) checkBook() {
+	c.cutReduceOnly()
 	h := c.last.Height
 	index, known := c.index[h]
 	var bid, ask *action

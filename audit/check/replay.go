@@ -39,6 +39,9 @@ type action struct {
 	end                        wire.Status
 	filled                     int64
 	cancelled                  int64 // the first height known to have read a cancel of it
+
+	arrival int   // its number among all orders that have rested
+	cut     int64 // lots that a reduce-only order has lost, for want of a position
 }
 
 func (a *action) String() string {

@@ -133,9 +133,9 @@ func (c *checker) compareDepth(call *record.Call, s servedDepth) {
 	}
 	for _, o := range c.book {
 		if o.onBook() && o.Sell {
-			want[-o.Price] += o.Size - o.filled
+			want[-o.Price] += o.shown()
 		} else if o.onBook() {
-			want[o.Price] += o.Size - o.filled
+			want[o.Price] += o.shown()
 		}
 	}
 	c.expect(OpenOrders, maps.Equal(got, want), "validator %d at height %d gives the depth %v, not %v", call.Validator, s.Height, got, want)

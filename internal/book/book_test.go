@@ -74,7 +74,7 @@ func (d *driver) add(books []*Book) {
 		b.Use(a, o.ID)
 		b.Add(a, o.Order, b.Keep(a, o.name, o.Evidence, Ends{Front: int(o.ID % 3), Back: int(o.ID % 5 / 4 * 9)}))
 		b.Mark(a, Named(o.name), o.ID)
-		b.SetDeadline(a, unit.Time(o.Expiry))
+		b.SetDeadline(a, DeadMan, unit.Time(o.Expiry))
 	}
 	d.list = append(d.list, o)
 }

@@ -45,7 +45,8 @@ func (b *Book) boundary() *boundary {
 }
 
 type change struct {
-	left     unit.Lots // before the change
+	left     unit.Lots // before the change; of an addition, after it
+	by       unit.Lots // what a reduction or a cut took off
 	previous uint64    // the number of the account's last change before this
 	evidence Evidence
 	order    ref
@@ -60,6 +61,7 @@ type changeKind uint8
 const (
 	added changeKind = iota
 	reduced
+	cut
 	removed
 )
 
@@ -162,31 +164,46 @@ func (b *Book) OpenOrders(address unit.Address) []Committed {
 	}
 	changed := b.committedSizes(a)
 	open := make([]Committed, 0, int(a.open)+len(changed))
-	list := func(r ref, left unit.Lots) {
+	list := func(r ref, was sizes) {
 		if rec := b.orders.at(r); rec.arrival <= b.committed.arrivals {
 			open = append(open, Committed{rec.Order, Handle(r)})
-			open[len(open)-1].Left = left
+			open[len(open)-1].Size = was.size
+			open[len(open)-1].Left = was.left
 		}
 	}
 	for e := range a.ids.all() {
 		if _, since := changed[e.order]; e.order != 0 && !since {
-			list(e.order, b.orders.at(e.order).Left)
+			list(e.order, b.orders.at(e.order).sizes())
 		}
 	}
-	for r, left := range changed {
-		list(r, left)
+	for r, was := range changed {
+		list(r, was)
 	}
 	slices.SortFunc(open, func(x, y Committed) int { return cmp.Compare(x.ID, y.ID) })
 	return open
 }
 
-// committedSizes returns what was left at the last commit of each of the
-// account's orders that has changed since.
-func (b *Book) committedSizes(a *Account) map[ref]unit.Lots {
-	sizes := map[ref]unit.Lots{}
+// sizes are the fields of an order that can change.
+type sizes struct{ size, left unit.Lots }
+
+func (r *record) sizes() sizes { return sizes{r.Size, r.Left} }
+
+// committedSizes returns the sizes at the last commit of each of the account's
+// orders that has changed since.
+func (b *Book) committedSizes(a *Account) map[ref]sizes {
+	committed := map[ref]sizes{}
 	for n := a.lastChange; n > b.journal.base; {
 		c := b.journal.changes[n-b.journal.base-1]
-		sizes[c.order], n = c.left, c.previous
+		was, seen := committed[c.order]
+		if !seen {
+			was = b.orders.at(c.order).sizes()
+		}
+		was.left = c.left
+		if c.kind == cut {
+			was.size += c.by
+		}
+		committed[c.order] = was
+		n = c.previous
 	}
-	return sizes
+	return committed
 }

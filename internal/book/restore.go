@@ -106,7 +106,8 @@ func (s *restorer) readFrame(kind byte, r *wire.Reader) {
 		if v := wire.Uint[uint8](r); v != checkpointVersion {
 			r.Fail("version %d", v)
 		}
-		b.arrivals, b.horizon = wire.Uint[uint64](r), wire.Uint[unit.ID](r)
+		b.arrivals, b.begun = wire.Uint[uint64](r), wire.Uint[uint64](r)
+		b.horizon = wire.Uint[unit.ID](r)
 		s.digest, b.history = wire.Uint[uint64](r), wire.Uint[uint64](r)
 	case accountFrame:
 		var address unit.Address
@@ -122,7 +123,7 @@ func (s *restorer) readFrame(kind byte, r *wire.Reader) {
 		b.marks.set(readNote(r))
 	case deadlineFrame:
 		n := readNote(r)
-		if n.scope != (Scope{}) || n.id.Time() < 0 {
+		if n.scope != DeadMan && n.scope != KeyExpiry || n.id.Time() < 0 {
 			r.Fail("a bad deadline")
 		}
 		b.deadlines.set(n)

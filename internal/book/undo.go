@@ -50,8 +50,11 @@ func (b *Book) undoLadders(group int, changes []change) {
 		case int(c.market)%undoGroups != group:
 		case c.kind == added:
 			c.emptied = b.dequeue(c.order)
-		case c.kind == reduced:
+		case c.kind == reduced, c.kind == cut:
 			b.setLeft(c.order, c.left)
+			if c.kind == cut {
+				b.orders.at(c.order).Size += c.by
+			}
 		case c.kind == removed:
 			b.requeue(c.order)
 		}
@@ -64,12 +67,18 @@ func (b *Book) undoAccounts(group int, changes []change, uses []use) {
 		if int(c.shard)%undoGroups != group {
 			continue
 		}
-		b.owner(b.orders.at(c.order).account).lastChange = c.previous
+		rec := b.orders.at(c.order)
+		a := b.owner(rec.account)
+		a.lastChange = c.previous
 		switch c.kind {
 		case added:
 			b.detach(c.order)
+			a.tally(rec, -c.left)
 		case removed:
 			b.attach(c.order)
+			a.tally(rec, c.left)
+		case reduced, cut:
+			a.tally(rec, c.by)
 		}
 	}
 	for _, u := range slices.Backward(uses) {

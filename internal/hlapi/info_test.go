@@ -94,6 +94,7 @@ func TestFunding(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ana, sell(10, 1000))
 	v.rest(ben, buy(10, 1000), buy(20, 1008))
+	v.commit() // a bid counts once it has rested through a whole block
 	v.Pass(hour)
 	events := v.dial().subscribe(`{"type":"user","user":"%v"}`, ana.Address())
 	v.commit()

@@ -114,7 +114,7 @@ func (d *Draft) revokeKey(t *Trader, signer unit.Address) refusal.Code {
 	if !slices.ContainsFunc(t.account.keys, func(k Key) bool { return k.Address == signer && d.time < k.Until }) {
 		return refusal.KeyNotAllowed
 	}
-	t.edit().keys = d.otherKeys(t, signer)
+	t.setKeys(d.otherKeys(t, signer))
 	return refusal.None
 }
 

@@ -9,23 +9,24 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// samplesPerInterval is how often the premium is measured between two payments.
-const samplesPerInterval = 60
+// A sample weighs the milliseconds since the last block, but at most this part of the
+// funding interval. Otherwise the one book that preceded a halt would set the rate.
+const heaviestSample = 60
 
 // funding is one market's payments between longs and shorts. Paying only raises
 // total. A position's equity counts the rise since it last settled, so no
 // account is visited; and as total is in whole micros a lot, the longs pay
 // exactly what the shorts receive.
 type funding struct {
-	total   wide.Int
-	carry   int64        // the fraction of a micro not yet in total, over a million FundingPeriods
-	sum     unit.Decimal // of this interval's samples
-	samples int64
-	last    unit.Decimal // the premium of the last payment
+	total  wide.Int
+	carry  int64        // the fraction of a micro not yet in total, over a million FundingPeriods
+	sum    unit.Decimal // of this interval's samples, each times its weight
+	weight int64        // of them all
+	last   unit.Decimal // the premium of the last payment
 }
 
-// premium is the mean of this interval's samples, rounded toward zero.
-func (f *funding) premium() unit.Decimal { return f.sum / unit.Decimal(max(f.samples, 1)) }
+// premium is the weighted mean of this interval's samples, rounded toward zero.
+func (f *funding) premium() unit.Decimal { return f.sum / unit.Decimal(max(f.weight, 1)) }
 
 func (f *funding) pay(lotValue unit.Micros, rules *genesis.Rules) {
 	whole := int64(unit.Million * rules.FundingPeriod)
@@ -33,10 +34,6 @@ func (f *funding) pay(lotValue unit.Micros, rules *genesis.Rules) {
 	paid := wide.Floor(owed, wide.Of[int64](1), wide.Of(whole))
 	*f = funding{total: f.total.Add(paid), carry: owed.Sub(paid.Mul(whole)).Int64(), last: f.premium()}
 }
-
-// WantsImpacts reports whether this block samples the premium. If so, Open
-// needs each market's impact prices, from the book as the last block left it.
-func (d *Draft) WantsImpacts() bool { return d.enters(d.rules.FundingInterval / samplesPerInterval) }
 
 // ImpactSize is the order whose average price is m's impact price.
 func (d *Draft) ImpactSize(m unit.Market) unit.Lots {
@@ -50,8 +47,10 @@ func (d *Draft) enters(span unit.Time) bool {
 }
 
 // samplePremiums runs before the index moves, since the impacts are those of a
-// book that has not yet seen the move.
+// book that has not yet seen the move. Every block takes a sample, so that no moment
+// is worth more to a cheat than any other.
 func (d *Draft) samplePremiums(impacts []block.Impact) {
+	weight := int64(min(d.time-d.parent.time, d.rules.FundingInterval/heaviestSample) / unit.Millisecond)
 	next := 0
 	for _, impact := range impacts {
 		i := int(impact.Market)
@@ -59,13 +58,13 @@ func (d *Draft) samplePremiums(impacts []block.Impact) {
 			continue
 		}
 		if premium := d.markets[i].premium(impact, d.rules.MaxPremium); premium != 0 {
-			d.markets[i].funding.sum += premium
+			d.markets[i].funding.sum += premium * unit.Decimal(weight)
 			d.body.Impacts, next = append(d.body.Impacts, impact), i+1
 		}
 	}
 	for i := range d.markets {
 		if m := &d.markets[i]; !m.stale {
-			m.funding.samples++
+			m.funding.weight += weight
 		}
 	}
 }
@@ -97,10 +96,10 @@ func (d *Draft) payFunding() {
 
 func (f *funding) append(b []byte) []byte {
 	b = wire.AppendInt(f.total.Append(b), f.carry)
-	return wire.AppendInt(wire.AppendInt(wire.AppendInt(b, f.sum), f.samples), f.last)
+	return wire.AppendInt(wire.AppendInt(wire.AppendInt(b, f.sum), f.weight), f.last)
 }
 
 func (f *funding) read(r *wire.Reader) {
 	f.total, f.carry = wide.Read(r), wire.Int[int64](r)
-	f.sum, f.samples, f.last = wire.Int[unit.Decimal](r), wire.Int[int64](r), wire.Int[unit.Decimal](r)
+	f.sum, f.weight, f.last = wire.Int[unit.Decimal](r), wire.Int[int64](r), wire.Int[unit.Decimal](r)
 }

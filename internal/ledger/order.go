@@ -11,7 +11,7 @@ import (
 // MaxOrderLots bounds an order's size, so that millions of them sum in an int64.
 const MaxOrderLots = envelope.WholePosition
 
-// CheckOrder says whether t may place o. Resting orders reserve nothing, so the
+// CheckOrder says whether t may place o. The ledger knows no resting orders, so its
 // test of margin is whether this order alone could fill in full at the index.
 // An order with a trigger is spared the tests that depend on the account, which
 // may have changed by the time that it matters. Trade repeats all that counts.
@@ -22,22 +22,30 @@ func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Cod
 	if code := d.checkForm(o, d.height, d.time); code != refusal.None || o.Trigger != envelope.NoTrigger {
 		return code
 	}
-	m, p, size := &d.markets[o.Market], t.account.position(o.Market), o.Size
+	size := o.Size
 	if o.ReduceOnly {
+		p := t.account.position(o.Market)
 		if p.Size == 0 || p.ClosingSide() != o.Side {
 			return refusal.NothingToReduce
 		}
 		size = min(size, p.Lots())
 	}
-	free := t.cross.Free()
-	mostAdded := m.mark.InitialOf(p.Lots()+size, p.Leverage)
-	if !p.Isolated && !free.Less(mostAdded) {
-		return refusal.None // the usual case, and a sufficient condition for the next
-	}
-	if s := t.stake(o.Market); !s.tryFill(o.Side.Signed(size), m.index, wide.Zero) {
+	if !t.CouldFill(o.Market, o.Side, size) {
 		return refusal.InsufficientMargin
 	}
 	return refusal.None
+}
+
+// CouldFill reports whether t has the margin to trade size at the index, with no fee.
+func (t *Trader) CouldFill(market unit.Market, side unit.Side, size unit.Lots) bool {
+	m, p := &t.draft.markets[market], t.account.position(market)
+	free := t.cross.Free()
+	mostAdded := m.mark.InitialOf(p.Lots()+size, p.Leverage)
+	if !p.Isolated && !free.Less(mostAdded) {
+		return true // the usual case, and a sufficient condition for the next
+	}
+	s := t.stake(market)
+	return s.tryFill(side.Signed(size), m.index, wide.Zero)
 }
 
 // BeyondBand reports whether trading at price would cheat that side by more than the band allows.

@@ -119,7 +119,7 @@ func (d *Draft) setWallets(t *Trader, keys []Key) {
 			d.retired.Set(append(numberKey(uint64(d.time)), old.Address[:]...), 0)
 		}
 	}
-	t.edit().keys = keys
+	t.setKeys(keys)
 }
 
 // forgetWallets unbinds those that retired more than a nonce window ago.

@@ -53,8 +53,8 @@ func describes(x *envelope.Excerpt, open book.OpenOrder) bool {
 	if signed.Link == envelope.Unlinked {
 		signed.Link = tagged(o.Tag).Link // a replacement may have inherited it
 	}
-	if signed.ClosesWholePosition() && !o.Ladder.Waits() {
-		signed.Size = min(o.Size, signed.Size) // it has fired, and taken the position's size
+	if signed.ReduceOnly && !o.Ladder.Waits() {
+		signed.Size = min(o.Size, signed.Size) // it may have been cut to the position's size
 	}
 	if (signed.Link == envelope.Unlinked) != (open.Bracket == 0) {
 		return false

@@ -25,7 +25,7 @@ func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
 	if x.Request != nil && x.Count > 1 {
 		return book.Ends{Front: len(x.Request.Encoding())} // all that comes before the index
 	}
-	if x.Count < leastToShare || x.Action.Order.Trigger != envelope.NoTrigger {
+	if x.Count < leastToShare || hasTrailer(TermsOf(&x.Action.Order)) {
 		return book.Ends{}
 	}
 	place := int(x.Index) % neighbours
@@ -36,33 +36,47 @@ func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
 	}
 }
 
-// pricesBytes end the evidence of an order with a trigger, which has two prices
-// where the book knows one. They spare its excerpt, which may be a whole request,
+// A trailer ends the evidence of an order whose numbers in the book are not all that it
+// was signed with. An order with a trigger has two prices where the book knows one, and a
+// reduce-only order may be cut. The trailer spares its excerpt, which may be a whole request,
 // from being decoded for each of the many orders that one query lists or one cancel ends.
-const pricesBytes = 16
+type trailer struct {
+	price, triggerPrice unit.Ticks
+	size                unit.Lots
+}
+
+const trailerBytes = 24
+
+func hasTrailer(t Terms) bool { return t.Trigger != envelope.NoTrigger || t.ReduceOnly }
 
 // appendEvidence appends what the book keeps with an order.
 func appendEvidence(b []byte, x *envelope.Excerpt) []byte {
-	return appendPrices(x.Append(b), &x.Action.Order)
+	return appendTrailer(x.Append(b), &x.Action.Order)
 }
 
-func appendPrices(b []byte, o *envelope.Order) []byte {
-	if o.Trigger == envelope.NoTrigger {
+func appendTrailer(b []byte, o *envelope.Order) []byte {
+	if !hasTrailer(TermsOf(o)) {
 		return b
 	}
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(o.Price)), uint64(o.TriggerPrice))
+	b = binary.BigEndian.AppendUint64(b, uint64(o.Price))
+	b = binary.BigEndian.AppendUint64(b, uint64(o.TriggerPrice))
+	return binary.BigEndian.AppendUint64(b, uint64(o.Size))
 }
 
-func pricesIn(evidence []byte) (price, trigger unit.Ticks) {
-	both := evidence[len(evidence)-pricesBytes:]
-	return unit.Ticks(binary.BigEndian.Uint64(both)), unit.Ticks(binary.BigEndian.Uint64(both[pricesBytes/2:]))
+func trailerOf(evidence []byte) trailer {
+	b := evidence[len(evidence)-trailerBytes:]
+	return trailer{
+		price:        unit.Ticks(binary.BigEndian.Uint64(b)),
+		triggerPrice: unit.Ticks(binary.BigEndian.Uint64(b[8:])),
+		size:         unit.Lots(binary.BigEndian.Uint64(b[16:])),
+	}
 }
 
 // readEvidence is the inverse of appendEvidence, for all of r.
 func readEvidence(r *wire.Reader, x *envelope.Excerpt) error {
-	var stack [pricesBytes]byte
-	if x.Read(r); r.Err() == nil && !bytes.Equal(r.Rest(), appendPrices(stack[:0], &x.Action.Order)) {
-		r.Fail("the excerpt is not followed by just its prices")
+	var stack [trailerBytes]byte
+	if x.Read(r); r.Err() == nil && !bytes.Equal(r.Rest(), appendTrailer(stack[:0], &x.Action.Order)) {
+		r.Fail("the excerpt is not followed by just its trailer")
 	}
 	return r.Err()
 }
@@ -81,8 +95,8 @@ func (r *run) excerpt(h book.Handle) *envelope.Excerpt {
 		return mustDecode(r.evidence)
 	}
 	end := len(r.evidence) - 1 // where a request's order has its index, which fits one byte
-	if o, _ := r.book.Order(h); tagged(o.Tag).Trigger != envelope.NoTrigger {
-		end -= pricesBytes
+	if o, _ := r.book.Order(h); hasTrailer(tagged(o.Tag)) {
+		end -= trailerBytes
 	}
 	if known := r.requests[string(r.evidence[:end])]; known != nil {
 		return new(known.Sibling(r.evidence[end]))

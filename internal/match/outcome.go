@@ -41,8 +41,11 @@ func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.
 	if status == block.Filled {
 		filled = o.Size
 	}
-	out := block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason}
 	terms := termsAt(r.book, h, &o, &t.desk.evidence)
+	if status == block.Filled && filled < terms.Size { // it was cut down to its position
+		status, reason = block.Dropped, refusal.NothingToReduce
+	}
+	out := block.Outcome{ID: o.ID, Filled: filled, ClientID: r.book.ClientID(h), Status: status, Reason: reason}
 	r.report(t, out, terms)
 	if terms.Link != envelope.Unlinked {
 		r.noteOutcome(t, r.book.Bracket(h), terms.Link, &out)

@@ -7,47 +7,10 @@ import (
 	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/shard"
-	"github.com/halyard-exchange/halyard/internal/wide"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
-
-// impactLevels bounds how deep an impact price looks.
-const impactLevels = 1024
-
-// impacts measures the book as the last block left it, for funding, if this block samples it.
-func (r *run) impacts() []block.Impact {
-	if !r.draft.WantsImpacts() {
-		return nil
-	}
-	impacts := make([]block.Impact, len(r.genesis.Markets))
-	for i := range impacts {
-		m := unit.Market(i)
-		impacts[i] = block.Impact{Market: m, Bid: r.impactPrice(m, unit.Buy), Ask: r.impactPrice(m, unit.Sell)}
-	}
-	return impacts
-}
-
-// impactPrice is the average price of the best ImpactSize lots on one side, or
-// zero if there are fewer. It rounds away from the other side.
-func (r *run) impactPrice(market unit.Market, side unit.Side) unit.Ticks {
-	size := r.draft.ImpactSize(market)
-	left, cost, levels := size, wide.Zero, 0
-	for l := range r.book.Levels(market, side) {
-		if levels++; levels > impactLevels {
-			break
-		}
-		taken := min(left, l.Size)
-		cost = cost.Add(wide.Product(side.Signed(taken), l.Price))
-		if left -= taken; left == 0 {
-			mean := wide.Floor(cost, wide.Of[int64](1), wide.Of(size)).Int64() // negated for asks
-			return unit.Ticks(max(mean, -mean))
-		}
-	}
-	return 0
-}
 
 // dropStranded drops the bids that a fall of the index has left above the band,
 // and the asks that a rise has left below it. They cannot trade, and stand in
@@ -135,7 +98,7 @@ func (r *run) trim(d *desk) {
 			continue
 		}
 		if r.funds(t).Equity() == 0 {
-			r.book.SetDeadline(t.Account, 0)
+			r.book.SetDeadline(t.Account, book.DeadMan, 0)
 		}
 		allowed := r.funds(t).MaxOpenOrders()
 		if t.OpenCount() <= allowed {

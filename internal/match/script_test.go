@@ -231,7 +231,11 @@ func (s *script) action(verb string, f []string) envelope.Action {
 	case "leverage":
 		return account(envelope.SetLeverage, envelope.AccountAction{Leverage: uint16(s.number(f[0]))})
 	case "grant":
-		return account(envelope.GrantKey, envelope.AccountAction{Address: testkit.Address(f[0]), Until: s.now() + 3600*unit.Second})
+		life := 3600 * unit.Second
+		if len(f) > 1 {
+			life = unit.Time(s.number(f[1])) * unit.Second
+		}
+		return account(envelope.GrantKey, envelope.AccountAction{Address: testkit.Address(f[0]), Until: s.now() + life})
 	case "revoke":
 		return account(envelope.RevokeKey, envelope.AccountAction{Address: testkit.Address(f[0])})
 	}

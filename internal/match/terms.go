@@ -84,9 +84,14 @@ func tagged(tag uint16) Terms {
 func termsAt(b *book.Book, h book.Handle, o *book.Order, scratch *[]byte) Terms {
 	terms := tagged(o.Tag)
 	terms.Market, terms.Price, terms.Size = o.Market, o.Price, o.Size
-	if terms.Trigger != envelope.NoTrigger {
-		*scratch = b.AppendEvidence((*scratch)[:0], h)
-		terms.Price, terms.TriggerPrice = pricesIn(*scratch)
+	if !hasTrailer(terms) {
+		return terms
+	}
+	*scratch = b.AppendEvidence((*scratch)[:0], h)
+	signed := trailerOf(*scratch)
+	terms.Price, terms.TriggerPrice = signed.price, signed.triggerPrice
+	if signed.size != envelope.WholePosition {
+		terms.Size = signed.size // the book's may have been cut
 	}
 	return terms
 }

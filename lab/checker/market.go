@@ -92,12 +92,12 @@ func scaled[A, B ~int64](amount A, part, whole B) A {
 func abs[N ~int64](n N) N { return max(n, -n) }
 
 // sample adds the book's premium over the index to the interval's.
-func (m *market) sample(impact block.Impact, most unit.Decimal) {
-	m.samples++
+func (m *market) sample(impact block.Impact, most unit.Decimal, weight int64) {
+	m.samples += weight
 	if impact.Bid > m.index {
-		m.premiums += min(int64(most), int64(unit.Million*(impact.Bid-m.index)/m.index))
+		m.premiums += weight * min(int64(most), int64(unit.Million*(impact.Bid-m.index)/m.index))
 	} else if 0 < impact.Ask && impact.Ask < m.index {
-		m.premiums -= min(int64(most), int64(unit.Million*(m.index-impact.Ask)/m.index))
+		m.premiums -= weight * min(int64(most), int64(unit.Million*(m.index-impact.Ask)/m.index))
 	}
 }
 
@@ -120,7 +120,8 @@ type prices struct {
 	pausedUntil unit.Time      // of withdrawals
 }
 
-const samplesPerInterval = 60
+// A sample of the premium weighs at most this part of the funding interval.
+const heaviestSample = 60
 
 func newPrices(c *checker) prices {
 	g := c.Genesis
@@ -139,7 +140,8 @@ func newPrices(c *checker) prices {
 func (p *prices) open(b *contents) {
 	rules, start := &p.Genesis.Rules, unit.TimeOf(p.Genesis.Time)
 	firstIn := func(span unit.Time) bool { return (b.Header.Time-start)/span != (p.time-start)/span }
-	sample, pay := firstIn(rules.FundingInterval/samplesPerInterval), firstIn(rules.FundingInterval)
+	pay := firstIn(rules.FundingInterval)
+	weight := int64(min(b.Header.Time-p.time, rules.FundingInterval/heaviestSample) / unit.Millisecond)
 	p.time = b.Header.Time
 	for i := range b.Body.Reports {
 		p.takeReport(b.height, &b.Body.Reports[i])
@@ -150,8 +152,8 @@ func (p *prices) open(b *contents) {
 	}
 	for i := range unit.Market(len(p.markets)) {
 		m := &p.markets[i]
-		if sample && !m.stale {
-			m.sample(impacts[i], rules.MaxPremium)
+		if !m.stale {
+			m.sample(impacts[i], rules.MaxPremium, weight)
 		}
 		if !p.held {
 			p.move(b.height, i, pay)

@@ -254,3 +254,23 @@ func (x *Excerpt) Read(r *wire.Reader) {
 		x.Path = append(x.Path, sibling)
 	}
 }
+
+// Signers reads the signers of many encoded excerpts, without decoding them. It
+// remembers the last key, since neighbours mostly share theirs and an address costs a hash.
+type Signers struct {
+	key     unit.Key
+	address unit.Address
+}
+
+// Of returns the signer of a well-formed excerpt or envelope.
+func (s *Signers) Of(encoding []byte) unit.Address {
+	form, rest := encoding[0], encoding[1:]
+	if form == eip712Request {
+		return unit.Address(rest)
+	}
+	if key := unit.Key(rest); key != s.key || s.address == (unit.Address{}) {
+		s.key = key
+		s.address = key.Address()
+	}
+	return s.address
+}

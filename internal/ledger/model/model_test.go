@@ -129,8 +129,8 @@ func same[T comparable](w *world, what any, real, model T) {
 func (w *world) step() {
 	reports, envelopes := w.traffic.next()
 	in := match.Input{Height: w.x.height + 1, Time: w.traffic.now, Cut: w.state.Cut(), Reports: reports, Envelopes: envelopes}
-	w.x.begin(in.Height, in.Time, reports, w.depth)
 	made := w.matcher.Run(w.state, in)
+	w.x.begin(in.Height, in.Time, reports, made.Body.Impacts)
 	w.matcher.Commit()
 	w.vote(made)
 

@@ -7,20 +7,20 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// depth is one side of a market's book, best first.
-type depth func(unit.Market, unit.Side) []block.Level
-
 // begin is steps 1 to 3 of a block: the sections "Index prices" and "Funding".
-func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Report, book depth) {
+func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Report, impacts []block.Impact) {
 	start, before := unit.TimeOf(x.g.Time), x.time
 	firstIn := func(span unit.Time) bool { return (now-start)/span != (before-start)/span }
 	x.height, x.time = height, now
 
-	if firstIn(x.g.Rules.FundingInterval / 60) {
-		for id, m := range x.markets {
-			if !m.stale {
-				x.sample(m, x.impact(m, book(unit.Market(id), unit.Buy)).floor(), x.impact(m, book(unit.Market(id), unit.Sell)).ceil())
+	weight := of(min(now-before, x.g.Rules.FundingInterval/60) / unit.Millisecond)
+	for id, m := range x.markets {
+		if !m.stale {
+			var impact block.Impact // the witnesses' word, which the matcher's own model checks
+			if i := slices.IndexFunc(impacts, func(p block.Impact) bool { return int(p.Market) == id }); i >= 0 {
+				impact = impacts[i]
 			}
+			x.sample(m, of(impact.Bid), of(impact.Ask), weight)
 		}
 	}
 	for _, r := range reports {
@@ -56,20 +56,7 @@ func (x *exchange) hourlyLimit() num {
 	return x.custody.add(x.outflow).mul(rate(x.g.Rules.WithdrawalShare)).floor().max(of(x.g.Rules.WithdrawalFloor))
 }
 
-func (x *exchange) impact(m *market, levels []block.Level) num {
-	size := of(x.g.Rules.ImpactValue).div(m.v).floor().max(one).min(of(maxOrderLots))
-	left, sum := size, zero
-	for _, level := range levels {
-		lots := left.min(of(level.Size))
-		left, sum = left.sub(lots), sum.add(lots.mul(of(level.Price)))
-	}
-	if left.sign() > 0 {
-		return zero
-	}
-	return sum.div(size)
-}
-
-func (x *exchange) sample(m *market, bid, ask num) {
+func (x *exchange) sample(m *market, bid, ask, weight num) {
 	index, sample := of(m.index), zero
 	clamp := func(gap num) num { return million.mul(gap).div(index).floor().min(of(x.g.Rules.MaxPremium)) }
 	if index.less(bid) {
@@ -77,15 +64,16 @@ func (x *exchange) sample(m *market, bid, ask num) {
 	} else if ask.sign() > 0 && ask.less(index) {
 		sample = clamp(index.sub(ask)).neg()
 	}
-	m.samples = append(m.samples, sample)
+	m.samples = append(m.samples, [2]num{sample, weight})
 }
 
 func (x *exchange) payFunding(m *market) {
-	var sum num
+	var sum, weights num
 	for _, sample := range m.samples {
-		sum = sum.add(sample)
+		sum = sum.add(sample[0].mul(sample[1]))
+		weights = weights.add(sample[1])
 	}
-	premium := sum.abs().div(of(max(1, len(m.samples)))).floor().mul(of(sum.sign())).div(million)
+	premium := sum.abs().div(weights.max(one)).floor().mul(of(sum.sign())).div(million)
 	m.funded = m.funded.add(m.v.mul(premium).mul(of(x.g.Rules.FundingInterval)).div(of(x.g.Rules.FundingPeriod)))
 	m.samples = nil
 	x.seen.count(premium.sign() > 0, "funding: longs pay")

@@ -52,8 +52,8 @@ type market struct {
 	index   unit.Ticks
 	stale   bool
 	opened  bool
-	samples []num
-	funded  num // the sum of all payments, unrounded
+	samples [][2]num // each with its weight
+	funded  num      // the sum of all payments, unrounded
 
 	move    num // what a long lot gained in this block
 	paidIn  num // fees and charges paid here, less what the fund has paid here

@@ -1,0 +1,155 @@
+package match
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The depth that validators serve is the book itself. So the book must hold only orders
+// that could really fill. When a block ends:
+//
+//   - Every order was signed by a key that may still trade.
+//   - An account that traded or moved money has the margin for all its orders on any one
+//     side of a market to fill together. An order rests only if that holds with it.
+//   - Its reduce-only orders on that side add up to no more than its position.
+
+// backs reports whether a trader has the margin to rest more lots beside its others.
+func (r *run) backs(t *trader, market unit.Market, side unit.Side, lots unit.Lots) bool {
+	return t.funds.CouldFill(market, side, t.Resting(market, side).Untied+lots)
+}
+
+// A cut takes lots off a reduce-only order, which keeps its place.
+type cut struct {
+	order book.Handle
+	lots  unit.Lots
+}
+
+// dropUnfillable restores those rules for the accounts that this block has touched.
+func (r *run) dropUnfillable() {
+	for _, f := range r.draft.Fills() {
+		if f.Kind == block.Deleverage {
+			r.trader(f.Maker.Account).positionsChanged = true
+			r.trader(f.Taker.Account).positionsChanged = true
+		}
+	}
+	r.byShard(func(d *desk) {
+		for _, t := range d.roster {
+			if t.keysChanged {
+				r.dropUnsigned(t)
+			}
+			if t.mayBePoorer || t.positionsChanged {
+				r.dropUnbacked(t)
+			}
+			if t.mayBePoorer || t.positionsChanged || t.restedReduceOnly {
+				r.fitReduceOnly(t)
+			}
+			r.watchKeys(t)
+		}
+	})
+	for i := range r.desks { // a cut changes a ladder, which the shards have in common
+		for _, c := range r.desks[i].cuts {
+			r.book.Cut(c.order, c.lots)
+		}
+	}
+}
+
+// dropUnsigned drops the orders whose keys have been revoked or have expired.
+func (r *run) dropUnsigned(t *trader) {
+	var signers envelope.Signers
+	funds := r.funds(t)
+	for h := range t.Before(unit.MaxID + 1) {
+		t.desk.evidence = r.book.AppendEvidence(t.desk.evidence[:0], h)
+		signer := signers.Of(t.desk.evidence)
+		if funds == nil || !funds.MayTrade(signer) {
+			r.end(t, h, block.Dropped, refusal.KeyNotAllowed)
+		}
+	}
+}
+
+// watchKeys has the book wake an account with open orders when its next key expires.
+func (r *run) watchKeys(t *trader) {
+	var next unit.Time
+	if t.OpenCount() > 0 && r.funds(t) != nil {
+		next = t.funds.NextKeyExpiry()
+	}
+	if next != r.book.Deadline(t.Account, book.KeyExpiry) {
+		r.book.SetDeadline(t.Account, book.KeyExpiry, next)
+	}
+}
+
+// dropUnbacked goes through the orders on each side whose total the account cannot back,
+// oldest first, and drops those that do not fit beside the ones that it has kept.
+func (r *run) dropUnbacked(t *trader) {
+	type marketSide struct {
+		market unit.Market
+		side   unit.Side
+	}
+	kept := map[marketSide]unit.Lots{}
+	for market := range t.MarketsUsed() {
+		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
+			resting := t.Resting(market, side).Untied
+			if resting > 0 && !r.funds(t).CouldFill(market, side, resting) {
+				kept[marketSide{market, side}] = 0
+			}
+		}
+	}
+	if len(kept) == 0 {
+		return
+	}
+	for h := range t.Before(unit.MaxID + 1) {
+		o, _ := r.book.Order(h)
+		at := marketSide{o.Market, tagged(o.Tag).Side}
+		lots, unbacked := kept[at]
+		switch {
+		case !unbacked || o.Ladder.Waits() || o.TiedTo != book.NoPosition:
+		case t.funds.CouldFill(at.market, at.side, lots+o.Left):
+			kept[at] += o.Left
+		default:
+			r.end(t, h, block.Dropped, refusal.InsufficientMargin)
+		}
+	}
+}
+
+// fitReduceOnly cuts a trader's resting reduce-only orders down to its positions.
+func (r *run) fitReduceOnly(t *trader) {
+	for market := range t.MarketsUsed() {
+		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
+			resting := t.Resting(market, side).Tied
+			if resting == 0 {
+				continue
+			}
+			if held := max(0, -side.Signed(r.funds(t).Position(market))); resting > held {
+				r.fitSide(t, market, side, held)
+			}
+		}
+	}
+}
+
+// fitSide gives the lots that are held to the orders that would fill first.
+func (r *run) fitSide(t *trader, market unit.Market, side unit.Side, held unit.Lots) {
+	orders := t.TiedToPosition(market, book.PositionClosedBy(side))
+	slices.SortFunc(orders, func(x, y book.Handle) int {
+		first, _ := r.book.Order(x)
+		second, _ := r.book.Order(y)
+		byPrice := side.Signed(unit.Lots(second.Price - first.Price))
+		return cmp.Or(cmp.Compare(byPrice, 0), cmp.Compare(r.book.Arrival(x), r.book.Arrival(y)))
+	})
+	for _, h := range orders {
+		o, _ := r.book.Order(h)
+		switch {
+		case o.Ladder.Waits():
+			continue
+		case held == 0:
+			r.end(t, h, block.Dropped, refusal.NothingToReduce)
+		case held < o.Left:
+			t.desk.cuts = append(t.desk.cuts, cut{h, o.Left - held})
+		}
+		held -= min(held, o.Left)
+	}
+}
