@@ -94,13 +94,14 @@ func TestFunding(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ana, sell(10, 1000))
 	v.rest(ben, buy(10, 1000), buy(20, 1008))
-	v.commit() // a bid counts once it has rested through a whole block
+	v.Pass(hour)
+	v.commit() // this pays nothing: a bid counts once it has rested through a whole block
 	v.Pass(hour)
 	events := v.dial().subscribe(`{"type":"user","user":"%v"}`, ana.Address())
 	v.commit()
 	events.next().has("channel", "user", "data.funding.usdc", 10, "data.funding.szi", -10)
 	v.about(ben, "userFunding").has("#", 1, "0.delta.coin", "M0", "0.delta.usdc", -10, "0.delta.fundingRate", 0.001)
-	since := millis(unit.TimeOf(time.Now()) + hour/2)
+	since := millis(unit.TimeOf(time.Now()) + 3*hour/2)
 	v.info(`{"type":"fundingHistory","coin":"M0","startTime":%d}`, since).has("#", 1, "0.premium", 0.008)
 }
 
