@@ -8,7 +8,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -17,26 +16,6 @@ import (
 
 // numbered is an address that never signs.
 func numbered(i int) unit.Address { return unit.Address{}.Subaccount(uint16(i)) }
-
-func TestAPositionWithMoreCounterpartiesThanABlockHolds(t *testing.T) {
-	const holders = block.MaxMatches + 100
-	g := testkit.Genesis(1, 1)
-	g.Accounts = append(g.Accounts, holding("whale", holders*unit.USD, -holders))
-	for i := range holders {
-		g.Accounts = append(g.Accounts, genesis.Account{Address: numbered(i), Collateral: unit.USD, Positions: []genesis.Position{{Size: 1}}})
-	}
-	s := ledger.New(g)
-	for i, want := range []int{block.MaxMatches, 100} {
-		d := s.Begin(unit.Height(i+1), s.Time()+unit.Second, s.Cut())
-		d.Open(testkit.Reports(g, d.Time(), 10*start), nil)
-		r := d.Seal()
-		s = r.State
-		whale, _ := s.View(testkit.Address("whale"))
-		if err := s.Audit(); err != nil || len(r.Fills) != want || whale.Equity != 0 || s.Funds().Insurance != 0 {
-			t.Fatalf("block %d: audit %v, %d fills, whale's equity %v, funds %+v", i+1, err, len(r.Fills), whale.Equity, s.Funds())
-		}
-	}
-}
 
 const (
 	crowdSize    = 20_000
@@ -74,6 +53,8 @@ func newCrowd(b *testing.B, positionsEach, weak int) *crowd {
 		g.Accounts = append(g.Accounts, a)
 	}
 	c.chain = newChain(b, g)
+	c.open(0, nil) // the markets open
+	c.state = c.draft.Seal().State
 	return c
 }
 
@@ -143,7 +124,7 @@ func BenchmarkPeakBlock(b *testing.B) {
 
 // BenchmarkCrash makes 11,000 of 20,000 accounts due at once, while peak trading goes on.
 func BenchmarkCrash(b *testing.B) {
-	for _, index := range []unit.Ticks{95_000, 50_000} {
+	for _, index := range []unit.Ticks{95_000, 80_000, 50_000} {
 		for _, book := range []bool{true, false} {
 			b.Run(fmt.Sprintf("index=%d/book=%v", index, book), func(b *testing.B) {
 				var making, checking time.Duration

@@ -1,0 +1,98 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func (c *chain) equity(address unit.Address) unit.Micros {
+	view, _ := c.state.View(address)
+	return view.Equity
+}
+
+// A whale goes bankrupt against more winners than one block can close. The last of them
+// must not be able to keep its gain by leaving, nor lose it to a price that has moved on.
+func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
+	const others = block.MaxMatches + 99
+	g := testkit.Genesis(1, 1, "ana")
+	g.Accounts = append(g.Accounts, holding("whale", (others+1)*2*unit.USD, -others-1), holding("last", 1000*unit.USD, 1))
+	for i := range others {
+		g.Accounts = append(g.Accounts, genesis.Account{Address: numbered(i), Collateral: 2 * unit.USD, Positions: []genesis.Position{{Size: 1}}})
+	}
+	last := testkit.Address("last")
+	c := newChain(t, g)
+	c.open(0, nil)
+	c.commit(c.seal())
+
+	for i, step := range []struct {
+		reported unit.Ticks
+		fills    int
+	}{{2 * start, block.MaxMatches}, {start, 100}} {
+		c.open(0, []unit.Ticks{step.reported})
+		transfer := envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: testkit.Address("ana"), Amount: unit.USD}}
+		if code := c.draft.Act(c.sign("last", last, transfer)); code != refusal.Settling {
+			t.Errorf("block %d: a transfer gets %q", i, code)
+		}
+		if _, code := c.draft.Trade(c.order("ana", buy(1, 2*start)), c.order("last", sell(1, 2*start)), 1); code != refusal.BlockFull {
+			t.Errorf("block %d: a trade gets %q", i, code)
+		}
+		fills := c.commit(c.seal()).Fills
+		if len(fills) != step.fills || c.state.Price(0) != 2*start || c.equity(testkit.Address("whale")) != 0 {
+			t.Fatalf("block %d has %d fills at an index of %d", i, len(fills), c.state.Price(0))
+		}
+	}
+	// Each lot gained $10, and the whale had $2 for each.
+	if funds := c.state.Funds(); c.equity(last) != 1002*unit.USD || funds.Settling || funds.Advanced != 0 {
+		t.Errorf("the last winner has %v, and the funds are %+v", c.equity(last), funds)
+	}
+	c.open(0, nil)
+	if c.draft.Price(0) != start || c.draft.TradeRoom() == 0 {
+		t.Error("the exchange has not reopened")
+	}
+}
+
+// Ana and Ben each win from the other what they lose to the other, and have nothing to
+// spare. If each closed only the lots that its own deficit called for, Ana's small loss
+// to Cy could pass between them once for every few lots.
+func TestADeficitCannotCircle(t *testing.T) {
+	const ring = 1_000_000
+	g := testkit.Genesis(1, 3)
+	for name, sizes := range map[string][3]unit.Lots{"ana": {ring, -ring, 1}, "ben": {-ring, ring, 0}, "cy": {0, 0, -1}} {
+		a := genesis.Account{Address: testkit.Address(name)}
+		for m, size := range sizes {
+			if size != 0 {
+				a.Positions = append(a.Positions, genesis.Position{Market: unit.Market(m), Size: size})
+			}
+		}
+		g.Accounts = append(g.Accounts, a)
+	}
+	c := newChain(t, g)
+	c.open(0, []unit.Ticks{start / 2, start / 2, start / 2})
+	if fills := len(c.draft.OpeningFills()); fills == 0 || fills > 5 {
+		t.Errorf("closing three accounts took %d fills", fills)
+	}
+	c.commit(c.seal())
+}
+
+// An ordinary block looks for bankruptcies only among the accounts that were due. That
+// must hold up to the very tick at which a sound account could be bankrupt.
+func TestASoundAccountIsClosedInTheBlockThatBankruptsIt(t *testing.T) {
+	for index, bankrupt := range map[unit.Ticks]bool{97_500: false, 97_499: true} {
+		g := testkit.Genesis(1, 1)
+		g.Accounts = append(g.Accounts, holding("ana", 250*unit.USD, 1000), holding("ben", 10_000*unit.USD, -1000))
+		c := newChain(t, g)
+		c.open(0, nil)
+		c.commit(c.seal())
+		c.open(0, []unit.Ticks{index})
+		if closed := len(c.draft.OpeningFills()) > 0; closed != bankrupt {
+			t.Errorf("at %d, closed is %v", index, closed)
+		}
+		c.commit(c.seal())
+	}
+}
