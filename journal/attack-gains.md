@@ -1,0 +1,33 @@
+# What each attack gained, before and after
+
+A review of the money rules at 961dcce reproduced these attacks. Each row gives the attacker's gain, unless it names a victim.
+[risk-rules.md](risk-rules.md) explains the rules that stop the first ones.
+
+## On four validators
+
+`HALYARD=$PWD/bin/halyard go test ./internal/devnet -run Audit -v` runs real processes with the default markets and a fund of $1 million.
+The tiers refuse each attack at its first size, so the last column is for a size that they allow.
+
+| Attack | Before | After, at the same size | After, smaller |
+|---|---|---|---|
+| 1. A haircut aimed at a stranger | The stranger lost $2,601,601, with $100 million of ETH | `insufficient_margin` | −$1,754 with $4 million. The stranger loses nothing |
+| 2. The fund pays to liquidate a solvent account | +$880,536, with $100 million of SOL | `insufficient_margin` | −$22,141 with $4.5 million. The fund gains |
+| 3. A doubled index | A saver of $50,000,000 was paid $42,334,134, with $20 million of ZEC | `insufficient_margin` | −$500 at the cap of $2 million. The saver's withdrawal is paid in full, after the pause |
+
+## In the ledger's scripts
+
+`go test ./internal/ledger -run TestScripts/audit`. These markets have no tiers and no real cap, so the sizes are the same before and after.
+
+| Attack | Before | After |
+|---|---|---|
+| 1. A haircut aimed at a stranger | +$2,863,040; the stranger −$1,905,568 | −$84,058; the stranger 0 |
+| 1. The same with an empty fund and a gap of 4% | +$1,348,188 | −$84,058 |
+| 2. The fund pays to liquidate a solvent account | +$869,587 | −$57,846 |
+| 3. A doubled index, with the position handed on | +$12,224,806; a saver −$11,224,806 | −$8,000; the saver 0 |
+| 3. A real long passes its open profit to a friend during a spike | +$3,995, from the fund | **Still +$3,995**, after a pause, from the opposite holder's gain on the way back |
+| 5. Positions opened at a stale index | +$983,000 | 0: the trade is refused |
+| 5. Positions opened at the genesis's price | +$989,300 | 0: the trade is refused |
+| 7. An isolated loss reaches the cross pool | The victim lost $40,000 beyond her margin | Nothing beyond it |
+
+In these attacks the attacker is the only holder in its market. Beside honest winners a hedged pair can still gain from a gap, within
+[a stated bound](../docs/trading.md#what-a-bad-price-can-cost).
