@@ -22,6 +22,7 @@ func TestOnlyAPeersOwnVotesShowItsHeight(t *testing.T) {
 		return p2p.Envelope{Message: &cmtcons.Vote{Vote: vote}}
 	}
 	const liar, relay = 1, 2
+	proposal := &cmtcons.Proposal{Proposal: cmtproto.Proposal{Height: 9}}
 	for name, c := range map[string]struct {
 		carried p2p.Envelope
 		counts  bool
@@ -29,7 +30,7 @@ func TestOnlyAPeersOwnVotesShowItsHeight(t *testing.T) {
 		"its own vote":           {voteOf(relay), true},
 		"another's vote":         {voteOf(liar), false},
 		"a block part":           {p2p.Envelope{Message: &cmtcons.BlockPart{Height: 9}}, false},
-		"another's proposal":     {p2p.Envelope{Message: &cmtcons.Proposal{Proposal: cmtproto.Proposal{Height: 9}}}, false},
+		"another's proposal":     {p2p.Envelope{Message: proposal}, false},
 		"a message with no vote": {p2p.Envelope{Message: &cmtcons.Vote{}}, false},
 	} {
 		seen := newSeenVotes(addresses, testConfig("", 0, make([]string, 4)).peerPowers(0))

@@ -68,7 +68,8 @@ func TestGuardSitsOutUnlessTheChainNeedsIt(t *testing.T) {
 			g.Hear(v, a)
 		}
 		cleared := time.Duration(never)
-		for _, waited := range []time.Duration{0, StragglerWait - 1, StragglerWait, StallWait - 1, StallWait, time.Hour} {
+		waits := []time.Duration{0, StragglerWait - 1, StragglerWait, StallWait - 1, StallWait, time.Hour}
+		for _, waited := range waits {
 			if g.Review(epoch.Add(waited)) {
 				cleared = waited
 			}
@@ -113,7 +114,9 @@ func TestGuardGoesOnFromWhatIsHandedBack(t *testing.T) {
 	malformed := voteBy(0, precommit, 9, 'z')
 	malformed.BlockID.Hash = []byte{1}
 	g.Hear(1, Answer{Open: 10, Votes: []*cmtproto.Vote{voteBy(0, precommit, 1, 'a'), voteBy(0, prevote, 2, 'a')}})
-	g.Hear(2, Answer{Open: 10, Votes: []*cmtproto.Vote{voteBy(0, precommit, 0, 'b'), voteBy(2, precommit, 9, 'z'), malformed}})
+	g.Hear(2, Answer{Open: 10, Votes: []*cmtproto.Vote{
+		voteBy(0, precommit, 0, 'b'), voteBy(2, precommit, 9, 'z'), malformed,
+	}})
 	if !g.Review(epoch.Add(StragglerWait)) {
 		t.Fatal("not cleared")
 	}
@@ -138,7 +141,8 @@ func TestGuardGoesOnFromWhatIsHandedBack(t *testing.T) {
 	} {
 		g.Postpone(*c.asked)
 		got := g.Release(c.polka)
-		if (len(got) == 1) != (c.want != nil) || c.want != nil && !bytes.Equal(got[0].BlockID.Hash, c.want.BlockID.Hash) {
+		if (len(got) == 1) != (c.want != nil) ||
+			c.want != nil && !bytes.Equal(got[0].BlockID.Hash, c.want.BlockID.Hash) {
 			t.Errorf("%s: released %v, want %v", name, got, c.want)
 		}
 	}

@@ -35,7 +35,8 @@ type PeerStatus struct {
 
 // NewSyncStatus returns the status of a validator that has just started, with its app at that height.
 func NewSyncStatus(powers PeerPowers, applied int64) *SyncStatus {
-	return &SyncStatus{powers: powers, proven: applied, applied: applied, peers: make([]PeerStatus, powers.Validators())}
+	peers := make([]PeerStatus, powers.Validators())
+	return &SyncStatus{powers: powers, proven: applied, applied: applied, peers: peers}
 }
 
 // Hear takes in a peer's answer. Call Review afterwards.

@@ -244,7 +244,8 @@ func TestEqualValidatorsProposeInTheOrderGiven(t *testing.T) {
 	const validators = 7
 	state := firstStateOf(t, slices.Repeat([]int64{1}, validators)...)
 	for turn := range 3 * validators {
-		if want := keyOf(turn % validators).PubKey().Address(); !bytes.Equal(state.Validators.GetProposer().Address, want) {
+		want := keyOf(turn % validators).PubKey().Address()
+		if !bytes.Equal(state.Validators.GetProposer().Address, want) {
 			t.Fatalf("turn %d is not validator %d's", turn, turn%validators)
 		}
 		state.Validators.IncrementProposerPriority(1)
