@@ -245,8 +245,8 @@ func (e *Engine) OpensNext(validator int, height uint64) bool {
 	return e.schedule.position().height+1 == first.height && e.schedule.proposer(e.awaited(first)) == validator
 }
 
-// PassesOver reports whether a turn of that validator's would be skipped just now, whoever has voted in it.
-func (e *Engine) PassesOver(validator int) bool {
+// Skips reports whether a turn of that validator's would be skipped just now, whoever has voted in it.
+func (e *Engine) Skips(validator int) bool {
 	nobody := func(int) bool { return false }
 	return skip.Decide(e.factsOf(validator, e.schedule.position(), nobody)).Skips()
 }

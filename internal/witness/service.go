@@ -56,7 +56,7 @@ type Lanes interface {
 type Turns interface {
 	MayPropose(validator int, height uint64) bool
 	OpensNext(validator int, height uint64) bool
-	PassesOver(validator int) bool
+	Skips(validator int) bool
 	Round() (height uint64, round int32)
 }
 

@@ -53,7 +53,7 @@ func (e *engine) OpensNext(validator int, height uint64) bool {
 	return height == uint64(e.applied+2) && int(e.chain.proposer(e.applied+2, e.awaited(e.applied+2, 0)).id) == validator
 }
 
-func (e *engine) PassesOver(validator int) bool {
+func (e *engine) Skips(validator int) bool {
 	return skip.Decide(e.facts(validator, e.round)).Skips()
 }
 
@@ -128,7 +128,7 @@ func (e *engine) play(r *round) {
 	e.round = r.number
 	proposer, timeout := c.proposer(r.height, r.number), e.settings.ProposeTimeout.Duration+time.Duration(r.number)*proposeDelta
 	if _, voted := r.votes[e.id]; proposer == e.machine && r.proposal == nil && !voted {
-		if e.liar == nil && e.PassesOver(int(e.id)) {
+		if e.liar == nil && e.Skips(int(e.id)) {
 			e.Monitor.OwnTurnSkipped()
 		} else {
 			r.proposal = e.propose(r, timeout)

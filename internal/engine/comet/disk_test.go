@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -79,6 +81,7 @@ func jumped(t *testing.T, chain *node, height int64) *node {
 	n := newNode(t, lopsided...)
 	first := chain.decided(1)
 	n.blocks.SaveBlock(first.Block, first.Parts, first.Commit)
+	n.states = sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{}) // as if the states before had been pruned
 	d := chain.decided(height)
 	var err error
 	n.blocks, err = RestartStores(n.blockDB, n.states, d, StateAfter(n.first, d, appRoot))
