@@ -89,3 +89,5 @@ Each bug found by a test, a fault run or a review, with its regression test.
 - **A stall slowed the streams of honest makers**, and so their cancels. After 5 s with no cut a lane refuses orders, and it did so with the error that the API
   had just stopped excusing. Found by review. That error is now only for an account that has had its share. The flood was not measured again.
   `TestAStallIsNotBlamedOnAnAccountThatHasNotHadItsShare`.
+- **Relayed block parts made every honest proposer decline its turn**, and **a wiped quorum began a second chain** while it held a commit of the
+  first. Both found by review ([the account](whose-word-counts.md)). `TestRelayedHeightsDoNotSilenceProposers`, `TestNobodySignsAtAHeightProvenToBeDecided`.

@@ -6,6 +6,8 @@ vote in 6 runs of 6. [docs/recovery.md](../docs/recovery.md) has the rules. Opti
 
 ## The fence
 
+It is now called the sign guard, and the roll call the status poll. A rule was [added later](whose-word-counts.md).
+
 | Option | Verdict |
 |---|---|
 | An operator's "I restored this" command | Nobody is there, and a snapshot restores the flag too. |
