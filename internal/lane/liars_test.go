@@ -318,3 +318,25 @@ func TestAbandonedChainsDoNotPileUp(t *testing.T) {
 		}
 	}
 }
+
+// The liar fills the proposer's store with a later incarnation, and the witness's with the earlier one.
+func TestAFullLaneStillTakesWhatAWitnessInsistsOn(t *testing.T) {
+	const n = 60
+	witness, proposer := newWorld(t, n), newWorld(t, n)
+	liar, restarted := proposer.origins[0], proposer.origins[0]
+	restarted.Tip = block.Tip{Incarnation: 2}
+	committed, next := liar.Next(0), liar.Next(0)
+	for _, w := range []*world{witness, proposer} {
+		w.give(0, committed)
+		w.commit(append(block.Cut{committed.Tip()}, w.cut[1:]...), 0)
+		w.give(0, next)
+	}
+	proposer.give(0, fullBatches(&restarted, 0, lane.MaxBlockWork)...)
+	witness.give(0, liar.Next(0))
+
+	now := 2 * lane.LevelTolerance
+	proposer.give(now, proposer.origins[1].Next(now))
+	if cut, err := propose(proposer, []*world{witness}, now); err != nil || cut[0] != liar.Tip {
+		t.Errorf("the lane got to %v: %v", cut[0], err)
+	}
+}
