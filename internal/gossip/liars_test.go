@@ -3,6 +3,7 @@ package gossip
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -65,6 +66,9 @@ func TestAWitnessSendsAProposerWhatItsCutLeftOut(t *testing.T) {
 		secret := originOf(6).Next(1, lanetest.Cancels(1, 1))
 		g.receive(secret)
 		time.Sleep(2 * lane.LevelTolerance.Duration())
+		recent := originOf(5).Next(1) // not yet too old, but it will be at the next attempt
+		g.receive(recent)
+		time.Sleep(lane.LevelTolerance.Duration() / 2)
 		fresh := originOf(proposer).Next(1)
 		g.receive(fresh)
 
@@ -74,7 +78,8 @@ func TestAWitnessSendsAProposerWhatItsCutLeftOut(t *testing.T) {
 			t.Fatal(err)
 		}
 		g.Remind(proposer, from, cut)
-		if len(network.sent) != 1 || network.sent[0].to != proposer || !slices.Equal(network.sent[0].body, secret.Raw) {
+		want := []message{{proposer, mesh.KindRelay, recent.Raw}, {proposer, mesh.KindRelay, secret.Raw}}
+		if !reflect.DeepEqual(network.sent, want) {
 			t.Errorf("sent %v", network.sent)
 		}
 	})

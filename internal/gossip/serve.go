@@ -23,6 +23,9 @@ const (
 
 	// reminders is about how many honest witnesses send a proposer each lane that it left out.
 	reminders = 4
+	// A proposer tries again about 900 ms after a refusal. A batch that is remindAfter
+	// old at the first attempt would be too old to leave out by then, so it is sent too.
+	remindAfter = 300 * unit.Millisecond
 )
 
 func (g *Gossip) onPull(from unit.Validator, p *pull) {
@@ -73,11 +76,13 @@ func (g *Gossip) toRemindOf(from, to block.Cut) []lane.Want {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	validators := g.cfg.Genesis.Validators
-	omissions, _ := g.store.Omissions(from, to)
+	omissions, _ := g.store.Omissions(from, to, remindAfter)
 	var omitted int64
 	var wants []lane.Want
 	for _, o := range omissions {
-		omitted += validators[o.Origin].Power
+		if o.Age > lane.LevelTolerance {
+			omitted += validators[o.Origin].Power
+		}
 		if rand.IntN(g.honestHolders(o.First)) < reminders {
 			wants = append(wants, o.Want)
 		}

@@ -43,7 +43,7 @@ func (w *world) hearForks(proposer *world) {
 
 // remind sends the proposer what its cut left out.
 func (w *world) remind(proposer *world, cut block.Cut, now unit.Time) {
-	omissions, _ := w.store.Omissions(w.cut, cut)
+	omissions, _ := w.store.Omissions(w.cut, cut, lane.LevelTolerance)
 	for _, o := range omissions {
 		proposer.give(now, slices.Collect(w.store.Find(o.Want))...)
 	}
