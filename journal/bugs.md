@@ -91,3 +91,9 @@ Each bug found by a test, a fault run or a review, with its regression test.
   `TestAStallIsNotBlamedOnAnAccountThatHasNotHadItsShare`.
 - **Relayed block parts made every honest proposer decline its turn**, and **a wiped quorum began a second chain** while it held a commit of the
   first. Both found by review ([the account](whose-word-counts.md)). `TestRelayedHeightsDoNotSilenceProposers`, `TestNobodySignsAtAHeightProvenToBeDecided`.
+- **One or two liars could crash honest validators at every start, commit an invalid block, or slow every restart with double votes.** Found by review
+  ([the design](block-intake.md)). `TestTwoEncodingsOfOneBlockStopNobody`, `TestABlockThatCommitsIsValidForEveryone`, `TestDoubleVotesLeaveNoLastingCost`.
+- **A block could name any validator as its proposer, and an old double vote could be replayed with any date.** Found by review.
+  `TestABlockCannotBeProposedInAnotherValidatorsName`, `TestADoubleVoteIsReportedOnceAndDatedByItsBlock`.
+- **A restarted validator could wait for ever in the prevote step**, if its old prevote and a quorum's had been counted before it got there. Found by a
+  test of poisoned logs. `TestPrevotesThatOutliveTheirLogsEndTheirRound`.

@@ -45,6 +45,7 @@ func TestOtherBytesForTheSameHeaderAreRefused(t *testing.T) {
 			return must(block.Marshal())
 		}
 	}
+	padFirstTag := func(b []byte) []byte { return slices.Concat([]byte{b[0] | 0x80, 0}, b[1:]) }
 	other := idOf("other")
 	cases := map[string]struct {
 		height int64
@@ -53,7 +54,7 @@ func TestOtherBytesForTheSameHeaderAreRefused(t *testing.T) {
 	}{
 		"an unknown field":        {5, func(b []byte) []byte { return append(b, 15<<3, 1) }, "canonical"},
 		"a field given twice":     {5, func(b []byte) []byte { return append(b, 3<<3|2, 0) }, "canonical"},
-		"a padded tag":            {5, func(b []byte) []byte { return slices.Concat([]byte{b[0] | 0x80, 0}, b[1:]) }, "canonical"},
+		"a padded tag":            {5, padFirstTag, "canonical"},
 		"the commit's round":      {5, changed(func(c *cmtproto.Commit) { c.Round++ }), "wrong signature"},
 		"the commit's height":     {5, changed(func(c *cmtproto.Commit) { c.Height++ }), "wrong height"},
 		"the commit's block":      {5, changed(func(c *cmtproto.Commit) { c.BlockID = other.ToProto() }), "wrong block ID"},
