@@ -134,6 +134,12 @@ func (b *Book) UsedAtLeast(a *Account, n int) bool {
 	return n <= a.ids.len && n <= a.ids.countFrom(b.horizon)
 }
 
+// UsedBetween counts the IDs from first to last that the account has used.
+// The first must be at or above the horizon.
+func (b *Book) UsedBetween(a *Account, first, last unit.ID) int {
+	return a.ids.countFrom(first) - a.ids.countFrom(last+1)
+}
+
 // Use records an ID that is not yet Used.
 func (b *Book) Use(a *Account, id unit.ID) {
 	if a.ids.len >= a.ids.compactAt {

@@ -202,6 +202,30 @@ func TestARequestIsNotToldTheOutcomeOfAnotherWithItsID(t *testing.T) {
 	(<-answer).has(first+".code", "replayed")
 }
 
+func TestABatchIsToldWhichOfItsOrdersLostTheirIDs(t *testing.T) {
+	v := newChain(t).serve()
+	at := unit.TimeOf(time.Now())
+	batch := v.signAt(at, ana, buy(1, 980), buy(1, 981), buy(1, 982))
+	rival := v.signAt(at, ana, buy(1, 990))
+	for size := int64(2); rival.Nonce != batch.ID(1); size++ {
+		rival = v.signAt(at, ana, buy(1+size%100, 900+size/100%90))
+	}
+	v.commit(rival.Envelope)
+	const statuses = "response.data.statuses."
+	v.trade(batch).has(statuses+"0.resting.oid", batch.ID(0), statuses+"1.code", "replayed", statuses+"2.resting.oid", batch.ID(2))
+}
+
+func TestANoopUsesUpItsNonce(t *testing.T) {
+	v := newChain(t).serve()
+	at := unit.TimeOf(time.Now())
+	v.trade(v.signAt(at, ana, envelope.Action{Kind: envelope.Noop})).has("status", "ok", "response.type", "default")
+	v.trade(v.signAt(at, ana, buy(1, 990))).has(first+".code", "replayed")
+	v.about(ana, "openOrders").has("#", 0)
+
+	v.trade(v.signAt(at+unit.Millisecond, ana, buy(1, 990))).has(first+".resting.oid", "…")
+	v.trade(v.signAt(at+unit.Millisecond, ana, envelope.Action{Kind: envelope.Noop})).has("status", "err", "code", "replayed")
+}
+
 func TestEarlyAcknowledgementIsOnlyForOrdersThatWouldRest(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ana, sell(1, 1001))

@@ -164,7 +164,7 @@ func (r *result) problem(e *envelope.Envelope, i int) *failure {
 	switch kind := e.Actions[i].Kind; {
 	case !r.decided:
 		return unknown(e, fmt.Sprintf("no block has spoken of id %d, which may have been used before", e.ID(i)))
-	case r.foreign:
+	case r.foreign, r.Reason == refusal.Replayed:
 		return duplicate(e.ID(i))
 	case r.Status == block.Done, r.Status.IsOpen(), r.traded.size > 0:
 		return nil

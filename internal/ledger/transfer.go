@@ -156,6 +156,7 @@ func (d *Draft) mayReceive(address unit.Address, amount unit.Micros) bool {
 func (d *Draft) receiver(address unit.Address) *Trader {
 	t := d.Trader(address)
 	if t == nil {
+		d.freeUnusedWallet(address)
 		t = d.newTrader(address, &Account{since: d.horizon()})
 	}
 	if t.nearlyEmpty() {

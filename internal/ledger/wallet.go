@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -16,20 +17,27 @@ import (
 // An EIP-712 order does not name its account, so whoever relays it does. That is
 // safe only if the ledger leaves no choice: a key trades for the account that it
 // is bound to, or else for its own. No approval can bind a key that is an account
-// or another's wallet, and no payment to a wallet unbinds it.
+// or another's wallet.
+//
+// A wallet does not sign its own approval, so a stranger can approve the address of someone
+// who has yet to deposit. The binding therefore stands only once the wallet has been used.
+// Until then a payment to the address ends it, and afterwards none does.
 type binding struct {
 	account unit.Address
 	since   unit.ID   // what the key signed before the approval was not meant for this account
 	retired unit.Time // or 0. The binding lasts until all that it let in is too old to replay.
+	used    bool      // a block has read something that the wallet signed for the account
 }
 
 func (w binding) AppendTo(b []byte) []byte {
-	return wire.AppendInt(wire.AppendUint(append(b, w.account[:]...), w.since), w.retired)
+	b = wire.AppendUint(append(b, w.account[:]...), w.since)
+	return wire.AppendBool(wire.AppendInt(b, w.retired), w.used)
 }
 
 func readBinding(r *wire.Reader) (w binding) {
 	r.Fill(w.account[:])
 	w.since, w.retired = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
+	w.used = r.Bool()
 	return w
 }
 
@@ -63,9 +71,44 @@ func (s *State) AccountOf(signer unit.Address) (unit.Address, bool) {
 	return signer, ok
 }
 
-// admitWallet refuses orders that their signer most likely means for itself. A
-// stranger may have approved its address before it had an account, and could
-// otherwise take its orders with less at stake than it has.
+// IsFirstUse reports whether a seal is that of an API wallet which has not been used,
+// and acts for the account that approved it.
+func (d *Draft) IsFirstUse(seal *envelope.Seal) bool {
+	if seal.Request == nil || seal.Signer == seal.Account {
+		return false
+	}
+	signer := seal.Signer // a copy, so that the seal stays off the heap
+	w, bound := d.wallets.Get(signer[:])
+	return bound && !w.used && w.account == seal.Account && seal.Nonce >= w.since
+}
+
+// UseWallet makes a wallet's binding stand. Voters have only the witnesses' word that it
+// has signed anything, but a lie here gives nobody the right to trade an account.
+func (d *Draft) UseWallet(wallet unit.Address) {
+	w, bound := d.wallets.Get(wallet[:])
+	if bound && !w.used && len(d.body.Wallets) < block.MaxWallets {
+		w.used = true
+		d.wallets.Set(wallet[:], w)
+		d.body.Wallets = append(d.body.Wallets, wallet)
+	}
+}
+
+// freeUnusedWallet ends the approval of an address at which an account is being opened,
+// unless its key has been used as that wallet.
+func (d *Draft) freeUnusedWallet(address unit.Address) {
+	w, bound := d.wallets.Get(address[:])
+	if !bound || w.used {
+		return
+	}
+	d.wallets.Delete(address[:])
+	if holder := d.Trader(w.account); holder != nil && w.retired == 0 {
+		holder.setKeys(slices.DeleteFunc(slices.Clone(holder.account.keys), func(k Key) bool { return k.Address == address }))
+	}
+}
+
+// admitWallet refuses orders that their signer most likely means for itself. A stranger
+// may have approved its address, and it may have signed something, before it had an account.
+// The stranger could then take its orders with less at stake than it has.
 func (s *State) admitWallet(e *envelope.Envelope, account *Account) error {
 	if e.Request == nil || e.Request.Vault != nil || e.Signer == e.Account || account == nil {
 		return nil
@@ -104,7 +147,8 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 	}
 	d.setWallets(t, append(kept, Key{a.Address, a.Until, a.Name}))
 	if !inForce {
-		d.wallets.Set(a.Address[:], binding{account: t.address, since: id - id%unit.ID(unit.Millisecond)})
+		since := id - id%unit.ID(unit.Millisecond)
+		d.wallets.Set(a.Address[:], binding{account: t.address, since: since, used: w.used})
 	}
 	return refusal.None
 }

@@ -51,6 +51,12 @@ func (c walletChain) approve(name string, address unit.Address, as string) refus
 	return c.act(name, envelope.GrantKey, envelope.AccountAction{Address: address, Name: as})
 }
 
+// use ends the block with the witnesses' word that a wallet has signed something.
+func (c walletChain) use(name string) {
+	c.draft.UseWallet(wallet(name))
+	c.next(0)
+}
+
 func (c walletChain) pay(from, to string, dollars unit.Micros) refusal.Code {
 	return c.act(from, envelope.Transfer, envelope.AccountAction{Address: wallet(to), Amount: dollars * unit.USD})
 }
@@ -110,6 +116,7 @@ func TestNobodyCanCaptureAKeysOrders(t *testing.T) {
 
 	c.want("the first approval", c.approve("eve", wallet("bot"), ""), refusal.None)
 	c.want("a second", c.approve("mal", wallet("bot"), ""), refusal.KeyNotAllowed)
+	c.use("bot")
 	c.want("a gift", c.pay("mal", "bot", 1000), refusal.None)
 	c.want("a renewal", c.approve("eve", wallet("bot"), ""), refusal.None)
 	c.tradesOnlyFor(c.quote("bot", "eve"), "eve", "mal", "bot")
@@ -162,6 +169,7 @@ func TestAWalletOnlyTradesAndOnlyUntilItExpires(t *testing.T) {
 func TestAKeyCanLeaveAStrangerWhoApprovedItFirst(t *testing.T) {
 	c := newWalletChain(t)
 	c.approve("mal", wallet("new"), "")
+	c.use("new") // before it had an account, so that a payment does not free it
 	c.pay("eve", "new", 100_000)
 	c.next(0)
 	c.want("its order at the gate", refusal.CodeOf(c.state.Admit(c.quote("new", "mal"), c.height, c.state.Time())), refusal.KeyNotAllowed)
@@ -173,6 +181,7 @@ func TestAKeyCanLeaveAStrangerWhoApprovedItFirst(t *testing.T) {
 func TestAStrangerCannotTakeBackAKeyThatLeft(t *testing.T) {
 	c := newWalletChain(t)
 	c.approve("mal", wallet("new"), "")
+	c.use("new") // before it had an account, so that a payment does not free it
 	c.pay("eve", "new", 1000)
 	c.want("approving itself", c.approve("new", wallet("new"), ""), refusal.None)
 	c.want("the stranger's approval in that block", c.approve("mal", wallet("new"), ""), refusal.KeyNotAllowed)

@@ -139,6 +139,9 @@ func (t *turn) addFill(maker, taker envelope.Excerpt, size unit.Lots) (b *block.
 	for i := range body.Actions {
 		d.Act(&body.Actions[i])
 	}
+	for _, wallet := range body.Wallets {
+		d.UseWallet(wallet)
+	}
 	trades := 0
 	for _, m := range body.Matches {
 		if m.Kind == block.Trade {

@@ -13,6 +13,7 @@ import (
 const (
 	MaxMatches = 16384
 	MaxActions = 2048
+	MaxWallets = 32768
 	MaxSpans   = 4 * MaxMatches
 	MaxBytes   = 32 << 20
 )
@@ -24,6 +25,7 @@ type Body struct {
 	Impacts []Impact           // by market, at most one each
 	Closed  Bits               // which spans of the ledger's records hold no open order: see ledger.Draft.Fold
 	Actions []envelope.Excerpt // the account actions that succeeded
+	Wallets []unit.Address     // the API wallets that have signed for the first time: see ledger.Draft.UseWallet
 	Orders  []envelope.Excerpt // the orders behind Matches, each once, in order of first use
 	Matches []Match
 }
@@ -31,7 +33,11 @@ type Body struct {
 // Append encodes y.
 func (y *Body) Append(b []byte) []byte {
 	b = wire.AppendBytes(wire.AppendList(wire.AppendList(wire.AppendList(b, y.Cut), y.Reports), y.Impacts), y.Closed)
-	return wire.AppendList(appendOrders(wire.AppendList(b, y.Actions), y.Orders), y.Matches)
+	b = wire.AppendUint(wire.AppendList(b, y.Actions), uint64(len(y.Wallets)))
+	for i := range y.Wallets {
+		b = append(b, y.Wallets[i][:]...)
+	}
+	return wire.AppendList(appendOrders(b, y.Orders), y.Matches)
 }
 
 // Read decodes y.
@@ -41,6 +47,12 @@ func (y *Body) Read(r *wire.Reader) {
 	y.Impacts = wire.List[Impact](r, genesis.MaxMarkets)
 	y.Closed = append(Bits(nil), r.Bytes(MaxSpans/8)...)
 	y.Actions = wire.List[envelope.Excerpt](r, MaxActions)
+	y.Wallets = nil
+	for range r.Count(MaxWallets) {
+		var wallet unit.Address
+		r.Fill(wallet[:])
+		y.Wallets = append(y.Wallets, wallet)
+	}
 	y.Orders = readOrders(r)
 	y.Matches = wire.List[Match](r, MaxMatches)
 }

@@ -22,7 +22,7 @@ const (
 // encoded are the types that have an encoding, by their numbers. The others do nothing on Halyard.
 var encoded = []Type{
 	Order, Cancel, CancelByCloid, Modify, BatchModify, ScheduleCancel, UpdateLeverage, UpdateIsolatedMargin,
-	USDSend, Withdraw, ApproveAgent,
+	USDSend, Withdraw, ApproveAgent, Noop,
 }
 
 // An order's flags, above the three bits of its Kind.

@@ -46,8 +46,10 @@ func (t Type) Places() bool { return t == Order || t.Modifies() }
 // Modifies reports whether t's items are orders that replace others.
 func (t Type) Modifies() bool { return t == Modify || t == BatchModify }
 
-// Cancels reports whether t can only remove orders.
-func (t Type) Cancels() bool { return t == Cancel || t == CancelByCloid || t == ScheduleCancel }
+// Cancels reports whether t can only remove orders, or keep them from being placed.
+func (t Type) Cancels() bool {
+	return t == Cancel || t == CancelByCloid || t == ScheduleCancel || t == Noop
+}
 
 // Message is one signed action. Its times are in milliseconds.
 type Message struct {

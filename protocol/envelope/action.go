@@ -16,6 +16,7 @@ const (
 	CancelMarket                     // earlier orders in Order.Market
 	CancelAll                        // all earlier orders
 	CancelAfter                      // the dead-man switch: all orders from before Deadline, at Deadline; 0 disarms
+	Noop                             // voids its signer's other requests with its nonce; only a Request can say it
 )
 
 // Account actions, which enter a block when they succeed. Each names the
@@ -31,8 +32,8 @@ const (
 	MoveMargin                      // Market, Amount (into the isolated position; out if negative)
 )
 
-// IsCancel reports whether k can only remove orders.
-func (k Kind) IsCancel() bool { return k >= Cancel && k <= CancelAfter }
+// IsCancel reports whether k can only remove orders, or keep them from being placed.
+func (k Kind) IsCancel() bool { return k >= Cancel && k <= Noop }
 
 // IsAccount reports whether k is an account action.
 func (k Kind) IsAccount() bool { return k >= Deposit && k <= MoveMargin }

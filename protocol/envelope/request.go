@@ -162,6 +162,12 @@ func (q *Request) signed(s *Seal, g *genesis.Genesis) bool {
 	return ok && signer == s.Signer
 }
 
+// IDs gives the first and the last of the IDs that a request with q's nonce can have.
+func (q *Request) IDs() (first, last unit.ID) {
+	first = unit.ID(q.Nonce * idsPerNonce)
+	return first, first + idsPerNonce - 1
+}
+
 // Encoding is that of the whole envelope, and so identifies the request.
 func (q *Request) Encoding() string { return q.raw }
 

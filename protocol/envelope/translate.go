@@ -29,6 +29,8 @@ func translate(m *eip712.Message, t *terms) ([]Action, error) {
 		return nil, refusal.Errorf(refusal.Expired, "expiresAfter %d is not a time in milliseconds", m.ExpiresAfter)
 	case m.Type == eip712.ScheduleCancel:
 		return []Action{{Kind: CancelAfter, Deadline: microseconds(m.Time)}}, nil
+	case m.Type == eip712.Noop:
+		return []Action{{Kind: Noop}}, nil
 	case m.Type.MaxItems() == 0:
 		a, err := translateAccountAction(m)
 		return []Action{a}, err

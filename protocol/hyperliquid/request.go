@@ -24,7 +24,7 @@ type Request struct {
 // Ignored reports whether r means nothing on Halyard, and so has no envelope.
 // Clients send these unasked, and should be told that all is well.
 func (r *Request) Ignored() bool {
-	return r.Type == eip712.ApproveBuilderFee || r.Type == eip712.SetReferrer || r.Type == eip712.Noop
+	return r.Type == eip712.ApproveBuilderFee || r.Type == eip712.SetReferrer
 }
 
 // UnknownSignerError refuses a request that nobody with an account signed. A

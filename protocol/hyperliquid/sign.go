@@ -97,6 +97,8 @@ func express(g *genesis.Genesis, m *eip712.Message, a *envelope.Action) eip712.T
 	case envelope.CancelAfter:
 		m.Time = uint64(a.Deadline / unit.Millisecond)
 		return eip712.ScheduleCancel
+	case envelope.Noop:
+		return eip712.Noop
 	case envelope.SetLeverage:
 		m.Asset, m.Cross, m.Leverage = uint32(args.Market), !args.Isolated, uint32(args.Leverage)
 		return eip712.UpdateLeverage

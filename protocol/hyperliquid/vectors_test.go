@@ -106,7 +106,7 @@ func TestEveryVectorHashesAndRecoversAsStated(t *testing.T) {
 func TestEveryVectorHasAnEnvelopeOrAReason(t *testing.T) {
 	f := readVectors(t)
 	refused := map[string]refusal.Code{
-		"startup-approveBuilderFee": refusal.BadRequest, "startup-setReferrer": refusal.BadRequest, "noop": refusal.BadRequest,
+		"startup-approveBuilderFee": refusal.BadRequest, "startup-setReferrer": refusal.BadRequest,
 		"tampered-size": refusal.UnknownAccount,
 	}
 	for _, v := range f.Cases {

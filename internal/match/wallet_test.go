@@ -1,0 +1,106 @@
+package match_test
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A walletVenue has the Ethereum accounts eve and mal, with $1,000,000 each.
+type walletVenue struct{ *venue }
+
+func wallet(name string) unit.Address { return testkit.Wallet(name).Address() }
+
+func newWalletVenue(t *testing.T) walletVenue {
+	g := testkit.Genesis(4, 1)
+	for _, name := range []string{"eve", "mal"} {
+		g.Accounts = append(g.Accounts, genesis.Account{Address: wallet(name), Collateral: 1_000_000 * unit.USD})
+	}
+	return walletVenue{newVenue(t, g)}
+}
+
+// request signs under the block's time, so two in one block share a nonce.
+// It acts for the account that the ledger binds the signer to.
+func (v walletVenue) request(signer string, actions ...envelope.Action) *envelope.Envelope {
+	account, _ := v.state.AccountOf(wallet(signer))
+	return testkit.Request(v.g, testkit.Wallet(signer), account, unit.ID(v.time), nil, actions...)
+}
+
+func (v walletVenue) want(what string, e *envelope.Envelope, want string) {
+	v.t.Helper()
+	if got := v.outcome(v.commit(e), e); got != want {
+		v.t.Errorf("%s is %q, want %q", what, got, want)
+	}
+}
+
+var (
+	noop = envelope.Action{Kind: envelope.Noop}
+	bid  = testkit.Place(envelope.Order{Price: 99_000, Size: 10})
+)
+
+func approve(name string) envelope.Action {
+	return envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: wallet(name)}}
+}
+
+func pay(name string) envelope.Action {
+	return envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: wallet(name), Amount: 100 * unit.USD}}
+}
+
+func TestANoopVoidsWhatItsSignerSignedWithItsNonce(t *testing.T) {
+	v := newWalletVenue(t)
+	v.commit(v.request("eve", approve("bot")))
+	resting := v.request("eve", bid)
+	v.commit(resting)
+
+	modification := bid
+	modification.Order.Replaces = resting.Nonce
+	order, modify, payment := v.request("eve", bid), v.request("eve", modification), v.request("eve", pay("mal"))
+	anotherSigners := v.request("bot", bid)
+	v.want("the noop", v.request("eve", noop), "done")
+	v.want("an order", order, "dropped replayed")
+	v.want("a modification", modify, "dropped replayed")
+	v.want("a payment", payment, "refused replayed")
+	v.want("another signer's order", anotherSigners, "resting")
+	if open := v.matcher.OpenOrders(wallet("eve")); len(open) != 2 || open[0].ID != resting.Nonce {
+		t.Errorf("the order that was to be modified must stay, but the open orders are %+v", open)
+	}
+}
+
+func TestANoopBeatsAnOrderOfItsBlockAndLosesToAnEarlierOne(t *testing.T) {
+	v := newWalletVenue(t)
+	order := v.request("eve", bid)
+	if got := v.outcome(v.commit(order, v.request("eve", noop)), order); got != "dropped replayed" {
+		t.Errorf("an order in the noop's block is %q", got)
+	}
+	order, late := v.request("eve", bid), v.request("eve", noop)
+	v.want("the order", order, "resting")
+	v.want("a noop that comes after it", late, "refused replayed")
+}
+
+func TestAStrangerCannotCaptureAnAddressByApprovingItFirst(t *testing.T) {
+	v := newWalletVenue(t)
+	v.want("the stranger's approval", v.request("mal", approve("newcomer")), "done")
+	v.want("the first payment", v.request("eve", pay("newcomer")), "done")
+	v.want("a second approval", v.request("mal", approve("newcomer")), "refused key_not_allowed")
+
+	captured := testkit.Request(v.g, testkit.Wallet("newcomer"), wallet("mal"), unit.ID(v.time), nil, bid)
+	v.commitPastTheGate(captured, v.request("newcomer", bid))
+	own, strangers := v.matcher.OpenOrders(wallet("newcomer")), v.matcher.OpenOrders(wallet("mal"))
+	if len(own) != 1 || len(strangers) != 0 {
+		t.Errorf("the newcomer has %d orders, and the stranger %d", len(own), len(strangers))
+	}
+}
+
+func TestAPaymentDoesNotEndTheOrdersOfAWalletInUse(t *testing.T) {
+	v := newWalletVenue(t)
+	v.commit(v.request("eve", approve("bot")))
+	v.want("the wallet's first order", v.request("bot", bid), "resting")
+	v.want("a stranger's payment", v.request("mal", pay("bot")), "done")
+	v.want("its next order", v.request("bot", bid), "resting")
+	if open := v.matcher.OpenOrders(wallet("eve")); len(open) != 2 {
+		t.Errorf("the account has %d of the wallet's two orders", len(open))
+	}
+}
