@@ -28,6 +28,24 @@ func Address(seed int64, number int, wallet bool) unit.Address {
 	return signature.KeyOf(Account(seed, number)).Address()
 }
 
+// TradingKey is the key of that number, from 1, that a native account may grant.
+func TradingKey(seed int64, account, number int) ed25519.PrivateKey {
+	return derive(seed, fmt.Sprintf("account/%d/key", account), number)
+}
+
+// APIWallet is the wallet of that number, from 1, that an account with a wallet may approve.
+func APIWallet(seed int64, account, number int) *signature.WalletKey {
+	return new(signature.WalletKey(secret(seed, fmt.Sprintf("wallet/%d/key", account), number)))
+}
+
+// DelegateAddress is the address of an account's TradingKey or APIWallet.
+func DelegateAddress(seed int64, account, number int, wallet bool) unit.Address {
+	if wallet {
+		return APIWallet(seed, account, number).Address()
+	}
+	return signature.KeyOf(TradingKey(seed, account, number)).Address()
+}
+
 // Guest is the address of an account that is left to a client outside the lab. They count
 // from 0, and the odd ones are wallets.
 func Guest(seed int64, number int) unit.Address {

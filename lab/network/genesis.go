@@ -37,6 +37,7 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 		m.InitialMargin, m.MaintenanceMargin = decimal(w.Markets.InitialMargin), decimal(w.Markets.MaintenanceMargin)
 		g.Markets = append(g.Markets, m)
 	}
+	addVarietyMarkets(g, w)
 	for _, a := range w.Population {
 		if a.Collateral > 0 {
 			g.Accounts = append(g.Accounts, account(w.Seed, a))
@@ -90,6 +91,18 @@ func addGuests(g *genesis.Genesis, w *workload.Workload) {
 	g.Markets = append(g.Markets, market)
 	for number := range w.Accounts.Guests {
 		g.Accounts = append(g.Accounts, genesis.Account{Address: keyring.Guest(w.Seed, number), Collateral: guestCollateral})
+	}
+}
+
+// addVarietyMarkets adds the wild market and the quiet one. They have the default margins, whatever
+// the file's are, since the variety's scripts count on them.
+func addVarietyMarkets(g *genesis.Genesis, w *workload.Workload) {
+	if w.Variety.Teams == 0 {
+		return
+	}
+	for _, name := range []string{"WILD", "QUIET"} {
+		g.Markets = append(g.Markets, genesis.NewMarket(name,
+			unit.Micros(w.Markets.Tick), unit.Million/workload.LotsPerContract, unit.Micros(workload.StartPrice)))
 	}
 }
 

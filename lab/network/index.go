@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,8 +65,12 @@ func (x *index) play(ctx context.Context, zero time.Time) error {
 }
 
 func (x *index) move(step workload.IndexStep) {
-	prices, tick := make([]unit.Ticks, len(step.Prices)), x.workload.Markets.Tick
-	for i, price := range step.Prices {
+	all := step.Prices
+	if x.workload.Variety.Teams > 0 {
+		all = append(slices.Clip(all), workload.WildPrice(step.At), workload.StartPrice)
+	}
+	prices, tick := make([]unit.Ticks, len(all)), x.workload.Markets.Tick
+	for i, price := range all {
 		prices[i] = max(1, unit.Ticks((price+tick/2)/tick))
 	}
 	if x.workload.Accounts.Guests > 0 {

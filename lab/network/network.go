@@ -225,6 +225,7 @@ func (n *Network) Run(ctx context.Context, zero time.Time, height unit.Height) e
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.index.play(ctx, zero) })
 	group.Go(func() error { return n.injectFaults(ctx, zero, FaultOrder(n.Workload, n.Genesis, height)) })
+	group.Go(func() error { return n.sampleAccounts(ctx, zero) })
 	group.Go(func() error { return n.profile(ctx, zero) })
 	return group.Wait()
 }

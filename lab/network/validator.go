@@ -33,7 +33,8 @@ type validator struct {
 	api    halyardv1connect.ExchangeClient // direct: the lab's own questions meet no delay or fault
 	admin  halyardv1connect.AdminClient
 
-	firstStart time.Duration // how long it took; 0 if this machine has lost power since
+	accountSamples []*halyardv1.GetAccountResponse // written during Run, and read after it
+	firstStart     time.Duration                   // how long it took; 0 if this machine has lost power since
 
 	mu           sync.Mutex
 	process      *process // nil while it is down

@@ -17,6 +17,7 @@ import (
 type draft struct {
 	request
 	style    workload.FloodStyle
+	key      int // the number of the trading key or API wallet that signs, or 0
 	nonce    unit.ID
 	actions  []envelope.Action
 	crossing []byte          // indexes into actions
@@ -26,6 +27,7 @@ type draft struct {
 // A composer translates the workload's requests. It must see them in the stream's
 // order, since it gives out the IDs by which later cancels name their orders.
 type composer struct {
+	seed      int64
 	genesis   *genesis.Genesis
 	custodian ed25519.PrivateKey
 	nextID    []unit.ID // by account number, less 1
@@ -35,7 +37,7 @@ type composer struct {
 }
 
 func newComposer(w *workload.Workload, g *genesis.Genesis) composer {
-	return composer{genesis: g, custodian: keyring.Custodian(w.Seed), nextID: make([]unit.ID, len(w.Population))}
+	return composer{seed: w.Seed, genesis: g, custodian: keyring.Custodian(w.Seed), nextID: make([]unit.ID, len(w.Population))}
 }
 
 // compose drafts r for a to send. Only a deposit may have another owner. It is as of the given clock and committed height. Its orders live longer

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/watch"
-	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -75,7 +74,7 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 		return err
 	}
 	p.locked(func() { p.progress.Running = true })
-	for r := range p.ahead(ctx, p.stream.Run()) {
+	for r := range p.ahead(ctx, p.tasks()) {
 		scheduled := zero.Add(r.At)
 		if wait := time.Until(scheduled); wait > 0 {
 			p.flush()
@@ -84,7 +83,11 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		p.gather(r, scheduled, 0)
+		if r.step != nil {
+			p.gatherStep(r.step, scheduled)
+		} else {
+			p.gather(r.Request, scheduled, 0)
+		}
 	}
 	p.flush()
 
@@ -94,8 +97,8 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 }
 
 // ahead runs a generator on a goroutine of its own, until it or ctx ends.
-func (p *Player) ahead(ctx context.Context, requests iter.Seq[workload.Request]) <-chan workload.Request {
-	out := make(chan workload.Request, lookahead)
+func (p *Player) ahead(ctx context.Context, requests iter.Seq[task]) <-chan task {
+	out := make(chan task, lookahead)
 	p.workers.Go(func() {
 		defer close(out)
 		for r := range requests {

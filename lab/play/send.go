@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/lab/keyring"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -119,9 +120,17 @@ func (p *Player) sign(d *draft) (raw []byte) {
 		return raw
 	}
 	if d.message != nil {
-		return p.composer.wrap(d, d.account.wallet.Sign(d.message.Digest())).Raw
+		wallet := d.account.wallet
+		if d.key != 0 {
+			wallet = keyring.APIWallet(p.Workload.Seed, d.account.Number, d.key)
+		}
+		return p.composer.wrap(d, wallet.Sign(d.message.Digest())).Raw
 	}
-	e := must(envelope.Sign(p.Genesis.ChainID, d.account.key, d.account.address, d.nonce, d.actions...))
+	key := d.account.key
+	if d.key != 0 {
+		key = keyring.TradingKey(p.Workload.Seed, d.account.Number, d.key)
+	}
+	e := must(envelope.Sign(p.Genesis.ChainID, key, d.account.address, d.nonce, d.actions...))
 	if d.style == workload.BadSignature {
 		// The lowest bit of the scalar: the signature stays well formed, so refusing
 		// it takes a full verification.
@@ -138,7 +147,8 @@ func (p *Player) send(d *draft) {
 		Request: r.number, Account: uint32(a.Number), Source: r.source,
 		Scheduled: unit.TimeOf(r.scheduled), At: unit.TimeOf(r.sent), Validator: a.lines[0].validator,
 		Bogus: d.style == workload.BadSignature || d.style == workload.Replay, Crossing: d.crossing,
-		Address: a.address, Nonce: d.nonce, Actions: d.actions, Wallet: a.Wallet, ExpiresAfter: d.expiresAfter(),
+		Address: a.address, Key: uint32(d.key), Nonce: d.nonce, Actions: d.actions,
+		Wallet: a.Wallet, ExpiresAfter: d.expiresAfter(),
 	})
 	a.submit(r)
 	if r.source == workload.FromFlood {

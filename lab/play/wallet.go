@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/lab/keyring"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -52,7 +53,11 @@ func (c *composer) express(d *draft, r workload.Request) {
 
 // wrap may be called from any goroutine.
 func (c *composer) wrap(d *draft, sig signature.Recoverable) *envelope.Envelope {
-	return must(envelope.Wrap(c.genesis, d.message, sig, d.account.address, d.account.address))
+	signer := d.account.address
+	if d.key != 0 {
+		signer = keyring.DelegateAddress(c.seed, d.account.Number, d.key, true)
+	}
+	return must(envelope.Wrap(c.genesis, d.message, sig, signer, d.account.address))
 }
 
 func (d *draft) expiresAfter() unit.Time {

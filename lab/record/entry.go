@@ -65,7 +65,9 @@ type Sent struct {
 	Bogus    bool
 	Crossing []byte // the indexes of its crossing IOC orders
 
-	Address unit.Address // of the account, whose own key signed
+	Address unit.Address // of the account
+	// Key is the number in the keyring of the trading key or API wallet that signed, or 0 for the account's own key.
+	Key     uint32
 	Nonce   unit.ID
 	Actions []envelope.Action // none in a copy
 
@@ -91,7 +93,7 @@ func (s *Sent) Append(b []byte) []byte {
 		a.Target = near(a.Target, s.At)
 		b = a.Append(b)
 	}
-	return b
+	return wire.AppendUint(b, s.Key)
 }
 
 // Read decodes s.
@@ -109,6 +111,7 @@ func (s *Sent) Read(r *wire.Reader) {
 			a.Target = near(a.Target, s.At)
 		}
 	}
+	s.Key = wire.Uint[uint32](r)
 }
 
 // Receipts is one answer of a validator to submitted envelopes. A request has a

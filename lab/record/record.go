@@ -28,10 +28,11 @@ const (
 )
 
 type manifest struct {
-	Seed       int64     `json:"seed"`
-	Scale      float64   `json:"scale"`
-	Validators int       `json:"validators"`
-	Zero       unit.Time `json:"zero_us"` // 0 if the run ended in its preload
+	Seed         int64     `json:"seed"`
+	Scale        float64   `json:"scale"`
+	Validators   int       `json:"validators"`
+	VarietyTeams int       `json:"variety_teams,omitempty"`
+	Zero         unit.Time `json:"zero_us"` // 0 if the run ended in its preload
 }
 
 func (m manifest) write(dir string) error {
@@ -48,7 +49,7 @@ func Create(dir string, w *workload.Workload, g *genesis.Genesis) (*Writer, erro
 	if err != nil {
 		return nil, err
 	}
-	m := manifest{Seed: w.Seed, Scale: w.Scale, Validators: w.Network.Validators}
+	m := manifest{Seed: w.Seed, Scale: w.Scale, Validators: w.Network.Validators, VarietyTeams: w.Variety.Teams}
 	if err := errors.Join(
 		os.MkdirAll(dir, 0o755),
 		os.WriteFile(filepath.Join(dir, workloadFile), w.Text, 0o644),
@@ -84,7 +85,7 @@ func Open(dir string) (*Run, error) {
 		return nil, fmt.Errorf("%s: %w", genesisFile, err)
 	}
 	w, err := workload.Load(filepath.Join(dir, workloadFile),
-		workload.Overrides{Seed: &m.Seed, Scale: m.Scale, Validators: m.Validators})
+		workload.Overrides{Seed: &m.Seed, Scale: m.Scale, Validators: m.Validators, VarietyTeams: m.VarietyTeams})
 	if err != nil {
 		return nil, err
 	}

@@ -37,6 +37,8 @@ type Served struct {
 	Blocks []ServedBlock `json:"blocks"`
 	// Lies are those of which it holds evidence.
 	Lies []*halyardv1.Lie `json:"lies,omitempty"`
+	// Accounts are its answers while the load ran, and so the exception to all being asked at the end.
+	Accounts []*halyardv1.GetAccountResponse `json:"accounts,omitempty"`
 	// Failure says what it would not serve, or that it never caught up. Only
 	// then may BookHash be empty or Blocks stop short of Final.
 	Failure string `json:"failure,omitempty"`

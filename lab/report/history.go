@@ -183,8 +183,8 @@ func (h *history) addSent(s *record.Sent) error {
 	}
 	r.tally.lateness.add(r.late)
 	h.timeline.at(r.scheduled).lateness.add(r.late)
-	if s.Source == workload.FromTransfer {
-		return nil // not a message
+	if s.Source == workload.FromTransfer || s.Source == workload.FromVariety {
+		return nil // not one of the format's messages
 	}
 	h.requests[s.Request] = r
 	for i := range s.Actions {

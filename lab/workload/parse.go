@@ -21,9 +21,10 @@ const (
 
 // Overrides replaces keys of the file for one run. A zero field leaves its key alone.
 type Overrides struct {
-	Seed       *int64
-	Scale      float64
-	Validators int
+	Seed         *int64
+	Scale        float64
+	Validators   int
+	VarietyTeams int
 }
 
 // Load reads and parses a workload file.
@@ -83,6 +84,7 @@ func readFile(t *table, o Overrides) *Workload {
 	if w.Duration()/w.Markets.IndexInterval > maxIndexPrices/time.Duration(w.Markets.Count) {
 		t.fail("markets.index_interval_ms", "gives over %d prices in this run", maxIndexPrices)
 	}
+	w.Variety = w.readVariety(t.sub("variety"), o.VarietyTeams)
 	for _, event := range t.subs("event") {
 		w.Events = append(w.Events, w.readEvent(event))
 	}

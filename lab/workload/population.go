@@ -14,15 +14,17 @@ const (
 	Counterparty             // idle; holds the other side of the traders' net positions
 	Quoter                   // the maker of one mass cancel
 	Flooder                  // one of a flood's accounts
+	Specialist               // one of the variety's accounts
 )
 
 // Account is one account as it stands before the preload. The population lists the
-// traders, busiest first, then the counterparty, then each event's extra accounts.
+// traders, busiest first, then the counterparty, then each event's extra accounts, then the variety's.
 type Account struct {
 	Number     int // its index in the population, plus 1
 	Role       Role
-	Event      int  // the index in Workload.Events of a Quoter's or Flooder's event
-	Wallet     bool // it signs EIP-712 requests, as only a Trader may
+	Event      int       // the index in Workload.Events of a Quoter's or Flooder's event
+	Specialty  Specialty // of a Specialist
+	Wallet     bool      // it signs EIP-712 requests, as only a Trader or a Specialist may
 	Collateral Micros
 	// Positions were all entered at StartPrice, and sum to zero in each market.
 	Positions []Position
@@ -66,6 +68,7 @@ func (w *Workload) drawPopulation() []Account {
 			accounts = append(accounts, w.drawFlooders(e, i)...)
 		}
 	}
+	accounts = append(accounts, w.Variety.specialists()...)
 	draw := w.validatorDraw()
 	for i := range accounts {
 		accounts[i].Number = i + 1

@@ -27,6 +27,7 @@ const (
 	FromSweep
 	FromTransfer
 	FromFlood
+	FromVariety // never in a Stream: see package variety
 )
 
 // Message is one placement or one cancel.

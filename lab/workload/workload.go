@@ -46,6 +46,7 @@ type Workload struct {
 	Book     Book
 	Flow     Flow // as written in [flow]; each phase has its own copy
 	Phases   []Phase
+	Variety  Variety
 	Events   []Event
 	Faults   []Fault
 

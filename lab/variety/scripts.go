@@ -1,0 +1,216 @@
+package variety
+
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/lab/keyring"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The scripts count on the wild market's index, which in each round is:
+//
+//	seconds    0-4    4-8     8-12    12-16   16-20
+//	index     1000   1015      985      955    1025
+//
+// A move takes about a second to reach the chain, so they trade in the middle of a plateau.
+var scripts = map[workload.Specialty]func(*round){
+	workload.MakesMarkets:    makeMarkets,
+	workload.SpendsAllowance: spendAllowance,
+	workload.IsolatesMargin:  isolateMargin,
+	workload.SetsTriggers:    setTriggers,
+	workload.AttachesExits:   attachExits,
+	workload.Replaces:        replaceQuotes,
+	workload.Delegates:       delegate,
+	workload.BecomesDust:     becomeDust,
+	workload.Saves:           save,
+	workload.Gambles:         gamble,
+}
+
+// quietDiscount is how far below the index the quiet market's bid is, in percent. Its ask is at the index.
+const quietDiscount = 9.5
+
+// makeMarkets quotes the variety's two markets. In the wild one it follows the index a little late,
+// and its new quotes sweep away whatever others left behind at the old price.
+func makeMarkets(r *round) {
+	const lag, halfSpread = 0.8, 0.1
+	size := unit.Lots(5000 * r.w.Variety.Teams)
+	r.at(0.1).send(
+		place(r.limit(r.quiet(), unit.Buy, size, -quietDiscount)),
+		place(r.limit(r.quiet(), unit.Sell, size, 0)))
+
+	var cancels []*item
+	for plateau := time.Duration(0); plateau < workload.VarietyRound; plateau += workload.WildPlateau {
+		r.at(plateau.Seconds() + lag)
+		bid := place(r.limit(r.wild(), unit.Buy, size, -halfSpread))
+		ask := place(r.limit(r.wild(), unit.Sell, size, -halfSpread))
+		r.send(append(cancels, bid, ask)...)
+		cancels = []*item{cancel(bid), cancel(ask)}
+	}
+}
+
+// spendAllowance sends free actions. In every fifth round it sends more than its own allowance and
+// the shared one hold, and in the others more than they gain.
+func spendAllowance(r *round) {
+	perRequest, interval := 32, 1.0
+	if r.number%5 == 0 {
+		perRequest, interval = envelope.MaxActions, 0.2
+	}
+	for second := 0.0; second < lastMoment; second += interval {
+		actions := make([]*item, perRequest)
+		for i := range actions {
+			actions[i] = setLeverage(r.quiet(), uint16(1+i%10), false)
+		}
+		r.at(second).send(actions...)
+	}
+}
+
+// isolateMargin holds isolated positions at the highest leverage, beside a cross one. In each round
+// one falls due and another is bankrupted, and neither may touch the cross pool.
+func isolateMargin(r *round) {
+	const wildLeverage = 20
+	r.at(0.3).send(setLeverage(r.wild(), wildLeverage, true))
+	r.at(0.5).send(setLeverage(busiest, uint16(min(1/r.w.Markets.InitialMargin, wildLeverage)), true))
+	if r.w.Markets.Count > 1 {
+		r.at(1).send(setLeverage(busiest+1, uint16(1+r.random.IntN(3)), false))
+		r.at(1.5).send(place(r.market(busiest+1, r.anySide(), r.anySize())))
+	}
+
+	// In the busiest market it adds to its position, reduces it or turns it round, by chance.
+	for second := 2.0; second < 18; second += 4 {
+		r.at(second).send(place(r.market(busiest, r.anySide(), r.anySize())))
+		r.at(second + 2).send(moveMargin(busiest, unit.Micros(r.between(-10, 10)*float64(unit.USD))))
+	}
+
+	r.at(2.2).send(place(r.market(r.wild(), unit.Buy, 200)))
+	r.at(3.2).send(moveMargin(r.wild(), 50*unit.USD))
+	r.at(6.2).send(moveMargin(r.wild(), -45*unit.USD))
+	r.at(6.5).send(setLeverage(r.wild(), wildLeverage, false)) // refused while there is a position
+	r.at(14.1).send(place(r.closing(r.wild(), unit.Sell)))
+	r.at(14.5).send(place(r.market(r.wild(), unit.Sell, 200)))
+	r.at(18.5).send(place(r.closing(r.wild(), unit.Buy)))
+}
+
+// setTriggers arms stops and take-profits on both sides of the index, and cancels some of them.
+func setTriggers(r *round) {
+	for second := 0.5; second < 17; second++ {
+		r.at(second)
+		m := r.eitherMarket()
+		reach := 3.0 // percent: the wild market gets there in each round, and another only in a price jump
+		if m == busiest && r.chance(0.7) {
+			reach = 0.02
+		}
+		o := r.anyTrigger(m, r.anySide(), r.between(-reach, reach))
+		o.ReduceOnly = r.chance(0.2)
+		armed := place(o)
+		r.send(armed)
+		if r.chance(0.2) {
+			r.at(second + r.between(0, 2)).send(cancel(armed))
+		}
+	}
+}
+
+// anyTrigger is a stop or a take-profit, of either time in force, whose trigger is a percentage from the index.
+func (r *round) anyTrigger(m unit.Market, side unit.Side, percent float64) envelope.Order {
+	o := envelope.Order{
+		Market: m, Side: side, Size: r.anySize(),
+		Trigger: envelope.Stop, TriggerPrice: r.price(m, percent), Price: r.price(m, percent),
+	}
+	if r.chance(0.5) {
+		o.Trigger = envelope.TakeProfit
+	}
+	if r.chance(0.7) {
+		const farEnough = 8 // percent: past any move, and within the band
+		o.TimeInForce = envelope.IOC
+		o.Price = r.through(m, side, farEnough)
+	}
+	return o
+}
+
+func attachExits(r *round) {}
+
+// replaceQuotes moves a quote along near the touch. Sometimes it names an order that has filled, or
+// one that it has replaced already, and then the new order must not be placed.
+func replaceQuotes(r *round) {
+	for start := 1.0; start < 17; start += 4 {
+		m, side := r.eitherMarket(), r.anySide()
+		quote := place(r.at(start).limit(m, side, r.anySize(), -0.05))
+		r.send(quote)
+		for second := start + 0.5; second < start+3; second += 0.5 {
+			percent := r.between(-0.05, -0.01)
+			if r.chance(0.15) {
+				percent = slippage
+			}
+			next := replace(quote, r.at(second).limit(m, side, r.anySize(), percent))
+			r.send(next)
+			if r.chance(0.85) {
+				quote = next
+			}
+		}
+	}
+}
+
+// delegate trades through two keys in turn. It revokes the first and lets the second expire, each
+// while it has an order resting that the market maker is about to sweep.
+func delegate(r *round) {
+	revoked, expiring := 2*r.number+1, 2*r.number+2
+	const insideTheSpread = -0.02
+
+	r.at(0.2).send(r.grant(revoked, time.Minute))
+	r.at(2.5).sendBy(revoked, place(r.market(r.wild(), r.anySide(), r.anySize())))
+	r.at(3).sendBy(revoked, place(r.market(busiest, r.anySide(), r.anySize())))
+	r.at(3.5).sendBy(revoked, setLeverage(r.wild(), uint16(1+r.random.IntN(10)), false))
+	r.at(5.5).sendBy(revoked, place(r.limit(r.wild(), unit.Buy, 1000, insideTheSpread)))
+	r.at(6.5).send(r.revoke(revoked))
+	// This one races the revocation, and the next comes well after it.
+	r.at(6.5+r.between(-0.2, 0.2)).sendBy(revoked, place(r.market(r.wild(), unit.Buy, r.anySize())))
+	r.at(10).sendBy(revoked, place(r.market(r.wild(), unit.Sell, r.anySize())))
+
+	r.at(10.5).send(r.grant(expiring, 4500*time.Millisecond))
+	r.at(13.5).sendBy(expiring, place(r.limit(r.wild(), unit.Sell, 1000, insideTheSpread)))
+	r.at(18).send(place(r.closing(r.wild(), unit.Buy)), place(r.closing(r.wild(), unit.Sell)))
+}
+
+// becomeDust grants a key and sets a leverage, and then trades away all but 43 cents of its $10. Once
+// it has made that up again, it tries the key that it has lost.
+func becomeDust(r *round) {
+	const loss = 9_566_000 // micros: ten lots at the quiet market's discount, and two fees
+	key := r.number + 1
+	r.at(0.5).send(r.grant(key, time.Minute), setLeverage(r.wild(), 5, true))
+	r.at(2.5).sendBy(key, place(r.market(r.quiet(), unit.Buy, 10)))
+	r.at(5).send(place(r.dumping()))
+	r.at(8).send(r.grant(key, time.Minute))
+	r.at(11).send(deposit(loss))
+	r.at(15).sendBy(key, place(r.market(r.quiet(), unit.Buy, 1)))
+}
+
+// dumping sells whatever the account holds in the quiet market, at the discount.
+func (r *round) dumping() envelope.Order {
+	o := r.closing(r.quiet(), unit.Sell)
+	o.Price = r.through(r.quiet(), unit.Sell, quietDiscount)
+	return o
+}
+
+// save never trades, so nothing that others do may cost it anything.
+func save(r *round) {
+	next := r.w.Account(r.account.Number - 2) // another of its team
+	payee := keyring.Address(r.w.Seed, next.Number, next.Wallet)
+	r.at(1).send(withdraw(20 * unit.USD))
+	r.at(5).send(deposit(60 * unit.USD))
+	r.at(9).send(accountAction(envelope.Transfer, envelope.AccountAction{Address: payee, Amount: 10 * unit.USD}))
+	r.at(13).send(withdraw(unit.Million * unit.USD))
+	r.at(17).send(withdraw(30 * unit.USD)) // just after the wild market's bankruptcies
+}
+
+// gamble doubles its $100 on paper, and then really loses more than the $100. Its cash is then
+// negative, which nothing may call its collateral, and the next falls take it through liquidation.
+func gamble(r *round) {
+	if r.number > 0 {
+		r.at(13.2).send(place(r.closing(r.wild(), unit.Sell)))
+		r.at(13.5).send(deposit(100 * unit.USD))
+	}
+	r.at(14.5).send(place(r.market(r.wild(), unit.Buy, 150)))
+	r.at(17.7).send(place(r.market(r.quiet(), unit.Buy, 120)))
+	r.at(18.5).send(place(r.dumping()))
+}
