@@ -52,11 +52,13 @@ func judge(ctx context.Context, dir string, out io.Writer, figures func() (*repo
 	if n := verdict.Violations(); n > 0 {
 		failure = errors.Join(failure, fmt.Errorf("promise_broken: %d violations", n))
 	}
+	failure = errors.Join(failure, verdict.Unexercised())
 	r, err := figures()
 	if err != nil {
 		return errors.Join(failure, err)
 	}
 	r.Violations, r.FillsChecked = verdict.Violations(), verdict.Fills
+	r.Variety = verdict.Variety()
 	failure = errors.Join(failure, r.AddLies(dir, network.Faults, verdict.Findings[checker.Told].Violations))
 	failure = errors.Join(failure, r.Untold())
 	fmt.Fprintf(out, "\n%s\n%s\n", r.Summary(), describeRelays(network.Relays))

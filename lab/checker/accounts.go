@@ -13,24 +13,36 @@ import (
 // accounts is the model of all the money, as docs/trading.md moves it.
 type accounts struct {
 	prices
-	all                          []*account
-	byAddress                    map[unit.Address]*account
+	all                          []*account                // every pool
+	byAddress                    map[unit.Address]*account // the cross pools
 	insurance, treasury, custody unit.Micros
 	deposits                     map[uint64]bool // by number
 	withdrawals                  uint64
 	outflow                      unit.Micros              // recent withdrawals less recent deposits
 	advances                     map[*account]unit.Micros // to bankrupt accounts, ahead of their haircuts
 
-	// What validators served at the end, by the height that each answer names.
+	overdue map[unit.Address]uint32 // how many blocks in a row have listed one of an account's pools
+	shared  allowance
+	closed  map[closedPosition]bool // so far in this block, or turned round
+
+	// What validators served, by the height that each answer names.
 	servedAccounts map[unit.Height][]*halyardv1.GetAccountResponse
 	servedMarkets  *halyardv1.GetMarketsResponse
 }
 
+// An account is one pool of money and positions; see pools.go.
 type account struct {
 	address   unit.Address
 	balance   unit.Micros
 	positions []position // by market
-	overdue   uint32
+	cross     *account   // set if this is an isolated pool
+
+	// The rest is only a cross pool's.
+	isolated  map[unit.Market]*account
+	settings  map[unit.Market]setting
+	keys      map[unit.Address]grant
+	allowance allowance
+	wasDust   bool // it has been stripped of keys or settings
 }
 
 type position struct {
@@ -78,7 +90,7 @@ func (l *accounts) standing(a *account) standing {
 			m, size := &l.markets[i], unit.Micros(p.size)
 			s.unrealised += size*m.lot - p.cost
 			s.equity -= size * (m.funding - p.funding)
-			maintenance, initial := m.margins(abs(p.size))
+			maintenance, initial := m.margins(abs(p.size), a.leverage(unit.Market(i)))
 			s.maintenance += maintenance
 			s.initial += initial
 		}
@@ -89,6 +101,7 @@ func (l *accounts) standing(a *account) standing {
 
 // apply takes a block that is not empty. resting is the book that it leaves.
 func (l *accounts) apply(b *contents, resting *book) {
+	l.closed = map[closedPosition]bool{}
 	if b.Header.Reset {
 		l.expect(Conserved, len(b.fills)+len(b.withdrawals) == 0, b.height, "a reset moved money")
 		return
@@ -96,10 +109,20 @@ func (l *accounts) apply(b *contents, resting *book) {
 	elapsed, wasHeld := b.Header.Time-l.time, l.held
 	l.open(b)
 	l.renewLimits(elapsed)
+	poor := l.poorParties(b.fills)
+	l.applyFillsAndActions(b, resting, wasHeld)
+	l.stripDust(b.fills)
+	for _, a := range poor {
+		a.allowance.emptyAt = l.time
+	}
+}
+
+func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool) {
 	trades := l.closeBankrupt(b)
 	settling := wasHeld || l.held
 	custody := l.custody
-	l.transfer(b)
+	l.act(b)
+	l.checkRationing(b)
 	if settling {
 		l.expect(Margin, trades == len(b.fills) && l.custody == custody, b.height, "money moved while bankruptcies were open")
 		l.listDue()
@@ -111,45 +134,64 @@ func (l *accounts) apply(b *contents, resting *book) {
 	l.liquidate(b, trades, resting)
 }
 
-// transfer applies a block's deposits and withdrawals.
-func (l *accounts) transfer(b *contents) {
+// act applies a block's account actions.
+func (l *accounts) act(b *contents) {
 	var receipts []block.Withdrawal
 	for i := range b.Body.Actions {
 		x := &b.Body.Actions[i]
-		sent, action := l.trader(x.Account).transfers[x.ID()], x.Action.Account
-		if l.guests[x.Account] {
-			receipts = append(receipts, l.guestAction(b.height, x)...)
-			continue
-		}
-		if sent == nil || action == nil {
+		if x.Action.Account == nil {
 			continue // checkBody has objected
 		}
-		again := sent.done
-		sent.done = true
-		if x.Action.Kind == envelope.Deposit {
-			again = again || l.deposits[action.Number]
-			l.deposits[action.Number] = true
-			l.account(action.Address).balance += action.Amount
-			l.custody += action.Amount
-			l.outflow -= action.Amount
-		} else {
-			receipts = append(receipts, l.withdraw(b.height, x))
+		l.spendAllowance(b.height, l.account(x.Account), x)
+		if l.guests[x.Account] {
+			receipts = append(receipts, l.guestAction(b.height, x)...)
+		} else if sent := l.trader(x.Account).transfers[x.ID()]; sent != nil {
+			l.expect(Conserved, !sent.done, b.height, "action %d of %v took effect twice", x.ID(), x.Account)
+			sent.done = true
+			receipts = append(receipts, l.perform(b.height, x)...)
 		}
-		l.expect(Conserved, !again, b.height, "transfer %d of %v took effect twice", x.ID(), x.Account)
+	}
+	for i, owed := range receipts {
+		paid := i < len(b.withdrawals) && b.withdrawals[i].Amount == owed.Amount
+		l.expect(PaidInFull, paid, b.height, "%v withdrew %v, and the receipts are %+v", owed.Account, owed.Amount, b.withdrawals)
+		l.Effects[WithdrawalPaid]++
 	}
 	if !slices.Equal(receipts, b.withdrawals) {
 		l.broke(Conserved, b.height, "the block debits %+v, but gives the receipts %+v", receipts, b.withdrawals)
 	}
 }
 
+// perform applies one account action, and returns its receipt if it has one.
+func (l *accounts) perform(h unit.Height, x *envelope.Excerpt) []block.Withdrawal {
+	a, action := l.account(x.Account), x.Action.Account
+	l.checkSigner(h, a, x)
+	switch x.Action.Kind {
+	case envelope.Deposit:
+		l.expect(Conserved, !l.deposits[action.Number], h, "deposit %d was credited twice", action.Number)
+		l.deposits[action.Number] = true
+		l.pay(l.account(action.Address), action.Amount)
+		l.custody += action.Amount
+		l.outflow -= action.Amount
+	case envelope.Withdraw:
+		return []block.Withdrawal{l.withdraw(h, x)}
+	case envelope.Transfer:
+		l.expect(Margin, l.mayPay(a, action.Amount), h, "%v transferred %v with %+v", a.address, action.Amount, l.standing(a))
+		a.balance -= action.Amount
+		l.pay(l.account(action.Address), action.Amount)
+	case envelope.GrantKey, envelope.RevokeKey:
+		l.changeKeys(h, a, x)
+	case envelope.SetLeverage:
+		l.refuseDust(h, a, "set a leverage")
+		l.setLeverage(h, a, action)
+	case envelope.MoveMargin:
+		l.moveMargin(h, a, action)
+	}
+	return nil
+}
+
 func (l *accounts) withdraw(h unit.Height, x *envelope.Excerpt) block.Withdrawal {
 	a, amount := l.account(x.Account), x.Action.Account.Amount
-	s, stale := l.standing(a), false
-	for i, p := range a.positions {
-		stale = stale || p.size != 0 && l.markets[i].stale
-	}
-	l.expect(Margin, amount <= s.equity-s.initial-max(0, s.unrealised) && !stale, h,
-		"%v withdrew %v with %+v; stale prices: %v", a.address, amount, s, stale)
+	l.expect(Margin, l.mayPay(a, amount), h, "%v withdrew %v with %+v, or at stale prices", a.address, amount, l.standing(a))
 	l.expect(Margin, l.time >= l.pausedUntil && l.outflow+amount <= l.hourlyLimit(), h,
 		"%v withdrew %v at %d, with withdrawals paused until %d and %v gone lately", a.address, amount, l.time, l.pausedUntil, l.outflow)
 	a.balance -= amount
@@ -213,24 +255,41 @@ func (l *accounts) tradeSide(h unit.Height, sequence int, f *block.Fill, party b
 	if fee := shareOf(unit.Micros(f.Size)*l.markets[f.Market].value(f.Price), rate); l.fails(Fees, party.Fee == fee) {
 		l.broke(Fees, h, "fill %d charges %v a fee of %v, not %v", sequence, party.Account, party.Fee, fee)
 	}
-	before := l.standing(l.account(party.Account))
+	o := l.trader(party.Account).order(party.Order)
+	if o != nil && o.terms != nil {
+		l.checkTermsOfFill(h, sequence, f, party.Account, o)
+	}
+	pool := l.pool(party.Account, f.Market)
+	before := l.standing(pool)
 	after, reduced := l.settle(h, sequence, f, party, side)
-	if l.fails(Margin, after.equity >= after.initial ||
-		reduced && times(after.equity, before.maintenance).Cmp(times(before.equity, after.maintenance)) >= 0) {
+	backed := after.equity >= after.initial
+	if reduced {
+		backed = backed || times(after.equity, before.maintenance).Cmp(times(before.equity, after.maintenance)) >= 0
+	} else if pool.cross != nil {
+		backed = !after.due() // only its new lots were given their initial margin
+	}
+	if l.fails(Margin, backed) {
 		l.broke(Margin, h, "fill %d takes %v from %+v to %+v", sequence, party.Account, before, after)
 	}
 	if m := &l.markets[f.Market]; !m.opened || m.stale && !reduced {
 		l.broke(Margin, h, "fill %d is at a stale price, and its market is not open or it adds to %v's risk", sequence, party.Account)
 	}
-	if o := l.trader(party.Account).order(party.Order); o != nil && o.reduceOnly && !reduced {
+	if o != nil && o.reduceOnly && !reduced {
 		l.broke(WithinOrder, h, "fill %d does not reduce, but %v may do nothing else", sequence, o)
 	}
 }
 
 // settle applies one side of any fill, and checks that it leaves the account solvent.
 func (l *accounts) settle(h unit.Height, sequence int, f *block.Fill, party block.Party, side unit.Side) (after standing, reduced bool) {
-	a, m, change := l.account(party.Account), &l.markets[f.Market], side.Signed(f.Size)
+	a, m, change := l.pool(party.Account, f.Market), &l.markets[f.Market], side.Signed(f.Size)
 	p := a.positions[f.Market]
+	var before standing
+	if a.cross != nil {
+		before = l.standing(a)
+	}
+	if party.Order == 0 && l.fails(NoIdleLoss, p.size != 0) {
+		l.broke(NoIdleLoss, h, "fill %d, %+v, is forced on %v, which has no position there", sequence, *f, a.address)
+	}
 	next := position{p.size + change, p.cost + unit.Micros(change)*m.value(f.Price), m.funding}
 	paid := next.cost
 	if opposed := p.size != 0 && (p.size < 0) != (change < 0); opposed && f.Size <= abs(p.size) {
@@ -242,7 +301,17 @@ func (l *accounts) settle(h unit.Height, sequence int, f *block.Fill, party bloc
 	a.balance += next.cost - paid - unit.Micros(p.size)*(m.funding-p.funding) - party.Fee
 	a.positions[f.Market] = next
 	m.openInterest += max(0, next.size) - max(0, p.size)
-	if after = l.standing(a); l.fails(Solvent, after.equity >= 0) {
+	if p.size != 0 && (next.size == 0 || (next.size > 0) != (p.size > 0)) {
+		l.closed[closedPosition{a.address, f.Market, side}] = true
+	}
+	if a.cross != nil && !reduced {
+		l.fundNewLots(h, a, before, p.size, change)
+	}
+	after = l.standing(a)
+	if a.cross != nil {
+		l.afterIsolatedFill(h, f, a)
+	}
+	if l.fails(Solvent, after.equity >= 0) {
 		l.broke(Solvent, h, "fill %d, %+v, leaves %v with equity of %v", sequence, *f, a.address, after.equity)
 	}
 	return after, reduced

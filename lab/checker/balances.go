@@ -25,7 +25,7 @@ func (l *accounts) readBalances() error {
 		}
 	}
 	l.servedMarkets, l.servedAccounts = markets, map[unit.Height][]*halyardv1.GetAccountResponse{}
-	for _, a := range served {
+	for _, a := range append(served, l.sampledAccounts...) {
 		h := unit.Height(a.GetHeight())
 		l.servedAccounts[h] = append(l.servedAccounts[h], a)
 	}
@@ -47,20 +47,23 @@ func (l *accounts) compare(h unit.Height) {
 func (l *accounts) compareAccount(h unit.Height, served *halyardv1.GetAccountResponse) {
 	address, _ := unit.ParseAddress(served.Account) // a bad one has no balance in the model
 	a := l.account(address)
-	s := l.standing(a)
+	l.checkAnswer(h, a, served)
+	equity := l.totalEquity(a)
 	if l.guests[address] { // the model does not divide an account into pools
-		l.expect(Conserved, is(served.Equity, s.equity), h, "%v is served with equity %s, but its history gives %v", address, served.Equity, s.equity)
+		l.expect(Conserved, is(served.Equity, equity), h, "%v is served with equity %s, but its history gives %v", address, served.Equity, equity)
 		return
 	}
-	l.expect(Conserved, is(served.Equity, s.equity) && is(served.Collateral, a.balance), h,
-		"%v is served with equity %s and cash %s, but its history gives %v and %v", address, served.Equity, served.Collateral, s.equity, a.balance)
+	l.expect(Conserved, is(served.Equity, equity) && is(served.Collateral, a.balance), h,
+		"%v is served with equity %s and cash %s, but its history gives %v and %v", address, served.Equity, served.Collateral, equity, a.balance)
 	got, want := map[string]string{}, map[string]string{}
 	for _, p := range served.Positions {
-		got[p.Market] = p.Size
+		if p.Size != "0" { // or else it is only a setting
+			got[p.Market] = p.Size
+		}
 	}
-	for i, p := range a.positions {
-		if m := &l.markets[i]; p.size != 0 {
-			want[m.Name] = m.FormatSize(p.size)
+	for i := range l.markets {
+		if m, held := &l.markets[i], a.held(unit.Market(i)); held != 0 {
+			want[m.Name] = m.FormatSize(held)
 		}
 	}
 	l.expect(Conserved, maps.Equal(got, want), h, "%v is served with positions %v, but its history gives %v", address, got, want)
@@ -69,7 +72,7 @@ func (l *accounts) compareAccount(h unit.Height, served *halyardv1.GetAccountRes
 func (l *accounts) compareMarkets(h unit.Height, served *halyardv1.GetMarketsResponse) {
 	var equity unit.Micros
 	longs, shorts := make([]unit.Lots, len(l.markets)), make([]unit.Lots, len(l.markets))
-	for _, a := range l.byAddress {
+	for _, a := range l.all {
 		equity += l.standing(a).equity
 		for i, p := range a.positions {
 			longs[i] += max(0, p.size)

@@ -25,7 +25,7 @@ func (l *accounts) closeBankrupt(b *contents) (count int) {
 		if f.Kind != block.Deleverage || !l.known(b.height, f) {
 			break
 		}
-		if a := l.account(f.Taker.Account); turn.account != a || turn.loss <= 0 {
+		if a := l.pool(f.Taker.Account, f.Market); turn.account != a || turn.loss <= 0 {
 			if l.deficit(a) <= 0 {
 				break
 			}
@@ -62,7 +62,7 @@ func (l *accounts) beginTurn(a *account) bankruptTurn {
 		}
 	}
 	weight := func(i unit.Market) unit.Micros {
-		maintenance, _ := l.markets[i].margins(abs(a.positions[i].size))
+		maintenance, _ := l.markets[i].margins(abs(a.positions[i].size), 0)
 		return maintenance
 	}
 	slices.SortStableFunc(losing, func(i, j unit.Market) int { return cmp.Compare(weight(j), weight(i)) })
@@ -106,7 +106,7 @@ func (l *accounts) handOver(h unit.Height, sequence int, f *block.Fill, turn *ba
 
 // charge settles one side of a handover, which owes an amount and its advance as far as it can pay.
 func (l *accounts) charge(h unit.Height, sequence int, f *block.Fill, party block.Party, side unit.Side, amount unit.Micros) (reduced bool) {
-	a := l.account(party.Account)
+	a := l.pool(party.Account, f.Market)
 	owed := amount + l.advances[a]
 	fee := min(owed, l.standing(a).equity)
 	l.expect(Fees, party.Fee == fee, h, "fill %d gives %v a haircut of %v, not %v", sequence, a.address, party.Fee, fee)

@@ -27,8 +27,8 @@ func (b *contents) verify(g *genesis.Genesis) {
 	}
 	all, each := batch.Verify()
 	for i := range b.carried {
-		if x := &b.carried[i]; !all && !each[i] || x.Signer != x.Account {
-			x.fault = errors.New("its signature is not its account's")
+		if x := &b.carried[i]; !all && !each[i] {
+			x.fault = errors.New("its signature is not its signer's")
 		}
 	}
 	b.verifyRequests(g)
@@ -83,10 +83,10 @@ func (c *checker) wasSent(x *carried) bool {
 	t := c.trader(x.Account)
 	if x.Action.Kind == envelope.Place {
 		o := t.order(x.ID())
-		return o != nil && o.signed() == x.Action.Order && o.expiresAfter == x.expiresAfter
+		return o != nil && o.signed() == x.Action.Order && o.expiresAfter == x.expiresAfter && o.signer(x.Account) == x.Signer
 	}
 	sent := t.transfers[x.ID()]
-	return sent != nil && bytes.Equal(sent.action, x.Action.Append(nil))
+	return sent != nil && sent.signer == x.Signer && bytes.Equal(sent.action, x.Action.Append(nil))
 }
 
 // checkMatches checks that a block's fills are the ones that it carries, and that it carries nothing else.

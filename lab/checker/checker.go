@@ -7,9 +7,10 @@
 // at a time on its own model of the accounts and of the book. The replay keeps pace with
 // the clients' log and forgets orders that have ended, so that a long run fits in memory.
 //
-// The models cover what workloads send: cross-margined accounts, plain orders, cancels
-// by ID, deposits and withdrawals, signed natively or as EIP-712 requests, in amounts that fit 64 bits. A record in which
-// clients sent anything else is an error, never a pass.
+// The models cover what workloads send, natively or as EIP-712 requests, in amounts that fit
+// 64 bits: orders with triggers, exits and replacements, cancels by ID, deposits, withdrawals,
+// transfers, leverage, isolated margin and keys. A record in which clients sent anything else
+// is an error, never a pass.
 package checker
 
 import (
@@ -18,6 +19,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -27,7 +29,9 @@ type checker struct {
 	*Verdict
 	network *record.Network
 	samples []record.Sample
-	liar    []bool // by validator: a lie fault had it at some time
+	// sampledAccounts are the honest validators' answers while the load ran.
+	sampledAccounts []*halyardv1.GetAccountResponse
+	liar            []bool // by validator: a lie fault had it at some time
 
 	guests guests
 
@@ -72,7 +76,7 @@ func open(dir string) (*checker, error) {
 		return nil, err
 	}
 	c := &checker{
-		Run: run, Verdict: new(Verdict), network: network, samples: samples,
+		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0}, network: network, samples: samples,
 		liar:     make([]bool, len(run.Genesis.Validators)),
 		guests:   guestsOf(run.Workload),
 		traders:  map[unit.Address]*trader{},

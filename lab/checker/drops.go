@@ -34,7 +34,7 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 			fair = abs(r.price-m.index) > m.reach(m.Band) || r.rested == 0 // a taker is blamed for its maker's price
 		case r.Reason == refusal.SelfTrade:
 			// Its owner sent an order that crossed it, or was being liquidated into it.
-			fair = l.account(r.account.address).overdue > 0 || slices.ContainsFunc(own, func(taker report) bool {
+			fair = l.overdue[r.account.address] > 0 || slices.ContainsFunc(own, func(taker report) bool {
 				return taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
 			})
 		case r.Reason == refusal.InsufficientMargin && !traded[r.account.address]: // so it stood all block as it does now
@@ -51,10 +51,13 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 // surelyCovers reports whether a could fill all of o, at its limit and the higher fee, even
 // if every lot added to its risk.
 func (l *accounts) surelyCovers(a *account, o *order) bool {
+	if a.settings[o.market].isolated {
+		return false // that depends on both pools
+	}
 	m, s := &l.markets[o.market], l.standing(a)
 	fee := shareOf(m.value(max(o.price, m.index+m.reach(m.Band))), max(m.MakerFee, m.TakerFee))
 	lots, held := o.size-o.filled, abs(a.positions[o.market].size)
-	_, initial := m.margins(held + lots)
-	_, initialNow := m.tieredMargins(held)
+	_, initial := m.margins(held+lots, a.leverage(o.market))
+	_, initialNow := m.tieredMargins(held, a.leverage(o.market))
 	return s.equity-s.initial >= initial-initialNow+unit.Micros(lots)*(m.value(abs(o.price-m.index))+fee)
 }

@@ -44,16 +44,15 @@ func (l *accounts) liquidate(b *contents, trades int, resting *book) {
 	}
 }
 
-// listDue finds the accounts to liquidate, and counts how long each has waited.
+// listDue finds the pools to liquidate, and counts how long each of their accounts has waited.
 func (l *accounts) listDue() []*account {
-	return l.accountsThat(func(a *account) bool {
-		if l.liable(a) {
-			a.overdue++
-		} else {
-			a.overdue = 0
-		}
-		return a.overdue > 0
-	})
+	due := l.accountsThat(l.liable)
+	overdue := map[unit.Address]uint32{}
+	for _, pool := range due {
+		overdue[pool.address] = l.overdue[pool.address] + 1
+	}
+	l.overdue = overdue
+	return due
 }
 
 // accountsThat tests all accounts, several at a time.
@@ -92,7 +91,7 @@ func (m *market) limit(side unit.Side, s standing) unit.Ticks {
 }
 
 func (c *closing) fill(sequence int, f *block.Fill) {
-	m, a, maker := &c.markets[f.Market], c.account(f.Taker.Account), c.account(f.Maker.Account)
+	m, a, maker := &c.markets[f.Market], c.pool(f.Taker.Account, f.Market), c.pool(f.Maker.Account, f.Market)
 	before := c.standing(a)
 	grounds := c.grounds(f, a, before)
 	c.checkSize(sequence, f, a, before)
@@ -109,7 +108,7 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 	c.insurance += f.Taker.Fee
 	m.paidIn += f.Taker.Fee
 	c.expect(OnlyDue, grounds && reduced, c.height, "fill %d, %+v, has no grounds: index %d, %+v, overdue by %d blocks",
-		sequence, *f, m.index, before, a.overdue)
+		sequence, *f, m.index, before, c.overdue[a.address])
 	charge := min(unit.Micros(f.Size)*m.perLot(c.Genesis.Rules.LiquidationFee), after.equity+f.Taker.Fee)
 	c.expect(Fees, f.Taker.Fee == charge && charge >= 0, c.height, "fill %d charges %v %v, not %v", sequence, a.address, f.Taker.Fee, charge)
 	c.closed[a], c.took[maker] = true, true
@@ -146,7 +145,7 @@ func (m *market) lotsToRestore(held unit.Lots, s standing, cost unit.Micros) uni
 		left -= lots
 		shortfall -= unit.Micros(lots) * gain
 	}
-	if maintenance, _ := m.tieredMargins(left); maintenance < m.MinMargin {
+	if maintenance, _ := m.tieredMargins(left, 0); maintenance < m.MinMargin {
 		return held
 	}
 	return held - left
@@ -169,7 +168,7 @@ func (c *closing) grounds(f *block.Fill, a *account, s standing) bool {
 }
 
 func (c *closing) pastGrace(a *account, s standing) bool {
-	return s.equity <= 0 || a.overdue > c.Genesis.Rules.LiquidationGrace
+	return s.equity <= 0 || c.overdue[a.address] > c.Genesis.Rules.LiquidationGrace
 }
 
 // checkDealtWith checks that a listed account is due no longer, or that the block could do
@@ -180,7 +179,7 @@ func (c *closing) checkDealtWith(a *account, resting *book, room int) {
 	}
 	s := c.standing(a)
 	if c.pastGrace(a, s) && room > block.MaxMatches/2 {
-		c.broke(AllDue, c.height, "%v was not deleveraged: %+v, overdue by %d blocks", a.address, s, a.overdue)
+		c.broke(AllDue, c.height, "%v was not deleveraged: %+v, overdue by %d blocks", a.address, s, c.overdue[a.address])
 	} else if o := c.buyer(a, s, resting); o != nil {
 		c.broke(AllDue, c.height, "%v is left due, with %+v, though %v would take its position", a.address, s, o)
 	}

@@ -45,19 +45,23 @@ type tier struct {
 }
 
 // tieredMargins is those of a position before the least margin is applied.
-func (m *market) tieredMargins(lots unit.Lots) (maintenance, initial unit.Micros) {
+func (m *market) tieredMargins(lots unit.Lots, leverage uint16) (maintenance, initial unit.Micros) {
+	var chosen unit.Micros // the initial margin of a lot at that leverage
+	if leverage != 0 {
+		chosen = (m.lot + unit.Micros(leverage) - 1) / unit.Micros(leverage)
+	}
 	for _, t := range slices.Backward(m.tiers) {
 		within := max(0, lots-t.above)
 		maintenance += unit.Micros(within) * t.maintenance
-		initial += unit.Micros(within) * t.initial
+		initial += unit.Micros(within) * max(t.initial, chosen)
 		lots -= within
 	}
 	return maintenance, initial
 }
 
 // margins is those of a position of at least one lot.
-func (m *market) margins(lots unit.Lots) (maintenance, initial unit.Micros) {
-	maintenance, initial = m.tieredMargins(lots)
+func (m *market) margins(lots unit.Lots, leverage uint16) (maintenance, initial unit.Micros) {
+	maintenance, initial = m.tieredMargins(lots, leverage)
 	return max(maintenance, m.MinMargin), max(initial, 2*m.MinMargin)
 }
 

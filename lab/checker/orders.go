@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -13,7 +14,7 @@ import (
 type orders struct {
 	*checker
 	book        *book                // nil from a block whose outcomes are lost, until a reset
-	open        uint64               // how many rest
+	open        uint64               // how many rest, are armed or wait
 	floor       unit.ID              // of the last reset
 	previous    unit.Height          // of the last block that was not empty
 	before      unit.Time            // that block's time
@@ -140,7 +141,7 @@ func (s *reading) readStatement(t *trader, statement *block.Statement) {
 	// beside it, even those of which it says nothing.
 	for _, outcome := range statement.Outcomes {
 		o := t.order(outcome.ID)
-		if o == nil || outcome.Status == block.Cancelled || o.rested != 0 && o.rested != s.block.height {
+		if o == nil || outcome.Status == block.Cancelled || o.rested != 0 && o.rested != s.block.height || o.hasTrigger() {
 			continue
 		}
 		beside := t.cancelsAmong(o.id-unit.ID(o.index), o.count)
@@ -167,15 +168,25 @@ func (s *reading) readOutcome(t *trader, o *order, outcome block.Outcome) {
 		return
 	}
 	s.reported = append(s.reported, report{t, o, outcome})
+	if outcome.Status.IsOpen() && !o.wasOpen() {
+		s.opened++
+	}
 	switch part := (bookSide{o.market, o.side}).part(); {
 	case outcome.Status == block.Resting && o.rested == 0:
 		o.rested = s.block.height
-		s.opened++
 		s.joining[part] = append(s.joining[part], o)
+	case outcome.Status == block.Armed && o.hasTrigger():
+		o.terms.armed = cmp.Or(o.terms.armed, s.block.height)
+	case outcome.Status == block.Waiting && o.hasTrigger():
+		o.terms.waited = s.block.height
 	case outcome.Status.Ends():
 		o.ended, o.end = s.block.height, outcome.Status
-		if o.rested != 0 {
+		if o.wasOpen() {
 			s.opened--
+		}
+		if o.end == block.Filled && o.closesWholePosition() {
+			o.size = outcome.Filled
+			o.wasWhole = true
 		}
 		if o.end != block.Filled {
 			s.leaving[part] = append(s.leaving[part], o)
@@ -193,10 +204,14 @@ func (s *orders) objection(o *order, outcome block.Outcome) string {
 		return fmt.Sprintf("it was %v at height %d", o.end, o.ended)
 	case status == block.Resting && (o.rested != 0 || !o.timeInForce.Rests()):
 		return "it is immediate, or rests already"
-	case status == block.Resting && (o.id <= s.floor || o.cancelled != 0):
+	case status == block.Armed && (!o.hasTrigger() || o.rested != 0):
+		return "it has no trigger, or rests already"
+	case status == block.Waiting && (!o.isExit() || o.wasOpen() || o.terms.link != envelope.EntryExit && o.terms.replaces == 0):
+		return "it is not the new exit of an entry"
+	case status.IsOpen() && (o.id <= s.floor || o.cancelled != 0):
 		return "it is from before a reset, or after its cancel"
-	case status != block.Resting && !status.Ends():
-		return "that is no outcome of a plain order"
+	case !status.IsOpen() && !status.Ends():
+		return "that is no outcome of an order"
 	case status == block.Cancelled && o.cancelSent == 0:
 		return "its owner sent no cancel"
 	case status == block.Cancelled && s.seen != 0 && o.cancelSent > s.seen:
@@ -205,7 +220,7 @@ func (s *orders) objection(o *order, outcome block.Outcome) string {
 		return "it arrived after its expiresAfter"
 	case status == block.Expired && !pastExpiry(o.expiry, s.height, s.time) && (o.rested != 0 || !o.lapsed(s.time)):
 		return "its time has not come"
-	case o.rested != 0 && pastExpiry(o.expiry, s.previous, s.before) && s.book != nil:
+	case o.wasOpen() && pastExpiry(o.expiry, s.previous, s.before) && s.book != nil:
 		return "an earlier block should have expired it"
 	}
 	return ""
@@ -270,7 +285,7 @@ func (s *reading) checkAgainstFills() {
 		return
 	}
 	for _, o := range s.cancels {
-		if s.fails(CancelsFirst, o.rested == 0 || o.ended != 0 || o.id <= s.block.floor) {
+		if s.fails(CancelsFirst, !o.wasOpen() || o.ended != 0 || o.id <= s.block.floor) {
 			s.broke(CancelsFirst, s.block.height, "the block read a cancel of %v, which still rests", o)
 		}
 	}
@@ -278,7 +293,7 @@ func (s *reading) checkAgainstFills() {
 
 func (s *orders) checkTraded() {
 	for _, o := range s.traded {
-		if o.ended == 0 && (o.rested == 0 || o.filled == o.size) {
+		if o.ended == 0 && (!o.wasOpen() || o.filled == o.size) {
 			s.broke(Outcomes, s.height, "%v filled, and got no outcome to say so", o)
 		}
 	}

@@ -24,9 +24,11 @@ type replay struct {
 	*checker
 	money  *accounts
 	orders *orders
-	next   func() (*contents, error, bool)
-	height unit.Height // of the last block replayed
-	stuck  bool        // no validator served the next
+	// watched are the open orders that have a trigger or are reduce-only, each with its first outcome.
+	watched []report
+	next    func() (*contents, error, bool)
+	height  unit.Height // of the last block replayed
+	stuck   bool        // no validator served the next
 }
 
 // replay reads the clients' log, and the chain a little behind it.
@@ -95,6 +97,7 @@ func (r *replay) apply(b *contents) {
 		r.orders.apply(b)
 		r.money.apply(b, r.orders.book)
 		r.money.checkDrops(b, r.orders.reported)
+		r.checkTerms(b)
 		r.Fills += len(b.fills)
 	}
 	r.money.compare(b.height)

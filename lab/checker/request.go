@@ -22,13 +22,22 @@ import (
 )
 
 const (
-	requestForm               = 3
-	orderType, withdrawalType = 0, 9
-	maxRequestOrders          = 64
-	maxRequestText            = 128
+	requestForm      = 3
+	maxRequestOrders = 64
+	maxRequestText   = 128
 
 	// An expiry of firstDeadline or more is a time, and not a height.
 	firstDeadline = 1 << 50
+)
+
+// The types of message that workloads send.
+const (
+	orderType       = 0
+	batchModifyType = 4
+	leverageType    = 6
+	marginType      = 7
+	withdrawalType  = 9
+	approvalType    = 10
 )
 
 // pastExpiry reports whether an order with that expiry may no longer fill in a block.
@@ -44,9 +53,9 @@ func requestLifetime(r *genesis.Rules) unit.Time {
 }
 
 // deadline is the expiry of a request's order, given any ID of that request.
-func deadline(r *genesis.Rules, id unit.ID, expiresAfter unit.Time, t envelope.TimeInForce) unit.Height {
+func deadline(r *genesis.Rules, id unit.ID, expiresAfter unit.Time, o *envelope.Order) unit.Height {
 	nonce := unit.Time(id - id%1000)
-	if t != envelope.IOC {
+	if o.TimeInForce != envelope.IOC || o.Trigger != envelope.NoTrigger {
 		end := nonce + requestLifetime(r)
 		return unit.Height(end - end%unit.Second)
 	}
@@ -57,17 +66,19 @@ func deadline(r *genesis.Rules, id unit.ID, expiresAfter unit.Time, t envelope.T
 	return unit.Height(end)
 }
 
-// A request is what a wallet has proved to have signed for its own account.
+// A request is what a wallet has proved to have signed. Whether it may sign for the account is for
+// the model of the keys to say.
 type request struct {
-	account      unit.Address
-	first        unit.ID
-	expiresAfter unit.Time
-	actions      []envelope.Action
+	signer, account unit.Address
+	first           unit.ID
+	expiresAfter    unit.Time
+	actions         []envelope.Action
 }
 
 // carries reports whether x is truly one of q's actions.
 func (q *request) carries(x *envelope.Excerpt) bool {
-	return int(x.Index) < len(q.actions) && x.Account == q.account && x.ID() == q.first+unit.ID(x.Index) &&
+	return int(x.Index) < len(q.actions) && x.Account == q.account && x.Signer == q.signer && x.ID() == q.first+unit.ID(x.Index) &&
+		(x.Action.Kind != envelope.GrantKey || q.actions[0].Account != nil && x.Action.Account.Name == q.actions[0].Account.Name) &&
 		slices.Equal(x.Action.Append(nil), q.actions[x.Index].Append(nil))
 }
 
@@ -92,10 +103,9 @@ func (r *requestReader) require(holds bool, what string) {
 
 func verifyRequest(g *genesis.Genesis, raw []byte) (*request, error) {
 	r := &requestReader{Reader: wire.NewReader(raw), Genesis: g}
-	var signer unit.Address
 	var signature [65]byte
 	r.require(r.uint() == requestForm, "it is no request")
-	r.Fill(signer[:])
+	r.Fill(r.signer[:])
 	r.Fill(r.account[:])
 	r.Fill(signature[:])
 	offset, kind := r.uint(), r.uint()
@@ -105,7 +115,15 @@ func verifyRequest(g *genesis.Genesis, raw []byte) (*request, error) {
 	var digest []byte
 	switch kind {
 	case orderType:
-		digest = r.readOrders()
+		digest = r.readTradingAction(r.readOrders)
+	case batchModifyType:
+		digest = r.readTradingAction(r.readModifications)
+	case leverageType:
+		digest = r.readTradingAction(r.readLeverage)
+	case marginType:
+		digest = r.readTradingAction(r.readMargin)
+	case approvalType:
+		digest = r.readApproval()
 	case withdrawalType:
 		digest = r.readWithdrawal()
 	default:
@@ -119,81 +137,16 @@ func verifyRequest(g *genesis.Genesis, raw []byte) (*request, error) {
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
-	draw := binary.BigEndian.Uint32(digest) ^ binary.BigEndian.Uint32(signer[:])
+	draw := binary.BigEndian.Uint32(digest) ^ binary.BigEndian.Uint32(r.signer[:])
 	switch {
-	case !signedBy(signer, digest, signature):
+	case !signedBy(r.signer, digest, signature):
 		return nil, errors.New("its signature is not its signer's")
-	case signer != r.account:
-		return nil, errors.New("its signer is not its account, which has approved no wallet")
+	case r.signer != r.account && kind >= withdrawalType:
+		return nil, errors.New("only its account may sign it")
 	case offset != uint64(draw)%uint64(701-len(r.actions)):
 		return nil, errors.New("its IDs are not those that its digest gives")
 	}
 	return &r.request, nil
-}
-
-// readOrders reads the rest of a message of orders, and returns its digest.
-func (r *requestReader) readOrders() []byte {
-	r.require(slices.Contains(r.EIP712.Sources, r.domain), "its source is not in the genesis")
-	r.require(!r.Bool(), "no client named a vault")
-	expiresAfter := r.uint()
-	r.expiresAfter = unit.Time(expiresAfter) * unit.Millisecond
-	r.require(r.uint() == 0 && !r.Bool(), "no client sent a grouping or a builder")
-	count := r.Count(maxRequestOrders)
-	r.require(count > 0, "it has no orders")
-
-	signed := pack([]byte{fixMap | 3}, "type", "order", "orders", arrayOf(count))
-	for range count {
-		signed = r.readOrder(signed)
-	}
-	signed = append(binary.BigEndian.AppendUint64(pack(signed, "grouping", "na"), r.nonce), 0)
-	if expiresAfter != 0 {
-		signed = binary.BigEndian.AppendUint64(append(signed, 0), expiresAfter)
-	}
-	return typedDigest("Exchange", 1337, hashStruct("Agent(string source,bytes32 connectionId)", r.domain, keccak(signed)))
-}
-
-var requestKinds = []struct {
-	name string
-	envelope.TimeInForce
-}{{"Gtc", envelope.Limit}, {"Alo", envelope.PostOnly}, {"Ioc", envelope.IOC}}
-
-// readOrder appends the order's MessagePack to signed.
-func (r *requestReader) readOrder(signed []byte) []byte {
-	const kindBits, buyBit, reduceOnlyBit = 7, 8, 16
-	var flags [1]byte
-	asset := wire.UpTo(r.Reader, uint32(len(r.Markets)-1))
-	r.Fill(flags[:])
-	price, size, m := r.uint(), r.uint(), &r.Markets[asset]
-	r.require(int(flags[0]&^(buyBit|reduceOnlyBit)) < len(requestKinds), "no client sent an order of that kind")
-	r.require(price%uint64(m.Tick) == 0 && size%uint64(m.Lot) == 0, "a price or size is not a whole number of steps")
-	if r.Err() != nil {
-		return nil
-	}
-	kind, buys := requestKinds[flags[0]&kindBits], flags[0]&buyBit != 0
-	o := envelope.Order{
-		Market: unit.Market(asset), Side: unit.Sell, TimeInForce: kind.TimeInForce, ReduceOnly: flags[0]&reduceOnlyBit != 0,
-		Price: unit.Ticks(price / uint64(m.Tick)), Size: unit.Lots(size / uint64(m.Lot)),
-		Expiry: deadline(&r.Rules, r.first, r.expiresAfter, kind.TimeInForce),
-	}
-	if buys {
-		o.Side = unit.Buy
-	}
-	if r.actions = append(r.actions, envelope.Action{Kind: envelope.Place, Order: o}); !slices.Contains(r.assets, asset) {
-		r.assets = append(r.assets, asset)
-	}
-	one := []byte{fixMap | 1}
-	return pack(signed, []byte{fixMap | 6}, "a", uint16(asset), "b", buys, "p", millionths(price), "s", millionths(size),
-		"r", o.ReduceOnly, "t", one, "limit", one, "tif", kind.name)
-}
-
-func (r *requestReader) readWithdrawal() []byte {
-	r.require(slices.Contains(r.EIP712.Chains, r.domain), "its chain is not in the genesis")
-	chainID, destination, text := r.uint(), r.text(), r.text()
-	amount, err := unit.ParseMicros(text)
-	r.require(err == nil, "its amount is no number")
-	r.actions = []envelope.Action{{Kind: envelope.Withdraw, Account: &envelope.AccountAction{Amount: amount, Destination: destination}}}
-	return typedDigest("HyperliquidSignTransaction", chainID, hashStruct(
-		"HyperliquidTransaction:Withdraw(string hyperliquidChain,string destination,string amount,uint64 time)", r.domain, destination, text, r.nonce))
 }
 
 // millionths is a decimal with no needless zeros.
@@ -201,12 +154,15 @@ func millionths(n uint64) string {
 	return strings.TrimSuffix(strings.TrimRight(fmt.Sprintf("%d.%06d", n/1e6, n%1e6), "0"), ".")
 }
 
-// The first bytes of MessagePack's forms.
+// The first bytes of MessagePack's forms. Each of the sized integers is followed by that of twice the size.
 const (
 	fixMap, fixArray, fixString = 0x80, 0x90, 0xa0
 	packedFalse, packedTrue     = 0xc2, 0xc3
-	packed8, packed16, array16  = 0xcc, 0xcd, 0xdc
+	packedUint8, packedInt8     = 0xcc, 0xd0
+	array16                     = 0xdc
 )
+
+func mapOf(n int) []byte { return []byte{fixMap | byte(n)} }
 
 func arrayOf(n int) []byte {
 	if n < 16 {
@@ -225,16 +181,30 @@ func pack(b []byte, values ...any) []byte {
 			b = append(append(b, fixString|byte(len(v))), v...)
 		case bool:
 			b = append(b, map[bool]byte{false: packedFalse, true: packedTrue}[v])
-		case uint16:
-			if v >= 1<<8 {
-				b = append(b, packed16, byte(v>>8))
-			} else if v >= 1<<7 {
-				b = append(b, packed8)
-			}
-			b = append(b, byte(v))
+		case int64:
+			b = packInteger(b, v)
 		}
 	}
 	return b
+}
+
+// packInteger appends the shortest form of n.
+func packInteger(b []byte, n int64) []byte {
+	if -32 <= n && n < 128 {
+		return append(b, byte(n))
+	}
+	form, bits := byte(packedUint8), 8
+	fits := func() bool { return n>>bits == 0 }
+	if n < 0 {
+		form = packedInt8
+		fits = func() bool { return n>>(bits-1) == -1 }
+	}
+	for !fits() {
+		form++
+		bits *= 2
+	}
+	whole := binary.BigEndian.AppendUint64(nil, uint64(n))
+	return append(append(b, form), whole[len(whole)-bits/8:]...)
 }
 
 func keccak(b []byte) []byte {
@@ -243,7 +213,7 @@ func keccak(b []byte) []byte {
 	return h.Sum(nil)
 }
 
-// hashStruct is EIP-712's, for members that are strings, numbers and 32 bytes.
+// hashStruct is EIP-712's, for members that are strings, numbers, addresses and 32 bytes.
 func hashStruct(signature string, members ...any) []byte {
 	b := keccak([]byte(signature))
 	for _, member := range members {
@@ -252,6 +222,8 @@ func hashStruct(signature string, members ...any) []byte {
 			b = append(b, keccak([]byte(v))...)
 		case uint64:
 			b = binary.BigEndian.AppendUint64(append(b, make([]byte, 24)...), v)
+		case unit.Address:
+			b = append(append(b, make([]byte, 12)...), v[:]...)
 		case []byte:
 			b = append(b, v...)
 		}

@@ -61,6 +61,7 @@ func (c *checker) readServed(ctx context.Context) error {
 			continue
 		}
 		c.checkCharges(s.Served)
+		c.sampledAccounts = append(c.sampledAccounts, s.Accounts...)
 		c.expect(SameChain, s.Failure == "" && len(s.Blocks) == int(s.Final), unit.Height(len(s.Blocks)),
 			"validator %d served this much of %d blocks: %s", v, s.Final, s.Failure)
 		if c.expect(SameBook, s.BookHash != "", s.Final, "validator %d gave no hash of its book", v) {

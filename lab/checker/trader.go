@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/halyard-exchange/halyard/lab/keyring"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -16,11 +17,11 @@ import (
 // A trader is what one account's client has sent, as far as the log has been read.
 type trader struct {
 	address   unit.Address
-	part      int      // of the work that is shared out by trader
-	number    uint32   // in the workload
-	orders    []filed  // by rising ID, less those that are forgotten
-	cancels   []cancel // the same
-	transfers map[unit.ID]*transfer
+	part      int                   // of the work that is shared out by trader
+	number    uint32                // in the workload
+	orders    []filed               // by rising ID, less those that are forgotten
+	cancels   []cancel              // the same
+	transfers map[unit.ID]*transfer // every account action
 
 	// oldCancels has the IDs of cancels up to some time, and so of all that are forgotten.
 	// A copy of one may get an outcome however late it comes.
@@ -45,6 +46,7 @@ type order struct {
 	rested, cancelled, ended unit.Height
 
 	level *level // while it is in the model of the book
+	terms *terms // nil if it is a plain order
 
 	owner        uint32
 	market       unit.Market
@@ -53,6 +55,8 @@ type order struct {
 	reduceOnly   bool
 	index, count uint8        // its place in its envelope
 	end          block.Status // if it has ended
+	succeeded    bool         // a replacement has taken its place
+	wasWhole     bool         // it was signed for the whole position, and size is now what that came to
 }
 
 // filed has an order's ID beside it, so that a search touches no other.
@@ -68,6 +72,7 @@ type cancel struct {
 
 type transfer struct {
 	action []byte
+	signer unit.Address
 	done   bool
 }
 
@@ -80,10 +85,25 @@ func (o *order) String() string {
 func (o *order) lapsed(t unit.Time) bool { return o.expiresAfter != 0 && t > o.expiresAfter }
 
 func (o *order) signed() envelope.Order {
-	return envelope.Order{
+	signed := envelope.Order{
 		Market: o.market, Side: o.side, TimeInForce: o.timeInForce, ReduceOnly: o.reduceOnly,
 		Price: o.price, Size: o.size, Expiry: o.expiry,
 	}
+	if t := o.terms; t != nil {
+		signed.Trigger = t.trigger
+		signed.TriggerPrice = t.triggerPrice
+		signed.Link = t.link
+		signed.Replaces = t.replaces
+	}
+	return signed
+}
+
+// signer is the address of the key that signed an order of that account.
+func (o *order) signer(account unit.Address) unit.Address {
+	if o.terms == nil {
+		return account
+	}
+	return cmp.Or(o.terms.signer, account)
 }
 
 func (c *checker) trader(address unit.Address) *trader {
@@ -121,8 +141,12 @@ func (c *checker) fileSent() error {
 	var errs [parts]error
 	inParts(func(part int) {
 		for _, s := range c.unfiled[part] {
+			var key unit.Address
+			if s.Key != 0 {
+				key = keyring.DelegateAddress(c.Workload.Seed, int(s.Account), int(s.Key), s.Wallet)
+			}
 			for i := range s.Actions {
-				if !s.trader.add(&c.Genesis.Rules, s.Sent, i) {
+				if !s.trader.add(&c.Genesis.Rules, s.Sent, key, i) {
 					errs[part] = fmt.Errorf("request %d: the checker has no model of action %+v", s.Request, s.Actions[i])
 				}
 			}
@@ -133,7 +157,8 @@ func (c *checker) fileSent() error {
 }
 
 // add files action i of e, and reports whether it is of a kind that the models cover.
-func (t *trader) add(rules *genesis.Rules, e *record.Sent, i int) bool {
+// key is the trading key or API wallet that signed e, or zero.
+func (t *trader) add(rules *genesis.Rules, e *record.Sent, key unit.Address, i int) bool {
 	switch a := &e.Actions[i]; a.Kind {
 	case envelope.Place:
 		o := &order{
@@ -142,22 +167,36 @@ func (t *trader) add(rules *genesis.Rules, e *record.Sent, i int) bool {
 			price: a.Order.Price, size: a.Order.Size, expiry: a.Order.Expiry,
 		}
 		t.orders = append(t.orders, filed{o.id, o})
-		plain := o.signed() == a.Order && o.timeInForce != envelope.FOK
-		if e.Wallet {
-			o.expiry, o.expiresAfter = deadline(rules, o.id, e.ExpiresAfter, o.timeInForce), e.ExpiresAfter
+		if o.signed() != a.Order || key != (unit.Address{}) || o.reduceOnly && o.timeInForce.Rests() {
+			o.terms = &terms{
+				trigger: a.Order.Trigger, triggerPrice: a.Order.TriggerPrice, link: a.Order.Link, replaces: a.Order.Replaces,
+				signer: key, byWallet: e.Wallet,
+			}
+			t.link(o)
+			t.noteCancelSent(a.Order.Replaces, e)
 		}
-		return plain
+		modelled := o.signed() == a.Order && o.timeInForce != envelope.FOK
+		if e.Wallet {
+			o.expiry = deadline(rules, o.id, e.ExpiresAfter, &a.Order)
+			o.expiresAfter = e.ExpiresAfter
+		}
+		return modelled
 	case envelope.Cancel:
 		t.cancels = append(t.cancels, cancel{id: e.ID(i), target: a.Target})
-		if o := t.order(a.Target); o != nil && o.cancelSent == 0 {
-			o.cancelSent = e.Nonce.Time()
-		}
+		t.noteCancelSent(a.Target, e)
 		return e.ExpiresAfter == 0
-	case envelope.Deposit, envelope.Withdraw:
-		t.transfers[e.ID(i)] = &transfer{action: a.Append(nil)}
+	case envelope.Deposit, envelope.Withdraw, envelope.Transfer,
+		envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.MoveMargin:
+		t.transfers[e.ID(i)] = &transfer{action: a.Append(nil), signer: cmp.Or(key, t.address)}
 		return true
 	}
 	return false
+}
+
+func (t *trader) noteCancelSent(target unit.ID, e *record.Sent) {
+	if o := t.order(target); o != nil && o.cancelSent == 0 {
+		o.cancelSent = e.Nonce.Time()
+	}
 }
 
 // order is the one with that ID, or nil.

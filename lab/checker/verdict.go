@@ -33,6 +33,16 @@ const (
 	Index
 	OnlyDue
 	AllDue
+	Triggers
+	Exits
+	Replacements
+	Keys
+	Isolated
+	NoIdleLoss
+	PaidInFull
+	Collateral
+	Allowance
+	Dust
 	Live
 	Trading
 	Recovers
@@ -61,6 +71,16 @@ var promises = [promiseCount]struct{ name, unit string }{
 	Index:        {"index", "prices and reports"},
 	OnlyDue:      {"only_due", "closing fills"},
 	AllDue:       {"all_due", "due accounts"},
+	Triggers:     {"triggers", "firings and waits"},
+	Exits:        {"exits", "open exits and their fills"},
+	Replacements: {"replacements", "replacements"},
+	Keys:         {"keys", "fills, actions and answers"},
+	Isolated:     {"isolated", "fills, actions and answers"},
+	NoIdleLoss:   {"no_idle_loss", "answers and forced fills"},
+	PaidInFull:   {"paid_in_full", "withdrawals"},
+	Collateral:   {"collateral", "answers"},
+	Allowance:    {"allowance", "account actions"},
+	Dust:         {"dust", "actions and answers"},
 	Live:         {"live", "waits for a block"},
 	Trading:      {"trading", "waits for a cut"},
 	Recovers:     {"recovers", "paces and restarts"},
@@ -84,8 +104,11 @@ type Verdict struct {
 	// Requests counts the orders and actions in blocks that were signed with EIP-712.
 	Requests int
 	Races    []Race
-	Measures []string // figures behind the findings, in words
-	Notes    []string // what could not be checked, and why
+	Effects  [effectCount]int // by Effect
+	Measures []string         // figures behind the findings, in words
+	Notes    []string         // what could not be checked, and why
+
+	hasVariety bool
 }
 
 // Violations counts those of every promise.
@@ -123,6 +146,7 @@ func (v *Verdict) String() string {
 	for _, note := range v.Notes {
 		fmt.Fprintf(&b, "  note: %s\n", note)
 	}
+	v.describeEffects(&b)
 	return b.String()
 }
 

@@ -43,6 +43,8 @@ type Report struct {
 	FillsChecked int     `json:"fills_checked"`
 	Phases       []Phase `json:"phases"`         // the measured ones
 	Lies         []Lie   `json:"lies,omitempty"` // see AddLies
+	// Variety counts what the variety brought about, if the workload has one. It too is for the caller to set.
+	Variety map[string]int `json:"variety,omitempty"`
 	// Sizes follows memory and the live state through the whole run.
 	Sizes []Size `json:"sizes"`
 

@@ -18,6 +18,8 @@ const (
 	lastMoment = 19.9
 	// slippage is how far through the index a market order is priced, in percent.
 	slippage = 1.0
+	// farEnough is the same for one with a trigger. It is past any move of the index, and within the band.
+	farEnough = 8.0
 )
 
 // A round gathers one account's steps for one workload.VarietyRound. A script moves its clock with at,
@@ -129,6 +131,21 @@ func (r *round) closing(m unit.Market, side unit.Side) envelope.Order {
 
 func place(o envelope.Order) *item {
 	return &item{action: envelope.Action{Kind: envelope.Place, Order: o}, life: orderLife}
+}
+
+func bracket(entry envelope.Order, exits ...envelope.Order) []*item {
+	return placeAll(envelope.Bracket(entry, exits...))
+}
+
+func positionExits(exits ...envelope.Order) []*item {
+	return placeAll(envelope.PositionExits(exits...))
+}
+
+func placeAll(actions []envelope.Action) (items []*item) {
+	for _, a := range actions {
+		items = append(items, place(a.Order))
+	}
+	return items
 }
 
 func replace(old *item, o envelope.Order) *item {

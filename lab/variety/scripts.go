@@ -121,14 +121,64 @@ func (r *round) anyTrigger(m unit.Market, side unit.Side, percent float64) envel
 		o.Trigger = envelope.TakeProfit
 	}
 	if r.chance(0.7) {
-		const farEnough = 8 // percent: past any move, and within the band
 		o.TimeInForce = envelope.IOC
 		o.Price = r.through(m, side, farEnough)
 	}
 	return o
 }
 
-func attachExits(r *round) {}
+// attachExits opens positions with a stop and a take-profit attached, to the order or to the position.
+func attachExits(r *round) {
+	wild := r.wild()
+
+	// The rise to 1015 takes the profit, which must end the stop before the fall to 985 reaches it.
+	r.at(2)
+	r.send(bracket(r.market(wild, unit.Buy, 100), r.exits(wild, unit.Sell, 100, 1)...)...)
+
+	// The fall stops this position out, whose stop has been replaced by a tighter one.
+	r.at(6).send(place(r.market(wild, unit.Buy, 60)))
+	exits := positionExits(r.at(6.7).exits(wild, unit.Sell, envelope.WholePosition, 2)...)
+	r.send(exits...)
+	tighter := r.at(7.3).exits(wild, unit.Sell, envelope.WholePosition, 1)[0]
+	r.send(replace(exits[0], tighter))
+
+	// This one is closed by hand and opened again. The old stop must not sell the new position at 955.
+	r.at(9.6).send(bracket(r.market(wild, unit.Buy, 80), r.exits(wild, unit.Sell, 80, 1)...)...)
+	r.at(10.4).send(place(r.closing(wild, unit.Sell)))
+	r.at(10.4 + r.between(0, 0.6)).send(place(r.market(wild, unit.Buy, 80)))
+
+	// This entry rests, is sometimes replaced, and fills only when the market maker sweeps it.
+	r.at(13.5).send(place(r.closing(wild, unit.Sell)))
+	resting := bracket(r.limit(wild, unit.Sell, 50, -0.5), r.exits(wild, unit.Buy, 50, 2)...)
+	r.at(14).send(resting...)
+	if r.chance(0.5) {
+		r.at(15).send(replace(resting[0], r.limit(wild, unit.Sell, 50, -0.4)))
+	}
+	r.at(18.5).send(place(r.closing(wild, unit.Buy)))
+
+	// Among the flow's orders, entries fill in parts or not at all, and exits fire by chance.
+	for second := 1.0; second < 17; second += 4 {
+		side, size := r.anySide(), r.anySize()
+		entry := r.at(second).limit(busiest, side, size, r.between(-0.02, 0.02))
+		r.send(bracket(entry, r.exits(busiest, side.Opposite(), size, r.between(0.005, 0.03))...)...)
+	}
+}
+
+// exits are a stop and a take-profit on one side, each a percentage from the index.
+func (r *round) exits(m unit.Market, side unit.Side, size unit.Lots, percent float64) []envelope.Order {
+	stop := envelope.Order{
+		Market: m, Side: side, Size: size, ReduceOnly: true, TimeInForce: envelope.IOC, Price: r.through(m, side, farEnough),
+		Trigger: envelope.Stop, TriggerPrice: r.through(m, side, percent),
+	}
+	takeProfit := stop
+	takeProfit.Trigger = envelope.TakeProfit
+	takeProfit.TriggerPrice = r.through(m, side, -percent)
+	if r.chance(0.5) {
+		takeProfit.TimeInForce = envelope.Limit
+		takeProfit.Price = takeProfit.TriggerPrice
+	}
+	return []envelope.Order{stop, takeProfit}
+}
 
 // replaceQuotes moves a quote along near the touch. Sometimes it names an order that has filled, or
 // one that it has replaced already, and then the new order must not be placed.
@@ -183,6 +233,8 @@ func becomeDust(r *round) {
 	r.at(8).send(r.grant(key, time.Minute))
 	r.at(11).send(deposit(loss))
 	r.at(15).sendBy(key, place(r.market(r.quiet(), unit.Buy, 1)))
+	// This is refused, unless a fault kept the account from losing its money. It then puts things right.
+	r.at(17).send(withdraw(loss))
 }
 
 // dumping sells whatever the account holds in the quiet market, at the discount.

@@ -1,0 +1,106 @@
+package checker
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/halyard-exchange/halyard/lab/workload"
+)
+
+// An Effect is something that a workload's variety is meant to bring about. The checker counts each
+// from the committed blocks, since a check that met no case shows nothing.
+type Effect uint8
+
+// The effects.
+const (
+	StopFilled Effect = iota
+	TakeProfitFilled
+	EntryExitFilled
+	PositionExitFilled
+	ExitEndedWithSibling
+	ExitEndedWithPosition
+	ReplacementPlaced
+	ReplacementDropped
+	IsolatedFilled
+	IsolatedClosedByForce
+	MarginMoved
+	KeyFilled
+	WalletFilled
+	KeyRevoked
+	DeadKeyDropped
+	AllowanceRefused
+	DustStripped
+	WithdrawalPaid
+	CashNegative
+	effectCount
+)
+
+// A required effect is one that a run with variety fails without. The others need several requests
+// to arrive on time, which a fault can prevent.
+var effects = [effectCount]struct {
+	name     string
+	required bool
+}{
+	StopFilled:            {"stop_fills", true},
+	TakeProfitFilled:      {"take_profit_fills", true},
+	EntryExitFilled:       {"fills_of_an_orders_exits", true},
+	PositionExitFilled:    {"fills_of_a_positions_exits", true},
+	ExitEndedWithSibling:  {"exits_ended_by_a_sibling", false},
+	ExitEndedWithPosition: {"exits_ended_with_a_position", false},
+	ReplacementPlaced:     {"replacements_placed", true},
+	ReplacementDropped:    {"replacements_too_late", false},
+	IsolatedFilled:        {"isolated_fills", true},
+	IsolatedClosedByForce: {"isolated_closes_by_force", false},
+	MarginMoved:           {"moves_of_margin", true},
+	KeyFilled:             {"fills_by_trading_keys", true},
+	WalletFilled:          {"fills_by_api_wallets", true},
+	KeyRevoked:            {"keys_revoked", true},
+	DeadKeyDropped:        {"orders_dropped_for_their_keys", false},
+	AllowanceRefused:      {"actions_beyond_the_allowance", true},
+	DustStripped:          {"accounts_stripped_as_dust", true},
+	WithdrawalPaid:        {"withdrawals_paid", true},
+	CashNegative:          {"samples_with_negative_cash", false},
+}
+
+func (e Effect) String() string { return effects[e].name }
+
+// Variety is the count of each effect by its name, or nil if the workload has no variety.
+func (v *Verdict) Variety() map[string]int {
+	if !v.hasVariety {
+		return nil
+	}
+	counts := map[string]int{}
+	for e, count := range v.Effects {
+		counts[Effect(e).String()] = count
+	}
+	return counts
+}
+
+// Unexercised is an error if the workload has variety, and some of it never took effect.
+func (v *Verdict) Unexercised() error {
+	var missing []string
+	for e, count := range v.Effects {
+		if v.hasVariety && effects[e].required && count == 0 {
+			missing = append(missing, Effect(e).String())
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return fmt.Errorf("variety_missing: the run had no %s", strings.Join(missing, ", "))
+}
+
+func (v *Verdict) describeEffects(b *strings.Builder) {
+	if !v.hasVariety {
+		return
+	}
+	b.WriteString("\nvariety:\n")
+	for e, count := range v.Effects {
+		fmt.Fprintf(b, "  %-31s %7d\n", Effect(e), count)
+	}
+}
+
+func (c *checker) isSpecialist(t *trader) bool {
+	return t.number > 0 && int(t.number) <= len(c.Workload.Population) &&
+		c.Workload.Account(int(t.number)).Role == workload.Specialist
+}

@@ -1,0 +1,119 @@
+package checker
+
+// This file is what docs/trading.md says of stops, take-profits and exits.
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// A block with fewer than roomyBlock fills has room for every trigger that a workload makes due.
+	roomyBlock = 1024
+	// maxTriggerDelay is how many such blocks may leave a due trigger armed. An exit that is armed after
+	// its block's triggers have fired must wait for one, and a side that the band has cleared for another.
+	maxTriggerDelay = 2
+)
+
+// isReached reports whether an index is at or past o's trigger.
+func (o *order) isReached(index unit.Ticks) bool {
+	if waitsForRise := (o.terms.trigger == envelope.Stop) == (o.side == unit.Buy); waitsForRise {
+		return index >= o.terms.triggerPrice
+	}
+	return index <= o.terms.triggerPrice
+}
+
+// checkTrigger checks that o has met the book only if the index has reached its trigger since it was
+// armed, and that it does not stay armed once that has happened.
+func (r *replay) checkTrigger(h unit.Height, o *order, blockHadRoom bool) {
+	if int(o.market) >= len(r.money.markets) {
+		return
+	}
+	t, m := o.terms, &r.money.markets[o.market]
+	isDue := !o.isWaiting() && o.isReached(m.index)
+	if isDue && t.reached == 0 {
+		t.reached = h
+	}
+	if metBook := o.rested != 0 || o.filled > 0; metBook && r.fails(Triggers, t.reached != 0) {
+		r.broke(Triggers, h, "%v met the book, though the index, now %d, has not reached its trigger of %d", o, m.index, t.triggerPrice)
+	}
+	if isDue && o.ended == 0 && o.rested == 0 && blockHadRoom && !m.stale {
+		t.overdue++
+		r.expect(Triggers, t.overdue != maxTriggerDelay+1, h, "%v is still armed, though the index, %d, reached its trigger of %d at height %d",
+			o, m.index, t.triggerPrice, t.reached)
+	}
+}
+
+// A closedPosition names an account's long or short in one market.
+type closedPosition struct {
+	account     unit.Address
+	market      unit.Market
+	closingSide unit.Side
+}
+
+// closedBy is the position that o would close.
+func closedBy(account unit.Address, o *order) closedPosition {
+	return closedPosition{account, o.market, o.side}
+}
+
+// checkExitMayStay checks a reduce-only order that a block leaves open.
+func (r *replay) checkExitMayStay(h unit.Height, w report) {
+	b := w.terms.bracket
+	if w.isWaiting() {
+		isOpen := func(entry *order) bool { return entry.wasOpen() && entry.ended == 0 }
+		if b != nil {
+			r.expect(Exits, slices.ContainsFunc(b.entries, isOpen), h, "%v waits for an entry that is not open", w.order)
+		}
+		return
+	}
+	// Outcomes do not say whether an order of this block came before or after a close in it.
+	outlived := w.activeSince() < h && r.money.closed[closedBy(w.account.address, w.order)]
+	hasPosition := w.reduces(r.money.account(w.account.address).held(w.market))
+	r.expect(Exits, !outlived && (hasPosition || b == nil), h, "%v has outlived its position", w.order)
+	if b == nil {
+		return
+	}
+	r.expect(Exits, !w.siblingHasFilled(), h, "%v has outlived its sibling", w.order)
+	hasFilled := func(entry *order) bool { return entry.filled > 0 }
+	if len(b.entries) > 0 {
+		r.expect(Exits, slices.ContainsFunc(b.entries, hasFilled), h, "%v is armed, though its entry has not filled", w.order)
+	}
+}
+
+// siblingHasFilled reports whether another exit of o's bracket has filled in full, and so ends o. An exit
+// of the whole position is spared that: it stays to protect what its sibling left.
+func (o *order) siblingHasFilled() bool {
+	if o.terms.bracket == nil || !o.isExit() || o.closesWholePosition() || o.wasWhole {
+		return false
+	}
+	return slices.ContainsFunc(o.terms.bracket.exits, func(sibling *order) bool {
+		return sibling != o && sibling.end == block.Filled && sibling.terms.traded == sibling.size
+	})
+}
+
+// checkTermsOfFill checks one side of a fill, just before it is settled, if its order has terms.
+func (l *accounts) checkTermsOfFill(h unit.Height, sequence int, f *block.Fill, account unit.Address, o *order) {
+	l.checkKeyOfFill(h, sequence, l.account(account), o)
+	if o.reduceOnly {
+		wasActive := o.activeSince() != 0 && o.activeSince() < h
+		l.expect(Exits, !wasActive || !l.closed[closedBy(account, o)], h, "fill %d is of %v, whose position has closed", sequence, o)
+		l.expect(Exits, !o.siblingHasFilled(), h, "fill %d is of %v, whose sibling has filled", sequence, o)
+	}
+	o.terms.traded += f.Size
+
+	switch b := o.terms.bracket; {
+	case b != nil && o.isExit() && len(b.entries) > 0:
+		l.Effects[EntryExitFilled]++
+		hasTraded := func(entry *order) bool { return entry.terms.traded > 0 }
+		l.expect(Exits, slices.ContainsFunc(b.entries, hasTraded), h, "fill %d is of %v, whose entry has not filled", sequence, o)
+	case b != nil && o.isExit():
+		l.Effects[PositionExitFilled]++
+	case o.terms.trigger == envelope.Stop:
+		l.Effects[StopFilled]++
+	case o.terms.trigger == envelope.TakeProfit:
+		l.Effects[TakeProfitFilled]++
+	}
+}
