@@ -21,8 +21,9 @@ import (
 func TestGoodRecordKeepsEveryPromise(t *testing.T) {
 	s := newStory(t)
 	v := must(s.tell().judge())
+	varied := must(newVariedStory(t).tell().judge())
 	for p, f := range v.Findings {
-		if f.Checked == 0 || f.Violations > 0 {
+		if f.Checked+varied.Findings[p].Checked == 0 || f.Violations > 0 {
 			t.Errorf("%v: %+v", Promise(p), f)
 		}
 	}
@@ -170,11 +171,14 @@ var corruptions = []corruption{
 
 func TestEveryCorruptionIsCaught(t *testing.T) {
 	var covered [promiseCount]bool
-	for _, c := range corruptions {
+	for i, c := range slices.Concat(corruptions, variedCorruptions) {
 		covered[c.promise] = true
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			s := newStory(t)
+			if i >= len(corruptions) {
+				s = newVariedStory(t)
+			}
 			if c.story != nil {
 				c.story(s)
 			}

@@ -79,6 +79,13 @@ func (s *story) time(h int) unit.Time { return unit.TimeOf(s.genesis.Time) + uni
 func (s *story) at(h int) *match.Result { return s.blocks[h-1] }
 
 func newStory(t *testing.T, changes ...func(*genesis.Genesis)) *story {
+	s := blankStory(t, changes...)
+	s.play()
+	return s
+}
+
+// blankStory has a genesis and no blocks.
+func blankStory(t *testing.T, changes ...func(*genesis.Genesis)) *story {
 	path := filepath.Join(t.TempDir(), "workload.toml")
 	check(os.WriteFile(path, []byte(file), 0o644))
 	s := &story{
@@ -104,7 +111,6 @@ func newStory(t *testing.T, changes ...func(*genesis.Genesis)) *story {
 	}
 	s.state, s.matcher = ledger.New(g), match.New(g)
 	s.network.Restarts = []record.Restart{{Validator: 1, Before: 2 * time.Second, After: 6 * time.Second}}
-	s.play()
 	return s
 }
 
@@ -144,8 +150,10 @@ func (s *story) place(name, label string, o envelope.Order) {
 	s.send(name, label, testkit.Place(o))
 }
 
+func (s *story) nextID() unit.ID { return unit.ID(s.time(len(s.blocks))) + unit.ID(len(s.sent)+1) }
+
 func (s *story) send(name, label string, action envelope.Action) {
-	s.ids[label] = unit.ID(s.time(len(s.blocks))) + unit.ID(len(s.sent)+1)
+	s.ids[label] = s.nextID()
 	s.sent = append(s.sent, testkit.Sign(s.keys[name], s.ids[label], action))
 }
 
@@ -208,6 +216,9 @@ func (s *story) tell() *telling {
 		sent := &record.Sent{Request: uint64(i), Account: uint32(number + 1), Address: e.Account, Nonce: e.Nonce, Actions: slices.Clone(e.Actions)}
 		if sent.Wallet = e.Request != nil; sent.Wallet {
 			sent.ExpiresAfter, sent.Actions[0].Order.Expiry = unit.Time(e.Request.ExpiresAfter)*unit.Millisecond, 0
+		}
+		if e.Signer != e.Account {
+			sent.Key = 1
 		}
 		r.log = append(r.log, sent)
 	}
@@ -331,8 +342,14 @@ func (r *telling) describeLedger() {
 		v, _ := r.state.View(a.Address)
 		served := &halyardv1.GetAccountResponse{Height: height, Account: a.Address.String(), Equity: v.Equity.String(), Collateral: v.Balance.String()}
 		for _, p := range v.Positions {
-			served.Positions = append(served.Positions, &halyardv1.Position{Market: m.Name, Size: m.FormatSize(p.Size)})
+			served.Positions = append(served.Positions, &halyardv1.Position{
+				Market: m.Name, Size: m.FormatSize(p.Size), Isolated: p.Isolated, Margin: p.Margin.String(),
+			})
 		}
+		for _, key := range v.Keys {
+			served.Keys = append(served.Keys, &halyardv1.Key{Address: key.Address.String(), Until: int64(key.Until)})
+		}
+		served.CrossEquity = v.CrossEquity.String()
 		r.accounts = append(r.accounts, served)
 	}
 	r.markets = &halyardv1.GetMarketsResponse{

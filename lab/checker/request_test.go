@@ -36,7 +36,9 @@ func TestTheDocumentedRequestIsGoodAndNoBitOfItCanChange(t *testing.T) {
 	for bit := range 8 * len(raw) {
 		changed := slices.Clone(raw)
 		changed[bit/8] ^= 1 << (bit % 8)
-		if _, err := verifyRequest(g, changed); err == nil {
+		// No wallet signs the account. A request that names another needs that account's approval,
+		// as the promise keys checks.
+		if other, err := verifyRequest(g, changed); err == nil && (other.account == q.account || other.signer != q.signer) {
 			t.Errorf("it passes with bit %d changed", bit)
 		}
 	}
@@ -109,7 +111,7 @@ func TestRequestsAreChecked(t *testing.T) {
 	for _, c := range []corruption{
 		{"another signature", Signed, "not its signer's", alter(func(raw []byte) { raw[signatureAt+40]++ }), nil},
 		{"another signer", Signed, "not its signer's", alter(func(raw []byte) { raw[signerAt]++ }), nil},
-		{"another account", Signed, "not its account", alter(func(raw []byte) { raw[accountAt]++ }), nil},
+		{"another account", Signed, "did not sign and send", alter(func(raw []byte) { raw[accountAt]++ }), nil},
 		{"another ID", Signed, "its digest gives", alter(func(raw []byte) { raw[offsetAt] ^= 1 }), nil},
 		{"another lot", Signed, "ticks and lots", alter(func(raw []byte) { copy(raw[len(raw)-2:], []byte{0xe8, 0x07}) }), nil},
 		{"an overfill", WithinOrder, "not allowed", func(s *story) {
