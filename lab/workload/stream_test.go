@@ -195,3 +195,20 @@ func BenchmarkPeakStream(b *testing.B) {
 		}
 	}
 }
+
+func TestVarietyChangesNothingOfTheFile(t *testing.T) {
+	const file = "scale = 0.002\nphase = [{duration_s = 20}]\nevent = [{kind = \"mass_cancel\", at_s = 4}]"
+	plain, varied := parse(t, file, Overrides{}), parse(t, file, Overrides{VarietyTeams: 2})
+	plainPreload, plainRun := generate(plain)
+	variedPreload, variedRun := generate(varied)
+	if !reflect.DeepEqual(plainPreload, variedPreload) || !reflect.DeepEqual(plainRun, variedRun) {
+		t.Error("the requests differ")
+	}
+	accounts := len(plain.Population)
+	if len(varied.Population) == accounts || !reflect.DeepEqual(plain.Population, varied.Population[:accounts]) {
+		t.Error("the variety should only add accounts after the file's")
+	}
+	if !reflect.DeepEqual(plain.Index, varied.Index) {
+		t.Error("the prices differ")
+	}
+}
