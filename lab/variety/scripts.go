@@ -227,11 +227,12 @@ func delegate(r *round) {
 func becomeDust(r *round) {
 	const loss = 9_566_000 // micros: ten lots at the quiet market's discount, and two fees
 	key := r.number + 1
-	r.at(0.5).send(r.grant(key, time.Minute), setLeverage(r.wild(), 5, true))
-	r.at(2.5).sendBy(key, place(r.market(r.quiet(), unit.Buy, 10)))
+	// A deposit empties a poor account's allowance, so this comes over 10 s after the last.
+	r.at(1.5).send(r.grant(key, time.Minute), setLeverage(r.wild(), 5, true))
+	r.at(3).sendBy(key, place(r.market(r.quiet(), unit.Buy, 10)))
 	r.at(5).send(place(r.dumping()))
 	r.at(8).send(r.grant(key, time.Minute))
-	r.at(11).send(deposit(loss))
+	r.at(10).send(deposit(loss))
 	r.at(15).sendBy(key, place(r.market(r.quiet(), unit.Buy, 1)))
 	// This is refused, unless a fault kept the account from losing its money. It then puts things right.
 	r.at(17).send(withdraw(loss))
@@ -255,14 +256,14 @@ func save(r *round) {
 	r.at(17).send(withdraw(30 * unit.USD)) // just after the wild market's bankruptcies
 }
 
-// gamble doubles its $100 on paper, and then really loses more than the $100. Its cash is then
-// negative, which nothing may call its collateral, and the next falls take it through liquidation.
+// gamble nearly doubles its $100 on paper, and then really loses more than the $100. Its cash is then
+// negative, which nothing may call its collateral. The next rise bankrupts it.
 func gamble(r *round) {
 	if r.number > 0 {
-		r.at(13.2).send(place(r.closing(r.wild(), unit.Sell)))
-		r.at(13.5).send(deposit(100 * unit.USD))
+		r.at(2).send(place(r.closing(r.wild(), unit.Buy)))
+		r.at(3).send(deposit(100 * unit.USD))
 	}
-	r.at(14.5).send(place(r.market(r.wild(), unit.Buy, 150)))
-	r.at(17.7).send(place(r.market(r.quiet(), unit.Buy, 120)))
-	r.at(18.5).send(place(r.dumping()))
+	r.at(6).send(place(r.market(r.wild(), unit.Sell, 150)))
+	r.at(13.3).send(place(r.market(r.quiet(), unit.Buy, 110)))
+	r.at(13.9).send(place(r.dumping()))
 }
