@@ -89,3 +89,10 @@ blocks are the median of six alternating runs, which spread by about 10% either 
 | The same with 20 | 53 ms, 61 ms | 51 ms, 62 ms |
 | A fall of 5%: blocks, and the worst one | 6: 90 ms, 134 ms | 6: 94 ms, 109 ms |
 | A fall of 20% | 2: 124 ms, 155 ms | 1: 91 ms, 98 ms |
+
+**On real validators.** Four of them, with 24,000 accounts, nine in ten of them long and most at 10 or 18 times, and 3,000 messages a second. Every index
+fell 20% at once. That took 22,560 forced fills, more than a block holds, so the exchange settled. Nine takers got `block_full`, the longest
+block took 802 ms, and the lab's checker found every promise kept. This is one run, and far below the peak's rate.
+
+The ledger's model agreed for 100,000 random blocks, with 10,968 haircuts and 106 losses passed on. Its blocks are too small to
+overflow, and the same person wrote its new rules and the ledger's.

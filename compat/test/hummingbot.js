@@ -36,7 +36,7 @@ export default function hummingbot() {
 
   it("starts up", async () => {
     const [meta, contexts] = await info({ type: "metaAndAssetCtxs" });
-    has(meta.universe[asset], { name: coin, szDecimals: 0, maxLeverage: 20 });
+    has(meta.universe[asset], { name: coin, szDecimals: 0, maxLeverage: 10 });
     assert.equal(contexts.length, meta.universe.length);
     assert.deepEqual(await info({ type: "meta" }), meta);
     assert.deepEqual(await info({ type: "allPerpMetas" }), [meta]);
