@@ -34,12 +34,6 @@ type bracketNote struct {
 	link    envelope.Link // of the order that it happened to
 }
 
-// A membership is an order's place in a bracket. The zero value is that of an order in none.
-type membership struct {
-	bracket unit.ID
-	dormant bool // the order is an exit whose entry has yet to fill
-}
-
 // listBracket lists the bracket that begins with action first, and returns its length.
 // An entry is listed after its exits. So they are in the book before it can fill, and
 // it can be held back if the book refuses one of them.
@@ -51,7 +45,8 @@ func (r *run) listBracket(t *trader, e posting, first int) int {
 				continue
 			}
 			p := e.placement(t, i)
-			p.membership = membership{bracket: e.ID(first), dormant: link == envelope.EntryExit}
+			p.bracket = e.ID(first)
+			p.dormant = link == envelope.EntryExit
 			if p.order.Replaces != 0 {
 				r.replace(p)
 			} else {
@@ -69,7 +64,7 @@ func (r *run) inherit(p *placement, target unit.ID) {
 		r.inheritFrom(p, h)
 	} else if i, listed := p.trader.desk.replacing[subject{p.trader, target}]; listed {
 		old := &p.trader.desk.placements[i]
-		p.succeed(TermsOf(&old.order), old.membership)
+		p.succeed(TermsOf(&old.order), old.bracket, old.dormant)
 	}
 }
 
@@ -78,11 +73,12 @@ func (r *run) inheritFrom(p *placement, h book.Handle) {
 		o, _ := r.book.Order(h)
 		old := tagged(o.Tag)
 		old.Market = o.Market
-		p.succeed(old, membership{bracket: bracket, dormant: o.Ladder == book.Dormant})
+		p.succeed(old, bracket, o.Ladder == book.Dormant)
 	}
 }
 
-func (p *placement) succeed(old Terms, place membership) {
+// succeed gives p the place of an order with those terms, if it fits there.
+func (p *placement) succeed(old Terms, bracket unit.ID, dormant bool) {
 	o := &p.order
 	samePart := o.IsExit()
 	if old.Link == envelope.Entry {
@@ -90,7 +86,8 @@ func (p *placement) succeed(old Terms, place membership) {
 	}
 	if o.Link == envelope.Unlinked && samePart && o.Market == old.Market && o.Side == old.Side {
 		o.Link = old.Link
-		p.membership = place
+		p.bracket = bracket
+		p.dormant = dormant
 	}
 }
 
