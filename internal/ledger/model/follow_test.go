@@ -146,7 +146,7 @@ func (f *fills) liquidate(p pool, id unit.Market) {
 func (w *world) resting(id unit.Market) (orders []*envelope.Excerpt) {
 	for address := range w.x.accounts {
 		for _, o := range w.matcher.OpenOrders(address) {
-			if o.Order.Market == id && !o.Armed {
+			if o.Order.Market == id && o.Status() == block.Resting {
 				orders = append(orders, unsigned(w.signers[name{address, o.ID}], address, o.ID, envelope.Action{Kind: envelope.Place, Order: o.Order}))
 			}
 		}

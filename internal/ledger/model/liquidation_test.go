@@ -94,7 +94,7 @@ func (x *exchange) offer(p pool, maker *envelope.Excerpt) (settle func() block.F
 	case x.slippage(p, m).less(signed(side, of(o.Price).sub(of(m.index)))):
 		return nil, "limit price"
 	case o.ReduceOnly:
-		available = available.min(x.accounts[maker.Account].positions[o.Market].size.abs())
+		available = of(x.leftInBook(maker)).min(x.accounts[maker.Account].positions[o.Market].size.abs())
 	}
 	cost := m.f.add(signed(side, m.value(o.Price).sub(m.v)))
 	lots := m.toClose(held.size.abs(), x.standing(p).shortfall(), cost).min(available)

@@ -33,6 +33,7 @@ var needed = []string{
 	"bankruptcy: with a haircut", "bankruptcy: the fund pays", "bankruptcy: the loss is passed on",
 	"probe: refused: stale", "probe: refused: open interest", "action: refused: paused",
 	"fund: empty", "order: filled from a request",
+	"exit: of a whole position fills", "exit: its position is closed by force",
 }
 
 func TestLedgerAgreesWithModel(t *testing.T) {
@@ -129,14 +130,17 @@ func same[T comparable](w *world, what any, real, model T) {
 func (w *world) step() {
 	reports, envelopes := w.traffic.next()
 	in := match.Input{Height: w.x.height + 1, Time: w.traffic.now, Cut: w.state.Cut(), Reports: reports, Envelopes: envelopes}
+	guards := w.guards()
 	made := w.matcher.Run(w.state, in)
 	w.x.begin(in.Height, in.Time, reports, made.Body.Impacts)
+	w.noteSizesInBook(made)
 	w.matcher.Commit()
 	w.vote(made)
 
 	rest := w.followBankruptcies(made)
 	w.followActions(envelopes, made)
 	w.followFills(rest)
+	w.checkGuards(guards, made)
 	for _, x := range made.Body.Orders {
 		w.x.seen.count(x.Request != nil, "order: filled from a request")
 	}

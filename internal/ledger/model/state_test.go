@@ -34,6 +34,8 @@ type exchange struct {
 	acted    map[name]bool
 	credited map[uint64]bool
 
+	sizesInBook map[name]unit.Lots // on the matcher's word; see noteSizesInBook
+
 	fund, treasury, custody num
 	withdrawals             uint64
 	pausedUntil             unit.Time

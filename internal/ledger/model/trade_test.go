@@ -90,10 +90,11 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 	o, a := &e.Action.Order, x.accounts[e.Account]
 	m, change := x.markets[o.Market], signed(o.Side, of(lots))
 	value, cheated := of(o.Size).mul(m.value(o.Price)), signed(o.Side, of(price).sub(of(m.index)))
+	ofWholePosition := o.ReduceOnly && o.Trigger != envelope.NoTrigger && o.Size == maxOrderLots
 	switch {
 	case a == nil || !x.mayTrade(a, e.Signer):
 		return nil, "key"
-	case o.Price < 1 || o.Price > m.highest() || o.Size < 1 || o.Size > maxOrderLots || of(maxOrderValue).less(value):
+	case o.Price < 1 || o.Price > m.highest() || o.Size < 1 || o.Size > maxOrderLots || of(maxOrderValue).less(value) && !ofWholePosition:
 		return nil, "out of bounds"
 	case !o.ReduceOnly && value.less(of(x.g.Rules.MinOrderValue)):
 		return nil, "too little"

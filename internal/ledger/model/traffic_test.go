@@ -159,6 +159,9 @@ func (t *traffic) next() ([]block.Report, []*envelope.Envelope) {
 		if t.drought <= 0 && t.oneIn(2) {
 			envelopes = append(envelopes, t.quotes(id))
 		}
+		if t.drought <= 0 && t.oneIn(3) {
+			envelopes = append(envelopes, t.exits(id))
+		}
 	}
 	return reports, envelopes
 }
