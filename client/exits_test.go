@@ -11,7 +11,8 @@ import (
 func TestALongSendKeepsEachBracketInOneEnvelope(t *testing.T) {
 	stop := MarketExit(0, unit.Sell, envelope.Stop, 90, 0)
 	profit := MarketExit(0, unit.Sell, envelope.TakeProfit, 110, 0)
-	for _, bracket := range [][]envelope.Action{Bracket(envelope.Order{Size: 1}, stop, profit), PositionExits(stop, profit)} {
+	brackets := [][]envelope.Action{Bracket(envelope.Order{Size: 1}, stop, profit), PositionExits(stop, profit)}
+	for _, bracket := range brackets {
 		for before := envelope.MaxActions - 3; before <= envelope.MaxActions; before++ {
 			actions := append(slices.Repeat([]envelope.Action{CancelAll()}, before), bracket...)
 			runs := splitIntoEnvelopes(actions)

@@ -98,6 +98,7 @@ func describeOrder(m *genesis.Market, open *match.OpenOrder) *pb.OpenOrder {
 		Price: m.FormatPrice(o.Price), Size: m.FormatSize(terms.ShownSize()), Filled: m.FormatSize(open.Filled),
 		TimeInForce: timeInForceNames[o.TimeInForce], ReduceOnly: o.ReduceOnly, Expiry: uint64(o.Expiry),
 		Trigger: triggerNames[o.Trigger], TriggerPrice: priceIfAny(m, o.TriggerPrice), Armed: open.Armed,
-		Link: linkNames[o.Link], Bracket: uint64(open.Bracket), Waiting: open.Waiting, WholePosition: o.ClosesWholePosition(),
+		Link: linkNames[o.Link], Bracket: uint64(open.Bracket), Waiting: open.Waiting,
+		WholePosition: o.ClosesWholePosition(),
 	}
 }

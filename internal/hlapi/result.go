@@ -171,9 +171,11 @@ func (r *result) problem(e *envelope.Envelope, i int) *failure {
 	case r.Status == block.Cancelled, r.Status == block.Expired:
 		return refuse(refusal.OrderClosed, fmt.Sprintf("Order %d was %v in block %d, with nothing filled.", e.ID(i), r.Status, r.height))
 	case r.Reason == refusal.ExitRefused:
-		return refuse(r.Reason, fmt.Sprintf("Order %d was not placed in block %d, because its take-profit or stop-loss was refused.", e.ID(i), r.height))
+		const text = "Order %d was not placed in block %d, because its take-profit or stop-loss was refused."
+		return refuse(r.Reason, fmt.Sprintf(text, e.ID(i), r.height))
 	case r.Reason == refusal.EntryUnfilled:
-		return refuse(r.Reason, fmt.Sprintf("Order %d was canceled in block %d, because the order that it was attached to did not fill.", e.ID(i), r.height))
+		const text = "Order %d was canceled in block %d, because the order that it was attached to did not fill."
+		return refuse(r.Reason, fmt.Sprintf(text, e.ID(i), r.height))
 	case r.Reason == refusal.InsufficientFunds && kind == envelope.Withdraw:
 		return refuse(r.Reason, "Insufficient balance for withdrawal.")
 	case r.Reason == refusal.InsufficientFunds && kind == envelope.Transfer:

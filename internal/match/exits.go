@@ -212,10 +212,12 @@ func (r *run) armExits(t *trader, bracket unit.ID) {
 		}
 		p := r.recall(h)
 		r.book.Remove(h)
-		out := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Status: block.Dropped, Reason: refusal.NothingToReduce}
+		out := block.Outcome{ID: p.id, ClientID: p.order.ClientID}
 		if r.tradable(t, &p.order, p.order.Size) > 0 {
 			out.Status = r.add(p, triggerLadder(&p.order), p.order.TriggerPrice, p.order.Size)
-			out.Reason = refusal.None
+		} else {
+			out.Status = block.Dropped
+			out.Reason = refusal.NothingToReduce
 		}
 		r.report(t, out, TermsOf(&p.order))
 	}

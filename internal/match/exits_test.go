@@ -22,7 +22,8 @@ func (t *traffic) bracket(account int) []envelope.Action {
 	entry := t.order(account)
 	entry.ReduceOnly = false
 	triggers := [][]envelope.Trigger{
-		{envelope.Stop}, {envelope.TakeProfit}, {envelope.Stop, envelope.TakeProfit}, {envelope.TakeProfit, envelope.Stop},
+		{envelope.Stop}, {envelope.TakeProfit},
+		{envelope.Stop, envelope.TakeProfit}, {envelope.TakeProfit, envelope.Stop},
 	}[t.IntN(4)]
 	var exits []envelope.Order
 	for _, trigger := range triggers {
@@ -149,7 +150,9 @@ func isReplacedExit(o *modelOrder) bool {
 }
 
 func (m *model) bracketOf(o *modelOrder) []*modelOrder {
-	members := m.where(func(other *modelOrder) bool { return other.bracket == o.bracket && other.x.Account == o.x.Account })
+	members := m.where(func(other *modelOrder) bool {
+		return other.bracket == o.bracket && other.x.Account == o.x.Account
+	})
 	slices.SortFunc(members, func(x, y *modelOrder) int { return cmp.Compare(x.x.ID(), y.x.ID()) })
 	return members
 }
@@ -245,7 +248,8 @@ func BenchmarkClosingAPosition(b *testing.B) {
 	state, m := ledger.New(g), New(g)
 	input := func(height unit.Height, envelopes ...*envelope.Envelope) Input {
 		at := now + unit.Time(height)
-		return Input{Height: height, Time: at, Cut: state.Cut(), Reports: testkit.Reports(g, at, index), Envelopes: envelopes}
+		reports := testkit.Reports(g, at, index)
+		return Input{Height: height, Time: at, Cut: state.Cut(), Reports: reports, Envelopes: envelopes}
 	}
 	id := unit.ID(now - unit.Second)
 	send := func(key unit.Key, actions ...envelope.Action) *envelope.Envelope {

@@ -29,7 +29,8 @@ type Terms struct {
 func TermsOf(o *envelope.Order) Terms {
 	return Terms{
 		Price: o.Price, Size: o.Size, TriggerPrice: o.TriggerPrice, Market: o.Market,
-		Side: o.Side, TimeInForce: o.TimeInForce, Trigger: o.Trigger, Link: o.Link, ReduceOnly: o.ReduceOnly, Known: true,
+		Side: o.Side, TimeInForce: o.TimeInForce, Trigger: o.Trigger, Link: o.Link, ReduceOnly: o.ReduceOnly,
+		Known: true,
 	}
 }
 

@@ -25,7 +25,7 @@ func TestOnlyWellFormedBracketsDecode(t *testing.T) {
 		fault   string // part of the refusal's text; empty if the envelope is good
 	}{
 		{"an entry with both exits", Bracket(entry, stop, profit), ""},
-		{"brackets among other actions", slices.Concat(cancel, Bracket(entry, stop), PositionExits(profit), cancel), ""},
+		{"among other actions", slices.Concat(cancel, Bracket(entry, stop), PositionExits(profit), cancel), ""},
 		{"several stops of one position", PositionExits(stop, stop, profit), ""},
 		{"an entry that replaces", changed(0, func(o *Order) { o.Replaces = 1 }), ""},
 		{"an entry alone", Bracket(entry), "followed by its exits"},
@@ -34,7 +34,7 @@ func TestOnlyWellFormedBracketsDecode(t *testing.T) {
 		{"two stops", Bracket(entry, stop, stop), "at most one stop-loss"},
 		{"three exits", Bracket(entry, stop, profit, stop), "at most one stop-loss"},
 		{"a reduce-only entry", changed(0, func(o *Order) { o.ReduceOnly = true }), "cannot be reduce-only"},
-		{"an exit that can open a position", changed(2, func(o *Order) { o.ReduceOnly = false }), "must be reduce-only"},
+		{"an exit that can open", changed(2, func(o *Order) { o.ReduceOnly = false }), "must be reduce-only"},
 		{"an exit with no trigger", PositionExits(entry), "have a trigger"},
 		{"exits on the entry's side", changed(0, func(o *Order) { o.Side = unit.Sell }), "on the other side"},
 		{"exits in another market", changed(0, func(o *Order) { o.Market++ }), "in its market"},

@@ -77,7 +77,7 @@ func setGrouping(m *eip712.Message, actions []envelope.Action) error {
 			m.Grouping = eip712.PositionTPSL
 		}
 		if link != envelope.LinkOf(m, i) {
-			return refusal.Errorf(refusal.BadRequest, "action %d cannot be in such a request, which has one grouping", i)
+			return refusal.Errorf(refusal.BadRequest, "action %d does not fit the request's one grouping", i)
 		}
 	}
 	return nil

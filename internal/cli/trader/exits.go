@@ -61,7 +61,8 @@ func (f *orderFlags) withExits(s *session, o envelope.Order) ([]envelope.Action,
 // guardPosition attaches a stop-loss, a take-profit or both to the position.
 func (f *orderFlags) guardPosition(ctx context.Context, s *session, args []string) error {
 	others := []string{
-		"price", "slippage", "post-only", "ioc", "fok", "with-stop", "with-take-profit", "client-id", "lifetime", "wait",
+		"price", "slippage", "post-only", "ioc", "fok",
+		"with-stop", "with-take-profit", "client-id", "lifetime", "wait",
 	}
 	for _, name := range others {
 		if s.cmd.Flags().Changed(name) {

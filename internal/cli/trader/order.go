@@ -68,7 +68,8 @@ the other, and every reduce-only order ends with its position.`,
 	flags.StringVar(&f.takeProfit, "take-profit", "", "wait until the index moves in your favour to this `PRICE`")
 	flags.StringVar(&f.withStop, "with-stop", "", "attach a stop-loss at this `PRICE`")
 	flags.StringVar(&f.withTakeProfit, "with-take-profit", "", "attach a take-profit at this `PRICE`")
-	flags.StringVar(&f.exitSlippage, "exit-slippage", "10%", "how far an attached exit may trade from its trigger, as a `PERCENT`")
+	flags.StringVar(&f.exitSlippage, "exit-slippage", "10%",
+		"how far an attached exit may trade from its trigger, as a `PERCENT`")
 	flags.DurationVar(&f.lifetime, "lifetime", 0, "expire after about this long (default 24h)")
 	flags.StringVar(&f.clientID, "client-id", "", "your own `NAME` for the order: up to 16 bytes, or 32 hex digits")
 	flags.Uint64Var(&f.replace, "replace", 0, "cancel the order with this `ID`, and place this one only if that succeeds")
@@ -238,7 +239,8 @@ func (s *session) indexPrice(ctx context.Context, m unit.Market) (unit.Ticks, er
 
 // reportOrder prints an order's outcome, its fills since it was placed, and its exits.
 func (s *session) reportOrder(
-	ctx context.Context, o *envelope.Order, placed unit.Height, result client.Result, exits []outcomeView, aboutExits string,
+	ctx context.Context, o *envelope.Order, placed unit.Height, result client.Result,
+	exits []outcomeView, aboutExits string,
 ) error {
 	m := &s.genesis.Markets[o.Market]
 	blocks, err := s.client.PastFills(ctx, placed, result.Height, result.Account)
@@ -265,7 +267,10 @@ func (s *session) reportOrder(
 		Expiry unit.Height   `json:"expiry,string"`
 		Fills  []fillView    `json:"fills"`
 		Exits  []outcomeView `json:"exits,omitempty"`
-	}{viewOutcome(result), m.Name, o.Side.String(), m.FormatPrice(o.Price), m.FormatSize(o.Size), m.FormatSize(result.Filled), o.Expiry, fills, exits}, "%s", text.String())
+	}{
+		viewOutcome(result), m.Name, o.Side.String(), m.FormatPrice(o.Price), m.FormatSize(o.Size),
+		m.FormatSize(result.Filled), o.Expiry, fills, exits,
+	}, "%s", text.String())
 }
 
 func describeOrder(m *genesis.Market, o *envelope.Order, r client.Result) string {

@@ -29,7 +29,7 @@ var explanations = map[refusal.Code]string{
 	refusal.PositionClosed:     "it is reduce-only, and its position has been closed or turned round",
 	refusal.SiblingFilled:      "the other exit of its bracket has filled",
 	refusal.EntryUnfilled:      "the order that it was attached to has ended without filling, or was cancelled",
-	refusal.ExitRefused:        "one of its exits could not be placed, so it would have opened a position without that exit",
+	refusal.ExitRefused:        "one of the exits that were attached to it could not be placed",
 	refusal.NothingToReduce:    "it is reduce-only, and there is no position for it to reduce",
 	refusal.SelfTrade:          "a newer order of the same account would have traded with it",
 	refusal.TooManyOrders:      "the account has all the open orders that its equity allows",

@@ -132,8 +132,9 @@ func ordersCommand() *cobra.Command {
 		t := newTable("ID", "MARKET", "SIDE", "SIZE", "FILLED", "PRICE", "EXPIRY", "TYPE", "CLIENT ID")
 		for _, o := range response.Orders {
 			kind := o.TimeInForce + when(o.ReduceOnly, ", reduce_only") + when(o.Armed, ", "+o.Trigger+" at "+o.TriggerPrice)
+			kind += describeLink(o)
 			size := listedSize(o.Size, o.WholePosition)
-			t.add(o.Id, o.Market, o.Side, size, o.Filled, o.Price, o.Expiry, kind+describeLink(o), formatClientID(o.ClientId))
+			t.add(o.Id, o.Market, o.Side, size, o.Filled, o.Price, o.Expiry, kind, formatClientID(o.ClientId))
 		}
 		return s.report(response, "%s%s", t.or("No open orders."), when(response.NextAfterId != 0, fmt.Sprint("\nThere are more: add --after ", response.NextAfterId)))
 	})
