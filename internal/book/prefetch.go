@@ -59,11 +59,12 @@ func (b *Book) PrefetchCancels(hints []Hint) {
 	found := hints[:0]
 	for i := range hints {
 		if at, ok := search(hints[i].run, hints[i].ID); ok && hints[i].run[at].order != 0 {
-			found = append(found, Hint{ref: hints[i].run[at].order})
+			found = append(found, Hint{Account: hints[i].Account, Market: hints[i].run[at].market, ref: hints[i].run[at].order})
 		}
 	}
 	for i := range found {
 		sum += b.orders.at(found[i].ref).touch()
+		sum += uint64(found[i].Account.Resting(found[i].Market, unit.Buy).Untied) // the other side is beside it
 	}
 	home.prefetched += sum
 }
@@ -118,6 +119,10 @@ func (b *Book) touchNeighbours(rec *record, kind int) uint64 {
 // PrefetchAdds prepares for using IDs and adding orders. It uses hints as scratch space.
 func (b *Book) PrefetchAdds(hints []Hint) {
 	sum, found := prefetchAccounts(hints), hints[:0]
+	for i := range hints {
+		h := &hints[i]
+		sum += uint64(h.Account.Resting(h.Market, unit.Side(h.Ladder)).Untied)
+	}
 	for i := range hints {
 		if h := &hints[i]; ladderIndex(h.Market, h.Ladder) < len(b.ladders) {
 			d := b.ladders[ladderIndex(h.Market, h.Ladder)]

@@ -86,7 +86,7 @@ func (r *run) prefetchPlacements(placements []*placement) {
 	r.hints = r.hints[:0]
 	for _, p := range placements {
 		o := &p.order
-		sum += uint32(p.trader.funds.Equity())
+		sum += uint32(p.trader.funds.Equity()) + uint32(p.trader.funds.Position(o.Market))
 		r.hints = append(r.hints, book.Hint{Account: p.trader.Account, Market: o.Market, Ladder: book.LadderOf(o.Side), Price: o.Price})
 	}
 	r.book.PrefetchAdds(r.hints)
