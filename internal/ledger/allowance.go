@@ -34,6 +34,16 @@ func (a allowance) take(spent, now unit.Time) (unit.Time, bool) {
 // nearlyEmpty reports whether t has too little for an allowance of its own.
 func (t *Trader) nearlyEmpty() bool { return t.Equity() <= t.draft.rules.MinDeposit/2 }
 
+// actionsPerDeposit is the least that an account's allowance holds after a deposit of at least
+// MinDeposit. So new money can be used at once, even while someone keeps the shared allowance spent.
+// The custodians choose what they attest, so this opens no way round the allowance.
+const actionsPerDeposit = 16
+
+func (t *Trader) topUpAllowance() {
+	a := t.edit()
+	a.spent = min(a.spent, t.draft.time-actionsPerDeposit*ownAllowance.every)
+}
+
 // resetAllowances empties the allowance of each account that began the block nearly
 // empty and had a fill, which can bring money in as well as a payment can.
 func (d *Draft) resetAllowances() {

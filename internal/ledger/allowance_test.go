@@ -152,3 +152,22 @@ func stuff(b *testing.B, c *chain, account unit.Address) {
 		}
 	}
 }
+
+func TestADepositCanBeUsedWhileTheSharedAllowanceIsSpent(t *testing.T) {
+	c := newChain(t, testkit.Genesis(1, 1, "mal"))
+	mal, newcomer := testkit.Address("mal"), testkit.Address("newcomer")
+	for range 5 {
+		c.open(unit.Second, nil)
+		c.flood(mal)
+		c.keep()
+	}
+	c.open(0, nil)
+	c.flood(mal)
+	deposit := testkit.Deposit(1, newcomer, 1000*unit.USD)
+	if code := c.do(newcomer, envelope.Deposit, *deposit.Account); code != refusal.None {
+		t.Fatal(code)
+	}
+	if done := c.flood(newcomer); done != 16 {
+		t.Errorf("the new account has %d actions", done)
+	}
+}

@@ -21,7 +21,11 @@ func (d *Draft) deposit(a *envelope.AccountAction) refusal.Code {
 	}
 	d.markCredited(a.Number, nextRun(d.deposits.Range(numberKey(a.Number))))
 	d.changeCustody(a.Amount)
-	d.receiver(a.Address).credit(wide.Of(a.Amount))
+	t := d.receiver(a.Address)
+	t.credit(wide.Of(a.Amount))
+	if a.Amount >= d.rules.MinDeposit {
+		t.topUpAllowance()
+	}
 	return refusal.None
 }
 

@@ -1,6 +1,8 @@
 package match_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -102,5 +104,58 @@ func TestAPaymentDoesNotEndTheOrdersOfAWalletInUse(t *testing.T) {
 	v.want("its next order", v.request("bot", bid), "resting")
 	if open := v.matcher.OpenOrders(wallet("eve")); len(open) != 2 {
 		t.Errorf("the account has %d of the wallet's two orders", len(open))
+	}
+}
+
+// The attacker's stops are armed first, and use up the
+// room for triggers by really trading. Its makers' requests are as large as they can be.
+func TestStopsThatTradeCannotStarveARicherAccountsStop(t *testing.T) {
+	const mules = 200
+	g := testkit.Genesis(4, 2)
+	g.Markets[0] = genesis.NewMarket("M0", unit.USD/100, unit.Million/1000, 1000*unit.USD) // a lot is $1
+	long := func(lots unit.Lots) []genesis.Position { return []genesis.Position{{Market: 1, Size: lots}} }
+	g.Accounts = []genesis.Account{
+		{Address: wallet("victim"), Collateral: 60_000 * unit.USD, Positions: long(100_000)},
+		{Address: testkit.Address("maker"), Collateral: 10_000_000 * unit.USD, Positions: long(-100_000)},
+		{Address: wallet("mal"), Collateral: 1_000_000 * unit.USD},
+	}
+	for i := range mules {
+		addAccount(g, fmt.Sprint("mule ", i), 1000, 0)
+	}
+	v := walletVenue{newVenue(t, g)}
+	v.time += 10 * unit.Second
+
+	var setup []*envelope.Envelope
+	dust := envelope.Order{Side: unit.Buy, Price: 100_000, Size: 1, ClientID: unit.ClientID{1}}
+	far := envelope.Order{Side: unit.Buy, Price: 50_000, Size: 2, ClientID: unit.ClientID{1}}
+	batch := append(slices.Repeat([]envelope.Action{testkit.Place(far)}, 63), testkit.Place(dust))
+	for i := range 2000 {
+		nonce := unit.ID(v.time - unit.Time(i)*unit.Millisecond)
+		setup = append(setup, testkit.Request(g, testkit.Wallet("mal"), wallet("mal"), nonce, nil, batch...))
+	}
+	for i := range mules {
+		stop := envelope.Order{Side: unit.Sell, Price: 100_000, Size: 10, Expiry: 1000, Trigger: envelope.Stop, TriggerPrice: 99_999}
+		setup = append(setup, v.sign(fmt.Sprint("mule ", i), testkit.Place(stop)))
+	}
+	v.commit(setup...)
+
+	// The victim's stop comes last in line: it is in a later market, and behind these.
+	var ahead []*envelope.Envelope
+	for i := range mules {
+		stop := envelope.Order{Market: 1, Side: unit.Sell, Price: 200_000, Size: 1, Expiry: 1000, Trigger: envelope.Stop, TriggerPrice: 200_000}
+		ahead = append(ahead, v.sign(fmt.Sprint("mule ", i), testkit.Place(stop)))
+	}
+	stop := v.request("victim", testkit.Place(envelope.Order{
+		Market: 1, Side: unit.Sell, TimeInForce: envelope.IOC, ReduceOnly: true, Price: 90_000, Size: 100_000,
+		Trigger: envelope.Stop, TriggerPrice: 100_000,
+	}))
+	bid := v.sign("maker", testkit.Place(envelope.Order{Market: 1, Side: unit.Buy, Price: 99_900, Size: 100_000, Expiry: 1000}))
+	v.index = 99_990
+	r := v.commit(append(ahead, bid, stop)...)
+	if got := v.outcome(r, stop); got != "filled" {
+		t.Errorf("the victim's stop is %q", got)
+	}
+	if len(r.Fills) >= 2000 {
+		t.Errorf("all %d of the attacker's trades fitted, so the block was not full", len(r.Fills)-1)
 	}
 }

@@ -170,6 +170,7 @@ func (l *accounts) perform(h unit.Height, x *envelope.Excerpt) []block.Withdrawa
 		l.expect(Conserved, !l.deposits[action.Number], h, "deposit %d was credited twice", action.Number)
 		l.deposits[action.Number] = true
 		l.pay(l.account(action.Address), action.Amount)
+		l.topUpAllowance(action)
 		l.custody += action.Amount
 		l.outflow -= action.Amount
 	case envelope.Withdraw:

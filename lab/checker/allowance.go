@@ -32,6 +32,13 @@ func (a *allowance) spend(rule allowanceRule, now unit.Time) {
 	a.emptyAt = max(a.emptyAt, now-rule.holdsAtMost*rule.gainsOneEvery) + rule.gainsOneEvery
 }
 
+// topUpAllowance leaves an account at least 16 actions after a deposit of min_deposit or more.
+func (l *accounts) topUpAllowance(deposit *envelope.AccountAction) {
+	if a := l.account(deposit.Address); deposit.Amount >= l.Genesis.Rules.MinDeposit {
+		a.allowance.emptyAt = min(a.allowance.emptyAt, l.time-16*ownAllowance.gainsOneEvery)
+	}
+}
+
 // isPoor reports whether an account has too little to use an allowance of its own.
 func (l *accounts) isPoor(a *account) bool { return l.totalEquity(a) <= l.Genesis.Rules.MinDeposit/2 }
 

@@ -38,6 +38,7 @@ func (l *accounts) guestAction(h unit.Height, x *envelope.Excerpt) []block.Withd
 	switch action := x.Action.Account; x.Action.Kind {
 	case envelope.Deposit:
 		l.account(action.Address).balance += action.Amount
+		l.topUpAllowance(action)
 		l.custody += action.Amount
 		l.outflow -= action.Amount
 	case envelope.Transfer:

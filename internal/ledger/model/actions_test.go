@@ -112,6 +112,9 @@ func (x *exchange) deposit(args *envelope.AccountAction) verdict {
 	x.credited[args.Number], x.custody = true, x.custody.add(amount)
 	x.outflow = x.outflow.sub(amount)
 	x.receive(args.Address, amount)
+	if a := x.accounts[args.Address]; args.Amount >= x.g.Rules.MinDeposit {
+		a.allowance = min(a.allowance, x.time-16*10*unit.Second)
+	}
 	return allowed
 }
 
