@@ -21,9 +21,11 @@ func (c *chain) equity(address unit.Address) unit.Micros {
 func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
 	const others = block.MaxMatches + 99
 	g := testkit.Genesis(1, 1, "ana")
-	g.Accounts = append(g.Accounts, holding("whale", (others+1)*2*unit.USD, -others-1), holding("last", 1000*unit.USD, 1))
+	g.Accounts = append(g.Accounts, holding("whale", (others+1)*2*unit.USD, -others-1))
+	g.Accounts = append(g.Accounts, holding("last", 1000*unit.USD, 1)) // the least leveraged, so last in rank
 	for i := range others {
-		g.Accounts = append(g.Accounts, genesis.Account{Address: numbered(i), Collateral: 2 * unit.USD, Positions: []genesis.Position{{Size: 1}}})
+		winner := genesis.Account{Address: numbered(i), Collateral: 2 * unit.USD, Positions: []genesis.Position{{Size: 1}}}
+		g.Accounts = append(g.Accounts, winner)
 	}
 	last := testkit.Address("last")
 	c := newChain(t, g)
@@ -35,11 +37,13 @@ func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
 		fills    int
 	}{{2 * start, block.MaxMatches}, {start, 100}} {
 		c.open(0, []unit.Ticks{step.reported})
-		transfer := envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: testkit.Address("ana"), Amount: unit.USD}}
+		payment := &envelope.AccountAction{Address: testkit.Address("ana"), Amount: unit.USD}
+		transfer := envelope.Action{Kind: envelope.Transfer, Account: payment}
 		if code := c.draft.Act(c.sign("last", last, transfer)); code != refusal.Settling {
 			t.Errorf("block %d: a transfer gets %q", i, code)
 		}
-		if _, code := c.draft.Trade(c.order("ana", buy(1, 2*start)), c.order("last", sell(1, 2*start)), 1); code != refusal.BlockFull {
+		maker, taker := c.order("ana", buy(1, 2*start)), c.order("last", sell(1, 2*start))
+		if _, code := c.draft.Trade(maker, taker, 1); code != refusal.BlockFull {
 			t.Errorf("block %d: a trade gets %q", i, code)
 		}
 		fills := c.commit(c.seal()).Fills
@@ -63,7 +67,8 @@ func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
 func TestADeficitCannotCircle(t *testing.T) {
 	const ring = 1_000_000
 	g := testkit.Genesis(1, 3)
-	for name, sizes := range map[string][3]unit.Lots{"ana": {ring, -ring, 1}, "ben": {-ring, ring, 0}, "cy": {0, 0, -1}} {
+	holdings := map[string][3]unit.Lots{"ana": {ring, -ring, 1}, "ben": {-ring, ring, 0}, "cy": {0, 0, -1}}
+	for name, sizes := range holdings {
 		a := genesis.Account{Address: testkit.Address(name)}
 		for m, size := range sizes {
 			if size != 0 {

@@ -165,7 +165,9 @@ func setRiskOptions(g *genesis.Genesis, args []string) {
 		set("insurance_per_day", &m.InsurancePerDay)
 		if tier := strings.Split(option(args, "tier"), ":"); len(tier) == 3 {
 			m.Tiers = []genesis.Tier{{
-				Above: usd(tier[0]), InitialMargin: unit.Decimal(usd(tier[1])), MaintenanceMargin: unit.Decimal(usd(tier[2])),
+				Above:             usd(tier[0]),
+				InitialMargin:     unit.Decimal(usd(tier[1])),
+				MaintenanceMargin: unit.Decimal(usd(tier[2])),
 			}}
 		}
 	}
