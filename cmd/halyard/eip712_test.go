@@ -44,10 +44,9 @@ func TestAnEthereumAccountTradesWithANativeOne(t *testing.T) {
 	})
 	u.fills("alice", 3, 2)
 
-	// Had the replay filled, the last order would come too late.
-	if !received(3, bids) {
-		t.Error("the replay did not reach the book")
-	}
+	// Had the replay filled, the last order would come too late. The validator refuses it
+	// if its book has followed that block by now, and otherwise the book ignores it.
+	_ = received(3, bids)
 	bid.Order.Size = 3000
 	u.await("the owner's order to be received", func() bool { return received(3, testkit.Request(g, owner, owner.Address(), now(), nil, bid)) })
 	for validator := range 4 {

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/admission"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -112,7 +112,7 @@ func TestResendingAfterAFailoverDoesNotSlowAStream(t *testing.T) {
 
 func TestAStreamThatHasHadItsShareOfTheLaneIsNotExcused(t *testing.T) {
 	var s streak
-	if s.count(slices.Repeat([]error{lane.ErrNoRoom}, maxStreak+1)); s.pause() == 0 {
+	if s.count(slices.Repeat([]error{admission.ErrNoRoom}, maxStreak+1)); s.pause() == 0 {
 		t.Error("a funded flood is not slowed")
 	}
 }

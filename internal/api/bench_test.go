@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -48,13 +49,13 @@ func BenchmarkHotValidator(b *testing.B) {
 				unanswered.Done()
 			})
 			b.ResetTimer()
-			began, before := time.Now(), testkit.CPU()
+			began, before := time.Now(), cputime.Used()
 			for i, request := range requests {
 				time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / hotRate)))
 				send(request)
 			}
 			unanswered.Wait()
-			b.ReportMetric(float64((testkit.CPU()-before).Microseconds())/float64(b.N), "cpu-µs/envelope")
+			b.ReportMetric(float64((cputime.Used()-before).Microseconds())/float64(b.N), "cpu-µs/envelope")
 		})
 	}
 	run("unary", func(v *validator, answered func(*pb.SubmitResponse)) func(*pb.SubmitRequest) {
@@ -113,11 +114,11 @@ func BenchmarkFanOut(b *testing.B) {
 			}
 		}()
 	}
-	before := testkit.CPU()
+	before := cputime.Used()
 	for b.Loop() {
 		unread.Add(hotAccounts)
 		h.invent(nil, statements, nil)
 		unread.Wait()
 	}
-	b.ReportMetric(float64((testkit.CPU()-before).Milliseconds())/float64(b.N), "cpu-ms/block")
+	b.ReportMetric(float64((cputime.Used()-before).Milliseconds())/float64(b.N), "cpu-ms/block")
 }

@@ -83,7 +83,7 @@ func connectError(message *pb.Refusal) *connect.Error {
 	switch code, _ := refusal.Parse(message.Code); code {
 	case refusal.UnknownAccount, refusal.UnknownMarket, refusal.NotKept:
 		status = connect.CodeNotFound
-	case refusal.Overloaded, refusal.CatchingUp:
+	case refusal.Overloaded, refusal.PlacementsShed, refusal.CatchingUp:
 		status = connect.CodeUnavailable
 	case refusal.TooLarge:
 		status = connect.CodeResourceExhausted

@@ -39,7 +39,7 @@ func (r renderer) block(record *archive.Record) *pb.Block {
 	header := &record.Header
 	b := &pb.Block{
 		Height: uint64(record.Height), Time: int64(record.Time), Proposer: uint32(record.Proposer),
-		Empty: record.Empty(), BookReset: header.Reset,
+		Empty: record.Empty(), BookReset: header.Reset, CancelOnly: header.CancelOnly,
 		Fills: header.Fills.Count, Withdrawals: header.Withdrawals.Count, Statements: header.Statements.Count,
 		BookOrders: header.Book.Orders, BookDigest: header.Book.Digest,
 	}

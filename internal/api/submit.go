@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/halyard-exchange/halyard/internal/admission"
 	"github.com/halyard-exchange/halyard/internal/gate"
-	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -56,11 +56,14 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 	})
 	group.Go(func() error {
 		var refused streak
+		var patience time.Duration // none for a stream that has never found the validator current
 		for first := range queue {
-			if x.node.CatchingUp() { // the client should move, and send all that is unanswered again
+			if !x.awaitCurrent(ctx, patience) {
+				// The client should move, and send all that is unanswered again.
 				call.stopReading()
 				return gate.ErrCatchingUp
 			}
+			patience = catchUpPatience
 			lot := []submission{first}
 			for more := len(queue); more > 0 && refused.pause() == 0; more-- {
 				lot = append(lot, <-queue)
@@ -80,6 +83,21 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 		return nil
 	})
 	return group.Wait()
+}
+
+// catchUpPatience is how long a stream waits for a validator that has fallen behind. One that was only
+// frozen is current again by then, and must not throw away the cancels that waited in its sockets.
+const catchUpPatience = 2 * time.Second
+
+// awaitCurrent reports whether the validator is current, or becomes so within patience.
+func (x *exchange) awaitCurrent(ctx context.Context, patience time.Duration) bool {
+	const poll = 20 * time.Millisecond
+	for waited := time.Duration(0); x.node.CatchingUp(); waited += poll {
+		if waited >= patience || watch.Sleep(ctx, poll) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // Even a refusal costs CPU. So after maxStreak in a row a stream is answered one
@@ -106,7 +124,7 @@ func (s *streak) count(verdicts []error) {
 	s.last = 0
 	for _, verdict := range verdicts {
 		switch {
-		case verdict == nil:
+		case gate.TookCancels(verdict):
 			*s = streak{excused: max(s.excused-2, 0)}
 		case s.excused < maxResent && excusable(verdict):
 			s.excused++
@@ -118,7 +136,8 @@ func (s *streak) count(verdicts []error) {
 
 func excusable(verdict error) bool {
 	code := refusal.CodeOf(verdict)
-	return code == refusal.Replayed || (code == refusal.Overloaded && !errors.Is(verdict, lane.ErrNoRoom))
+	busy := code == refusal.Overloaded && !errors.Is(verdict, admission.ErrNoRoom)
+	return busy || code == refusal.Replayed
 }
 
 func (s streak) pause() time.Duration {
@@ -174,28 +193,28 @@ func newSubmission(request *pb.SubmitRequest) (submission, error) {
 	return submission{envelopes: request.Envelopes, weight: int64(size + (1+count)*itemOverhead)}, nil
 }
 
-// An admission is the gate's verdicts on one submission, and the height that it judged by.
-type admission struct {
+// A ruling is the gate's verdicts on one submission, and the height that it judged by.
+type ruling struct {
 	verdicts []error
 	height   unit.Height
 }
 
 // answer admits the submissions together.
-func (x *exchange) answer(ctx context.Context, submissions ...submission) []admission {
+func (x *exchange) answer(ctx context.Context, submissions ...submission) []ruling {
 	var all [][]byte
 	for _, s := range submissions {
 		all = append(all, s.envelopes...)
 	}
 	verdicts, height := x.gate.Admit(ctx, all)
-	admissions := make([]admission, len(submissions))
+	rulings := make([]ruling, len(submissions))
 	for i, s := range submissions {
 		n := len(s.envelopes)
-		admissions[i], verdicts = admission{verdicts[:n], height}, verdicts[n:]
+		rulings[i], verdicts = ruling{verdicts[:n], height}, verdicts[n:]
 	}
-	return admissions
+	return rulings
 }
 
-func (a admission) response() *pb.SubmitResponse {
+func (a ruling) response() *pb.SubmitResponse {
 	receipts := make([]*pb.Receipt, len(a.verdicts))
 	for i, verdict := range a.verdicts {
 		receipts[i] = receipt(verdict)

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/collector"
 	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/node"
 )
 
@@ -48,7 +49,7 @@ func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error 
 	defer context.AfterFunc(ctx, func() { logger.Info("stopping") })()
 	err := node.Run(ctx, node.Config{
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey,
-		Settings: home.Settings(), Dir: home.DataDir(), Version: version(), Logger: logger,
+		Settings: home.Settings(), Dir: home.DataDir(), Version: version(), Logger: logger, CPU: cputime.Used,
 	})
 	if err == nil {
 		logger.Info("stopped")

@@ -59,7 +59,7 @@ func (c *caller) settle(candidate candidate) {
 	if !candidate.doubted && code != refusal.BadSignature && code != refusal.BadDeposit {
 		credit++
 	}
-	if !candidate.refused() && c.earned.Load() < maxCredit {
+	if TookCancels(*candidate.verdict) && c.earned.Load() < maxCredit {
 		credit++
 	}
 	c.earned.Add(credit)

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/admission"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -44,7 +45,8 @@ type Node interface {
 	CatchingUp() bool
 	// Admits returns the refusal that Publish would now give, or nil.
 	Admits(*envelope.Envelope) error
-	// Publish puts a verified envelope into the validator's lane.
+	// Publish puts a verified envelope into the validator's lane. If it refuses with
+	// refusal.PlacementsShed, it has taken the envelope's cancels.
 	Publish(*envelope.Envelope) error
 }
 
@@ -89,8 +91,15 @@ func newCandidate(e *envelope.Envelope, state *ledger.State, now unit.Time, verd
 	}
 }
 
-func (c candidate) onlyCancels() bool { return c.cancels == c.Weight() }
-func (c candidate) refused() bool     { return *c.verdict != nil }
+// charges is what the envelope takes from its account's allowance of cancels, and from that of other actions.
+func (c candidate) charges() (cancels, others int) {
+	if c.CancelsOnly {
+		return max(c.cancels, 1), 0
+	}
+	return c.cancels, c.Weight() - c.cancels
+}
+
+func (c candidate) refused() bool { return *c.verdict != nil }
 
 var errForgedDeposit = refusal.Errorf(refusal.BadDeposit, "the custodians have not attested a deposit; send the cancels without it")
 
@@ -112,6 +121,11 @@ func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) 
 	}
 	countVerdicts(verdicts...)
 	return verdicts, height
+}
+
+// TookCancels reports whether an envelope with that verdict had its cancels received, if it has any.
+func TookCancels(verdict error) bool {
+	return verdict == nil || refusal.CodeOf(verdict) == refusal.PlacementsShed
 }
 
 func (g *Gate) admit(from *caller, raws [][]byte, state *ledger.State, height unit.Height) []error {
@@ -157,7 +171,8 @@ func (g *Gate) admit(from *caller, raws [][]byte, state *ledger.State, height un
 // an overloaded validator the check. It changes nothing.
 func (g *Gate) checkRoom(c candidate) error {
 	if allowance, known := g.limiter.accounts.Peek(c.Account); known && !c.late {
-		if err := allowance.check(c, time.Now()); err != nil {
+		var err error
+		if c, err = allowance.fit(c, time.Now()); err != nil {
 			return err
 		}
 	}
@@ -205,11 +220,19 @@ func (g *Gate) publish(c candidate, state *ledger.State) error {
 	if !c.late {
 		allowance = g.limiter.allowance(state, c.Account, now)
 	}
-	if err := allowance.check(c, now); err != nil {
+	c, err := allowance.fit(c, now)
+	if err != nil {
 		return err
 	}
-	if err := g.node.Publish(c.Envelope); err != nil {
+	err = g.node.Publish(c.Envelope)
+	if !TookCancels(err) {
 		return err
+	}
+	if err != nil || c.CancelsOnly {
+		// The envelope is not remembered, so that it can be sent again for the sake of the rest.
+		c.Envelope = c.WithoutPlacements()
+		allowance.spend(c, now)
+		return admission.ErrPlacementsShed
 	}
 	milestone.Admitted.Passed(c.Nonce.Time())
 	allowance.spend(c, now)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -204,13 +205,13 @@ func BenchmarkLinger(b *testing.B) {
 			}
 			var senders sync.WaitGroup
 			b.ResetTimer()
-			began, before := time.Now(), testkit.CPU()
+			began, before := time.Now(), cputime.Used()
 			for i, raw := range raws {
 				time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / perSecond)))
 				senders.Go(func() { equal(b, "the verdict", admit(from, g, raw), "received") })
 			}
 			senders.Wait()
-			b.ReportMetric(float64((testkit.CPU()-before).Microseconds())/float64(b.N), "cpu-µs/envelope")
+			b.ReportMetric(float64((cputime.Used()-before).Microseconds())/float64(b.N), "cpu-µs/envelope")
 		})
 	}
 }

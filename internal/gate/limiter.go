@@ -102,11 +102,23 @@ func (a *allowance) coversKey(c candidate, now time.Time) bool {
 	return len(c.Actions) == 1 && (kind == envelope.GrantKey || kind == envelope.RevokeKey) && a.keys.TokensAt(now) >= 1
 }
 
+// fit returns as much of c as the allowance covers: all of it, or else its cancels.
+func (a *allowance) fit(c candidate, now time.Time) (candidate, error) {
+	err := a.check(c, now)
+	if err == nil || c.OnlyCancels() || !c.HasCancel() {
+		return c, err
+	}
+	c.Envelope = c.WithoutPlacements()
+	return c, a.check(c, now)
+}
+
 func (a *allowance) check(c candidate, now time.Time) error {
 	if a.coversKey(c, now) {
 		return nil
 	}
-	tooManyCancels, tooManyOthers := a.cancels.TokensAt(now) < float64(c.cancels), a.others.TokensAt(now) < float64(c.Weight()-c.cancels)
+	cancels, others := c.charges()
+	tooManyCancels := a.cancels.TokensAt(now) < float64(cancels)
+	tooManyOthers := a.others.TokensAt(now) < float64(others)
 	if c.late && (tooManyCancels || tooManyOthers) {
 		return errLate
 	}
@@ -114,7 +126,7 @@ func (a *allowance) check(c candidate, now time.Time) error {
 		return refusal.Errorf(refusal.RateLimited, "the account's equity allows %v cancels a second; one action can cancel a market, or everything", a.cancels.Limit())
 	}
 	if tooManyOthers {
-		return refusal.Errorf(refusal.RateLimited, "the account's equity allows %v actions a second, in bursts of %d: slow down or deposit more; cancels sent alone still pass",
+		return refusal.Errorf(refusal.RateLimited, "the account's equity allows %v actions a second, in bursts of %d: slow down or deposit more; cancels still pass",
 			a.others.Limit(), a.others.Burst())
 	}
 	return nil
@@ -125,6 +137,7 @@ func (a *allowance) spend(c candidate, now time.Time) {
 		a.keys.AllowN(now, 1)
 		return
 	}
-	a.cancels.AllowN(now, c.cancels)
-	a.others.AllowN(now, c.Weight()-c.cancels)
+	cancels, others := c.charges()
+	a.cancels.AllowN(now, cancels)
+	a.others.AllowN(now, others)
 }

@@ -72,7 +72,7 @@ func (v *verifier) enlist(candidates []candidate) (joined []*pool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, c := range candidates {
-		if v.waiting >= 2*v.limit || (v.waiting >= v.limit && !c.onlyCancels()) {
+		if v.waiting >= 2*v.limit || (v.waiting >= v.limit && !c.HasCancel()) {
 			*c.verdict = errUnverified
 			continue
 		}

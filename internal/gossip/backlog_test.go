@@ -39,6 +39,7 @@ func stepped(n int) []*Gossip {
 	for i := range unit.Validator(n) {
 		link := direct{self: i, nodes: nodes}
 		nodes[i] = New(Config{Genesis: lanetest.Genesis(keys), Self: i, Key: keys[i], Orders: link, Control: link})
+		nodes[i].Committed(0, ampleLedger(n))
 	}
 	return nodes
 }
@@ -63,14 +64,14 @@ func TestCutsStayLevelWhileVerificationFallsBehind(t *testing.T) {
 		}
 		from, cuts := make(block.Cut, len(nodes)), []block.Cut{}
 		for _, proposer := range nodes {
-			if waited := proposer.now() - proposer.inbox.queues[(proposer.cfg.Self+1)%4].since[0]; waited <= lane.LevelTolerance {
+			if waited := proposer.now() - proposer.inbox.queues[(proposer.cfg.Self+1)%4].deliveries[0].received; waited <= lane.LevelTolerance {
 				t.Fatalf("verification is only %v behind", waited.Duration())
 			}
-			cuts = append(cuts, proposer.Choose(from, lane.MaxBlockWork))
+			cuts = append(cuts, proposer.Choose(from, nil, lane.MaxBlockWork))
 		}
 		for _, witness := range nodes {
 			for proposer, cut := range cuts {
-				if err := witness.Judge(from, cut); err != nil {
+				if err := witness.Judge(from, cut, nil); err != nil {
 					t.Errorf("validator %d, of %d's cut: %v", witness.cfg.Self, proposer, err)
 				}
 			}

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
-	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -46,15 +46,15 @@ func BenchmarkBlock(b *testing.B) {
 	for _, c := range []struct{ validators, rate int }{{13, 6_000}, {4, 120_000}} {
 		b.Run(fmt.Sprintf("validators=%d/rate=%d", c.validators, c.rate), func(b *testing.B) {
 			net := newNetwork(b, c.validators, atDefaults)
-			cpu := testkit.CPU()
+			cpu := cputime.Used()
 			for b.Loop() {
 				net.offer(envelopes, c.rate)
-				net.commit(0, net.nodes[0].Choose(net.cut(), lane.MaxBlockWork))
+				net.commit(0, net.nodes[0].Choose(net.cut(), nil, lane.MaxBlockWork))
 				for i := range net.nodes {
 					net.follow(i)
 				}
 			}
-			b.ReportMetric(float64(testkit.CPU()-cpu)/float64(b.Elapsed())/float64(c.validators), "cores/validator")
+			b.ReportMetric(float64(cputime.Used()-cpu)/float64(b.Elapsed())/float64(c.validators), "cores/validator")
 			s := net.nodes[1].Stats()
 			b.ReportMetric(float64(s.ReceivedBytes)/float64(s.ReceivedBytes-s.DuplicateBytes), "copies")
 		})
@@ -67,7 +67,7 @@ func BenchmarkDelayed(b *testing.B) {
 	net.orders.Relays[3].Delay(3 * time.Second)
 	for b.Loop() {
 		net.offer(envelopes, 6_000)
-		net.commit(0, net.nodes[0].Choose(net.cut(), lane.MaxBlockWork))
+		net.commit(0, net.nodes[0].Choose(net.cut(), nil, lane.MaxBlockWork))
 		net.follow(0, 1, 2)
 	}
 	net.follow(3)
@@ -82,7 +82,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	net.orders.Relays[3].Blackhole(true)
 	for b.Loop() {
 		net.offer(envelopes, 120_000)
-		net.commit(0, net.nodes[0].Choose(net.cut(), lane.MaxBlockWork))
+		net.commit(0, net.nodes[0].Choose(net.cut(), nil, lane.MaxBlockWork))
 		net.follow(0, 1, 2)
 	}
 	net.orders.Relays[3].Blackhole(false)

@@ -41,7 +41,7 @@ func TestSingleValidator(t *testing.T) {
 	node.Report([]unit.Ticks{5, 6})
 	cut := net.choose(0, net.publish(0)...)
 	span, err := node.Read(t.Context(), net.cut(), cut, 0)
-	if err = errors.Join(err, node.Judge(net.cut(), cut)); err != nil || !slices.Equal(span.Reports[0].Prices, []unit.Ticks{5, 6}) {
+	if err = errors.Join(err, node.Judge(net.cut(), cut, nil)); err != nil || !slices.Equal(span.Reports[0].Prices, []unit.Ticks{5, 6}) {
 		t.Fatalf("%v, %v", span, err)
 	}
 }
@@ -160,7 +160,7 @@ func TestForkedLaneFollowsTheCommittedCut(t *testing.T) {
 	}
 	cut := net.choose(0, 10, 11, 12)
 	net.read(1, net.cut(), cut, 0)
-	if err := net.nodes[1].Judge(net.cut(), cut); err != nil {
+	if err := net.nodes[1].Judge(net.cut(), cut, nil); err != nil {
 		t.Errorf("a witness on the other branch refused: %v", err)
 	}
 	net.commit(0, cut)
@@ -279,7 +279,7 @@ func TestFalseAdvertsDoNotStopRepair(t *testing.T) {
 	net.hand(net.liar(3).Next(1, lanetest.Orders(1, 1)), 0)
 	meshtest.Eventually(t, "validator 1 has the batch", func() bool {
 		net.nodes[1].onAdvert(2, boast)
-		return net.nodes[1].Choose(net.cut(), lane.MaxBlockWork)[3].Number == 1
+		return net.nodes[1].Choose(net.cut(), nil, lane.MaxBlockWork)[3].Number == 1
 	})
 }
 
@@ -301,7 +301,7 @@ func TestManyBoastersDoNotStopRepair(t *testing.T) {
 			for liar := firstLiar; liar < n; liar++ {
 				net.nodes[victim].onAdvert(unit.Validator(liar), boast)
 			}
-			return net.nodes[victim].Choose(net.cut(), lane.MaxBlockWork)[origin] == source.Tip
+			return net.nodes[victim].Choose(net.cut(), nil, lane.MaxBlockWork)[origin] == source.Tip
 		})
 	}
 }
@@ -321,45 +321,26 @@ func TestUnaskedAnswersDoNotSlowRepair(t *testing.T) {
 	}
 }
 
-// A batch sealed after a block's cut was not left behind by it, however long the votes took.
-func TestSlowVotesAreNotOverload(t *testing.T) {
-	t.Parallel()
-	roomAfterBlocksCut := func(sinceTheBatch time.Duration) (taken int) {
-		net := newNetwork(t, 2, nil)
-		origin, flood, sealed := net.nodes[0], lanetest.Orders(1, envelope.MaxActions), time.Now()
-		if err := origin.Publish(flood); err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(2 * time.Second)
-		for height := range unit.Height(4) {
-			origin.Committed(height+1, block.Cut{{}, {Incarnation: 1, Number: uint64(height + 1)}}, unit.TimeOf(sealed.Add(sinceTheBatch)))
-		}
-		for origin.Publish(flood) == nil {
-			taken++
-		}
-		return taken
-	}
-	if slowVotes, overload := roomAfterBlocksCut(0), roomAfterBlocksCut(time.Minute); slowVotes < 10*overload {
-		t.Errorf("room for %d envelopes after slow votes, and %d after real overload", slowVotes, overload)
-	}
-}
-
 func TestOverloadShedsOrdersAndRecovers(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t, 2, nil)
-	origin, flood := net.nodes[0], lanetest.Orders(1, envelope.MaxActions)
+	net.ledger.budget = lanetest.Budget(2, 20_000)
+	net.commit(0, net.cut())
+	origin := net.nodes[0]
 	var err error
 	taken := 0
 	for ; err == nil; taken++ {
-		err = origin.Publish(flood)
+		net.nonce += envelope.MaxActions
+		err = origin.Publish(lanetest.Orders(net.nonce, envelope.MaxActions))
 	}
-	if refusal.CodeOf(err) != refusal.Overloaded || origin.Publish(lanetest.Cancels(2, 1)) != nil {
+	net.nonce += envelope.MaxActions
+	if refusal.CodeOf(err) != refusal.Overloaded || origin.Publish(lanetest.Cancels(net.nonce, 1)) != nil {
 		t.Fatalf("orders got %v, and cancels should still be taken", err)
 	}
 	meshtest.Eventually(t, "everything taken is committed", func() bool {
-		net.commit(1, net.nodes[1].Choose(net.cut(), lane.MaxBlockWork))
+		net.commit(1, net.nodes[1].Choose(net.cut(), nil, lane.MaxBlockWork))
 		net.follow(0, 1)
-		return origin.Stats().Backlog == 0
+		return origin.Stats().Backlog == 0 && len(slices.Concat(net.spans...)) >= taken
 	})
 	if got := len(slices.Concat(net.spans...)); got != taken { // one refused, one cancel
 		t.Errorf("%d envelopes were committed of the %d taken", got, taken)
@@ -426,7 +407,7 @@ func FuzzMessages(f *testing.F) {
 		g.Forgotten(1)
 		cut := block.Cut(wire.List[block.Tip](wire.NewReader(msg), 3))
 		_, _ = g.Read(ended, net.cuts[0], cut, unit.Validator(len(msg)))
-		_ = g.Judge(net.cuts[0], cut)
+		_ = g.Judge(net.cuts[0], cut, nil)
 		g.Spread(net.cuts[0], cut)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/budget"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
@@ -25,7 +26,24 @@ type network struct {
 	cuts            []block.Cut // committed, by height
 	spans           [][]unit.ID // as each block's proposer read them
 	nonce           unit.ID
+	ledger          fakeLedger
 }
+
+// fakeLedger is a committed state in which only the cut moves.
+type fakeLedger struct {
+	cut    block.Cut
+	budget budget.Budget
+}
+
+func ampleLedger(validators int) fakeLedger {
+	return fakeLedger{cut: make(block.Cut, validators), budget: lanetest.Budget(validators, lane.MaxBlockWork)}
+}
+
+func (l fakeLedger) at(cut block.Cut) fakeLedger { return fakeLedger{cut: cut, budget: l.budget} }
+func (l fakeLedger) Cut() block.Cut              { return l.cut }
+func (l fakeLedger) Time() unit.Time             { return unit.TimeOf(time.Now()) }
+func (l fakeLedger) Budget() budget.Budget       { return l.budget }
+func (l fakeLedger) CancelOnly() bool            { return false }
 
 type node struct {
 	*Gossip
@@ -38,6 +56,7 @@ func newNetwork(tb testing.TB, n int, configure func(*Config)) *network {
 		tb: tb, orders: meshtest.New(tb, n), control: meshtest.New(tb, n), configure: configure,
 		nodes: make([]*node, n), cuts: []block.Cut{make(block.Cut, n)}, spans: make([][]unit.ID, 1),
 	}
+	net.ledger = ampleLedger(n)
 	net.genesis = lanetest.Genesis(net.orders.Keys)
 	for i := range n {
 		net.start(i)
@@ -63,7 +82,7 @@ func (net *network) start(i int) {
 		net.configure(&cfg)
 	}
 	g := New(cfg)
-	g.Committed(net.height(), net.cut(), unit.TimeOf(time.Now()))
+	g.Committed(net.height(), net.ledger.at(net.cut()))
 	cfg.Orders.Start()
 	cfg.Control.Start()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -108,7 +127,7 @@ func (net *network) read(i int, from, to block.Cut, source int) []unit.ID {
 func (net *network) choose(proposer int, want ...unit.ID) (cut block.Cut) {
 	net.tb.Helper()
 	meshtest.Eventually(net.tb, "the proposer holds what was sent", func() bool {
-		cut = net.nodes[proposer].Choose(net.cut(), lane.MaxBlockWork)
+		cut = net.nodes[proposer].Choose(net.cut(), nil, lane.MaxBlockWork)
 		return slices.Equal(slices.Sorted(slices.Values(net.read(proposer, net.cut(), cut, proposer))), want)
 	})
 	return cut
@@ -118,7 +137,7 @@ func (net *network) commit(proposer int, cut block.Cut) {
 	net.spans = append(net.spans, net.read(proposer, net.cut(), cut, proposer))
 	net.cuts = append(net.cuts, cut)
 	for _, node := range net.nodes {
-		node.Committed(net.height(), cut, unit.TimeOf(time.Now()))
+		node.Committed(net.height(), net.ledger.at(cut))
 	}
 }
 

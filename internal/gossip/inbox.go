@@ -12,10 +12,11 @@ const maxInboxWork lane.Work = 1 << 16
 // A delivery is a batch that awaits its verdict, or else the end of an answer,
 // which must not overtake the batches before it.
 type delivery struct {
-	from    unit.Validator
-	route   lane.Route
-	checked lane.Checked
-	served  *served
+	from     unit.Validator
+	route    lane.Route
+	checked  lane.Checked
+	served   *served
+	received unit.Time
 
 	duplicate bool      // Another sender's copy is in the store, or is being verified in this round.
 	original  *delivery // that copy, in the second case
@@ -53,7 +54,6 @@ type inbox struct {
 type queue struct {
 	deliveries []*delivery
 	work       lane.Work
-	since      []unit.Time // when each delivery came that is queued or being verified
 }
 
 func newInbox(peers int) inbox {
@@ -66,7 +66,8 @@ func (in *inbox) put(d *delivery, now unit.Time) bool {
 	if q.work >= maxInboxWork {
 		return false
 	}
-	q.deliveries, q.since = append(q.deliveries, d), append(q.since, now)
+	d.received = now
+	q.deliveries = append(q.deliveries, d)
 	q.work += d.work()
 	in.work += d.work()
 	if d.served == nil {
@@ -75,10 +76,8 @@ func (in *inbox) put(d *delivery, now unit.Time) bool {
 	return true
 }
 
-// done follows the verdict on a delivery that was taken, in the order taken.
+// done follows the verdict on a delivery that was taken.
 func (in *inbox) done(d *delivery) {
-	q := &in.queues[d.from]
-	q.since = q.since[1:]
 	if d.served == nil {
 		delete(in.pending, copyID{d.from, d.checked.Hash})
 	}

@@ -74,10 +74,10 @@ func TestAWitnessSendsAProposerWhatItsCutLeftOut(t *testing.T) {
 
 		from, cut := make(block.Cut, 7), make(block.Cut, 7)
 		cut[proposer] = fresh.Tip()
-		if err := g.Judge(from, cut); !errors.Is(err, ErrNotLevel) {
+		if err := g.Judge(from, cut, nil); !errors.Is(err, ErrNotLevel) {
 			t.Fatal(err)
 		}
-		g.Remind(proposer, from, cut)
+		g.Remind(proposer, from, cut, nil)
 		want := []message{{proposer, mesh.KindRelay, recent.Raw}, {proposer, mesh.KindRelay, secret.Raw}}
 		if !reflect.DeepEqual(network.sent, want) {
 			t.Errorf("sent %v", network.sent)
@@ -90,7 +90,7 @@ func TestAProposerProvesTheForksThatItsCutMayLeaveOut(t *testing.T) {
 	proposer.receive(originOf(3).Next(1))
 	proposer.receive(originOf(3).Next(2))
 	network.sent = nil // The witness was down when the fork was found.
-	proposer.Fallback(make(block.Cut, 4), lane.MaxBlockWork)
+	proposer.Fallback(make(block.Cut, 4), nil, lane.MaxBlockWork)
 
 	witness, _ := recorded(4)
 	var lies []conduct.Lie

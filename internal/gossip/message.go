@@ -16,17 +16,15 @@ type advert struct {
 	oldest unit.Height // the first block whose batches it keeps
 	book   unit.Height
 	heads  []place // by lane
-
-	strained bool
 }
 
 func (a *advert) Append(b []byte) []byte {
-	return wire.AppendBool(wire.AppendList(wire.AppendUint(wire.AppendUint(b, a.oldest), a.book), a.heads), a.strained)
+	return wire.AppendList(wire.AppendUint(wire.AppendUint(b, a.oldest), a.book), a.heads)
 }
 
 func (a *advert) Read(r *wire.Reader) {
 	a.oldest, a.book = wire.Uint[unit.Height](r), wire.Uint[unit.Height](r)
-	a.heads, a.strained = wire.List[place](r, genesis.MaxValidators), r.Bool()
+	a.heads = wire.List[place](r, genesis.MaxValidators)
 }
 
 // reaches reports whether the advert claims origin's lane as far as tip.

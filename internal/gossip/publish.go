@@ -10,34 +10,55 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Publish puts a verified envelope into this validator's lane. If its backlog is
-// too long, it refuses with refusal.Overloaded; envelopes that only cancel are the last to be.
+// Publish offers a verified envelope to this validator's lane. Package admission says what may become of it.
 func (g *Gossip) Publish(e *envelope.Envelope) (err error) {
-	g.write(func(now unit.Time) { err = g.writer.Add(e, now) })
+	g.write(func(now unit.Time) { err = g.queue.Offer(e, now) })
 	return err
 }
 
-// Admits returns the refusal that Publish would now give e, or nil.
+// Admits returns the refusal that Publish would now give e, or nil if it would take some of e.
 func (g *Gossip) Admits(e *envelope.Envelope) error {
 	g.writerMu.Lock()
 	defer g.writerMu.Unlock()
-	return g.writer.Admits(e, unit.TimeOf(time.Now()))
+	return g.queue.Check(e, unit.TimeOf(time.Now()))
 }
 
-// Report signs index prices, by market, into the next batch.
+// Report signs index prices, by market, into the next batch, together with this validator's load.
 func (g *Gossip) Report(prices []unit.Ticks) {
-	g.write(func(now unit.Time) { g.writer.Report(prices, now) })
+	g.write(func(now unit.Time) {
+		g.load = g.queue.Load(now)
+		g.load.Capacity = g.capacity.measure(g.cfg.CPU, now)
+		g.writer.Report(prices, g.load, now)
+		if short := g.load.Demand > g.terms.Rate; (short || g.load.BackedUp || g.terms.CancelOnly) && g.shortLog.Allow() {
+			g.cfg.Logger.Info("this lane is short of room",
+				"rate", g.terms.Rate, "demand", g.load.Demand, "cancel_demand", g.load.CancelDemand,
+				"backed_up", g.load.BackedUp, "cancel_only", g.terms.CancelOnly, "backlog", g.writer.Backlog(),
+				"can_verify", g.capacity.verifying.Capacity(now), "can_match", g.capacity.matching.Capacity(now),
+				"can_compute", g.capacity.machine.Capacity(now))
+		}
+	})
 }
 
-// write wakes the sealer only when change begins a batch or fills one.
+// write makes a change, and then moves into the next batch all that the queue will let go.
+// It wakes the sealer only when that begins a batch or fills one.
 func (g *Gossip) write(change func(now unit.Time)) {
 	g.writerMu.Lock()
 	defer g.writerMu.Unlock()
+	now := unit.TimeOf(time.Now())
 	begun, _ := g.writer.Waiting()
-	change(unit.TimeOf(time.Now()))
+	change(now)
+	for e := g.queue.Next(g.writer.Room(), now); e != nil; e = g.queue.Next(g.writer.Room(), now) {
+		g.writer.Add(e)
+	}
 	if some, full := g.writer.Waiting(); full || some != begun {
 		g.sealWake.raise()
 	}
+}
+
+// updateTerms must follow every change to the terms, or to the lane's uncommitted batches.
+func (g *Gossip) updateTerms() {
+	g.terms.Pending = g.writer.Pending()
+	g.queue.SetTerms(g.terms)
 }
 
 // sealLoop seals one interval after a batch's first envelope, so that a quiet
@@ -70,8 +91,13 @@ func (g *Gossip) seal(flush bool) {
 	var batches []lane.Checked
 	g.writerMu.Lock()
 	for some, full := g.writer.Waiting(); full || (some && flush); some, full = g.writer.Waiting() {
-		batches = append(batches, g.writer.Seal(unit.TimeOf(time.Now())))
+		now := unit.TimeOf(time.Now())
+		batch := g.writer.Seal(now)
+		g.queue.Sealed(batch, now)
+		g.capacity.work += batch.Work()
+		batches = append(batches, batch)
 	}
+	g.updateTerms()
 	g.writerMu.Unlock()
 
 	for _, b := range batches {

@@ -62,21 +62,21 @@ func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.B
 // Remind sends a proposer the batches for which Judge refused its cut, so that
 // its next cut can hold them. Pulling is not enough: a liar may have given them
 // to this validator alone, while other liars keep the proposer's pulls busy.
-func (g *Gossip) Remind(proposer unit.Validator, from, to block.Cut) {
+func (g *Gossip) Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits) {
 	if proposer == g.cfg.Self || !g.canServe(proposer) {
 		return
 	}
-	for _, b := range g.answer(proposer, g.toRemindOf(from, to)) {
+	for _, b := range g.answer(proposer, g.toRemindOf(from, to, credits)) {
 		g.cfg.Orders.Send(int(proposer), mesh.KindRelay, b.Raw)
 	}
 }
 
 // toRemindOf picks this validator's share of what a cut left out.
-func (g *Gossip) toRemindOf(from, to block.Cut) []lane.Want {
+func (g *Gossip) toRemindOf(from, to block.Cut, credits lane.Credits) []lane.Want {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	validators := g.cfg.Genesis.Validators
-	omissions, _ := g.store.Omissions(from, to, remindAfter)
+	omissions, _ := g.store.Omissions(from, to, credits, remindAfter)
 	var omitted int64
 	var wants []lane.Want
 	for _, o := range omissions {

@@ -93,6 +93,12 @@ func (e exporter) traffic(t Traffic) {
 	e.send(prometheus.CounterValue, "peer_received_bytes_total", "Bytes received from other validators.", float64(t.ReceivedBytes))
 	e.send(prometheus.CounterValue, "gossip_pulls_total", "Requests for gossip that did not arrive unasked.", float64(t.Pulls))
 	e.gauge("gossip_backlog", "Work in this validator's lane that no block has taken yet.", float64(t.Backlog))
+	e.gauge("work_budget", "The work a second that all lanes together may carry.", float64(t.Budget))
+	e.gauge("work_lane_rate", "This validator's lane's part of that budget.", float64(t.LaneRate))
+	e.gauge("work_demand", "The work a second that traders offer this validator.", float64(t.Demand))
+	e.gauge("work_capacity", "The work a second that this validator could verify and match.", float64(t.Capacity))
+	e.gauge("cancels_backed_up", "1 if cancels of open orders wait for room in this validator's lane.", oneIf(t.CancelsBackedUp))
+	e.gauge("cancel_only", "1 if the newest block is cancel-only.", oneIf(t.CancelOnly))
 	e.gauge("gossip_retained_bytes", "Gossip kept for validators that trail.", float64(t.RetainedBytes))
 	e.gauge("api_connections", "Open connections to the public API.", float64(t.APIConnections))
 }

@@ -92,6 +92,16 @@ type Traffic struct {
 	Backlog        int    `json:"backlog"`
 	RetainedBytes  int    `json:"retained_bytes"`
 	APIConnections int    `json:"api_connections"`
+
+	// These are in work a second: the network's budget, this lane's part of it,
+	// what traders offer this lane, and what this validator could carry.
+	Budget   int `json:"budget"`
+	LaneRate int `json:"lane_rate"`
+	Demand   int `json:"demand"`
+	Capacity int `json:"capacity"`
+
+	CancelsBackedUp bool `json:"cancels_backed_up"`
+	CancelOnly      bool `json:"cancel_only"`
 }
 
 // bookLag is how many blocks the book trails the ledger.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
@@ -144,7 +145,7 @@ func (p *peak) play(b *testing.B, indexed bool) {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	began := testkit.CPU()
+	began := cputime.Used()
 	for b.Loop() {
 		for range peakBlocks {
 			if p.publish(b, a); indexed {
@@ -155,7 +156,7 @@ func (p *peak) play(b *testing.B, indexed bool) {
 		}
 	}
 	seconds, stored := float64(b.N), x.db.Metrics()
-	b.ReportMetric((testkit.CPU()-began).Seconds()/seconds, "cores")
+	b.ReportMetric((cputime.Used()-began).Seconds()/seconds, "cores")
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/seconds/1e6, "MB-allocated/s")
 	if indexed {

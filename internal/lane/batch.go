@@ -22,11 +22,9 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// Work measures what batches cost to verify, match and hold: one for each
-// action, and one for each bytesPerWork bytes, which is about one signature.
+// Work is counted in batches as one for each action, and one for each BytesPerWork bytes.
 // An EIP-712 request counts as envelope.RequestWeight more actions than it has.
-// The design peak is 170,000 to 240,000 a second.
-type Work int
+type Work = unit.Work
 
 // All validators must agree on these.
 const (
@@ -35,10 +33,10 @@ const (
 
 	emptyBatchWork Work = 8
 
-	bytesPerWork = 128
+	BytesPerWork = 128
 )
 
-func workOf(actions, bytes int) Work { return emptyBatchWork + Work(actions+bytes/bytesPerWork) }
+func workOf(actions, bytes int) Work { return emptyBatchWork + Work(actions+bytes/BytesPerWork) }
 
 // Header places a batch in its lane.
 type Header struct {
@@ -165,7 +163,7 @@ func hashOf(digest unit.Hash, sig signature.Signature) unit.Hash {
 // Upper bounds on the encoded parts of a batch.
 const (
 	maxFrameBytes  = 160 // header, counts and signature
-	maxLengthBytes = 3   // of one envelope
+	maxLengthBytes = 4   // of one envelope, with its flag
 	maxPriceBytes  = 10
 )
 
@@ -187,7 +185,7 @@ func (c *Contents) append(b []byte) []byte {
 		b = c.Report.Append(b)
 	}
 	for _, e := range c.Envelopes {
-		b = wire.AppendBytes(b, e.Raw)
+		b = wire.AppendBytes(wire.AppendBool(b, e.CancelsOnly), e.Raw)
 	}
 	return b
 }
@@ -206,10 +204,12 @@ func (b *Batch) decode() *Contents {
 	decoder, actions := envelope.NewDecoder(count, min(b.actions, len(b.contents))), 0
 	c.Envelopes = slices.Grow(c.Envelopes, count)
 	for len(r.Rest()) > 0 && actions < b.actions {
+		cancelsOnly := r.Bool()
 		e, err := decoder.Decode(r.Bytes(envelope.MaxBytes))
 		if err != nil {
 			return nil
 		}
+		e.CancelsOnly = cancelsOnly
 		c.Envelopes = append(c.Envelopes, e)
 		actions += e.Weight()
 	}
@@ -223,6 +223,7 @@ func (b *Batch) decode() *Contents {
 func countEnvelopes(encoded []byte, limit int) (count int) {
 	limit = min(limit, len(encoded)/len(signature.Signature{}))
 	for r := wire.NewReader(encoded); len(r.Rest()) > 0 && count < limit; count++ {
+		r.Bool()
 		r.Bytes(envelope.MaxBytes)
 	}
 	return count

@@ -12,7 +12,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -106,58 +105,25 @@ func FuzzBatch(f *testing.F) {
 func TestWriterSealsWhatOthersAccept(t *testing.T) {
 	w := newWorld(t, 4)
 	writer := lane.NewWriter(w.genesis, 0, w.origins[0].Key, 0)
+	writer.Committed(block.Tip{}, lane.MaxBlockWork)
 	var want []unit.ID
 	for i := range unit.ID(150) {
-		if err := writer.Add(lanetest.Orders(i, 1+int(i)%envelope.MaxActions), 0); err != nil {
-			t.Fatal(err)
-		}
+		writer.Add(lanetest.Orders(i, 1+int(i)%envelope.MaxActions))
 		want = append(want, i)
 	}
-	writer.Report([]unit.Ticks{7}, 0)
+	writer.Report([]unit.Ticks{7}, block.Load{}, 0)
 	now := 100 * unit.Second
 	for some := true; some; some, _ = writer.Waiting() {
 		now -= unit.Second // the clock is running backwards
 		w.add(now, writer.Seal(now).Batch)
 	}
-	cut := w.store.Choose(w.cut, lane.MaxBlockWork)
+	cut := w.store.Choose(w.cut, nil, lane.MaxBlockWork)
 	span := w.mustRead(cut)
 	if cut[0].Number < 4 || !slices.Equal(lanetest.Nonces(span), want) || span.Reports[0].Prices[0] != 7 {
 		t.Errorf("%d batches carried %v and %v", cut[0].Number, lanetest.Nonces(span), span.Reports)
 	}
-	if writer.Committed(cut[0]); writer.Backlog() != 0 {
+	if writer.Committed(cut[0], lane.MaxBlockWork); writer.Backlog() != 0 {
 		t.Errorf("backlog of %d with everything committed", writer.Backlog())
-	}
-}
-
-func TestWriterShedsOrdersBeforeCancels(t *testing.T) {
-	w := newWorld(t, 60)
-	writer := lane.NewWriter(w.genesis, 0, w.origins[0].Key, 0)
-	fill := func(e *envelope.Envelope, now unit.Time) (taken int) {
-		for ; taken < 1e5; taken++ {
-			if err := writer.Add(from(taken, e), now); err != nil {
-				if refusal.CodeOf(err) != refusal.Overloaded {
-					t.Fatal(err)
-				}
-				return taken
-			}
-		}
-		t.Fatal("the backlog has no bound")
-		return
-	}
-	orders, cancels := lanetest.Orders(1, 100), lanetest.Cancels(1, 100)
-	if o, c := fill(orders, 0), fill(cancels, 0); o < 1000 || c < 500 {
-		t.Errorf("took %d envelopes of orders, and then %d of cancels", o, c)
-	}
-	var tips []block.Tip
-	for some := true; some; some, _ = writer.Waiting() {
-		tips = append(tips, writer.Seal(0).Tip())
-	}
-	writer.Committed(tips[len(tips)/2])
-	if writer.Add(orders, 6*unit.Second) == nil || writer.Add(cancels, 6*unit.Second) != nil {
-		t.Error("a lane that has waited six seconds should take cancels alone")
-	}
-	if err := writer.Add(orders, unit.Second); err != nil {
-		t.Errorf("with half the backlog committed: %v", err)
 	}
 }
 
@@ -170,7 +136,7 @@ func TestWriterLeavesAnIncarnationThatCannotCommit(t *testing.T) {
 		writer := lane.NewWriter(w.genesis, 0, w.origins[0].Key, unit.Second)
 		writer.Seal(0)
 		writer.Seal(0)
-		writer.Committed(committed)
+		writer.Committed(committed, lane.MaxBlockWork)
 		if b := writer.Seal(0); b.Number != 1 || b.Incarnation <= committed.Incarnation {
 			t.Errorf("%s: went on with %+v", name, b.Header)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/budget"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -43,7 +44,7 @@ func (w *world) hearForks(proposer *world) {
 
 // remind sends the proposer what its cut left out.
 func (w *world) remind(proposer *world, cut block.Cut, now unit.Time) {
-	omissions, _ := w.store.Omissions(w.cut, cut, lane.LevelTolerance)
+	omissions, _ := w.store.Omissions(w.cut, cut, nil, lane.LevelTolerance)
 	for _, o := range omissions {
 		proposer.give(now, slices.Collect(w.store.Find(o.Want))...)
 	}
@@ -94,15 +95,15 @@ func TestWitnessesExcuseAForkedLaneForAsLongAsAProposerDefersIt(t *testing.T) {
 	}
 	proposer.add(0, twin.Next(2))
 	for height := range 100 { // However long the chain stalls, neither forgets.
-		cut := proposer.store.Fallback(proposer.cut, lane.MaxBlockWork)
+		cut := proposer.store.Fallback(proposer.cut, nil, lane.MaxBlockWork)
 		if cut[0].Number != 0 {
 			t.Fatalf("at height %d the forked lane is read", height)
 		}
-		if height == 0 && witness.store.Judge(witness.cut, cut) == nil {
+		if height == 0 && witness.store.Judge(witness.cut, cut, nil) == nil {
 			t.Fatal("the lane is excused with no proof")
 		}
 		witness.hearForks(proposer)
-		if err := witness.store.Judge(witness.cut, cut); err != nil {
+		if err := witness.store.Judge(witness.cut, cut, nil); err != nil {
 			t.Fatalf("at height %d: %v", height, err)
 		}
 		witness.commit(witness.cut, 0)
@@ -111,15 +112,15 @@ func TestWitnessesExcuseAForkedLaneForAsLongAsAProposerDefersIt(t *testing.T) {
 
 	// One block picks a branch. The lane is then read and protected like any other.
 	proof := proposer.store.Forks()[0]
-	cut := proposer.store.Choose(proposer.cut, lane.MaxBlockWork)
+	cut := proposer.store.Choose(proposer.cut, nil, lane.MaxBlockWork)
 	for _, w := range []*world{witness, proposer} {
 		w.commit(cut, 0)
 		w.store.NoteFork(&proof)
 		w.add(20*unit.Second, w.origins[0].Next(3, lanetest.Cancels(3, 1)))
 		w.add(30*unit.Second, w.origins[1].Next(3, order(4)))
 	}
-	proposer.expect(proposer.store.Fallback(cut, lane.MaxBlockWork), 3, 4)
-	if err := witness.store.Judge(cut, block.Cut{cut[0], witness.origins[1].Tip, {}, {}}); !errors.Is(err, lane.ErrNotLevel) {
+	proposer.expect(proposer.store.Fallback(cut, nil, lane.MaxBlockWork), 3, 4)
+	if err := witness.store.Judge(cut, block.Cut{cut[0], witness.origins[1].Tip, {}, {}}, nil); !errors.Is(err, lane.ErrNotLevel) {
 		t.Errorf("an old proof still excuses the lane: %v", err)
 	}
 }
@@ -130,9 +131,9 @@ func TestABatchThatCameBeforeItsParentIsNotOld(t *testing.T) {
 	first, second := proposer.origins[0].Next(0), proposer.origins[0].Next(0)
 	witness.give(0, second)
 	proposer.give(10*unit.Second, first)
-	cut := proposer.store.Choose(proposer.cut, lane.MaxBlockWork)
+	cut := proposer.store.Choose(proposer.cut, nil, lane.MaxBlockWork)
 	witness.fetch(cut, proposer, 10*unit.Second)
-	if err := witness.store.Judge(witness.cut, cut); err != nil {
+	if err := witness.store.Judge(witness.cut, cut, nil); err != nil {
 		t.Error(err)
 	}
 }
@@ -145,7 +146,7 @@ func TestCutsThatNameLitterCannotGrowALaneOrEvictWhatWasSigned(t *testing.T) {
 	rival := liar.origins[0]
 	witness.give(0, rival.Next(1)) // so that the signed cut is not on the witness's own branch
 	liar.give(0, signed...)
-	if !witness.fetch(liar.store.Fallback(liar.cut, lane.MaxBlockWork), liar, 0) {
+	if !witness.fetch(liar.store.Fallback(liar.cut, nil, lane.MaxBlockWork), liar, 0) {
 		t.Fatal("the first cut cannot be read")
 	}
 	for request := range unit.Time(8) {
@@ -195,10 +196,10 @@ func TestTheFallbackIsLevelInWhateverOrderABacklogCame(t *testing.T) {
 	witness.give(0, far...)
 	proposer.give(10*unit.Second, far...)
 	witness.give(10*unit.Second, near...)
-	if witness.store.Judge(witness.cut, proposer.store.Choose(proposer.cut, 2*lane.MaxBatchWork)) == nil {
+	if witness.store.Judge(witness.cut, proposer.store.Choose(proposer.cut, nil, 2*lane.MaxBatchWork), nil) == nil {
 		t.Fatal("a small cut is level, so this tests nothing")
 	}
-	if err := witness.store.Judge(witness.cut, proposer.store.Fallback(proposer.cut, lane.MaxBlockWork)); err != nil {
+	if err := witness.store.Judge(witness.cut, proposer.store.Fallback(proposer.cut, nil, lane.MaxBlockWork), nil); err != nil {
 		t.Error(err)
 	}
 }
@@ -285,6 +286,7 @@ func TestNoLaneBlocksAnHonestProposersFallback(t *testing.T) {
 
 // propose tries the proposer's cut and then its fallback, and returns the first that every witness signs.
 func propose(proposer *world, witnesses []*world, now unit.Time) (block.Cut, error) {
+	credits := budget.New(len(proposer.cut)).Credits()
 	try := func(cut block.Cut) (refusals error) {
 		for _, w := range witnesses {
 			w.hearForks(proposer)
@@ -292,16 +294,16 @@ func propose(proposer *world, witnesses []*world, now unit.Time) (block.Cut, err
 				refusals = errors.Join(refusals, errWaiting)
 				continue
 			}
-			refusals = errors.Join(refusals, w.store.Judge(w.cut, cut))
+			refusals = errors.Join(refusals, w.store.Judge(w.cut, cut, credits))
 			w.remind(proposer, cut, now)
 		}
 		return refusals
 	}
-	cut := proposer.store.Choose(proposer.cut, lane.MaxBlockWork)
+	cut := proposer.store.Choose(proposer.cut, credits, lane.MaxBlockWork)
 	if try(cut) == nil {
 		return cut, nil
 	}
-	cut = proposer.store.Fallback(proposer.cut, lane.MaxBlockWork)
+	cut = proposer.store.Fallback(proposer.cut, credits, lane.MaxBlockWork)
 	return cut, try(cut)
 }
 

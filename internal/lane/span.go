@@ -8,25 +8,29 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Span is what the lanes carry between two cuts: one block's input.
 type Span struct {
 	Reports   []block.Report       // the last of each lane that has one, by validator
 	Envelopes []*envelope.Envelope // verified, in order of (stamp, origin, position)
-	Work      Work                 // of the batches that they came in
+	Origins   []unit.Validator     // of each envelope
+	Work      []Work               // of each lane's batches, the void ones included
 }
 
 // Merge makes a span of the batches that a Walk found. It touches no Store, so
 // it needs no lock.
-func Merge(batches []Checked) Span {
-	var span Span
+func Merge(batches []Checked, lanes int) Span {
+	span := Span{Work: make([]Work, lanes)}
+	for _, c := range batches {
+		span.Work[c.Origin] += c.Work()
+	}
 	batches = slices.DeleteFunc(batches, func(c Checked) bool { return c.Verdict != Sound })
 	decodeAgain(batches)
 	count := 0
 	for i := range batches {
 		c := &batches[i]
-		span.Work += c.Work()
 		count += len(c.Contents.Envelopes)
 		if report := c.Contents.Report; report != nil {
 			if last := len(span.Reports) - 1; last >= 0 && span.Reports[last].Validator == c.Origin {
@@ -39,8 +43,12 @@ func Merge(batches []Checked) Span {
 		return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Number, b.Number))
 	})
 	span.Envelopes = make([]*envelope.Envelope, 0, count)
+	span.Origins = make([]unit.Validator, 0, count)
 	for _, c := range batches {
 		span.Envelopes = append(span.Envelopes, c.Contents.Envelopes...)
+		for range c.Contents.Envelopes {
+			span.Origins = append(span.Origins, c.Origin)
+		}
 	}
 	return span
 }

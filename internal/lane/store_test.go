@@ -101,7 +101,7 @@ func (w *world) mustRead(to block.Cut) lane.Span {
 	if err != nil {
 		w.tb.Fatal(err)
 	}
-	return lane.Merge(batches)
+	return lane.Merge(batches, len(w.origins))
 }
 
 func (w *world) expect(to block.Cut, want ...unit.ID) {
@@ -155,7 +155,7 @@ func TestHostileCuts(t *testing.T) {
 		"a renumbered batch":   {block.Tip{Incarnation: 1, Number: 3, Hash: o.Tip.Hash}, errWaiting},
 	} {
 		cut := block.Cut{c.tip, {}}
-		if _, err := w.walk(cut); !errors.Is(err, c.want) || w.store.Judge(w.cut, cut) == nil {
+		if _, err := w.walk(cut); !errors.Is(err, c.want) || w.store.Judge(w.cut, cut, nil) == nil {
 			t.Errorf("%s: got %v, want %v and a refusal", name, err, c.want)
 		}
 	}
@@ -170,16 +170,16 @@ func TestChooseStopsAtGapsAndVoidBatches(t *testing.T) {
 	w.add(0, a.Next(1, order(1)))
 	late := a.Next(2, order(2))
 	w.add(0, a.Next(3, order(3)), b.Next(4, lanetest.Tampered(9)), b.Next(5, order(4)))
-	w.expect(w.store.Choose(w.cut, lane.MaxBlockWork), 1)
+	w.expect(w.store.Choose(w.cut, nil, lane.MaxBlockWork), 1)
 
 	w.add(10*unit.Second, late)
-	cut := w.store.Choose(w.cut, lane.MaxBlockWork)
+	cut := w.store.Choose(w.cut, nil, lane.MaxBlockWork)
 	w.expect(cut, 1, 2, 3)
-	if err := w.store.Judge(w.cut, cut); err != nil {
+	if err := w.store.Judge(w.cut, cut, nil); err != nil {
 		t.Errorf("a lane stopped at its void batch is level: %v", err)
 	}
 	w.commit(cut, 0)
-	w.expect(w.store.Choose(w.cut, lane.MaxBlockWork), 4)
+	w.expect(w.store.Choose(w.cut, nil, lane.MaxBlockWork), 4)
 }
 
 func TestRestartedLaneIsDrainedAndThenLeft(t *testing.T) {
@@ -188,22 +188,22 @@ func TestRestartedLaneIsDrainedAndThenLeft(t *testing.T) {
 	restarted := lanetest.Origin{Key: old.Key, Tip: block.Tip{Incarnation: 5}}
 	w.add(0, old.Next(1, order(1)), restarted.Next(3, order(3)))
 	for _, want := range []unit.ID{1, 3} {
-		cut := w.store.Choose(w.cut, lane.MaxBlockWork)
+		cut := w.store.Choose(w.cut, nil, lane.MaxBlockWork)
 		w.expect(cut, want)
 		w.commit(cut, 0)
 	}
 	w.add(0, old.Next(2, order(2)))
-	w.expect(w.store.Choose(w.cut, lane.MaxBlockWork))
+	w.expect(w.store.Choose(w.cut, nil, lane.MaxBlockWork))
 }
 
 func TestCommittedCutPicksTheBranch(t *testing.T) {
 	w := newWorld(t, 1)
 	seen, other := &w.origins[0], w.origins[0]
 	w.add(0, seen.Next(1, order(1)), seen.Next(2, order(2)), other.Next(1, order(11)), other.Next(2, order(12)))
-	w.expect(w.store.Choose(w.cut, lane.MaxBlockWork), 1, 2)
+	w.expect(w.store.Choose(w.cut, nil, lane.MaxBlockWork), 1, 2)
 	w.commit(block.Cut{other.Tip}, 0)
 	w.add(0, seen.Next(3, order(3)), other.Next(3, order(13)))
-	w.expect(w.store.Choose(w.cut, lane.MaxBlockWork), 13)
+	w.expect(w.store.Choose(w.cut, nil, lane.MaxBlockWork), 13)
 }
 
 func TestJudge(t *testing.T) {
@@ -228,7 +228,7 @@ func TestJudge(t *testing.T) {
 		taker := w.origins[1].Next(1, order(2))
 		w.store.Walk(w.cut, w.tips(), c.named)
 		w.add(c.taker, taker)
-		if err := w.store.Judge(w.cut, w.tips()); !errors.Is(err, c.want) {
+		if err := w.store.Judge(w.cut, w.tips(), nil); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}
@@ -249,27 +249,47 @@ func TestBlockSpaceIsSharedFairlyAndStaysLevel(t *testing.T) {
 	if _, err := w.walk(w.tips()); !errors.Is(err, lane.ErrTooLarge) {
 		t.Errorf("reading everything: %v", err)
 	}
-	cut := w.store.Choose(w.cut, lane.MaxBlockWork)
+	// The floods have spent their credit, so they leave room for the others.
+	credits := slices.Repeat(lane.Credits{205_000}, 8)
+	cut := w.store.Choose(w.cut, credits, lane.MaxBlockWork)
 	if cut[2] != w.origins[2].Tip || cut[3] != w.origins[3].Tip || cut[0].Number < 100 || cut[0].Number-cut[1].Number > 1 {
 		t.Errorf("unfair cut: %v", cut)
 	}
-	for shrink := range 70 {
-		cut := w.store.Choose(w.cut, lane.MaxBlockWork>>shrink)
+	overdrawn := slices.Repeat(lane.Credits{200_000}, 8)
+	if err := w.store.Judge(w.cut, cut, overdrawn); !errors.Is(err, lane.ErrOverdrawn) {
+		t.Errorf("a cut beyond the credit: %v", err)
+	}
+	for shrink := 1; shrink < 70; shrink++ {
+		cut := w.store.Choose(w.cut, credits, lane.MaxBlockWork>>shrink)
 		batches, err := w.walk(cut)
 		var work lane.Work
 		for _, b := range batches {
 			work += b.Work()
 		}
 		room := max(lane.MaxBlockWork>>shrink, lane.MaxBatchWork)
-		if err = errors.Join(err, w.store.Judge(w.cut, cut)); err != nil || work > room || work <= room-lane.MaxBatchWork {
+		if err = errors.Join(err, w.store.Judge(w.cut, cut, credits)); err != nil || work > room || work <= room-lane.MaxBatchWork {
 			t.Errorf("shrink %d: work %d of %d, %v", shrink, work, room, err)
 		}
 	}
 	for b := range w.store.Find(lane.Want{Origin: 2, To: block.Tip{Incarnation: 1, Number: 30}}) {
 		cut[2] = b.Tip() // a few batches short of its quota
 	}
-	if err := w.store.Judge(w.cut, cut); !errors.Is(err, lane.ErrNotLevel) {
+	if err := w.store.Judge(w.cut, cut, credits); !errors.Is(err, lane.ErrNotLevel) {
 		t.Errorf("starving the busy lane: %v", err)
+	}
+}
+
+// A quiet lane's fresh taker must not pass a busy lane's old cancels.
+func TestACutThatCannotHoldEverythingTakesTheOldestFirst(t *testing.T) {
+	w := newWorld(t, 60)
+	var now unit.Time
+	for range 100 {
+		now += 20 * unit.Millisecond
+		w.addFull(&w.origins[0], now)
+	}
+	w.add(now+1, w.origins[1].Next(now+1, order(1)))
+	if cut := w.store.Choose(w.cut, nil, 50*lane.MaxBatchWork); cut[0].Number < 50 || cut[1] != w.cut[1] {
+		t.Errorf("the busy lane got to batch %d, and the quiet one to %d", cut[0].Number, cut[1].Number)
 	}
 }
 
@@ -285,9 +305,9 @@ func TestABacklogIsLevelForAWitnessOnTheOtherBranch(t *testing.T) {
 		witness.addFull(&witness.origins[1], unit.Second)
 	}
 	const leastRoom = lane.MaxBatchWork
-	cut := proposer.store.Choose(proposer.cut, leastRoom)
+	cut := proposer.store.Choose(proposer.cut, nil, leastRoom)
 	witness.add(10*unit.Second, left)
-	if err := witness.store.Judge(witness.cut, cut); err != nil || cut[1].Number != 1 {
+	if err := witness.store.Judge(witness.cut, cut, nil); err != nil || cut[1].Number != 1 {
 		t.Errorf("cut %v: %v", cut, err)
 	}
 }
@@ -389,11 +409,11 @@ func TestAnOriginCannotSpoilCutsFromAnIncarnationThatNobodyAdvertises(t *testing
 	w.add(0, liar.Next(0, order(2))) // which the proposer never got
 	w.add(2*lane.LevelTolerance, w.origins[1].Next(0, order(3)))
 	cut[1] = w.origins[1].Tip
-	if err := w.store.Judge(w.cut, cut); !errors.Is(err, lane.ErrNotLevel) {
+	if err := w.store.Judge(w.cut, cut, nil); !errors.Is(err, lane.ErrNotLevel) {
 		t.Fatalf("with one incarnation: %v", err)
 	}
 	w.add(0, twin.Next(0, order(4)))
-	if err := w.store.Judge(w.cut, cut); err != nil {
+	if err := w.store.Judge(w.cut, cut, nil); err != nil {
 		t.Fatalf("with two: %v", err)
 	}
 }

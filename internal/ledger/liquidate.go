@@ -28,7 +28,8 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	}
 	d.liquidated = true
 	due := d.duePools()
-	if d.settling() {
+	// In a cancel-only block, a liquidation would take the very quotes whose cancels are held up.
+	if d.settling() || d.CancelOnly() {
 		return
 	}
 	// Half the room is kept for deleveraging.

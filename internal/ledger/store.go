@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/budget"
 	"github.com/halyard-exchange/halyard/internal/trie"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -120,6 +121,7 @@ func (h *head) append(b []byte) []byte {
 	b = h.treasury.Append(h.insurance.Append(wire.AppendInt(b, h.custody)))
 	b = wire.AppendList(wire.AppendBool(b, h.unsettled), h.advances)
 	b = wire.AppendInt(wire.AppendInt(b, h.pausedUntil), h.outflow)
+	b = h.mode.Append(h.budget.Append(b))
 	for i := range h.markets {
 		b = h.markets[i].append(b)
 	}
@@ -139,6 +141,8 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	h.advances = wire.List[advance](r, math.MaxInt32)
 	h.pausedUntil = wire.Int[unit.Time](r)
 	h.outflow = wire.Int[unit.Micros](r)
+	h.budget = budget.Read(r, len(g.Validators))
+	h.mode = budget.ReadMode(r)
 	h.markets = make([]market, len(g.Markets))
 	for i := range h.markets {
 		h.markets[i].read(r, &g.Markets[i])

@@ -57,6 +57,8 @@ type Config struct {
 	Version           string // of the binary, as other operators are told it
 	Logger            *slog.Logger
 	Taps              Taps
+	// CPU gives the processor time that the process has used. It is nil where the process is not this validator's alone.
+	CPU func() time.Duration
 }
 
 type node struct {

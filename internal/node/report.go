@@ -48,6 +48,12 @@ func (n *node) report() health.Report {
 	r.Machine.ClockAhead = view.ClockAhead
 	r.Traffic.Outcomes, r.Traffic.APIConnections = n.census.Outcomes(), n.door.Open()
 	r.Traffic.Pulls, r.Traffic.Backlog, r.Traffic.RetainedBytes = stats.Pulls, int(stats.Backlog), stats.RetainedBytes
+	r.Traffic.Budget = int(state.Budget().Total)
+	r.Traffic.LaneRate = int(state.Budget().Lanes[n.self].Rate)
+	r.Traffic.Demand = int(stats.Load.Demand)
+	r.Traffic.Capacity = int(stats.Load.Capacity)
+	r.Traffic.CancelsBackedUp = stats.Load.BackedUp
+	r.Traffic.CancelOnly = state.CancelOnly()
 	for m := range n.Genesis.Markets {
 		if state.Market(unit.Market(m)).Stale {
 			r.Ledger.StaleMarkets++

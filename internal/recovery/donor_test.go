@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -21,6 +22,14 @@ import (
 type noLanes struct{ replica.Lanes }
 
 func (noLanes) Followed(unit.Height, block.Cut) {}
+
+func (noLanes) Matched(unit.Work, time.Duration) {}
+
+func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement) {}
+
+func (noLanes) Summarise(func(func(unit.Address, unit.ID, unit.ClientID))) func(unit.Time) {
+	return func(unit.Time) {}
+}
 
 // A peer asks all along. The donor's ledger is syncing until height 20.
 func TestADonorWritesOnlyOnceItIsCurrentAndThenOffersUnasked(t *testing.T) {

@@ -105,10 +105,12 @@ func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("restoring the book of height %d: %w", height, err)
 	}
+	adopted := r.summarise(matcher, s.after)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.matcher == nil || r.Position.Load().Height < height {
 		r.matcher, r.trials = matcher, nil
+		adopted(s.after.Time())
 		r.arrive(height, s.after)
 	}
 	return nil

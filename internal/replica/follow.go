@@ -54,9 +54,8 @@ func (r *Replica) reset(height unit.Height, after *ledger.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.cfg.Logger.Warn("the book was reset: no resting order survived", "height", height)
-	r.matcher, r.trials = match.New(after.Genesis()), nil
 	r.cfg.Publish(height, nil, nil, nil)
-	r.arrive(height, after)
+	r.startEmpty(height, after)
 }
 
 // Follow applies committed blocks to the book until ctx ends or the book drifts.
@@ -94,9 +93,7 @@ func (r *Replica) follow(ctx context.Context, height unit.Height) error {
 	span, err := r.cfg.Lanes.Read(attempt, from, s.cut, s.proposer)
 	switch {
 	case err == nil:
-		return r.followWith(s, match.Input{
-			Height: height, Time: s.header.Time, Cut: s.cut, Reports: span.Reports, Envelopes: span.Envelopes,
-		})
+		return r.followWith(s, InputOf(height, s.header.Time, s.cut, span))
 	case attempt.Err() == nil:
 		return fmt.Errorf("reading the cut of committed block %d: %w", height, err)
 	case r.cfg.Lanes.Forgotten(height):
@@ -132,7 +129,7 @@ func (r *Replica) followWith(s step, in match.Input) error {
 		return nil
 	}
 	if !r.tried(s) {
-		r.trials = []*match.Result{r.matcher.Run(r.state, in)}
+		r.trials = []trial{r.try(r.matcher.Run, r.state, in)}
 	}
 	if !r.tried(s) {
 		return fmt.Errorf("%w: block %d is %+v, but this book gives %+v", ErrDrift, in.Height, *s.header, r.trials[0].Header)
@@ -149,6 +146,7 @@ func (r *Replica) commit(s step) {
 	r.matcher.Commit()
 	r.trials = slices.Clone(r.trials[1:])
 	r.cfg.Publish(s.header.Height, trial.Statements, trial.Terms, trial.Depth)
+	r.cfg.Lanes.Took(s.header.Time, trial.envelopes, trial.Statements)
 	state := s.after // equal to the trial's, but shares its memory with the ledger
 	if state == nil {
 		state = trial.State

@@ -28,6 +28,7 @@ import (
 
 // Lanes is where the gossip below a cut comes from; see package gossip.
 type Lanes interface {
+	Watcher
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	Followed(height unit.Height, cut block.Cut)
 	Forgotten(height unit.Height) bool
@@ -68,9 +69,9 @@ type Replica struct {
 	adopting *watch.Value[bool]
 
 	mu       sync.RWMutex
-	matcher  *match.Matcher  // nil with no book
-	state    *ledger.State   // the ledger at the book's height
-	trials   []*match.Result // uncommitted: of the next block, and perhaps the one after
+	matcher  *match.Matcher // nil with no book
+	state    *ledger.State  // the ledger at the book's height
+	trials   []trial        // uncommitted: of the next block, and perhaps the one after
 	captures []capture
 }
 
@@ -79,8 +80,7 @@ type Replica struct {
 func New(cfg Config, height unit.Height, state *ledger.State) *Replica {
 	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height, state), adopting: watch.New(false)}
 	if StartsEmpty(state) {
-		r.matcher = match.New(state.Genesis())
-		r.arrive(height, state)
+		r.startEmpty(height, state)
 	}
 	return r
 }
@@ -97,27 +97,26 @@ var ErrMoved = errors.New("the book is elsewhere")
 
 // Try matches a block without committing it. Its parent, named by the ledger's
 // root, is the committed book or the block being tried on top of that. If the
-// block is then committed, or tried again, that costs nothing more: again
-// reports that the book held this match already.
-func (r *Replica) Try(parent unit.Hash, in match.Input) (matched *match.Result, again bool, err error) {
+// block is then committed, or tried again, that costs nothing more.
+func (r *Replica) Try(parent unit.Hash, in match.Input) (*match.Result, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch at := r.Position.Load(); {
 	case at.At(in.Height-1) && r.state.Root() == parent:
 		if r.isTrying(0, in) {
-			return r.trials[0], true, nil
+			return r.trials[0].Result, nil
 		}
-		r.trials = []*match.Result{r.matcher.Run(r.state, in)}
+		r.trials = []trial{r.try(r.matcher.Run, r.state, in)}
 	case at.Expects(in.Height-1, parent):
 		if r.isTrying(1, in) {
-			return r.trials[1], true, nil
+			return r.trials[1].Result, nil
 		}
-		r.trials = []*match.Result{r.trials[0], r.matcher.Stack(at.Next, in)}
+		r.trials = []trial{r.trials[0], r.try(r.matcher.Stack, at.Next, in)}
 	default:
-		return nil, false, ErrMoved
+		return nil, ErrMoved
 	}
 	r.announce(r.Position.Load().Height)
-	return r.trials[len(r.trials)-1], false, nil
+	return r.trials[len(r.trials)-1].Result, nil
 }
 
 // isTrying reports whether that trial is the match of in. After one parent, a

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -20,6 +21,14 @@ import (
 type noLanes struct{ Lanes }
 
 func (noLanes) Followed(unit.Height, block.Cut) {}
+
+func (noLanes) Matched(unit.Work, time.Duration) {}
+
+func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement) {}
+
+func (noLanes) Summarise(func(func(unit.Address, unit.ID, unit.ClientID))) func(unit.Time) {
+	return func(unit.Time) {}
+}
 
 // stalled is a replica whose book has followed none of the blocks, which came a second apart.
 func stalled(blocks unit.Height) *Replica {
@@ -93,7 +102,7 @@ func TestNothingIsMatchedThatACheckpointWouldUndo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := stalled(0)
 		try := func(parent *ledger.State, height unit.Height) (*match.Result, error) {
-			matched, _, err := r.Try(parent.Root(), match.Input{Height: height, Time: parent.Time() + unit.Second, Cut: parent.Cut()})
+			matched, err := r.Try(parent.Root(), match.Input{Height: height, Time: parent.Time() + unit.Second, Cut: parent.Cut()})
 			return matched, err
 		}
 		written := make(chan error, 1)

@@ -43,6 +43,7 @@ func CustodianKey(i int) ed25519.PrivateKey { return Key(fmt.Sprint("custodian "
 func Genesis(validators, markets int, traders ...string) *genesis.Genesis {
 	g := &genesis.Genesis{ChainID: ChainID, Time: Start, Rules: genesis.DefaultRules(), Custodians: genesis.Custodians{Threshold: 2}}
 	g.EIP712 = genesis.StockDomains(ChainID)
+	g.Rules.HaltGap = 0 // tests skip minutes and hours between blocks
 	for i := range validators {
 		g.Validators = append(g.Validators, genesis.Validator{Name: fmt.Sprint("v", i), Key: signature.KeyOf(ValidatorKey(i)), Power: 1})
 	}

@@ -39,8 +39,8 @@ type privateTail struct{ Lanes }
 
 var privateTip = block.Tip{Incarnation: 1, Number: 1, Hash: unit.Hash{1}}
 
-func (p privateTail) Choose(from block.Cut, room lane.Work) block.Cut {
-	cut := p.Lanes.Choose(from, room)
+func (p privateTail) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	cut := p.Lanes.Choose(from, credits, room)
 	cut[3] = privateTip
 	return cut
 }
@@ -55,7 +55,9 @@ func (p privateTail) Read(ctx context.Context, from, to block.Cut, source unit.V
 	return p.Lanes.Read(ctx, from, p.public(from, to), source)
 }
 
-func (p privateTail) Judge(from, to block.Cut) error { return p.Lanes.Judge(from, p.public(from, to)) }
+func (p privateTail) Judge(from, to block.Cut, credits lane.Credits) error {
+	return p.Lanes.Judge(from, p.public(from, to), nil)
+}
 
 func TestAProposerFallsBackWhenWitnessesCannotReadItsCut(t *testing.T) {
 	t.Parallel()
@@ -106,6 +108,6 @@ func TestABorrowerThatHasCaughtUpGivesUpAFalseLoan(t *testing.T) {
 // A falseLender offers a cut that nobody can read.
 type falseLender struct{ Lanes }
 
-func (f falseLender) Choose(from block.Cut, room lane.Work) block.Cut {
-	return privateTail(f).Choose(from, room)
+func (f falseLender) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	return privateTail(f).Choose(from, credits, room)
 }

@@ -43,12 +43,12 @@ import (
 
 // Lanes chooses, reads and judges cuts; see package gossip.
 type Lanes interface {
-	Choose(from block.Cut, room lane.Work) block.Cut
-	Fallback(from block.Cut, room lane.Work) block.Cut
+	Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
+	Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	Behind() bool
-	Judge(from, to block.Cut) error
-	Remind(proposer unit.Validator, from, to block.Cut)
+	Judge(from, to block.Cut, credits lane.Credits) error
+	Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits)
 	Spread(from, to block.Cut)
 }
 
@@ -82,7 +82,6 @@ type Service struct {
 	answers atomic.Pointer[answers] // set while this validator proposes
 	serving atomic.Pointer[serving] // set by Serve
 	handle  map[mesh.Kind]func(from int, msg []byte)
-	pace    pace
 	matched [2]atomic.Pointer[takenUp] // see lastMatched
 
 	proposing sync.Mutex // held by Prepare and Propose
@@ -148,19 +147,26 @@ type takenUp struct {
 // slot, or one for another slot. Two heights can be under way at once.
 func (s *Service) lastMatched(of slot) *atomic.Pointer[takenUp] { return &s.matched[of.Height%2] }
 
-// choose is the cut that this validator would propose after head: no more than
-// it can match in time, and less after empty blocks, so that a backlog too
-// large to witness cannot feed itself.
+// maxShrink bounds how often empty blocks halve the size of the first cut, and double that of the fallback.
+const maxShrink = 4
+
+// choose is the cut that this validator would propose after head: one block's part of the
+// budget, and half as much for each empty block in a row but the first. One is most often a
+// faulty proposer's, and leaves a backlog that needs a large cut. More may mean that the
+// backlog is too large to witness, and it must not feed itself.
 func (s *Service) choose(head voter.Head) block.Cut {
-	return s.Lanes.Choose(head.State.Cut(), s.pace.room(head.Idle))
+	budget := head.State.Budget()
+	room := min(budget.BlockWork(), lane.MaxBlockWork) >> min(max(head.Idle-1, 0), maxShrink)
+	return s.Lanes.Choose(head.State.Cut(), budget.Credits(), room)
 }
 
 // fallback is the cut that this validator tries when another has failed. It grows
 // with each empty block, where the first cut shrinks: after a partition, witnesses
 // may have got a backlog in such different orders that only a large cut is level.
 func (s *Service) fallback(head voter.Head) block.Cut {
-	room := s.pace.room(0) << min(head.Idle, maxShrink)
-	return s.Lanes.Fallback(head.State.Cut(), room)
+	budget := head.State.Budget()
+	room := budget.BlockWork() << min(head.Idle, maxShrink)
+	return s.Lanes.Fallback(head.State.Cut(), budget.Credits(), room)
 }
 
 // parentOf waits until the book is ready to match a block, and returns what

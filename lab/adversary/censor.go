@@ -28,13 +28,13 @@ func (p *process) tapLanes(lanes witness.Lanes) witness.Lanes {
 	return censor{lanes, p.plot}
 }
 
-func (c censor) Choose(from block.Cut, room lane.Work) block.Cut {
+func (c censor) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
 	a := c.plot.act
 	if a == nil || a.censors == nil {
-		return c.Lanes.Choose(from, room)
+		return c.Lanes.Choose(from, credits, room)
 	}
 	time.Sleep(a.censors.stall)
-	cut := c.Lanes.Choose(from, room)
+	cut := c.Lanes.Choose(from, credits, room)
 	for _, m := range a.censors.lanes {
 		cut[m.id] = from[m.id]
 	}

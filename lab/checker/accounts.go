@@ -128,6 +128,11 @@ func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool
 		l.listDue()
 		return
 	}
+	if b.Header.CancelOnly {
+		l.expect(CancelsFirst, trades == len(b.fills), b.height, "a cancel-only block took liquidity")
+		l.listDue()
+		return
+	}
 	for ; trades < len(b.fills) && b.fills[trades].Kind == block.Trade; trades++ {
 		l.trade(b.height, trades, &b.fills[trades])
 	}

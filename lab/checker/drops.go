@@ -32,6 +32,8 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 		switch m := &l.markets[r.market]; {
 		case r.Reason == refusal.OutsideBand:
 			fair = abs(r.price-m.index) > m.reach(m.Band) || r.rested == 0 // a taker is blamed for its maker's price
+		case r.Reason == refusal.CancelOnly:
+			fair = b.Header.CancelOnly
 		case r.Reason == refusal.SelfTrade:
 			// Its owner sent an order that crossed it, or was being liquidated into it.
 			fair = l.overdue[r.account.address] > 0 || slices.ContainsFunc(own, func(taker report) bool {

@@ -139,6 +139,7 @@ func summarises(s *halyardv1.Block, b *committed) bool {
 		return false
 	}
 	return h == nil || s.LedgerRoot == h.Ledger.String() && s.Time == int64(h.Time) && s.BookReset == h.Reset &&
+		s.CancelOnly == h.CancelOnly &&
 		s.Fills == h.Fills.Count && s.Withdrawals == h.Withdrawals.Count && s.Statements == h.Statements.Count &&
 		s.BookOrders == h.Book.Orders && s.BookDigest == h.Book.Digest
 }

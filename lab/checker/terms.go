@@ -110,7 +110,7 @@ func (r *replay) checkTerms(b *contents) {
 			r.followOutcome(b.height, report)
 		}
 	}
-	hadRoom := len(b.fills) < roomyBlock && !r.money.held && !b.Header.Reset && r.orders.book != nil
+	hadRoom := !b.Header.CancelOnly && len(b.fills) < roomyBlock && !r.money.held && !b.Header.Reset && r.orders.book != nil
 	for _, w := range r.watched {
 		if w.id <= r.orders.floor {
 			continue // a reset has ended it, with no outcome

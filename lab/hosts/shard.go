@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/lab/network"
 	"github.com/halyard-exchange/halyard/lab/play"
 	"github.com/halyard-exchange/halyard/lab/record"
@@ -56,16 +56,10 @@ func (me *member) play(ctx context.Context, g *genesis.Genesis, log *record.Writ
 	if err != nil {
 		return 0, err
 	}
-	before := cpuTime()
+	before := cputime.Used()
 	player.ExpectLiars(t.Zero, network.FaultOrder(me.workload, player.Genesis, t.Height))
 	err = player.Run(ctx, t.Zero)
-	return cpuTime() - before, err
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return cputime.Used() - before, err
 }
 
 // serveLog sends the clients' log as it grows, and ends cleanly only when it is whole.

@@ -48,19 +48,19 @@ func (s *lanes) tap(honest witness.Lanes) witness.Lanes {
 	return s
 }
 
-func (s *lanes) Choose(from block.Cut, room lane.Work) block.Cut {
+func (s *lanes) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
 	if cut := s.hiding.Load(); cut != nil {
 		return *cut
 	}
-	return s.Lanes.Choose(from, room)
+	return s.Lanes.Choose(from, credits, room)
 }
 
 // Judge lets an accomplice's cut be as uneven as it likes.
-func (s *lanes) Judge(from, to block.Cut) error {
+func (s *lanes) Judge(from, to block.Cut, credits lane.Credits) error {
 	if s.does(workload.UnlevelCut) {
 		return nil
 	}
-	return s.Lanes.Judge(from, to)
+	return s.Lanes.Judge(from, to, credits)
 }
 
 func (s *lanes) Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error) {
@@ -121,7 +121,7 @@ func (s *lanes) cancelledBy(t unit.Time, onlyRequests bool) (orders []envelope.E
 func (t *turn) unlevelCut() ([][]byte, bool) {
 	_ = watch.Sleep(t.ctx, time.Until(t.state.Time().Clock().Add(t.spell.Delay)))
 	from := t.state.Cut()
-	level, cut := t.lanes.Lanes.Choose(from, lane.MaxBlockWork), slices.Clone(from)
+	level, cut := t.lanes.Lanes.Choose(from, t.state.Budget().Credits(), lane.MaxBlockWork), slices.Clone(from)
 	for _, v := range t.coalition() {
 		cut[v] = level[v]
 	}

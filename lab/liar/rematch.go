@@ -68,7 +68,7 @@ func (t *turn) rematch(doctor func([]*envelope.Envelope) []*envelope.Envelope) (
 	}
 	// For the same cut and time the replica would give back the true match, whatever the envelopes.
 	truth := &t.block.Header
-	r, _, err := t.Replica.Try(t.state.Root(), match.Input{
+	r, err := t.Replica.Try(t.state.Root(), match.Input{
 		Height: t.height, Time: truth.Time + 1, Cut: cut, Reports: span.Reports, Envelopes: doctor(slices.Clone(span.Envelopes)),
 	})
 	if err != nil || r.Header.Fills == truth.Fills && r.Header.Statements == truth.Statements {

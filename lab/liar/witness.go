@@ -62,7 +62,7 @@ func (t controlTap) falseVerdict(q *witness.Request) *witness.Verdict {
 // phantomCut is a true cut but for one batch that nobody has. Witnesses cannot refuse
 // it, since they cannot tell it from one that has yet to reach them.
 func (t controlTap) phantomCut() block.Cut {
-	cut := t.lanes.Lanes.Choose(t.head.Load().Load().State.Cut(), lane.MaxBlockWork)
+	cut := t.lanes.Lanes.Choose(t.head.Load().Load().State.Cut(), nil, lane.MaxBlockWork)
 	own := &cut[t.self]
 	own.Number, own.Hash = own.Number+1, unit.Sum(own.Hash[:])
 	return cut

@@ -33,6 +33,9 @@ type Header struct {
 	// Reset marks a block that only declares the book lost, and so empty. Its
 	// body is zero and its time is that of the last cut.
 	Reset bool
+	// CancelOnly marks a block in which nothing took liquidity, because makers' cancels were
+	// held up. A reset is never marked so.
+	CancelOnly bool
 
 	// Voters check these.
 	Parent      unit.Hash // the ledger's root before the block
@@ -71,9 +74,26 @@ type BookSummary struct {
 // Hash identifies the header.
 func (h *Header) Hash() unit.Hash { return unit.Sum(h.Append(nil)) }
 
+// A header's kind encodes Reset and CancelOnly together.
+const (
+	ordinaryKind uint8 = iota
+	resetKind
+	cancelOnlyKind
+)
+
+func (h *Header) kind() uint8 {
+	switch {
+	case h.Reset:
+		return resetKind
+	case h.CancelOnly:
+		return cancelOnlyKind
+	}
+	return ordinaryKind
+}
+
 // Append encodes h.
 func (h *Header) Append(b []byte) []byte {
-	b = wire.AppendBool(wire.AppendInt(wire.AppendUint(b, h.Height), h.Time), h.Reset)
+	b = wire.AppendUint(wire.AppendInt(wire.AppendUint(b, h.Height), h.Time), h.kind())
 	b = append(append(append(b, h.Parent[:]...), h.Body[:]...), h.Ledger[:]...)
 	for _, l := range []*List{&h.Fills, &h.Withdrawals, &h.Statements} {
 		b = wire.AppendUint(append(b, l.Root[:]...), l.Count)
@@ -83,7 +103,11 @@ func (h *Header) Append(b []byte) []byte {
 
 // Read decodes h.
 func (h *Header) Read(r *wire.Reader) {
-	h.Height, h.Time, h.Reset = wire.Uint[unit.Height](r), wire.Int[unit.Time](r), r.Bool()
+	h.Height = wire.Uint[unit.Height](r)
+	h.Time = wire.Int[unit.Time](r)
+	kind := wire.UpTo(r, cancelOnlyKind)
+	h.Reset = kind == resetKind
+	h.CancelOnly = kind == cancelOnlyKind
 	r.Fill(h.Parent[:])
 	r.Fill(h.Body[:])
 	r.Fill(h.Ledger[:])

@@ -28,6 +28,7 @@ type Body struct {
 	Wallets []unit.Address     // the API wallets that have signed for the first time: see ledger.Draft.UseWallet
 	Orders  []envelope.Excerpt // the orders behind Matches, each once, in order of first use
 	Matches []Match
+	Usage   []Usage // by validator, or else empty
 }
 
 // Append encodes y.
@@ -37,7 +38,8 @@ func (y *Body) Append(b []byte) []byte {
 	for i := range y.Wallets {
 		b = append(b, y.Wallets[i][:]...)
 	}
-	return wire.AppendList(appendOrders(b, y.Orders), y.Matches)
+	b = wire.AppendList(appendOrders(b, y.Orders), y.Matches)
+	return wire.AppendList(b, y.Usage)
 }
 
 // Read decodes y.
@@ -55,6 +57,7 @@ func (y *Body) Read(r *wire.Reader) {
 	}
 	y.Orders = readOrders(r)
 	y.Matches = wire.List[Match](r, MaxMatches)
+	y.Usage = wire.List[Usage](r, genesis.MaxValidators)
 }
 
 // Bits is a set of small numbers, eight to a byte, the lowest in the lowest bit.
@@ -98,11 +101,12 @@ func (t *Tip) Read(r *wire.Reader) {
 	r.Fill(t.Hash[:])
 }
 
-// Report is one validator's signed view of the index prices.
+// Report is one validator's signed view of the index prices, and of its own load.
 type Report struct {
 	Validator unit.Validator
 	Time      unit.Time
 	Prices    []unit.Ticks // by market; 0 where it has none
+	Load      Load
 	Signature signature.Signature
 }
 
@@ -116,7 +120,7 @@ func (p *Report) appendContent(b []byte) []byte {
 	for _, price := range p.Prices {
 		b = wire.AppendInt(b, price)
 	}
-	return b
+	return p.Load.Append(b)
 }
 
 // Append encodes p.
@@ -129,6 +133,7 @@ func (p *Report) Read(r *wire.Reader) {
 	for i := range p.Prices {
 		p.Prices[i] = wire.Int[unit.Ticks](r)
 	}
+	p.Load.Read(r)
 	r.Fill(p.Signature[:])
 }
 

@@ -37,7 +37,7 @@ func TestARequestIsCarriedOnce(t *testing.T) {
 	wiretest.RoundTrip(t, body)
 	encoded := body.Append(nil)
 	sibling := []byte{sameRequest, 1, 1}
-	front, found := bytes.CutSuffix(encoded[:len(encoded)-1], sibling)
+	front, found := bytes.CutSuffix(encoded[:len(encoded)-2], sibling)
 	if !found || len(body.Signed()) != 3 {
 		t.Fatalf("the body is %x", encoded)
 	}
@@ -48,7 +48,7 @@ func TestARequestIsCarriedOnce(t *testing.T) {
 		"its own sibling":            {sameRequest, 4, 1},
 		"an action beyond the count": {sameRequest, 1, 3},
 	} {
-		if _, err := wire.Decode[Body](slices.Concat(front, last, []byte{0})); err == nil {
+		if _, err := wire.Decode[Body](slices.Concat(front, last, []byte{0, 0})); err == nil {
 			t.Errorf("%s decodes", name)
 		}
 	}

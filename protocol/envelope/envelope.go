@@ -112,6 +112,10 @@ type Envelope struct {
 	Raw     []byte      // its encoding
 
 	Fingerprint unit.Fingerprint // of Raw
+
+	// CancelsOnly is not signed. A validator with no room for an envelope's other
+	// actions sets it, and a block then carries out the cancels alone.
+	CancelsOnly bool
 }
 
 // Sign makes an envelope. It uses up the IDs from nonce to nonce+len(actions)-1.
@@ -155,16 +159,6 @@ func (e *Envelope) Weight() int {
 // attestationWeight pays for checking one signature alone, which is about as slow as
 // recovering a request's signer.
 const attestationWeight = RequestWeight
-
-// OnlyCancels reports whether every action is a cancel. Such envelopes are shed last.
-func (e *Envelope) OnlyCancels() bool {
-	for i := range e.Actions {
-		if !e.Actions[i].Kind.IsCancel() {
-			return false
-		}
-	}
-	return true
-}
 
 // DepositsAttested reports whether the custodians vouch for every deposit in e. Gossip
 // carries no other envelope, so forged deposits cannot take a block's room from real ones.

@@ -21,6 +21,9 @@ type Rules struct {
 	MinDeposit unit.Micros `json:"min_deposit"`
 	// ReportLife is how long a validator's price report counts.
 	ReportLife unit.Time `json:"report_life_us"`
+	// HaltGap is the time between two cuts that counts as a halt, after which blocks are
+	// cancel-only until the validators have caught up. With 0, no gap does.
+	HaltGap unit.Time `json:"halt_gap_us"`
 
 	// Funding is paid every FundingInterval, at a pace that would pay the whole
 	// premium over FundingPeriod. The premium is that of an order worth
@@ -63,6 +66,7 @@ func DefaultRules() Rules {
 		MinOrderValue: 1 * unit.USD,
 		MinDeposit:    10 * unit.USD,
 		ReportLife:    10 * unit.Second,
+		HaltGap:       5 * unit.Second,
 
 		FundingInterval: hour,
 		FundingPeriod:   8 * hour,
@@ -91,6 +95,7 @@ func (r *Rules) validate(c *checker) {
 	within(c, "min_order_value", r.MinOrderValue, 0, MaxMoney)
 	within(c, "min_deposit", r.MinDeposit, 1, MaxMoney)
 	within(c, "report_life_us", r.ReportLife, unit.Second, hour)
+	within(c, "halt_gap_us", r.HaltGap, 0, hour)
 	within(c, "funding_period_us", r.FundingPeriod, unit.Second, 24*hour)
 	within(c, "funding_interval_us", r.FundingInterval, unit.Second, r.FundingPeriod)
 	within(c, "impact_value", r.ImpactValue, 1, MaxMoney)

@@ -388,7 +388,9 @@ type Block struct {
 	BookOrders uint64 `protobuf:"varint,10,opt,name=book_orders,json=bookOrders,proto3" json:"book_orders,omitempty"`
 	BookDigest uint64 `protobuf:"varint,11,opt,name=book_digest,json=bookDigest,proto3" json:"book_digest,omitempty"`
 	// Left out in FORMAT_DECODED.
-	Proof         *BlockProof `protobuf:"bytes,12,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *BlockProof `protobuf:"bytes,12,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Nothing took liquidity in this block, because makers' cancels were held up.
+	CancelOnly    bool `protobuf:"varint,13,opt,name=cancel_only,json=cancelOnly,proto3" json:"cancel_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +507,13 @@ func (x *Block) GetProof() *BlockProof {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *Block) GetCancelOnly() bool {
+	if x != nil {
+		return x.CancelOnly
+	}
+	return false
 }
 
 // BlockProof ties a Halyard header to the validators' signatures.
@@ -6304,7 +6313,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\arefusal\x18\x02 \x01(\v2\x13.halyard.v1.RefusalR\arefusal\"<\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\rR\bsequence\"\xed\x02\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\"\x8e\x03\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1a\n" +
@@ -6324,7 +6333,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"bookOrders\x12\x1f\n" +
 	"\vbook_digest\x18\v \x01(\x04R\n" +
 	"bookDigest\x12,\n" +
-	"\x05proof\x18\f \x01(\v2\x16.halyard.v1.BlockProofR\x05proof\"t\n" +
+	"\x05proof\x18\f \x01(\v2\x16.halyard.v1.BlockProofR\x05proof\x12\x1f\n" +
+	"\vcancel_only\x18\r \x01(\bR\n" +
+	"cancelOnly\"t\n" +
 	"\n" +
 	"BlockProof\x12#\n" +
 	"\rsigned_header\x18\x01 \x01(\fR\fsignedHeader\x12\x16\n" +

@@ -64,6 +64,8 @@ const (
 	WithdrawalsPaused
 	WithdrawalLimit
 	Settling
+	CancelOnly
+	PlacementsShed
 )
 
 var names = [...]string{
@@ -84,6 +86,7 @@ var names = [...]string{
 	ExitRefused:     "exit_refused",
 	OpenInterestCap: "open_interest_cap", WithdrawalsPaused: "withdrawals_paused",
 	WithdrawalLimit: "withdrawal_limit", Settling: "settling",
+	CancelOnly: "cancel_only", PlacementsShed: "placements_shed",
 }
 
 func (c Code) String() string {
@@ -105,7 +108,9 @@ func Parse(name string) (Code, bool) {
 
 // Retryable reports whether the fault lies with the validator that answered,
 // so that the very same request may succeed later or at another.
-func (c Code) Retryable() bool { return c == Overloaded || c == CatchingUp || c == NotKept }
+func (c Code) Retryable() bool {
+	return c == Overloaded || c == PlacementsShed || c == CatchingUp || c == NotKept
+}
 
 // Error is a refusal: a code for a bot, and for a person what would work.
 type Error struct {

@@ -30,6 +30,8 @@ export interface Header {
   time: Time;
   /** The book was lost: every order from before this block is gone. */
   reset: boolean;
+  /** Nothing took liquidity in this block, because makers' cancels were held up. */
+  cancelOnly: boolean;
   /** The ledger's root before the block, the body's hash, and the root after. */
   parent: string;
   body: string;
@@ -104,12 +106,19 @@ export interface Withdrawal extends Cursor {
 
 export const before = (a: Cursor, b: Cursor) => a.height < b.height || (a.height === b.height && a.sequence < b.sequence);
 
+const RESET_KIND = 1;
+const CANCEL_ONLY_KIND = 2;
+
 export function readHeader(r: Reader): Header {
   const list = () => ({ root: r.hex(HASH_BYTES), count: r.uint(MAX_UINT32) });
+  const height = r.uint();
+  const time = Number(r.int64());
+  const kind = r.uint(CANCEL_ONLY_KIND);
   return {
-    height: r.uint(),
-    time: Number(r.int64()),
-    reset: r.bool(),
+    height,
+    time,
+    reset: kind === RESET_KIND,
+    cancelOnly: kind === CANCEL_ONLY_KIND,
     parent: r.hex(HASH_BYTES),
     body: r.hex(HASH_BYTES),
     ledger: r.hex(HASH_BYTES),

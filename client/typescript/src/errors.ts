@@ -50,9 +50,11 @@ export const REASONS: readonly string[] = [
   "withdrawals_paused",
   "withdrawal_limit",
   "settling",
+  "cancel_only",
+  "placements_shed",
 ];
 
-const RETRYABLE = ["overloaded", "catching_up", "not_kept"];
+const RETRYABLE = ["overloaded", "placements_shed", "catching_up", "not_kept"];
 
 /**
  * A failure with a stable code for a bot, and a detail for a person. Beside the refusal codes, there are:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/budget"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -32,6 +33,12 @@ func Genesis(keys []ed25519.PrivateKey) *genesis.Genesis {
 	return g
 }
 
+// Budget gives every lane the same rate, and a block's worth of credit.
+func Budget(validators int, rate lane.Work) budget.Budget {
+	share := budget.Lane{Rate: rate, Credit: lane.MaxBlockWork}
+	return budget.Budget{Total: rate * lane.Work(validators), Lanes: slices.Repeat([]budget.Lane{share}, validators)}
+}
+
 var trader = Key("trader", 0)
 
 // Orders is an envelope of count placements.
@@ -42,7 +49,7 @@ func Orders(nonce unit.ID, count int) *envelope.Envelope {
 
 // Cancels is an envelope of count cancels.
 func Cancels(nonce unit.ID, count int) *envelope.Envelope {
-	return sign(nonce, count, envelope.Action{Kind: envelope.Cancel, Target: 1})
+	return sign(nonce, count, envelope.Action{Kind: envelope.Cancel, Target: nonce})
 }
 
 func sign(nonce unit.ID, count int, action envelope.Action) *envelope.Envelope {

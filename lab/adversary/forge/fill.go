@@ -48,7 +48,7 @@ func (d *Draft) fillBatch(b *batch) {
 	for {
 		fuller := *b
 		fuller.Actions += envelope.MaxActions
-		fuller.Envelopes = append(fuller.Envelopes, slices.Clone(d.filler))
+		fuller.Envelopes = append(fuller.Envelopes, carried{Raw: slices.Clone(d.filler)})
 		if _, err := lane.Parse(fuller.Append(nil)); err != nil {
 			return
 		}

@@ -19,7 +19,6 @@ type (
 	advert struct {
 		Oldest, Book unit.Height
 		Heads        []place
-		Strained     bool
 	}
 	forks struct{ Proofs []lane.Fork }
 	place struct{ Incarnation, Number uint64 }
@@ -129,8 +128,14 @@ type batch struct {
 	Header    lane.Header
 	Actions   uint64
 	Report    *block.Report
-	Envelopes [][]byte
+	Envelopes []carried
 	Signature signature.Signature
+}
+
+// carried is an envelope in a batch.
+type carried struct {
+	CancelsOnly bool
+	Raw         []byte
 }
 
 func (m *batch) appendBody(b []byte) []byte {
@@ -140,7 +145,7 @@ func (m *batch) appendBody(b []byte) []byte {
 		b = m.Report.Append(b)
 	}
 	for _, e := range m.Envelopes {
-		b = wire.AppendBytes(b, e)
+		b = wire.AppendBytes(wire.AppendBool(b, e.CancelsOnly), e.Raw)
 	}
 	return b
 }
@@ -163,7 +168,7 @@ func (m *batch) Read(r *wire.Reader) {
 		m.Report.Read(r)
 	}
 	for len(r.Rest()) > ed25519.SignatureSize {
-		m.Envelopes = append(m.Envelopes, r.Bytes(len(r.Rest())))
+		m.Envelopes = append(m.Envelopes, carried{CancelsOnly: r.Bool(), Raw: r.Bytes(len(r.Rest()))})
 	}
 	r.Fill(m.Signature[:])
 }

@@ -223,11 +223,11 @@ func (f *Forger) signForks(m *forks) {
 	}
 }
 
-func (f *Forger) countActions(envelopes [][]byte) (actions uint64) {
-	for _, raw := range envelopes {
-		if bytes.Equal(raw, f.filler) {
+func (f *Forger) countActions(envelopes []carried) (actions uint64) {
+	for _, c := range envelopes {
+		if bytes.Equal(c.Raw, f.filler) {
 			actions += envelope.MaxActions // which spares a flood the decoding
-		} else if e, err := envelope.Decode(raw); err == nil {
+		} else if e, err := envelope.Decode(c.Raw); err == nil {
 			actions += uint64(e.Weight())
 		}
 	}

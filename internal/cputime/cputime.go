@@ -1,12 +1,13 @@
-package testkit
+// Package cputime reads how much processor time this process has used.
+package cputime
 
 import (
 	"syscall"
 	"time"
 )
 
-// CPU is the processor time that the whole process has used, a benchmark's own clients included.
-func CPU() time.Duration {
+// Used is the processor time of the whole process so far, in user code and in the kernel.
+func Used() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

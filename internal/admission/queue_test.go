@@ -1,0 +1,324 @@
+package admission
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	rate unit.Work = 4_000
+	tick           = 50 * unit.Millisecond
+)
+
+// A rig is a Queue with an empty book, a clock, and a lane whose blocks keep up unless it is halted.
+type rig struct {
+	*testing.T
+	*Queue
+	now     unit.Time
+	lastID  unit.ID
+	halted  bool
+	carried []*envelope.Envelope
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, Queue: New(), now: 1_000_000 * unit.Second}
+	r.Adopt(r.NewBook(), r.now)
+	r.SetTerms(Terms{Rate: rate, CutTime: r.now})
+	r.wait(10 * unit.Second)
+	return r
+}
+
+func (r *rig) wait(d unit.Time) {
+	for end := r.now + d; r.now < end; {
+		r.now += tick
+		if !r.halted {
+			r.SetTerms(Terms{Rate: rate, CutTime: r.now, CancelOnly: r.terms.CancelOnly})
+			r.Reached(r.now)
+		}
+		r.Tick(r.now)
+		r.drain()
+	}
+}
+
+func (r *rig) halt() {
+	r.halted = true
+	r.SetTerms(Terms{Rate: rate, CutTime: r.now, Pending: r.now})
+}
+
+func (r *rig) drain() {
+	for e := r.Next(lane.MaxBlockWork, r.now); e != nil; e = r.Next(lane.MaxBlockWork, r.now) {
+		r.carried = append(r.carried, e)
+	}
+}
+
+func account(number int) (a unit.Address) {
+	binary.BigEndian.PutUint64(a[:], uint64(number))
+	return a
+}
+
+// envelope makes one of a realistic size. Nothing here checks a signature.
+func (r *rig) envelope(from int, actions ...envelope.Action) *envelope.Envelope {
+	nonce := max(r.lastID+1, unit.ID(r.now))
+	r.lastID = nonce + unit.ID(len(actions))
+	hash := unit.Sum(binary.BigEndian.AppendUint64(nil, uint64(nonce)))
+	return &envelope.Envelope{
+		Seal:        envelope.Seal{Account: account(from), Nonce: nonce},
+		Actions:     actions,
+		Raw:         make([]byte, 110+18*len(actions)),
+		Fingerprint: unit.Fingerprint(hash[:len(unit.Fingerprint{})]),
+	}
+}
+
+func (r *rig) offer(e *envelope.Envelope) error {
+	early := r.Check(e, r.now)
+	err := r.Offer(e, r.now)
+	if taken := err == nil || errors.Is(err, ErrPlacementsShed); taken != (early == nil) {
+		r.Fatalf("Check said %v, and Offer %v", early, err)
+	}
+	r.drain()
+	return err
+}
+
+var place = envelope.Action{Kind: envelope.Place}
+
+func cancel(id unit.ID) envelope.Action { return envelope.Action{Kind: envelope.Cancel, Target: id} }
+
+// rest puts an order into the committed book.
+func (r *rig) rest(owner int, id unit.ID) {
+	r.Followed([]block.Statement{{Account: account(owner), Outcomes: []block.Outcome{{ID: id, Status: block.Resting}}}})
+}
+
+// fill has many accounts place orders until even a new one is refused.
+func (r *rig) fill() {
+	for from := 1_000; r.offer(r.envelope(from, place)) == nil; from++ {
+		if from > 1_000_000 {
+			r.Fatal("the queue has no bound")
+		}
+	}
+}
+
+func (r *rig) hasCarried(e *envelope.Envelope) bool {
+	return slices.ContainsFunc(r.carried, func(c *envelope.Envelope) bool { return c.Fingerprint == e.Fingerprint })
+}
+
+func TestALaneUnderOverloadCarriesItsRate(t *testing.T) {
+	r := newRig(t)
+	const seconds = 30
+	for range seconds * unit.Second / tick {
+		for from := range 500 {
+			_ = r.offer(r.envelope(from, place))
+		}
+		r.wait(tick)
+	}
+	var carried cost
+	for _, e := range r.carried {
+		carried += costOf(e)
+	}
+	if got := carried.work() / seconds; got < rate*99/100 || got > rate*105/100 {
+		t.Errorf("it carried %d a second, at a rate of %d", got, rate)
+	}
+	r.wait(placementDebt)
+	if e := r.envelope(1, place); r.offer(e) != nil || !r.hasCarried(e) {
+		t.Error("the lane is not back to normal after the overload")
+	}
+}
+
+func TestOnlyCancelsOfOpenOrdersPassAFullQueue(t *testing.T) {
+	r := newRig(t)
+	r.rest(1, 7)
+	r.rest(1, 8)
+	r.Followed([]block.Statement{{Account: account(1), Outcomes: []block.Outcome{{ID: 8, Status: block.Filled}}}})
+	inOtherLane, inThisLane := r.envelope(2, place), r.envelope(3, place)
+	r.Heard([]*envelope.Envelope{inOtherLane}, r.now, r.now)
+	_ = r.offer(inThisLane)
+	r.fill()
+
+	for _, c := range []struct {
+		what   string
+		e      *envelope.Envelope
+		passes bool
+	}{
+		{"of a resting order", r.envelope(1, cancel(7)), true},
+		{"of that order again", r.envelope(1, cancel(7)), false},
+		{"of an order that has filled", r.envelope(1, cancel(8)), false},
+		{"of another account's order", r.envelope(4, cancel(7)), false},
+		{"of an order in another lane", r.envelope(2, cancel(inOtherLane.Nonce)), true},
+		{"of an order in this lane", r.envelope(3, cancel(inThisLane.Nonce)), true},
+		{"of all, by an account with orders", r.envelope(1, envelope.Action{Kind: envelope.CancelAll}), true},
+		{"of all, by an account with none", r.envelope(4, envelope.Action{Kind: envelope.CancelAll}), false},
+	} {
+		if err := r.offer(c.e); (err == nil) != c.passes || r.hasCarried(c.e) != c.passes {
+			t.Errorf("a cancel %s got %v; carried at once: %t", c.what, err, r.hasCarried(c.e))
+		}
+	}
+}
+
+func TestWithNoBookEveryCancelPasses(t *testing.T) {
+	r := newRig(t)
+	r.Queue = New()
+	r.wait(unit.Second)
+	r.fill()
+	if err := r.offer(r.envelope(1, cancel(7))); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACancelIsNotShedWithTheOrdersBesideIt(t *testing.T) {
+	r := newRig(t)
+	r.fill()
+	for id := unit.ID(1); id < 1_000; id++ {
+		r.rest(1, id)
+		e := r.envelope(1, cancel(id), place, place)
+		err := r.offer(e)
+		last := r.carried[len(r.carried)-1]
+		if last.Fingerprint != e.Fingerprint || last.CancelsOnly != errors.Is(err, ErrPlacementsShed) {
+			t.Fatalf("the answer was %v, and the lane took %+v", err, last)
+		}
+		if err != nil {
+			return
+		}
+	}
+	t.Error("a cancel bought room for placements without end")
+}
+
+func TestAFloodIsShedBeforeOtherAccounts(t *testing.T) {
+	r := newRig(t)
+	for step := range 200 {
+		for flooder := range 20 {
+			for r.offer(r.envelope(flooder, place)) == nil {
+			}
+		}
+		if err := r.offer(r.envelope(100+step%10, place)); err != nil {
+			t.Fatalf("a light account was refused: %v", err)
+		}
+		r.wait(tick)
+	}
+}
+
+func TestAHaltedLaneTakesEveryUsefulCancelAndNoOrder(t *testing.T) {
+	r := newRig(t)
+	const orders = 50_000
+	for id := range unit.ID(orders) {
+		r.rest(int(id%500), id+1)
+	}
+	r.halt()
+	r.wait(20 * unit.Second)
+	if err := r.offer(r.envelope(1, place)); refusal.CodeOf(err) != refusal.Overloaded {
+		t.Errorf("a placement got %v", err)
+	}
+	for id := range unit.ID(orders) {
+		if err := r.offer(r.envelope(int(id%500), cancel(id+1))); err != nil {
+			t.Fatalf("cancel %d got %v", id, err)
+		}
+	}
+	if r.wait(unit.Second); !r.Load(r.now).BackedUp {
+		t.Error("the lane does not say that cancels are backed up")
+	}
+	r.halted = false
+	if r.wait(30 * unit.Second); len(r.carried) != orders || r.Load(r.now).BackedUp {
+		t.Errorf("%d of %d cancels were carried", len(r.carried), orders)
+	}
+}
+
+func TestOneAccountsCancelsHoldUpNobodyElse(t *testing.T) {
+	r := newRig(t)
+	for id := range unit.ID(50_000) {
+		r.rest(1, id+1)
+		_ = r.offer(r.envelope(1, cancel(id+1)))
+	}
+	r.wait(2 * unit.Second)
+	r.rest(2, 7)
+	e := r.envelope(2, cancel(7))
+	_ = r.offer(e)
+	if r.wait(tick); !r.hasCarried(e) || r.Load(r.now).BackedUp {
+		t.Errorf("carried: %t; the lane reports %+v", r.hasCarried(e), r.Load(r.now))
+	}
+}
+
+func TestAPlacementThatHasWaitedThroughAHaltIsNotCarried(t *testing.T) {
+	r := newRig(t)
+	e := r.envelope(1, place)
+	if err := r.Offer(e, r.now); err != nil || r.Next(0, r.now) != nil {
+		t.Fatal("a lane with no credit carried an envelope", err)
+	}
+	r.now += 20 * unit.Second
+	if r.drain(); r.hasCarried(e) {
+		t.Error("its owner has long given it up, and may have sent the cancel elsewhere")
+	}
+}
+
+// seal has this lane seal an envelope now.
+func (r *rig) seal(e *envelope.Envelope) {
+	r.Sealed(lane.Checked{Batch: new(lane.Batch), Contents: &lane.Contents{Envelopes: []*envelope.Envelope{e}}}, r.now)
+}
+
+// standBy shows the Queue that another lane carries account 1's envelopes sooner.
+func (r *rig) standBy() {
+	e := r.envelope(1, place)
+	_ = r.offer(e)
+	r.seal(e)
+	r.Heard([]*envelope.Envelope{e}, r.now-10*unit.Millisecond, r.now)
+}
+
+func TestAStandbyCarriesOnlyWhatTheOtherLaneFails(t *testing.T) {
+	for _, c := range []struct {
+		other              string
+		carries, committed bool
+	}{
+		{"carries it, and it commits", true, true},
+		{"shows it to this validator, and it never commits", true, false},
+		{"drops it", false, false},
+	} {
+		r := newRig(t)
+		r.standBy()
+		e := r.envelope(1, cancel(7))
+		if err := r.offer(e); err != nil || r.hasCarried(e) {
+			t.Fatalf("a copy got %v, and was carried: %t", err, r.hasCarried(e))
+		}
+		if r.wait(100 * unit.Millisecond); c.carries {
+			r.Heard([]*envelope.Envelope{e}, r.now, r.now)
+		}
+		if r.wait(500 * unit.Millisecond); c.committed {
+			r.Committed([]*envelope.Envelope{e})
+		}
+		if r.wait(300 * unit.Millisecond); r.hasCarried(e) == c.committed {
+			t.Errorf("the other lane %s; this one carried it: %t", c.other, r.hasCarried(e))
+		}
+		next := r.envelope(1, place)
+		if _ = r.offer(next); r.hasCarried(next) == c.committed {
+			t.Errorf("the other lane %s; this one carried the next at once: %t", c.other, r.hasCarried(next))
+		}
+	}
+}
+
+func TestALiarCannotMakeAValidatorStandByByEchoingIt(t *testing.T) {
+	r := newRig(t)
+	e := r.envelope(1, place)
+	_ = r.offer(e)
+	r.seal(e)
+	r.Heard([]*envelope.Envelope{e}, r.now+1, r.now+1)
+	if next := r.envelope(1, cancel(7)); r.offer(next) != nil || !r.hasCarried(next) {
+		t.Error("the account's next cancel was held back")
+	}
+}
+
+func TestCancelsCarriedAloneDoNotStandForTheWholeEnvelope(t *testing.T) {
+	r := newRig(t)
+	e := r.envelope(1, cancel(7), place)
+	r.Committed([]*envelope.Envelope{e.WithoutPlacements()})
+	if err := r.offer(e); err != nil || !r.hasCarried(e) {
+		t.Errorf("the whole envelope got %v", err)
+	}
+	r.Committed([]*envelope.Envelope{e})
+	if err := r.offer(e); refusal.CodeOf(err) != refusal.Replayed {
+		t.Errorf("a replay of a committed envelope got %v", err)
+	}
+}

@@ -1,0 +1,186 @@
+// Package budget decides how much work the exchange takes on, and whose.
+//
+// Every validator reports its capacity and its traders' demand with its prices,
+// and blocks carry those reports. From them the ledger works out one total, in
+// work a second, and shares it among the lanes. Each lane earns credit at its
+// share's rate. An origin admits only what its rate covers, and witnesses refuse
+// a cut that reads more of a lane than its credit.
+//
+// So queues stay at the origins, which can put cancels first, and the validators
+// are never asked for more than most of them can do. Capacity does not depend on
+// the backlog, so the loop settles: a backlog drains, and does not feed itself.
+//
+// The package is pure, and every validator gets the same result.
+package budget
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// DesignCapacity is assumed of validators until they have measured their own.
+	DesignCapacity unit.Work = 600_000
+
+	// utilisationPercent is how much of the capacity is spent. The rest drains backlogs.
+	utilisationPercent = 70
+
+	// minLaneRate covers a lane's price reports, the framing of its batches and a few
+	// orders. The total is never less than that for each lane and minShared besides.
+	minLaneRate unit.Work = 512
+	minShared   unit.Work = 8192
+
+	// A lane can save up creditTime of its rate, which carries it through a slow
+	// height. However low its rate, it can save minCredit, which covers a mass cancel.
+	creditTime           = 6 * unit.Second
+	minCredit  unit.Work = 1 << 14
+
+	// blockTime is how much of the budget one block may spend.
+	blockTime = 1250 * unit.Millisecond
+
+	// cancelMemory is the time over which a lane's rate of useful cancels is averaged.
+	cancelMemory = 2 * unit.Second
+)
+
+// A Budget is part of the ledger's state. It is immutable.
+type Budget struct {
+	// Total is the work a second of all lanes together.
+	Total unit.Work
+	Lanes []Lane
+}
+
+// Lane is one validator's part of the budget.
+type Lane struct {
+	// Rate is its share of the total.
+	Rate unit.Work
+	// Credit is the most that the next block may read of it.
+	Credit unit.Work
+	// cancelRate is how many open orders its cancels have lately ended in a second.
+	cancelRate int64
+}
+
+// New is the budget at genesis.
+func New(validators int) Budget {
+	b := Budget{Total: bounded(DesignCapacity, validators), Lanes: make([]Lane, validators)}
+	for i := range b.Lanes {
+		rate := b.Total / unit.Work(validators)
+		b.Lanes[i] = Lane{Rate: rate, Credit: creditLimit(rate)}
+	}
+	return b
+}
+
+// Next is the budget after a block that came elapsed after the one before.
+// Loads holds each validator's recent report, or nil if it has none. Usage is by
+// validator too, or else empty.
+func (b Budget) Next(validators genesis.Validators, loads []*block.Load, usage []block.Usage, elapsed unit.Time) Budget {
+	next := Budget{Total: b.Total, Lanes: slices.Clone(b.Lanes)}
+	if capacity, known := commonCapacity(validators, loads); known {
+		next.Total = bounded(capacity, len(validators))
+	}
+	elapsed = min(max(elapsed, 1), creditTime)
+	for i := range next.Lanes {
+		var used block.Usage
+		if i < len(usage) {
+			used = usage[i]
+		}
+		next.Lanes[i].settle(used, elapsed)
+	}
+	share(next.Total, next.Lanes, loads)
+	return next
+}
+
+// settle charges a lane for what a block read of it, and pays it for the time that has passed.
+func (l *Lane) settle(used block.Usage, elapsed unit.Time) {
+	left := max(l.Credit-used.Work, 0)
+	// Credit above the limit is not taken away when the rate falls, since the origin may have spent it already.
+	l.Credit = max(left, min(left+l.Rate.During(elapsed), creditLimit(l.Rate)))
+
+	fromBefore := l.cancelRate * int64(cancelMemory)
+	fromBlock := int64(used.Cancelled) * int64(unit.Second)
+	l.cancelRate = min((fromBefore+fromBlock)/int64(cancelMemory+elapsed), int64(unit.MaxWork))
+}
+
+func creditLimit(rate unit.Work) unit.Work { return max(rate.During(creditTime), minCredit) }
+
+// BlockWork is the most that a proposer puts in one cut.
+func (b Budget) BlockWork() unit.Work { return b.Total.During(blockTime) }
+
+// Credits lists each lane's.
+func (b Budget) Credits() []unit.Work {
+	credits := make([]unit.Work, len(b.Lanes))
+	for i, l := range b.Lanes {
+		credits[i] = l.Credit
+	}
+	return credits
+}
+
+// maxTotal keeps the credit of a network's only lane within unit.MaxWork.
+const maxTotal = unit.MaxWork / 8
+
+func bounded(capacity unit.Work, validators int) unit.Work {
+	least := minShared + minLaneRate*unit.Work(validators)
+	return min(max(capacity*utilisationPercent/100, least), maxTotal)
+}
+
+// commonCapacity is the capacity that the budget is drawn from: that of the validator a third of
+// the way up from the slowest. Even if f of those above it boast, f+1 honest books keep pace.
+//
+// Liars who claim to be slow could be that third when others are silent, so the result is at least
+// half of the median. The median is an honest one only if a quorum has reported.
+func commonCapacity(validators genesis.Validators, loads []*block.Load) (unit.Work, bool) {
+	type claim struct {
+		capacity unit.Work
+		power    int64
+	}
+	var claims []claim
+	var reporting int64
+	for i, load := range loads {
+		if load != nil && load.Capacity > 0 {
+			claims = append(claims, claim{load.Capacity, validators[i].Power})
+			reporting += validators[i].Power
+		}
+	}
+	if reporting < validators.Quorum() {
+		return 0, false
+	}
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(a.capacity, b.capacity) })
+	// above is the lowest claim that has more than one part in so many of the power at or below it.
+	above := func(parts int64) unit.Work {
+		var power int64
+		for _, c := range claims {
+			power += c.power
+			if power*parts > reporting {
+				return c.capacity
+			}
+		}
+		return claims[len(claims)-1].capacity
+	}
+	return max(above(3), above(2)/2), true
+}
+
+// Append encodes b.
+func (b Budget) Append(out []byte) []byte {
+	out = wire.AppendUint(out, uint64(b.Total))
+	for _, l := range b.Lanes {
+		out = wire.AppendUint(out, uint64(l.Rate))
+		out = wire.AppendUint(out, uint64(l.Credit))
+		out = wire.AppendUint(out, uint64(l.cancelRate))
+	}
+	return out
+}
+
+// Read decodes the budget of a network of that size.
+func Read(r *wire.Reader, validators int) Budget {
+	b := Budget{Total: block.ReadWork(r), Lanes: make([]Lane, validators)}
+	for i := range b.Lanes {
+		b.Lanes[i].Rate = block.ReadWork(r)
+		b.Lanes[i].Credit = block.ReadWork(r)
+		b.Lanes[i].cancelRate = int64(block.ReadWork(r))
+	}
+	return b
+}

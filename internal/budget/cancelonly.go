@@ -1,0 +1,77 @@
+package budget
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// resumeGrace is how long validators have, after a halt, to read the cancels that
+	// waited in their sockets and to say whether those are backed up.
+	resumeGrace = unit.Second
+
+	// Backed-up cancels can keep blocks cancel-only for maxSpell at a stretch, and for one
+	// part in spellShare of all time. Whoever keeps them backed up, trading goes on.
+	maxSpell   = 20 * unit.Second
+	spellShare = 10
+)
+
+// Mode says whether a block is cancel-only, which means that nothing in it may take liquidity.
+// That protects makers whose cancels have been sent but have not reached a block.
+// It is part of the ledger's state.
+type Mode struct {
+	CancelOnly bool
+
+	// resumed is the time of the first block after a halt, until a quorum has been heard from since.
+	resumed unit.Time
+	// spellsUntil is when the cancel-only time so far will have been made up for by trading.
+	spellsUntil unit.Time
+}
+
+// Next is the mode of a block that has the time now, and follows one of the time last.
+// Reports holds each validator's recent report, or nil if it has none.
+func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, last, now unit.Time) Mode {
+	isFirstBlock := last == unit.TimeOf(g.Time)
+	if halt := g.Rules.HaltGap; halt > 0 && now-last > halt && !isFirstBlock {
+		m.resumed = now
+	}
+	var heardSinceHalt, backedUp int64
+	for i, report := range reports {
+		if report != nil && report.Time >= m.resumed+resumeGrace {
+			heardSinceHalt += g.Validators[i].Power
+		}
+		if report != nil && report.Load.BackedUp {
+			backedUp += g.Validators[i].Power
+		}
+	}
+	// Liars are too few to withhold a quorum's word, or to say that cancels are backed up.
+	if heardSinceHalt >= g.Validators.Quorum() || now-m.resumed > maxSpell {
+		m.resumed = 0
+	}
+	spell := min(now-last, blockTime)
+	spellsUntil := max(m.spellsUntil, now) + spellShare*spell
+	protecting := backedUp >= g.Validators.OneHonest() && spellsUntil <= now+spellShare*maxSpell
+	if protecting {
+		m.spellsUntil = spellsUntil
+	}
+	m.CancelOnly = protecting || m.resumed != 0
+	return m
+}
+
+// Append encodes m.
+func (m Mode) Append(b []byte) []byte {
+	b = wire.AppendBool(b, m.CancelOnly)
+	b = wire.AppendInt(b, m.resumed)
+	return wire.AppendInt(b, m.spellsUntil)
+}
+
+// ReadMode decodes a Mode.
+func ReadMode(r *wire.Reader) Mode {
+	var m Mode
+	m.CancelOnly = r.Bool()
+	m.resumed = wire.Int[unit.Time](r)
+	m.spellsUntil = wire.Int[unit.Time](r)
+	return m
+}

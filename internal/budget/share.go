@@ -1,0 +1,94 @@
+package budget
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// workPerCancel is the priority that a lane earns for each open order that its cancels end.
+// It is about twice what such a cancel costs when it comes with orders that are shed, so
+// that a lane whose cancels are backed up can double its claim.
+const workPerCancel = 16
+
+// share sets each lane's rate. The total is handed out in four steps:
+//
+//  1. Every lane gets an equal floor, so that each can always report and carry a little.
+//  2. Cancels come next. A lane's claim is believed only as far as its cancels have lately
+//     ended open orders, so a liar earns nothing by claiming more or by carrying junk.
+//  3. The rest of the demand is met max-min fairly. A liar who claims too much gets no more
+//     than the busiest honest lane could.
+//  4. What nobody asked for is room for bursts.
+func share(total unit.Work, lanes []Lane, loads []*block.Load) {
+	count := unit.Work(len(lanes))
+	floor := max(total/(8*count), minLaneRate)
+	rates := slices.Repeat([]unit.Work{floor}, len(lanes))
+	left := total - floor*count
+
+	// unmet is how far each lane's rate is below what it wants.
+	unmet := func(wants func(*Lane, *block.Load) unit.Work) []unit.Work {
+		claims := make([]unit.Work, len(lanes))
+		for i, load := range loads {
+			if load != nil {
+				claims[i] = max(wants(&lanes[i], load)-rates[i], 0)
+			}
+		}
+		return claims
+	}
+	grant := func(grants []unit.Work) {
+		for i, amount := range grants {
+			rates[i] += amount
+			left -= amount
+		}
+	}
+
+	cancels := unmet(func(l *Lane, load *block.Load) unit.Work {
+		return min(load.CancelDemand, workPerCancel*unit.Work(l.cancelRate))
+	})
+	grant(inProportion(min(left, sum(cancels)), cancels))
+
+	grant(maxMinFair(left, unmet(func(_ *Lane, load *block.Load) unit.Work { return load.Demand })))
+
+	// A busy lane has larger bursts, and a quiet one may be given a failed validator's traders.
+	grant(inProportion(left/2, slices.Clone(rates)))
+	grant(inProportion(left, slices.Repeat([]unit.Work{1}, len(lanes))))
+
+	for i := range lanes {
+		lanes[i].Rate = rates[i]
+	}
+}
+
+// inProportion divides an amount by weight, rounding each part down.
+func inProportion(amount unit.Work, weights []unit.Work) []unit.Work {
+	total := max(sum(weights), 1)
+	parts := make([]unit.Work, len(weights))
+	for i, weight := range weights {
+		parts[i] = amount * weight / total
+	}
+	return parts
+}
+
+// maxMinFair meets the small claims in full, and gives all the others the same.
+func maxMinFair(amount unit.Work, claims []unit.Work) []unit.Work {
+	var level unit.Work
+	for i, claim := range slices.Sorted(slices.Values(claims)) {
+		level = min(claim, amount/unit.Work(len(claims)-i))
+		if level < claim {
+			break
+		}
+		amount -= claim
+	}
+	parts := make([]unit.Work, len(claims))
+	for i, claim := range claims {
+		parts[i] = min(claim, level)
+	}
+	return parts
+}
+
+func sum(amounts []unit.Work) (total unit.Work) {
+	for _, amount := range amounts {
+		total += amount
+	}
+	return total
+}

@@ -1,0 +1,76 @@
+package gossip
+
+// This file tells admission what the book does: which orders are open, which
+// envelopes blocks have taken, and how long matching takes.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// maxBookNews bounds the blocks that admission has yet to hear of. Beyond it the book waits.
+	maxBookNews = 64
+
+	// Traders wait while admission hears of a block, so it hears of one in parts of this size.
+	statementsAtOnce = 256
+	envelopesAtOnce  = 4096
+)
+
+// followBook passes the book's news to admission, off the matcher's goroutine, for which every block waits.
+func (g *Gossip) followBook(ctx context.Context) {
+	defer close(g.stopped)
+	for {
+		select {
+		case tell := <-g.bookNews:
+			tell()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Gossip) postBookNews(tell func()) {
+	select {
+	case g.bookNews <- tell:
+	case <-g.stopped:
+	}
+}
+
+// Matched says that the book took that long to match a block of that work.
+func (g *Gossip) Matched(work lane.Work, took time.Duration) {
+	g.postBookNews(func() {
+		g.write(func(unit.Time) { g.capacity.matching.Observe(work, span(took)) })
+	})
+}
+
+// Took says that the book has followed a block with that time, which took those envelopes and had those outcomes.
+func (g *Gossip) Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement) {
+	g.postBookNews(func() {
+		for part := range slices.Chunk(envelopes, envelopesAtOnce) {
+			g.write(func(unit.Time) { g.queue.Committed(part) })
+		}
+		for part := range slices.Chunk(statements, statementsAtOnce) {
+			g.write(func(unit.Time) { g.queue.Followed(part) })
+		}
+		g.write(func(unit.Time) { g.queue.Reached(cutTime) })
+	})
+}
+
+// Summarise reads a book that is about to replace this validator's. It is given a function that
+// lists every open order. Once the book is in place, the caller calls what Summarise returned.
+func (g *Gossip) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID))) (adopted func(cutTime unit.Time)) {
+	summary := g.queue.NewBook()
+	list(summary.Add)
+	return func(cutTime unit.Time) {
+		g.postBookNews(func() {
+			g.write(func(unit.Time) { g.queue.Adopt(summary, cutTime) })
+		})
+	}
+}

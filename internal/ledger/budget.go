@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/budget"
+	"github.com/halyard-exchange/halyard/protocol/block"
+)
+
+// Budget is how much work each lane may bring to the next block.
+func (h *head) Budget() budget.Budget { return h.budget }
+
+// CancelOnly reports whether nothing may take liquidity in this block.
+func (h *head) CancelOnly() bool { return h.mode.CancelOnly }
+
+// recentReports is each validator's report, or nil if it has none that still counts.
+func (d *Draft) recentReports() []*block.Report {
+	reports := make([]*block.Report, len(d.genesis.Validators))
+	for _, p := range d.reports.Range(nil) {
+		if d.recent(&p.Report) {
+			reports[p.Validator] = &p.Report
+		}
+	}
+	return reports
+}
+
+// chooseMode decides, from the reports, whether the block is cancel-only.
+func (d *Draft) chooseMode() {
+	d.mode = d.mode.Next(d.genesis, d.recentReports(), d.parent.time, d.time)
+}
+
+// Charge records what each lane carried in this block. It must come before Seal.
+// A list that does not have one entry for each validator is ignored.
+func (d *Draft) Charge(usage []block.Usage) {
+	if len(usage) == len(d.genesis.Validators) {
+		d.body.Usage = slices.Clone(usage)
+	}
+}
+
+// renewBudget works out the budget for the block after this one.
+func (d *Draft) renewBudget() {
+	loads := make([]*block.Load, len(d.genesis.Validators))
+	for i, report := range d.recentReports() {
+		if report != nil {
+			loads[i] = &report.Load
+		}
+	}
+	d.budget = d.budget.Next(d.genesis.Validators, loads, d.body.Usage, d.time-d.parent.time)
+}

@@ -1,0 +1,62 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/grow"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+// cancelAlone carries out the cancels of an envelope whose origin had no room for the rest.
+// The other actions use up no ID and get no outcome, so the envelope can still be carried whole.
+func (r *run) cancelAlone(t *trader, e posting) {
+	if e.Lapsed(r.time) {
+		return
+	}
+	for i := range e.Actions {
+		if !e.Cancels(i) || e.ID(i) > r.newest {
+			continue
+		}
+		name, byName := e.ReplacedName(i)
+		switch {
+		case e.Actions[i].Kind != envelope.Place:
+			r.cancelAction(t, e.Envelope, i)
+		case byName:
+			r.cancelNamed(t, name, e.ID(i), stale, refusal.Replaced)
+		default:
+			r.cancelOrder(t, e.Actions[i].Order.Replaces, refusal.Replaced)
+		}
+	}
+}
+
+// An ending is how many open orders the cancels of one envelope ended.
+type ending struct {
+	position int // of the envelope in the block
+	orders   int
+}
+
+// noting runs the cancels of an envelope, and notes how many open orders they ended.
+func (r *run) noting(t *trader, e posting, cancel func(*trader, posting)) {
+	before := t.OpenCount()
+	cancel(t, e)
+	if ended := before - t.OpenCount(); ended > 0 {
+		t.desk.ended = grow.Append(t.desk.ended, ending{position: e.position, orders: ended})
+	}
+}
+
+// usage is what each lane carried, once the block's cancels have run.
+func (r *run) usage(in Input) []block.Usage {
+	usage := make([]block.Usage, len(in.Work))
+	for lane, work := range in.Work {
+		usage[lane].Work = work
+	}
+	if len(usage) == 0 {
+		return usage
+	}
+	for i := range r.desks {
+		for _, e := range r.desks[i].ended {
+			usage[in.Origins[e.position]].Cancelled += uint32(e.orders)
+		}
+	}
+	return usage
+}

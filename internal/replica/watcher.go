@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/gossip"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A Watcher hears what the book does, for the sake of admission; see package gossip.
+type Watcher interface {
+	Matched(work unit.Work, took time.Duration)
+	Took(cutTime unit.Time, envelopes []*envelope.Envelope, statements []block.Statement)
+	Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID))) (adopted func(cutTime unit.Time))
+}
+
+// InputOf is the input of a block whose cut reads span.
+func InputOf(height unit.Height, cutTime unit.Time, cut block.Cut, span gossip.Span) match.Input {
+	return match.Input{
+		Height: height, Time: cutTime, Cut: cut,
+		Reports: span.Reports, Envelopes: span.Envelopes, Origins: span.Origins, Work: span.Work,
+	}
+}
+
+// A trial is a block that has been matched and has not committed.
+type trial struct {
+	*match.Result
+	envelopes []*envelope.Envelope
+}
+
+// try matches a block with the matcher's Run or Stack, and tells the Watcher how long that took.
+func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent *ledger.State, in match.Input) trial {
+	began := time.Now()
+	result := run(parent, in)
+	var work unit.Work
+	for _, ofLane := range in.Work {
+		work += ofLane
+	}
+	r.cfg.Lanes.Matched(work, time.Since(began))
+	return trial{result, in.Envelopes}
+}
+
+// summarise lists a book's orders for the Watcher. The book must not be in use yet.
+func (r *Replica) summarise(book *match.Matcher, state *ledger.State) (adopted func(cutTime unit.Time)) {
+	return r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID)) {
+		for account := range state.Addresses() {
+			for _, open := range book.OpenOrders(account) {
+				add(account, open.ID, open.Order.ClientID)
+			}
+		}
+	})
+}
+
+// startEmpty gives the validator an empty book at that height.
+func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
+	r.matcher = match.New(state.Genesis())
+	r.trials = nil
+	adopted := r.cfg.Lanes.Summarise(func(func(unit.Address, unit.ID, unit.ClientID)) {})
+	adopted(state.Time())
+	r.arrive(height, state)
+}

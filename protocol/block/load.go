@@ -1,0 +1,56 @@
+package block
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Load is a validator's word on what it can do and what its traders ask of it.
+// The ledger draws the budget of work from these. Each figure is work a second.
+type Load struct {
+	// Capacity is the most that the validator could verify and match, or 0 if it does not know.
+	Capacity unit.Work
+	// Demand is what traders offer its lane, and CancelDemand the part of that which carries cancels.
+	Demand       unit.Work
+	CancelDemand unit.Work
+	// BackedUp says that cancels of open orders are waiting for room in its lane.
+	BackedUp bool
+}
+
+// Append encodes l.
+func (l *Load) Append(b []byte) []byte {
+	b = wire.AppendUint(b, uint64(l.Capacity))
+	b = wire.AppendUint(b, uint64(l.Demand))
+	b = wire.AppendUint(b, uint64(l.CancelDemand))
+	return wire.AppendBool(b, l.BackedUp)
+}
+
+// Read decodes l.
+func (l *Load) Read(r *wire.Reader) {
+	l.Capacity = ReadWork(r)
+	l.Demand = ReadWork(r)
+	l.CancelDemand = ReadWork(r)
+	l.BackedUp = r.Bool()
+}
+
+// Usage is what one lane carried in one block. Only the witnesses vouch for it.
+type Usage struct {
+	// Work is that of the lane's batches.
+	Work unit.Work
+	// Cancelled counts the open orders that the lane's cancels ended.
+	Cancelled uint32
+}
+
+// Append encodes u.
+func (u *Usage) Append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, uint64(u.Work)), u.Cancelled)
+}
+
+// Read decodes u.
+func (u *Usage) Read(r *wire.Reader) {
+	u.Work = ReadWork(r)
+	u.Cancelled = wire.Uint[uint32](r)
+}
+
+// ReadWork decodes an amount of work.
+func ReadWork(r *wire.Reader) unit.Work { return unit.Work(wire.UpTo(r, uint64(unit.MaxWork))) }
