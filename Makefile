@@ -47,13 +47,13 @@ web: $(WEB_APP) ## Build the trading screen, for the next go build to embed
 $(WEB_APP): web/node_modules/.installed $(TS_CLIENT) web/index.html web/vite.config.ts $(shell find web/src)
 	cd web && npm run build
 
-test: lint ## Lint, run every test under the race detector, the book's model at full length, and a short simulation
+test: lint ## Lint, run every test under the race detector, the book's model at full length, and short runs of the simulator and the adversary
 	@echo $(GO) test -race ...
 	@$(GO) test -race -timeout 20m $(OTHER_PACKAGES)
 	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
 
 # Each of these gets eight cores, or else the machine to itself.
-test-long: $(firstword $(NETWORK_TESTS)) test-node $(NETWORK_TESTS) test-sim test-book
+test-long: $(firstword $(NETWORK_TESTS)) test-node $(NETWORK_TESTS) test-sim test-adversary test-book
 
 $(NETWORK_TESTS): test-%:
 	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 ./$*
@@ -65,6 +65,9 @@ test-sim: SIM = $(MAKE) --no-print-directory sim JOBS=$$(($(JOBS) < 8 ? $(JOBS) 
 test-sim:
 	+@$(SIM) SEEDS=40 ARGS=-twice
 	+@$(SIM) SEEDS=20 ARGS='-twice -eip712'
+
+test-adversary:
+	+@$(MAKE) --no-print-directory adversary SEEDS=8 JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard
 	@$(TIDILY) $(call NPM_RUN,test)

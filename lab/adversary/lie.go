@@ -30,7 +30,7 @@ func (p *plot) lie(a *act, t *tactic, liar, to *machine, original *forge.Message
 		at.message = unit.Sum(original.Data)
 	}
 	// The hash decides, so that an occasion is taken for all victims or for none.
-	if float64(at.message[0]^byte(t.choice)) >= 256*t.rate {
+	if float64(at.message[0]^t.lot) >= 256*t.rate {
 		return false
 	}
 	p.count(fmt.Sprint("occasions taken to ", t.operator))
@@ -62,8 +62,11 @@ func (p *plot) lie(a *act, t *tactic, liar, to *machine, original *forge.Message
 // or changes nothing, makes another choice.
 func (p *plot) compose(t *tactic, liar *machine, original *forge.Message) []forge.Message {
 	const choices = 8
-	if t.wanders && t.rate == 1 {
+	if t.wanders {
 		t.choice = forge.Choice(rand.Uint64())
+		if t.move != nil {
+			t.move = drawMove()
+		}
 	}
 	for range choices {
 		lies := p.composeCopies(t, liar, original)

@@ -21,6 +21,7 @@ type tactic struct {
 	camp    map[*machine]int // victims in one camp are told the same thing
 	trigger trigger
 	rate    float64       // the share of occasions that are taken
+	lot     byte          // which occasions those are
 	every   time.Duration // between occasions, if the trigger is a timer
 
 	// What is made of the message.
@@ -34,7 +35,7 @@ type tactic struct {
 	misroutes  bool
 	depth      forge.Depth
 	choice     forge.Choice
-	wanders    bool // the choice is made afresh at each occasion
+	wanders    bool // the choice and the move are made afresh at each occasion
 	careful    bool // only what passes the checks that need no state is sent
 
 	// How it is sent.
@@ -84,6 +85,14 @@ type move struct {
 	ownTurn        bool // and then on to the next round that is the liar's to propose
 }
 
+func drawMove() *move {
+	by := forge.Position{
+		Height: oneOf[int64](-2, -1, 0, 0, 1, 1, 2, 3, 4, 30),
+		Round:  oneOf[int64](-1, 0, 0, 0, 0, 0, 1, 2, 30),
+	}
+	return &move{by, chance(0.7)}
+}
+
 type order string
 
 const (
@@ -98,7 +107,7 @@ func (p *plot) drawTactic(a *act) *tactic {
 		operator: oneOf(operators...), kind: drawKind(p.subject),
 		trigger: oneOf(onSending, onSending, onSending, onHearing, onTimer, onTimer),
 		rate:    oneOf(1, 1, 1, 0.5, 0.2), every: oneOf[time.Duration](50, 200, 1000) * time.Millisecond,
-		withholds: chance(0.7), keepAuthor: chance(0.1),
+		lot: byte(rand.Int()), withholds: chance(0.7), keepAuthor: chance(0.1),
 		depth:  oneOf(forge.Throughout, forge.Throughout, rand.N(forge.Throughout)),
 		choice: forge.Choice(rand.Uint64()), wanders: chance(0.4), careful: chance(0.8),
 		copies: 1, order: inOrder, backed: chance(0.6),
@@ -108,6 +117,10 @@ func (p *plot) drawTactic(a *act) *tactic {
 	t.addOperator(t.operator)
 	if t.copies > 0 && chance(0.3) {
 		t.addOperator(oneOf(delay, replay, reencode, mutate, misplace))
+	}
+	// What the liars have heard is about the past by the time that they repeat it, unless they move it.
+	if t.trigger != onSending && chance(0.5) {
+		t.addOperator(misplace)
 	}
 	return t
 }
@@ -138,7 +151,7 @@ func (t *tactic) drawCast(p *plot, a *act) {
 	}
 	everyone := shuffled(p.honest())
 	t.victims = oneOf(everyone, everyone, everyone, a.sides[0], a.sides[0], a.sides[1], everyone[:between(1, len(everyone))])
-	camps := oneOf(1, 1, 2, len(t.victims))
+	camps := oneOf(1, 1, 2, len(t.victims), len(t.victims))
 	t.camp = map[*machine]int{}
 	for i, victim := range t.victims {
 		t.camp[victim] = i % camps
@@ -161,20 +174,15 @@ func (t *tactic) addOperator(o operator) {
 		t.mutations += oneOf(1, 1, 1, 2, 3)
 		t.fills = t.fills || chance(0.1)
 	case misplace:
-		t.move = &move{ownTurn: chance(0.5)}
-		t.move.Height = oneOf[int64](-2, -1, 0, 0, 1, 1, 2, 3, 4, 30)
-		t.move.Round = oneOf[int64](-1, 0, 0, 0, 1, 2, 30)
+		t.move = drawMove()
 	case misroute:
 		t.misroutes = true
 	case flood, chain:
 		t.series = o == chain
 		t.mutations = 1
-		if t.series {
-			t.mutations = rand.IntN(2)
-		}
-		t.fills = chance(0.4)
-		t.copies = 1 << between(2, 12)
-		t.messages = oneOf(2000, 8000, 16000)
+		t.fills = chance(0.5)
+		t.copies = oneOf(1<<between(2, 12), 1<<12)
+		t.messages = oneOf(2000, 16000, 100_000)
 		t.order = oneOf(inOrder, inOrder, reversed, anyOrder, firstLast)
 		t.gap = oneOf(0, 100*time.Microsecond, time.Millisecond)
 	}
