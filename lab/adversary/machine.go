@@ -172,7 +172,7 @@ func (p *process) run(ctx context.Context, disk string) {
 		Genesis: p.genesis, Key: p.key, Settings: settings, Dir: disk, Logger: p.logger(),
 		Taps: node.Taps{
 			Control: p.tapMesh(forge.Control), Orders: p.tapMesh(forge.Orders), Annex: p.tapMesh(forge.Annex),
-			App: p.tapApp, Lanes: p.tapLanes,
+			App: p.tapApp, Lanes: p.tapLanes, Monitor: p.tapMonitor,
 		},
 	})
 	switch {

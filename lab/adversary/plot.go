@@ -36,7 +36,9 @@ type act struct {
 	backsAll bool
 	// keepsStories has what they say of their lanes agree with the batches that they made for each victim.
 	keepsStories bool
-	censors      *censorship // or nil
+	// pardoned is explained at pardoner.
+	pardoned bool
+	censors  *censorship // or nil
 }
 
 // A story is the liars' lanes as they were made up for one victim.
@@ -60,12 +62,12 @@ func newPlot(w *world) *plot {
 
 // beginAct ends the act before, with whatever it had yet to send.
 func (p *plot) beginAct() {
-	a := &act{backsAll: chance(0.15), keepsStories: chance(0.6)}
+	a := &act{backsAll: chance(0.15), keepsStories: chance(0.6), pardoned: chance(0.6)}
 	honest := shuffled(p.honest())
 	split := between(1, len(honest)-1)
 	a.sides = [2][]*machine{honest[:split], honest[split:]}
 	p.act = a
-	p.note("a new act; the liars back all: %v; they keep to their stories: %v", a.backsAll, a.keepsStories)
+	p.note("a new act; backs all: %v, keeps stories: %v, pardoned: %v", a.backsAll, a.keepsStories, a.pardoned)
 	if chance(0.2) {
 		a.censors = &censorship{oneOf(honest, honest, a.sides[0]), oneOf(0, between(0, 2*time.Second))}
 		p.note("  tactic: censor the lanes of %v, after %v", a.censors.lanes, a.censors.stall)
