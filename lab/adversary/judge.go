@@ -37,6 +37,7 @@ const (
 type judge struct {
 	*world
 	chain      []committed // by height, from genesis
+	extending  sync.Mutex  // the ledger checks a block on several goroutines, so others run meanwhile
 	signatures map[signingStep]cmtproto.BlockID
 	cancelled  map[unit.ID]time.Time // by quote: when every honest validator took its cancel
 	checked    map[*forge.Kind]int
@@ -90,6 +91,8 @@ func (a judgedApp) Apply(d engine.Decided) ([32]byte, error) {
 }
 
 func (j *judge) applied(p *process, d engine.Decided, root unit.Hash) {
+	j.extending.Lock()
+	defer j.extending.Unlock()
 	var header cmtproto.SignedHeader
 	if err := header.Unmarshal(d.Commit); err != nil {
 		j.fail("%v's commit of block %d: %v", p, d.Height, err)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -61,7 +60,7 @@ func (p *plot) lie(a *act, t *tactic, liar, to *machine, original *forge.Message
 // compose makes what one camp is told on one occasion. A careful tactic whose choice gives only nonsense,
 // or changes nothing, makes another choice.
 func (p *plot) compose(t *tactic, liar *machine, original *forge.Message) []forge.Message {
-	const choices = 8
+	const choices = 16
 	if t.wanders {
 		t.choice = forge.Choice(rand.Uint64())
 		if t.move != nil {
@@ -78,10 +77,17 @@ func (p *plot) compose(t *tactic, liar *machine, original *forge.Message) []forg
 	return nil
 }
 
+// sample is how many of a careful tactic's copies must be plausible and different, for the rest to be trusted.
+const sample = 12
+
 func (p *plot) composeCopies(t *tactic, liar *machine, original *forge.Message) (lies []forge.Message) {
 	// The allowance is shared, so that the first victim does not use up a flood that is meant for all.
 	share := len(t.victims)
 	copies, room := min(t.copies, max(1, t.messages/share*2)), t.bytes/share*2
+	seen := map[unit.Hash]bool{}
+	if t.alters() && original != nil {
+		seen[unit.Sum(original.Data)] = true
+	}
 	var draft *forge.Draft
 	for len(lies) < copies && room > 0 {
 		if t.series && draft != nil {
@@ -90,29 +96,20 @@ func (p *plot) composeCopies(t *tactic, liar *machine, original *forge.Message) 
 			draft = p.draft(t, liar, original, len(lies) == 0)
 		}
 		m := draft.Seal(t.depth)
-		if m == nil || t.careful && !worthSending(t, *m, original, lies) {
-			break
+		if m == nil {
+			return lies
+		}
+		if t.careful && len(lies) < sample {
+			hash := unit.Sum(m.Data)
+			if seen[hash] || !p.forger.Plausible(*m) {
+				return nil
+			}
+			seen[hash] = true
 		}
 		lies = append(lies, *m)
 		room -= len(m.Data)
 	}
-	if t.copies > 1 && len(lies) == 1 && copies > 1 && t.careful {
-		return nil
-	}
 	return lies
-}
-
-// worthSending reports whether m would get past a peer's first checks, and is new if it is meant to be.
-func worthSending(t *tactic, m forge.Message, original *forge.Message, earlier []forge.Message) bool {
-	switch {
-	case len(earlier) > 1:
-		return m.Plausible()
-	case len(earlier) == 1 && bytes.Equal(m.Data, earlier[0].Data):
-		return false
-	case t.alters() && original != nil && bytes.Equal(m.Data, original.Data):
-		return false
-	}
-	return m.Plausible()
 }
 
 // draft applies the tactic's operators to a message.
@@ -150,9 +147,9 @@ func (p *plot) moved(at forge.Position, by *move, liar *machine) forge.Position 
 	if by.ownTurn && at.Height > 0 && at.Round >= 0 {
 		// This is the rotation of validators of equal power. Among others it is a guess.
 		turns := p.genesis.Turns()
-		for turns[(at.Height-1+at.Round)%int64(len(turns))] != int(liar.id) {
-			at.Round++
-		}
+		n := int64(len(turns))
+		proposer := ((at.Height-1)%n + at.Round%n) % n
+		at.Round += (int64(slices.Index(turns, int(liar.id))) - proposer + n) % n
 	}
 	return at
 }

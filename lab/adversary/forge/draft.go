@@ -1,6 +1,7 @@
 package forge
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"reflect"
 
@@ -168,13 +169,18 @@ func (m Message) Vote() *cmtproto.Vote {
 }
 
 // Plausible reports whether m passes the checks that need no state, for failing which a peer is cut off.
-func (m Message) Plausible() (plausible bool) {
+func (f *Forger) Plausible(m Message) (plausible bool) {
 	defer ignorePanic()
 	value, err := decode(m)
 	if err != nil {
 		return false
 	}
 	switch value := value.(type) {
+	case *cmtcons.Vote:
+		_, err = consensus.MsgFromProto(value)
+		address, _ := f.set.GetByIndex(value.Vote.ValidatorIndex)
+		extended := len(value.Vote.Extension)+len(value.Vote.ExtensionSignature) > 0
+		return err == nil && !extended && bytes.Equal(address, value.Vote.ValidatorAddress)
 	case p2p.Wrapper:
 		_, err = consensus.MsgFromProto(value)
 	case *proposedBlock:
