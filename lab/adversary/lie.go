@@ -50,9 +50,9 @@ func (p *plot) lie(a *act, t *tactic, liar, to *machine, original *forge.Message
 		}
 	}
 	if len(lies) == 1 && t.delay == 0 {
-		p.tell(a, t, liar, to, lies) // ahead of the original
+		p.tell(a, *t, liar, to, lies) // ahead of the original
 	} else {
-		go p.tell(a, t, liar, to, lies)
+		go p.tell(a, *t, liar, to, lies)
 	}
 	return true
 }
@@ -155,7 +155,7 @@ func (p *plot) moved(at forge.Position, by *move, liar *machine) forge.Position 
 }
 
 // tell sends one victim its lies, for as long as the act lasts.
-func (p *plot) tell(a *act, t *tactic, liar, to *machine, lies []forge.Message) {
+func (p *plot) tell(a *act, t tactic, liar, to *machine, lies []forge.Message) {
 	if t.delay > 0 {
 		time.Sleep(t.delay)
 	}

@@ -73,13 +73,37 @@ func (p *plot) beginAct() {
 		p.note("  tactic: censor the lanes of %v, after %v", a.censors.lanes, a.censors.stall)
 	}
 	for range between(1, 8) {
-		t := p.drawTactic(a)
-		p.note("  tactic: %v", t)
-		a.tactics = append(a.tactics, t)
-		if t.trigger == onTimer {
-			go p.lieUnprompted(a, t)
-		}
+		when := oneOf(onSending, onSending, onSending, onHearing, onTimer, onTimer)
+		p.adopt(a, drawKind(p.subject), when, chance(0.3))
 	}
+	// A liar can do most in its own turn to propose, and has few of those. So each is often put to a new use.
+	if chance(0.5) {
+		p.adopt(a, oneOf(forge.Block, forge.Block, forge.Request), onSending, true)
+	}
+}
+
+// adopt adds a tactic to an act. A restless one is drawn afresh about once a second, but for its kind, its trigger
+// and what is left of its allowance.
+func (p *plot) adopt(a *act, kind *forge.Kind, when trigger, restless bool) {
+	t := p.drawTactic(a, kind, when)
+	p.note("  tactic: %v", t)
+	a.tactics = append(a.tactics, t)
+	if when == onTimer {
+		go p.lieUnprompted(a, t)
+	}
+	if !restless {
+		return
+	}
+	go func() {
+		for time.Sleep(time.Second); p.act == a; time.Sleep(time.Second) {
+			next := p.drawTactic(a, kind, when)
+			next.messages = t.messages
+			next.bytes = t.bytes
+			next.copies = min(next.copies, max(1, t.messages/100))
+			*t = *next
+			p.note("  changed to: %v", t)
+		}
+	}()
 }
 
 func (p *plot) remember(m forge.Message) {

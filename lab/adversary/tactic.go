@@ -102,16 +102,18 @@ const (
 	firstLast order = "with the first one last"
 )
 
-func (p *plot) drawTactic(a *act) *tactic {
+func (p *plot) drawTactic(a *act, kind *forge.Kind, when trigger) *tactic {
 	t := &tactic{
-		operator: oneOf(operators...), kind: drawKind(p.subject),
-		trigger: oneOf(onSending, onSending, onSending, onHearing, onTimer, onTimer),
-		rate:    oneOf(1, 1, 1, 0.5, 0.2), every: oneOf[time.Duration](50, 200, 1000) * time.Millisecond,
+		operator: oneOf(operators...), kind: kind, trigger: when,
+		rate: oneOf(1, 1, 1, 0.5, 0.2), every: oneOf[time.Duration](50, 200, 1000) * time.Millisecond,
 		lot: byte(rand.Int()), withholds: chance(0.7), keepAuthor: chance(0.1),
 		depth:  oneOf(forge.Throughout, forge.Throughout, rand.N(forge.Throughout)),
 		choice: forge.Choice(rand.Uint64()), wanders: chance(0.4), careful: chance(0.8),
 		copies: 1, order: inOrder, backed: chance(0.6),
 		messages: 2000, bytes: 24 << 20, told: map[occasion][]forge.Message{},
+	}
+	for t.operator == drop && when != onSending {
+		t.operator = oneOf(operators...)
 	}
 	t.drawCast(p, a)
 	t.addOperator(t.operator)
@@ -150,7 +152,7 @@ func (t *tactic) drawCast(p *plot, a *act) {
 		t.liars = []*machine{oneOf(t.liars...)}
 	}
 	everyone := shuffled(p.honest())
-	t.victims = oneOf(everyone, everyone, everyone, a.sides[0], a.sides[0], a.sides[1], everyone[:between(1, len(everyone))])
+	t.victims = oneOf(everyone, everyone, everyone, a.sides[0], a.sides[1], everyone[:1], everyone[:between(1, len(everyone))])
 	camps := oneOf(1, 1, 2, len(t.victims), len(t.victims))
 	t.camp = map[*machine]int{}
 	for i, victim := range t.victims {
@@ -161,7 +163,6 @@ func (t *tactic) drawCast(p *plot, a *act) {
 func (t *tactic) addOperator(o operator) {
 	switch o {
 	case drop:
-		t.trigger = onSending
 		t.withholds = true
 		t.copies = 0
 	case delay:

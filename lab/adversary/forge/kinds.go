@@ -71,6 +71,7 @@ var (
 	Push    = meshKind[batch](Orders, mesh.KindPush, 12)
 	Relay   = meshKind[batch](Orders, mesh.KindRelay, 6)
 	Pull    = meshKind[pull](Control, mesh.KindPull, 2)
+	Request = meshKind[request](Control, mesh.KindRequest, 8)
 	Vote    = consensusKind[cmtcons.Vote]("vote", consensus.VoteChannel, 20)
 	Block   = consensusKind[proposedBlock]("block", consensus.DataChannel, 20)
 	Propose = consensusKind[cmtcons.Proposal]("proposal", consensus.DataChannel, 4)
@@ -99,13 +100,12 @@ var ConsensusKinds = []*Kind{
 
 // LaneKinds spread the orders, and have a cut of them witnessed.
 var LaneKinds = []*Kind{
-	Push, Relay, Pull,
+	Push, Relay, Pull, Request,
 	meshKind[served](Orders, mesh.KindServed, 1),
 	meshKind[forks](Control, mesh.KindForks, 3),
 	meshKind[advert](Control, mesh.KindAdvert, 3),
 	meshKind[slot](Control, mesh.KindBorrow, 1),
 	meshKind[loan](Control, mesh.KindLoan, 2),
-	meshKind[request](Control, mesh.KindRequest, 8),
 	meshKind[verdict](Control, mesh.KindVerdict, 3),
 	meshKind[fetch](Control, mesh.KindFetch, 1),
 	meshKind[result](Control, mesh.KindResult, 2),
