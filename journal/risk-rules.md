@@ -61,7 +61,7 @@ The cost is that the fund softens little, so **haircuts are the usual result of 
 ## The other controls
 
 - **A liquidation stops at the bankruptcy price.** The limit is set anew after each fill, because the fee eats equity too.
-- **Tiers are brackets,** so margin has no steps for a rising index to push a position over. They do not bind someone who splits a position.
+- **A tier applies only to the lots above it,** so margin has no steps for a rising index to push a position over. They do not bind someone who splits a position.
   Margin that rises with a market's open interest, as dYdX has, would; but then one trader's position raises everyone's margin.
 - **The pause** needs $10,000 of deficit in one block, so $10 bankruptcies cannot hold it shut. It also follows a leap of an index. That was added
   when a script showed the money leaving *before* the bankruptcy, which comes only when the price returns.

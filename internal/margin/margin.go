@@ -118,9 +118,9 @@ func (s Shortfall) Remains() bool { return s.halves.Positive() }
 // what stayed would be held to the least margin.
 func (s Shortfall) Close(m *Mark, cost unit.Micros, held unit.Lots) unit.Lots {
 	left := held
-	for b := range m.bracketsOf(held) {
-		lots := b.lots
-		gain := 3*b.maintenance - 2*cost
+	for p := range m.portionsOf(held) {
+		lots := p.lots
+		gain := 3*p.maintenance - 2*cost
 		if gain > 0 {
 			needed := wide.Ceil(s.halves, wide.Of[int64](1), wide.Of(gain))
 			lots = min(lots, unit.Lots(needed.Int64()))

@@ -9,29 +9,29 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A bracket is the lots of a position that fall in one tier, and the margins of
-// each. Tiers work like the brackets of an income tax: a higher rate applies only
+// A portion is the lots of a position that fall in one tier, and the margins of
+// each. Tiers work like an income tax: a higher rate applies only
 // to the lots above its threshold, so margin never jumps as a position grows.
-type bracket struct {
+type portion struct {
 	lots                 unit.Lots
 	initial, maintenance unit.Micros
 }
 
-// bracketsOf splits a position into brackets, from the highest tier down.
-func (m *Mark) bracketsOf(lots unit.Lots) iter.Seq[bracket] {
-	return func(yield func(bracket) bool) {
+// portionsOf splits a position into portions, from the highest tier down.
+func (m *Mark) portionsOf(lots unit.Lots) iter.Seq[portion] {
+	return func(yield func(portion) bool) {
 		left := lots
 		for _, tier := range slices.Backward(m.market.Tiers) {
 			above := left - m.lotsBelow(tier)
 			if above <= 0 {
 				continue
 			}
-			if !yield(bracket{above, m.perLot(tier.InitialMargin), m.perLot(tier.MaintenanceMargin)}) {
+			if !yield(portion{above, m.perLot(tier.InitialMargin), m.perLot(tier.MaintenanceMargin)}) {
 				return
 			}
 			left -= above
 		}
-		yield(bracket{left, m.Initial, m.Maintenance})
+		yield(portion{left, m.Initial, m.Maintenance})
 	}
 }
 
@@ -49,8 +49,8 @@ func (m *Mark) MaintenanceOf(lots unit.Lots) wide.Int {
 }
 
 func (m *Mark) tieredMaintenance(lots unit.Lots) (sum wide.Int) {
-	for b := range m.bracketsOf(lots) {
-		sum = sum.Add(wide.Product(b.lots, b.maintenance))
+	for p := range m.portionsOf(lots) {
+		sum = sum.Add(wide.Product(p.lots, p.maintenance))
 	}
 	return sum
 }
@@ -66,8 +66,8 @@ func (m *Mark) InitialOf(lots unit.Lots, leverage uint16) wide.Int {
 		return wide.Product(lots, chosen)
 	}
 	var sum wide.Int
-	for b := range m.bracketsOf(lots) {
-		sum = sum.Add(wide.Product(b.lots, max(b.initial, chosen)))
+	for p := range m.portionsOf(lots) {
+		sum = sum.Add(wide.Product(p.lots, max(p.initial, chosen)))
 	}
 	return wide.Max(sum, wide.Of(2*m.market.MinMargin))
 }
