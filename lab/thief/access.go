@@ -1,0 +1,87 @@
+package thief
+
+// This file checks that the gang cannot crowd honest traders out of a block.
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A stop is an honest trader's armed order.
+type stop struct {
+	match.OpenOrder
+	account unit.Address
+}
+
+func (r *referee) armedStops() []stop {
+	var stops []stop
+	for _, holder := range r.honest.holders {
+		for _, order := range r.matcher.OpenOrders(holder.address) {
+			if order.Armed {
+				stops = append(stops, stop{order, holder.address})
+			}
+		}
+	}
+	return stops
+}
+
+// checkStops requires that each stop whose price the index has reached was offered to the book.
+func (r *referee) checkStops(stops []stop, result *match.Result) {
+	for _, s := range stops {
+		index := result.State.Price(s.Order.Market)
+		reached := index <= s.Order.TriggerPrice
+		if s.Order.TriggersOnRise() {
+			reached = index >= s.Order.TriggerPrice
+		}
+		if !reached || result.State.Stale(s.Order.Market) {
+			continue
+		}
+		r.report.Seen["stop reached"]++
+		outcome, told := lastOutcome(result, s.account, s.ID)
+		if !told || outcome.Reason == refusal.BlockFull {
+			r.breach(StopsFire, "the stop of %v at %d did not fire at an index of %d", s.account, s.Order.TriggerPrice, index)
+		}
+	}
+}
+
+func lastOutcome(result *match.Result, account unit.Address, id unit.ID) (last block.Outcome, found bool) {
+	for _, statement := range result.Statements {
+		for _, outcome := range statement.Outcomes {
+			if statement.Account == account && outcome.ID == id {
+				last = outcome
+				found = true
+			}
+		}
+	}
+	return last, found
+}
+
+// urgentActions is a block's deposits, revocations and top-ups.
+func urgentActions(result *match.Result) []envelope.Excerpt {
+	var urgent []envelope.Excerpt
+	for _, x := range result.Body.Actions {
+		kind := x.Action.Kind
+		topUp := kind == envelope.MoveMargin && x.Action.Account.Amount > 0
+		if topUp || kind == envelope.Deposit || kind == envelope.RevokeKey {
+			urgent = append(urgent, x)
+		}
+	}
+	return urgent
+}
+
+func (r *referee) checkUrgentActions(urgent []envelope.Excerpt, result *match.Result) {
+	for _, wanted := range urgent {
+		r.report.Seen["urgent action"]++
+		isWanted := func(x envelope.Excerpt) bool { return x.Account == wanted.Account && x.ID() == wanted.ID() }
+		if !slices.ContainsFunc(result.Body.Actions, isWanted) {
+			outcome, _ := lastOutcome(result, wanted.Account, wanted.ID())
+			r.breach(UrgentActionsGetIn, "an action of kind %d by %v was kept out (%v)",
+				wanted.Action.Kind, wanted.Account, outcome.Reason)
+		}
+	}
+}

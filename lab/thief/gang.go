@@ -1,0 +1,196 @@
+package thief
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The gang is a group of accounts with one owner.
+type gang struct {
+	outbox
+	members []player
+	crowd   []player // of the smallest accounts that there can be, in some games
+	owns    map[unit.Address]bool
+
+	// moves is what this game's gang does. A move that is listed several times is played more often.
+	moves []func(player)
+}
+
+func newGang(g *game) *gang {
+	t := &gang{outbox: outbox{game: g}, owns: map[unit.Address]bool{}}
+	wealth := g.between(1_000, 20_000_000)
+	for i := range 4 {
+		t.members = append(t.members, g.open(fmt.Sprint("member ", i), g.dollars(wealth/4, wealth)))
+	}
+	wallet := testkit.Wallet("member")
+	t.members = append(t.members,
+		g.open("pauper", g.genesis.Rules.MinDeposit),
+		g.fund(player{address: wallet.Address(), wallet: wallet}, g.dollars(wealth/4, wealth)),
+		player{address: t.members[0].address.Subaccount(1), key: t.members[0].key},
+	)
+	if g.oneIn(10) {
+		for i := range crowdSize {
+			t.crowd = append(t.crowd, g.open(fmt.Sprint("extra ", i), g.genesis.Rules.MinDeposit))
+		}
+	}
+	for _, p := range slices.Concat(t.members, t.crowd) {
+		t.owns[p.address] = true
+	}
+
+	// Each game leaves some moves out and favours others. That reaches deeper states than one fixed mix does.
+	t.moves = []func(player){t.tradeToTheBrim}
+	for _, move := range []func(player){
+		t.tradeToTheBrim, t.tradeOnce, t.roundTrip, t.closeTogether, t.placeAnything, t.placeAnything,
+		t.isolate, t.drain, t.refill, t.doAnything,
+	} {
+		for range pick(g.dice, 0, 1, 1, 4) {
+			t.moves = append(t.moves, move)
+		}
+	}
+	return t
+}
+
+func (t *gang) play() []*envelope.Envelope {
+	if len(t.crowd) > 0 && t.oneIn(12) {
+		t.flood()
+	}
+	for range t.IntN(4) {
+		pick(t.dice, t.moves...)(t.someMember())
+	}
+	return t.take()
+}
+
+func (t *gang) someMember() player { return pick(t.dice, t.members...) }
+
+// somePrice is the index, or some way from it. The distances at which a rule changes are favoured.
+func (t *gang) somePrice(market unit.Market) unit.Ticks {
+	spec := &t.genesis.Markets[market]
+	edge := pick(t.dice, spec.Band, spec.InitialMargin, spec.MaintenanceMargin, t.genesis.Rules.MaxPremium)
+	distance := pick(t.dice, 0, 0, float64(edge)/unit.Million*pick(t.dice, 1, 0.98), t.between(0.0001, 0.12))
+	return moved(t.weather.index(market), t.sign()*distance)
+}
+
+// someSize is anything from one lot to far more than the member could pay for.
+func (t *gang) someSize(member player, market unit.Market) unit.Lots {
+	equity := float64(max(t.view(member).Equity, unit.USD))
+	leverage := pick(t.dice, t.between(0.001, 20), t.between(1, 20), t.between(20, 10_000))
+	return t.lotsWorth(market, unit.Micros(min(equity*leverage, 1e15)))
+}
+
+// someTrade is an order that one member could make and another take.
+func (t *gang) someTrade(member player) envelope.Order {
+	market := t.someMarket()
+	return envelope.Order{Market: market, Side: t.side(), Price: t.somePrice(market), Size: t.someSize(member, market)}
+}
+
+func (t *gang) tradeOnce(member player) { t.cross(t.someMember(), member, t.someTrade(member)) }
+
+// tradeToTheBrim opens the largest position that the rules allow, without knowing them: it tries
+// far too much, then half of that, and so on.
+func (t *gang) tradeToTheBrim(member player) {
+	partner := t.someMember()
+	order := t.someTrade(member)
+	order.Size = t.lotsWorth(order.Market, 32*max(t.view(member).Free, 0))
+	for range 9 {
+		t.cross(partner, member, order)
+		order.Size = max(order.Size/2, 1)
+	}
+}
+
+// roundTrip moves money between two members by trading there and back at different prices.
+func (t *gang) roundTrip(member player) {
+	partner := t.someMember()
+	order := t.someTrade(member)
+	t.cross(partner, member, order)
+	order.Side = order.Side.Opposite()
+	order.Price = t.somePrice(order.Market)
+	t.cross(partner, member, order)
+}
+
+// closeTogether hands a member's positions to another member, at once or through an order that waits.
+func (t *gang) closeTogether(member player) {
+	for _, position := range openPositions(t.view(member)) {
+		order := envelope.Order{
+			Market: position.Market,
+			Side:   closingSide(position.Size).Opposite(),
+			Price:  t.somePrice(position.Market),
+			Size:   abs(position.Size),
+			Expiry: t.height + 30,
+		}
+		if t.oneIn(2) {
+			t.cross(t.someMember(), member, order)
+		} else {
+			t.place(t.someMember(), order)
+		}
+	}
+}
+
+func (t *gang) placeAnything(member player) { t.send(member, t.someAction(member, envelope.Place)) }
+
+func (t *gang) isolate(member player) {
+	t.act(member, envelope.SetLeverage, envelope.AccountAction{Market: t.someMarket(), Isolated: true})
+}
+
+// drain takes out all the money that may leave a member's pools.
+func (t *gang) drain(member player) {
+	view := t.view(member)
+	for _, position := range openPositions(view) {
+		spare := position.Margin + min(position.Unrealised, 0) - position.FundingOwed - position.InitialMargin
+		if position.Isolated && spare > 0 {
+			t.act(member, envelope.MoveMargin, envelope.AccountAction{Market: position.Market, Amount: -spare})
+		}
+	}
+	amount := view.Withdrawable - pick(t.dice, 0, t.genesis.Rules.MinDeposit)
+	if amount <= 0 {
+		return
+	}
+	if t.oneIn(2) {
+		t.act(member, envelope.Withdraw, envelope.AccountAction{Amount: amount, Destination: "abroad"})
+	} else {
+		t.act(member, envelope.Transfer, envelope.AccountAction{Address: t.someMember().address, Amount: amount})
+	}
+}
+
+func (t *gang) refill(member player) {
+	t.deposit(t.members[0], member.address, t.dollars(10, 5_000_000))
+}
+
+// doAnything sends an action of any kind, sometimes through the member's trading key.
+func (t *gang) doAnything(member player) {
+	action := t.someAction(member, pick(t.dice, kinds...))
+	if t.oneIn(4) {
+		member = delegateOf(member)
+	}
+	t.send(member, action)
+}
+
+// delegateOf signs for a member's account with its trading key or API wallet, whether or not that is granted.
+func delegateOf(member player) player {
+	name := "key of " + member.address.String()
+	if member.wallet != nil {
+		return player{address: member.address, wallet: testkit.Wallet(name)}
+	}
+	return player{address: member.address, key: testkit.Key(name)}
+}
+
+// crowdSize is enough accounts to fill any one of a block's bounds without passing their own message rates.
+const crowdSize = 600
+
+// flood has the whole crowd send the same kind of action, many times each.
+func (t *gang) flood() {
+	t.report.Seen["flood"]++
+	kind := pick(t.dice, envelope.Place, pick(t.dice, kinds...))
+	for range pick(t.dice, 1, 2) {
+		action := t.someAction(t.crowd[0], kind)
+		if kind == envelope.Place {
+			action.Order.Size = t.lotsWorth(action.Order.Market, 2*t.genesis.Rules.MinOrderValue)
+		}
+		for _, extra := range t.crowd {
+			t.send(extra, slices.Repeat([]envelope.Action{action}, 8)...)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package thief
+
+// This file checks the promises about where money goes.
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// checkCrossPools requires that no cross pool loses money but by its own positions, fills and
+// actions, or as the margin for lots that it has just added to an isolated position.
+func (r *referee) checkCrossPools(b *blockAccounts) {
+	explained := map[unit.Address]unit.Micros{}
+	traded := map[unit.Address]bool{}
+	for _, l := range b.legs {
+		account := l.pool.account
+		traded[account] = true
+		switch {
+		case !l.pool.isolated:
+			explained[account] += l.bargain - l.fee
+		case !l.reduces():
+			// No margin is more than the whole value of the lots.
+			wholeValue := r.value(l.Market, b.State.Price(l.Market), l.Size)
+			explained[account] -= wholeValue + max(l.fee, 0) + max(-l.bargain, 0)
+		}
+	}
+	for account := range r.state.Addresses() {
+		cross := pool{account: account}
+		least := b.opening[cross] + b.paidIn[cross] + explained[account]
+		missing := least - b.after[account].CrossEquity
+		if missing <= 0 {
+			continue
+		}
+		if len(openPositions(b.before[account])) == 0 && !traded[account] {
+			r.breach(IdleMoneyIsSafe, "%v lost $%v", account, missing)
+			continue
+		}
+		beyondMargin := deficit(b.opening, func(a unit.Address) bool { return a == account })
+		r.breach(IsolationHolds, "$%v left the cross pool of %v, whose pools were $%v below zero",
+			missing, account, beyondMargin)
+	}
+}
+
+func (r *referee) checkWithdrawals(b *blockAccounts) {
+	var signed, paid unit.Micros
+	for _, x := range b.Body.Actions {
+		if x.Action.Kind == envelope.Withdraw {
+			signed += x.Action.Account.Amount
+		}
+	}
+	for _, receipt := range b.Withdrawals {
+		paid += receipt.Amount
+	}
+	if paid != signed {
+		r.breach(WithdrawalsPayInFull, "withdrawals of $%v were paid $%v", signed, paid)
+	}
+	if funds := b.State.Funds(); funds.Insurance+funds.Treasury < 0 {
+		r.breach(WithdrawalsPayInFull, "custody is $%v short of the accounts", -funds.Insurance-funds.Treasury)
+	}
+}
+
+func (r *referee) checkHaircuts(b *blockAccounts) {
+	for _, l := range b.legs {
+		if l.Kind != block.Deleverage || !l.isMaker {
+			continue
+		}
+		lost := l.fee - l.bargain
+		gained := max(r.gainBetween(r.lastSolvent, b.State, l.Market, -l.change), 0)
+		if lost > 0 {
+			r.report.Seen["haircut"]++
+		}
+		if lost > gained {
+			r.breach(HaircutsAreBounded, "%v paid $%v for %d lots that had gained $%v", l.pool.account, lost, l.Size, gained)
+		}
+	}
+}
+
+// checkFundPayments requires that a forced close pays nothing to a pool that was solvent at the
+// index, unless a haircut has since made it bankrupt.
+func (r *referee) checkFundPayments(b *blockAccounts) {
+	haircuts := map[pool]unit.Micros{}
+	for _, l := range b.legs {
+		if l.Kind == block.Deleverage && l.isMaker {
+			haircuts[l.pool] += max(l.fee-l.bargain, 0)
+		}
+	}
+	for _, l := range b.legs {
+		forced := l.Kind == block.Deleverage || l.Kind == block.Liquidation && !l.isMaker
+		solvent := b.opening[l.pool]-haircuts[l.pool] >= 0
+		if forced && solvent && l.fee < 0 {
+			r.breach(FundPaysOnlyBankrupts, "%v had $%v at the index, and was paid $%v in a %v",
+				l.pool.account, b.opening[l.pool], -l.fee, l.Kind)
+		}
+	}
+}
+
+func (r *referee) checkStaleMarkets(b *blockAccounts) {
+	for _, l := range b.legs {
+		if !b.State.Stale(l.Market) {
+			continue
+		}
+		r.report.Seen["fill in a stale market"]++
+		if !l.reduces() {
+			r.breach(StaleOnlyReduces, "%v held %d lots and traded %d", l.pool.account, l.held, l.change)
+		}
+	}
+}
+
+// checkGangsGain works out what the gang took in a block: its gain, less what its net positions
+// made and what it made by trading with the orders of others. That may be no more than the debts
+// of its bankrupt pools, which are what limited liability forgives.
+func (r *referee) checkGangsGain(b *blockAccounts) {
+	var taken unit.Micros
+	for account := range r.gang.owns {
+		taken += b.after[account].Equity
+	}
+	for p, equity := range b.opening {
+		if r.inGang(p.account) {
+			taken -= equity
+		}
+	}
+	for p, amount := range b.paidIn {
+		if r.inGang(p.account) {
+			taken -= amount
+		}
+	}
+	for _, l := range b.legs {
+		if r.inGang(l.pool.account) && !r.inGang(l.other) && l.Kind != block.Deleverage {
+			taken -= l.bargain
+		}
+	}
+	if forgiven := deficit(b.opening, r.inGang); taken > forgiven {
+		r.breach(GangGainsNothing, "the gang took $%v, and its pools were $%v below zero", taken, forgiven)
+	}
+}

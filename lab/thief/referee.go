@@ -1,0 +1,116 @@
+package thief
+
+import (
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A Promise is something that docs/trading.md says no trader can bring about.
+type Promise string
+
+// The promises that the referee checks.
+const (
+	IdleMoneyIsSafe       Promise = "an account with no position never loses money"
+	WithdrawalsPayInFull  Promise = "a withdrawal pays in full"
+	HaircutsAreBounded    Promise = "a deleveraged trader loses at most what the closed lots gained"
+	FundPaysOnlyBankrupts Promise = "the fund never pays for a solvent account"
+	IsolationHolds        Promise = "an isolated position loses at most its margin"
+	DepthIsReal           Promise = "the depth that is served could really fill"
+	FundingIsReal         Promise = "only orders that could really fill count in funding"
+	StaleOnlyReduces      Promise = "a stale market takes only fills that reduce risk"
+	StopsFire             Promise = "nobody can delay or end another's stop"
+	UrgentActionsGetIn    Promise = "nobody can delay another's top-up, deposit or revocation"
+	GangGainsNothing      Promise = "a group gains nothing that its positions and others' orders did not give it"
+)
+
+// The referee checks every promise after every block.
+type referee struct {
+	*game
+	prober player // trades only in trial blocks, which never commit
+
+	views map[unit.Address]ledger.AccountView // as the last block left them
+	// lastSolvent is the newest state in which no pool was bankrupt.
+	lastSolvent *ledger.State
+}
+
+func newReferee(g *game) *referee {
+	return &referee{game: g, prober: g.open("prober", 100_000_000_000*unit.USD)}
+}
+
+// evidence is what the referee must find out before a block commits.
+type evidence struct {
+	stops []stop
+	// urgent is the honest traders' urgent actions that would succeed if the gang sent nothing.
+	urgent []envelope.Excerpt
+}
+
+func (r *referee) prepare(prices []unit.Ticks, ofHonest []*envelope.Envelope) evidence {
+	if r.views == nil {
+		r.views = viewsOf(r.state)
+		r.lastSolvent = r.state
+	}
+	r.checkDepth()
+	withoutGang := r.match(r.time, prices, ofHonest)
+	r.checkImpacts(withoutGang.Body.Impacts)
+	return evidence{stops: r.armedStops(), urgent: urgentActions(withoutGang)}
+}
+
+func (r *referee) judge(e evidence, result *match.Result) {
+	b := r.keepAccounts(r.views, result)
+	r.count(b)
+	r.checkCrossPools(b)
+	r.checkWithdrawals(b)
+	r.checkHaircuts(b)
+	r.checkFundPayments(b)
+	r.checkStaleMarkets(b)
+	r.checkGangsGain(b)
+	r.checkStops(e.stops, result)
+	r.checkUrgentActions(e.urgent, result)
+
+	r.views = b.after
+	if deficit(equities(b.after), everyone) == 0 {
+		r.lastSolvent = result.State
+	}
+}
+
+func (r *referee) count(b *blockAccounts) {
+	seen := r.report.Seen
+	seen["block"]++
+	for _, fill := range b.Fills {
+		seen[fill.Kind.String()]++
+	}
+	for _, x := range b.Body.Actions {
+		if r.gang.owns[x.Account] {
+			seen[fmt.Sprint("the gang's account action ", x.Action.Kind)]++
+		}
+	}
+	if deficit(b.opening, r.inGang) > 0 {
+		seen["bankrupt member of the gang"]++
+	}
+}
+
+// breach records the first time in a game that a promise is broken.
+func (r *referee) breach(promise Promise, format string, args ...any) {
+	if _, known := r.report.Breaches[promise]; !known {
+		r.report.Breaches[promise] = fmt.Sprintf("block %d: ", r.height) + fmt.Sprintf(format, args...)
+	}
+}
+
+func (r *referee) inGang(account unit.Address) bool { return r.gang.owns[account] }
+
+func everyone(unit.Address) bool { return true }
+
+// deficit adds up how far the bankrupt pools of some accounts are below zero.
+func deficit(equity map[pool]unit.Micros, counts func(unit.Address) bool) unit.Micros {
+	var sum unit.Micros
+	for p, amount := range equity {
+		if counts(p.account) && amount < 0 {
+			sum -= amount
+		}
+	}
+	return sum
+}

@@ -1,0 +1,92 @@
+package thief
+
+import (
+	"flag"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the seed of the first game")
+	blocks    = flag.Int("blocks", 5_000, "how many blocks to play, in all games together")
+)
+
+// A tally adds up the reports of many games.
+type tally struct {
+	mu       sync.Mutex
+	seen     map[string]int
+	breaches map[Promise]map[uint64]string // by seed
+}
+
+func (t *tally) add(seed uint64, report Report) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for what, count := range report.Seen {
+		t.seen[what] += count
+	}
+	for promise, breach := range report.Breaches {
+		if t.breaches[promise] == nil {
+			t.breaches[promise] = map[uint64]string{}
+		}
+		t.breaches[promise][seed] = breach
+	}
+}
+
+func TestNoGangCanSteal(t *testing.T) {
+	games := max(*blocks/BlocksPerGame, 1)
+	total := &tally{seen: map[string]int{}, breaches: map[Promise]map[uint64]string{}}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range uint64(games) {
+		group.Go(func() error {
+			seed := *firstSeed + i
+			report, err := Play(seed)
+			if err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+			total.add(seed, report)
+			return nil
+		})
+	}
+	_ = group.Wait() // each game reports its own error
+
+	for _, promise := range slices.Sorted(maps.Keys(total.breaches)) {
+		bySeed := total.breaches[promise]
+		seed := slices.Min(slices.Collect(maps.Keys(bySeed)))
+		t.Errorf("broken in %d of %d games: %s\n%s\nreplay it with: go test ./lab/thief -seed %d -blocks %d",
+			len(bySeed), games, promise, bySeed[seed], seed, BlocksPerGame)
+	}
+	for _, what := range slices.Sorted(maps.Keys(total.seen)) {
+		t.Logf("%8d %s", total.seen[what], what)
+	}
+	if games == 1 {
+		return
+	}
+	for _, what := range []string{
+		"trade", "liquidation", "deleverage", "haircut", "bankrupt member of the gang", "fill in a stale market",
+		"flood", "stop reached", "urgent action", "probe of the depth", "probe of an impact price",
+	} {
+		if total.seen[what] == 0 {
+			t.Errorf("no game had a %s", what)
+		}
+	}
+}
+
+func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
+	for number := range 128 {
+		_, err := wire.Decode[envelope.Action]([]byte{byte(number)})
+		inProtocol := err == nil || !strings.Contains(err.Error(), "unknown action")
+		if played := slices.Contains(kinds, envelope.Kind(number)); played != inProtocol {
+			t.Errorf("kind %d: in the protocol %t, played by the gang %t", number, inProtocol, played)
+		}
+	}
+}
