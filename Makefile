@@ -11,6 +11,7 @@ FUZZTIME ?= 10s
 BUILD_SIM = $(GO) run ./lab/sim/builder
 BUILD_ADVERSARY = $(BUILD_SIM) -command ./lab/adversary
 VALIDATORS ?= 60
+BLOCKS ?= 100000
 
 # The tests of these packages run whole networks in real time. The slowest is first.
 NETWORK_PACKAGES = cmd/halyard-lab lab/planted internal/engine cmd/halyard internal/node
@@ -29,7 +30,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: $(NETWORK_TESTS) test-long test-book test-sim test-node node-packages generate help build web devnet test faults model planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: $(NETWORK_TESTS) test-long test-book test-sim test-node node-packages generate help build web devnet test faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -102,6 +103,9 @@ fuzz: go ## Run every fuzz target for FUZZTIME, JOBS at a time
 
 model: go ## Hold the ledger against its model for 100,000 random blocks, with new seeds
 	cd internal/ledger/model && $(GO) test -timeout 1h -blocks 100000 -seed $$(date +%s)000 $(ARGS)
+
+thief: go ## Have a gang of accounts try to steal for BLOCKS blocks, with new seeds
+	$(GO) test ./lab/thief -count 1 -timeout 1h -v -blocks $(BLOCKS) -seed $$(date +%s)000
 
 planted: go ## Plant each bug (or one BUG) in real validators, and require the history checker to catch it
 	@$(TIDILY) $(GO) test ./lab/planted -count 1 -timeout 1h -parallel 2 -v -bugs '$(BUG)' $(ARGS)

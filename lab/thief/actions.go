@@ -10,7 +10,7 @@ import (
 // kinds is every kind of action. A test fails if the protocol has one that is not here.
 var kinds = []envelope.Kind{
 	envelope.Place, envelope.Cancel, envelope.CancelByClientID, envelope.CancelMarket, envelope.CancelAll,
-	envelope.CancelAfter, envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount,
+	envelope.CancelAfter, envelope.Noop, envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount,
 	envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.MoveMargin,
 }
 

@@ -68,6 +68,11 @@ func newGame(seed uint64) (*game, error) {
 	}
 	g.genesis = testkit.Genesis(4, 1+g.IntN(3))
 	g.genesis.Insurance = pick(g.dice, 0, 10_000*unit.USD, 1_000_000*unit.USD)
+	for i := range g.genesis.Markets {
+		if g.oneIn(2) {
+			g.limit(&g.genesis.Markets[i])
+		}
+	}
 	g.weather = newWeather(g)
 	g.honest = newHonest(g)
 	g.gang = newGang(g)
@@ -78,6 +83,17 @@ func newGame(seed uint64) (*game, error) {
 	g.matcher = match.New(g.genesis)
 	g.state = ledger.New(g.genesis)
 	return g, nil
+}
+
+// limit gives a market a cap and a tier of margin that the players can reach.
+func (g *game) limit(market *genesis.Market) {
+	market.OpenInterestCap = g.dollars(2_000_000, 250_000_000)
+	market.InsurancePerDay = market.OpenInterestCap / 5_000
+	market.Tiers = []genesis.Tier{{
+		Above:             market.OpenInterestCap / 10,
+		InitialMargin:     2 * market.InitialMargin,
+		MaintenanceMargin: 2 * market.MaintenanceMargin,
+	}}
 }
 
 func (g *game) playBlock() error {

@@ -45,7 +45,7 @@ func newGang(g *game) *gang {
 	t.moves = []func(player){t.tradeToTheBrim}
 	for _, move := range []func(player){
 		t.tradeToTheBrim, t.tradeOnce, t.roundTrip, t.closeTogether, t.placeAnything, t.placeAnything,
-		t.isolate, t.drain, t.refill, t.doAnything,
+		t.placeExits, t.isolate, t.drain, t.refill, t.doAnything,
 	} {
 		for range pick(g.dice, 0, 1, 1, 4) {
 			t.moves = append(t.moves, move)
@@ -130,6 +130,32 @@ func (t *gang) closeTogether(member player) {
 }
 
 func (t *gang) placeAnything(member player) { t.send(member, t.someAction(member, envelope.Place)) }
+
+// placeExits attaches a stop-loss and a take-profit to a new order, or to a position.
+func (t *gang) placeExits(member player) {
+	entry := t.someOrder(member)
+	entry.Trigger = envelope.NoTrigger
+	entry.TriggerPrice = 0
+	entry.Replaces = 0
+	entry.ReduceOnly = false
+	var exits []envelope.Order
+	for _, trigger := range []envelope.Trigger{envelope.Stop, envelope.TakeProfit} {
+		exits = append(exits, envelope.Order{
+			Market:       entry.Market,
+			Side:         entry.Side.Opposite(),
+			TimeInForce:  pick(t.dice, envelope.Limit, envelope.IOC),
+			Trigger:      trigger,
+			TriggerPrice: t.somePrice(entry.Market),
+			Price:        t.somePrice(entry.Market),
+			Expiry:       t.height + 100,
+		})
+	}
+	if t.oneIn(2) {
+		t.send(member, envelope.Bracket(entry, exits...)...)
+	} else {
+		t.send(member, envelope.PositionExits(exits...)...)
+	}
+}
 
 func (t *gang) isolate(member player) {
 	t.act(member, envelope.SetLeverage, envelope.AccountAction{Market: t.someMarket(), Isolated: true})

@@ -20,9 +20,10 @@ func (r *referee) checkCrossPools(b *blockAccounts) {
 		case !l.pool.isolated:
 			explained[account] += l.bargain - l.fee
 		case !l.reduces():
-			// No margin is more than the whole value of the lots.
+			// No margin is more than the whole value of the lots, or else the least that a position needs.
 			wholeValue := r.value(l.Market, b.State.Price(l.Market), l.Size)
-			explained[account] -= wholeValue + max(l.fee, 0) + max(-l.bargain, 0)
+			mostMargin := max(wholeValue, 2*r.genesis.Markets[l.Market].MinMargin)
+			explained[account] -= mostMargin + max(l.fee, 0) + max(-l.bargain, 0)
 		}
 	}
 	for account := range r.state.Addresses() {
@@ -108,8 +109,7 @@ func (r *referee) checkStaleMarkets(b *blockAccounts) {
 }
 
 // checkGangsGain works out what the gang took in a block: its gain, less what its net positions
-// made and what it made by trading with the orders of others. That may be no more than the debts
-// of its bankrupt pools, which are what limited liability forgives.
+// made and what it made by trading with the orders of others. Only a bankruptcy may make that positive.
 func (r *referee) checkGangsGain(b *blockAccounts) {
 	var taken unit.Micros
 	for account := range r.gang.owns {
@@ -130,7 +130,41 @@ func (r *referee) checkGangsGain(b *blockAccounts) {
 			taken -= l.bargain
 		}
 	}
-	if forgiven := deficit(b.opening, r.inGang); taken > forgiven {
-		r.breach(GangGainsNothing, "the gang took $%v, and its pools were $%v below zero", taken, forgiven)
+	if bound := r.mostForgiven(b); taken > bound {
+		r.breach(GangGainsNothing, "the gang took $%v, where its bankruptcies allow $%v", taken, bound)
+	}
+}
+
+// mostForgiven is the bound that docs/trading.md gives: what the move cost the losing lots of the
+// gang's bankrupt pools, less those pools' equity before it.
+func (r *referee) mostForgiven(b *blockAccounts) unit.Micros {
+	bound := deficit(b.opening, r.inGang)
+	for account := range r.gang.owns {
+		for _, p := range openPositions(b.before[account]) {
+			if b.opening[poolOf(account, p.Market, p.Isolated)] < 0 {
+				bound += max(r.gainBetween(r.state, b.State, p.Market, p.Size), 0)
+			}
+		}
+	}
+	return bound
+}
+
+// checkBounds holds the block to the limits on what a bad price can cost.
+func (r *referee) checkBounds(b *blockAccounts) {
+	var mostInsured unit.Micros
+	for i := range r.genesis.Markets {
+		market, spec := unit.Market(i), &r.genesis.Markets[i]
+		mostInsured += spec.InsurancePerDay
+		before, after := r.state.Market(market), b.State.Market(market)
+		open := r.value(market, after.Price, after.OpenInterest)
+		if after.OpenInterest > before.OpenInterest && open > spec.OpenInterestCap {
+			r.breach(BadPricesAreBounded, "open interest grew to $%v, past its cap of $%v", open, spec.OpenInterestCap)
+		}
+	}
+	if lost := r.state.Funds().Insurance - b.State.Funds().Insurance; lost > mostInsured {
+		r.breach(BadPricesAreBounded, "the fund lost $%v in one block, where the markets allow $%v a day", lost, mostInsured)
+	}
+	if owed := deficit(equities(b.after), everyone); owed > 0 && !b.State.Funds().Settling {
+		r.breach(BadPricesAreBounded, "the block left pools $%v below zero", owed)
 	}
 }

@@ -44,6 +44,9 @@ type outbox struct {
 // send signs actions under fresh IDs, and returns the first of those IDs.
 func (o *outbox) send(from player, actions ...envelope.Action) unit.ID {
 	nonce := max(o.lastID+1, unit.ID(o.time-100*unit.Millisecond))
+	if from.wallet == nil && actions[0].Kind == envelope.Noop {
+		return 0 // only a wallet can say it
+	}
 	if from.wallet == nil {
 		o.lastID = nonce + unit.ID(len(actions))
 		o.envelopes = append(o.envelopes, testkit.SignFor(from.key, from.address, nonce, actions...))

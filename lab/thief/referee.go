@@ -24,6 +24,7 @@ const (
 	StaleOnlyReduces      Promise = "a stale market takes only fills that reduce risk"
 	StopsFire             Promise = "nobody can delay or end another's stop"
 	UrgentActionsGetIn    Promise = "nobody can delay another's top-up, deposit or revocation"
+	BadPricesAreBounded   Promise = "open interest, the fund's losses and bankruptcies stay within their bounds"
 	GangGainsNothing      Promise = "a group gains nothing that its positions and others' orders did not give it"
 )
 
@@ -68,6 +69,7 @@ func (r *referee) judge(e evidence, result *match.Result) {
 	r.checkFundPayments(b)
 	r.checkStaleMarkets(b)
 	r.checkGangsGain(b)
+	r.checkBounds(b)
 	r.checkStops(e.stops, result)
 	r.checkUrgentActions(e.urgent, result)
 

@@ -84,7 +84,8 @@ func TestNoGangCanSteal(t *testing.T) {
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 	for number := range 128 {
 		_, err := wire.Decode[envelope.Action]([]byte{byte(number)})
-		inProtocol := err == nil || !strings.Contains(err.Error(), "unknown action")
+		onlyInRequests := envelope.Kind(number) == envelope.Noop
+		inProtocol := onlyInRequests || err == nil || !strings.Contains(err.Error(), "unknown action")
 		if played := slices.Contains(kinds, envelope.Kind(number)); played != inProtocol {
 			t.Errorf("kind %d: in the protocol %t, played by the gang %t", number, inProtocol, played)
 		}
