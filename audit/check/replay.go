@@ -110,8 +110,10 @@ func (c *checker) apply(b *block) {
 		}
 	}
 	c.fireSwitches()
+	// An order that expires at the end of its last block may have traded in it.
+	beforeFills := func(r report) bool { return r.Status == wire.Cancelled || r.Status == wire.Expired && r.expiredAt(b) }
 	for _, r := range reports {
-		if r.Kind == wire.Place && (r.Status == wire.Cancelled || r.Status == wire.Expired) {
+		if r.Kind == wire.Place && beforeFills(r) {
 			c.takeOutcome(r, reports)
 		}
 	}
@@ -123,7 +125,7 @@ func (c *checker) apply(b *block) {
 		c.fill(f, reports, leaving)
 	}
 	for _, r := range reports {
-		if r.Kind == wire.Place && r.Status != wire.Cancelled && r.Status != wire.Expired {
+		if r.Kind == wire.Place && !beforeFills(r) {
 			c.takeOutcome(r, reports)
 		}
 	}

@@ -50,8 +50,9 @@ type Genesis struct {
 		Power int64
 	}
 	Rules struct {
-		NonceBehind int64 `json:"nonce_behind_us"`
-		NonceAhead  int64 `json:"nonce_ahead_us"`
+		NonceBehind   int64 `json:"nonce_behind_us"`
+		NonceAhead    int64 `json:"nonce_ahead_us"`
+		BlockInterval int64 `json:"block_interval_us"`
 	}
 	Markets  []Market
 	Accounts []struct {

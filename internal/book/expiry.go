@@ -1,6 +1,7 @@
 package book
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -26,6 +27,25 @@ func (b *Book) NextExpiryFrom(first, limit unit.Height) (h Handle) {
 		return false
 	})
 	return h
+}
+
+// Expiring yields the orders whose expiry is at least first and below limit, soonest first.
+// The book must not change meanwhile.
+func (b *Book) Expiring(first, limit unit.Height) iter.Seq[Handle] {
+	return func(yield func(Handle) bool) {
+		b.FileExpiries()
+		b.expiries.Ascend(first, func(expiry unit.Height, q *queue) bool {
+			if expiry >= limit {
+				return false
+			}
+			for r := q.head; r != 0; r = b.orders.at(r).links[byExpiry].next {
+				if !yield(Handle(r)) {
+					return false
+				}
+			}
+			return true
+		})
+	}
 }
 
 // FileExpiries brings the queues by expiry up to date with the journal. A block

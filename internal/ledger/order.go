@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/halyard-exchange/halyard/internal/margin"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -30,22 +31,34 @@ func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Cod
 		}
 		size = min(size, p.Lots())
 	}
-	if !t.CouldFill(o.Market, o.Side, size) {
+	if !t.CouldFill(o.Market, o.Side, size, wide.Zero) {
 		return refusal.InsufficientMargin
 	}
 	return refusal.None
 }
 
-// CouldFill reports whether t has the margin to trade size at the index, with no fee.
-func (t *Trader) CouldFill(market unit.Market, side unit.Side, size unit.Lots) bool {
+// CouldFill reports whether t has the margin to trade size at the index, and pay cost besides.
+func (t *Trader) CouldFill(market unit.Market, side unit.Side, size unit.Lots, cost wide.Int) bool {
 	m, p := &t.draft.markets[market], t.account.position(market)
-	free := t.cross.Free()
+	free := t.cross.Free().Sub(cost)
 	mostAdded := m.mark.InitialOf(p.Lots()+size, p.Leverage)
 	if !p.Isolated && !free.Less(mostAdded) {
 		return true // the usual case, and a sufficient condition for the next
 	}
 	s := t.stake(market)
-	return s.tryFill(side.Signed(size), m.index, wide.Zero)
+	return s.tryFill(side.Signed(size), m.index, cost)
+}
+
+// MakerCost is the most that lots which rest at a price take from their owner's equity as
+// they fill: the fee, and what the price loses against the index. It is never negative.
+func (d *Draft) MakerCost(market unit.Market, side unit.Side, price unit.Ticks, lots unit.Lots) wide.Int {
+	m := &d.markets[market]
+	value := margin.LotValue(m.spec, price)
+	loss := unit.Micros(side.Signed(1)) * (value - m.mark.Value)
+	if fee := unit.Micros(m.spec.MakerFee); fee > 0 {
+		loss += (value*fee + unit.Million - 1) / unit.Million // a lot is worth too little to overflow
+	}
+	return wide.Product(lots, max(loss, 0))
 }
 
 // BeyondBand reports whether trading at price would cheat that side by more than the band allows.

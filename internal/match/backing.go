@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -14,20 +15,72 @@ import (
 // The depth that validators serve is the book itself. So the book must hold only orders
 // that could really fill. When a block ends:
 //
-//   - Every order was signed by a key that may still trade.
+//   - Every order may fill in the next block, and was signed by a key that may still trade.
 //   - An account that traded or moved money has the margin for all its orders on any one
 //     side of a market to fill together. An order rests only if that holds with it.
 //   - Its reduce-only orders on that side add up to no more than its position.
 
-// backs reports whether a trader has the margin to rest more lots beside its others.
-func (r *run) backs(t *trader, market unit.Market, side unit.Side, lots unit.Lots) bool {
-	return t.funds.CouldFill(market, side, t.Resting(market, side).Untied+lots)
+// backs reports whether a trader has the margin to rest lots of an order beside its others.
+//
+// The book does not sum what the others lose by their prices. It is at most what they would
+// lose at the best price. If that leaves doubt, they are gone through at the end of the block.
+func (r *run) backs(t *trader, o *envelope.Order, lots unit.Lots) bool {
+	total := t.Resting(o.Market, o.Side).Untied + lots
+	best, ok := r.book.BestPrice(o.Market, book.LadderOf(o.Side))
+	if !ok || o.Side.Accepts(o.Price, best) {
+		best = o.Price
+	}
+	if r.backsAt(t, o.Market, o.Side, best, total) {
+		return true
+	}
+	t.nearItsMargin = true
+	return t.funds.CouldFill(o.Market, o.Side, total, r.draft.MakerCost(o.Market, o.Side, o.Price, lots))
+}
+
+// backsAt reports whether a trader could fill lots if they all rested at one price.
+func (r *run) backsAt(t *trader, market unit.Market, side unit.Side, price unit.Ticks, lots unit.Lots) bool {
+	return r.funds(t).CouldFill(market, side, lots, r.draft.MakerCost(market, side, price, lots))
 }
 
 // A cut takes lots off a reduce-only order, which keeps its place.
 type cut struct {
 	order book.Handle
 	lots  unit.Lots
+}
+
+// A lastChance is an order for which this block is the last.
+type lastChance struct {
+	trader *trader
+	id     unit.ID
+}
+
+// isLastBlock reports whether no later block could fill an order with that expiry.
+func (r *run) isLastBlock(expiry unit.Height) bool {
+	return envelope.Expired(expiry, r.height+1, r.time+r.genesis.Rules.BlockInterval)
+}
+
+// listLastChances notes up to limit of the orders in the book for which this block is the last.
+func (r *run) listLastChances(limit int) {
+	nextTime := unit.Height(r.time + r.genesis.Rules.BlockInterval)
+	for _, span := range [][2]unit.Height{{0, r.height + 1}, {envelope.FirstDeadline, nextTime}} {
+		for h := range r.book.Expiring(span[0], span[1]) {
+			if len(r.lastChances) == limit {
+				return
+			}
+			o, owner := r.book.Order(h)
+			r.lastChances = append(r.lastChances, lastChance{r.trader(owner.Address()), o.ID})
+		}
+	}
+}
+
+// expireLastChances ends the orders for which this block was the last. Left for the next block,
+// they would show in the depth when they could no longer fill.
+func (r *run) expireLastChances() {
+	for _, e := range r.lastChances {
+		if h := e.trader.Find(e.id); h != 0 {
+			r.end(e.trader, h, block.Expired, refusal.None)
+		}
+	}
 }
 
 // dropUnfillable restores those rules for the accounts that this block has touched.
@@ -43,7 +96,7 @@ func (r *run) dropUnfillable() {
 			if t.keysChanged {
 				r.dropUnsigned(t)
 			}
-			if t.mayBePoorer || t.positionsChanged {
+			if t.mayBePoorer || t.positionsChanged || t.nearItsMargin {
 				r.dropUnbacked(t)
 			}
 			if t.mayBePoorer || t.positionsChanged || t.restedReduceOnly {
@@ -83,19 +136,26 @@ func (r *run) watchKeys(t *trader) {
 	}
 }
 
-// dropUnbacked goes through the orders on each side whose total the account cannot back,
+// dropUnbacked goes through the orders on each side that the account may be unable to back,
 // oldest first, and drops those that do not fit beside the ones that it has kept.
 func (r *run) dropUnbacked(t *trader) {
 	type marketSide struct {
 		market unit.Market
 		side   unit.Side
 	}
-	kept := map[marketSide]unit.Lots{}
+	type sum struct {
+		lots unit.Lots
+		cost wide.Int
+	}
+	kept := map[marketSide]sum{}
 	for market := range t.MarketsUsed() {
 		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
 			resting := t.Resting(market, side).Untied
-			if resting > 0 && !r.funds(t).CouldFill(market, side, resting) {
-				kept[marketSide{market, side}] = 0
+			if resting == 0 {
+				continue
+			}
+			if best, _ := r.book.BestPrice(market, book.LadderOf(side)); !r.backsAt(t, market, side, best, resting) {
+				kept[marketSide{market, side}] = sum{}
 			}
 		}
 	}
@@ -105,12 +165,14 @@ func (r *run) dropUnbacked(t *trader) {
 	for h := range t.Before(unit.MaxID + 1) {
 		o, _ := r.book.Order(h)
 		at := marketSide{o.Market, tagged(o.Tag).Side}
-		lots, unbacked := kept[at]
-		switch {
-		case !unbacked || o.Ladder.Waits() || o.TiedTo != book.NoPosition:
-		case t.funds.CouldFill(at.market, at.side, lots+o.Left):
-			kept[at] += o.Left
-		default:
+		before, inDoubt := kept[at]
+		if !inDoubt || o.Ladder.Waits() || o.TiedTo != book.NoPosition {
+			continue
+		}
+		with := sum{before.lots + o.Left, before.cost.Add(r.draft.MakerCost(at.market, at.side, o.Price, o.Left))}
+		if t.funds.CouldFill(at.market, at.side, with.lots, with.cost) {
+			kept[at] = with
+		} else {
 			r.end(t, h, block.Dropped, refusal.InsufficientMargin)
 		}
 	}

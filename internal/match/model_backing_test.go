@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -41,15 +42,43 @@ func (m *model) impacts() (impacts []block.Impact) {
 	return impacts
 }
 
-// backed reports whether o could fill together with those of others that are on its side.
-func (m *model) backed(o *modelOrder, others []*modelOrder) bool {
-	lots := o.Size - o.filled
-	for _, p := range others {
-		if p.x.Account == o.x.Account && p.Market == o.Market && p.Side == o.Side && !p.armed && !p.ReduceOnly {
-			lots += p.Size - p.filled
+// beside lists the orders among others that must be able to fill together with o, and o.
+func beside(o *modelOrder, others []*modelOrder) []*modelOrder {
+	return append(slices.DeleteFunc(slices.Clone(others), func(p *modelOrder) bool {
+		return p == o || p.x.Account != o.x.Account || p.Market != o.Market || p.Side != o.Side || p.armed || p.ReduceOnly
+	}), o)
+}
+
+// couldFill tests some orders of one account and side, taking each to rest at the price given.
+func (m *model) couldFill(orders []*modelOrder, priceOf func(*modelOrder) unit.Ticks) bool {
+	lots, cost, first := unit.Lots(0), wide.Zero, orders[0]
+	for _, o := range orders {
+		lots += o.Size - o.filled
+		cost = cost.Add(m.draft.MakerCost(o.Market, o.Side, priceOf(o), o.Size-o.filled))
+	}
+	return m.draft.Trader(first.x.Account).CouldFill(first.Market, first.Side, lots, cost)
+}
+
+func (m *model) mayRest(o *modelOrder) bool {
+	if o.ReduceOnly {
+		return true
+	}
+	best := o.Price
+	for _, p := range m.side(o.Market, o.Side) {
+		if o.Side.Accepts(p.Price, best) {
+			best = p.Price
 		}
 	}
-	return o.ReduceOnly || m.draft.Trader(o.x.Account).CouldFill(o.Market, o.Side, lots)
+	orders := beside(o, m.orders)
+	if m.couldFill(orders, func(*modelOrder) unit.Ticks { return best }) {
+		return true
+	}
+	m.adjusted = append(m.adjusted, o.x.Account)
+	var lots unit.Lots
+	for _, p := range orders {
+		lots += p.Size - p.filled
+	}
+	return m.draft.Trader(o.x.Account).CouldFill(o.Market, o.Side, lots, m.draft.MakerCost(o.Market, o.Side, o.Price, o.Size-o.filled))
 }
 
 func (m *model) dropUnfillable() {
@@ -63,6 +92,13 @@ func (m *model) dropUnfillable() {
 			changed[f.Maker.Account], changed[f.Taker.Account] = true, true
 		}
 	}
+	best := map[[2]int]unit.Ticks{} // by market and side, before any of these drops
+	for _, o := range m.where(func(o *modelOrder) bool { return !o.armed }) {
+		at := [2]int{int(o.Market), int(o.Side)}
+		if best[at] == 0 || o.Side.Accepts(o.Price, best[at]) {
+			best[at] = o.Price
+		}
+	}
 	for a := range m.people {
 		for _, o := range m.ordersOf(a) {
 			if t := m.draft.Trader(a); t == nil || !t.MayTrade(o.x.Signer) {
@@ -70,7 +106,7 @@ func (m *model) dropUnfillable() {
 			}
 		}
 		if changed[a] {
-			m.dropUnbacked(a)
+			m.dropUnbacked(a, func(o *modelOrder) unit.Ticks { return best[[2]int{int(o.Market), int(o.Side)}] })
 		}
 	}
 	for market := range unit.Market(len(m.genesis.Markets)) {
@@ -80,11 +116,12 @@ func (m *model) dropUnfillable() {
 	}
 }
 
-func (m *model) dropUnbacked(a unit.Address) {
-	open := slices.DeleteFunc(m.ordersOf(a), func(o *modelOrder) bool { return o.armed })
+func (m *model) dropUnbacked(a unit.Address, bestPrice func(*modelOrder) unit.Ticks) {
+	open := slices.DeleteFunc(m.ordersOf(a), func(o *modelOrder) bool { return o.armed || o.ReduceOnly })
+	ownPrice := func(o *modelOrder) unit.Ticks { return o.Price }
 	var kept []*modelOrder
-	for i, o := range open {
-		if m.backed(o, slices.Concat(open[:i], open[i+1:])) || m.backed(o, kept) {
+	for _, o := range open {
+		if m.couldFill(beside(o, open), bestPrice) || m.couldFill(beside(o, kept), ownPrice) {
 			kept = append(kept, o)
 		} else {
 			m.settle(o, block.Dropped, refusal.InsufficientMargin)

@@ -218,7 +218,7 @@ func (s *orders) objection(o *order, outcome block.Outcome) string {
 		return "its owner sent no cancel until after the block had committed"
 	case status == block.Resting && o.lapsed(s.time):
 		return "it arrived after its expiresAfter"
-	case status == block.Expired && !pastExpiry(o.expiry, s.height, s.time) && (o.rested != 0 || !o.lapsed(s.time)):
+	case status == block.Expired && !pastExpiry(o.expiry, s.height+1, s.time+s.Genesis.Rules.BlockInterval) && (o.rested != 0 || !o.lapsed(s.time)):
 		return "its time has not come"
 	case o.wasOpen() && pastExpiry(o.expiry, s.previous, s.before) && s.book != nil:
 		return "an earlier block should have expired it"

@@ -4,6 +4,9 @@ package thief
 // account takes it all in a trial block, at unchanged prices, and the block is then thrown away.
 
 import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -25,14 +28,85 @@ func (r *referee) checkDepth() {
 	for _, level := range levels {
 		order.Size += level.Size
 	}
-	filled, _, conclusive := r.probe(order)
-	if !conclusive {
+	p := r.probe(order)
+	if !p.conclusive {
 		return
 	}
 	r.report.Seen["probe of the depth"]++
-	if filled < order.Size {
-		r.breach(DepthIsReal, "market %d showed %d lots to %v, of which %d could fill", market, order.Size, side, filled)
+	if p.filled+r.excusedLots(order, p.trial) < order.Size {
+		r.breach(DepthIsReal, "market %d showed %d lots to %v, of which %d could fill", market, order.Size, side, p.filled)
 	}
+}
+
+// A quoter is one account on one side of one market.
+type quoter struct {
+	account unit.Address
+	market  unit.Market
+	side    unit.Side
+}
+
+// noteTestedMargins keeps track of whose orders the book has tested at the present prices.
+// The rules are in "What may rest" in docs/trading.md.
+func (r *referee) noteTestedMargins(result *match.Result) {
+	for market := range unit.Market(len(r.genesis.Markets)) {
+		before, after := r.state.Market(market), result.State.Market(market)
+		if before.Price != after.Price || before.FundingTotal != after.FundingTotal {
+			clear(r.testedAccounts)
+			clear(r.testedQuoters)
+		}
+	}
+	for _, fill := range result.Fills {
+		r.testedAccounts[fill.Maker.Account] = true
+		r.testedAccounts[fill.Taker.Account] = true
+	}
+	for _, x := range result.Body.Actions {
+		switch x.Action.Kind {
+		case envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.SetLeverage, envelope.MoveMargin:
+			r.testedAccounts[x.Account] = true
+		}
+	}
+	for _, statement := range result.Statements {
+		for i, outcome := range statement.Outcomes {
+			if terms := result.Terms[int(statement.First)+i]; outcome.Status == block.Resting && !terms.ReduceOnly {
+				r.testedQuoters[quoter{statement.Account, terms.Market, terms.Side}] = true
+			}
+		}
+	}
+}
+
+// excusedLots sums what a taker could not get from the orders that it met in a trial, for the
+// reasons for which docs/trading.md lets the depth overstate, and for no others.
+func (r *referee) excusedLots(taker envelope.Order, trial *match.Result) (lots unit.Lots) {
+	for _, statement := range trial.Statements {
+		maker := quoter{statement.Account, taker.Market, taker.Side.Opposite()}
+		shown := slices.DeleteFunc(r.matcher.OpenOrders(maker.account), func(o match.OpenOrder) bool {
+			onThatSide := o.Status() == block.Resting && o.Order.Market == maker.market && o.Order.Side == maker.side
+			return !onThatSide || !taker.Side.Accepts(taker.Price, o.Order.Price)
+		})
+		for _, o := range shown {
+			outcome, _ := lastOutcome(trial, maker.account, o.ID)
+			if outcome.Status.Ends() && r.isExcused(maker, shown, outcome) {
+				lots += o.Order.Size - outcome.Filled
+			}
+		}
+	}
+	return lots
+}
+
+func (r *referee) isExcused(maker quoter, shown []match.OpenOrder, outcome block.Outcome) bool {
+	hasReduceOnly := slices.ContainsFunc(shown, func(o match.OpenOrder) bool { return o.Order.ReduceOnly })
+	hasOthers := slices.ContainsFunc(shown, func(o match.OpenOrder) bool { return !o.Order.ReduceOnly })
+	positionCountsTwice := hasReduceOnly && hasOthers
+	switch outcome.Reason {
+	case refusal.InsufficientMargin:
+		tested := r.testedAccounts[maker.account] || r.testedQuoters[maker]
+		return !tested || hasReduceOnly
+	case refusal.NothingToReduce, refusal.PositionClosed:
+		return positionCountsTwice
+	case refusal.StalePrices:
+		return true
+	}
+	return false
 }
 
 // checkImpacts tries each impact price that would move the funding rate.
@@ -52,8 +126,9 @@ func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice un
 	index := r.state.Price(market)
 	size := max(1, unit.Lots(r.genesis.Rules.ImpactValue/r.value(market, index, 1)))
 	order := envelope.Order{Market: market, Side: side, Price: moved(index, direction(side)*0.5), Size: size}
-	filled, average, conclusive := r.probe(order)
-	if !conclusive {
+	p := r.probe(order)
+	filled, average := p.filled, p.average
+	if !p.conclusive {
 		return
 	}
 	r.report.Seen["probe of an impact price"]++
@@ -64,9 +139,16 @@ func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice un
 	}
 }
 
-// probe reports how much of an order would fill in the next block, and at what average price.
+// A probe is how much of an order would fill in the next block, and at what average price.
 // That is not conclusive if the order was itself refused, or if funding changed the makers' equity.
-func (r *referee) probe(order envelope.Order) (filled unit.Lots, average unit.Ticks, conclusive bool) {
+type probe struct {
+	trial      *match.Result
+	filled     unit.Lots
+	average    unit.Ticks
+	conclusive bool
+}
+
+func (r *referee) probe(order envelope.Order) probe {
 	time := r.state.Time() + r.genesis.Rules.BlockInterval
 	prices := make([]unit.Ticks, len(r.genesis.Markets))
 	for market := range unit.Market(len(prices)) {
@@ -79,6 +161,7 @@ func (r *referee) probe(order envelope.Order) (filled unit.Lots, average unit.Ti
 	request := testkit.Sign(r.prober.key, unit.ID(time), testkit.Place(order))
 	trial := r.match(time, prices, []*envelope.Envelope{request})
 
+	var filled unit.Lots
 	var cost int64
 	for _, fill := range trial.Fills {
 		if fill.Taker.Account == r.prober.address {
@@ -89,5 +172,5 @@ func (r *referee) probe(order envelope.Order) (filled unit.Lots, average unit.Ti
 	outcome, _ := lastOutcome(trial, r.prober.address, request.Nonce)
 	ranItsCourse := outcome.Status == block.Filled || outcome.Reason == refusal.NoLiquidity
 	fundingPaid := time >= r.state.Market(order.Market).NextFunding
-	return filled, unit.Ticks(cost / int64(max(filled, 1))), ranItsCourse && !fundingPaid
+	return probe{trial, filled, unit.Ticks(cost / int64(max(filled, 1))), ranItsCourse && !fundingPaid}
 }

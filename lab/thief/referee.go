@@ -36,10 +36,17 @@ type referee struct {
 	views map[unit.Address]ledger.AccountView // as the last block left them
 	// lastSolvent is the newest state in which no pool was bankrupt.
 	lastSolvent *ledger.State
+
+	// Whose resting orders the book has tested for margin since prices last moved.
+	testedAccounts map[unit.Address]bool
+	testedQuoters  map[quoter]bool
 }
 
 func newReferee(g *game) *referee {
-	return &referee{game: g, prober: g.open("prober", 100_000_000_000*unit.USD)}
+	return &referee{
+		game: g, prober: g.open("prober", 100_000_000_000*unit.USD),
+		testedAccounts: map[unit.Address]bool{}, testedQuoters: map[quoter]bool{},
+	}
 }
 
 // evidence is what the referee must find out before a block commits.
@@ -63,6 +70,7 @@ func (r *referee) prepare(prices []unit.Ticks, ofHonest []*envelope.Envelope) ev
 func (r *referee) judge(e evidence, result *match.Result) {
 	b := r.keepAccounts(r.views, result)
 	r.count(b)
+	r.noteTestedMargins(result)
 	r.checkCrossPools(b)
 	r.checkWithdrawals(b)
 	r.checkHaircuts(b)
