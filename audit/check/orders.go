@@ -101,8 +101,7 @@ func (c *checker) takeOutcome(r report, all []report) {
 		c.noteRace(o)
 		o.cancelled = h
 	case wire.Expired:
-		next := &block{}
-		next.Height, next.Time = h+1, c.last.Time+c.genesis.Rules.BlockInterval
+		next := &block{Block: &wire.Block{Height: h + 1, Time: c.last.Time + c.genesis.Rules.BlockInterval}}
 		c.expect(Expiry, o.expiredAt(next), "height %d is too early to expire %v", h, o)
 	case wire.Dropped:
 		c.expect(FairDrops, c.fairDrop(r, all), "height %d drops %v for reason %d", h, o, r.Reason)

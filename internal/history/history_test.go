@@ -56,7 +56,7 @@ func TestAnyPageOfAnyRangeIsWhatHappened(t *testing.T) {
 
 // TestHistoryAddsUpToTheLedger rebuilds each account from its history alone.
 func TestHistoryAddsUpToTheLedger(t *testing.T) {
-	c := newChain(t, 1, 10*minute)
+	c := newChain(t, 5, 10*minute)
 	c.grow(300)
 	v := c.validator(forever).run().follow()
 	kinds, paid := map[block.FillKind]bool{}, 0

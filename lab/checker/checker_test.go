@@ -114,7 +114,7 @@ var corruptions = []corruption{
 	}, nil},
 	{"an order ends twice", Outcomes, "was cancelled at height 3", func(s *story) { s.outcome(5, "a4").ID = s.ids["a2"] }, nil},
 	{"an outcome hides a fill", Outcomes, "disagree", func(s *story) { s.outcome(3, "c1").Filled-- }, nil},
-	{"a cancel that nobody sent", Outcomes, "no cancel", func(s *story) { s.outcome(3, "a3").Status = block.Cancelled }, nil},
+	{"a cancel that nobody sent", Outcomes, "no cancel", func(s *story) { s.outcome(2, "a3").Status = block.Cancelled }, nil},
 	{"an early expiry", Outcomes, "has not come", func(s *story) { s.outcome(3, "a2").Status = block.Expired }, nil},
 	{"an order vanishes", Outcomes, "the header says", func(s *story) { s.at(3).Header.Book.Orders-- }, nil},
 	{"a fill beats a cancel of its block", CancelsFirst, "same block", func(s *story) { s.trade(3, "a2", "d1") }, nil},

@@ -129,7 +129,7 @@ func (s *story) play() {
 
 	s.send("ana", "cancel a2", envelope.Action{Kind: envelope.Cancel, Target: s.ids["a2"]})
 	s.place("cy", "c1", envelope.Order{Side: unit.Buy, Size: 150, Price: 100_200, TimeInForce: envelope.IOC})
-	s.commit(100_000) // 3: c1 takes a1 and half of b1, a2 is cancelled and a3 expires
+	s.commit(100_000) // 3: c1 takes a1 and half of b1, and a2 is cancelled. a3 expired at the end of 2
 
 	s.blocks = append(s.blocks, nil) // 4
 

@@ -85,7 +85,7 @@ func newWalletStory(t *testing.T) *story {
 
 	s.request("ioc", 0, testkit.Place(envelope.Order{Side: unit.Sell, Size: 10, Price: 69_900, TimeInForce: envelope.IOC}))
 	s.place("ben", "lift", envelope.Order{Side: unit.Buy, Size: 10, Price: 70_100, TimeInForce: envelope.IOC})
-	for range 5 { // 11 has both fills, 13 is the ask's last block, and 14 expires it
+	for range 5 { // 11 has both fills, and 13 is the ask's last block, which expires it
 		s.commit(70_000)
 	}
 	return s
@@ -121,8 +121,8 @@ func TestRequestsAreChecked(t *testing.T) {
 		{"a fill after the deadline", NoDeadFill, "fill 0", func(s *story) { s.trade(14, "ask", "bid") }, nil},
 		{"a fill after expiresAfter", NoDeadFill, "fill 0", func(s *story) { s.trade(10, "bid", "lapsed") }, nil},
 		{"a rest after expiresAfter", Outcomes, "expiresAfter", func(s *story) { s.outcome(10, "lapsed").Status = block.Resting }, nil},
-		{"an early expiry", Outcomes, "has not come", func(s *story) { s.at(13).Statements = s.at(14).Statements }, nil},
-		{"a late expiry", Outcomes, "should have expired", func(s *story) { s.at(14).Statements, s.at(15).Statements = nil, s.at(14).Statements }, nil},
+		{"an early expiry", Outcomes, "has not come", func(s *story) { s.at(12).Statements = s.at(13).Statements }, nil},
+		{"a late expiry", Outcomes, "should have expired", func(s *story) { s.at(13).Statements, s.at(15).Statements = nil, s.at(13).Statements }, nil},
 	} {
 		s := newWalletStory(t)
 		c.story(s)
