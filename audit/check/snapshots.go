@@ -9,9 +9,9 @@ import (
 )
 
 type servedAccount struct {
-	Height             wire.Int
-	Collateral, Equity wire.Decimal
-	Positions          []servedPosition
+	Height                      wire.Int
+	Collateral, Balance, Equity wire.Decimal
+	Positions                   []servedPosition
 }
 
 type servedPosition struct {
@@ -96,7 +96,8 @@ func (c *checker) compareOpenInterest(call *record.Call, served wire.Decimal) {
 
 func (c *checker) compareAccount(call *record.Call, address wire.Address, s servedAccount) {
 	a, p := c.accounts[address], append(s.Positions, servedPosition{})[0]
-	c.expect(Balances, len(s.Positions) <= 1 && c.lots(p.Size) == a.size && int64(p.Cost) == a.cost && int64(s.Collateral+p.Margin) == a.balance &&
+	c.expect(Balances, len(s.Positions) <= 1 && c.lots(p.Size) == a.size && int64(p.Cost) == a.cost && int64(s.Balance+p.Margin) == a.balance &&
+		s.Collateral >= 0 && s.Collateral >= s.Equity &&
 		int64(s.Equity) == a.equity(c.market.Value(c.index[int64(s.Height)])),
 		"validator %d serves %s as %+v, but its history gives a balance of %d, size %d and cost %d", call.Validator, address, s, a.balance, a.size, a.cost)
 	if a.unsure {

@@ -72,7 +72,7 @@ export default function ccxtOverWebSocket() {
     await refused(taker.createOrderWs(BNB, "limit", "buy", 1e5, 590), ccxt.InsufficientFunds, /Insufficient margin/);
     await taker.createOrderWs(BNB, "market", "sell", 1, 600);
     await eventually(() => has(positions.at(-1), [{ side: "short", contracts: 0.5, entryPrice: 595 }]));
-    await eventually(() => has(maker.myTrades[1].info, { dir: "Short > Long", closedPnl: "5" }));
+    await eventually(() => has(maker.myTrades[1].info, { dir: "Short > Long", closedPnl: "5.0" }));
   });
 
   it("streamed just the fills that the native API proves", () =>

@@ -121,9 +121,9 @@ export default function ccxtOverHTTP() {
     has(
       (await taker.fetchMyTrades(SOL)).map((trade) => trade.info),
       [
-        { dir: "Open Long", startPosition: "0", closedPnl: "0" },
-        { dir: "Open Long", startPosition: "10", closedPnl: "0" },
-        { dir: "Close Long", startPosition: "15", closedPnl: "-35" },
+        { dir: "Open Long", startPosition: "0.0", closedPnl: "0.0" },
+        { dir: "Open Long", startPosition: "10.0", closedPnl: "0.0" },
+        { dir: "Close Long", startPosition: "15.0", closedPnl: "-35.0" },
       ],
     );
   });

@@ -44,8 +44,8 @@ export default function hummingbot() {
     assert.equal(await info({ type: "maxBuilderFee", user, builder: wallet("builder").address }), 0);
     has(await info({ type: "spotClearinghouseState", user }), { balances: [] });
     has(await info({ type: "clearinghouseState", user }), {
-      crossMarginSummary: { accountValue: "100000" },
-      withdrawable: "100000",
+      crossMarginSummary: { accountValue: "100000.0" },
+      withdrawable: "100000.0",
     });
     has(await info({ type: "l2Book", coin }), { coin, levels: [[], []] });
     assert.deepEqual(await info({ type: "userFunding", user, startTime: Date.now() - 3_600_000 }), []);
@@ -78,7 +78,7 @@ export default function hummingbot() {
   it("matches a fill to its order by oid, and pays no builder", async () => {
     await taker.createOrder("DOGE/USDC:USDC", "market", "buy", 1000, 0.15);
     await eventually(() =>
-      has(on("user"), [{ fills: [{ oid: ask, px: "0.151", sz: "1000", fee: "0.0151", dir: "Open Short" }] }]),
+      has(on("user"), [{ fills: [{ oid: ask, px: "0.151", sz: "1000.0", fee: "0.0151", dir: "Open Short" }] }]),
     );
     const statuses = (c) =>
       on("orderUpdates")
@@ -86,7 +86,7 @@ export default function hummingbot() {
         .flatMap((update) => (update.order.cloid === c ? update.status : []));
     await eventually(() => assert.deepEqual([statuses(cloid(1)), statuses(cloid(2))], [["open", "canceled"], ["open", "filled"]])); // prettier-ignore
     const { assetPositions } = await info({ type: "clearinghouseState", user });
-    has(assetPositions, [{ position: { coin, szi: "-1000", entryPx: "0.151", leverage: { value: 3 } } }]);
+    has(assetPositions, [{ position: { coin, szi: "-1000.0", entryPx: "0.151", leverage: { value: 3 } } }]);
     await areProven(await info({ type: "userFills", user }), bot.address);
   });
 }

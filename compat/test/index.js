@@ -11,10 +11,11 @@ import hummingbot from "./hummingbot.js";
 import nktkas from "./nktkas.js";
 import replay from "./replay.js";
 import triggers from "./triggers.js";
+import types from "./types.js";
 
 describe("Hyperliquid's clients on four validators", { concurrency: true }, () => {
   after(devnet.stop);
-  for (const suite of [ccxtRest, ccxtPro, triggers, bracketsInCcxt, bracketsInNktkas, funding, nktkas, hummingbot, replay]) {
+  for (const suite of [ccxtRest, ccxtPro, triggers, bracketsInCcxt, bracketsInNktkas, funding, nktkas, hummingbot, replay, types]) {
     describe(suite.name, { concurrency: 1 }, suite);
   }
   describe("two suites that both trade ETH", { concurrency: 1 }, () => {

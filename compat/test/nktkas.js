@@ -48,16 +48,16 @@ export default function nktkas() {
     await maker.modify({ oid: second.resting.oid, order: wire("buy", "12", "89", "Gtc", { c: cloid(2) }) });
     await maker.batchModify({ modifies: [{ oid: cloid(1), order: wire("sell", "8", "91", "Alo", { c: cloid(1) }) }] });
     [bid, ask] = (await makerInfo.frontendOpenOrders({ user })).sort((a, b) => a.limitPx - b.limitPx);
-    has(bid, { coin, side: "B", limitPx: "89", sz: "12", tif: "Gtc", cloid: cloid(2) });
-    has(ask, { coin, side: "A", limitPx: "91", sz: "8", tif: "Alo", cloid: cloid(1) });
+    has(bid, { coin, side: "B", limitPx: "89.0", sz: "12.0", tif: "Gtc", cloid: cloid(2) });
+    has(ask, { coin, side: "A", limitPx: "91.0", sz: "8.0", tif: "Alo", cloid: cloid(1) });
     has(await makerInfo.orderStatus({ user, oid: cloid(1) }), { order: { status: "open", order: { oid: ask.oid } } });
     has(await makerInfo.orderStatus({ user, oid: first.resting.oid }), { order: { status: "canceled" } });
 
-    const best = [{ px: "89", sz: "12", n: 1 }, { px: "91", sz: "8", n: 1 }]; // prettier-ignore
+    const best = [{ px: "89.0", sz: "12.0", n: 1 }, { px: "91.0", sz: "8.0", n: 1 }]; // prettier-ignore
     has(await makerInfo.l2Book({ coin }), { levels: [[best[0]], [best[1]]] });
     await eventually(() => has(heard.l2Book.at(-1), { levels: [[best[0]], [best[1]]] }));
     await eventually(() => has(heard.bbo.at(-1), { bbo: best }));
-    await eventually(() => has(heard.allMids.at(-1), { mids: { LTC: "90" } }));
+    await eventually(() => has(heard.allMids.at(-1), { mids: { LTC: "90.0" } }));
   });
 
   it("trades by an API wallet, which cannot move money, until it is replaced", async () => {
@@ -68,10 +68,10 @@ export default function nktkas() {
     has(await takerInfo.extraAgents({ user: takerKey.address }), [{ address: key.address, name: "bot" }]);
 
     await agent.updateLeverage({ asset, isCross: false, leverage: 2 });
-    has(await place(agent, wire("buy", "3", "95", "Ioc")), [{ filled: { totalSz: "3", avgPx: "91" } }]);
+    has(await place(agent, wire("buy", "3", "95", "Ioc")), [{ filled: { totalSz: "3.0", avgPx: "91.0" } }]);
     await agent.updateIsolatedMargin({ asset, isBuy: true, ntli: 50e6 });
     const [{ position }] = (await takerInfo.clearinghouseState({ user: takerKey.address })).assetPositions;
-    has(position, { coin, szi: "3", entryPx: "91", leverage: { type: "isolated", value: 2 } });
+    has(position, { coin, szi: "3.0", entryPx: "91.0", leverage: { type: "isolated", value: 2 } });
     near(Number(position.marginUsed), (3 * 90) / 2 + 50, 8);
 
     await refused(agent.usdSend({ destination: user, amount: "10" }), hl.ApiRequestError, /./);
@@ -82,21 +82,21 @@ export default function nktkas() {
   });
 
   it("streams the maker's side from the taker's validator", async () => {
-    const fill = { coin, px: "91", sz: "3", side: "A", oid: ask.oid, cloid: cloid(1), fee: "0.0273", dir: "Open Short" };
+    const fill = { coin, px: "91.0", sz: "3.0", side: "A", oid: ask.oid, cloid: cloid(1), fee: "0.0273", dir: "Open Short" };
     await eventually(() => has(heard.userFills.slice(1), [{ fills: [fill] }]));
     await eventually(() => has(heard.userEvents, [{ fills: [fill] }]));
-    await eventually(() => has(heard.trades, [[{ px: "91", sz: "3", side: "B", users: [takerKey.address, user] }]]));
-    await eventually(() => has(heard.candle.at(-1), { o: "91", c: "91", v: "3", n: 1 }));
-    await eventually(() => has(heard.activeAssetCtx.at(-1), { ctx: { openInterest: "3", dayNtlVlm: "273" } }));
-    await eventually(() => has(heard.clearinghouseState.at(-1).clearinghouseState.assetPositions, [{ position: { szi: "-3" } }]));
+    await eventually(() => has(heard.trades, [[{ px: "91.0", sz: "3.0", side: "B", users: [takerKey.address, user] }]]));
+    await eventually(() => has(heard.candle.at(-1), { o: "91.0", c: "91.0", v: "3.0", n: 1 }));
+    await eventually(() => has(heard.activeAssetCtx.at(-1), { ctx: { openInterest: "3.0", dayNtlVlm: "273.0" } }));
+    await eventually(() => has(heard.clearinghouseState.at(-1).clearinghouseState.assetPositions, [{ position: { szi: "-3.0" } }]));
   });
 
   it("answers an IOC with what it filled, and a mixed batch item by item", async () => {
-    has(await place(taker, wire("buy", "20", "95", "Ioc")), [{ filled: { totalSz: "5", avgPx: "91" } }]);
+    has(await place(taker, wire("buy", "20", "95", "Ioc")), [{ filled: { totalSz: "5.0", avgPx: "91.0" } }]);
     const error = await place(taker, wire("buy", "1", "85"), wire("sell", "1", "85", "Alo")).then(assert.fail, (e) => e);
     const [rested, crossed] = error.response.response.data.statuses;
     assert.match(crossed.error, /^Post only order would have immediately matched/);
-    has(await takerInfo.openOrders({ user: takerKey.address }), [{ oid: rested.resting.oid, limitPx: "85" }]);
+    has(await takerInfo.openOrders({ user: takerKey.address }), [{ oid: rested.resting.oid, limitPx: "85.0" }]);
     await taker.cancel({ cancels: [{ a: asset, o: rested.resting.oid }] });
 
     await refused(place(taker, wire("buy", "1", "85.00001")), hl.ApiRequestError, /divisible by tick size/);
@@ -124,7 +124,7 @@ export default function nktkas() {
     has(await makerInfo.clearinghouseState({ user: key.address }), { withdrawable: "200.25" });
     has(await makerInfo.userNonFundingLedgerUpdates({ user: key.address, startTime: began }), [
       { delta: { type: "internalTransfer", usdc: "250.25", user, destination: key.address } },
-      { delta: { type: "withdraw", usdc: "50" } },
+      { delta: { type: "withdraw", usdc: "50.0" } },
     ]);
   });
 }

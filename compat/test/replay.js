@@ -32,7 +32,7 @@ export default function replaysAndForgeries() {
     ask = await maker.createOrder(AVAX, "limit", "sell", 100, 28.5);
     await taker.loadMarkets();
     const request = signBuy();
-    has(await taker.privatePostExchange(request), { response: { data: { statuses: [{ filled: { totalSz: "1" } }] } } });
+    has(await taker.privatePostExchange(request), { response: { data: { statuses: [{ filled: { totalSz: "1.0" } }] } } });
     await refused(taker.privatePostExchange(request), ccxt.ExchangeError, /duplicate nonce/);
     await eventually(async () => has(await maker.fetchOrder(ask.id, AVAX), { filled: 1 }));
     await refused(maker.privatePostExchange(request), ccxt.ExchangeError, /duplicate nonce/);

@@ -62,6 +62,9 @@ export const refused = (call, Class, text) =>
     return true;
   });
 
+/** A number as Hyperliquid writes it. */
+const withPoint = (number) => (number.includes(".") ? number : `${number}.0`);
+
 /** It is large, because nktkas would read a small one as an order's number. */
 export const cloid = (number) => `0x${number.toString(16).padStart(32, "c")}`;
 
@@ -84,9 +87,9 @@ export async function areProven(fills, address) {
         time: Math.floor(block.time / 1000),
         coin: market.name,
         side: (fill.takerSide === "buy") === crossed ? "B" : "A",
-        px: market.formatPrice(fill.price),
-        sz: market.formatSize(fill.size),
-        fee: formatMicros(party.fee),
+        px: withPoint(market.formatPrice(fill.price)),
+        sz: withPoint(market.formatSize(fill.size)),
+        fee: withPoint(formatMicros(party.fee)),
         oid: party.order,
         crossed,
       });

@@ -84,8 +84,9 @@ func TestAccountAndMarketViews(t *testing.T) {
 	// One contract bought at 1001 with the index at 1000, for a fee of 0.035%.
 	got := call(t, c.GetAccount, &pb.GetAccountRequest{Account: poor})
 	same(t, got, &pb.GetAccountResponse{
-		Height: 1, Account: poor, Owner: poor, Collateral: "99.64965", Equity: "98.64965", CrossEquity: "98.64965",
-		InitialMargin: "50", MaintenanceMargin: "25", Free: "48.64965", Withdrawable: "48.64965",
+		Height: 1, Account: poor, Owner: poor, Collateral: "98.64965", Balance: "99.64965",
+		Equity: "98.64965", CrossEquity: "98.64965",
+		InitialMargin: "50", MaintenanceMargin: "25", Free: "48.64965", Withdrawable: "48.64965", Transferable: "48.64965",
 		MaxOpenOrders: 19, MaxActionsPerSecond: 20, Keys: []*pb.Key{{Address: bot.String(), Until: int64(until)}},
 		Positions: []*pb.Position{{
 			Market: "M0", Size: "1", Cost: "1001", EntryPrice: "1001", IndexPrice: "1000", UnrealizedPnl: "-1", Funding: "0",

@@ -69,8 +69,9 @@ func (x *exchange) describeAccountFill(f *history.Fill) *pb.AccountFill {
 	fill := &pb.AccountFill{
 		Height: uint64(f.Height), Sequence: f.Sequence, Time: int64(f.Time), Kind: f.Kind.String(), Market: m.Name,
 		Side: f.Side().String(), Taker: f.Taker, Price: m.FormatPrice(f.Price), Size: m.FormatSize(f.Size),
-		Fee: f.Fee.String(), OrderId: uint64(f.Order), Detailed: f.Detailed,
+		OrderId: uint64(f.Order), Detailed: f.Detailed,
 	}
+	fill.Fee, fill.Haircut = describeFee(f.Kind, f.Fee, f.Taker)
 	if f.Detailed {
 		fill.ClientId, fill.StartPosition, fill.ClosedPnl = clientID(f.ClientID), m.FormatSize(f.StartPosition), f.ClosedPnL.String()
 	}

@@ -129,10 +129,12 @@ func (x *exchange) GetAccount(ctx context.Context, request *connect.Request[pb.G
 func describeAccount(state *ledger.State, height unit.Height, v *ledger.AccountView) *pb.GetAccountResponse {
 	response := &pb.GetAccountResponse{
 		Height: uint64(height), Account: v.Address.String(), Owner: cmp.Or(v.Owner, v.Address).String(),
-		Collateral: v.Balance.String(), Equity: v.Equity.String(), CrossEquity: v.CrossEquity.String(),
+		Collateral: v.Collateral.String(), Balance: v.Balance.String(),
+		Equity: v.Equity.String(), CrossEquity: v.CrossEquity.String(),
 		InitialMargin: v.InitialMargin.String(), MaintenanceMargin: v.MaintenanceMargin.String(),
-		Free: v.Free.String(), Withdrawable: v.Withdrawable.String(), WithdrawalsSuspended: v.WithdrawalsSuspended,
-		MaxOpenOrders: uint32(v.MaxOpenOrders), MaxActionsPerSecond: uint32(v.MessageRate),
+		Free: v.Free.String(), Withdrawable: v.MayWithdraw.String(), Transferable: v.MayTransfer.String(),
+		WithdrawalsSuspended: v.WithdrawalsSuspended,
+		MaxOpenOrders:        uint32(v.MaxOpenOrders), MaxActionsPerSecond: uint32(v.MessageRate),
 	}
 	for _, p := range v.Positions {
 		m := &state.Genesis().Markets[p.Market]

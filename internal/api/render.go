@@ -80,7 +80,7 @@ func (r renderer) fills(record *archive.Record, sequences []uint32) (fills []*pb
 				Height: uint64(record.Height), Sequence: sequence,
 				Kind: f.Kind.String(), Market: market.Name, TakerSide: f.TakerSide.String(),
 				Price: market.FormatPrice(f.Price), Size: market.FormatSize(f.Size),
-				Maker: party(f.Maker), Taker: party(f.Taker),
+				Maker: party(f.Kind, f.Maker, false), Taker: party(f.Kind, f.Taker, true),
 			})
 		}
 		if r.leaves {
@@ -91,8 +91,18 @@ func (r renderer) fills(record *archive.Record, sequences []uint32) (fills []*pb
 	return fills, leaves
 }
 
-func party(p block.Party) *pb.Party {
-	return &pb.Party{Account: p.Account.String(), OrderId: uint64(p.Order), Fee: p.Fee.String()}
+func party(kind block.FillKind, p block.Party, taker bool) *pb.Party {
+	fee, haircut := describeFee(kind, p.Fee, taker)
+	return &pb.Party{Account: p.Account.String(), OrderId: uint64(p.Order), Fee: fee, Haircut: haircut}
+}
+
+// describeFee leaves the haircut empty in the kinds of fill that cannot have one.
+func describeFee(kind block.FillKind, charged unit.Micros, taker bool) (fee, haircut string) {
+	feePart, haircutPart := kind.SplitFee(charged, taker)
+	if kind != block.Deleverage {
+		return feePart.String(), ""
+	}
+	return feePart.String(), haircutPart.String()
 }
 
 func (r renderer) withdrawals(record *archive.Record, from, to int) (withdrawals []*pb.Withdrawal, leaves []*pb.Leaf) {

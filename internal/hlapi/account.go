@@ -12,22 +12,29 @@ import (
 type clearinghouse struct {
 	Margin           summary         `json:"marginSummary"`
 	CrossMargin      summary         `json:"crossMarginSummary"`
-	CrossMaintenance unit.Micros     `json:"crossMaintenanceMarginUsed"`
-	Withdrawable     unit.Micros     `json:"withdrawable"`
+	CrossMaintenance dollars         `json:"crossMaintenanceMarginUsed"`
+	Withdrawable     dollars         `json:"withdrawable"`
 	Positions        []assetPosition `json:"assetPositions"`
 	Time             int64           `json:"time"`
 	Height           unit.Height     `json:"height"`
 }
 
 type summary struct {
-	AccountValue unit.Micros `json:"accountValue"`
-	Notional     unit.Micros `json:"totalNtlPos"`
-	RawUSD       unit.Micros `json:"totalRawUsd"` // the value without the positions, as if they had been paid for in full
-	MarginUsed   unit.Micros `json:"totalMarginUsed"`
+	AccountValue dollars `json:"accountValue"`
+	Notional     dollars `json:"totalNtlPos"`
+	RawUSD       dollars `json:"totalRawUsd"` // the value without the positions, as if they had been paid for in full
+	MarginUsed   dollars `json:"totalMarginUsed"`
 }
 
-func (s *summary) add(signedValue, marginUsed unit.Micros) {
-	s.Notional, s.RawUSD, s.MarginUsed = s.Notional+abs(signedValue), s.RawUSD-signedValue, s.MarginUsed+marginUsed
+// summaryOf is that of a pool or an account before its positions are added.
+func summaryOf(equity unit.Micros) summary {
+	return summary{AccountValue: dollars(equity), RawUSD: dollars(equity)}
+}
+
+func (s *summary) add(signedValue, marginUsed dollars) {
+	s.Notional += abs(signedValue)
+	s.RawUSD -= signedValue
+	s.MarginUsed += marginUsed
 }
 
 type assetPosition struct {
@@ -36,31 +43,36 @@ type assetPosition struct {
 }
 
 type position struct {
-	Coin           string       `json:"coin"`
-	Szi            string       `json:"szi"`
-	Leverage       leverage     `json:"leverage"`
-	EntryPx        string       `json:"entryPx"`
-	Value          unit.Micros  `json:"positionValue"`
-	UnrealizedPnl  unit.Micros  `json:"unrealizedPnl"`
-	ReturnOnEquity unit.Decimal `json:"returnOnEquity"`
-	LiquidationPx  *string      `json:"liquidationPx"`
-	MarginUsed     unit.Micros  `json:"marginUsed"`
-	MaxLeverage    int64        `json:"maxLeverage"`
-	CumFunding     struct {
-		SinceChange unit.Micros `json:"sinceChange"` // the ledger keeps no older total
-	} `json:"cumFunding"`
+	Coin           string     `json:"coin"`
+	Szi            string     `json:"szi"`
+	Leverage       leverage   `json:"leverage"`
+	EntryPx        string     `json:"entryPx"`
+	Value          dollars    `json:"positionValue"`
+	UnrealizedPnl  dollars    `json:"unrealizedPnl"`
+	ReturnOnEquity ratio      `json:"returnOnEquity"`
+	LiquidationPx  *string    `json:"liquidationPx"`
+	MarginUsed     dollars    `json:"marginUsed"`
+	MaxLeverage    int64      `json:"maxLeverage"`
+	CumFunding     cumFunding `json:"cumFunding"`
+}
+
+// cumFunding is positive for what has been paid.
+type cumFunding struct {
+	AllTime     dollars `json:"allTime"`
+	SinceOpen   dollars `json:"sinceOpen"`
+	SinceChange dollars `json:"sinceChange"`
 }
 
 type leverage struct {
-	Type   string       `json:"type"`
-	Value  int64        `json:"value"`
-	RawUSD *unit.Micros `json:"rawUsd,omitempty"`
+	Type   string   `json:"type"`
+	Value  int64    `json:"value"`
+	RawUSD *dollars `json:"rawUsd,omitempty"`
 }
 
 func leverageOf(m *genesis.Market, v *ledger.PositionView) leverage {
 	l := leverage{Type: "cross", Value: cmp.Or(int64(v.Leverage), m.MaxLeverage())}
 	if v.Isolated {
-		l.Type, l.RawUSD = "isolated", new(v.Margin-v.FundingOwed-v.Cost)
+		l.Type, l.RawUSD = "isolated", new(dollars(v.Margin-v.FundingOwed-v.Cost))
 	}
 	return l
 }
@@ -69,11 +81,9 @@ func leverageOf(m *genesis.Market, v *ledger.PositionView) leverage {
 func (s *Server) clearinghouse(p present, user unit.Address) *clearinghouse {
 	view, _ := p.state.View(user)
 	c := &clearinghouse{
-		Margin: summary{AccountValue: view.Equity, RawUSD: view.Equity}, CrossMargin: summary{AccountValue: view.CrossEquity, RawUSD: view.CrossEquity},
-		CrossMaintenance: view.MaintenanceMargin, Positions: []assetPosition{}, Time: millis(p.time), Height: p.height,
-	}
-	if !view.WithdrawalsSuspended {
-		c.Withdrawable = view.Withdrawable
+		Margin: summaryOf(view.Equity), CrossMargin: summaryOf(view.CrossEquity),
+		CrossMaintenance: dollars(view.MaintenanceMargin), Withdrawable: dollars(view.MayWithdraw),
+		Positions: []assetPosition{}, Time: millis(p.time), Height: p.height,
 	}
 	for i := range view.Positions {
 		v := &view.Positions[i]
@@ -82,8 +92,10 @@ func (s *Server) clearinghouse(p present, user unit.Address) *clearinghouse {
 		}
 		described := s.describePosition(v)
 		c.Positions = append(c.Positions, assetPosition{"oneWay", described})
-		if c.Margin.add(v.Cost+v.Unrealised, described.MarginUsed); !v.Isolated {
-			c.CrossMargin.add(v.Cost+v.Unrealised, described.MarginUsed)
+		value := dollars(v.Cost + v.Unrealised)
+		c.Margin.add(value, described.MarginUsed)
+		if !v.Isolated {
+			c.CrossMargin.add(value, described.MarginUsed)
 		}
 	}
 	return c
@@ -92,22 +104,25 @@ func (s *Server) clearinghouse(p present, user unit.Address) *clearinghouse {
 func (s *Server) describePosition(v *ledger.PositionView) position {
 	m := &s.genesis.Markets[v.Market]
 	p := position{
-		Coin: s.coin(v.Market), Szi: m.FormatSize(v.Size), Leverage: leverageOf(m, v), MaxLeverage: m.MaxLeverage(),
+		Coin: s.coin(v.Market), Szi: sz(m, v.Size), Leverage: leverageOf(m, v), MaxLeverage: m.MaxLeverage(),
 		EntryPx: averagePrice(m, wide.Of(v.Cost).Abs(), abs(v.Size)),
-		Value:   abs(v.Cost + v.Unrealised), UnrealizedPnl: v.Unrealised, MarginUsed: v.InitialMargin,
+		Value:   dollars(abs(v.Cost + v.Unrealised)), UnrealizedPnl: dollars(v.Unrealised),
+		MarginUsed: dollars(v.InitialMargin),
+		CumFunding: cumFunding{dollars(v.FundingAllTime), dollars(v.FundingSinceOpen), dollars(v.FundingOwed)},
 	}
-	p.ReturnOnEquity = unit.Decimal(wide.Floor(wide.Of(v.Unrealised), wide.Of(p.Leverage.Value*unit.Million), wide.Of(max(1, abs(v.Cost)))).Micros())
-	if p.CumFunding.SinceChange = v.FundingOwed; v.Isolated {
-		p.MarginUsed = v.Margin + v.Unrealised - v.FundingOwed
+	p.ReturnOnEquity = ratio(wide.Floor(wide.Of(v.Unrealised), wide.Of(p.Leverage.Value*unit.Million), wide.Of(max(1, abs(v.Cost)))).Micros())
+	if v.Isolated {
+		p.MarginUsed = dollars(v.Margin + v.Unrealised - v.FundingOwed)
 	}
 	if v.LiquidationPrice != 0 {
-		p.LiquidationPx = new(m.FormatPrice(v.LiquidationPrice))
+		p.LiquidationPx = new(px(m, v.LiquidationPrice))
 	}
 	return p
 }
 
 // activeAssetData gives an account's leverage in a market, with or without a
-// position, and what it could buy and sell there at the index, before fees.
+// position, and what it could buy and sell there at the index. availableToTrade is
+// the value of that over the leverage, so that a client which multiplies gets the same size.
 func (s *Server) activeAssetData(p present, user unit.Address, market unit.Market) object {
 	view, _ := p.state.View(user)
 	m, index, v := &s.genesis.Markets[market], p.state.Price(market), ledger.PositionView{}
@@ -117,15 +132,17 @@ func (s *Server) activeAssetData(p present, user unit.Address, market unit.Marke
 		}
 	}
 	l := leverageOf(m, &v)
-	var available [2]unit.Micros
+	var available [2]dollars
 	var sizes [2]string
 	for _, side := range []unit.Side{unit.Buy, unit.Sell} {
-		if available[side] = max(0, view.Free); side.Signed(v.Size) < 0 {
-			available[side] = max(0, view.Free+v.InitialMargin) + v.InitialMargin // it closes first
-		}
-		sizes[side] = m.FormatSize(unit.Lots(wide.Floor(wide.Of(available[side]), wide.Of(l.Value), valueOf(m, index, 1)).Micros()))
+		size := p.state.LargestOrder(user, market, side)
+		sizes[side] = sz(m, size)
+		available[side] = dollars(wide.Floor(valueOf(m, index, size), wide.Of[int64](1), wide.Of(l.Value)).Micros())
 	}
-	return object{"user": user, "coin": s.coin(market), "leverage": l, "maxTradeSzs": sizes, "availableToTrade": available, "markPx": m.FormatPrice(index)}
+	return object{
+		"user": user, "coin": s.coin(market), "leverage": l,
+		"maxTradeSzs": sizes, "availableToTrade": available, "markPx": px(m, index),
+	}
 }
 
 // extraAgents lists the API wallets that may trade.
@@ -156,5 +173,8 @@ func (s *Server) userFees() object {
 	for _, m := range s.genesis.Markets {
 		maker, taker = max(maker, m.MakerFee), max(taker, m.TakerFee)
 	}
-	return object{"userAddRate": maker, "userCrossRate": taker, "userSpotAddRate": "0", "userSpotCrossRate": "0", "activeReferralDiscount": "0"}
+	return object{
+		"userAddRate": ratio(maker), "userCrossRate": ratio(taker),
+		"userSpotAddRate": "0.0", "userSpotCrossRate": "0.0", "activeReferralDiscount": "0.0",
+	}
 }

@@ -43,7 +43,7 @@ func (d *depth) mid(m *genesis.Market) *string {
 	if len(d.bids) == 0 || len(d.asks) == 0 {
 		return nil
 	}
-	return new((unit.Micros(d.bids[0].Price+d.asks[0].Price) * m.Tick / 2).String())
+	return new(dollars(unit.Micros(d.bids[0].Price+d.asks[0].Price) * m.Tick / 2).String())
 }
 
 // crossedBy reports whether an order would trade with this book.
@@ -64,7 +64,7 @@ type level struct {
 func describeLevels(m *genesis.Market, levels []block.Level) []level {
 	described := make([]level, len(levels))
 	for i, l := range levels {
-		described[i] = level{m.FormatPrice(l.Price), m.FormatSize(l.Size), 1}
+		described[i] = level{px(m, l.Price), sz(m, l.Size), 1}
 	}
 	return described
 }

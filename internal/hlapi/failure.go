@@ -42,6 +42,8 @@ type failure struct {
 	Status   string `json:"status"`
 	Response string `json:"response"`
 	Code     string `json:"code"` // Halyard's, which is stable
+	// Msg repeats Response under an HTTP status of failure, where the Python SDK requires it.
+	Msg string `json:"msg,omitempty"`
 
 	refusal refusal.Code
 }
@@ -82,14 +84,26 @@ func (s *Server) failureOf(err error) *failure {
 // is a final refusal whatever HTTP says. Without it, 503 becomes its
 // ExchangeNotAvailable and 504 its RequestTimeout, which bots know to be open.
 func (f *failure) overHTTP(statusOf func(refusal.Code) int) int {
+	status := f.httpStatus(statusOf)
+	if status != http.StatusOK {
+		f.Msg = f.Response
+	}
+	switch status {
+	case http.StatusGatewayTimeout:
+		f.Status = "unknown"
+	case http.StatusServiceUnavailable:
+		f.Status = "unavailable"
+	}
+	return status
+}
+
+func (f *failure) httpStatus(statusOf func(refusal.Code) int) int {
 	switch {
 	case f.Code == unknownOutcome:
-		f.Status = "unknown"
 		return http.StatusGatewayTimeout
 	case f.Code == internalError:
 		return http.StatusInternalServerError
 	case f.refusal.Retryable():
-		f.Status = "unavailable"
 		return http.StatusServiceUnavailable
 	}
 	return statusOf(f.refusal)

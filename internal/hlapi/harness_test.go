@@ -51,11 +51,14 @@ func wallet(name string) *signature.WalletKey {
 var ana, ben, nobody = wallet("ana"), wallet("ben"), wallet("nobody")
 
 // newChain gives ana and ben $100,000 each, and makes the first block.
-func newChain(t testing.TB) *chain {
+func newChain(t testing.TB, changes ...func(*genesis.Genesis)) *chain {
 	g := testkit.Genesis(1, 3)
 	g.Rules.NonceBehind, g.Rules.NonceAhead = hour, hour // however slow the machine
 	for _, key := range []*signature.WalletKey{ana, ben} {
 		g.Accounts = append(g.Accounts, genesis.Account{Address: key.Address(), Collateral: 100_000 * unit.USD})
+	}
+	for _, change := range changes {
+		change(g)
 	}
 	c := &chain{Chain: solo.New(t, g), t: t}
 	c.run(c.OpenHistory().Run)
@@ -194,10 +197,12 @@ func (r reading) at(path string) string {
 }
 
 // has checks pairs of a path and its value. A value that ends in … need only start so.
+// A whole number may be given without its ".0", which TestEveryNumberHasAPoint checks.
 func (r reading) has(pairs ...any) reading {
 	r.t.Helper()
 	for i := 0; i < len(pairs); i += 2 {
 		got, want := r.at(pairs[i].(string)), fmt.Sprint(pairs[i+1])
+		got = strings.ReplaceAll(strings.TrimSuffix(got, ".0"), `.0"`, `"`)
 		if start, open := strings.CutSuffix(want, "…"); got != want && (!open || got == "<absent>" || !strings.HasPrefix(got, start)) {
 			r.t.Errorf("%s is %s, want %s, in %s", pairs[i], got, want, r.text)
 		}

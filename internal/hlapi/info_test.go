@@ -118,7 +118,8 @@ func TestBadQueriesFailWithAnHTTPStatus(t *testing.T) {
 		`{"type":"l2Book","coin":"M0","nSigFigs":9}`:                    "bad_request",
 		`{"type":"candleSnapshot","req":{"coin":"M0","interval":"7m"}}`: "bad_request",
 	} {
-		v.post("/info", []byte(body)).is(http.StatusUnprocessableEntity).has("status", "err", "code", code)
+		v.post("/info", []byte(body)).is(http.StatusUnprocessableEntity).has("status", "err", "code", code,
+			"msg", code+": …") // without which the Python SDK fails on its way to raising the error
 	}
 }
 

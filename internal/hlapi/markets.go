@@ -40,9 +40,9 @@ func (s *Server) meta() object {
 // marginTiers gives each tier's leverage. Here that binds only the part of a position
 // within the tier, so a client that applies it to the whole errs on the safe side.
 func marginTiers(m *genesis.Market) []object {
-	tiers := []object{{"lowerBound": "0", "maxLeverage": m.MaxLeverage()}}
+	tiers := []object{{"lowerBound": "0.0", "maxLeverage": m.MaxLeverage()}}
 	for _, t := range m.Tiers {
-		tiers = append(tiers, object{"lowerBound": t.Above, "maxLeverage": int64(unit.Million / t.InitialMargin)})
+		tiers = append(tiers, object{"lowerBound": dollars(t.Above), "maxLeverage": int64(unit.Million / t.InitialMargin)})
 	}
 	return tiers
 }
@@ -52,18 +52,18 @@ func marginTiers(m *genesis.Market) []object {
 const (
 	spotMeta = `{"tokens":[{"name":"USDC","index":0,"szDecimals":6,"weiDecimals":6,"tokenId":"0x00000000000000000000000000000000",` +
 		`"isCanonical":true,"evmContract":null,"fullName":null}],"universe":[{"name":"@0","tokens":[0,0],"index":0,"isCanonical":false}]}`
-	spotContexts = `[{"coin":"@0","markPx":"1","midPx":"1","prevDayPx":"1","dayNtlVlm":"0","dayBaseVlm":"0"}]`
+	spotContexts = `[{"coin":"@0","markPx":"1.0","midPx":"1.0","prevDayPx":"1.0","dayNtlVlm":"0.0","dayBaseVlm":"0.0"}]`
 )
 
 // assetContext is a market's prices. Positions are valued at the index, so that is the mark too.
 type assetContext struct {
-	MarkPx       string       `json:"markPx"`
-	OraclePx     string       `json:"oraclePx"`
-	MidPx        *string      `json:"midPx"`
-	ImpactPxs    []string     `json:"impactPxs"` // the best bid and ask, which is what ccxt takes them for
-	Funding      unit.Decimal `json:"funding"`
-	Premium      unit.Decimal `json:"premium"`
-	OpenInterest string       `json:"openInterest"`
+	MarkPx       string   `json:"markPx"`
+	OraclePx     string   `json:"oraclePx"`
+	MidPx        *string  `json:"midPx"`
+	ImpactPxs    []string `json:"impactPxs"` // the best bid and ask, which is what ccxt takes them for
+	Funding      ratio    `json:"funding"`
+	Premium      ratio    `json:"premium"`
+	OpenInterest string   `json:"openInterest"`
 	day
 }
 
@@ -75,11 +75,12 @@ func (s *Server) assetContext(p present, market unit.Market) (*assetContext, err
 	return remember(p.memo, topic{kind: "assetContext", market: market}, func() (*assetContext, error) {
 		m, view := &s.genesis.Markets[market], p.state.Market(market)
 		c := &assetContext{
-			MarkPx: m.FormatPrice(view.Price), OraclePx: m.FormatPrice(view.Price), MidPx: d.mid(m),
-			Funding: view.FundingRate, Premium: view.Premium, OpenInterest: m.FormatSize(view.OpenInterest), day: s.day(p, market),
+			MarkPx: px(m, view.Price), OraclePx: px(m, view.Price), MidPx: d.mid(m),
+			Funding: ratio(view.FundingRate), Premium: ratio(view.Premium),
+			OpenInterest: sz(m, view.OpenInterest), day: s.day(p, market),
 		}
 		if c.MidPx != nil {
-			c.ImpactPxs = []string{m.FormatPrice(d.bids[0].Price), m.FormatPrice(d.asks[0].Price)}
+			c.ImpactPxs = []string{px(m, d.bids[0].Price), px(m, d.asks[0].Price)}
 		}
 		return c, nil
 	})
@@ -116,7 +117,7 @@ func (s *Server) allMids(p present, _ topic) (json.RawMessage, error) {
 			if mid := d.mid(m); mid != nil {
 				mids[coin] = *mid
 			} else {
-				mids[coin] = m.FormatPrice(p.state.Price(market))
+				mids[coin] = px(m, p.state.Price(market))
 			}
 		}
 		return encode(mids), nil

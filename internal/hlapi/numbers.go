@@ -3,12 +3,38 @@ package hlapi
 import (
 	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// withPoint writes a whole number as "7.0". Hyperliquid always has the point, and
+// Hummingbot fails without it, as it takes a market's tick from the digits that follow.
+func withPoint(number string) string {
+	if strings.Contains(number, ".") {
+		return number
+	}
+	return number + ".0"
+}
+
+func px(m *genesis.Market, price unit.Ticks) string { return withPoint(m.FormatPrice(price)) }
+
+func sz(m *genesis.Market, size unit.Lots) string { return withPoint(m.FormatSize(size)) }
+
+// dollars is money in a reply.
+type dollars unit.Micros
+
+func (d dollars) String() string { return withPoint(unit.Micros(d).String()) }
+
+func (d dollars) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// ratio is a share of something in a reply.
+type ratio unit.Decimal
+
+func (r ratio) MarshalText() ([]byte, error) { return []byte(withPoint(unit.Decimal(r).String())), nil }
 
 func millis(t unit.Time) int64 { return int64(t / unit.Millisecond) }
 
@@ -44,7 +70,7 @@ func valueOf(m *genesis.Market, price unit.Ticks, size unit.Lots) wide.Int {
 
 // averagePrice is to a millionth of a dollar, rounded down. Size is above 0.
 func averagePrice(m *genesis.Market, value wide.Int, size unit.Lots) string {
-	return wide.Floor(value, wide.Of[int64](unit.Million), wide.Product(size, m.Lot)).Micros().String()
+	return dollars(wide.Floor(value, wide.Of[int64](unit.Million), wide.Product(size, m.Lot)).Micros()).String()
 }
 
 func abs[N ~int64](n N) N { return max(n, -n) }

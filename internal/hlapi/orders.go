@@ -57,7 +57,7 @@ var (
 func (s *Server) describeOrder(o *history.Order) order {
 	if !o.Known {
 		return order{
-			Oid: o.ID, Timestamp: millis(o.ID.Time()), LimitPx: "0", Sz: "0", OrigSz: "0", TriggerPx: "0",
+			Oid: o.ID, Timestamp: millis(o.ID.Time()), LimitPx: "0.0", Sz: "0.0", OrigSz: "0.0", TriggerPx: "0.0",
 			TriggerCondition: "N/A", Children: []order{},
 		}
 	}
@@ -66,10 +66,10 @@ func (s *Server) describeOrder(o *history.Order) order {
 		kind = "Market"
 	}
 	return order{
-		Coin: s.coin(o.Market), Side: side(o.Side), LimitPx: m.FormatPrice(o.Price),
-		Sz: m.FormatSize(max(o.ShownSize()-o.Filled, 0)), OrigSz: m.FormatSize(o.ShownSize()),
+		Coin: s.coin(o.Market), Side: side(o.Side), LimitPx: px(m, o.Price),
+		Sz: sz(m, max(o.ShownSize()-o.Filled, 0)), OrigSz: sz(m, o.ShownSize()),
 		Oid: o.ID, Cloid: cloid(o.ClientID), Timestamp: millis(o.ID.Time()), Tif: tifNames[o.TimeInForce], ReduceOnly: o.ReduceOnly,
-		OrderType: triggerNames[o.Trigger] + kind, IsTrigger: o.Trigger != envelope.NoTrigger, TriggerPx: m.FormatPrice(o.TriggerPrice),
+		OrderType: triggerNames[o.Trigger] + kind, IsTrigger: o.Trigger != envelope.NoTrigger, TriggerPx: px(m, o.TriggerPrice),
 		TriggerCondition: triggerCondition(m, o), IsPositionTpsl: o.Link == envelope.PositionExit, Children: []order{},
 	}
 }

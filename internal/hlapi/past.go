@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -75,7 +76,7 @@ type trade struct {
 func (s *Server) describeDeal(at history.Place, d *history.Deal, of unit.Side) trade {
 	m := &s.genesis.Markets[d.Market]
 	return trade{
-		Coin: s.coin(d.Market), Side: side(of), Px: m.FormatPrice(d.Price), Sz: m.FormatSize(d.Size), Time: millis(at.Time),
+		Coin: s.coin(d.Market), Side: side(of), Px: px(m, d.Price), Sz: sz(m, d.Size), Time: millis(at.Time),
 		Tid: tradeID(at.Height, at.Sequence), Hash: place(at.Height, uint64(at.Sequence)), Height: at.Height, Sequence: at.Sequence,
 	}
 }
@@ -95,29 +96,55 @@ func (s *Server) recentTrades(ctx context.Context, r request) (any, error) {
 
 type fill struct {
 	trade
-	Oid      unit.ID     `json:"oid"`
-	Cloid    *string     `json:"cloid,omitempty"`
-	Crossed  bool        `json:"crossed"`
-	Fee      unit.Micros `json:"fee"`
-	FeeToken string      `json:"feeToken"`
-	Dir      string      `json:"dir"`
+	Oid      unit.ID `json:"oid"`
+	Cloid    *string `json:"cloid,omitempty"`
+	Crossed  bool    `json:"crossed"`
+	Fee      dollars `json:"fee"`
+	FeeToken string  `json:"feeToken"`
+	Dir      string  `json:"dir"`
+	TwapID   *uint64 `json:"twapId"` // always null, but typed clients require it
+	// Haircut is Halyard's own, in a deleveraging: what the account paid toward a bankruptcy.
+	// Hyperliquid would close at a worse price instead, so ClosedPnl is net of it.
+	Haircut *dollars `json:"haircut,omitempty"`
 	// These two, and the cloid, are unknown in a block whose fills came from a peer.
-	StartPosition string `json:"startPosition,omitempty"`
-	ClosedPnl     string `json:"closedPnl,omitempty"`
-	Liquidation   object `json:"liquidation,omitempty"`
+	StartPosition string       `json:"startPosition,omitempty"`
+	ClosedPnl     string       `json:"closedPnl,omitempty"`
+	Liquidation   *liquidation `json:"liquidation,omitempty"`
+}
+
+type liquidation struct {
+	User   unit.Address `json:"liquidatedUser"`
+	MarkPx string       `json:"markPx,omitempty"` // may be unknown, as ClosedPnl may
+	Method string       `json:"method"`
 }
 
 func (s *Server) describeFill(f *history.Fill) fill {
+	m := &s.genesis.Markets[f.Market]
+	fee, haircut := f.Kind.SplitFee(f.Fee, f.Taker)
 	described := fill{
 		trade: s.describeDeal(f.Place, &f.Deal, f.Side()),
-		Oid:   f.Order, Cloid: cloid(f.ClientID), Crossed: f.Taker, Fee: f.Fee, FeeToken: "USDC", Dir: direction(f),
+		Oid:   f.Order, Cloid: cloid(f.ClientID), Crossed: f.Taker, Fee: dollars(fee), FeeToken: "USDC", Dir: direction(f),
+	}
+	if f.Kind == block.Deleverage {
+		described.Haircut = new(dollars(haircut))
 	}
 	if f.Detailed {
-		described.StartPosition, described.ClosedPnl = s.genesis.Markets[f.Market].FormatSize(f.StartPosition), f.ClosedPnL.String()
+		described.StartPosition = sz(m, f.StartPosition)
+		described.ClosedPnl = dollars(f.ClosedPnL - haircut).String()
 	}
 	if f.Taker && f.Kind != block.Trade {
-		method := map[block.FillKind]string{block.Liquidation: "market", block.Deleverage: "backstop"}[f.Kind]
-		described.Liquidation = object{"liquidatedUser": f.Account, "method": method}
+		described.Liquidation = describeLiquidation(m, f)
+	}
+	return described
+}
+
+func describeLiquidation(m *genesis.Market, f *history.Fill) *liquidation {
+	if f.Kind == block.Deleverage { // which is always at the index
+		return &liquidation{User: f.Account, MarkPx: px(m, f.Price), Method: "backstop"}
+	}
+	described := &liquidation{User: f.Account, Method: "market"}
+	if f.Detailed {
+		described.MarkPx = px(m, f.Index)
 	}
 	return described
 }
@@ -128,6 +155,8 @@ func direction(f *history.Fill) string {
 		towards, from = from, towards
 	}
 	switch held := f.Side().Signed(f.StartPosition); {
+	case f.Kind == block.Deleverage && !f.Taker:
+		return "Auto-Deleveraging"
 	case !f.Detailed:
 		return [...]string{unit.Buy: "Buy", unit.Sell: "Sell"}[f.Side()]
 	case held >= 0:
@@ -172,7 +201,7 @@ func (s *Server) describeCandle(t topic, c *history.Candle) candle {
 	m := &s.genesis.Markets[t.market]
 	return candle{
 		millis(c.Start), millis(c.Start+intervals[t.interval]) - 1, s.coin(t.market), t.interval,
-		m.FormatPrice(c.Open), m.FormatPrice(c.High), m.FormatPrice(c.Low), m.FormatPrice(c.Close), m.FormatSize(c.Volume), c.Trades,
+		px(m, c.Open), px(m, c.High), px(m, c.Low), px(m, c.Close), sz(m, c.Volume), c.Trades,
 	}
 }
 
@@ -187,9 +216,9 @@ func (s *Server) candles(ctx context.Context, r request) (any, error) {
 // day is a market's last 24 hours. It is all null while the history lacks any
 // of them: that must not keep a bot from loading the markets.
 type day struct {
-	PrevDayPx  *string      `json:"prevDayPx"`
-	DayNtlVlm  *unit.Micros `json:"dayNtlVlm"`
-	DayBaseVlm *string      `json:"dayBaseVlm"`
+	PrevDayPx  *string  `json:"prevDayPx"`
+	DayNtlVlm  *dollars `json:"dayNtlVlm"`
+	DayBaseVlm *string  `json:"dayBaseVlm"`
 }
 
 func (s *Server) day(p present, market unit.Market) day {
@@ -202,21 +231,21 @@ func (s *Server) day(p present, market unit.Market) day {
 		return day{}
 	}
 	m, sum := &s.genesis.Markets[market], &days.Items[market]
-	return day{new(m.FormatPrice(cmp.Or(sum.Open, p.state.Price(market)))), &sum.Value, new(m.FormatSize(sum.Volume))}
+	return day{new(px(m, cmp.Or(sum.Open, p.state.Price(market)))), new(dollars(sum.Value)), new(sz(m, sum.Volume))}
 }
 
 func (s *Server) fundingHistory(ctx context.Context, r request) (any, error) {
 	list, err := s.History.FundingRates(ctx, r.market, r.page(maxListed, true))
 	rates, err := whole(s, r, list, err)
 	return each(rates, func(f *history.FundingRate) object {
-		return object{"coin": s.coin(f.Market), "fundingRate": f.Rate, "premium": f.Premium, "time": millis(f.Time)}
+		return object{"coin": s.coin(f.Market), "fundingRate": ratio(f.Rate), "premium": ratio(f.Premium), "time": millis(f.Time)}
 	}), err
 }
 
 func (s *Server) describeFunding(f *history.FundingPayment) object {
 	return object{
-		"type": "funding", "coin": s.coin(f.Market), "usdc": f.Amount, "szi": s.genesis.Markets[f.Market].FormatSize(f.Position),
-		"fundingRate": f.Rate, "nSamples": nil, "time": millis(f.Time),
+		"type": "funding", "coin": s.coin(f.Market), "usdc": dollars(f.Amount), "szi": sz(&s.genesis.Markets[f.Market], f.Position),
+		"fundingRate": ratio(f.Rate), "nSamples": nil, "time": millis(f.Time),
 	}
 }
 
@@ -232,11 +261,11 @@ func (s *Server) ledgerUpdates(ctx context.Context, r request) (any, error) {
 	return each(transfers, func(t *history.Transfer) object {
 		switch t.Kind {
 		case envelope.Deposit:
-			return ledgerEntry(t.Place, object{"type": "deposit", "usdc": t.Amount})
+			return ledgerEntry(t.Place, object{"type": "deposit", "usdc": dollars(t.Amount)})
 		case envelope.Withdraw:
-			return ledgerEntry(t.Place, object{"type": "withdraw", "usdc": t.Amount, "fee": "0", "nonce": t.Number, "destination": t.Destination})
+			return ledgerEntry(t.Place, object{"type": "withdraw", "usdc": dollars(t.Amount), "fee": "0.0", "nonce": t.Number, "destination": t.Destination})
 		}
-		return ledgerEntry(t.Place, object{"type": "internalTransfer", "usdc": t.Amount, "fee": "0", "user": t.From, "destination": t.To})
+		return ledgerEntry(t.Place, object{"type": "internalTransfer", "usdc": dollars(t.Amount), "fee": "0.0", "user": t.From, "destination": t.To})
 	}), err
 }
 

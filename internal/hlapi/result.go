@@ -201,6 +201,6 @@ func (r *result) status(g *genesis.Genesis, e *envelope.Envelope, i int) any {
 		return itemStatus{Resting: p}
 	}
 	m := &g.Markets[a.Order.Market]
-	p.TotalSz, p.AvgPx = m.FormatSize(r.traded.size), averagePrice(m, r.traded.value, r.traded.size)
+	p.TotalSz, p.AvgPx = sz(m, r.traded.size), averagePrice(m, r.traded.value, r.traded.size)
 	return itemStatus{Filled: p}
 }

@@ -66,7 +66,7 @@ func (a *Account) position(m unit.Market) margin.Position {
 	return margin.Position{Market: m}
 }
 
-// setPosition stores p, unless it has neither a size nor a setting.
+// setPosition stores p, unless it has no size, no setting and no total of funding.
 func (a *Account) setPosition(p margin.Position) {
 	i, found := a.find(p.Market)
 	switch blank := (p == margin.Position{Market: p.Market}); {

@@ -61,6 +61,26 @@ func TestNobodyEscapesWhileBankruptciesTakeTwoBlocks(t *testing.T) {
 	}
 }
 
+// Two whales go bankrupt together, and the first one's fills take up the whole block. The
+// second waits with negative equity, which is not a debt and must not be called collateral.
+func TestCollateralIsNotNegativeWhileAPoolWaitsForItsTurn(t *testing.T) {
+	g := testkit.Genesis(1, 1)
+	g.Accounts = append(g.Accounts,
+		holding("first", block.MaxMatches*unit.USD, -block.MaxMatches), holding("second", 5*unit.USD, -1))
+	for i := range block.MaxMatches + 1 {
+		winner := holding("", 2*unit.USD, 1)
+		winner.Address = numbered(i)
+		g.Accounts = append(g.Accounts, winner)
+	}
+	c := newChain(t, g)
+	c.open(0, []unit.Ticks{2 * start})
+	c.commit(c.seal())
+	waiting, _ := c.state.View(testkit.Address("second"))
+	if !c.state.Funds().Settling || waiting.Equity != -5*unit.USD || waiting.Collateral != 0 {
+		t.Errorf("the second whale is shown %+v", waiting)
+	}
+}
+
 // Ana and Ben each win from the other what they lose to the other, and have nothing to
 // spare. If each closed only the lots that its own deficit called for, Ana's small loss
 // to Cy could pass between them once for every few lots.

@@ -30,6 +30,7 @@ type Effect struct {
 	StartPosition unit.Lots
 	ClosedPnL     unit.Micros // before fees and funding
 	ClientID      unit.ClientID
+	Index         unit.Ticks // at which the party was liquidated into the book; otherwise 0
 }
 
 // Transfer is money that moved other than by trading.
@@ -102,6 +103,9 @@ func (r *Result) fillNotes(parent *State) []FillNote {
 		if f.Kind != block.Deleverage {
 			n.Maker.ClientID = r.Body.Orders[match.Maker].Action.Order.ClientID
 		}
+		if f.Kind == block.Liquidation {
+			n.Taker.Index = r.State.Price(f.Market)
+		}
 		if f.Kind == block.Trade {
 			n.Taker.ClientID = r.Body.Orders[match.Taker].Action.Order.ClientID
 		}
@@ -167,19 +171,41 @@ func (n *FillNote) Read(r *wire.Reader) {
 	n.Taker.Read(r)
 }
 
+// The flags of an encoded Effect say which of its optional fields follow.
+const (
+	hasClientID uint8 = 1 << iota
+	hasIndex
+)
+
 // Append encodes e.
 func (e *Effect) Append(b []byte) []byte {
-	named := e.ClientID != unit.ClientID{}
-	if b = wire.AppendBool(wire.AppendInt(wire.AppendInt(b, e.StartPosition), e.ClosedPnL), named); named {
+	var flags uint8
+	if e.ClientID != (unit.ClientID{}) {
+		flags |= hasClientID
+	}
+	if e.Index != 0 {
+		flags |= hasIndex
+	}
+	b = wire.AppendUint(wire.AppendInt(wire.AppendInt(b, e.StartPosition), e.ClosedPnL), flags)
+	if flags&hasClientID != 0 {
 		b = append(b, e.ClientID[:]...)
+	}
+	if flags&hasIndex != 0 {
+		b = wire.AppendInt(b, e.Index)
 	}
 	return b
 }
 
 // Read decodes e.
 func (e *Effect) Read(r *wire.Reader) {
-	if e.StartPosition, e.ClosedPnL = wire.Int[unit.Lots](r), wire.Int[unit.Micros](r); r.Bool() {
+	e.StartPosition = wire.Int[unit.Lots](r)
+	e.ClosedPnL = wire.Int[unit.Micros](r)
+	flags := wire.UpTo(r, hasClientID|hasIndex)
+	if flags&hasClientID != 0 {
 		r.Fill(e.ClientID[:])
+	}
+	if flags&hasIndex != 0 {
+		e.Index = wire.Int[unit.Ticks](r)
 	}
 }
 

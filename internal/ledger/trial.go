@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"sort"
+
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -30,4 +32,33 @@ func (t Trial) Fill(maker *envelope.Excerpt, lots unit.Lots) unit.Lots {
 	}
 	l.store()
 	return lots
+}
+
+// LargestOrder is the most that an account could buy or sell now, as a taker at the index.
+// It tries the fill, and so follows every rule: margin and its tiers, the fee, what an
+// isolated position may draw, stale prices and the cap on open interest. For the cap it
+// assumes the worst, which is that the other side opens a position.
+func (s *State) LargestOrder(address unit.Address, id unit.Market, side unit.Side) unit.Lots {
+	d := s.Begin(0, s.time, nil)
+	t, m := d.Trader(address), &d.markets[id]
+	if t == nil || !m.opened {
+		return 0
+	}
+	held := max(-side.Signed(t.Position(id)), 0) // the lots that the order would close first
+	fills := func(size unit.Lots) bool {
+		opened := size - held
+		if opened > 0 && (m.stale || !m.hasRoomFor(opened)) {
+			return false
+		}
+		l := leg{stake: t.stake(id), excerpt: new(envelope.Excerpt)}
+		l.excerpt.Action.Order.Side = side
+		return l.try(size, m.index, m.spec.TakerFee) == refusal.None
+	}
+	// Closing and opening have different rules, so the search keeps to one of them.
+	known, limit := held, MaxOrderLots
+	if held > 0 && !fills(held) {
+		known, limit = 0, held
+	}
+	more := sort.Search(int(limit-known), func(i int) bool { return !fills(known + unit.Lots(i) + 1) })
+	return min(known+unit.Lots(more), MaxOrderLots)
 }

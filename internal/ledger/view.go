@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"math"
 	"sort"
 
 	"github.com/halyard-exchange/halyard/internal/margin"
@@ -17,6 +18,8 @@ type AccountView struct {
 	Address unit.Address
 	Owner   unit.Address // of a subaccount; otherwise zero
 	Equity  unit.Micros  // of all pools together
+	// Collateral is Equity, but for pools that wait for their turn in a bankruptcy. See collateral.
+	Collateral unit.Micros
 
 	// These describe the cross pool.
 	Balance           unit.Micros // its equity without open profit and unsettled funding
@@ -24,7 +27,11 @@ type AccountView struct {
 	InitialMargin     unit.Micros
 	MaintenanceMargin unit.Micros
 	Free              unit.Micros // equity beyond initial margin; may be negative
-	Withdrawable      unit.Micros
+	Withdrawable      unit.Micros // as far as margin goes
+
+	// These are the largest payments that every rule would allow now.
+	MayTransfer unit.Micros
+	MayWithdraw unit.Micros
 
 	WithdrawalsSuspended bool // by stale prices, or after a bankruptcy
 	MaxOpenOrders        int
@@ -43,6 +50,8 @@ type PositionView struct {
 	EntryPrice       unit.Ticks  // on average, rounded down
 	Unrealised       unit.Micros
 	FundingOwed      unit.Micros // since it last traded
+	FundingSinceOpen unit.Micros // paid or owed since it was opened or turned round
+	FundingAllTime   unit.Micros // paid or owed by the account in this market
 	Margin           unit.Micros // an isolated position's own balance
 	InitialMargin    unit.Micros
 	LiquidationPrice unit.Ticks // the index at which its pool is due if all else stays; 0 if there is none
@@ -57,7 +66,7 @@ func (s *State) View(address unit.Address) (AccountView, bool) {
 	standing := s.standing(a)
 	cross, equity := standing.cross, standing.equity().Micros()
 	v := AccountView{
-		Address: address, Owner: a.owner, Equity: equity,
+		Address: address, Owner: a.owner, Equity: equity, Collateral: s.collateral(a, standing).Micros(),
 		Balance: a.balance.Micros(), CrossEquity: cross.Equity.Micros(),
 		InitialMargin: cross.Initial.Micros(), MaintenanceMargin: cross.Maintenance.Micros(),
 		Free: cross.Free().Micros(), Withdrawable: cross.Withdrawable().Micros(),
@@ -65,9 +74,15 @@ func (s *State) View(address unit.Address) (AccountView, bool) {
 		MaxOpenOrders:        maxOpenOrders(equity, &s.genesis.Rules),
 		MessageRate:          messageRate(equity, &s.genesis.Rules),
 	}
+	v.MayTransfer = s.largestPayment(a, standing, math.MaxInt64)
+	if !v.WithdrawalsSuspended {
+		v.MayWithdraw = s.largestPayment(a, standing, s.withdrawalRoom())
+	}
 	for i := range a.positions {
 		p := &a.positions[i]
-		v.Positions = append(v.Positions, s.markets[p.Market].view(p, cross))
+		if hasSettings := p.Leverage != 0 || p.Isolated; p.Size != 0 || hasSettings {
+			v.Positions = append(v.Positions, s.markets[p.Market].view(p, cross))
+		}
 	}
 	for _, key := range a.keys {
 		if s.time < key.Until {
@@ -75,6 +90,36 @@ func (s *State) View(address unit.Address) (AccountView, bool) {
 		}
 	}
 	return v, true
+}
+
+// collateral is what backs an account's positions: its equity. A pool can be below zero
+// only while the exchange is settling, when a price has bankrupted it and its turn has not
+// come. Its owner owes nothing, so it then counts as 0. At other times nothing is rounded
+// up, so that a fill which did overdraw a pool would show.
+func (s *State) collateral(a *Account, standing standing) wide.Int {
+	if !s.unsettled {
+		return standing.equity()
+	}
+	sum := wide.Max(standing.cross.Equity, wide.Zero)
+	for i := range a.positions {
+		if p := &a.positions[i]; p.Isolated {
+			sum = sum.Add(wide.Max(p.Health(&s.markets[p.Market].mark).Equity, wide.Zero))
+		}
+	}
+	return sum
+}
+
+// largestPayment is the most, up to limit, that checkPayer would let leave an account.
+func (s *State) largestPayment(a *Account, standing standing, limit unit.Micros) unit.Micros {
+	if s.unsettled || s.crossIsStale(a) {
+		return 0
+	}
+	amount := min(standing.cross.Withdrawable().Micros(), limit)
+	equity := standing.equity().Micros()
+	if emptiesAccount := amount == equity && a.flat(); emptiesAccount {
+		return amount
+	}
+	return max(min(amount, equity-s.genesis.Rules.MinDeposit), 0)
 }
 
 // Limits is what an account's equity earns it. It costs far less than View.
@@ -105,6 +150,9 @@ func (m *market) view(p *margin.Position, cross margin.Health) PositionView {
 		Cost: p.Cost.Micros(), Unrealised: own.Unrealised.Micros(), FundingOwed: p.FundingOwed(&m.mark).Micros(),
 		Margin: p.Margin.Micros(), InitialMargin: own.Initial.Micros(),
 	}
+	paid := p.FundingPaid.With(p.FundingOwed(&m.mark))
+	v.FundingSinceOpen = paid.SinceOpen
+	v.FundingAllTime = paid.AllTime
 	if p.Size == 0 {
 		return v
 	}

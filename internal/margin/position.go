@@ -7,7 +7,8 @@ import (
 )
 
 // A Position is an account's holding in one market, and its settings there,
-// which outlast the holding. With no Size it has no Cost, Funding or Margin.
+// which outlast the holding, as does its total of funding.
+// With no Size it has no Cost, Funding or Margin.
 type Position struct {
 	Market   unit.Market
 	Leverage uint16 // 0 for the most that the market allows
@@ -16,6 +17,24 @@ type Position struct {
 	Cost     wide.Int // what was paid for Size; negative for a short
 	Funding  wide.Int // the market's Mark.Funding when it was last settled
 	Margin   wide.Int // an isolated position's own balance
+
+	FundingPaid FundingPaid
+}
+
+// FundingPaid is the funding that a position has settled, and is negative if it has received
+// more than it has paid. No rule reads it. It is in the ledger so that every validator can
+// tell a trader the totals, however little history it has.
+type FundingPaid struct {
+	SinceOpen unit.Micros // since the position was opened or turned round
+	AllTime   unit.Micros
+}
+
+// With is f after one more payment.
+func (f FundingPaid) With(payment wide.Int) FundingPaid {
+	return FundingPaid{
+		SinceOpen: wide.Of(f.SinceOpen).Add(payment).Micros(),
+		AllTime:   wide.Of(f.AllTime).Add(payment).Micros(),
+	}
 }
 
 // Lots is the size without its sign.
@@ -70,7 +89,12 @@ func (p *Position) Trade(m *Mark, change unit.Lots, lotValue unit.Micros) wide.I
 	case (size > 0) != (p.Size > 0):
 		cost = wide.Product(size, lotValue)
 	}
-	realised := cost.Sub(paid).Sub(p.FundingOwed(m))
+	owed := p.FundingOwed(m)
+	realised := cost.Sub(paid).Sub(owed)
+	p.FundingPaid = p.FundingPaid.With(owed)
+	if ends := size == 0 || (size > 0) != (p.Size > 0); ends {
+		p.FundingPaid.SinceOpen = 0
+	}
 	p.Size, p.Cost, p.Funding = size, cost, m.Funding
 	if size == 0 {
 		p.Funding = wide.Zero
@@ -81,11 +105,14 @@ func (p *Position) Trade(m *Mark, change unit.Lots, lotValue unit.Micros) wide.I
 // Append encodes p.
 func (p *Position) Append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, p.Market), p.Leverage), p.Isolated)
-	return p.Margin.Append(p.Funding.Append(p.Cost.Append(wire.AppendInt(b, p.Size))))
+	b = p.Margin.Append(p.Funding.Append(p.Cost.Append(wire.AppendInt(b, p.Size))))
+	return wire.AppendInt(wire.AppendInt(b, p.FundingPaid.SinceOpen), p.FundingPaid.AllTime)
 }
 
 // Read decodes p.
 func (p *Position) Read(r *wire.Reader) {
 	p.Market, p.Leverage, p.Isolated = wire.Uint[unit.Market](r), wire.Uint[uint16](r), r.Bool()
 	p.Size, p.Cost, p.Funding, p.Margin = wire.Int[unit.Lots](r), wide.Read(r), wide.Read(r), wide.Read(r)
+	p.FundingPaid.SinceOpen = wire.Int[unit.Micros](r)
+	p.FundingPaid.AllTime = wire.Int[unit.Micros](r)
 }

@@ -53,8 +53,10 @@ func (l *accounts) compareAccount(h unit.Height, served *halyardv1.GetAccountRes
 		l.expect(Conserved, is(served.Equity, equity), h, "%v is served with equity %s, but its history gives %v", address, served.Equity, equity)
 		return
 	}
-	l.expect(Conserved, is(served.Equity, equity) && is(served.Collateral, a.balance), h,
-		"%v is served with equity %s and cash %s, but its history gives %v and %v", address, served.Equity, served.Collateral, equity, a.balance)
+	l.expect(Conserved, is(served.Equity, equity) && is(served.Balance, a.balance), h,
+		"%v is served with equity %s and cash %s, but its history gives %v and %v", address, served.Equity, served.Balance, equity, a.balance)
+	l.expect(Collateral, is(served.Collateral, l.collateral(a)), h,
+		"%v is served with collateral of %s, but its pools hold %v", address, served.Collateral, l.collateral(a))
 	got, want := map[string]string{}, map[string]string{}
 	for _, p := range served.Positions {
 		if p.Size != "0" { // or else it is only a setting

@@ -340,7 +340,10 @@ func (r *telling) describeLedger() {
 	height, m, funds, view := uint64(len(r.blocks)), &r.genesis.Markets[0], r.state.Funds(), r.state.Market(0)
 	for _, a := range r.genesis.Accounts {
 		v, _ := r.state.View(a.Address)
-		served := &halyardv1.GetAccountResponse{Height: height, Account: a.Address.String(), Equity: v.Equity.String(), Collateral: v.Balance.String()}
+		served := &halyardv1.GetAccountResponse{
+			Height: height, Account: a.Address.String(),
+			Equity: v.Equity.String(), Collateral: v.Collateral.String(), Balance: v.Balance.String(),
+		}
 		for _, p := range v.Positions {
 			served.Positions = append(served.Positions, &halyardv1.Position{
 				Market: m.Name, Size: m.FormatSize(p.Size), Isolated: p.Isolated, Margin: p.Margin.String(),

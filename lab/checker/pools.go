@@ -51,6 +51,15 @@ func (l *accounts) totalEquity(a *account) unit.Micros {
 	return equity
 }
 
+// collateral is totalEquity without the pools that are bankrupt, and wait for their turn.
+func (l *accounts) collateral(a *account) unit.Micros {
+	sum := max(0, l.standing(a).equity)
+	for _, pool := range a.isolated {
+		sum += max(0, l.standing(pool).equity)
+	}
+	return sum
+}
+
 // held is the size of the position that the account whose cross pool is a has in a market.
 func (a *account) held(m unit.Market) unit.Lots {
 	if pool := a.isolated[m]; pool != nil {

@@ -33,7 +33,18 @@ type Fill struct {
 type Party struct {
 	Account unit.Address
 	Order   unit.ID     // 0 if it traded without an order
-	Fee     unit.Micros // negative if it was paid
+	Fee     unit.Micros // all that it was charged, a haircut included; negative if it was paid
+}
+
+// SplitFee divides what a party to a fill of this kind was charged into a true fee and a
+// haircut, which is its part in a bankruptcy. Only a deleveraging has haircuts. Its maker
+// pays no fee. Its taker pays the charge for a liquidation if it is solvent, and has its
+// loss covered, which is a negative haircut, if it is not.
+func (k FillKind) SplitFee(charged unit.Micros, taker bool) (fee, haircut unit.Micros) {
+	if k != Deleverage || taker && charged > 0 {
+		return charged, 0
+	}
+	return 0, charged
 }
 
 // Append encodes f.

@@ -765,8 +765,11 @@ type Party struct {
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// 0 if it traded without an order.
 	OrderId uint64 `protobuf:"varint,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	// Negative for a rebate.
-	Fee           string `protobuf:"bytes,3,opt,name=fee,proto3" json:"fee,omitempty"`
+	// The trading fee, or the charge for a liquidation. Negative for a rebate.
+	Fee string `protobuf:"bytes,3,opt,name=fee,proto3" json:"fee,omitempty"`
+	// In a deleveraging: what it paid toward a bankruptcy. Negative if its own loss was
+	// covered. Otherwise empty. The proved fill holds the sum of the fee and the haircut.
+	Haircut       string `protobuf:"bytes,4,opt,name=haircut,proto3" json:"haircut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +821,13 @@ func (x *Party) GetOrderId() uint64 {
 func (x *Party) GetFee() string {
 	if x != nil {
 		return x.Fee
+	}
+	return ""
+}
+
+func (x *Party) GetHaircut() string {
+	if x != nil {
+		return x.Haircut
 	}
 	return ""
 }
@@ -3416,8 +3426,13 @@ type GetAccountResponse struct {
 	Account string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	// Whose key controls it: itself, or for a subaccount its parent.
 	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	// The cross pool's cash, without open profit or unsettled funding.
+	// What backs the account's positions, at index prices. It is never negative, and
+	// equals equity except while the exchange is settling: a pool that a price has
+	// bankrupted then counts as 0 until its turn comes, since its owner owes nothing.
 	Collateral string `protobuf:"bytes,4,opt,name=collateral,proto3" json:"collateral,omitempty"`
+	// The cross pool's cash, without open profit or unsettled funding. It is negative
+	// when open profit has paid for fees, funding or a realised loss.
+	Balance string `protobuf:"bytes,16,opt,name=balance,proto3" json:"balance,omitempty"`
 	// The whole account at index prices, isolated positions included.
 	Equity string `protobuf:"bytes,5,opt,name=equity,proto3" json:"equity,omitempty"`
 	// These describe the cross pool.
@@ -3425,9 +3440,14 @@ type GetAccountResponse struct {
 	InitialMargin     string `protobuf:"bytes,6,opt,name=initial_margin,json=initialMargin,proto3" json:"initial_margin,omitempty"`
 	MaintenanceMargin string `protobuf:"bytes,7,opt,name=maintenance_margin,json=maintenanceMargin,proto3" json:"maintenance_margin,omitempty"`
 	// Cross equity less initial margin; may be negative.
-	Free         string `protobuf:"bytes,8,opt,name=free,proto3" json:"free,omitempty"`
+	Free string `protobuf:"bytes,8,opt,name=free,proto3" json:"free,omitempty"`
+	// The largest withdrawal that would be paid now. Margin, the least balance that must
+	// stay, a pause and the exchange's hourly limit all count.
 	Withdrawable string `protobuf:"bytes,9,opt,name=withdrawable,proto3" json:"withdrawable,omitempty"`
-	// Prices are stale, so no money can leave for now.
+	// The largest transfer to another account. The pause and the hourly limit do not apply.
+	Transferable string `protobuf:"bytes,17,opt,name=transferable,proto3" json:"transferable,omitempty"`
+	// No withdrawal is paid for now: prices are stale, or withdrawals are paused, or the
+	// exchange is settling.
 	WithdrawalsSuspended bool        `protobuf:"varint,15,opt,name=withdrawals_suspended,json=withdrawalsSuspended,proto3" json:"withdrawals_suspended,omitempty"`
 	Positions            []*Position `protobuf:"bytes,10,rep,name=positions,proto3" json:"positions,omitempty"`
 	Keys                 []*Key      `protobuf:"bytes,11,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -3496,6 +3516,13 @@ func (x *GetAccountResponse) GetCollateral() string {
 	return ""
 }
 
+func (x *GetAccountResponse) GetBalance() string {
+	if x != nil {
+		return x.Balance
+	}
+	return ""
+}
+
 func (x *GetAccountResponse) GetEquity() string {
 	if x != nil {
 		return x.Equity
@@ -3534,6 +3561,13 @@ func (x *GetAccountResponse) GetFree() string {
 func (x *GetAccountResponse) GetWithdrawable() string {
 	if x != nil {
 		return x.Withdrawable
+	}
+	return ""
+}
+
+func (x *GetAccountResponse) GetTransferable() string {
+	if x != nil {
+		return x.Transferable
 	}
 	return ""
 }
@@ -4852,8 +4886,9 @@ type AccountFill struct {
 	Taker bool   `protobuf:"varint,7,opt,name=taker,proto3" json:"taker,omitempty"`
 	Price string `protobuf:"bytes,8,opt,name=price,proto3" json:"price,omitempty"`
 	Size  string `protobuf:"bytes,9,opt,name=size,proto3" json:"size,omitempty"`
-	// Negative for a rebate.
-	Fee string `protobuf:"bytes,10,opt,name=fee,proto3" json:"fee,omitempty"`
+	// As in Party.
+	Fee     string `protobuf:"bytes,10,opt,name=fee,proto3" json:"fee,omitempty"`
+	Haircut string `protobuf:"bytes,16,opt,name=haircut,proto3" json:"haircut,omitempty"`
 	// 0 if it traded without an order.
 	OrderId uint64 `protobuf:"varint,11,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	// The validator applied this block itself. If not, it fetched the fills from a
@@ -4862,7 +4897,7 @@ type AccountFill struct {
 	ClientId string `protobuf:"bytes,13,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	// The position before the fill; negative if short.
 	StartPosition string `protobuf:"bytes,14,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
-	// Before fees and funding.
+	// Before fees, haircuts and funding.
 	ClosedPnl     string `protobuf:"bytes,15,opt,name=closed_pnl,json=closedPnl,proto3" json:"closed_pnl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4964,6 +4999,13 @@ func (x *AccountFill) GetSize() string {
 func (x *AccountFill) GetFee() string {
 	if x != nil {
 		return x.Fee
+	}
+	return ""
+}
+
+func (x *AccountFill) GetHaircut() string {
+	if x != nil {
+		return x.Haircut
 	}
 	return ""
 }
@@ -6355,11 +6397,12 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05price\x18\x06 \x01(\tR\x05price\x12\x12\n" +
 	"\x04size\x18\a \x01(\tR\x04size\x12'\n" +
 	"\x05maker\x18\b \x01(\v2\x11.halyard.v1.PartyR\x05maker\x12'\n" +
-	"\x05taker\x18\t \x01(\v2\x11.halyard.v1.PartyR\x05taker\"N\n" +
+	"\x05taker\x18\t \x01(\v2\x11.halyard.v1.PartyR\x05taker\"h\n" +
 	"\x05Party\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x19\n" +
 	"\border_id\x18\x02 \x01(\x04R\aorderId\x12\x10\n" +
-	"\x03fee\x18\x03 \x01(\tR\x03fee\"\xf1\x01\n" +
+	"\x03fee\x18\x03 \x01(\tR\x03fee\x12\x18\n" +
+	"\ahaircut\x18\x04 \x01(\tR\ahaircut\"\xf1\x01\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x18\n" +
@@ -6576,20 +6619,22 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05price\x18\x01 \x01(\tR\x05price\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\tR\x04size\"-\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xb0\x04\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xee\x04\n" +
 	"\x12GetAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1e\n" +
 	"\n" +
 	"collateral\x18\x04 \x01(\tR\n" +
-	"collateral\x12\x16\n" +
+	"collateral\x12\x18\n" +
+	"\abalance\x18\x10 \x01(\tR\abalance\x12\x16\n" +
 	"\x06equity\x18\x05 \x01(\tR\x06equity\x12!\n" +
 	"\fcross_equity\x18\x0e \x01(\tR\vcrossEquity\x12%\n" +
 	"\x0einitial_margin\x18\x06 \x01(\tR\rinitialMargin\x12-\n" +
 	"\x12maintenance_margin\x18\a \x01(\tR\x11maintenanceMargin\x12\x12\n" +
 	"\x04free\x18\b \x01(\tR\x04free\x12\"\n" +
-	"\fwithdrawable\x18\t \x01(\tR\fwithdrawable\x123\n" +
+	"\fwithdrawable\x18\t \x01(\tR\fwithdrawable\x12\"\n" +
+	"\ftransferable\x18\x11 \x01(\tR\ftransferable\x123\n" +
 	"\x15withdrawals_suspended\x18\x0f \x01(\bR\x14withdrawalsSuspended\x122\n" +
 	"\tpositions\x18\n" +
 	" \x03(\v2\x14.halyard.v1.PositionR\tpositions\x12#\n" +
@@ -6697,7 +6742,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05range\x18\x02 \x01(\v2\x11.halyard.v1.RangeR\x05range\"{\n" +
 	"\x18ListAccountFillsResponse\x12-\n" +
 	"\x05fills\x18\x01 \x03(\v2\x17.halyard.v1.AccountFillR\x05fills\x120\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\x81\x03\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\x9b\x03\n" +
 	"\vAccountFill\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
@@ -6709,7 +6754,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05price\x18\b \x01(\tR\x05price\x12\x12\n" +
 	"\x04size\x18\t \x01(\tR\x04size\x12\x10\n" +
 	"\x03fee\x18\n" +
-	" \x01(\tR\x03fee\x12\x19\n" +
+	" \x01(\tR\x03fee\x12\x18\n" +
+	"\ahaircut\x18\x10 \x01(\tR\ahaircut\x12\x19\n" +
 	"\border_id\x18\v \x01(\x04R\aorderId\x12\x1a\n" +
 	"\bdetailed\x18\f \x01(\bR\bdetailed\x12\x1b\n" +
 	"\tclient_id\x18\r \x01(\tR\bclientId\x12%\n" +

@@ -69,7 +69,7 @@ export interface Party {
   account: Address;
   /** 0 if it traded without an order. */
   order: ID;
-  /** Negative if it was paid. */
+  /** All that it was charged, a haircut included: see `splitFee`. Negative if it was paid. */
   fee: Micros;
 }
 
@@ -192,4 +192,14 @@ export function readWithdrawal(r: Reader, at: Cursor): Withdrawal {
     amount: r.int64(),
     destination: new TextDecoder("utf-8", { ignoreBOM: true }).decode(r.bytes(MAX_DESTINATION_BYTES)),
   };
+}
+
+/**
+ * Divides what a party was charged into a true fee and a haircut, which is its part in a bankruptcy.
+ * Only a deleveraging has haircuts. One is negative if the party's own loss was covered.
+ */
+export function splitFee(fill: Fill, role: "maker" | "taker"): { fee: Micros; haircut: Micros } {
+  const charged = fill[role].fee;
+  const isFee = fill.kind !== "deleverage" || (role === "taker" && charged > 0n);
+  return isFee ? { fee: charged, haircut: 0n } : { fee: 0n, haircut: charged };
 }

@@ -2,6 +2,7 @@
 
 export { type Action, type Attestation, marketOrder, type Order, type TimeInForce } from "./action.js";
 export type { Block, Cursor, Fill, Header, List, Outcome, Party, Statement, Status, Withdrawal } from "./block.js";
+export { splitFee } from "./block.js";
 export type { Book, Level } from "./book.js";
 export { type Abortable, Client, type Config, type Queries, type Subscription } from "./client.js";
 export { fetchGenesis, fetchTransport } from "./conn.js";

@@ -37,6 +37,16 @@ type partyView struct {
 	Account unit.Address `json:"account"`
 	Order   unit.ID      `json:"orderId,string"`
 	Fee     unit.Micros  `json:"fee"`
+	Haircut *unit.Micros `json:"haircut,omitempty"` // only in a deleveraging
+}
+
+func viewParty(kind block.FillKind, p block.Party, taker bool) partyView {
+	fee, haircut := kind.SplitFee(p.Fee, taker)
+	view := partyView{Account: p.Account, Order: p.Order, Fee: fee}
+	if kind == block.Deleverage {
+		view.Haircut = &haircut
+	}
+	return view
 }
 
 // part is what an account did in a fill.
@@ -60,7 +70,8 @@ func (s *session) viewFills(blocks []*client.Fills, keep func(*client.Fill) bool
 				m := &s.genesis.Markets[f.Market]
 				views = append(views, fillView{
 					f.Height, f.Sequence, b.Time, f.Kind.String(), m.Name, f.TakerSide.String(),
-					m.FormatPrice(f.Price), m.FormatSize(f.Size), partyView(f.Maker), partyView(f.Taker), f.TakerSide,
+					m.FormatPrice(f.Price), m.FormatSize(f.Size),
+					viewParty(f.Kind, f.Maker, false), viewParty(f.Kind, f.Taker, true), f.TakerSide,
 				})
 			}
 		}
@@ -207,5 +218,9 @@ func (f *fillsFlags) row(fill *fillView) []any {
 		return append(common, fill.TakerSide, fill.Size, fill.Price, fill.Kind, fill.Maker.Account.String()[:shown], fill.Taker.Account.String()[:shown])
 	}
 	side, role, own := fill.part(f.accounts[0])
-	return append(common, side, fill.Size, fill.Price, role, own.Fee, when(own.Order != 0, fmt.Sprint(own.Order)))
+	order := when(own.Order != 0, fmt.Sprint(own.Order))
+	if own.Haircut != nil { // a deleveraging has no order, so the column is free
+		order = fmt.Sprintf("none; haircut %v", *own.Haircut)
+	}
+	return append(common, side, fill.Size, fill.Price, role, own.Fee, order)
 }

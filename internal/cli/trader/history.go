@@ -121,6 +121,7 @@ func listFillHistory(ctx context.Context, s *session, account unit.Address, r *h
 	t := newTable("TIME", "FILL", "MARKET", "SIDE", "SIZE", "PRICE", "AS", "FEE", "CLOSED PNL", "ORDER")
 	for _, f := range page.GetFills() {
 		role := cmp.Or(when(f.Taker, "taker"), "maker") + when(f.Kind != "trade", ", "+f.Kind)
+		role += when(f.Haircut != "", ", haircut "+f.Haircut)
 		t.add(clock(unit.Time(f.Time)), fmt.Sprint(f.Height, "/", f.Sequence), f.Market, f.Side, f.Size, f.Price, role, f.Fee, cmp.Or(f.ClosedPnl, "?"), f.OrderId)
 	}
 	return page, t, err

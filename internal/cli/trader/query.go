@@ -86,8 +86,8 @@ func accountCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		money := newTable("EQUITY", "COLLATERAL", "MARGIN USED", "MAINTENANCE", "FREE", "WITHDRAWABLE")
-		money.add(cents(a.Equity), cents(a.Collateral), cents(a.InitialMargin), cents(a.MaintenanceMargin), cents(a.Free), cents(a.Withdrawable))
+		money := newTable("EQUITY", "BALANCE", "MARGIN USED", "MAINTENANCE", "FREE", "WITHDRAWABLE")
+		money.add(cents(a.Equity), cents(a.Balance), cents(a.InitialMargin), cents(a.MaintenanceMargin), cents(a.Free), cents(a.Withdrawable))
 		keys := newTable("\nAPI KEY", "UNTIL")
 		for _, key := range a.Keys {
 			keys.add(key.Address, clock(unit.Time(key.Until)))

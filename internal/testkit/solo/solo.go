@@ -53,6 +53,7 @@ type Chain struct {
 	lane    []*envelope.Envelope
 	txs     map[unit.Height][][]byte
 	skew    unit.Time // of the blocks' clock
+	prices  []unit.Ticks
 }
 
 // New starts a chain that lasts until the test ends.
@@ -167,6 +168,13 @@ func (c *Chain) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height
 	return c.matcher.OpenOrders(account), c.height, nil
 }
 
+// SetPrices has the next blocks report these prices for the first markets.
+func (c *Chain) SetPrices(prices ...unit.Ticks) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.prices = prices
+}
+
 // Pass moves the blocks' clock on.
 func (c *Chain) Pass(span unit.Time) {
 	c.mu.Lock()
@@ -187,7 +195,8 @@ func (c *Chain) Decide(others ...*envelope.Envelope) *match.Result {
 	defer c.mu.Unlock()
 	now := max(unit.TimeOf(time.Now())+c.skew, c.state.Time()+1)
 	r := c.matcher.Run(c.state, match.Input{
-		Height: c.height + 1, Time: now, Cut: c.state.Cut(), Reports: testkit.Reports(c.Genesis, now), Envelopes: append(c.lane, others...),
+		Height: c.height + 1, Time: now, Cut: c.state.Cut(),
+		Reports: testkit.Reports(c.Genesis, now, c.prices...), Envelopes: append(c.lane, others...),
 	})
 	c.matcher.Commit()
 	c.lane = nil

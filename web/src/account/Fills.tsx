@@ -38,7 +38,7 @@ function Row({ address, fill }: { address: Address; fill: api.AccountFill }) {
       <td className={fill.side === "buy" ? "left buy" : "left sell"}>{words(fill.side)}</td>
       <td>{priceOf(market, fill.price)}</td>
       <td>{sizeOf(market, fill.size)}</td>
-      <td>{usd(fill.fee)}</td>
+      <td>{Number(fill.haircut) ? haircutOf(fill) : usd(fill.fee)}</td>
       <td className={tone(fill.closedPnl)}>{Number(fill.closedPnl) ? signed(usd(fill.closedPnl)) : "–"}</td>
       <td className="left">{`${fill.taker ? "Taker" : "Maker"}${fill.kind === "trade" ? "" : `, ${fill.kind}`}`}</td>
       <td className="left">{dateTime(fill.time)}</td>
@@ -49,6 +49,11 @@ function Row({ address, fill }: { address: Address; fill: api.AccountFill }) {
       </td>
     </tr>
   );
+}
+
+/** A fill with a haircut has no fee, so the two can share a column. */
+function haircutOf({ haircut }: api.AccountFill) {
+  return haircut.startsWith("-") ? `${usd(haircut.slice(1))} of loss covered` : `${usd(haircut)} haircut`;
 }
 
 function verdict({ data, problem }: Answer<boolean>) {

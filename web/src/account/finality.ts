@@ -8,20 +8,25 @@ import {
   type Fill,
   formatMicros,
   type Genesis,
+  splitFee,
 } from "@halyard-exchange/client";
 
 let turn: Promise<unknown> = Promise.resolve();
 
 /** What a row shows of a fill, and the fill's proof covers. Its time and closed profit are not in the proof. */
-type Claim = Pick<api.AccountFill, "height" | "sequence" | "kind" | "market" | "side" | "taker" | "price" | "size" | "fee">;
+type Claim = Pick<
+  api.AccountFill,
+  "height" | "sequence" | "kind" | "market" | "side" | "taker" | "price" | "size" | "fee" | "haircut"
+>;
 
 export const textOf = (c: Claim) =>
-  JSON.stringify([String(c.height), c.sequence, c.kind, c.market, c.side, c.taker, c.price, c.size, c.fee]);
+  JSON.stringify([String(c.height), c.sequence, c.kind, c.market, c.side, c.taker, c.price, c.size, c.fee, c.haircut]);
 
 function claimOf(genesis: Genesis, fill: Fill, account: Address): Claim | undefined {
   const market = genesis.markets[fill.market]!;
   const taker = fill.taker.account === account;
   if (!taker && fill.maker.account !== account) return undefined;
+  const { fee, haircut } = splitFee(fill, taker ? "taker" : "maker");
   return {
     height: BigInt(fill.height),
     sequence: fill.sequence,
@@ -31,7 +36,8 @@ function claimOf(genesis: Genesis, fill: Fill, account: Address): Claim | undefi
     taker,
     price: market.formatPrice(fill.price),
     size: market.formatSize(fill.size),
-    fee: formatMicros((taker ? fill.taker : fill.maker).fee),
+    fee: formatMicros(fee),
+    haircut: fill.kind === "deleverage" ? formatMicros(haircut) : "",
   };
 }
 

@@ -1,4 +1,4 @@
-import { type Fill, formatMicros, type Party } from "@halyard-exchange/client";
+import { type Fill, formatMicros, splitFee } from "@halyard-exchange/client";
 import { ONCE, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
@@ -28,12 +28,17 @@ export function FillPage({ height, sequence }: { height: number; sequence: numbe
 
 function Proved({ fill, time }: { fill: Fill; time: number }) {
   const market = useSession().genesis.markets[fill.market]!;
-  const party = ({ account, order, fee }: Party, buys: boolean) => (
-    <>
-      <AccountLink address={account} /> <span className={buys ? "buy" : "sell"}>{buys ? "bought" : "sold"}</span> · fee{" "}
-      {usd(formatMicros(fee), 6)} · {order ? `order ${order}` : "no order"}
-    </>
-  );
+  const party = (role: "maker" | "taker", buys: boolean) => {
+    const { account, order } = fill[role];
+    const { fee, haircut } = splitFee(fill, role);
+    const charge = haircut === 0n ? `fee ${usd(formatMicros(fee), 6)}` : `haircut ${usd(formatMicros(haircut), 6)}`;
+    return (
+      <>
+        <AccountLink address={account} /> <span className={buys ? "buy" : "sell"}>{buys ? "bought" : "sold"}</span> · {charge} ·{" "}
+        {order ? `order ${order}` : "no order"}
+      </>
+    );
+  };
   return (
     <section className="card">
       <Facts>
@@ -49,8 +54,8 @@ function Proved({ fill, time }: { fill: Fill; time: number }) {
         </Fact>
         <Fact label="Price">{priceOf(market, fill.price)}</Fact>
         <Fact label="Size">{`${sizeOf(market, fill.size)} ${market.name} (${money(market.notional(fill.price, fill.size))})`}</Fact>
-        <Fact label="Taker">{party(fill.taker, fill.takerSide === "buy")}</Fact>
-        <Fact label="Maker">{party(fill.maker, fill.takerSide === "sell")}</Fact>
+        <Fact label="Taker">{party("taker", fill.takerSide === "buy")}</Fact>
+        <Fact label="Maker">{party("maker", fill.takerSide === "sell")}</Fact>
       </Facts>
     </section>
   );
