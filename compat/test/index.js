@@ -15,7 +15,18 @@ import types from "./types.js";
 
 describe("Hyperliquid's clients on four validators", { concurrency: true }, () => {
   after(devnet.stop);
-  for (const suite of [ccxtRest, ccxtPro, triggers, bracketsInCcxt, bracketsInNktkas, funding, nktkas, hummingbot, replay, types]) {
+  for (const suite of [
+    ccxtRest,
+    ccxtPro,
+    triggers,
+    bracketsInCcxt,
+    bracketsInNktkas,
+    funding,
+    nktkas,
+    hummingbot,
+    replay,
+    types,
+  ]) {
     describe(suite.name, { concurrency: 1 }, suite);
   }
   describe("two suites that both trade ETH", { concurrency: 1 }, () => {

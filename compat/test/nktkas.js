@@ -88,7 +88,9 @@ export default function nktkas() {
     await eventually(() => has(heard.trades, [[{ px: "91.0", sz: "3.0", side: "B", users: [takerKey.address, user] }]]));
     await eventually(() => has(heard.candle.at(-1), { o: "91.0", c: "91.0", v: "3.0", n: 1 }));
     await eventually(() => has(heard.activeAssetCtx.at(-1), { ctx: { openInterest: "3.0", dayNtlVlm: "273.0" } }));
-    await eventually(() => has(heard.clearinghouseState.at(-1).clearinghouseState.assetPositions, [{ position: { szi: "-3.0" } }]));
+    await eventually(() =>
+      has(heard.clearinghouseState.at(-1).clearinghouseState.assetPositions, [{ position: { szi: "-3.0" } }]),
+    );
   });
 
   it("answers an IOC with what it filled, and a mixed batch item by item", async () => {

@@ -46,7 +46,7 @@ export default function replaysAndForgeries() {
     const request = signBuy();
     const replies = await sendToAll(request);
     assert.ok(replies.some((reply) => reply.response.data?.statuses[0].filled));
-    for (const reply of replies) assert.match(JSON.stringify(reply), /"totalSz":"1"|duplicate nonce/);
+    for (const reply of replies) assert.match(JSON.stringify(reply), /"totalSz":"1\.0"|duplicate nonce/);
     await assertBought(2);
   });
 

@@ -35,7 +35,10 @@ export default function types() {
   const [makerKey, takerKey] = [trader(), trader()];
   const [maker, taker] = [makerKey, takerKey].map((key) => new hl.ExchangeClient({ transport, wallet: key.account }));
   const place = (client, buys, price) =>
-    client.order({ orders: [{ a: asset, b: buys, p: price, s: "1000", r: false, t: { limit: { tif: "Gtc" } } }], grouping: "na" });
+    client.order({
+      orders: [{ a: asset, b: buys, p: price, s: "1000", r: false, t: { limit: { tif: "Gtc" } } }],
+      grouping: "na",
+    });
   const ask = (type) => post(2, "/info", { type, user: takerKey.address, coin });
 
   it("describes a position", async () => {
@@ -47,6 +50,9 @@ export default function types() {
     const state = await ask("clearinghouseState");
     has(state, { assetPositions: [{ position: { coin, szi: "1000.0" } }] });
     await assertIsA("ClearinghouseStateResponse", state);
+
+    delete state.assetPositions[0].position.cumFunding.allTime; // to show that the check can fail
+    await assert.rejects(assertIsA("ClearinghouseStateResponse", state), /allTime/);
   });
 
   it("describes a liquidation", async () => {
