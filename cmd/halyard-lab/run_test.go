@@ -128,10 +128,3 @@ func TestARunThatCannotBeHonouredStartsNothing(t *testing.T) {
 		}
 	}
 }
-
-// The run fails unless every order type and account action took effect, and kept its promises.
-func TestEveryOrderTypeKeepsItsPromises(t *testing.T) {
-	if err := lab(t, "run", "testdata/variety.toml", "--out", t.TempDir(), "--halyard", must(os.Executable())); err != nil {
-		t.Fatal(err)
-	}
-}

@@ -14,7 +14,8 @@ import (
 	"testing"
 )
 
-var chosen = flag.String("bugs", "^fee-paid-twice$", "a `pattern` for the names of the bugs to plant")
+// By default one bug is planted. Beside it, sound validators are run through every order type.
+var chosen = flag.String("bugs", "^(fee-paid-twice|none-variety)$", "a `pattern` for the names of the bugs to plant")
 
 var brokenPromise = regexp.MustCompile(`(?m)^  (\w+) .* BROKEN (\d+) times$`)
 
