@@ -31,3 +31,15 @@ The tiers refuse each attack at its first size, so the last column is for a size
 
 In these attacks the attacker is the only holder in its market. Beside honest winners a hedged pair can still gain from a gap, within
 [a stated bound](../docs/trading.md#what-a-bad-price-can-cost).
+
+## Prices and wrong answers
+
+| Finding | Before | After | Test |
+|---|---|---|---|
+| 9. One source of three says 3,000 for 1,000, and another is quiet | The validator reported 2,000, and 3,000 when both others were quiet | It reports no price in both cases | `go test ./internal/feed -run Audit` |
+| 11. What may be withdrawn | $50,000,000 was shown, and $42,334,134 paid | 0 is shown during the pause, and then the room in the hourly limit. A withdrawal is paid in full | On four validators, as above |
+| 11. A haircut | `Close Short` with a `fee` of 2,601,588 | `Auto-Deleveraging`, with a `fee` of 0 and a `haircut` | On four validators, as above |
+| 11. The field `collateral` | It was the cash balance, which reached −$4,966,154 | It is equity. An account with a `balance` of −$81.05 has a `collateral` of $418.95 | `go test ./internal/api -run Collateral` |
+| 11. The largest order | It ignored tiers, the cap, fees and an isolated position's rule | The size shown fills, and one lot more does not | `go test ./internal/hlapi -run Largest` |
+
+[prices.md](prices.md) and [wrong-answers.md](wrong-answers.md) explain the changes.

@@ -16,7 +16,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const guidePath = "../../docs/operating.md"
@@ -152,17 +151,15 @@ func TestTheOperatingGuide(t *testing.T) {
 	}
 }
 
-// steadyPrices serves the default markets' starting prices, and returns its URL.
+// steadyPrices serves the default markets' starting prices from three sources, and returns them for --prices.
 func steadyPrices(t *testing.T) string {
-	g := &genesis.Genesis{Markets: config.DefaultMarkets()}
-	prices, source := make([]unit.Ticks, len(g.Markets)), feed.NewServer(g)
-	for m := range prices {
-		prices[m] = g.Markets[m].StartPrice()
+	var urls []string
+	for range 3 {
+		server := httptest.NewServer(feed.StartingPrices(&genesis.Genesis{Markets: config.DefaultMarkets()}))
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
 	}
-	source.Set(prices)
-	server := httptest.NewServer(source)
-	t.Cleanup(server.Close)
-	return server.URL
+	return strings.Join(urls, ",")
 }
 
 func self(t *testing.T) string {

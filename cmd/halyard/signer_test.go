@@ -66,7 +66,7 @@ func TestRemoteSigners(t *testing.T) {
 	overTCP, overUnix := fmt.Sprint("tcp://127.0.0.1:", u.apiPort+2*portsEach), "unix://"+filepath.Join(sockets, "signer")
 	for i, address := range []string{overTCP, overUnix} {
 		name := []string{"ana", "ben"}[i]
-		u.run("enrol --home %s --chain-id remote --name %s --host 127.0.0.1 --port %d --prices http://127.0.0.1:1 --signer %s", at(name), name, u.apiPort+i*portsEach, address)
+		u.run("enrol --home %s --chain-id remote --name %s --host 127.0.0.1 --port %d --prices http://127.0.0.1:1 --min-sources 1 --signer %s", at(name), name, u.apiPort+i*portsEach, address)
 	}
 	u.run("genesis --chain-id remote --dir %s %s %s", at("net"), at("ana", config.CardFile), at("ben", config.CardFile))
 

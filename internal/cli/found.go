@@ -17,7 +17,7 @@ type enrolFlags struct {
 	config.Claims
 	home, host, signer string
 	port               int
-	prices             []string
+	prices             priceFlags
 }
 
 func enrolCommand() *cobra.Command {
@@ -43,7 +43,7 @@ the admin API (loopback only), consensus, control and orders.`,
 	flags.IntVar(&f.port, "port", 8080, "the first of its ports")
 	flags.StringVar(&f.API, "public-url", "", "where traders reach it (default: http://HOST:PORT)")
 	flags.StringVar(&f.signer, "signer", "", "listen for a remote signer at this `ADDRESS`, tcp://HOST:PORT or unix:///PATH")
-	pricesFlag(cmd, &f.prices)
+	f.prices.define(cmd)
 	return cmd
 }
 
@@ -54,6 +54,9 @@ func (f *enrolFlags) run(out io.Writer) error {
 	c, peer, err := placed(f.host, f.port, f.prices)
 	if err != nil {
 		return err
+	}
+	if err := c.Prices.Validate(new(genesis.Genesis)); err != nil {
+		return fmt.Errorf("%w: --prices: %w", usage.Err, err)
 	}
 	f.Peer, f.API = peer, cmp.Or(f.API, c.API.PublicURL)
 	c.API.PublicURL, c.Signer.Listen = f.API, f.signer

@@ -11,13 +11,13 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
-	"github.com/halyard-exchange/halyard/internal/feed"
 )
 
 type initFlags struct {
 	genesisFlags
-	hosts, prices []string
-	port          int
+	hosts  []string
+	prices priceFlags
+	port   int
 }
 
 func initCommand() *cobra.Command {
@@ -40,13 +40,9 @@ every home folder before the first start.`,
 	flags.StringSliceVar(&f.hosts, "hosts", nil, "the name or IP address of each validator's machine")
 	flags.StringVar(&f.chainID, "chain-id", "", "the network's name, which every signature covers (default: a random one)")
 	flags.IntVar(&f.port, "port", 8080, "the first port on each host")
-	pricesFlag(cmd, &f.prices)
+	f.prices.define(cmd)
 	f.define(cmd)
 	return cmd
-}
-
-func pricesFlag(cmd *cobra.Command, prices *[]string) {
-	cmd.Flags().StringSliceVar(prices, "prices", []string{"binance", "kraken", "okx"}, "price sources: presets (binance, coinbase, kraken, okx), or URLs that serve {\"BTC\":\"65000.5\",...}")
 }
 
 func (f *initFlags) run(out io.Writer) error {
@@ -104,23 +100,14 @@ func validHost(host string) bool {
 
 // placed is the config, but for its peers, of a validator whose ports begin at
 // first, and how those peers reach it.
-func placed(host string, first int, prices []string) (config.Config, config.Peer, error) {
+func placed(host string, first int, prices priceFlags) (config.Config, config.Peer, error) {
 	c := config.Default()
 	if first < 1 || first+config.PortsEach > 1<<16 {
 		return c, config.Peer{}, fmt.Errorf("%w: --port leaves no room for the validators on %s", usage.Err, host)
 	}
 	listen, peer := config.Place(host, first)
-	c.Listen, c.API.PublicURL, c.Prices.Sources = listen, "http://"+net.JoinHostPort(host, strconv.Itoa(first)), priceSources(prices)
+	c.Listen = listen
+	c.API.PublicURL = "http://" + net.JoinHostPort(host, strconv.Itoa(first))
+	c.Prices.Settings = prices.settings()
 	return c, peer, nil
-}
-
-func priceSources(names []string) (sources []feed.Source) {
-	for _, name := range names {
-		if strings.Contains(name, "://") {
-			sources = append(sources, feed.Source{Preset: "halyard", URL: name})
-		} else {
-			sources = append(sources, feed.Source{Preset: name})
-		}
-	}
-	return sources
 }

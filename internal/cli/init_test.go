@@ -50,6 +50,7 @@ func TestBadInitChangesNothing(t *testing.T) {
 		"--hosts a --custodians zz":         "bad_flag: --custodians",
 		"--hosts a --threshold 2":           "bad_genesis",
 		"--hosts a --chain-id no/slashes":   "bad_genesis",
+		"--hosts a --prices kraken":         "bad_config",
 		"--hosts a --prices binance,nasdaq": "bad_config",
 	} {
 		dir := t.TempDir()

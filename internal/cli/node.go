@@ -50,6 +50,7 @@ func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error 
 	err := node.Run(ctx, node.Config{
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey,
 		Settings: home.Settings(), Dir: home.DataDir(), Version: version(), Logger: logger, CPU: cputime.Used,
+		ReloadPrices: home.ReloadPrices,
 	})
 	if err == nil {
 		logger.Info("stopped")

@@ -27,7 +27,8 @@ var errNotReady = errors.New("not_ready")
 
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
-		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), nodeCommand(), signerCommand(), reindexCommand(),
+		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), pricesCommand(),
+		nodeCommand(), signerCommand(), reindexCommand(),
 	}
 }
 

@@ -112,8 +112,8 @@ type Gossip struct {
 
 // Prices says where index prices come from.
 type Prices struct {
-	Interval Duration      `toml:"interval" comment:"How often to poll the sources and report to the network."`
-	Sources  []feed.Source `toml:"sources,omitempty" comment:"The median of the sources is reported. Give each a preset (binance, coinbase, kraken, okx, halyard),\nor a url with symbol_field, price_field, a symbol such as '{market}-USD' and, for a WebSocket, subscribe.\nsymbols = {BTC = 'XBT-USD', SOL = ''} renames one market and leaves out another."`
+	Interval Duration `toml:"interval" comment:"How often to poll the sources and report to the network. Only this one needs a restart."`
+	feed.Settings
 }
 
 // Duration is a time.Duration written as in "1m30s".
@@ -143,7 +143,7 @@ func Default() Config {
 		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
 		History:        History{Keep: Duration{30 * 24 * time.Hour}, KeepUnfilled: Duration{time.Hour}},
 		Gossip:         Gossip{RetainFor: Duration{2 * time.Minute}, RetainMiB: 768},
-		Prices:         Prices{Interval: Duration{500 * time.Millisecond}},
+		Prices:         Prices{Interval: Duration{500 * time.Millisecond}, Settings: feed.DefaultSettings()},
 	}
 }
 
@@ -193,10 +193,8 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 	if c.LogFormat != "text" && c.LogFormat != "json" {
 		problems = append(problems, fmt.Errorf("log_format is %q; it must be text or json", c.LogFormat))
 	}
-	for i, source := range c.Prices.Sources {
-		if err := source.Validate(g); err != nil {
-			problems = append(problems, fmt.Errorf("prices.sources[%d]: %w", i, err))
-		}
+	if err := c.Prices.Validate(g); err != nil {
+		problems = append(problems, fmt.Errorf("prices: %w", err))
 	}
 	if len(c.Peers) != len(g.Validators) {
 		problems = append(problems, fmt.Errorf("there are %d peers, but genesis has %d validators", len(c.Peers), len(g.Validators)))

@@ -17,7 +17,10 @@ import (
 func network() (*genesis.Genesis, []Config) {
 	c := Default()
 	c.Peers = []Peer{{"a:1", "a:2", "a:3"}, {"[::1]:1", "[::1]:2", "[::1]:3"}}
-	c.Prices.Sources = []feed.Source{{Preset: "okx"}, {URL: "ws://prices", Symbols: map[string]string{"BTC": "XBT"}}}
+	c.Prices.Sources = []feed.Source{
+		{Preset: "okx"}, {Preset: "kraken"}, {Preset: "coinbase"},
+		{Preset: "halyard", URL: "ws://prices", Symbols: map[string]string{"BTC": "XBT"}},
+	}
 	return &genesis.Genesis{
 		ChainID: "test", Time: time.Unix(1_700_000_000, 0).UTC(), Rules: genesis.DefaultRules(),
 		Markets: []genesis.Market{genesis.NewMarket("BTC", unit.USD, 10, 65000*unit.USD)},

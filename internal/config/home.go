@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -81,6 +82,16 @@ func (h *Home) Settings() Config {
 		}
 	}
 	return c
+}
+
+// ReloadPrices reads the price settings as the config file has them now. The whole file must be
+// valid, so that one which an editor has half written is not taken for one with fewer sources.
+func (h *Home) ReloadPrices() (feed.Settings, error) {
+	c, err := ReadConfig(h.Dir)
+	if err != nil {
+		return feed.Settings{}, err
+	}
+	return c.Prices.Settings, c.Validate(h.Genesis)
 }
 
 // complete checks the config against the genesis, and reads the keys.

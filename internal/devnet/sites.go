@@ -67,7 +67,7 @@ func (s *sites) place(c config.Config, validator int) config.Config {
 	c.Listen, c.Peers = s.listens[validator], s.peers
 	c.API.PublicURL = "http://" + c.Listen.API
 	c.API.Faucet = s.directory().Faucet + "/fund"
-	c.Prices.Sources = []feed.Source{{Preset: "halyard", URL: "ws://" + s.services.Addr().String() + "/prices"}}
+	c.Prices.Settings = feed.Trusting("ws://" + s.services.Addr().String() + "/prices")
 	return c
 }
 

@@ -2,9 +2,10 @@ package feed
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -13,22 +14,35 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coder/websocket"
-
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-var testGenesis = &genesis.Genesis{Markets: []genesis.Market{{Name: "BTC", Tick: unit.USD / 2}, {Name: "ETH", Tick: unit.USD / 100}}}
+var testGenesis = &genesis.Genesis{
+	Markets: []genesis.Market{{Name: "BTC", Tick: unit.USD / 2}, {Name: "ETH", Tick: unit.USD / 100}},
+}
 
-// follow runs the sources and returns a function that waits for a report.
-func follow(t *testing.T, sources ...Source) func(want ...unit.Ticks) {
-	var last atomic.Value
-	last.Store([]unit.Ticks{})
+const testInterval = 5 * time.Millisecond
+
+func testConfig(c Config) Config {
+	c.Genesis = testGenesis
+	c.Interval = testInterval
+	c.Logger = slog.New(slog.DiscardHandler)
+	return c
+}
+
+// follow runs a feed, and returns a function that waits for a new report of the given prices.
+func follow(t *testing.T, c Config) func(want ...unit.Ticks) {
+	reports := make(chan []unit.Ticks)
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan error, 1)
 	go func() {
-		done <- Run(ctx, sources, testGenesis, 5*time.Millisecond, slog.New(slog.DiscardHandler), func(p []unit.Ticks) { last.Store(p) })
+		done <- Run(ctx, testConfig(c), func(prices []unit.Ticks) {
+			select {
+			case reports <- prices:
+			default:
+			}
+		})
 	}()
 	t.Cleanup(func() {
 		cancel()
@@ -38,9 +52,12 @@ func follow(t *testing.T, sources ...Source) func(want ...unit.Ticks) {
 	})
 	return func(want ...unit.Ticks) {
 		t.Helper()
-		for deadline := time.Now().Add(time.Minute); !slices.Equal(last.Load().([]unit.Ticks), want); time.Sleep(time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("reported %v, want %v", last.Load(), want)
+		var last []unit.Ticks
+		for deadline := time.After(time.Minute); !slices.Equal(last, want); {
+			select {
+			case last = <-reports:
+			case <-deadline:
+				t.Fatalf("reported %v, want %v", last, want)
 			}
 		}
 	}
@@ -52,57 +69,32 @@ func serve(t *testing.T, scheme string, handler http.HandlerFunc) string {
 	return scheme + strings.TrimPrefix(server.URL, "http")
 }
 
-func answering(t *testing.T, body string) string {
-	return serve(t, "http", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, body) })
+func answering(t *testing.T, body func() string) string {
+	return serve(t, "http", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, body()) })
 }
 
-// streaming sends the messages once it has been sent subscription.
-func streaming(t *testing.T, subscription string, messages ...string) string {
-	return serve(t, "ws", func(w http.ResponseWriter, r *http.Request) {
-		conn, err := websocket.Accept(w, r, nil)
-		if err != nil {
-			return
-		}
-		defer conn.CloseNow()
-		if _, got, err := conn.Read(r.Context()); err == nil && string(got) != subscription {
-			t.Errorf("subscribed with %s, want %s", got, subscription)
-		}
-		for _, m := range messages {
-			conn.Write(r.Context(), websocket.MessageText, []byte(m))
-		}
-		conn.Read(r.Context())
-	})
+// tickersAt is a message in the "halyard" format.
+func tickersAt(at time.Time, symbol string, price any) string {
+	return fmt.Sprintf(`{"time":%d,"tickers":[{"symbol":%q,"price":%v}]}`, at.UnixMilli(), symbol, price)
 }
 
-func TestPresets(t *testing.T) {
-	for preset, url := range map[string]string{
-		"halyard": answering(t, `{"BTC":"65000.5","ETH":3200.01,"XYZ":"1"}`),
-		"binance": answering(t, `[{"symbol":"ETHBTC","price":"0.05"},{"symbol":"BTCUSDT","price":"65000.61000000"},{"symbol":"ETHUSDT","price":"3200.01000000"}]`),
-		"okx": answering(t, `{"code":"0","msg":"","data":[{"instType":"SPOT","instId":"BTC-USDT","last":"65000.4","askPx":"65001"},
-			{"instType":"SPOT","instId":"ETH-USDT","last":"3200.01","askPx":"3201"}]}`),
-		"coinbase": streaming(t, `{"type":"subscribe","channels":["ticker"],"product_ids":["BTC-USD","ETH-USD"]}`,
-			`{"type":"subscriptions","channels":[{"name":"ticker","product_ids":["BTC-USD","ETH-USD"]}]}`,
-			`{"type":"ticker","sequence":1,"product_id":"BTC-USD","price":"65000.5","best_bid":"65000"}`,
-			`{"type":"ticker","sequence":2,"product_id":"ETH-USD","price":"3200.01","best_bid":"3200"}`),
-		"kraken": streaming(t, `{"method":"subscribe","params":{"channel":"ticker","symbol":["BTC/USD","ETH/USD"]}}`,
-			`{"method":"subscribe","result":{"channel":"ticker","symbol":"BTC/USD"},"success":true}`, `{"channel":"heartbeat"}`, `pong`,
-			`{"channel":"ticker","type":"snapshot","data":[{"symbol":"BTC/USD","bid":65000.0,"last":65000.5},{"symbol":"ETH/USD","last":3200.01}]}`),
-	} {
-		t.Run(preset, func(t *testing.T) { follow(t, Source{Preset: preset, URL: url})(130001, 320001) })
-	}
+// steady is a source that always has one fresh price.
+func steady(t *testing.T, symbol string, price float64) Source {
+	return Source{Preset: "halyard", URL: answering(t, func() string { return tickersAt(time.Now(), symbol, price) })}
 }
 
 func TestServerFeedsPollersAndStreams(t *testing.T) {
 	for _, scheme := range []string{"http", "ws"} {
 		server := NewServer(testGenesis)
 		var requests atomic.Int32
-		expect := follow(t, Source{URL: serve(t, scheme, func(w http.ResponseWriter, r *http.Request) {
+		url := serve(t, scheme, func(w http.ResponseWriter, r *http.Request) {
 			if requests.Add(1) <= 2 {
-				http.Error(w, `{"BTC":"1","ETH":"1"}`, http.StatusTooManyRequests)
+				http.Error(w, tickersAt(time.Now(), "ETH", 1), http.StatusTooManyRequests)
 				return
 			}
 			server.ServeHTTP(w, r)
-		})})
+		})
+		expect := follow(t, Config{Settings: Trusting(url)})
 		server.Set([]unit.Ticks{7, 0})
 		expect(7, 0)
 		server.Set([]unit.Ticks{8, 9})
@@ -110,48 +102,104 @@ func TestServerFeedsPollersAndStreams(t *testing.T) {
 	}
 }
 
-func TestOneWrongSourceOfThreeIsOutvoted(t *testing.T) {
-	follow(t,
-		Source{URL: answering(t, `{"BTC":"100"}`)},
-		Source{URL: answering(t, `{"BTC":"999999"}`)},
-		Source{URL: answering(t, `{"XBT":"101","ETH":"5"}`), Symbols: map[string]string{"BTC": "XBT", "ETH": ""}},
-	)(202, 0)
+func TestOneWrongSourceOfFourIsOutvoted(t *testing.T) {
+	renamed := steady(t, "XBT", 101)
+	renamed.Symbols = map[string]string{"BTC": "XBT", "ETH": ""}
+	settings := DefaultSettings()
+	settings.Sources = []Source{steady(t, "BTC", 100), steady(t, "BTC", 999_999), steady(t, "BTC", 102), renamed}
+	follow(t, Config{Settings: settings})(202, 0)
 }
 
-func TestStaleQuotesDropOut(t *testing.T) {
-	b, start := newBoard(2, 1), time.Now()
-	b.post(0, map[unit.Market]unit.Ticks{0: 100}, start)
-	b.post(1, map[unit.Market]unit.Ticks{0: 200}, start.Add(time.Second))
-	for age, want := range map[time.Duration]unit.Ticks{MaxAge: 150, MaxAge + time.Second: 200, 2 * MaxAge: 0} {
-		if got := b.medians(start.Add(age))[0]; got != want {
-			t.Errorf("after %v the price is %d, want %d", age, got, want)
+func TestSettingsAreReloadedUnlessTheyAreWrong(t *testing.T) {
+	var next atomic.Pointer[Settings]
+	var reloads atomic.Int32
+	first := Trusting(steady(t, "BTC", 100).URL)
+	expect := follow(t, Config{Settings: first, Reload: func() (Settings, error) {
+		reloads.Add(1)
+		if s := next.Load(); s != nil {
+			return *s, nil
+		}
+		return Settings{}, errors.New("the file is half written")
+	}})
+	expect(200, 0)
+
+	next.Store(new(Trusting("not a URL")))
+	for seen := reloads.Load(); reloads.Load() < seen+2; {
+		expect(200, 0)
+	}
+	added := first
+	added.Sources = []Source{steady(t, "ETH", 5), first.Sources[0]}
+	next.Store(&added)
+	expect(200, 500)
+	next.Store(new(Trusting(added.Sources[0].URL)))
+	expect(0, 500)
+}
+
+func TestWhichQuotesCount(t *testing.T) {
+	now := time.Now()
+	at := func(price float64) quote { return quote{price, price, now} }
+	for name, c := range map[string]struct {
+		quotes []quote
+		want   float64
+	}{
+		"three agree":           {[]quote{at(100), at(101), at(99)}, 100},
+		"two are too few":       {[]quote{at(100), at(100)}, 0},
+		"one of three differs":  {[]quote{at(100), at(100), at(103)}, 0},
+		"two camps":             {[]quote{at(100), at(100), at(100), at(110), at(110), at(110)}, 0},
+		"three are not most":    {[]quote{at(1), at(2), at(100), at(100), at(100), at(200), at(300)}, 0},
+		"a spread at the limit": {[]quote{at(100), at(100), {99.5, 100.5, now}}, 100},
+		"a wider spread":        {[]quote{at(100), at(100), {99.4, 100.6, now}}, 0},
+		"a crossed book":        {[]quote{at(100), at(100), {100.1, 99.9, now}}, 0},
+		"just fresh":            {[]quote{at(100), at(100), {100, 100, now.Add(-MaxAge)}}, 100},
+		"just too old":          {[]quote{at(100), at(100), {100, 100, now.Add(-MaxAge - 1)}}, 0},
+		"from the future":       {[]quote{at(100), at(100), {100, 100, now.Add(time.Hour)}}, 0},
+		"undated":               {[]quote{at(100), at(100), {100, 100, time.Time{}}}, 0},
+	} {
+		var sources []Heard
+		for _, q := range c.quotes {
+			sources = append(sources, Heard{quotes: map[string]quote{"BTC": q}})
+		}
+		if got := judge(sources, DefaultSettings(), testGenesis, now).Markets[0]; got.Price != c.want {
+			t.Errorf("%s: got %+v, want %v", name, got, c.want)
 		}
 	}
 }
 
 func TestNonsenseIsNoPrice(t *testing.T) {
-	f, err := Source{URL: "http://example.com"}.resolve(testGenesis)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, value := range []string{`"NaN"`, `"Inf"`, `"1e999"`, `1e30`, `-5`, `0`, `"0.0001"`, `""`, `null`, `true`, `[1]`, `{"BTC":1}`} {
-		prices, err := f.parse([]byte(`{"ETH":1,"BTC":` + value + `}`))
-		if want := (map[unit.Market]unit.Ticks{1: 100}); err != nil || !maps.Equal(prices, want) {
-			t.Errorf("BTC at %s gave %v, %v", value, prices, err)
+	nonsense := []string{`"NaN"`, `"Inf"`, `"1e999"`, `1e30`, `-5`, `0`, `"0.0001"`, `""`, `null`, `true`, `[1]`, `{"BTC":1}`}
+	for _, value := range nonsense {
+		if got := reportOf(t, "halyard", tickersAt(time.Now(), "BTC", value)); got[0] != 0 {
+			t.Errorf("BTC at %s gave %v", value, got)
 		}
 	}
 }
 
-func TestInvalidSources(t *testing.T) {
-	for want, source := range map[string]Source{
-		"no preset":       {Preset: "nyse"},
-		"url must":        {Preset: "halyard"},
-		"or neither":      {URL: "http://example.com", PriceField: "p"},
-		"not a market":    {Preset: "okx", Symbols: map[string]string{"DOGE": "D"}},
-		"have the symbol": {Preset: "okx", Symbol: "BTC-USD"},
+// reportOf is what a validator that trusts one source would report after one message from it.
+func reportOf(t *testing.T, preset, message string) []unit.Ticks {
+	f, err := Source{Preset: preset, URL: "http://prices"}.resolve(testGenesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	quotes, _ := f.parse([]byte(message))
+	return judge([]Heard{{quotes: quotes}}, Trusting(""), testGenesis, time.Now()).ticks(testGenesis)
+}
+
+func TestInvalidSettings(t *testing.T) {
+	for want, sources := range map[string][]Source{
+		"no preset":         {{Preset: "nyse"}},
+		"url must":          {{Preset: "halyard"}},
+		"time_field":        {{URL: "http://example.com", SymbolField: "s", BidField: "p", AskField: "p"}},
+		"USD or USDT":       {{Preset: "okx", Currency: "EUR"}},
+		"not a market":      {{Preset: "okx", Symbols: map[string]string{"DOGE": "D"}}},
+		"have the symbol":   {{Preset: "okx", Symbol: "BTC-USD"}},
+		"listed twice":      {{Preset: "kraken"}, {Preset: "kraken"}, {Preset: "kraken"}},
+		"min_sources is 3":  {{Preset: "kraken"}, {Preset: "coinbase"}},
+		"the price of USDT": {{Preset: "binance"}, {Preset: "kraken"}, {Preset: "okx"}},
 	} {
-		if err := source.Validate(testGenesis); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("%+v: got %v, want %q", source, err, want)
+		settings := DefaultSettings()
+		settings.Sources = sources
+		if err := settings.Validate(testGenesis); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v: got %v, want %q", sources, err, want)
 		}
 	}
 }

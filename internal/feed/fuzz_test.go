@@ -1,23 +1,22 @@
 package feed
 
-import "testing"
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
 
 // FuzzMessage gives the same bytes to every built-in format.
 func FuzzMessage(f *testing.F) {
-	f.Add([]byte(`[{"symbol":"BTCUSDT","price":"65000.10"},{"symbol":"ETHUSDT","price":3e3}]`))
-	f.Add([]byte(`{"data":[{"instId":"BTC-USDT","last":"1e400"},{"symbol":"ETH/USD","last":-1}]}`))
-	f.Add([]byte(`{"product_id":"BTC-USD","price":"NaN"}`))
-	f.Fuzz(func(t *testing.T, message []byte) {
+	for _, d := range dialects {
+		f.Add(fmt.Sprintf(d.ticker, "BTC", 65000.0, 65001.0, d.stamp(time.Now())))
+	}
+	f.Add(`{"data":[{"instId":"BTC-USDT","bidPx":"1e400","ts":"NaN"},{"symbol":"ETH/USD","bid":-1}]}`)
+	f.Fuzz(func(t *testing.T, message string) {
 		for _, preset := range Presets() {
-			format, err := Source{Preset: preset, URL: "http://prices"}.resolve(testGenesis)
-			if err != nil {
-				t.Fatal(err)
-			}
-			prices, _ := format.parse(message)
-			for market, price := range prices {
-				if int(market) >= len(testGenesis.Markets) || price <= 0 {
-					t.Errorf("%s gives market %d a price of %d", preset, market, price)
-				}
+			if prices := reportOf(t, preset, message); slices.Min(prices) < 0 {
+				t.Errorf("%s gives the prices %v", preset, prices)
 			}
 		}
 	})

@@ -6,14 +6,15 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/coder/websocket"
 
 	"github.com/halyard-exchange/halyard/internal/watch"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
@@ -28,9 +29,26 @@ type reader struct {
 	*format
 	interval time.Duration
 	logger   *slog.Logger
-	post     func(map[unit.Market]unit.Ticks)
+	stop     context.CancelFunc
 
-	failures int // since the last price
+	failures int // since the last quote; only run's goroutine uses it
+
+	mu      sync.Mutex
+	quotes  map[string]quote
+	failure error
+}
+
+func newReader(f *format, interval time.Duration, logger *slog.Logger) *reader {
+	return &reader{
+		format: f, interval: interval, logger: logger,
+		quotes: map[string]quote{}, failure: errors.New("it has sent no quote yet"),
+	}
+}
+
+func (r *reader) heard() Heard {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return Heard{Name: r.name, Failure: r.failure, inUSDT: r.inUSDT(), quotes: maps.Clone(r.quotes)}
 }
 
 func (r *reader) run(ctx context.Context) {
@@ -59,22 +77,29 @@ func (r *reader) noteFailure(err error) {
 	if inner, ok := errors.AsType[*url.Error](err); ok {
 		err = inner.Err
 	}
-	if r.failures++; r.failures == 1 {
-		r.logger.Warn("a price source is failing", "host", r.host, "err", err)
+	r.failures++
+	if r.failures == 1 {
+		r.logger.Warn("a price source is failing", "source", r.name, "err", err)
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.failure = err
 }
 
-// take posts the prices in a message and reports whether there were any.
+// take keeps the quotes in a message and reports whether there were any.
 func (r *reader) take(message []byte) (bool, error) {
-	prices, err := r.parse(message)
-	if len(prices) == 0 {
+	quotes, err := r.parse(message)
+	if len(quotes) == 0 {
 		return false, err
 	}
 	if r.failures > 0 {
-		r.logger.Info("a price source is back", "host", r.host)
+		r.logger.Info("a price source is back", "source", r.name)
 	}
 	r.failures = 0
-	r.post(prices)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.Copy(r.quotes, quotes)
+	r.failure = nil
 	return true, nil
 }
 
@@ -116,8 +141,8 @@ func (r *reader) stream(ctx context.Context) error {
 	}
 	defer conn.CloseNow()
 	conn.SetReadLimit(maxMessageBytes)
-	if r.Subscribe != "" {
-		if err := conn.Write(ctx, websocket.MessageText, r.subscription()); err != nil {
+	for _, message := range r.subscriptions() {
+		if err := conn.Write(ctx, websocket.MessageText, []byte(message)); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -13,8 +14,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A Server publishes prices in the "halyard" format, {"BTC":"65000.5",...}: once
-// to a GET, and at every Set to a WebSocket. It is safe for concurrent use.
+// A Server publishes prices once to a GET, and at every Set to a WebSocket. It is safe for
+// concurrent use. Its format is the preset "halyard":
+//
+//	{"time":1700000000000,"tickers":[{"symbol":"BTC","price":"65000.5"}]}
 type Server struct {
 	genesis *genesis.Genesis
 
@@ -28,16 +31,33 @@ func NewServer(g *genesis.Genesis) *Server {
 	return &Server{genesis: g, message: []byte("{}"), changed: make(chan struct{})}
 }
 
+// StartingPrices answers every GET with the prices in g, as of that moment.
+func StartingPrices(g *genesis.Genesis) http.Handler {
+	prices := make([]unit.Ticks, len(g.Markets))
+	for i := range g.Markets {
+		prices[i] = g.Markets[i].StartPrice()
+	}
+	s := NewServer(g)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.Set(prices)
+		s.ServeHTTP(w, r)
+	})
+}
+
 // Set replaces the prices, which are by market. A price of 0 is left out. Call
-// it well within every MaxAge, changed or not, or streams go stale.
+// it well within every MaxAge, changed or not, or the prices grow too old to count.
 func (s *Server) Set(prices []unit.Ticks) {
-	named := make(map[string]string, len(prices))
+	type ticker struct {
+		Symbol string `json:"symbol"`
+		Price  string `json:"price"`
+	}
+	tickers := make([]ticker, 0, len(prices))
 	for i, price := range prices {
 		if m := &s.genesis.Markets[i]; price > 0 {
-			named[m.Name] = m.FormatPrice(price)
+			tickers = append(tickers, ticker{m.Name, m.FormatPrice(price)})
 		}
 	}
-	message, _ := json.Marshal(named) // strings always marshal
+	message, _ := json.Marshal(map[string]any{"time": time.Now().UnixMilli(), "tickers": tickers}) // these always marshal
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(s.changed)

@@ -6,74 +6,99 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A Source is somewhere to read prices, as JSON, over HTTP or WebSocket.
 //
-// A ticker is any object in that JSON, however deep, that has both SymbolField
-// and PriceField. If neither is set, the JSON is one object from symbol to price.
+// A ticker is any object in that JSON, however deep, that has SymbolField and BidField.
+// Its time is its TimeField, or else that of the nearest object around it.
 type Source struct {
 	// Preset, one of Presets, supplies the fields that are left empty.
 	Preset string `toml:"preset,omitempty"`
 	// URL is polled if it is http or https, and streamed if ws or wss.
 	URL string `toml:"url,omitempty"`
-	// Subscribe is sent when a stream opens, with {symbols} as a JSON array.
-	Subscribe   string `toml:"subscribe,omitempty"`
+	// Subscribe is sent when a stream opens: once, with {topics} as a JSON array, or once for
+	// each symbol, with {topic} as a JSON string.
+	Subscribe string `toml:"subscribe,omitempty"`
+	// Topic is what to subscribe to for a symbol, with {symbol} or {lowercase} for it.
+	Topic string `toml:"topic,omitempty"`
+
 	SymbolField string `toml:"symbol_field,omitempty"`
-	PriceField  string `toml:"price_field,omitempty"`
-	// Symbol is the source's name for a market, with {market} for Halyard's.
+	// BidField and AskField may be the same, for a source that has only one price.
+	BidField string `toml:"bid_field,omitempty"`
+	AskField string `toml:"ask_field,omitempty"`
+	// TimeField holds RFC 3339, or Unix time in seconds, milliseconds, microseconds or nanoseconds.
+	TimeField string `toml:"time_field,omitempty"`
+
+	// Currency is what the prices are in: "USD", which is the default, or "USDT".
+	Currency string `toml:"currency,omitempty"`
+	// Symbol is the source's name for a market, with {market} for Halyard's. A source in
+	// dollars is also asked for the price of USDT, as if that were a market.
 	Symbol string `toml:"symbol,omitempty"`
-	// Symbols overrides Symbol by market. An empty one leaves the market out.
+	// Symbols overrides Symbol by market, or for "USDT". An empty one leaves it out.
 	Symbols map[string]string `toml:"symbols,omitempty"`
 }
 
-// The presets that quote in USDT take it to be worth a dollar.
+// The venues' presets follow their published formats. Each has a time for every ticker.
 var presets = map[string]Source{
-	"halyard": {},
+	"halyard": {SymbolField: "symbol", BidField: "price", AskField: "price", TimeField: "time"},
 	"binance": {
-		URL:    "https://api.binance.com/api/v3/ticker/price",
-		Symbol: "{market}USDT", SymbolField: "symbol", PriceField: "price",
+		URL:       "wss://stream.binance.com:9443/ws",
+		Subscribe: `{"method":"SUBSCRIBE","params":{topics},"id":1}`, Topic: "{lowercase}@ticker",
+		Symbol: "{market}USDT", Currency: usdt,
+		SymbolField: "s", BidField: "b", AskField: "a", TimeField: "E",
+	},
+	"bitstamp": {
+		URL:         "https://www.bitstamp.net/api/v2/ticker/",
+		Symbol:      "{market}/USD",
+		SymbolField: "pair", BidField: "bid", AskField: "ask", TimeField: "timestamp",
+	},
+	"coinbase": {
+		URL: "wss://ws-feed.exchange.coinbase.com",
+		// One product at a time, since one that is unknown fails the whole request.
+		Subscribe:   `{"type":"subscribe","channels":["ticker"],"product_ids":[{topic}]}`,
+		Symbol:      "{market}-USD",
+		SymbolField: "product_id", BidField: "best_bid", AskField: "best_ask", TimeField: "time",
+	},
+	"cryptocom": {
+		URL:         "https://api.crypto.com/exchange/v1/public/get-tickers",
+		Symbol:      "{market}_USD",
+		SymbolField: "i", BidField: "b", AskField: "k", TimeField: "t",
+	},
+	"kraken": {
+		URL:         "wss://ws.kraken.com/v2",
+		Subscribe:   `{"method":"subscribe","params":{"channel":"ticker","event_trigger":"bbo","symbol":{topics}}}`,
+		Symbol:      "{market}/USD",
+		SymbolField: "symbol", BidField: "bid", AskField: "ask", TimeField: "timestamp",
 	},
 	"okx": {
 		URL:    "https://www.okx.com/api/v5/market/tickers?instType=SPOT",
-		Symbol: "{market}-USDT", SymbolField: "instId", PriceField: "last",
-	},
-	"coinbase": {
-		URL:    "wss://ws-feed.exchange.coinbase.com",
-		Symbol: "{market}-USD", SymbolField: "product_id", PriceField: "price",
-		Subscribe: `{"type":"subscribe","channels":["ticker"],"product_ids":{symbols}}`,
-	},
-	"kraken": {
-		URL:    "wss://ws.kraken.com/v2",
-		Symbol: "{market}/USD", SymbolField: "symbol", PriceField: "last",
-		Subscribe: `{"method":"subscribe","params":{"channel":"ticker","symbol":{symbols}}}`,
+		Symbol: "{market}-USDT", Currency: usdt,
+		SymbolField: "instId", BidField: "bidPx", AskField: "askPx", TimeField: "ts",
 	},
 }
 
 // Presets names the formats that are built in. "halyard" is that of Server.
 func Presets() []string { return slices.Sorted(maps.Keys(presets)) }
 
-// Validate reports what is wrong with s as a source for g's markets.
-func (s Source) Validate(g *genesis.Genesis) error {
-	_, err := s.resolve(g)
-	return err
+// Venues names the presets that are of real exchanges.
+func Venues() []string {
+	return slices.DeleteFunc(Presets(), func(name string) bool { return presets[name].URL == "" })
 }
 
 // A format is a Source with its preset applied, ready to parse.
 type format struct {
 	Source
-	host    string // for logs, as the URL may hold a secret
+	name    string // for people, since the URL may hold a secret
 	streams bool
-	markets map[string]unit.Market // by symbol
-	genesis *genesis.Genesis
+	coins   map[string]string // Halyard's names, by symbol
 }
 
 func (s Source) resolve(g *genesis.Genesis) (*format, error) {
@@ -81,97 +106,153 @@ func (s Source) resolve(g *genesis.Genesis) (*format, error) {
 	if !ok && s.Preset != "" {
 		return nil, fmt.Errorf("no preset %q: there are %s", s.Preset, strings.Join(Presets(), ", "))
 	}
-	s.URL, s.Subscribe = cmp.Or(s.URL, preset.URL), cmp.Or(s.Subscribe, preset.Subscribe)
-	s.SymbolField, s.PriceField = cmp.Or(s.SymbolField, preset.SymbolField), cmp.Or(s.PriceField, preset.PriceField)
+	s.URL = cmp.Or(s.URL, preset.URL)
+	s.Subscribe = cmp.Or(s.Subscribe, preset.Subscribe)
+	s.Topic = cmp.Or(s.Topic, preset.Topic, "{symbol}")
+	s.SymbolField = cmp.Or(s.SymbolField, preset.SymbolField)
+	s.BidField = cmp.Or(s.BidField, preset.BidField)
+	s.AskField = cmp.Or(s.AskField, preset.AskField)
+	s.TimeField = cmp.Or(s.TimeField, preset.TimeField)
+	s.Currency = cmp.Or(s.Currency, preset.Currency, "USD")
 	s.Symbol = cmp.Or(s.Symbol, preset.Symbol, "{market}")
 
 	address, err := url.Parse(s.URL)
 	if err != nil || address.Host == "" || !slices.Contains([]string{"http", "https", "ws", "wss"}, address.Scheme) {
 		return nil, errors.New("url must begin with http://, https://, ws:// or wss://")
 	}
-	if (s.SymbolField == "") != (s.PriceField == "") {
-		return nil, errors.New("set both symbol_field and price_field, or neither")
+	if slices.Contains([]string{s.SymbolField, s.BidField, s.AskField, s.TimeField}, "") {
+		return nil, errors.New("give a preset, or all of symbol_field, bid_field, ask_field and time_field")
 	}
-	f := &format{Source: s, host: address.Host, streams: strings.HasPrefix(address.Scheme, "ws"), genesis: g}
-	f.markets, err = s.markets(g)
-	return f, err
+	if s.Currency != "USD" && s.Currency != usdt {
+		return nil, errors.New("currency must be USD or USDT")
+	}
+	f := &format{Source: s, name: address.Host, streams: strings.HasPrefix(address.Scheme, "ws")}
+	if preset.URL != "" {
+		f.name = s.Preset
+	}
+	return f, f.nameCoins(g)
 }
 
-func (s Source) markets(g *genesis.Genesis) (map[string]unit.Market, error) {
-	for name := range s.Symbols {
-		if _, ok := g.MarketNamed(name); !ok {
-			return nil, fmt.Errorf("symbols names %q, which is not a market", name)
-		}
-	}
-	markets := map[string]unit.Market{}
-	for i, m := range g.Markets {
-		symbol, ok := s.Symbols[m.Name]
-		if !ok {
-			symbol = strings.ReplaceAll(s.Symbol, "{market}", m.Name)
-		}
-		if _, taken := markets[symbol]; taken {
-			return nil, fmt.Errorf("two markets have the symbol %q", symbol)
-		} else if symbol != "" {
-			markets[symbol] = unit.Market(i)
-		}
-	}
-	return markets, nil
+func (f *format) inUSDT() bool { return f.Currency == usdt }
+
+func (f *format) listsUSDT() bool {
+	return !f.inUSDT() && slices.Contains(slices.Collect(maps.Values(f.coins)), usdt)
 }
 
-func (f *format) subscription() []byte {
-	symbols, _ := json.Marshal(slices.Sorted(maps.Keys(f.markets))) // strings always marshal
-	return []byte(strings.ReplaceAll(f.Subscribe, "{symbols}", string(symbols)))
+func (f *format) nameCoins(g *genesis.Genesis) error {
+	var names []string
+	for i := range g.Markets {
+		names = append(names, g.Markets[i].Name)
+	}
+	if !f.inUSDT() && !slices.Contains(names, usdt) {
+		names = append(names, usdt)
+	}
+	for name := range f.Symbols {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("symbols names %q, which is not a market", name)
+		}
+	}
+	f.coins = map[string]string{}
+	for _, name := range names {
+		symbol, overridden := f.Symbols[name]
+		if !overridden {
+			symbol = strings.ReplaceAll(f.Symbol, "{market}", name)
+		}
+		if _, taken := f.coins[symbol]; taken {
+			return fmt.Errorf("two markets have the symbol %q", symbol)
+		}
+		if symbol != "" {
+			f.coins[symbol] = name
+		}
+	}
+	return nil
 }
 
-// parse returns the usable prices in a message. One with none, such as a
-// heartbeat, is not an error.
-func (f *format) parse(message []byte) (map[unit.Market]unit.Ticks, error) {
+// subscriptions are the messages to send when a stream opens.
+func (f *format) subscriptions() (messages []string) {
+	if f.Subscribe == "" {
+		return nil
+	}
+	var topics []string
+	for _, symbol := range slices.Sorted(maps.Keys(f.coins)) {
+		topic := strings.NewReplacer("{symbol}", symbol, "{lowercase}", strings.ToLower(symbol)).Replace(f.Topic)
+		quoted, _ := json.Marshal(topic) // strings always marshal
+		topics = append(topics, string(quoted))
+	}
+	if !strings.Contains(f.Subscribe, "{topic}") {
+		return []string{strings.ReplaceAll(f.Subscribe, "{topics}", "["+strings.Join(topics, ",")+"]")}
+	}
+	for _, topic := range topics {
+		messages = append(messages, strings.ReplaceAll(f.Subscribe, "{topic}", topic))
+	}
+	return messages
+}
+
+// parse returns the quotes in a message, by coin. One with none, such as a heartbeat, is not
+// an error. A ticker whose prices are nonsense is kept, so that it ends the quote before it.
+func (f *format) parse(message []byte) (map[string]quote, error) {
 	var document any
 	if err := json.Unmarshal(message, &document); err != nil {
 		return nil, err
 	}
-	prices := map[unit.Market]unit.Ticks{}
-	f.tickers(document, func(symbol string, value any) {
-		if m, ok := f.markets[symbol]; ok {
-			if price := ticks(value, f.genesis.Markets[m].Tick); price > 0 {
-				prices[m] = price
-			}
-		}
-	})
-	return prices, nil
+	quotes := map[string]quote{}
+	f.findTickers(document, nil, quotes)
+	return quotes, nil
 }
 
-func (f *format) tickers(node any, visit func(symbol string, price any)) {
+func (f *format) findTickers(node, stamp any, quotes map[string]quote) {
 	switch node := node.(type) {
 	case []any:
 		for _, child := range node {
-			f.tickers(child, visit)
+			f.findTickers(child, stamp, quotes)
 		}
 	case map[string]any:
-		if symbol, ok := node[f.SymbolField].(string); ok {
-			visit(symbol, node[f.PriceField])
+		if own, ok := node[f.TimeField]; ok {
+			stamp = own
 		}
-		for key, child := range node {
-			if f.SymbolField == "" {
-				visit(key, child)
-			} else {
-				f.tickers(child, visit)
-			}
+		symbol, _ := node[f.SymbolField].(string)
+		bid, isTicker := node[f.BidField]
+		if coin, wanted := f.coins[symbol]; isTicker && wanted {
+			quotes[coin] = quote{bid: price(bid), ask: price(node[f.AskField]), at: moment(stamp)}
+		}
+		for _, child := range node {
+			f.findTickers(child, stamp, quotes)
 		}
 	}
+}
+
+// number reads a JSON number, or a string that holds one.
+func number(value any) float64 {
+	n, _ := value.(float64)
+	if text, ok := value.(string); ok {
+		n, _ = strconv.ParseFloat(text, 64) // 0 or infinite on error
+	}
+	return n
 }
 
 // maxDollars is the highest price believed. It is also the highest in a genesis.
 const maxDollars = 1e9
 
-// ticks rounds a JSON number or string to the nearest tick. It is 0 for nonsense.
-func ticks(value any, tick unit.Micros) unit.Ticks {
-	dollars, _ := value.(float64)
-	if text, ok := value.(string); ok {
-		dollars, _ = strconv.ParseFloat(text, 64) // 0 or infinite on error
+// price is 0 for nonsense.
+func price(value any) float64 {
+	if n := number(value); n > 0 && n <= maxDollars {
+		return n
 	}
-	if !(dollars > 0 && dollars <= maxDollars) {
-		return 0
+	return 0
+}
+
+// moment reads a source's time. It is the zero time, which is never fresh, for nonsense.
+func moment(value any) time.Time {
+	text, _ := value.(string)
+	if at, err := time.Parse(time.RFC3339, text); err == nil {
+		return at
 	}
-	return unit.Ticks(math.Round(dollars * unit.Million / float64(tick)))
+	// Units differ a thousandfold, so only one of them gives a date between 2001 and 2255.
+	const earliest, latest = 1e9, 9e9
+	for _, perSecond := range []float64{1, 1e3, 1e6, 1e9} {
+		if seconds := number(value) / perSecond; seconds >= earliest && seconds <= latest {
+			return time.Unix(0, int64(seconds*1e9))
+		}
+	}
+	return time.Time{}
 }

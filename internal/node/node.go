@@ -59,6 +59,8 @@ type Config struct {
 	Taps              Taps
 	// CPU gives the processor time that the process has used. It is nil where the process is not this validator's alone.
 	CPU func() time.Duration
+	// ReloadPrices, if set, gives the price settings as the operator has last saved them.
+	ReloadPrices func() (feed.Settings, error)
 }
 
 type node struct {
@@ -195,8 +197,11 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.backfill.Fill(ctx, consensus.Verify) })
 	group.Go(func() error {
-		prices := n.Settings.Prices
-		return feed.Run(ctx, prices.Sources, n.Genesis, prices.Interval.Duration, n.Logger, n.gossip.Report)
+		prices := feed.Config{
+			Settings: n.Settings.Prices.Settings, Interval: n.Settings.Prices.Interval.Duration,
+			Genesis: n.Genesis, Logger: n.Logger, Reload: n.ReloadPrices,
+		}
+		return feed.Run(ctx, prices, n.gossip.Report)
 	})
 	public := api.Handler(running, n.archive, n.Logger, n.Taps.API...)
 	hyperliquid := hlapi.New(hlapi.Config{Node: running, Port: public, Archive: n.archive, History: n.history, Logger: n.Logger})

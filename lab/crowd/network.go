@@ -38,7 +38,7 @@ func Found(dir string, hosts []string, port, bots int, prices string) (*genesis.
 		c.Listen, peers[i] = config.Place(host, port+config.PortsEach*i)
 		c.API.Exempt = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
 		c.Peers = peers
-		c.Prices.Sources = []feed.Source{{Preset: "halyard", URL: "http://" + prices}}
+		c.Prices.Settings = feed.Trusting("http://" + prices)
 		configs[i] = c
 	}
 	if err := config.Found(dir, g, configs); err != nil {

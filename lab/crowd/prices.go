@@ -8,7 +8,6 @@ import (
 	"net/http"
 
 	"github.com/halyard-exchange/halyard/internal/feed"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // servePrices holds every index at its price in the genesis, since a market with no index
@@ -18,13 +17,7 @@ func (c *crowd) servePrices() (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("serving prices: %w", err)
 	}
-	var prices []unit.Ticks
-	for i := range c.Genesis.Markets {
-		prices = append(prices, c.Genesis.Markets[i].StartPrice())
-	}
-	source := feed.NewServer(c.Genesis)
-	source.Set(prices)
-	server := &http.Server{Handler: source}
+	server := &http.Server{Handler: feed.StartingPrices(c.Genesis)}
 	go server.Serve(listener) // it returns when the server is closed
 	return server, nil
 }

@@ -50,7 +50,7 @@ func (n *Network) configOf(v *validator) (config.Config, error) {
 			Orders:    n.wiring.peer(v.index, to, ordersPort),
 		})
 	}
-	c.Prices.Sources = []feed.Source{{Preset: "halyard", URL: n.index.url}}
+	c.Prices.Settings = feed.Trusting(n.index.url)
 	c.KeepOutcomes.Duration += n.Workload.Duration() // Collect reads them all
 	err := overrule(&c, n.Settings)
 	return c, err
