@@ -15,6 +15,13 @@ import (
 // good is a real run's record. For speed, it keeps only one in four of the commonest questions.
 var good = sync.OnceValues(func() ([]record.Entry, error) {
 	entries, err := record.Read("testdata/short.zst")
+	// When this record was made, the API's name for the cash balance was "collateral".
+	renameBalance := answers("GetAccount", `"collateral"`, `"balance"`)
+	for _, e := range entries {
+		if e.Call != nil {
+			renameBalance(e.Call)
+		}
+	}
 	n, rare := 0, []string{"ListFills", "/info", "GetBlock", "GetEvidence", "GetMarkets"}
 	return slices.DeleteFunc(entries, func(e record.Entry) bool {
 		n++
@@ -118,6 +125,7 @@ var corruptions = []corruption{
 	{name: "the liar was honest", breaks: Committed, start: nobodyLies},
 	{name: "a block is replaced", breaks: NoFork, block: func(b *block) { b.Hash += "0" }},
 	{name: "fills are reverted", breaks: SameFills, call: answers("ListFills", `"leaves"`, `"lost"`)},
+	{name: "collateral is negative", breaks: Solvent, call: answers("GetAccount", `"balance"`, `"collateral":"-1","balance"`)},
 	{name: "a book drifts", breaks: SameBook, call: answers("GetStatus", `"bookOrders":\s*"`, `"bookOrders":"1`)},
 	{name: "an order was never signed", breaks: Signed, signed: func(e *record.Signed, _ *wire.Action) { e.ID += 500 }},
 	{name: "a stranger signed", breaks: Signed, signed: func(e *record.Signed, _ *wire.Action) { e.Attack = "a stranger signs it" }},

@@ -97,9 +97,9 @@ func (c *checker) compareOpenInterest(call *record.Call, served wire.Decimal) {
 func (c *checker) compareAccount(call *record.Call, address wire.Address, s servedAccount) {
 	a, p := c.accounts[address], append(s.Positions, servedPosition{})[0]
 	c.expect(Balances, len(s.Positions) <= 1 && c.lots(p.Size) == a.size && int64(p.Cost) == a.cost && int64(s.Balance+p.Margin) == a.balance &&
-		s.Collateral >= 0 && s.Collateral >= s.Equity &&
 		int64(s.Equity) == a.equity(c.market.Value(c.index[int64(s.Height)])),
 		"validator %d serves %s as %+v, but its history gives a balance of %d, size %d and cost %d", call.Validator, address, s, a.balance, a.size, a.cost)
+	c.expect(Solvent, s.Collateral >= 0, "validator %d serves %s with collateral of %v", call.Validator, address, s.Collateral)
 	if a.unsure {
 		a.margin, a.unsure = int64(p.Margin), false
 	} else if a.isolated || p.Isolated {
