@@ -60,6 +60,8 @@ function troubleOf({ data, problem }: Answer<Block>, now: number): string | unde
   const age = data ? (now - data.time / 1000) / 1000 : 0;
   if (age > STALE_SECONDS)
     return `No new block for ${fixed(age)} s. Nothing trades until over two thirds of the validators are voting.`;
+  if (data?.header?.cancelOnly)
+    return "Blocks are cancel-only for a moment, while makers' cancels catch up. You can cancel, but nothing trades and new orders are refused.";
   return undefined;
 }
 

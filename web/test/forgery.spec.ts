@@ -54,13 +54,22 @@ const doubled: Lies = {
   }),
 };
 
-/** Leaves the fill, its path and its header true, and spoils each vote: field 4, of 64 bytes. */
-const unsigned: Lies = {
-  GetFill: editing(api.GetFillResponseSchema, ({ block }) => {
-    const commit = block!.proof!.signedHeader;
-    for (let i = 0; i < commit.length; i++) if (commit[i] === 0x22 && commit[i + 1] === 64) commit[i + 2]! ^= 1;
+/** Spoils each vote of a block's commit: field 4, of 64 bytes. */
+function spoilVotes(block: api.Block) {
+  const commit = block.proof!.signedHeader;
+  for (let i = 0; i < commit.length; i++) if (commit[i] === 0x22 && commit[i + 1] === 64) commit[i + 2]! ^= 1;
+}
+
+/**
+ * Leaves the fill, its path and its header true, and spoils every copy of its block's commit. One good copy would
+ * prove the header, and the page would then be right to call the fill final.
+ */
+const unsigned = (height: number): Lies => ({
+  GetFill: editing(api.GetFillResponseSchema, ({ block }) => spoilVotes(block!)),
+  GetBlock: editing(api.GetBlockResponseSchema, ({ block }) => {
+    if (Number(block!.height) === height) spoilVotes(block!);
   }),
-};
+});
 
 test("a validator that serves a forged fill does not get it marked final", async ({ page, devnet }) => {
   let lies: Lies = {};
@@ -85,7 +94,7 @@ test("a validator that serves a forged fill does not get it marked final", async
     ["a true fill twice", { ...alone, ...history((fills) => fills.push(fills[0]!)) }, ["✓ Final"]],
     ["a proof altered to match", { ...alone, ...doubled }, ["Unproven"]],
     ["the same, with honest validators in reach", doubled, ["✕ Forged"]],
-    ["a commit with bad signatures", { ...alone, ...unsigned }, ["Unproven"]],
+    ["a commit with bad signatures", { ...alone, ...unsigned(heightIn(filledAt)) }, ["Unproven"]],
   ];
   for (const [name, told, marks] of cases) {
     await test.step(name, async () => {

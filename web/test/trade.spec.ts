@@ -66,7 +66,11 @@ test("a trader funds, trades, cancels, is refused, and trades on when the page's
   expect(complaints.filter((line) => !(line.startsWith(devnet.url(0)) && line.includes("net::ERR_")))).toEqual([]);
 });
 
-test("in a halt an order shows as sent, and as filled once blocks come again", async ({ page, devnet, complaints }) => {
+test("in a halt an order shows as sent, and does not trade on the quotes that the halt left", async ({
+  page,
+  devnet,
+  complaints,
+}) => {
   await fund(page, devnet.url());
   await quoted(page);
   await place(page, "Buy", "0.01");
@@ -76,13 +80,19 @@ test("in a halt an order shows as sent, and as filled once blocks come again", a
   page.on("response", (response) => response.status() === 503 && refusals.push(response.text()));
   // Two of four cannot commit, so the order must wait in plain sight.
   for (const v of [2, 3]) devnet.signal(v, "SIGSTOP");
+  await page.waitForTimeout(1500); // so that the order is not in the block that was being proposed as the halt began
   await place(page, "Buy", "0.001", "70000");
   await expect(newest(page)).toContainText("Sent");
   await expect(page.getByRole("alert")).toContainText("No new block");
   expect(complaints).toEqual([]);
   for (const v of [2, 3]) devnet.signal(v, "SIGCONT");
-  await expect(newest(page)).toContainText(/Filled.*✓ Block/);
+  await expect(newest(page)).toContainText(/Dropped.*cancel-only.*✓ Block/);
   await expect(page.getByRole("alert")).toBeHidden();
+  await expect(rows(page, "positions")).toContainText(["Long 0.01000"]);
+  // Once blocks trade again, the same order fills.
+  await quoted(page);
+  await place(page, "Buy", "0.001", "70000");
+  await expect(newest(page)).toContainText(/Filled.*✓ Block/);
   await expect(rows(page, "positions")).toContainText(["Long 0.01100"]);
   // On waking, those two refuse as catching_up whatever was waiting for them, and Chromium logs each refusal.
   const woken = (line: string) => [2, 3].some((v) => line.startsWith(devnet.url(v))) && line.includes("status of 503");

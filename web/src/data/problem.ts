@@ -15,6 +15,8 @@ const REASONS: Record<string, string> = {
   withdrawals_paused: "Withdrawals are paused for a few minutes, after a sharp move.",
   withdrawal_limit: "That is more than may leave the exchange just now. Withdraw less, or wait.",
   settling: "The exchange is closing bankrupt accounts. Try again in a moment.",
+  cancel_only: "Its block was cancel-only, so that makers' cancels could catch up. Nothing traded. Send it again.",
+  placements_shed: "The exchange is busy. It took the cancel, and had no room for the new order. Check your open orders.",
   would_cross: "Post-only, and it would have traded at once.",
   no_liquidity: "Too little on the book within its price.",
   nothing_to_reduce: "Reduce-only, and no position is left to reduce.",
@@ -40,5 +42,6 @@ export function problemOf(error: unknown): Problem {
       ? problemOf(cause)
       : { code: error.code, text: explain(error.code) };
   }
+  if (error.code === "placements_shed") return { code: error.code, text: explain(error.code) };
   return { code: error.code, text: `${error.detail.charAt(0).toUpperCase()}${error.detail.slice(1)}.` };
 }
