@@ -230,7 +230,11 @@ func (p *process) logger() *slog.Logger {
 		}
 		return a
 	}
-	return slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
+	options := &slog.HandlerOptions{ReplaceAttr: withoutTime}
+	if *debug {
+		options.Level = slog.LevelDebug
+	}
+	return slog.New(slog.NewTextHandler(p, options))
 }
 
 // Write takes one line of the validator's log.

@@ -36,6 +36,7 @@ var (
 	expect   = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
 	twice    = flag.Bool("twice", false, "run each seed twice, and fail unless both runs commit the same chain")
 	verbose  = flag.Bool("v", false, "print the tactics, the faults, the blocks and the validators' logs")
+	debug    = flag.Bool("debug", false, "with -v, print the validators' debug logs too, which may change a seed's course")
 	child    = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
 )
 
@@ -146,7 +147,8 @@ func spawn(seed uint64) (r result, err error) {
 	defer os.RemoveAll(dir)
 	ctx, cancel := context.WithTimeout(context.Background(), hangAfter)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, self, "-child", fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose))
+	cmd := exec.CommandContext(ctx, self, "-child",
+		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug))
 	cmd.Dir = dir
 	// The seed collects its own garbage, at moments when that reorders nothing. The limit is for one that runs away.
 	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"}
