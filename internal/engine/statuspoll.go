@@ -52,6 +52,8 @@ type pollNeeds struct {
 	checkCommit func(*cmtproto.Commit) (*types.Commit, error)
 	// replayed reports whether consensus has replayed its log, before which seen may lack votes.
 	replayed func() bool
+	// reachable reports whether a validator is up, as far as this one can tell.
+	reachable func(validator int) bool
 	// cast sends a vote that is signed already, and signAndCast signs it first.
 	cast, signAndCast func(cmtproto.Vote)
 	// reviewed is called whenever there may be news of blocks to fetch.
@@ -235,6 +237,11 @@ func (p *statusPoll) review() {
 	p.mu.Lock()
 	now := time.Now()
 	p.status.Review(now)
+	for peer := range p.peers {
+		if !p.reachable(peer) {
+			p.guard.Lose(peer)
+		}
+	}
 	var handedBack []cmtproto.Vote
 	justCleared := p.guard.Review(now)
 	if justCleared {
@@ -299,7 +306,7 @@ func (p *statusPoll) aboutToClear() bool {
 // sitsOut reports whether a peer has lately said that it does not sign at a height, and the chain can do without it.
 // If the chain needs those who sit out, they are about to sign after all. To skip one of them then would fail its
 // round, which needs every vote, and leave it waiting in vain for witnesses.
-func (p *statusPoll) sitsOut(validator int, height int64, reachable func(validator int) bool) bool {
+func (p *statusPoll) sitsOut(validator int, height int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	saysSo := func(v int) bool {
@@ -311,7 +318,7 @@ func (p *statusPoll) sitsOut(validator int, height int64, reachable func(validat
 	case p.guard.InDoubt(height):
 		return !p.guard.Needed()
 	}
-	return p.powers.Quorum(func(v int) bool { return reachable(v) && !saysSo(v) })
+	return p.powers.Quorum(func(v int) bool { return p.reachable(v) && !saysSo(v) })
 }
 
 // awaited reports whether the chain is probably waiting for this validator, which then lacks the votes that were

@@ -52,10 +52,12 @@ func TestAPeerThatTheChainNeedsIsNotSkippedForSittingOut(t *testing.T) {
 	poll.guard.Review(time.Now()) // which leaves this validator in no doubt about that height
 	poll.admit(restarted, &question{SignsFrom: height + 1})
 
-	if !poll.sitsOut(restarted, height, func(int) bool { return true }) {
+	poll.reachable = func(int) bool { return true }
+	if !poll.sitsOut(restarted, height) {
 		t.Error("it is waited for, though the other three can decide without it")
 	}
-	if poll.sitsOut(restarted, height, func(v int) bool { return v != other }) {
+	poll.reachable = func(v int) bool { return v != other }
+	if poll.sitsOut(restarted, height) {
 		t.Error("it is skipped, though with another down there is no quorum without it")
 	}
 }

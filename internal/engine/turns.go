@@ -42,7 +42,7 @@ func (e *Engine) factsOf(proposer int, p position, left func(validator int) bool
 		Own:          proposer == e.self,
 		Silent:       e.cfg.Absent(proposer),
 		Disconnected: e.direct.links[proposer].broken(),
-		SittingOut:   e.poll.sitsOut(proposer, p.height, e.reachable),
+		SittingOut:   e.poll.sitsOut(proposer, p.height),
 		GaveUp:       left(proposer),
 		Tally:        e.cfg.Monitor.Tally(proposer, left),
 	}

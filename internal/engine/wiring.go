@@ -34,6 +34,7 @@ func (e *Engine) pollNeeds() pollNeeds {
 		seen:        e.seen,
 		checkCommit: e.checkCommit,
 		replayed:    e.running.Load,
+		reachable:   e.reachable,
 		cast:        e.cast,
 		signAndCast: e.signer.signAndCast,
 		reviewed:    func() { e.fetcher.poke() },

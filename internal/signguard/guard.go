@@ -120,6 +120,12 @@ func (g *Guard) Hear(peer int, answer Answer) {
 	}
 }
 
+// Lose notes that a peer can no longer be reached. What it has handed back still counts, but its word that it signs
+// does not, until it answers again. Call Review afterwards.
+func (g *Guard) Lose(peer int) {
+	g.peerSignsFrom[peer] = unknown
+}
+
 // Recall records a vote if it is this validator's own, wherever it was found. Most peers hand back the same votes,
 // so the signature is verified only if the vote would tell us something new.
 func (g *Guard) Recall(vote *cmtproto.Vote) {

@@ -84,6 +84,20 @@ func TestGuardSitsOutUnlessTheChainNeedsIt(t *testing.T) {
 }
 
 // On an old disk, it first meets only 18 liars and one laggard, who all say that height 10 is open.
+func TestAPeerThatHasGoneNoLongerCountsAsSigning(t *testing.T) {
+	g := testGuard(4)
+	for peer := 1; peer < 4; peer++ {
+		g.Hear(peer, Answer{Open: 10})
+	}
+	if g.Review(epoch.Add(StragglerWait)) {
+		t.Fatal("the height was cleared, though three others sign")
+	}
+	g.Lose(3)
+	if !g.Review(epoch.Add(StragglerWait)) {
+		t.Error("the height was not cleared, though only two others are left")
+	}
+}
+
 func TestGuardDoubtsAgainWhenAQuorumAnswersLate(t *testing.T) {
 	g := testGuard(60)
 	for v := 1; v <= 19; v++ {
