@@ -160,7 +160,7 @@ func (o *openOrders) age(now unit.Time) {
 	if o.bookTime < coveredAt && len(o.newer) < maxRecent {
 		return
 	}
-	o.forgottenUntil = coveredAt
+	o.forgottenUntil = max(o.forgottenUntil, coveredAt)
 	o.olderClosedAt = now
 	clear(o.older)
 	o.newer, o.older = o.older, o.newer
@@ -185,6 +185,10 @@ func (o *openOrders) count(book map[key]int32, account key, id unit.ID, name uni
 		add(o.nameKey(account, name))
 	}
 }
+
+// NotHearing says that the Queue is not being told what other lanes carry. Any order
+// may then be open, until the book has followed the blocks that take those batches.
+func (q *Queue) NotHearing(now unit.Time) { q.orders.forgottenUntil = now + inFlightTime }
 
 // Reached says that the Queue has been told of all that happened up to a block with that time.
 func (q *Queue) Reached(cutTime unit.Time) { q.orders.bookTime = cutTime }

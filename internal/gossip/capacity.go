@@ -18,8 +18,9 @@ const machineWeight = 85
 type capacity struct {
 	verifying, matching, machine budget.Meter
 
-	work lane.Work     // that all lanes have brought since the last measure
-	cpu  time.Duration // that the process had used by then
+	work    lane.Work     // that was verified or sealed since the last measure
+	vouched lane.Work     // that was taken without verifying in that time
+	cpu     time.Duration // that the process had used by then
 }
 
 // measure returns the capacity in work a second. Cpu may be nil.
@@ -30,10 +31,18 @@ func (c *capacity) measure(cpu func() time.Duration, now unit.Time) lane.Work {
 	}
 	used := cpu()
 	if c.cpu > 0 {
-		perCore := (used - c.cpu) / time.Duration(runtime.GOMAXPROCS(0))
-		c.machine.Observe(c.work, span(perCore)*machineWeight/100)
+		perCore := (used - c.cpu + c.spared(now)) / time.Duration(runtime.GOMAXPROCS(0))
+		c.machine.Observe(c.work+c.vouched, span(perCore)*machineWeight/100)
 	}
 	c.cpu = used
 	c.work = 0
+	c.vouched = 0
 	return min(least, c.machine.Capacity(now))
+}
+
+// spared is the processor time that the vouched work would have taken to verify. It counts as spent,
+// because the capacity says what the validator could carry as a witness, who must verify everything.
+func (c *capacity) spared(now unit.Time) time.Duration {
+	onAllVerifiers := time.Second * time.Duration(c.vouched) / time.Duration(c.verifying.Capacity(now))
+	return onAllVerifiers * time.Duration(verifyCores())
 }

@@ -88,6 +88,7 @@ func TestDelayedValidatorDoesNotFetchEverythingAgain(t *testing.T) {
 	})
 	for range 40 {
 		net.block(0, 0, 1, 2, 3)
+		net.follow(0) // only a validator with a current book chooses a cut
 		time.Sleep(40 * time.Millisecond)
 	}
 	net.follow(0, 1, 2, 3)

@@ -82,7 +82,7 @@ func (net *network) start(i int) {
 		net.configure(&cfg)
 	}
 	g := New(cfg)
-	g.Committed(net.height(), net.ledger.at(net.cut()))
+	g.Committed(net.height(), net.ledger.at(net.cut()), nil)
 	cfg.Orders.Start()
 	cfg.Control.Start()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -114,13 +114,18 @@ func (net *network) publish(validators ...int) (nonces []unit.ID) {
 
 func (net *network) read(i int, from, to block.Cut, source int) []unit.ID {
 	net.tb.Helper()
+	return lanetest.Nonces(net.span(i, from, to, source))
+}
+
+func (net *network) span(i int, from, to block.Cut, source int) Span {
+	net.tb.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	span, err := net.nodes[i].Read(ctx, from, to, unit.Validator(source))
 	if err != nil {
 		net.tb.Fatalf("validator %d cannot read: %v", i, err)
 	}
-	return lanetest.Nonces(span)
+	return span
 }
 
 // choose waits until the proposer's cut carries exactly these envelopes.
@@ -134,10 +139,15 @@ func (net *network) choose(proposer int, want ...unit.ID) (cut block.Cut) {
 }
 
 func (net *network) commit(proposer int, cut block.Cut) {
-	net.spans = append(net.spans, net.read(proposer, net.cut(), cut, proposer))
+	span := net.span(proposer, net.cut(), cut, proposer)
+	usage := make([]block.Usage, len(cut))
+	for origin, sound := range span.Sound {
+		usage[origin].Sound = sound
+	}
+	net.spans = append(net.spans, lanetest.Nonces(span))
 	net.cuts = append(net.cuts, cut)
 	for _, node := range net.nodes {
-		node.Committed(net.height(), net.ledger.at(cut))
+		node.Committed(net.height(), net.ledger.at(cut), usage)
 	}
 }
 

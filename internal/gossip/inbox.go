@@ -1,13 +1,19 @@
 package gossip
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxInboxWork bounds what one peer may have waiting to be verified: at most 8 MiB.
-// More is dropped, and pulled later if it is needed.
-const maxInboxWork lane.Work = 1 << 16
+// These bound what one peer may have waiting. More is dropped, and pulled later if it is needed.
+const (
+	// maxInboxWork is for batches that are queued to be verified: at most 8 MiB.
+	maxInboxWork lane.Work = 1 << 16
+	// maxParkedWork is for those and the parked ones together.
+	maxParkedWork = 2 * maxInboxWork
+)
 
 // A delivery is a batch that awaits its verdict, or else the end of an answer,
 // which must not overtake the batches before it.
@@ -20,12 +26,7 @@ type delivery struct {
 
 	duplicate bool      // Another sender's copy is in the store, or is being verified in this round.
 	original  *delivery // that copy, in the second case
-}
-
-// A copyID names one sender's copy of a batch.
-type copyID struct {
-	from unit.Validator
-	hash unit.Hash
+	vouched   bool      // It has been stored without a verdict, so it has only to leave the inbox.
 }
 
 func (d *delivery) work() lane.Work {
@@ -48,16 +49,19 @@ type inbox struct {
 	queues  []queue
 	turn    int
 	work    lane.Work
-	pending map[copyID]struct{} // batches queued or being verified
+	pending map[unit.Hash][]*delivery // the copies of each batch that are parked, queued or being verified
 }
 
 type queue struct {
 	deliveries []*delivery
 	work       lane.Work
+
+	parked     []*delivery // not to be verified for now; see trailing.go
+	parkedWork lane.Work
 }
 
 func newInbox(peers int) inbox {
-	return inbox{queues: make([]queue, peers), pending: map[copyID]struct{}{}}
+	return inbox{queues: make([]queue, peers), pending: map[unit.Hash][]*delivery{}}
 }
 
 // put reports false if the sender's queue is full.
@@ -66,20 +70,80 @@ func (in *inbox) put(d *delivery, now unit.Time) bool {
 	if q.work >= maxInboxWork {
 		return false
 	}
+	in.note(d, now)
+	in.enqueue(q, d)
+	return true
+}
+
+// park is like put, but take will not return d until unpark has released it.
+func (in *inbox) park(d *delivery, now unit.Time) bool {
+	q := &in.queues[d.from]
+	if q.work+q.parkedWork >= maxParkedWork {
+		return false
+	}
+	in.note(d, now)
+	q.parked = append(q.parked, d)
+	q.parkedWork += d.work()
+	return true
+}
+
+// unpark queues the parked deliveries that are due, and reports whether there were any.
+// It forgets those that have been vouched for.
+func (in *inbox) unpark(due func(*delivery) bool) (released bool) {
+	for i := range in.queues {
+		q := &in.queues[i]
+		q.parked = slices.DeleteFunc(q.parked, func(d *delivery) bool {
+			switch {
+			case d.vouched:
+				in.done(d)
+			case due(d):
+				in.enqueue(q, d)
+				released = true
+			default:
+				return false
+			}
+			q.parkedWork -= d.work()
+			return true
+		})
+	}
+	return released
+}
+
+func (in *inbox) note(d *delivery, now unit.Time) {
 	d.received = now
+	if d.served == nil {
+		in.pending[d.checked.Hash] = append(in.pending[d.checked.Hash], d)
+	}
+}
+
+func (in *inbox) enqueue(q *queue, d *delivery) {
 	q.deliveries = append(q.deliveries, d)
 	q.work += d.work()
 	in.work += d.work()
-	if d.served == nil {
-		in.pending[copyID{d.from, d.checked.Hash}] = struct{}{}
+}
+
+// holds reports whether that sender's copy of a batch is in the inbox.
+func (in *inbox) holds(from unit.Validator, batch unit.Hash) bool {
+	return slices.ContainsFunc(in.pending[batch], func(d *delivery) bool { return d.from == from })
+}
+
+// find returns any copy of a batch, or nil if there is none.
+func (in *inbox) find(batch unit.Hash) *delivery {
+	if copies := in.pending[batch]; len(copies) > 0 {
+		return copies[0]
 	}
-	return true
+	return nil
 }
 
 // done follows the verdict on a delivery that was taken.
 func (in *inbox) done(d *delivery) {
-	if d.served == nil {
-		delete(in.pending, copyID{d.from, d.checked.Hash})
+	if d.served != nil {
+		return
+	}
+	hash := d.checked.Hash
+	in.pending[hash] = slices.DeleteFunc(in.pending[hash], func(other *delivery) bool { return other == d })
+	if len(in.pending[hash]) == 0 {
+		delete(in.pending, hash)
 	}
 }
 

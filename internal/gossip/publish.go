@@ -27,6 +27,7 @@ func (g *Gossip) Admits(e *envelope.Envelope) error {
 func (g *Gossip) Report(prices []unit.Ticks) {
 	g.write(func(now unit.Time) {
 		g.load = g.queue.Load(now)
+		g.capacity.vouched += lane.Work(g.vouchedWork.Swap(0))
 		g.load.Capacity = g.capacity.measure(g.cfg.CPU, now)
 		g.writer.Report(prices, g.load, now)
 		if short := g.load.Demand > g.terms.Rate; (short || g.load.BackedUp || g.terms.CancelOnly) && g.shortLog.Allow() {

@@ -144,7 +144,7 @@ func (r *round) leaders() (leaders []unit.Validator) {
 func (r *round) followLeads(origin unit.Validator, leaders []unit.Validator) {
 	key := stretch{origin: origin}
 	head, room := r.store.Head(origin)
-	if !room {
+	if !room || r.parking {
 		return
 	}
 	if q := r.repair.requests[key]; q != nil && head.Before(q.want.To) {

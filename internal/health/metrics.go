@@ -92,6 +92,8 @@ func (e exporter) traffic(t Traffic) {
 	e.send(prometheus.CounterValue, "outcomes_total", "Outcomes of orders and other actions, in the blocks that the book followed.", float64(t.Outcomes))
 	e.send(prometheus.CounterValue, "peer_received_bytes_total", "Bytes received from other validators.", float64(t.ReceivedBytes))
 	e.send(prometheus.CounterValue, "gossip_pulls_total", "Requests for gossip that did not arrive unasked.", float64(t.Pulls))
+	e.send(prometheus.CounterValue, "gossip_vouched_total",
+		"Batches that were taken unverified, on the word of a committed block.", float64(t.Vouched))
 	e.gauge("gossip_backlog", "Work in this validator's lane that no block has taken yet.", float64(t.Backlog))
 	e.gauge("work_budget", "The work a second that all lanes together may carry.", float64(t.Budget))
 	e.gauge("work_lane_rate", "This validator's lane's part of that budget.", float64(t.LaneRate))

@@ -89,6 +89,7 @@ type Traffic struct {
 	Outcomes       uint64 `json:"outcomes"`
 	ReceivedBytes  uint64 `json:"received_bytes"`
 	Pulls          uint64 `json:"pulls"`
+	Vouched        uint64 `json:"vouched_batches"`
 	Backlog        int    `json:"backlog"`
 	RetainedBytes  int    `json:"retained_bytes"`
 	APIConnections int    `json:"api_connections"`

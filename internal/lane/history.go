@@ -40,7 +40,7 @@ func (s *Store) Commit(height unit.Height, cut block.Cut, now unit.Time) {
 	if !s.started {
 		s.started, s.floor = true, height
 	} else if from := s.committedCut(); !slices.Equal(from, cut) {
-		w := &Walk{committed: true, height: height, since: now}
+		w := &Walk{committed: true, height: height, jumped: height > s.height+1, since: now}
 		s.blocks = append(s.blocks, w)
 		s.begin(w, from, cut)
 		s.bytes += trailBytes * len(w.trails)

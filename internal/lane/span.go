@@ -17,17 +17,22 @@ type Span struct {
 	Envelopes []*envelope.Envelope // verified, in order of (stamp, origin, position)
 	Origins   []unit.Validator     // of each envelope
 	Work      []Work               // of each lane's batches, the void ones included
+	Sound     []bool               // of each lane: none of its batches was void
 }
 
 // Merge makes a span of the batches that a Walk found. It touches no Store, so
 // it needs no lock.
 func Merge(batches []Checked, lanes int) Span {
-	span := Span{Work: make([]Work, lanes)}
+	span := Span{Work: make([]Work, lanes), Sound: slices.Repeat([]bool{true}, lanes)}
+	decodeMissing(batches)
+	isVoid := func(c Checked) bool { return c.Contents == nil }
 	for _, c := range batches {
 		span.Work[c.Origin] += c.Work()
+		if isVoid(c) {
+			span.Sound[c.Origin] = false
+		}
 	}
-	batches = slices.DeleteFunc(batches, func(c Checked) bool { return c.Verdict != Sound })
-	decodeAgain(batches)
+	batches = slices.DeleteFunc(batches, isVoid)
 	count := 0
 	for i := range batches {
 		c := &batches[i]
@@ -56,12 +61,16 @@ func Merge(batches []Checked, lanes int) Span {
 // decoders is how many batches are decoded at once.
 const decoders = 4
 
-// decodeAgain restores the contents of sound batches that were dropped to save memory.
-func decodeAgain(batches []Checked) {
+// decodeMissing gives their contents to the batches that were vouched for,
+// and to sound ones whose contents were dropped to save memory.
+func decodeMissing(batches []Checked) {
 	var decoding errgroup.Group
 	decoding.SetLimit(decoders)
 	for i := range batches {
-		if c := &batches[i]; c.Contents == nil {
+		c := &batches[i]
+		if c.Verdict != Sound && c.Verdict != Vouched {
+			c.Contents = nil
+		} else if c.Contents == nil {
 			decoding.Go(func() error {
 				c.Contents = c.decode()
 				return nil

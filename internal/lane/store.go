@@ -20,7 +20,7 @@ const (
 // its quota besides, so that liars cannot bring that cost on the others' usual load.
 const maxDecodedWork = 2 * MaxBlockWork
 
-// A Store holds the verified batches of every lane.
+// A Store holds the batches of every lane that have been verified, or that a committed block vouches for.
 //
 // A batch is loose until it is found below a committed cut, and settled from
 // then on. Loose batches are bounded for each lane, and give way to those that a
@@ -52,6 +52,11 @@ func (s *Store) Add(c Checked, route Route, now unit.Time) bool {
 	if c.Verdict == Forged || s.Holds(c.Batch) || (route != Own && !s.Admits(c.Batch)) {
 		return false
 	}
+	s.add(c, route, now)
+	return true
+}
+
+func (s *Store) add(c Checked, route Route, now unit.Time) {
 	l := s.lanes[c.Origin]
 	if l.looseWork > s.limits.quota && s.LooseWork() > maxDecodedWork {
 		c.Contents = nil
@@ -63,7 +68,6 @@ func (s *Store) Add(c Checked, route Route, now unit.Time) bool {
 	for _, t := range waiting {
 		s.advance(t)
 	}
-	return true
 }
 
 // Head is the end of the gapless chain held of a lane, counting from the

@@ -21,6 +21,7 @@ var (
 type Walk struct {
 	committed bool        // the later cut is a block's, so what is found is settled
 	height    unit.Height // of that block
+	jumped    bool        // the ledger jumped to that block, so the walk spans others too
 	since     unit.Time
 	trails    []*trail // of the lanes that moved, by origin
 	open      int      // trails that have not reached the earlier cut
@@ -37,6 +38,7 @@ type trail struct {
 	next     block.Tip // the batch to find next
 	found    []*entry  // newest first
 	hasRoom  bool      // the store takes the batches that the trail lacks
+	vouched  bool      // the witnesses of a committed block found all its batches sound
 }
 
 func (t *trail) arrived() bool {

@@ -37,6 +37,15 @@ func (d *Draft) Charge(usage []block.Usage) {
 	}
 }
 
+// Witnessed is what a block's witnesses say that each lane carried.
+// It is nil for the blocks that have no witnesses: a reset, and an empty block, whose Result is nil.
+func (r *Result) Witnessed() []block.Usage {
+	if r == nil || r.Header.Reset {
+		return nil
+	}
+	return r.Body.Usage
+}
+
 // renewBudget works out the budget for the block after this one.
 func (d *Draft) renewBudget() {
 	loads := make([]*block.Load, len(d.genesis.Validators))

@@ -50,6 +50,9 @@ func (r *run) usage(in Input) []block.Usage {
 	for lane, work := range in.Work {
 		usage[lane].Work = work
 	}
+	for lane, sound := range in.Sound {
+		usage[lane].Sound = sound
+	}
 	if len(usage) == 0 {
 		return usage
 	}

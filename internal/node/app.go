@@ -84,7 +84,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	})
 	a.note(d, result)
 	a.standing.Decided(height, result == nil, time.Now())
-	a.gossip.Committed(height, state)
+	a.gossip.Committed(height, state, result.Witnessed())
 	a.replica.Committed(height, proposer, result, state)
 	return state.Root(), nil
 }

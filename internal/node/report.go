@@ -47,6 +47,7 @@ func (n *node) report() health.Report {
 	n.tally(&r.Network, view)
 	r.Machine.ClockAhead = view.ClockAhead
 	r.Traffic.Outcomes, r.Traffic.APIConnections = n.census.Outcomes(), n.door.Open()
+	r.Traffic.Vouched = stats.Vouched
 	r.Traffic.Pulls, r.Traffic.Backlog, r.Traffic.RetainedBytes = stats.Pulls, int(stats.Backlog), stats.RetainedBytes
 	r.Traffic.Budget = int(state.Budget().Total)
 	r.Traffic.LaneRate = int(state.Budget().Lanes[n.self].Rate)

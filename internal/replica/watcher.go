@@ -22,7 +22,8 @@ type Watcher interface {
 func InputOf(height unit.Height, cutTime unit.Time, cut block.Cut, span gossip.Span) match.Input {
 	return match.Input{
 		Height: height, Time: cutTime, Cut: cut,
-		Reports: span.Reports, Envelopes: span.Envelopes, Origins: span.Origins, Work: span.Work,
+		Reports: span.Reports, Envelopes: span.Envelopes,
+		Origins: span.Origins, Work: span.Work, Sound: span.Sound,
 	}
 }
 

@@ -63,7 +63,7 @@ func newNetwork(t *testing.T) *network {
 		self, key, state, quiet := unit.Validator(i), control.Keys[i], ledger.New(n.genesis), slog.New(slog.DiscardHandler)
 		c, o := control.Listen(i), n.orders.Listen(i)
 		g := gossip.New(gossip.Config{Genesis: n.genesis, Self: self, Key: key, Orders: o, Control: c})
-		g.Committed(0, state)
+		g.Committed(0, state, nil)
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
 		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, Rehearse: v.Rehearse, Standing: conduct.NewStanding(n.genesis.Validators), Logger: quiet})
@@ -155,7 +155,7 @@ func (n *network) decide(proposer int, txs [][]byte) (result *ledger.Result) {
 		}
 		v.voter.Advance(result)
 		state := v.Head.Load().State
-		v.gossip.Committed(height, state)
+		v.gossip.Committed(height, state, result.Witnessed())
 		v.Replica.Committed(height, unit.Validator(proposer), result, state)
 	}
 	return result

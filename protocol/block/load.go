@@ -39,17 +39,23 @@ type Usage struct {
 	Work unit.Work
 	// Cancelled counts the open orders that the lane's cancels ended.
 	Cancelled uint32
+	// Sound says that none of the lane's batches was void. A validator
+	// that follows the block later need not check their signatures.
+	Sound bool
 }
 
 // Append encodes u.
 func (u *Usage) Append(b []byte) []byte {
-	return wire.AppendUint(wire.AppendUint(b, uint64(u.Work)), u.Cancelled)
+	b = wire.AppendUint(b, uint64(u.Work))
+	b = wire.AppendUint(b, u.Cancelled)
+	return wire.AppendBool(b, u.Sound)
 }
 
 // Read decodes u.
 func (u *Usage) Read(r *wire.Reader) {
 	u.Work = ReadWork(r)
 	u.Cancelled = wire.Uint[uint32](r)
+	u.Sound = r.Bool()
 }
 
 // ReadWork decodes an amount of work.
