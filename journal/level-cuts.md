@@ -24,6 +24,8 @@ that seals a bad signature into every batch advances one batch a block, and hurt
 
 ## Forked lanes, and a stall of 38 s
 
+The choice in this section, and the excuse for a lane that got as much as any other, were [later replaced](level-check-always-on.md).
+
 When not everything fits, a proposer reads a forked lane last, and a witness excuses that. It works only if the witness knows of every fork
 that the proposer does. [The audit](audit.md#the-stall-of-38-s) found 19 validators that did not: nobody told an origin of its own fork, on the reasoning that it
 must know. One that is honest again, or one of two copies run by mistake, does not. Each refused every cut that left its lane for later, and
