@@ -43,3 +43,20 @@ In these attacks the attacker is the only holder in its market. Beside honest wi
 | 11. The largest order | It ignored tiers, the cap, fees and an isolated position's rule | The size shown fills, and one lot more does not | `go test ./internal/hlapi -run Largest` |
 
 [prices.md](prices.md) and [wrong-answers.md](wrong-answers.md) explain the changes.
+
+## In the matcher
+
+`go test ./internal/match -run Audit` uses the real matcher with the default limits. [real-depth.md](real-depth.md), [sharing-a-block.md](sharing-a-block.md) and
+[outcome-fingerprints.md](outcome-fingerprints.md) explain the rules.
+
+| Attack | Before | After |
+|---|---|---|
+| 4. A $10 account sets the funding rate | +$50,000 an hour | 0: the premium is 0 |
+| 4. The same with a reduce-only bid, which locks out post-only makers | +$50,000 an hour | 0 |
+| 4. Funding walks a mule into liquidation at a constant index | +$890,499 | −$90,000, its fees |
+| 4. False depth, on four validators | A bid for $4.1 billion from $10 | Dropped; neither API shows it |
+| 6. Cheap stops keep every other from firing | The victim ends with $12,013, after two liquidations | $49,154, the same as with no attack |
+| 6. Wash trades end a stop | It is dropped, for $1.38 | It fires |
+| 8. A stolen key takes the ID of its revocation | +$994,610, and the owner is told `done` | 0: the key is revoked |
+| 10. Free actions keep out a top-up and a revocation | Both `block_full`, for $80 on deposit | Both `done` |
+| 10. Forged deposits keep out a real one | `block_full` | `done` |

@@ -113,6 +113,7 @@ func TestSigningVectors(t *testing.T) {
 		envelopes = append(envelopes, object{
 			"account": e.Account, "nonce": e.Nonce, "count": e.Count, "root": e.Tree.Root().String(),
 			"message": digits(e.Message(chainID, e.Tree.Root())), "signature": digits(e.Signature[:]), "encoding": digits(e.Raw),
+			"fingerprint": e.Fingerprint.String(),
 		})
 	}
 	got, _ := json.MarshalIndent(object{
