@@ -40,7 +40,7 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 				return taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
 			})
 		case r.Reason == refusal.InsufficientMargin && !traded[r.account.address]: // so it stood all block as it does now
-			fair = !l.surelyCovers(l.account(r.account.address), r.order)
+			fair = !l.surelyCovers(l.account(r.account.address), r.account.restingWith(r.order, b.height))
 		default:
 			continue
 		}
@@ -50,16 +50,39 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 	}
 }
 
-// surelyCovers reports whether a could fill all of o, at its limit and the higher fee, even
-// if every lot added to its risk.
-func (l *accounts) surelyCovers(a *account, o *order) bool {
-	if a.settings[o.market].isolated {
+// restingWith lists o and, if it may rest, the orders that must be able to fill together with it:
+// those that its account had on that side of that market at some point of this block.
+func (t *trader) restingWith(o *order, h unit.Height) []*order {
+	together := []*order{o}
+	if !o.timeInForce.Rests() {
+		return together
+	}
+	for _, other := range t.orders {
+		restedNow := other.rested != 0 && (other.ended == 0 || other.ended == h && other.end != block.Cancelled)
+		if other.order != o && restedNow && other.market == o.market && other.side == o.side {
+			together = append(together, other.order)
+		}
+	}
+	return together
+}
+
+// surelyCovers reports whether a could fill all of some orders in one market, at their limits
+// and the higher fee, even if every lot added to its risk.
+func (l *accounts) surelyCovers(a *account, orders []*order) bool {
+	market := orders[0].market
+	if a.settings[market].isolated {
 		return false // that depends on both pools
 	}
-	m, s := &l.markets[o.market], l.standing(a)
-	fee := shareOf(m.value(max(o.price, m.index+m.reach(m.Band))), max(m.MakerFee, m.TakerFee))
-	lots, held := o.size-o.filled, abs(a.positions[o.market].size)
-	_, initial := m.margins(held+lots, a.leverage(o.market))
-	_, initialNow := m.tieredMargins(held, a.leverage(o.market))
-	return s.equity-s.initial >= initial-initialNow+unit.Micros(lots)*(m.value(abs(o.price-m.index))+fee)
+	m, s := &l.markets[market], l.standing(a)
+	var lots unit.Lots
+	var cost unit.Micros
+	for _, o := range orders {
+		fee := shareOf(m.value(max(o.price, m.index+m.reach(m.Band))), max(m.MakerFee, m.TakerFee))
+		lots += o.size - o.filled
+		cost += unit.Micros(o.size-o.filled) * (m.value(abs(o.price-m.index)) + fee)
+	}
+	held := abs(a.positions[market].size)
+	_, initial := m.margins(held+lots, a.leverage(market))
+	_, initialNow := m.tieredMargins(held, a.leverage(market))
+	return s.equity-s.initial >= initial-initialNow+cost
 }
