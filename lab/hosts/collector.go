@@ -30,6 +30,7 @@ func (me *member) collect(ctx context.Context) (*report.Report, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	founded.post(me.board, me.began)
+	ideal := report.PlayIdeal(ctx, me.workload)
 	g, err := me.genesis(ctx)
 	if err != nil {
 		return nil, err
@@ -53,15 +54,17 @@ func (me *member) collect(ctx context.Context) (*report.Report, error) {
 	for _, chore := range me.chores(order) {
 		me.Say("%s", chore)
 	}
-	clients, err := me.merge(ctx, &record.Run{Dir: me.Dir, Workload: me.workload, Genesis: g, Zero: unit.TimeOf(t.Zero)}, log)
+	run := &record.Run{Dir: me.Dir, Workload: me.workload, Genesis: g, Zero: unit.TimeOf(t.Zero)}
+	clients, err := me.merge(ctx, run, order, log, ideal)
 	if err != nil {
 		return nil, err
 	}
 	drained.post(me.board, nothing{})
 	watch.poll(ctx)
 	samples := watch.samples()
+	origin := watch.origin()
 	figures := sync.OnceValues(func() (*report.Report, error) {
-		r, err := clients.Report(samples, order)
+		r, err := clients.Report(samples, origin)
 		if err == nil {
 			me.Figures(r)
 		}
@@ -74,6 +77,7 @@ func (me *member) collect(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	applied := me.joinRecords(ends, watch.troubles(), order, t.Zero)
+	applied.Origin = origin
 	if err := record.WriteNetwork(me.Dir, applied, watch.samples()); err != nil {
 		return nil, err
 	}
@@ -109,7 +113,9 @@ func (me *member) begin(ctx context.Context, watch *watcher) (t timing, err erro
 
 // merge follows the shards' logs to their ends, writing them as one and working out
 // their figures as it goes. It closes log.
-func (me *member) merge(ctx context.Context, run *record.Run, log *record.Writer) (*report.Clients, error) {
+func (me *member) merge(
+	ctx context.Context, run *record.Run, faultOrder []int, log *record.Writer, ideal report.Ideal,
+) (*report.Clients, error) {
 	if err := log.SetZero(run.Zero); err != nil {
 		return nil, err
 	}
@@ -122,16 +128,7 @@ func (me *member) merge(ctx context.Context, run *record.Run, log *record.Writer
 		defer body.Close()
 		logs = append(logs, body)
 	}
-	clients, err := report.ReadClients(ctx, run, func(yield func(record.Entry, error) bool) {
-		for entry, err := range record.Merge(logs...) {
-			if err == nil {
-				log.Add(entry)
-			}
-			if !yield(entry, err) {
-				return
-			}
-		}
-	})
+	clients, err := report.ReadClients(ctx, run, faultOrder, log.Tee(record.Merge(logs...)), ideal)
 	if err := errors.Join(context.Cause(ctx), err, log.Close()); err != nil {
 		return nil, err
 	}

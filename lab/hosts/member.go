@@ -20,6 +20,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/lab/network"
 	"github.com/halyard-exchange/halyard/lab/play"
+	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/report"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -66,6 +67,7 @@ type member struct {
 
 	mu      sync.Mutex
 	trouble []string
+	origin  record.Origin // this machine's part
 }
 
 // Join plays this machine's roles until the collector has all that it needs. On the
@@ -84,6 +86,7 @@ func (p *Plan) Join(ctx context.Context, cfg Config) (r *report.Report, err erro
 	case cfg.Resume && (me.self.accounts > 0 || me.self == p.collector):
 		return nil, errors.New("only a machine that runs nothing but validators can resume")
 	}
+	me.origin = cfg.Describe(cfg.Name)
 	server, err := me.serve()
 	if err != nil {
 		return nil, err
@@ -99,6 +102,7 @@ func (p *Plan) Join(ctx context.Context, cfg Config) (r *report.Report, err erro
 	role(len(me.self.validators) > 0, me.host)
 	role(me.self.accounts > 0, me.shard)
 	role(me.self == p.collector, func(ctx context.Context) (err error) { r, err = me.collect(ctx); return err })
+	role(true, me.measureRoundTrips)
 	role(true, me.stay)
 	if err = group.Wait(); err != nil {
 		me.board.fail(err)
@@ -107,6 +111,26 @@ func (p *Plan) Join(ctx context.Context, cfg Config) (r *report.Report, err erro
 		time.Sleep(linger)
 	}
 	return r, err
+}
+
+// measureRoundTrips times a request to one host of each region, once all hosts are up.
+func (me *member) measureRoundTrips(ctx context.Context) error {
+	if _, err := open.await(ctx, me, me.collector); err != nil {
+		return err
+	}
+	net := me.workload.Network
+	urls := map[network.Path]string{}
+	for _, host := range me.hosts {
+		if host != me.self {
+			region := net.Regions[net.RegionOf[host.validators[0]]]
+			urls[network.Path{From: me.Name, To: region}] = fmt.Sprintf("http://%v", host.board)
+		}
+	}
+	trips := network.TimeRoundTrips(ctx, urls)
+	me.mu.Lock()
+	defer me.mu.Unlock()
+	me.origin.RoundTrips = trips
+	return nil
 }
 
 // stay returns when the collector has all that it needs of this machine, or fails.
@@ -151,6 +175,7 @@ func (me *member) serveStatus(w http.ResponseWriter, r *http.Request) {
 		s.Clients = new(player.Progress())
 	}
 	me.mu.Lock()
+	s.Origin = me.origin
 	s.Trouble = slices.Clone(me.trouble)
 	me.mu.Unlock()
 	answer(w, s)

@@ -140,6 +140,16 @@ func (w *watcher) samples() (all []record.Sample) {
 	return all
 }
 
+// origin joins what every machine has said of itself.
+func (w *watcher) origin() (all record.Origin) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, m := range w.me.machines {
+		all.Add(w.latest[m].Origin)
+	}
+	return all
+}
+
 func (w *watcher) troubles() []string {
 	w.mu.Lock()
 	defer w.mu.Unlock()

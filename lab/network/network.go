@@ -89,6 +89,9 @@ func Start(ctx context.Context, cfg Config) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{Config: cfg, client: &http.Client{Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: accountReaders}}}
+	if cfg.Part == nil {
+		n.log.Origin = cfg.Describe("local")
+	}
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	n.stopWatching = stop
 	err := n.build()
@@ -113,6 +116,9 @@ func Start(ctx context.Context, cfg Config) (*Network, error) {
 	if err != nil {
 		err = fmt.Errorf("the network did not start: %w", cmp.Or(context.Cause(ctx), err))
 		return nil, errors.Join(err, n.Stop(err))
+	}
+	if cfg.Part == nil {
+		n.watchers.Go(func() { n.log.Origin.RoundTrips = TimeRoundTrips(watching, n.pathsBetweenRegions()) })
 	}
 	return n, nil
 }

@@ -52,6 +52,7 @@ func (c *composer) compose(r workload.Request, a, owner *account, clock unit.Tim
 	for i, m := range r.Messages {
 		if m.Kind == workload.Cancel {
 			d.actions[i] = envelope.Action{Kind: envelope.Cancel, Target: c.orderIDs.get(m.Order)}
+			d.cancels++
 			continue
 		}
 		if !a.Wallet { // now, since a cancel of it may follow in this envelope
@@ -72,6 +73,17 @@ func (c *composer) compose(r workload.Request, a, owner *account, clock unit.Tim
 	c.nextID[a.Number-1] = d.nonce + unit.ID(d.messages)
 	c.requests++
 	return d
+}
+
+// skip keeps count of a request that another machine sends. Most requests of a run across
+// machines are such, and only that machine needs their IDs.
+func (c *composer) skip(messages []workload.Message) {
+	for _, m := range messages {
+		if m.Kind != workload.Cancel {
+			c.orderIDs.add(0)
+		}
+	}
+	c.requests++
 }
 
 // blocks is a span of time in nominal blocks, rounded up. The longest life that Halyard

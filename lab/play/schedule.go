@@ -25,7 +25,10 @@ const (
 
 	// lookahead bounds the requests generated before their time. It lets the generator
 	// take its time over a price jump without delaying a send.
-	lookahead = 1 << 16
+	lookahead = 1 << 18
+	// handover is how many requests the generator passes on at once. One at a time would cost
+	// more than generating them.
+	handover = 256
 	// pace is the shortest pause of the schedule, and between two submissions on a line.
 	// Requests due within it go together.
 	pace = time.Millisecond
@@ -97,19 +100,37 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 }
 
 // ahead runs a generator on a goroutine of its own, until it or ctx ends.
-func (p *Player) ahead(ctx context.Context, requests iter.Seq[task]) <-chan task {
-	out := make(chan task, lookahead)
+func (p *Player) ahead(ctx context.Context, tasks iter.Seq[task]) iter.Seq[task] {
+	batches := make(chan []task, lookahead/handover)
 	p.workers.Go(func() {
-		defer close(out)
-		for r := range requests {
+		defer close(batches)
+		var batch []task
+		send := func() bool {
 			select {
-			case out <- r:
+			case batches <- batch:
+				batch = make([]task, 0, handover)
+				return true
 			case <-ctx.Done():
+				return false
+			}
+		}
+		for t := range tasks {
+			batch = append(batch, t)
+			if len(batch) == handover && !send() {
 				return
 			}
 		}
+		send()
 	})
-	return out
+	return func(yield func(task) bool) {
+		for batch := range batches {
+			for _, t := range batch {
+				if !yield(t) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (p *Player) drain(ctx context.Context, end unit.Time) {

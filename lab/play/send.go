@@ -31,6 +31,7 @@ type request struct {
 	account         *account
 	source          workload.Source
 	messages        int
+	cancels         int // among the messages
 	scheduled, sent time.Time
 	raw             []byte
 	refused         bool // guarded by Player.mu
@@ -76,6 +77,12 @@ func (p *Player) gather(r workload.Request, scheduled time.Time, extraLife time.
 		parts = forWallet(r.Messages)
 	case len(r.Messages) > envelope.MaxActions:
 		parts = slices.Collect(slices.Chunk(r.Messages, envelope.MaxActions))
+	}
+	if !sender.played && !sender.Wallet && len(r.Messages) > 0 {
+		for _, messages := range parts {
+			p.composer.skip(messages)
+		}
+		return
 	}
 	height, _ := p.prover.head()
 	for _, r.Messages = range parts {
@@ -185,6 +192,9 @@ func (p *Player) refuse(r *request, code refusal.Code) {
 	}
 	r.refused = true
 	p.progress.Refused += r.messages
+	if code == refusal.PlacementsShed {
+		p.progress.Refused -= r.cancels // the validator took those
+	}
 	if preload {
 		p.progress.Preloaded += r.messages
 	}

@@ -42,7 +42,7 @@ func newWriter(dir string, m manifest) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create record: %w", err)
 	}
-	packer, err := zstd.NewWriter(file)
+	packer, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -76,109 +76,151 @@ func (w *Writer) Close() error {
 // The caller may keep each entry.
 func (r *Run) Entries() iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		batches, stop := make(chan []Entry, batchesAhead), make(chan struct{})
-		defer close(stop)
-		var err error
-		go func() {
-			defer close(batches)
-			err = r.readBatches(batches, stop)
-		}()
-		for batch := range batches {
-			for _, e := range batch {
-				if !yield(e, nil) {
-					return
-				}
-			}
-		}
+		file, err := os.Open(LogPath(r.Dir))
 		if err != nil {
 			yield(nil, err)
+			return
 		}
+		defer file.Close()
+		Merge(file)(yield)
 	}
-}
-
-func (r *Run) readBatches(batches chan<- []Entry, stop <-chan struct{}) error {
-	file, err := os.Open(LogPath(r.Dir))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	var batch []Entry
-	send := func() bool {
-		select {
-		case batches <- batch:
-			batch = make([]Entry, 0, batchEntries)
-			return true
-		case <-stop:
-			return false
-		}
-	}
-	defer send()
-	for e, err := range Merge(file) {
-		if err != nil {
-			return err
-		}
-		if batch = append(batch, e); len(batch) == batchEntries && !send() {
-			break
-		}
-	}
-	return nil
 }
 
 // Merge yields the entries of several machines' logs as one log: in order of time, as
-// far as that keeps the order of each. It stops after the first error.
+// far as that keeps the order of each. It stops after the first error. Each log is decoded on a
+// goroutine of its own, which may stay in a read until the caller closes that log.
 //
 // The result is causal if the machines' clocks differ by less than an order takes to commit.
 func Merge(logs ...io.Reader) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		var open []*logReader
+		var sources []func() (Entry, error)
 		for _, log := range logs {
-			// With no goroutine of its own, which Close would wait for while a log is silent.
-			unpacker, err := zstd.NewReader(log, zstd.WithDecoderConcurrency(1))
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			defer unpacker.Close()
-			open = append(open, &logReader{in: bufio.NewReaderSize(unpacker, logBufferBytes)})
+			next, stop := readAhead(decode(log))
+			defer stop()
+			sources = append(sources, next)
 		}
+		heads := make([]Entry, len(sources))
 		for {
-			var first *logReader
-			for _, r := range open {
-				if err := r.fill(); err != nil {
-					yield(nil, fmt.Errorf("%s: %w", clientsFile, err))
-					return
+			first := -1
+			for i, next := range sources {
+				if heads[i] == nil {
+					head, err := next()
+					if err != nil {
+						yield(nil, fmt.Errorf("%s: %w", clientsFile, err))
+						return
+					}
+					heads[i] = head
 				}
-				if r.next != nil && (first == nil || r.next.time() < first.next.time()) {
-					first = r
+				if heads[i] != nil && (first < 0 || heads[i].time() < heads[first].time()) {
+					first = i
 				}
 			}
-			if first == nil || !yield(first.next, nil) {
+			if first < 0 || !yield(heads[first], nil) {
 				return
 			}
-			first.next = nil
+			heads[first] = nil
 		}
 	}
 }
 
-// A logReader reads one entry ahead.
-type logReader struct {
-	in    *bufio.Reader
-	next  Entry
-	ended bool
+// Tee yields entries after adding each to w. The entries are produced and written on another
+// goroutine, so that the caller has its own to itself.
+func (w *Writer) Tee(entries iter.Seq2[Entry, error]) iter.Seq2[Entry, error] {
+	written := func(yield func(Entry, error) bool) {
+		for e, err := range entries {
+			if err == nil {
+				w.Add(e)
+			}
+			if !yield(e, err) {
+				return
+			}
+		}
+	}
+	return func(yield func(Entry, error) bool) {
+		next, stop := readAhead(written)
+		defer stop()
+		for {
+			e, err := next()
+			if e == nil && err == nil || !yield(e, err) {
+				return
+			}
+		}
+	}
 }
 
-func (r *logReader) fill() (err error) {
-	if r.next != nil || r.ended {
-		return nil
+// readAhead runs entries on a goroutine of its own, up to their first error. After the last entry,
+// next returns nil. The goroutine ends at its next batch once stop is called.
+func readAhead(entries iter.Seq2[Entry, error]) (next func() (Entry, error), stop func()) {
+	batches := make(chan []Entry, batchesAhead)
+	stopped := make(chan struct{})
+	var failure error // is read only once batches is closed
+	go func() {
+		defer close(batches)
+		var batch []Entry
+		send := func() bool {
+			select {
+			case batches <- batch:
+				batch = make([]Entry, 0, batchEntries)
+				return true
+			case <-stopped:
+				return false
+			}
+		}
+		for e, err := range entries {
+			if err != nil {
+				failure = err
+				break
+			}
+			batch = append(batch, e)
+			if len(batch) == batchEntries && !send() {
+				return
+			}
+		}
+		send()
+	}()
+
+	var current []Entry
+	next = func() (Entry, error) {
+		for len(current) == 0 {
+			batch, open := <-batches
+			if !open {
+				err := failure
+				failure = nil
+				return nil, err
+			}
+			current = batch
+		}
+		e := current[0]
+		current = current[1:]
+		return e, nil
 	}
-	if _, err = r.in.Peek(1); err == io.EOF {
-		r.ended = true
-		return nil
-	} else if err != nil {
-		return err
+	return next, func() { close(stopped) }
+}
+
+// decode yields the entries of one compressed log.
+func decode(log io.Reader) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		unpacker, err := zstd.NewReader(log, zstd.WithDecoderConcurrency(1))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer unpacker.Close()
+		in := bufio.NewReaderSize(unpacker, logBufferBytes)
+		for {
+			_, err := in.Peek(1)
+			if err == io.EOF {
+				return
+			}
+			var e Entry
+			if err == nil {
+				e, err = readEntry(in)
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
+		}
 	}
-	r.next, err = readEntry(r.in)
-	return err
 }
 
 // LogPath is the file that holds the clients' log of the record in dir.

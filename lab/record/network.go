@@ -19,6 +19,8 @@ const (
 
 // Network is what the lab did to the validators, and how well it did it.
 type Network struct {
+	// Origin is set only in the record of a whole run, and not in one host's part of it.
+	Origin Origin `json:"origin"`
 	// FaultOrder is the list that the faults' slices were cut from.
 	FaultOrder []int `json:"fault_order"`
 	// Faults has one entry for each of the workload's, in the same order.

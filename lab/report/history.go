@@ -19,75 +19,42 @@ import (
 )
 
 // A history joins what clients sent to what they learnt, in one pass over their log.
-// Its times are from time 0. It counts and forgets each action once no more can be learnt of it.
+// Its times are from time 0. It counts and forgets each message once no more can be learnt of it.
 type history struct {
 	cuts     map[unit.Height]time.Duration // the time of each block's cut
 	workload *workload.Workload
 	zero     unit.Time
+	faults   faultSchedule
 
 	accounts  []account // by number, less 1
 	byAddress map[unit.Address]*account
-	requests  map[uint64]*request      // those that have an action left, by number
-	sent      uint64                   // the highest number yet
+	requests  requestTable
+	sent      uint64                   // the highest number of a request yet
 	fills     map[unit.Height]*big.Int // a bit for each sequence that a client holds
 	commitAt  map[unit.Height]time.Duration
 
 	tallies                 []tally // by phase
 	outside                 tally   // takes what belongs to no phase
 	commits, tradingCommits []time.Duration
+	cancelOnly              []period
 	dust                    dustCount
 	timeline                timeline
 }
 
-type account struct {
-	*workload.Account
-	actions   map[unit.ID]*action
-	failovers []*record.Failover
-}
+// A period is the time for which one cancel-only block was the latest block with a cut.
+type period struct{ from, to time.Duration }
 
-type request struct {
-	number          uint64
-	account         *account
-	scheduled, late time.Duration
-	tally           *tally
-	receipts        []receipt // its first few
-	left            int32     // of its actions
-	validator       unit.Validator
-	received        bool
-	refusal         refusal.Code // the last, if any validator refused it
-}
-
-type receipt struct {
-	at        time.Duration
-	validator unit.Validator
-	refusal   refusal.Code
-}
-
-// maxReceipts bounds those kept of one request.
-const maxReceipts = 8
-
-// An action is one message.
-type action struct {
-	*request
-	id     unit.ID
-	cancel *action // of an order
-	// An order's size filled, by the outcome that ended it and by the fills that clients hold.
-	final, held unit.Lots
-
-	isCancel, isCrossing bool
-	settled, filled      bool
-	status               block.Status // the latest
-	reason               refusal.Code // why a block dropped or refused it on arrival
-}
-
-func readHistory(ctx context.Context, run *record.Run, entries iter.Seq2[record.Entry, error]) (*history, error) {
+func readHistory(
+	ctx context.Context, run *record.Run, faultOrder []int, entries iter.Seq2[record.Entry, error],
+) (*history, error) {
 	w := run.Workload
 	h := &history{
 		workload:  w,
 		zero:      run.Zero,
 		accounts:  make([]account, len(w.Population)),
 		byAddress: map[unit.Address]*account{},
-		requests:  map[uint64]*request{},
+		requests:  requestTable{},
+		faults:    newFaultSchedule(w, faultOrder),
 		fills:     map[unit.Height]*big.Int{},
 		commitAt:  map[unit.Height]time.Duration{},
 		cuts:      map[unit.Height]time.Duration{},
@@ -96,7 +63,7 @@ func readHistory(ctx context.Context, run *record.Run, entries iter.Seq2[record.
 		timeline:  newTimeline(w.Duration()),
 	}
 	for i := range w.Population {
-		h.accounts[i] = account{Account: &w.Population[i], actions: map[unit.ID]*action{}}
+		h.accounts[i] = account{Account: &w.Population[i]}
 		h.byAddress[keyring.Address(w.Seed, i+1, w.Population[i].Wallet)] = &h.accounts[i]
 	}
 	for range w.Phases {
@@ -110,15 +77,15 @@ func readHistory(ctx context.Context, run *record.Run, entries iter.Seq2[record.
 			return nil, err
 		}
 	}
-	h.countActions()
+	h.countTheRest()
 	h.timeline.addCommits(h.commits, w.Duration())
 	return h, nil
 }
 
 func (h *history) since(t unit.Time) time.Duration { return (t - h.zero).Duration() }
 
-func (h *history) tallyAt(t unit.Time) *tally {
-	if i := h.workload.PhaseAt(h.since(t)); i >= 0 {
+func (h *history) tallyAt(t time.Duration) *tally {
+	if i := h.workload.PhaseAt(t); i >= 0 {
 		return &h.tallies[i]
 	}
 	return &h.outside
@@ -140,12 +107,12 @@ func (h *history) add(entry record.Entry) error {
 			h.addStatement(e, &e.Statements[i])
 		}
 	case *record.Failover:
-		h.tallyAt(e.At).failovers[e.Cause.String()]++
+		h.tallyAt(h.since(e.At)).failovers[e.Cause.String()]++
 		if a := h.account(e.Account); a != nil {
 			a.failovers = append(a.failovers, e)
 		}
 	case *record.Forgery:
-		h.tallyAt(e.At).forgeries++
+		h.tallyAt(h.since(e.At)).forgeries++
 	}
 	return nil
 }
@@ -154,12 +121,35 @@ func (h *history) addCommit(e *record.Commit) {
 	if _, known := h.commitAt[e.Height]; known {
 		return // the clients of another machine had it first
 	}
-	h.commitAt[e.Height] = h.since(e.At)
-	if h.commits = append(h.commits, h.since(e.At)); e.Header != nil {
-		h.tradingCommits = append(h.tradingCommits, h.since(e.At))
-		h.dust.commit(e.Header)
-		h.cuts[e.Header.Height] = h.since(e.Header.Time)
+	at := h.since(e.At)
+	h.commitAt[e.Height] = at
+	h.commits = append(h.commits, at)
+	if e.Header == nil {
+		return
 	}
+	h.tradingCommits = append(h.tradingCommits, at)
+	h.dust.commit(e.Header)
+	h.cuts[e.Header.Height] = h.since(e.Header.Time)
+
+	// The latest period runs to the end of the run until another block ends it.
+	if last := len(h.cancelOnly) - 1; last >= 0 {
+		h.cancelOnly[last].to = min(h.cancelOnly[last].to, at)
+	}
+	if e.Header.CancelOnly {
+		h.cancelOnly = append(h.cancelOnly, period{at, h.workload.Duration()})
+	}
+}
+
+func (h *history) cancelOnlyIn(phase workload.Phase) (c CancelOnly) {
+	var total time.Duration
+	for _, p := range h.cancelOnly {
+		if phase.Start <= p.from && p.from < phase.End() {
+			c.Blocks++
+		}
+		total += max(0, min(p.to, phase.End())-max(p.from, phase.Start))
+	}
+	c.Seconds = round(total.Seconds(), 1)
+	return c
 }
 
 // account is nil if the workload has none of that number.
@@ -171,153 +161,201 @@ func (h *history) account(number uint32) *account {
 }
 
 func (h *history) addSent(s *record.Sent) error {
-	if h.sent = max(h.sent, s.Request); s.Source == workload.FromFlood {
+	h.sent = max(h.sent, s.Request)
+	if s.Source == workload.FromFlood {
 		return nil
 	}
-	r := &request{
-		number: s.Request, account: h.account(s.Account), scheduled: h.since(s.Scheduled), late: (s.At - s.Scheduled).Duration(),
-		tally: h.tallyAt(s.Scheduled), left: int32(len(s.Actions)), validator: s.Validator,
-	}
-	if r.account == nil {
+	a := h.account(s.Account)
+	if a == nil || !h.isValidator(s.Validator) {
 		return fmt.Errorf("request %d of the record is damaged", s.Request)
 	}
-	r.tally.lateness.add(r.late)
-	h.timeline.at(r.scheduled).lateness.add(r.late)
+	scheduled := h.since(s.Scheduled)
+	late := (s.At - s.Scheduled).Duration()
+	h.tallyAt(scheduled).lateness.add(late)
+	h.timeline.at(scheduled).lateness.add(late)
 	if s.Source == workload.FromTransfer || s.Source == workload.FromVariety {
 		return nil // not one of the format's messages
 	}
-	h.requests[s.Request] = r
+	if len(a.ids) > 0 && s.Nonce <= a.ids[len(a.ids)-1] {
+		return fmt.Errorf("request %d of the record is out of order", s.Request)
+	}
+	if len(a.messages) >= a.sweepAt {
+		h.sweep(a)
+	}
+
+	h.requests.set(s.Request, request{firstID: s.Nonce, account: s.Account, messages: uint32(len(s.Actions))})
 	for i := range s.Actions {
-		a := &action{request: r, id: s.ID(i), isCancel: s.Actions[i].Kind == envelope.Cancel, isCrossing: slices.Contains(s.Crossing, byte(i))}
-		if r.account.actions[a.id] = a; !a.isCancel {
-			continue
+		m := message{
+			scheduled: scheduled, late: delayOf(late), validator: s.Validator,
+			isCrossing: slices.Contains(s.Crossing, byte(i)),
 		}
-		if order := r.account.actions[s.Actions[i].Target]; order != nil {
-			order.cancel = a
+		if action := &s.Actions[i]; action.Kind == envelope.Cancel {
+			m.isCancel = true
+			// A sound validator that never answers is not excused by its silence.
+			m.reachedSound = !h.faults.excuses(s.Validator, m.sentAt(), m.sentAt())
+			if order := a.find(action.Target); order != nil {
+				order.partner = s.ID(i)
+				m.partner = action.Target
+			}
 		}
+		a.ids = append(a.ids, s.ID(i))
+		a.messages = append(a.messages, m)
 	}
 	return nil
 }
 
-// find returns a party's order, or nil. Nothing of a flood is ever found.
-func (h *history) find(p block.Party) *action {
-	if a := h.byAddress[p.Account]; a != nil {
-		return a.actions[p.Order]
-	}
-	return nil
-}
+func (h *history) isValidator(v unit.Validator) bool { return int(v) < h.workload.Network.Validators }
 
 func (h *history) addReceipts(e *record.Receipts) error {
+	if !h.isValidator(e.Validator) {
+		return fmt.Errorf("the record has receipts from validator %d, which does not exist", e.Validator)
+	}
 	for _, item := range e.Items {
 		if item.Request > h.sent {
 			return fmt.Errorf("the record has a receipt for request %d, which was not sent", item.Request)
 		}
-		r := h.requests[item.Request]
-		if r == nil {
+		r := h.requests.get(item.Request)
+		if r.account == 0 {
 			continue
 		}
-		if len(r.receipts) < maxReceipts {
-			r.receipts = append(r.receipts, receipt{h.since(e.At), e.Validator, item.Refusal})
-		}
-		if item.Refusal == refusal.None {
-			r.received = true
-		} else {
-			r.refusal = item.Refusal
+		messages := h.account(r.account).messagesOf(r)
+		for i := range messages {
+			h.addReceipt(&messages[i], e, item.Refusal)
 		}
 	}
 	return nil
+}
+
+func (h *history) addReceipt(m *message, e *record.Receipts, code refusal.Code) {
+	at := h.since(e.At)
+	if code == refusal.Replayed || code == refusal.PlacementsShed && m.isCancel {
+		code = refusal.None // both codes say that the validator has this message
+	}
+	slot := &m.receipts[0]
+	if slot.present {
+		slot = &m.receipts[1]
+	}
+	*slot = receipt{after: delayOf(at - m.scheduled), validator: e.Validator, refusal: code, present: true}
+
+	if code == refusal.None {
+		m.received = true
+	} else {
+		m.refusal = code
+		m.refusedByHonest = m.refusedByHonest || !h.faults.lies(e.Validator, at)
+	}
+	if m.isCancel && !m.reachedSound {
+		m.reachedSound = !h.faults.excuses(e.Validator, m.sentAt(), at)
+	}
+}
+
+// find returns a party's account and order. Nothing of a flood is ever found.
+func (h *history) find(p block.Party) (*account, *message) {
+	a := h.byAddress[p.Account]
+	if a == nil {
+		return nil, nil
+	}
+	return a, a.find(p.Order)
 }
 
 // staleAfter is how long before a taker its maker's cancel must have been scheduled for
 // their fill to be stale.
 const staleAfter = 2 * time.Second
 
-func (h *history) addFill(d *record.Delivery, f *record.HeldFill) {
-	if h.fills[d.Height] == nil {
-		h.fills[d.Height] = new(big.Int)
+// noteFill reports whether this is the first time that any client holds a fill.
+func (h *history) noteFill(height unit.Height, sequence uint32) (first bool) {
+	if h.fills[height] == nil {
+		h.fills[height] = new(big.Int)
 	}
-	held := h.fills[d.Height]
-	first := held.Bit(int(f.Sequence)) == 0
-	held.SetBit(held, int(f.Sequence), 1)
-	maker, taker := h.find(f.Maker), h.find(f.Taker)
-	for _, a := range []*action{maker, taker} {
-		if a == nil {
-			continue
+	held := h.fills[height]
+	first = held.Bit(int(sequence)) == 0
+	held.SetBit(held, int(sequence), 1)
+	return first
+}
+
+func (h *history) addFill(d *record.Delivery, f *record.HeldFill) {
+	first := h.noteFill(d.Height, f.Sequence)
+	makerAccount, maker := h.find(f.Maker)
+	takerAccount, taker := h.find(f.Taker)
+	for _, m := range []*message{maker, taker} {
+		if m != nil && first {
+			m.held += f.Size
 		}
-		if first {
-			a.held += f.Size
-		}
-		defer h.retire(a)
 	}
 	if f.Kind != block.Trade {
 		if first {
-			h.tallyAt(d.At).liquidationFills++
+			h.tallyAt(h.since(d.At)).liquidationFills++
 		}
 		return
 	}
 	if taker == nil {
 		return
 	}
-	t := taker.tally
+	t := h.tallyAt(taker.scheduled)
 	if f.ByTaker && taker.isCrossing && !taker.filled {
 		taker.filled = true
-		t.addCrossing(h, taker, d)
+		t.addCrossing(h, straggler{message: *taker, account: takerAccount, id: f.Taker.Order}, d)
 	}
-	if first && maker != nil {
-		t.fills++
-		h.timeline.at(h.since(d.At)).fills++
-		if maker.cancel != nil && maker.cancel.scheduled < taker.scheduled-staleAfter {
-			t.staleFills++
-		}
+	if !first || maker == nil {
+		return
+	}
+	t.fills++
+	h.timeline.at(h.since(d.At)).fills++
+	cancel := makerAccount.partnerOf(maker)
+	if cancel == nil || cancel.scheduled >= taker.scheduled-staleAfter {
+		return
+	}
+	if cancel.reachedSound {
+		t.staleFills++
+		t.stragglers.stale.add(straggler{message: *cancel, account: makerAccount, id: maker.partner})
+	} else {
+		t.excusedFills++
 	}
 }
 
 func (h *history) addStatement(d *record.Delivery, s *block.Statement) {
-	account := h.byAddress[s.Account]
-	if account == nil {
+	a := h.byAddress[s.Account]
+	if a == nil {
 		return
 	}
-	if account.Role == workload.Flooder {
+	if a.Role == workload.Flooder {
 		h.dust.add(d.Height, s)
 		return
 	}
+	at := h.since(d.At)
+	blockTime, known := h.cuts[d.Height]
+	if !known {
+		blockTime = at
+	}
 	for _, outcome := range s.Outcomes {
-		a := account.actions[outcome.ID]
-		if a == nil {
+		m := a.find(outcome.ID)
+		if m == nil {
 			continue
 		}
-		a.status, a.final = outcome.Status, outcome.Filled
-		h.settle(a, d.At, outcome.Reason)
+		if !m.settled && outcome.Status == block.Cancelled {
+			m.overtaken = outcome.Envelope == unit.Fingerprint{} && outcome.Filled == 0
+		}
+		m.settle(at, outcome.Reason)
+		m.status = outcome.Status
+		m.final = outcome.Filled
+		if outcome.Status.Ends() {
+			m.endedAt = blockTime
+		}
+		if outcome.Status != block.Cancelled {
+			continue
+		}
 		// A cancel that succeeds shows only as its order's outcome.
-		if outcome.Status == block.Cancelled && a.cancel != nil && !a.cancel.settled {
-			h.settle(a.cancel, d.At, refusal.None)
+		if cancel := a.partnerOf(m); cancel != nil {
+			cancel.settle(at, refusal.None)
 		}
 	}
 }
 
-// settle takes a committed outcome of an action. Only its first counts.
-func (h *history) settle(a *action, at unit.Time, reason refusal.Code) {
-	if !a.settled {
-		a.settled, a.reason = true, reason
-		h.timeline.at(h.since(at)).settled++
-		if a.isCancel {
-			a.tally.cancelLatency.add(h.since(at) - a.scheduled)
-			h.timeline.at(a.scheduled).cancelLatency.add(h.since(at) - a.scheduled)
-		}
-	}
-	h.retire(a)
-}
-
-// retire counts and forgets an action, unless clients may yet learn more of it.
-func (h *history) retire(a *action) {
-	allHeld := a.held >= a.final && (!a.isCrossing || a.filled || a.final == 0)
-	if !(a.isCancel && a.settled || a.status.Ends() && allHeld) {
-		return
-	}
-	h.count(a)
-	delete(a.account.actions, a.id)
-	if a.left--; a.left == 0 {
-		delete(h.requests, a.number)
+// settle takes a committed outcome of the message. Only its first counts.
+func (m *message) settle(at time.Duration, reason refusal.Code) {
+	if !m.settled {
+		m.settled = true
+		m.learntAt = at
+		m.reason = reason
 	}
 }
 

@@ -6,8 +6,11 @@
 //   - A message belongs to the phase in which it was scheduled, and a fill to its
 //     taker's, so that both sides of the comparison with the ideal engine count the same
 //     orders. Liquidations are counted apart, on both sides.
-//   - A message is accepted if a validator said that it received it or a block gave it an
-//     outcome, unless that outcome says the exchange had no room for it.
+//   - An outcome which says that the block had no room for a message does not make it accepted.
+//     Nor does the outcome that a cancel gives to an order which no validator received.
+//   - An order ends at the time of the block that ends it. The cancel of an order that had ended
+//     is in cancel_ms only if it got an outcome.
+//   - Whether a stale fill is excused depends on where its cancel had got to when the fill was made.
 //   - A block commits when the first client holds its proof.
 //   - Each figure under "validator" is the worst of any validator that no fault touched,
 //     and "resting" is from the one furthest from the ideal engine.
@@ -47,6 +50,9 @@ type Report struct {
 	Variety map[string]int `json:"variety,omitempty"`
 	// Sizes follows memory and the live state through the whole run.
 	Sizes []Size `json:"sizes"`
+	// Origin says what produced the report, and Workload is the text of the file that was played.
+	Origin   record.Origin `json:"origin"`
+	Workload string        `json:"workload"`
 
 	commitAt map[unit.Height]time.Duration
 	workload *workload.Workload
@@ -74,6 +80,15 @@ type Phase struct {
 	IdealResting int     `json:"ideal_resting"`
 	// RestingByValidator has every validator that no fault touched.
 	RestingByValidator map[int]int `json:"resting_by_validator"`
+	// BooksBehind lists those of them whose book was missing or far behind at the phase's end.
+	// Their resting orders are those of the last sample in which it was not.
+	BooksBehind []int `json:"books_behind,omitempty"`
+	// StaleFills are those in StaleFillShare. ExcusedStaleFills are left out of it, because their
+	// cancels reached only validators that lied, crashed, or were paused or cut off while others traded.
+	StaleFills        int           `json:"stale_fills"`
+	ExcusedStaleFills int           `json:"excused_stale_fills"`
+	UsefulCancels     UsefulCancels `json:"useful_cancels"`
+	CancelOnly        CancelOnly    `json:"cancel_only"`
 	// SettledPerS counts the messages whose clients learnt a committed outcome.
 	SettledPerS float64 `json:"settled_per_s"`
 	// Refusals counts messages that were refused or dropped, by reason.
@@ -94,6 +109,24 @@ type Phase struct {
 	Stragglers Stragglers `json:"stragglers"`
 	// SendLateMS is how far the lab itself fell behind its schedule. The latencies include it.
 	SendLateMS Latency `json:"send_late_ms"`
+}
+
+// UsefulCancels counts the cancels of orders that were accepted and had not ended.
+type UsefulCancels struct {
+	Sent int `json:"sent"`
+	// Refused counts those that a validator refused while it was honest, and that none received.
+	Refused       int            `json:"refused"`
+	RefusedByCode map[string]int `json:"refused_by_code"`
+	// RefusedButReceived counts those that an honest validator refused, but of which a copy or a resend got through.
+	RefusedButReceived int `json:"refused_but_received"`
+	// MS is cancel_ms for the useful cancels alone.
+	MS Latency `json:"ms"`
+}
+
+// CancelOnly counts the cancel-only blocks. Each lasts from its commit to that of the next block with a cut.
+type CancelOnly struct {
+	Blocks  int     `json:"blocks"`
+	Seconds float64 `json:"seconds"`
 }
 
 // Misses sorts the crossing IOCs that never filled. Only Counted ones are in fill_ms.
@@ -127,34 +160,44 @@ func Build(ctx context.Context, dir string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return build(ctx, run, samples, network.FaultOrder)
-}
-
-func build(ctx context.Context, run *record.Run, samples []record.Sample, faultOrder []int) (*Report, error) {
-	clients, err := ReadClients(ctx, run, run.Entries())
+	clients, err := ReadClients(ctx, run, network.FaultOrder, run.Entries(), PlayIdeal(ctx, run.Workload))
 	if err != nil {
 		return nil, err
 	}
-	return clients.Report(samples, faultOrder)
+	return clients.Report(samples, network.Origin)
+}
+
+// An Ideal waits for the ideal engine to finish a workload, and returns its figures.
+type Ideal func() ([]ideal.Phase, error)
+
+// PlayIdeal starts the ideal engine in the background. The engine needs nothing of the run, so it
+// may start before the run does. It stops if ctx ends.
+func PlayIdeal(ctx context.Context, w *workload.Workload) Ideal {
+	wait := sync.OnceValues(func() ([]ideal.Phase, error) { return ideal.Run(ctx, w) })
+	go wait()
+	return wait
 }
 
 // Clients is the slow half of a report: all that comes of the clients' log and of the ideal engine.
 type Clients struct {
-	history *history
-	ideals  func() ([]ideal.Phase, error) // waits for them
+	history    *history
+	faultOrder []int
+	ideals     Ideal
 }
 
-// ReadClients reads a run's log from entries, which may still be arriving. The ideal engine
-// plays meanwhile, and afterwards if it needs longer, unless ctx ends.
-func ReadClients(ctx context.Context, run *record.Run, entries iter.Seq2[record.Entry, error]) (c *Clients, err error) {
-	c = &Clients{ideals: sync.OnceValues(func() ([]ideal.Phase, error) { return ideal.Run(ctx, run.Workload) })}
-	go c.ideals()
-	c.history, err = readHistory(ctx, run, entries)
-	return c, err
+// ReadClients reads a run's log from entries, which may still be arriving.
+func ReadClients(
+	ctx context.Context, run *record.Run, faultOrder []int, entries iter.Seq2[record.Entry, error], ideals Ideal,
+) (*Clients, error) {
+	h, err := readHistory(ctx, run, faultOrder, entries)
+	if err != nil {
+		return nil, err
+	}
+	return &Clients{history: h, faultOrder: faultOrder, ideals: ideals}, nil
 }
 
 // Report adds the validators' side to the clients'.
-func (c *Clients) Report(samples []record.Sample, faultOrder []int) (*Report, error) {
+func (c *Clients) Report(samples []record.Sample, origin record.Origin) (*Report, error) {
 	ideals, err := c.ideals()
 	if err != nil {
 		return nil, err
@@ -162,12 +205,14 @@ func (c *Clients) Report(samples []record.Sample, faultOrder []int) (*Report, er
 	clients, w := c.history, c.history.workload
 	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}}
 	r.commitAt, r.workload, r.timeline = clients.commitAt, w, clients.timeline
+	r.Origin = origin
+	r.Workload = string(w.Text)
 	r.timeline.addSamples(samples, clients.zero)
 	r.Sizes = r.timeline.sizes()
 	for i, phase := range w.Phases {
 		if phase.Measure {
 			p := clients.figures(i, ideals[i])
-			p.addValidators(clients, phase, samples, w.Touched(phase, faultOrder))
+			p.addValidators(clients, phase, samples, w.Touched(phase, c.faultOrder))
 			p.judge(&clients.tallies[i], ideals[i])
 			r.Phases = append(r.Phases, p)
 		}
@@ -178,29 +223,34 @@ func (c *Clients) Report(samples []record.Sample, faultOrder []int) (*Report, er
 func (h *history) figures(index int, want ideal.Phase) Phase {
 	phase, t := h.workload.Phases[index], &h.tallies[index]
 	p := Phase{
-		StartS:           phase.Start.Seconds(),
-		DurationS:        phase.Duration.Seconds(),
-		OfferedPerS:      perSecond(t.offered, phase),
-		AcceptedPerS:     perSecond(t.accepted, phase),
-		SettledPerS:      perSecond(t.settled, phase),
-		FillsPerS:        perSecond(t.fills, phase),
-		IdealFillsPerS:   perSecond(want.Fills, phase),
-		IdealResting:     want.Resting,
-		Stages:           t.stages(),
-		Stragglers:       t.stragglers.describe(h),
-		FillMS:           t.fillLatency.summary(),
-		CancelMS:         t.cancelLatency.summary(),
-		BlockMS:          h.intervals(h.commits, phase).summary(),
-		TradingBlockMS:   h.intervals(h.tradingCommits, phase).summary(),
-		SendLateMS:       t.lateness.summary(),
-		Refusals:         t.refusals,
-		LiquidationFills: t.liquidationFills,
-		Misses:           t.misses,
-		Failovers:        t.failovers,
-		Forgeries:        t.forgeries,
+		StartS:            phase.Start.Seconds(),
+		DurationS:         phase.Duration.Seconds(),
+		OfferedPerS:       perSecond(t.offered, phase),
+		AcceptedPerS:      perSecond(t.accepted, phase),
+		SettledPerS:       perSecond(t.settled, phase),
+		FillsPerS:         perSecond(t.fills, phase),
+		IdealFillsPerS:    perSecond(want.Fills, phase),
+		IdealResting:      want.Resting,
+		Stages:            t.stages(),
+		Stragglers:        t.stragglers.describe(h),
+		FillMS:            t.fillLatency.summary(),
+		CancelMS:          t.cancelLatency.summary(),
+		BlockMS:           h.intervals(h.commits, phase).summary(),
+		TradingBlockMS:    h.intervals(h.tradingCommits, phase).summary(),
+		SendLateMS:        t.lateness.summary(),
+		Refusals:          t.refusalsByName(),
+		StaleFills:        t.staleFills,
+		ExcusedStaleFills: t.excusedFills,
+		UsefulCancels:     t.usefulCancels,
+		CancelOnly:        h.cancelOnlyIn(phase),
+		LiquidationFills:  t.liquidationFills,
+		Misses:            t.misses,
+		Failovers:         t.failovers,
+		Forgeries:         t.forgeries,
 	}
-	if t.fills > 0 {
-		p.StaleFillShare = float64(t.staleFills) / float64(t.fills)
+	p.UsefulCancels.MS = t.usefulLatency.summary()
+	if t.staleFills > 0 {
+		p.StaleFillShare = float64(t.staleFills) / float64(t.fills-t.excusedFills)
 	}
 	return p
 }

@@ -42,10 +42,11 @@ const (
 type script struct {
 	*testing.T
 	*record.Writer
-	dir      string
-	requests uint64
-	samples  []record.Sample
-	report   Report // as phases read it
+	dir       string
+	requests  uint64
+	validator unit.Validator // that requests go to
+	samples   []record.Sample
+	report    Report // as phases read it
 }
 
 func at(ms int) unit.Time { return zero + unit.Time(ms)*unit.Millisecond }
@@ -76,17 +77,25 @@ func (s *script) send(ms, account int, action envelope.Action, receipt refusal.C
 	e, err := envelope.Sign("test", keyring.Account(1, account), address(account), unit.ID(at(ms)), action)
 	s.must(err)
 	sent := &record.Sent{Request: s.requests, Account: uint32(account), Source: workload.FromFlow, Scheduled: at(ms), At: at(ms + 5), Address: e.Account, Nonce: e.Nonce, Actions: e.Actions}
+	sent.Validator = s.validator
 	if action.Order.TimeInForce == envelope.IOC {
 		sent.Crossing = []byte{0}
 	}
 	s.Add(sent)
-	s.Add(&record.Receipts{At: at(ms + 30), Items: []record.Receipt{{Request: s.requests, Refusal: receipt}}})
+	s.Add(&record.Receipts{At: at(ms + 30), Validator: s.validator, Items: []record.Receipt{{Request: s.requests, Refusal: receipt}}})
 	s.requests++
 	return block.Party{Account: e.Account, Order: e.Nonce}
 }
 
 func (s *script) quote(ms int) block.Party {
 	return s.send(ms, maker, envelope.Action{Kind: envelope.Place}, refusal.None)
+}
+
+// rest records a quote that a block accepts.
+func (s *script) rest(ms int) block.Party {
+	order := s.quote(ms)
+	s.outcome(ms+300, order, block.Resting, refusal.None)
+	return order
 }
 
 func (s *script) cross(ms int) block.Party {
@@ -145,11 +154,14 @@ func TestFillLatencyAndStaleFills(t *testing.T) {
 	s.fill(21_000, s.quote(17_000), s.cross(18_000)) // belongs to its taker's phase
 	s.outcome(19_000, s.cross(18_100), block.Dropped, refusal.InsufficientMargin)
 	s.outcome(19_001, s.cross(18_200), block.Dropped, refusal.NoLiquidity)
-	s.cross(19_000)
+	s.outcome(19_500, s.cross(19_000), block.Dropped, refusal.NoLiquidity) // from here on, after the jump
+	s.outcome(19_600, s.cross(19_100), block.Dropped, refusal.CancelOnly)
+	s.cross(19_200)
 
 	p := s.phases()[0]
-	s.equal("fill_ms", p.FillMS, Latency{P50: 3000, P99: never, Max: never, Count: 3})
-	s.equal("misses", p.Misses, Misses{Counted: 1, LackedMargin: 1, AfterPriceJump: 1})
+	s.equal("fill_ms", p.FillMS, Latency{P50: never, P99: never, Max: never, Count: 5})
+	s.equal("the slowest that filled", p.Stragglers.SlowestFills[0].MS, Millis(3000))
+	s.equal("misses", p.Misses, Misses{Counted: 3, LackedMargin: 1, AfterPriceJump: 1})
 	s.equal("fills_per_s", p.FillsPerS, 0.3)
 	s.equal("stale_fill_share", p.StaleFillShare, 1.0/3)
 	s.equal("send_late_ms", p.SendLateMS.Max, Millis(5))
@@ -157,7 +169,7 @@ func TestFillLatencyAndStaleFills(t *testing.T) {
 
 func TestCancelLatencyAndAcceptance(t *testing.T) {
 	s := newScript(t)
-	open, closed, lost := s.quote(1000), s.quote(1001), s.quote(1002)
+	open, closed, lost := s.rest(1000), s.rest(1001), s.rest(1002)
 	s.cancel(11_000, open)
 	s.outcome(11_400, open, block.Cancelled, refusal.None)
 	s.outcome(12_900, s.cancel(12_000, closed), block.Refused, refusal.OrderClosed)
@@ -192,7 +204,7 @@ func TestTheWorstUntouchedValidator(t *testing.T) {
 	for v, resting := range []uint64{101, 109, 96, 1} {
 		for second := range 31 {
 			s.samples = append(s.samples, record.Sample{
-				At: at(1000 * second), Validator: v, Up: true, BookHeight: 10, Resting: resting,
+				At: at(1000 * second), Validator: v, Up: true, HasBook: true, BookHeight: 10, Resting: resting,
 				CPU: time.Duration(second*v) * time.Second / 10, RSS: uint64(100-v) << 20, Received: uint64(second * v * 1e6),
 				LedgerRecords: uint64(second + v),
 				Gossip:        record.Gossip{Batches: uint64(second * (10 + v)), Bytes: uint64(second * (120 + v)), DistinctBatches: uint64(second * 10), DistinctBytes: uint64(second * 100)},
@@ -207,6 +219,24 @@ func TestTheWorstUntouchedValidator(t *testing.T) {
 	s.equal("sizes", s.report.Sizes, []Size{{0, 100, 12, 109}, {10, 100, 22, 109}, {20, 100, 32, 109}})
 	s.equal("resting, less the dust", []int{phases[0].Resting, phases[1].Resting}, []int{108, 0})
 	s.equal("sustained", []bool{phases[0].Sustained, phases[1].Sustained}, []bool{true, false})
+}
+
+func TestABookThatTrailsKeepsItsLastCount(t *testing.T) {
+	s := newScript(t)
+	for second := range 31 {
+		for v := range 4 {
+			sample := record.Sample{At: at(1000 * second), Validator: v, Up: true, Height: 100}
+			if v != 1 || second < 8 {
+				sample.HasBook = true
+				sample.BookHeight = 100
+				sample.Resting = uint64(100 - v)
+			}
+			s.samples = append(s.samples, sample)
+		}
+	}
+	p := s.phases()[0]
+	s.equal("resting", p.RestingByValidator, map[int]int{0: 100, 1: 99, 2: 98})
+	s.equal("books behind", p.BooksBehind, []int{1})
 }
 
 func TestSustainedNeedsAllThree(t *testing.T) {
@@ -229,7 +259,7 @@ func TestSustainedNeedsAllThree(t *testing.T) {
 
 func TestStragglersAreTraced(t *testing.T) {
 	s := newScript(t)
-	quote := s.quote(1000)
+	quote := s.rest(1000)
 	s.fill(11_500, quote, s.cross(11_000))
 	slow := s.send(12_000, taker, envelope.Action{Kind: envelope.Place, Order: envelope.Order{TimeInForce: envelope.IOC}}, refusal.Overloaded)
 	s.Add(&record.Failover{At: at(14_010), Account: taker, To: 2, Cause: record.TakerUnanswered})
@@ -240,7 +270,7 @@ func TestStragglersAreTraced(t *testing.T) {
 	}})
 	s.fill(14_600, quote, slow)
 	s.send(15_000, maker, envelope.Action{Kind: envelope.Cancel, Target: quote.Order}, refusal.Overloaded)
-	s.cancel(16_000, s.quote(15_500))
+	s.cancel(16_000, s.rest(15_500))
 
 	got := s.phases()[0].Stragglers
 	s.equal("the slowest", got.SlowestFills[0].String(), "2600 (admission), account 2 at 12.000 s: 5 sent to validator 0; 30 refused by 0 as overloaded; "+

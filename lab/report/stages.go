@@ -33,11 +33,14 @@ func (s Stages) String() string {
 }
 
 // addCrossing takes a crossing IOC's first fill.
-func (t *tally) addCrossing(h *history, a *action, d *record.Delivery) {
+func (t *tally) addCrossing(h *history, a straggler, d *record.Delivery) {
 	held := h.since(d.At)
 	t.fillLatency.add(held - a.scheduled)
 	h.timeline.at(a.scheduled).fillLatency.add(held - a.scheduled)
-	t.stragglers.addFilled(straggler{a, held - a.scheduled, d.Height, d.Validator})
+	a.took = held - a.scheduled
+	a.height = d.Height
+	a.toldBy = d.Validator
+	t.stragglers.addFilled(a)
 	if cut, ok := h.cuts[d.Height]; ok {
 		t.toCut, t.fromCut, t.crossings = t.toCut+cut-a.scheduled, t.fromCut+held-cut, t.crossings+1
 	}

@@ -24,6 +24,8 @@ type Stragglers struct {
 	SlowestFills      []Trace    `json:"slowest_fills"`
 	NeverFilled       Unanswered `json:"never_filled"` // the Counted misses
 	UnansweredCancels Unanswered `json:"unanswered_cancels"`
+	// StaleFills has the cancel behind each stale fill, as it stood when the fill was first held.
+	StaleFills Unanswered `json:"stale_fills"`
 }
 
 // Unanswered sorts messages that never got what they were sent for.
@@ -61,15 +63,26 @@ func (t Trace) String() string {
 
 // A straggler is a message, with its first fill if it had one.
 type straggler struct {
-	*action
-	took   time.Duration
-	height unit.Height
-	toldBy unit.Validator
+	message
+	account *account
+	id      unit.ID
+	took    time.Duration
+	height  unit.Height
+	toldBy  unit.Validator
+}
+
+func (a *account) straggler(i int) straggler {
+	return straggler{message: a.messages[i], account: a, id: a.ids[i]}
+}
+
+// byRequest orders stragglers by time, and finds those of one request equal.
+func byRequest(a, b straggler) int {
+	return cmp.Or(cmp.Compare(a.scheduled, b.scheduled), cmp.Compare(a.account.Number, b.account.Number))
 }
 
 type stragglers struct {
-	slowest         []straggler
-	missed, cancels unanswered
+	slowest                []straggler
+	missed, cancels, stale unanswered
 }
 
 type unanswered struct {
@@ -79,6 +92,9 @@ type unanswered struct {
 
 // keep puts s in its place in a sorted list, unless that is beyond maxTraces or s has an equal there.
 func keep(list []straggler, s straggler, compare func(a, b straggler) int) []straggler {
+	if len(list) == maxTraces && compare(s, list[maxTraces-1]) >= 0 {
+		return list
+	}
 	if i, found := slices.BinarySearchFunc(list, s, compare); i < maxTraces && !found {
 		list = slices.Insert(list, i, s)
 	}
@@ -86,24 +102,23 @@ func keep(list []straggler, s straggler, compare func(a, b straggler) int) []str
 }
 
 func (s *stragglers) addFilled(filled straggler) {
-	s.slowest = keep(s.slowest, filled, func(a, b straggler) int { return cmp.Or(cmp.Compare(b.took, a.took), cmp.Compare(a.number, b.number)) })
+	s.slowest = keep(s.slowest, filled, func(a, b straggler) int {
+		return cmp.Or(cmp.Compare(b.took, a.took), byRequest(a, b))
+	})
 }
 
-func (s *stragglers) addMissed(a *action)     { s.missed.add(a) }
-func (s *stragglers) addUnanswered(a *action) { s.cancels.add(a) }
-
-func (u *unanswered) add(a *action) {
+func (u *unanswered) add(a straggler) {
 	if u.ByCause == nil {
 		u.Unanswered = Unanswered{ByCause: map[string]int{}, ByValidator: map[int]int{}, BySecond: map[int]int{}}
 	}
 	u.ByCause[a.fate()]++
 	u.ByValidator[int(a.validator)]++
 	u.BySecond[int(a.scheduled/time.Second)]++
-	u.first = keep(u.first, straggler{action: a}, func(a, b straggler) int { return cmp.Compare(a.number, b.number) })
+	u.first = keep(u.first, a, byRequest)
 }
 
 // fate says how far a message got.
-func (a *action) fate() string {
+func (a *message) fate() string {
 	switch {
 	case a.settled && a.reason != refusal.None:
 		return "dropped_" + a.reason.String()
@@ -126,8 +141,10 @@ func (s *stragglers) describe(h *history) Stragglers {
 		}
 		return all
 	}
-	s.missed.First, s.cancels.First = traces(s.missed.first), traces(s.cancels.first)
-	return Stragglers{traces(s.slowest), s.missed.Unanswered, s.cancels.Unanswered}
+	for _, u := range []*unanswered{&s.missed, &s.cancels, &s.stale} {
+		u.First = traces(u.first)
+	}
+	return Stragglers{traces(s.slowest), s.missed.Unanswered, s.cancels.Unanswered, s.stale.Unanswered}
 }
 
 func (s straggler) trace(h *history) Trace {
@@ -135,12 +152,14 @@ func (s straggler) trace(h *history) Trace {
 	step := func(at time.Duration, format string, args ...any) {
 		t.Steps = append(t.Steps, Step{millis(at - s.scheduled), fmt.Sprintf(format, args...)})
 	}
-	step(s.scheduled+s.late, "sent to validator %d", s.validator)
+	step(s.sentAt(), "sent to validator %d", s.validator)
 	for _, r := range s.receipts {
-		if r.refusal == refusal.None {
-			step(r.at, "received by %d", r.validator)
-		} else {
-			step(r.at, "refused by %d as %v", r.validator, r.refusal)
+		switch at := s.scheduled + r.after.duration(); {
+		case !r.present:
+		case r.refusal == refusal.None:
+			step(at, "received by %d", r.validator)
+		default:
+			step(at, "refused by %d as %v", r.validator, r.refusal)
 		}
 	}
 	for _, f := range s.account.failovers {
@@ -159,11 +178,12 @@ func (s straggler) trace(h *history) Trace {
 }
 
 func (s straggler) longestStage(h *history) (name string) {
-	sent, cut := s.scheduled+s.late, h.cuts[s.height]
+	sent, cut := s.sentAt(), h.cuts[s.height]
 	admitted := sent
 	for _, r := range s.receipts { // the last that can have led to this block
-		if r.refusal == refusal.None && (r.at <= cut || admitted == sent) {
-			admitted = min(r.at, cut)
+		at := s.scheduled + r.after.duration()
+		if r.present && r.refusal == refusal.None && (at <= cut || admitted == sent) {
+			admitted = min(at, cut)
 		}
 	}
 	var longest time.Duration
@@ -187,6 +207,7 @@ func (s *Stragglers) summarise(line func(label, format string, args ...any)) {
 	}
 	s.NeverFilled.summarise("no fill", line)
 	s.UnansweredCancels.summarise("no cancel", line)
+	s.StaleFills.summarise("stale", line)
 }
 
 func (u *Unanswered) summarise(label string, line func(label, format string, args ...any)) {

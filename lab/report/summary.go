@@ -20,6 +20,7 @@ func (r *Report) Figures() string {
 		r.Phases[i].summarise(&b)
 	}
 	summariseSizes(&b, r.Sizes)
+	fmt.Fprintf(&b, "\nproduced by:\n%v", r.Origin)
 	if len(r.Lies) > 0 {
 		b.WriteString("\nlies:\n")
 	}
@@ -39,14 +40,23 @@ func (p *Phase) summarise(b *strings.Builder) {
 	}
 	fmt.Fprintf(b, "\n%v to %v s: load %s\n", p.StartS, p.StartS+p.DurationS, verdict)
 	line("messages/s", "%.0f offered, %.0f accepted, %.0f settled", p.OfferedPerS, p.AcceptedPerS, p.SettledPerS)
-	line("fills/s", "%.1f (ideal %.1f), %.3f%% stale; %d more fills by liquidation",
-		p.FillsPerS, p.IdealFillsPerS, 100*p.StaleFillShare, p.LiquidationFills)
+	line("fills/s", "%.1f (ideal %.1f), %.3f%% stale (%d, and %d excused); %d more fills by liquidation",
+		p.FillsPerS, p.IdealFillsPerS, 100*p.StaleFillShare, p.StaleFills, p.ExcusedStaleFills, p.LiquidationFills)
 	line("resting", "%d (ideal %d)", p.Resting, p.IdealResting)
+	if len(p.BooksBehind) > 0 {
+		line("behind", "the books of validators %v, which no fault touched", p.BooksBehind)
+	}
 	line("fill ms", "%v; never filled: %d counted, %d for margin, %d after a price jump",
 		p.FillMS, p.Misses.Counted, p.Misses.LackedMargin, p.Misses.AfterPriceJump)
 	line("cancel ms", "%v", p.CancelMS)
+	useful := p.UsefulCancels
+	line("useful", "%d cancels, %v ms; refused and never received: %s; refused but received elsewhere: %d",
+		useful.Sent, useful.MS, counts(useful.RefusedByCode), useful.RefusedButReceived)
 	p.Stragglers.summarise(line)
 	line("block ms", "%v; without empty blocks %v", p.BlockMS, p.TradingBlockMS)
+	if p.CancelOnly != (CancelOnly{}) {
+		line("", "%d cancel-only blocks, for %v s", p.CancelOnly.Blocks, p.CancelOnly.Seconds)
+	}
 	line("stages ms", "%v", p.Stages)
 	line("validator", "%.2f cores, %d MiB, %.2f MB/s received", p.Validator.Cores, p.Validator.RSSMiB, p.Validator.ReceivedMB)
 	line("gossip", "%v", p.Gossip)

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,65 +12,146 @@ import (
 // A tally is what the clients saw in one phase.
 type tally struct {
 	offered, accepted, settled           int
-	fills, staleFills, liquidationFills  int
+	fills, liquidationFills              int
+	staleFills, excusedFills             int
 	fillLatency, cancelLatency, lateness times
+	usefulCancels                        UsefulCancels
+	usefulLatency                        times
 	// The crossing IOCs that filled, and their total times to the cut and from it.
-	crossings           int64
-	toCut, fromCut      time.Duration
-	stragglers          stragglers
-	misses              Misses
-	refusals, failovers map[string]int
-	forgeries           int
+	crossings      int64
+	toCut, fromCut time.Duration
+	stragglers     stragglers
+	misses         Misses
+	refusals       [math.MaxUint8 + 1]int // by code
+	failovers      map[string]int
+	forgeries      int
 }
 
-func newTally() tally { return tally{refusals: map[string]int{}, failovers: map[string]int{}} }
+func newTally() tally {
+	return tally{failovers: map[string]int{}, usefulCancels: UsefulCancels{RefusedByCode: map[string]int{}}}
+}
 
-// noRoom lists the reasons by which the exchange sheds load. A message that ends with
-// one was not accepted, whatever its receipt said.
-var noRoom = []refusal.Code{refusal.TooManyOrders, refusal.RateLimited, refusal.BlockFull, refusal.NonceTooOld}
-
-// countActions tallies the messages that are left when the whole log has been read,
-// since only then is it known what was never answered.
-func (h *history) countActions() {
-	for _, account := range h.accounts {
-		for _, a := range account.actions {
-			h.count(a)
+func (t *tally) refusalsByName() map[string]int {
+	byName := map[string]int{}
+	for code, count := range t.refusals {
+		if count > 0 && refusal.Code(code) != refusal.None {
+			byName[refusal.Code(code).String()] = count
 		}
 	}
+	return byName
 }
 
-func (h *history) count(a *action) {
-	sent := a.request
-	t, then, reason := sent.tally, h.timeline.at(sent.scheduled), a.reason
-	if !a.settled && !sent.received {
-		reason = sent.refusal
+// sweep counts and forgets those of an account's messages that are complete. An order and its
+// cancel go together, since how a cancel counts depends on its order.
+func (h *history) sweep(a *account) {
+	const leastGrowth = 32
+	for i := range a.messages {
+		m := &a.messages[i]
+		if !m.isComplete() {
+			continue
+		}
+		partner := a.partnerOf(m)
+		if partner == nil || partner.isComplete() {
+			h.count(a, i)
+		}
 	}
+	a.dropCounted()
+	a.sweepAt = len(a.messages) + max(leastGrowth, len(a.messages)/2)
+}
+
+// countTheRest counts the messages that are left when the whole log has been read,
+// since only then is it known what was never answered.
+func (h *history) countTheRest() {
+	for i := range h.accounts {
+		a := &h.accounts[i]
+		for j := range a.messages {
+			h.count(a, j)
+		}
+		a.ids = nil
+		a.messages = nil
+	}
+}
+
+// count adds an account's i-th message to the figures of the phase in which it was scheduled.
+func (h *history) count(a *account, i int) {
+	m := &a.messages[i]
+	m.counted = true
+	t := h.tallyAt(m.scheduled)
 	t.offered++
-	then.offered++
-	if (a.settled || sent.received) && !slices.Contains(noRoom, reason) {
+	h.timeline.at(m.scheduled).offered++
+	if m.committed() {
+		t.settled++
+		t.refusals[m.reason]++
+		h.timeline.at(m.learntAt).settled++
+	} else if !m.received {
+		t.refusals[m.refusal]++
+	}
+	if m.accepted() {
 		t.accepted++
 	}
-	if a.settled {
-		t.settled++
-	} else if a.isCancel {
-		t.cancelLatency.addNever()
-		then.cancelLatency.addNever()
-		t.stragglers.addUnanswered(a)
+	if m.isCancel {
+		h.countCancel(t, a, i)
 	}
-	if reason != refusal.None {
-		t.refusals[reason.String()]++
+	if m.isCrossing && !m.filled {
+		h.countMiss(t, a, i)
 	}
+}
+
+func (h *history) countCancel(t *tally, a *account, i int) {
+	cancel := &a.messages[i]
+	// An order is forgotten before its cancel is sent only if it was accepted and has ended.
+	order := a.partnerOf(cancel)
+	if order != nil && !order.accepted() {
+		return
+	}
+	useful := order != nil && !(order.status.Ends() && order.endedAt <= cancel.sentAt())
+	if !useful && !cancel.accepted() {
+		t.accepted++ // its order had already ended, so it needs no outcome
+	}
+	if !useful && !cancel.settled {
+		return
+	}
+
+	latency := int32(infinite)
+	if cancel.settled {
+		latency = int32(delayOf(cancel.learntAt - cancel.scheduled))
+	} else {
+		t.stragglers.cancels.add(a.straggler(i))
+	}
+	t.cancelLatency.count(latency)
+	h.timeline.at(cancel.scheduled).cancelLatency.count(latency)
+	if useful {
+		t.usefulLatency.count(latency)
+		t.usefulCancels.add(cancel)
+	}
+}
+
+func (u *UsefulCancels) add(cancel *message) {
+	u.Sent++
+	if !cancel.refusedByHonest {
+		return
+	}
+	if cancel.received || cancel.settled {
+		u.RefusedButReceived++
+		return
+	}
+	u.Refused++
+	u.RefusedByCode[cancel.refusal.String()]++
+}
+
+func (h *history) countMiss(t *tally, a *account, i int) {
+	m := &a.messages[i]
+	lackedMargin := m.reason == refusal.InsufficientMargin || !m.received && m.refusal == refusal.InsufficientMargin
 	switch {
-	case !a.isCrossing || a.filled:
-	case reason == refusal.InsufficientMargin:
+	case lackedMargin:
 		t.misses.LackedMargin++
-	case h.followsJump(sent.scheduled):
+	case m.reason == refusal.NoLiquidity && m.final == 0 && h.followsJump(m.scheduled):
 		t.misses.AfterPriceJump++
 	default:
 		t.misses.Counted++
 		t.fillLatency.addNever()
-		then.fillLatency.addNever()
-		t.stragglers.addMissed(a)
+		h.timeline.at(m.scheduled).fillLatency.addNever()
+		t.stragglers.missed.add(a.straggler(i))
 	}
 }
 

@@ -20,9 +20,17 @@ type Resources struct {
 // addValidators fills in the figures that come from the validators that no fault touched.
 func (p *Phase) addValidators(h *history, phase workload.Phase, samples []record.Sample, touched []bool) {
 	series := make([][]record.Sample, len(touched))
-	for _, s := range samples {
-		if at := h.since(s.At); phase.Start <= at && at <= phase.End() {
+	lastCurrent := make([]*record.Sample, len(touched)) // it may be from before the phase
+	for i, s := range samples {
+		at := h.since(s.At)
+		if at > phase.End() {
+			continue
+		}
+		if at >= phase.Start {
 			series[s.Validator] = append(series[s.Validator], s)
+		}
+		if hasCurrentBook(s) {
+			lastCurrent[s.Validator] = &samples[i]
 		}
 	}
 	p.Stages.addMilestones(series, touched)
@@ -32,10 +40,13 @@ func (p *Phase) addValidators(h *history, phase workload.Phase, samples []record
 		if touched[v] {
 			continue
 		}
-		p.RestingByValidator[v] = 0 // unless it shows otherwise
+		if last := lastCurrent[v]; last != nil {
+			p.RestingByValidator[v] = max(0, int(last.Resting)-h.dust.at(last.BookHeight))
+		}
+		if len(samples) == 0 || !hasCurrentBook(samples[len(samples)-1]) {
+			p.BooksBehind = append(p.BooksBehind, v)
+		}
 		if len(samples) > 0 {
-			last := samples[len(samples)-1]
-			p.RestingByValidator[v] = int(last.Resting) - h.dust.at(last.BookHeight)
 			p.Validator.takeWorse(samples)
 		}
 	}
@@ -45,6 +56,10 @@ func (p *Phase) addValidators(h *history, phase workload.Phase, samples []record
 			p.Resting = most
 		}
 	}
+}
+
+func hasCurrentBook(s record.Sample) bool {
+	return s.Up && s.HasBook && s.BookHeight+replayingBehind >= s.Height
 }
 
 // takeWorse raises r to one validator's use over its samples.

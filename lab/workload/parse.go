@@ -138,6 +138,9 @@ func readAccounts(t *table, scale float64) Accounts {
 
 func readClients(t *table, validators int) Clients {
 	defer t.done()
+	if t.choice("style", "shared", "shared", "shipped") == "shipped" {
+		t.fail("style", `the lab cannot play "shipped" clients yet, only "shared" ones`)
+	}
 	return Clients{
 		ValidatorZipf: t.number("validator_zipf", 0.7, exponent),
 		Copies:        t.integer("copies", 1, between(1, float64(validators))),
