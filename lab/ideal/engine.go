@@ -4,8 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"github.com/halyard-exchange/halyard/lab/workload"
 )
 
@@ -16,7 +14,7 @@ type engine struct {
 	now      time.Duration
 	prices   []workload.Micros
 	accounts []account
-	queues   [][2]*btree.BTreeG[entry] // by market and side, best first
+	queues   [][2]queue // by market and side
 	resting  map[uint64]*order
 	tally    Phase
 }
@@ -24,23 +22,7 @@ type engine struct {
 type order struct {
 	workload.Message // Size is what is left of it
 	owner            *account
-}
-
-// An entry is an order's place in its queue.
-type entry struct {
-	rank   workload.Ticks // the price, negated for a buy
-	number uint64
-}
-
-func (a entry) before(b entry) bool {
-	return a.rank < b.rank || a.rank == b.rank && a.number < b.number
-}
-
-func (o *order) entry() entry {
-	if o.Side == workload.Buy {
-		return entry{-o.Price, o.Order}
-	}
-	return entry{o.Price, o.Order}
+	removed          bool // from its queue
 }
 
 func (o *order) crosses(maker *order) bool {
@@ -55,10 +37,7 @@ func newEngine(w *workload.Workload) *engine {
 	for _, a := range w.Population {
 		e.accounts = append(e.accounts, newAccount(a))
 	}
-	queue := func() *btree.BTreeG[entry] { return btree.NewBTreeGOptions(entry.before, btree.Options{NoLocks: true}) }
-	for range w.Markets.Count {
-		e.queues = append(e.queues, [2]*btree.BTreeG[entry]{queue(), queue()})
-	}
+	e.queues = make([][2]queue, w.Markets.Count)
 	return e
 }
 
@@ -73,7 +52,7 @@ func (e *engine) handle(r workload.Request) {
 	}
 	for _, m := range r.Messages {
 		if m.Kind != workload.Cancel {
-			e.place(&order{m, owner})
+			e.place(&order{Message: m, owner: owner})
 		} else if o := e.resting[m.Order]; o != nil {
 			e.remove(o)
 		}
@@ -101,18 +80,16 @@ func (e *engine) place(o *order) {
 	}
 	if o.Size > 0 && !o.Kind.Taker() {
 		e.resting[o.Order] = o
-		e.queues[o.Market-1][o.Side].Set(o.entry())
+		e.queues[o.Market-1][o.Side].add(o)
 	}
 }
 
 // match returns the best live order that taker would trade with, if there is one.
 func (e *engine) match(taker *order) *order {
 	for {
-		first, ok := e.queues[taker.Market-1][taker.Side.Opposite()].Min()
-		if !ok {
+		switch maker := e.queues[taker.Market-1][taker.Side.Opposite()].best(); {
+		case maker == nil:
 			return nil
-		}
-		switch maker := e.resting[first.number]; {
 		case maker.Expires < e.now:
 			e.remove(maker)
 		case taker.crosses(maker):
@@ -158,7 +135,7 @@ func (e *engine) canAfford(o *order, price workload.Ticks, size workload.Lots) b
 
 func (e *engine) remove(o *order) {
 	delete(e.resting, o.Order)
-	e.queues[o.Market-1][o.Side].Delete(o.entry())
+	e.queues[o.Market-1][o.Side].remove(o)
 }
 
 func (e *engine) reprice(step workload.IndexStep) {
@@ -177,7 +154,7 @@ func (e *engine) liquidate(a *account) {
 			e.tally.Liquidated++
 		}
 		p := a.largest(e.prices)
-		taker := &order{workload.Message{Market: p.Market, Side: workload.Sell, Size: p.Size}, a}
+		taker := &order{Message: workload.Message{Market: p.Market, Side: workload.Sell, Size: p.Size}, owner: a}
 		if p.Size < 0 {
 			taker.Side, taker.Size, taker.Price = workload.Buy, -p.Size, math.MaxInt64
 		}

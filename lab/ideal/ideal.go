@@ -28,6 +28,9 @@ type Phase struct {
 	Resting int
 }
 
+// lookahead bounds the requests that are generated, on another core, before the engine needs them.
+const lookahead = 1 << 14
+
 // Run plays the whole workload and returns one Phase for each of its phases. It fails
 // only if ctx ends.
 func Run(ctx context.Context, w *workload.Workload) ([]Phase, error) {
@@ -39,7 +42,7 @@ func Run(ctx context.Context, w *workload.Workload) ([]Phase, error) {
 		}
 		p.engine.handle(request)
 	}
-	for request := range stream.Run() {
+	for request := range workload.Ahead(stream.Run(), lookahead) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}

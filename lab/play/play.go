@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -77,9 +78,10 @@ type Player struct {
 	signers    []signer
 	prover     *prover
 
-	ctx     context.Context // ends at Close
-	stop    context.CancelFunc
-	workers sync.WaitGroup
+	ctx      context.Context // ends at Close
+	stop     context.CancelFunc
+	workers  sync.WaitGroup
+	lateness atomic.Int64 // of the last request behind its schedule, in nanoseconds
 
 	// mu guards the rest, and the parts of accounts and lines that say so. Nothing
 	// is signed, verified or waited for under it.

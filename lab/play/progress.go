@@ -27,6 +27,7 @@ func (p *Player) Progress() Progress {
 	defer p.mu.Unlock()
 	progress := p.progress
 	progress.Height, _ = p.prover.head()
+	progress.Lateness = time.Duration(p.lateness.Load())
 	return progress
 }
 

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -23,12 +23,9 @@ const (
 	// patience is how long the preload waits for a network that shows no sign of life.
 	patience = time.Minute
 
-	// lookahead bounds the requests generated before their time. It lets the generator
-	// take its time over a price jump without delaying a send.
-	lookahead = 1 << 18
-	// handover is how many requests the generator passes on at once. One at a time would cost
-	// more than generating them.
-	handover = 256
+	// lookahead bounds the requests generated before their time. It lets the generator take its
+	// time over a price jump, and build up a lead of some seconds for an overload.
+	lookahead = 1 << 20
 	// pace is the shortest pause of the schedule, and between two submissions on a line.
 	// Requests due within it go together.
 	pace = time.Millisecond
@@ -77,7 +74,7 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 		return err
 	}
 	p.locked(func() { p.progress.Running = true })
-	for r := range p.ahead(ctx, p.tasks()) {
+	for r := range workload.Ahead(p.tasks(), lookahead) {
 		scheduled := zero.Add(r.At)
 		if wait := time.Until(scheduled); wait > 0 {
 			p.flush()
@@ -97,40 +94,6 @@ func (p *Player) Run(ctx context.Context, zero time.Time) error {
 	_ = watch.Sleep(ctx, time.Until(zero.Add(p.Workload.Duration())))
 	p.drain(ctx, now())
 	return ctx.Err()
-}
-
-// ahead runs a generator on a goroutine of its own, until it or ctx ends.
-func (p *Player) ahead(ctx context.Context, tasks iter.Seq[task]) iter.Seq[task] {
-	batches := make(chan []task, lookahead/handover)
-	p.workers.Go(func() {
-		defer close(batches)
-		var batch []task
-		send := func() bool {
-			select {
-			case batches <- batch:
-				batch = make([]task, 0, handover)
-				return true
-			case <-ctx.Done():
-				return false
-			}
-		}
-		for t := range tasks {
-			batch = append(batch, t)
-			if len(batch) == handover && !send() {
-				return
-			}
-		}
-		send()
-	})
-	return func(yield func(task) bool) {
-		for batch := range batches {
-			for _, t := range batch {
-				if !yield(t) {
-					return
-				}
-			}
-		}
-	}
 }
 
 func (p *Player) drain(ctx context.Context, end unit.Time) {

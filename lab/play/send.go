@@ -167,7 +167,7 @@ func (p *Player) send(d *draft) {
 	}
 	p.replays.offer(p.random, r.raw)
 	p.progress.Sent += r.messages
-	p.progress.Lateness = r.sent.Sub(r.scheduled)
+	p.lateness.Store(int64(r.sent.Sub(r.scheduled)))
 }
 
 func (a *account) submit(r *request) {

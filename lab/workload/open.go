@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 )
@@ -71,7 +70,7 @@ func (o *openOrders) pull(now, due time.Duration, chosen func(openOrder) bool) {
 				o.due[i][j].at = due
 			}
 		}
-		heap.Init(&o.due[i])
+		o.due[i].restore()
 	}
 	kept := o.expiring[:0]
 	for _, order := range o.expiring {
@@ -85,23 +84,57 @@ func (o *openOrders) pull(now, due time.Duration, chosen func(openOrder) bool) {
 	o.expiring = kept
 }
 
-// dueHeap orders one account's orders by when their cancels fall due. Use push and
-// pop: passing an order through container/heap as an interface would allocate.
+// dueHeap is a binary heap of one account's orders, by when their cancels fall due. It is written
+// out because container/heap is slower, and the generator must give 600,000 messages a second on one core.
 type dueHeap []openOrder
-
-func (h dueHeap) Len() int           { return len(h) }
-func (h dueHeap) Less(i, j int) bool { return h[i].at < h[j].at }
-func (h dueHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *dueHeap) Push(x any)        { h.push(x.(openOrder)) }
-func (h *dueHeap) Pop() any          { *h = (*h)[:len(*h)-1]; return nil }
 
 func (h *dueHeap) push(o openOrder) {
 	*h = append(*h, o)
-	heap.Fix(h, len(*h)-1)
+	orders := *h
+	i := len(orders) - 1
+	for i > 0 {
+		parent := (i - 1) / 2
+		if orders[parent].at <= o.at {
+			break
+		}
+		orders[i] = orders[parent]
+		i = parent
+	}
+	orders[i] = o
 }
 
 func (h *dueHeap) pop() openOrder {
-	first := (*h)[0]
-	heap.Pop(h)
+	orders := *h
+	first := orders[0]
+	last := len(orders) - 1
+	orders[0] = orders[last]
+	*h = orders[:last]
+	if last > 0 {
+		h.sink(0)
+	}
 	return first
+}
+
+// restore makes h a heap again after times in it have changed.
+func (h dueHeap) restore() {
+	for i := len(h)/2 - 1; i >= 0; i-- {
+		h.sink(i)
+	}
+}
+
+// sink moves the order at i down to its place.
+func (h dueHeap) sink(i int) {
+	o := h[i]
+	for 2*i+1 < len(h) {
+		child := 2*i + 1
+		if child+1 < len(h) && h[child+1].at < h[child].at {
+			child++
+		}
+		if h[child].at >= o.at {
+			break
+		}
+		h[i] = h[child]
+		i = child
+	}
+	h[i] = o
 }
