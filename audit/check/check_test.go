@@ -125,7 +125,10 @@ var corruptions = []corruption{
 	{name: "the liar was honest", breaks: Committed, start: nobodyLies},
 	{name: "a block is replaced", breaks: NoFork, block: func(b *block) { b.Hash += "0" }},
 	{name: "fills are reverted", breaks: SameFills, call: answers("ListFills", `"leaves"`, `"lost"`)},
-	{name: "collateral is negative", breaks: Solvent, call: answers("GetAccount", `"balance"`, `"collateral":"-1","balance"`)},
+	{
+		name: "collateral is negative", breaks: Solvent,
+		call: answers("GetAccount", `"balance"`, `"collateral":"-1","balance"`),
+	},
 	{name: "a book drifts", breaks: SameBook, call: answers("GetStatus", `"bookOrders":\s*"`, `"bookOrders":"1`)},
 	{name: "an order was never signed", breaks: Signed, signed: func(e *record.Signed, _ *wire.Action) { e.ID += 500 }},
 	{name: "a stranger signed", breaks: Signed, signed: func(e *record.Signed, _ *wire.Action) { e.Attack = "a stranger signs it" }},

@@ -99,7 +99,8 @@ func (c *checker) compareAccount(call *record.Call, address wire.Address, s serv
 	c.expect(Balances, len(s.Positions) <= 1 && c.lots(p.Size) == a.size && int64(p.Cost) == a.cost && int64(s.Balance+p.Margin) == a.balance &&
 		int64(s.Equity) == a.equity(c.market.Value(c.index[int64(s.Height)])),
 		"validator %d serves %s as %+v, but its history gives a balance of %d, size %d and cost %d", call.Validator, address, s, a.balance, a.size, a.cost)
-	c.expect(Solvent, s.Collateral >= 0, "validator %d serves %s with collateral of %v", call.Validator, address, s.Collateral)
+	c.expect(Solvent, s.Collateral >= 0,
+		"validator %d serves %s with collateral of %v", call.Validator, address, s.Collateral)
 	if a.unsure {
 		a.margin, a.unsure = int64(p.Margin), false
 	} else if a.isolated || p.Isolated {

@@ -166,7 +166,9 @@ func TestWhichQuotesCount(t *testing.T) {
 }
 
 func TestNonsenseIsNoPrice(t *testing.T) {
-	nonsense := []string{`"NaN"`, `"Inf"`, `"1e999"`, `1e30`, `-5`, `0`, `"0.0001"`, `""`, `null`, `true`, `[1]`, `{"BTC":1}`}
+	nonsense := []string{
+		`"NaN"`, `"Inf"`, `"1e999"`, `1e30`, `-5`, `0`, `"0.0001"`, `""`, `null`, `true`, `[1]`, `{"BTC":1}`,
+	}
 	for _, value := range nonsense {
 		if got := reportOf(t, "halyard", tickersAt(time.Now(), "BTC", value)); got[0] != 0 {
 			t.Errorf("BTC at %s gave %v", value, got)

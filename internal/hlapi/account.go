@@ -110,7 +110,8 @@ func (s *Server) describePosition(v *ledger.PositionView) position {
 		MarginUsed: dollars(v.InitialMargin),
 		CumFunding: cumFunding{dollars(v.FundingAllTime), dollars(v.FundingSinceOpen), dollars(v.FundingOwed)},
 	}
-	p.ReturnOnEquity = ratio(wide.Floor(wide.Of(v.Unrealised), wide.Of(p.Leverage.Value*unit.Million), wide.Of(max(1, abs(v.Cost)))).Micros())
+	cost := wide.Of(max(1, abs(v.Cost)))
+	p.ReturnOnEquity = ratio(wide.Floor(wide.Of(v.Unrealised), wide.Of(p.Leverage.Value*unit.Million), cost).Micros())
 	if v.Isolated {
 		p.MarginUsed = dollars(v.Margin + v.Unrealised - v.FundingOwed)
 	}

@@ -238,13 +238,17 @@ func (s *Server) fundingHistory(ctx context.Context, r request) (any, error) {
 	list, err := s.History.FundingRates(ctx, r.market, r.page(maxListed, true))
 	rates, err := whole(s, r, list, err)
 	return each(rates, func(f *history.FundingRate) object {
-		return object{"coin": s.coin(f.Market), "fundingRate": ratio(f.Rate), "premium": ratio(f.Premium), "time": millis(f.Time)}
+		return object{
+			"coin": s.coin(f.Market), "fundingRate": ratio(f.Rate),
+			"premium": ratio(f.Premium), "time": millis(f.Time),
+		}
 	}), err
 }
 
 func (s *Server) describeFunding(f *history.FundingPayment) object {
 	return object{
-		"type": "funding", "coin": s.coin(f.Market), "usdc": dollars(f.Amount), "szi": sz(&s.genesis.Markets[f.Market], f.Position),
+		"type": "funding", "coin": s.coin(f.Market), "usdc": dollars(f.Amount),
+		"szi":         sz(&s.genesis.Markets[f.Market], f.Position),
 		"fundingRate": ratio(f.Rate), "nSamples": nil, "time": millis(f.Time),
 	}
 }
@@ -263,9 +267,13 @@ func (s *Server) ledgerUpdates(ctx context.Context, r request) (any, error) {
 		case envelope.Deposit:
 			return ledgerEntry(t.Place, object{"type": "deposit", "usdc": dollars(t.Amount)})
 		case envelope.Withdraw:
-			return ledgerEntry(t.Place, object{"type": "withdraw", "usdc": dollars(t.Amount), "fee": "0.0", "nonce": t.Number, "destination": t.Destination})
+			return ledgerEntry(t.Place, object{
+				"type": "withdraw", "usdc": dollars(t.Amount), "fee": "0.0", "nonce": t.Number, "destination": t.Destination,
+			})
 		}
-		return ledgerEntry(t.Place, object{"type": "internalTransfer", "usdc": dollars(t.Amount), "fee": "0.0", "user": t.From, "destination": t.To})
+		return ledgerEntry(t.Place, object{
+			"type": "internalTransfer", "usdc": dollars(t.Amount), "fee": "0.0", "user": t.From, "destination": t.To,
+		})
 	}), err
 }
 

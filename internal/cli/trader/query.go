@@ -87,7 +87,8 @@ func accountCommand() *cobra.Command {
 			return err
 		}
 		money := newTable("EQUITY", "BALANCE", "MARGIN USED", "MAINTENANCE", "FREE", "WITHDRAWABLE")
-		money.add(cents(a.Equity), cents(a.Balance), cents(a.InitialMargin), cents(a.MaintenanceMargin), cents(a.Free), cents(a.Withdrawable))
+		money.add(cents(a.Equity), cents(a.Balance),
+			cents(a.InitialMargin), cents(a.MaintenanceMargin), cents(a.Free), cents(a.Withdrawable))
 		keys := newTable("\nAPI KEY", "UNTIL")
 		for _, key := range a.Keys {
 			keys.add(key.Address, clock(unit.Time(key.Until)))
