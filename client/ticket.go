@@ -201,7 +201,8 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 	case t.Action.Kind == envelope.Cancel:
 		return // it still cancels, and the order's outcome will say so
 	case t.Action.Kind.IsCancel():
-		k.finish(t, Result{}, fmt.Errorf("%w: another action took the ID of cancel %d; send another", ErrNoOutcome, t.ID))
+		err := fmt.Errorf("%w: another action took the ID of cancel %d; send another", ErrNoOutcome, t.ID)
+		k.finish(t, Result{}, err)
 		return
 	default:
 		lost := t.failure()

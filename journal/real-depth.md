@@ -45,4 +45,6 @@ A bound on the orders tried would let 1,024 orders of $1 hide the real ones, so 
 
 That is about 15% slower, and includes exits and the new rules of risk. In a profile the work described here is about 10% of matching: 2.4% for the tests at the end of a block, 1.4% for the premium, 1.7% for
 expiring in the last block, and the rest for the cache misses of the sums and of each account's position. Reading ahead for those moved the cost and saved little. The memory is for each account and not each order: about 33 MB for 20,000.
-The book of three million orders was not measured.
+
+With three million orders only the crash was measured (`-bench 'Crash/fall=5%/rate=120000' -cpu 3 -benchtime 1x`), twice on the same busy machine. Its worst block took 348 and 367 ms to match before, and
+466 and 825 ms after, again with the new rules of risk. Accounts that are being liquidated can no longer back their quotes, and dropping those is part of the difference.

@@ -45,7 +45,8 @@ func (m *model) impacts() (impacts []block.Impact) {
 // beside lists the orders among others that must be able to fill together with o, and o.
 func beside(o *modelOrder, others []*modelOrder) []*modelOrder {
 	return append(slices.DeleteFunc(slices.Clone(others), func(p *modelOrder) bool {
-		return p == o || p.x.Account != o.x.Account || p.Market != o.Market || p.Side != o.Side || p.armed || p.ReduceOnly
+		sameSide := p.x.Account == o.x.Account && p.Market == o.Market && p.Side == o.Side
+		return p == o || !sameSide || p.armed || p.ReduceOnly
 	}), o)
 }
 
@@ -78,7 +79,8 @@ func (m *model) mayRest(o *modelOrder) bool {
 	for _, p := range orders {
 		lots += p.Size - p.filled
 	}
-	return m.draft.Trader(o.x.Account).CouldFill(o.Market, o.Side, lots, m.draft.MakerCost(o.Market, o.Side, o.Price, o.Size-o.filled))
+	cost := m.draft.MakerCost(o.Market, o.Side, o.Price, o.Size-o.filled)
+	return m.draft.Trader(o.x.Account).CouldFill(o.Market, o.Side, lots, cost)
 }
 
 func (m *model) dropUnfillable() {

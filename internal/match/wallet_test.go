@@ -48,7 +48,9 @@ func approve(name string) envelope.Action {
 }
 
 func pay(name string) envelope.Action {
-	return envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: wallet(name), Amount: 100 * unit.USD}}
+	return envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{
+		Address: wallet(name), Amount: 100 * unit.USD,
+	}}
 }
 
 func TestANoopVoidsWhatItsSignerSignedWithItsNonce(t *testing.T) {
@@ -134,7 +136,9 @@ func TestStopsThatTradeCannotStarveARicherAccountsStop(t *testing.T) {
 		setup = append(setup, testkit.Request(g, testkit.Wallet("mal"), wallet("mal"), nonce, nil, batch...))
 	}
 	for i := range mules {
-		stop := envelope.Order{Side: unit.Sell, Price: 100_000, Size: 10, Expiry: 1000, Trigger: envelope.Stop, TriggerPrice: 99_999}
+		stop := envelope.Order{
+			Side: unit.Sell, Price: 100_000, Size: 10, Expiry: 1000, Trigger: envelope.Stop, TriggerPrice: 99_999,
+		}
 		setup = append(setup, v.sign(fmt.Sprint("mule ", i), testkit.Place(stop)))
 	}
 	v.commit(setup...)
@@ -142,14 +146,19 @@ func TestStopsThatTradeCannotStarveARicherAccountsStop(t *testing.T) {
 	// The victim's stop comes last in line: it is in a later market, and behind these.
 	var ahead []*envelope.Envelope
 	for i := range mules {
-		stop := envelope.Order{Market: 1, Side: unit.Sell, Price: 200_000, Size: 1, Expiry: 1000, Trigger: envelope.Stop, TriggerPrice: 200_000}
+		stop := envelope.Order{
+			Market: 1, Side: unit.Sell, Price: 200_000, Size: 1, Expiry: 1000,
+			Trigger: envelope.Stop, TriggerPrice: 200_000,
+		}
 		ahead = append(ahead, v.sign(fmt.Sprint("mule ", i), testkit.Place(stop)))
 	}
 	stop := v.request("victim", testkit.Place(envelope.Order{
 		Market: 1, Side: unit.Sell, TimeInForce: envelope.IOC, ReduceOnly: true, Price: 90_000, Size: 100_000,
 		Trigger: envelope.Stop, TriggerPrice: 100_000,
 	}))
-	bid := v.sign("maker", testkit.Place(envelope.Order{Market: 1, Side: unit.Buy, Price: 99_900, Size: 100_000, Expiry: 1000}))
+	bid := v.sign("maker", testkit.Place(envelope.Order{
+		Market: 1, Side: unit.Buy, Price: 99_900, Size: 100_000, Expiry: 1000,
+	}))
 	v.index = 99_990
 	r := v.commit(append(ahead, bid, stop)...)
 	if got := v.outcome(r, stop); got != "filled" {

@@ -34,7 +34,8 @@ func (r *referee) checkDepth() {
 	}
 	r.report.Seen["probe of the depth"]++
 	if p.filled+r.excusedLots(order, p.trial) < order.Size {
-		r.breach(DepthIsReal, "market %d showed %d lots to %v, of which %d could fill", market, order.Size, side, p.filled)
+		r.breach(DepthIsReal, "market %d showed %d lots to %v, of which %d could fill",
+			market, order.Size, side, p.filled)
 	}
 }
 
