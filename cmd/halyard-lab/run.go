@@ -75,7 +75,7 @@ func (r *run) addFlags(cmd *cobra.Command) {
 	flags.Float64Var(&r.overrides.Scale, "scale", 0, "factor on the file's accounts, rates and resting orders (default: the file's)")
 	flags.Int64Var(&r.seed, "seed", 0, "seed of every draw (default: the file's)")
 	flags.IntVar(&r.overrides.VarietyTeams, "variety", 0,
-		"mix in so many teams of accounts that use triggers, exits, isolated margin, keys and the rest (default: the file's)")
+		"mix in so many teams of accounts that use every other order type (default: the file's)")
 	flags.StringVar(&r.node, "halyard", "", "the validator's binary (default: halyard, beside this program)")
 	flags.DurationVar(&r.patience, "patience", 3*time.Minute, "how long validators may take to start, and to catch up at the end")
 	flags.StringArrayVar(&r.settings, "set", nil, "a line for every validator's config.toml, such as 'gossip.seal_interval=\"10ms\"'; may be repeated")

@@ -158,7 +158,8 @@ func (l *accounts) act(b *contents) {
 	}
 	for i, owed := range receipts {
 		paid := i < len(b.withdrawals) && b.withdrawals[i].Amount == owed.Amount
-		l.expect(PaidInFull, paid, b.height, "%v withdrew %v, and the receipts are %+v", owed.Account, owed.Amount, b.withdrawals)
+		l.expect(PaidInFull, paid, b.height,
+			"%v withdrew %v, and the receipts are %+v", owed.Account, owed.Amount, b.withdrawals)
 		l.Effects[WithdrawalPaid]++
 	}
 	if !slices.Equal(receipts, b.withdrawals) {
@@ -181,7 +182,8 @@ func (l *accounts) perform(h unit.Height, x *envelope.Excerpt) []block.Withdrawa
 	case envelope.Withdraw:
 		return []block.Withdrawal{l.withdraw(h, x)}
 	case envelope.Transfer:
-		l.expect(Margin, l.mayPay(a, action.Amount), h, "%v transferred %v with %+v", a.address, action.Amount, l.standing(a))
+		l.expect(Margin, l.mayPay(a, action.Amount), h,
+			"%v transferred %v with %+v", a.address, action.Amount, l.standing(a))
 		a.balance -= action.Amount
 		l.pay(l.account(action.Address), action.Amount)
 	case envelope.GrantKey, envelope.RevokeKey:
@@ -197,7 +199,8 @@ func (l *accounts) perform(h unit.Height, x *envelope.Excerpt) []block.Withdrawa
 
 func (l *accounts) withdraw(h unit.Height, x *envelope.Excerpt) block.Withdrawal {
 	a, amount := l.account(x.Account), x.Action.Account.Amount
-	l.expect(Margin, l.mayPay(a, amount), h, "%v withdrew %v with %+v, or at stale prices", a.address, amount, l.standing(a))
+	l.expect(Margin, l.mayPay(a, amount), h,
+		"%v withdrew %v with %+v, or at stale prices", a.address, amount, l.standing(a))
 	l.expect(Margin, l.time >= l.pausedUntil && l.outflow+amount <= l.hourlyLimit(), h,
 		"%v withdrew %v at %d, with withdrawals paused until %d and %v gone lately", a.address, amount, l.time, l.pausedUntil, l.outflow)
 	a.balance -= amount

@@ -53,7 +53,8 @@ func (l *accounts) spendAllowance(h unit.Height, a *account, x *envelope.Excerpt
 	}
 	hasOwn := l.hasOwnAllowance(a)
 	if l.fails(Allowance, hasOwn || l.shared.hasOne(sharedAllowance, l.time)) {
-		l.broke(Allowance, h, "action %d of %v took effect, though its allowance and the shared one were spent", x.ID(), a.address)
+		l.broke(Allowance, h,
+			"action %d of %v took effect, though its allowance and the shared one were spent", x.ID(), a.address)
 	} else if hasOwn {
 		a.allowance.spend(ownAllowance, l.time)
 	} else {
@@ -100,7 +101,8 @@ func (l *accounts) checkRationing(b *contents) {
 			// A payment later in the block may have lifted it out of poverty, but that empties its allowance.
 			hadOne := l.hasOwnAllowance(a) || l.shared.hasOne(sharedAllowance, l.time)
 			if l.fails(Allowance, !hadOne) {
-				l.broke(Allowance, b.height, "action %d of %v was refused, though there was an allowance for it", outcome.ID, a.address)
+				l.broke(Allowance, b.height,
+					"action %d of %v was refused, though there was an allowance for it", outcome.ID, a.address)
 			}
 		}
 	}

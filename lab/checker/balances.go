@@ -50,7 +50,8 @@ func (l *accounts) compareAccount(h unit.Height, served *halyardv1.GetAccountRes
 	l.checkAnswer(h, a, served)
 	equity := l.totalEquity(a)
 	if l.guests[address] { // the model does not divide an account into pools
-		l.expect(Conserved, is(served.Equity, equity), h, "%v is served with equity %s, but its history gives %v", address, served.Equity, equity)
+		l.expect(Conserved, is(served.Equity, equity), h,
+			"%v is served with equity %s, but its history gives %v", address, served.Equity, equity)
 		return
 	}
 	l.expect(Conserved, is(served.Equity, equity) && is(served.Balance, a.balance), h,

@@ -83,7 +83,8 @@ func (c *checker) wasSent(x *carried) bool {
 	t := c.trader(x.Account)
 	if x.Action.Kind == envelope.Place {
 		o := t.order(x.ID())
-		return o != nil && o.signed() == x.Action.Order && o.expiresAfter == x.expiresAfter && o.signer(x.Account) == x.Signer
+		return o != nil && o.signed() == x.Action.Order && o.expiresAfter == x.expiresAfter &&
+			o.signer(x.Account) == x.Signer
 	}
 	sent := t.transfers[x.ID()]
 	return sent != nil && sent.signer == x.Signer && bytes.Equal(sent.action, x.Action.Append(nil))

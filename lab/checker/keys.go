@@ -27,7 +27,8 @@ func (l *accounts) checkSigner(h unit.Height, a *account, x *envelope.Excerpt) {
 		return
 	}
 	isTrading := x.Action.Kind == envelope.SetLeverage || x.Action.Kind == envelope.MoveMargin
-	l.expect(Keys, isTrading && l.mayTrade(a, x.Signer), h, "action %d of %v, of kind %d, was signed by %v, which may not take it",
+	l.expect(Keys, isTrading && l.mayTrade(a, x.Signer), h,
+		"action %d of %v, of kind %d, was signed by %v, which may not take it",
 		x.ID(), a.address, x.Action.Kind, x.Signer)
 }
 
@@ -37,7 +38,8 @@ func (l *accounts) checkKeyOfFill(h unit.Height, sequence int, a *account, o *or
 	if signer == (unit.Address{}) {
 		return
 	}
-	l.expect(Keys, l.mayTrade(a, signer), h, "fill %d is of %v, whose key %v was revoked, has expired or was never granted",
+	l.expect(Keys, l.mayTrade(a, signer), h,
+		"fill %d is of %v, whose key %v was revoked, has expired or was never granted",
 		sequence, o, signer)
 	if o.terms.byWallet {
 		l.Effects[WalletFilled]++

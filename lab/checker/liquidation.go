@@ -179,7 +179,8 @@ func (c *closing) checkDealtWith(a *account, resting *book, room int) {
 	}
 	s := c.standing(a)
 	if c.pastGrace(a, s) && room > block.MaxMatches/2 {
-		c.broke(AllDue, c.height, "%v was not deleveraged: %+v, overdue by %d blocks", a.address, s, c.overdue[a.address])
+		c.broke(AllDue, c.height,
+			"%v was not deleveraged: %+v, overdue by %d blocks", a.address, s, c.overdue[a.address])
 	} else if o := c.buyer(a, s, resting); o != nil {
 		c.broke(AllDue, c.height, "%v is left due, with %+v, though %v would take its position", a.address, s, o)
 	}

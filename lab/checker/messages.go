@@ -26,7 +26,8 @@ func (r *requestReader) readTradingAction(readFields func() []byte) []byte {
 	if expiresAfter != 0 {
 		signed = binary.BigEndian.AppendUint64(append(signed, 0), expiresAfter)
 	}
-	return typedDigest("Exchange", 1337, hashStruct("Agent(string source,bytes32 connectionId)", r.domain, keccak(signed)))
+	return typedDigest("Exchange", 1337,
+		hashStruct("Agent(string source,bytes32 connectionId)", r.domain, keccak(signed)))
 }
 
 var groupings = []string{"na", "normalTpsl", "positionTpsl"}
@@ -109,11 +110,13 @@ func (r *requestReader) readOrder(asset uint32) (o envelope.Order, packed []byte
 			"isMarket", kind.TimeInForce == envelope.IOC, "triggerPx", millionths(triggerPrice), "tpsl", kind.name)
 	}
 	tick, lot := uint64(r.Markets[asset].Tick), uint64(r.Markets[asset].Lot)
-	r.require(price%tick == 0 && triggerPrice%tick == 0 && size%lot == 0, "a price or size is not a whole number of steps")
+	r.require(price%tick == 0 && triggerPrice%tick == 0 && size%lot == 0,
+		"a price or size is not a whole number of steps")
 
 	o = envelope.Order{
-		Market: unit.Market(asset), Side: unit.Sell, TimeInForce: kind.TimeInForce, ReduceOnly: flags[0]&reduceOnlyBit != 0,
-		Price: unit.Ticks(price / tick), Size: unit.Lots(size / lot),
+		Market: unit.Market(asset), Side: unit.Sell, TimeInForce: kind.TimeInForce,
+		ReduceOnly: flags[0]&reduceOnlyBit != 0,
+		Price:      unit.Ticks(price / tick), Size: unit.Lots(size / lot),
 		Trigger: kind.Trigger, TriggerPrice: unit.Ticks(triggerPrice / tick),
 	}
 	o.Expiry = deadline(&r.Rules, r.first, r.expiresAfter, &o)
@@ -126,7 +129,8 @@ func (r *requestReader) readOrder(asset uint32) (o envelope.Order, packed []byte
 	if !slices.Contains(r.assets, asset) {
 		r.assets = append(r.assets, asset)
 	}
-	return o, pack(mapOf(6), "a", int64(asset), "b", buys, "p", millionths(price), "s", millionths(size), "r", o.ReduceOnly, "t", how)
+	packed = pack(mapOf(6), "a", int64(asset), "b", buys, "p", millionths(price), "s", millionths(size))
+	return o, pack(packed, "r", o.ReduceOnly, "t", how)
 }
 
 func (r *requestReader) means(kind envelope.Kind, a envelope.AccountAction) {
@@ -137,8 +141,10 @@ func (r *requestReader) readLeverage() []byte {
 	asset := r.readAsset()
 	isCross := r.Bool()
 	leverage := wire.Uint[uint16](r.Reader)
-	r.means(envelope.SetLeverage, envelope.AccountAction{Market: unit.Market(asset), Leverage: leverage, Isolated: !isCross})
-	return pack(mapOf(4), "type", "updateLeverage", "asset", int64(asset), "isCross", isCross, "leverage", int64(leverage))
+	r.means(envelope.SetLeverage,
+		envelope.AccountAction{Market: unit.Market(asset), Leverage: leverage, Isolated: !isCross})
+	return pack(mapOf(4), "type", "updateLeverage",
+		"asset", int64(asset), "isCross", isCross, "leverage", int64(leverage))
 }
 
 func (r *requestReader) readMargin() []byte {
@@ -156,18 +162,21 @@ func (r *requestReader) readChainID() uint64 {
 }
 
 func (r *requestReader) readWithdrawal() []byte {
-	const signature = "HyperliquidTransaction:Withdraw(string hyperliquidChain,string destination,string amount,uint64 time)"
+	const signature = "HyperliquidTransaction:Withdraw" +
+		"(string hyperliquidChain,string destination,string amount,uint64 time)"
 	chainID := r.readChainID()
 	destination := r.text()
 	text := r.text()
 	amount, err := unit.ParseMicros(text)
 	r.require(err == nil, "its amount is no number")
 	r.means(envelope.Withdraw, envelope.AccountAction{Amount: amount, Destination: destination})
-	return typedDigest("HyperliquidSignTransaction", chainID, hashStruct(signature, r.domain, destination, text, r.nonce))
+	return typedDigest("HyperliquidSignTransaction", chainID,
+		hashStruct(signature, r.domain, destination, text, r.nonce))
 }
 
 func (r *requestReader) readApproval() []byte {
-	const signature = "HyperliquidTransaction:ApproveAgent(string hyperliquidChain,address agentAddress,string agentName,uint64 nonce)"
+	const signature = "HyperliquidTransaction:ApproveAgent" +
+		"(string hyperliquidChain,address agentAddress,string agentName,uint64 nonce)"
 	chainID := r.readChainID()
 	var wallet unit.Address
 	r.Fill(wallet[:])
@@ -180,6 +189,7 @@ func (r *requestReader) readApproval() []byte {
 		r.require(err == nil, "its expiry is no number")
 		lastMillisecond = min(lastMillisecond, until)
 	}
-	r.means(envelope.GrantKey, envelope.AccountAction{Address: wallet, Name: name, Until: unit.Time(lastMillisecond) * unit.Millisecond})
+	r.means(envelope.GrantKey,
+		envelope.AccountAction{Address: wallet, Name: name, Until: unit.Time(lastMillisecond) * unit.Millisecond})
 	return typedDigest("HyperliquidSignTransaction", chainID, hashStruct(signature, r.domain, wallet, text, r.nonce))
 }

@@ -141,7 +141,10 @@ func (s *reading) readStatement(t *trader, statement *block.Statement) {
 	// beside it, even those of which it says nothing.
 	for _, outcome := range statement.Outcomes {
 		o := t.order(outcome.ID)
-		if o == nil || outcome.Status == block.Cancelled || o.rested != 0 && o.rested != s.block.height || o.hasTrigger() {
+		if o == nil || outcome.Status == block.Cancelled {
+			continue
+		}
+		if mayBeOld := o.hasTrigger() || o.rested != 0 && o.rested != s.block.height; mayBeOld {
 			continue
 		}
 		beside := t.cancelsAmong(o.id-unit.ID(o.index), o.count)
@@ -206,7 +209,8 @@ func (s *orders) objection(o *order, outcome block.Outcome) string {
 		return "it is immediate, or rests already"
 	case status == block.Armed && (!o.hasTrigger() || o.rested != 0):
 		return "it has no trigger, or rests already"
-	case status == block.Waiting && (!o.isExit() || o.wasOpen() || o.terms.link != envelope.EntryExit && o.terms.replaces == 0):
+	case status == block.Waiting &&
+		(!o.isExit() || o.wasOpen() || o.terms.link != envelope.EntryExit && o.terms.replaces == 0):
 		return "it is not the new exit of an entry"
 	case status.IsOpen() && (o.id <= s.floor || o.cancelled != 0):
 		return "it is from before a reset, or after its cancel"

@@ -113,7 +113,8 @@ func (l *accounts) moveMargin(h unit.Height, a *account, action *envelope.Accoun
 	if action.Amount < 0 {
 		source = pool
 	}
-	l.expect(Margin, l.mayPay(source, abs(action.Amount)), h, "%v moved %v of margin in market %d from a pool that stood as %+v",
+	l.expect(Margin, l.mayPay(source, abs(action.Amount)), h,
+		"%v moved %v of margin in market %d from a pool that stood as %+v",
 		a.address, action.Amount, m, l.standing(source))
 	a.balance -= action.Amount
 	pool.balance += action.Amount
@@ -127,14 +128,16 @@ func (l *accounts) fundNewLots(h unit.Height, pool *account, before standing, he
 	lacking := after.initial - after.equity
 	if turnsRound := held != 0 && (held > 0) != (change > 0); turnsRound {
 		costOfClosing := -scaled(after.equity-before.equity, abs(held), abs(change))
-		l.expect(Isolated, costOfClosing <= before.equity, h, "%v turned an isolated position round at a cost of %v, with %v in it",
+		l.expect(Isolated, costOfClosing <= before.equity, h,
+			"%v turned an isolated position round at a cost of %v, with %v in it",
 			pool.address, costOfClosing, before.equity)
 	} else {
 		lacking -= max(0, before.initial-before.equity)
 		l.expect(Isolated, !before.due(), h, "%v added to an isolated position that was due: %+v", pool.address, before)
 	}
 	draw := max(0, lacking)
-	l.expect(Margin, draw <= l.standing(pool.cross).withdrawable(), h, "%v drew %v for an isolated position from a cross pool of %+v",
+	l.expect(Margin, draw <= l.standing(pool.cross).withdrawable(), h,
+		"%v drew %v for an isolated position from a cross pool of %+v",
 		pool.address, draw, l.standing(pool.cross))
 	pool.cross.balance -= draw
 	pool.balance += draw

@@ -58,7 +58,7 @@ func (c *checker) checkPaceAfterLies(cuts []sighting) {
 		if min(usual.length(), after.length()) < minPaceWindow || slices.Contains(judged, after) {
 			continue
 		}
-		if c.busiestRate(after) > c.busiestRate(usual) {
+		if c.busiestRate(after) > c.busiestRate(usual) || c.isFlooded(after) {
 			continue // blocks may rightly be slower under a heavier load
 		}
 		judged = append(judged, after)
@@ -144,6 +144,14 @@ func (c *checker) busiestRate(p period) (rate float64) {
 	return rate
 }
 
+// isFlooded reports whether one of the workload's floods overlaps p.
+func (c *checker) isFlooded(p period) bool {
+	return slices.ContainsFunc(c.Workload.Events, func(event workload.Event) bool {
+		flood, ok := event.(workload.Flood)
+		return ok && flood.At < (p.to-c.Zero).Duration() && (p.from-c.Zero).Duration() < flood.At+flood.Duration
+	})
+}
+
 // heightAt is the last height that had been sighted at a time.
 func heightAt(sightings []sighting, at unit.Time) (height unit.Height) {
 	for _, s := range sightings {
@@ -177,7 +185,7 @@ func (c *checker) checkRestarts() {
 			r.Validator, r.After.Round(precision), slowestBefore.Round(precision))
 	}
 	if slowestAfter > 0 {
-		c.measured("after the lies the slowest honest validator restarted in %v; before them, the slowest start took %v",
+		c.measured("after the lies the slowest honest validator restarted in %v; the slowest first start took %v",
 			slowestAfter.Round(precision), slowestBefore.Round(precision))
 	}
 }

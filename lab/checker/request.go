@@ -77,9 +77,15 @@ type request struct {
 
 // carries reports whether x is truly one of q's actions.
 func (q *request) carries(x *envelope.Excerpt) bool {
-	return int(x.Index) < len(q.actions) && x.Account == q.account && x.Signer == q.signer && x.ID() == q.first+unit.ID(x.Index) &&
-		(x.Action.Kind != envelope.GrantKey || q.actions[0].Account != nil && x.Action.Account.Name == q.actions[0].Account.Name) &&
-		slices.Equal(x.Action.Append(nil), q.actions[x.Index].Append(nil))
+	if int(x.Index) >= len(q.actions) || x.Account != q.account || x.Signer != q.signer {
+		return false
+	}
+	signed := &q.actions[x.Index]
+	if x.ID() != q.first+unit.ID(x.Index) || !slices.Equal(x.Action.Append(nil), signed.Append(nil)) {
+		return false
+	}
+	// The encoding of an action leaves out the name of an API wallet.
+	return signed.Kind != envelope.GrantKey || x.Action.Account.Name == signed.Account.Name
 }
 
 // A requestReader decodes one envelope.

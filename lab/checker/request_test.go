@@ -38,7 +38,8 @@ func TestTheDocumentedRequestIsGoodAndNoBitOfItCanChange(t *testing.T) {
 		changed[bit/8] ^= 1 << (bit % 8)
 		// No wallet signs the account. A request that names another needs that account's approval,
 		// as the promise keys checks.
-		if other, err := verifyRequest(g, changed); err == nil && (other.account == q.account || other.signer != q.signer) {
+		if other, err := verifyRequest(g, changed); err == nil &&
+			(other.account == q.account || other.signer != q.signer) {
 			t.Errorf("it passes with bit %d changed", bit)
 		}
 	}

@@ -12,7 +12,8 @@ import (
 // that a trader can see there. The model has just reached the answer's height.
 func (l *accounts) checkAnswer(h unit.Height, a *account, served *halyardv1.GetAccountResponse) {
 	collateral, err := unit.ParseMicros(served.Collateral)
-	l.expect(Collateral, err == nil && collateral >= 0, h, "%v is served with collateral of %s", a.address, served.Collateral)
+	l.expect(Collateral, err == nil && collateral >= 0, h,
+		"%v is served with collateral of %s", a.address, served.Collateral)
 	if a.balance < 0 {
 		l.Effects[CashNegative]++
 	}
@@ -24,7 +25,8 @@ func (l *accounts) checkAnswer(h unit.Height, a *account, served *halyardv1.GetA
 	if !l.hasPosition(a) {
 		equity, err := unit.ParseMicros(served.Equity)
 		l.expect(NoIdleLoss, err == nil && equity >= a.balance, h,
-			"%v has no position and is served with equity of %s, but its own actions leave it %v", a.address, served.Equity, a.balance)
+			"%v has no position and is served with equity of %s, but its own actions leave it %v", a.address,
+			served.Equity, a.balance)
 	}
 	if len(a.isolated) > 0 {
 		l.checkPools(h, a, served)
@@ -45,12 +47,13 @@ func (l *accounts) hasPosition(a *account) bool {
 func (l *accounts) checkPools(h unit.Height, a *account, served *halyardv1.GetAccountResponse) {
 	cross := l.standing(a).equity
 	l.expect(Isolated, is(served.CrossEquity, cross), h,
-		"%v is served with cross equity of %s, but it would have %v if no isolated position had lost more than its margin",
+		"%v is served with cross equity of %s, but it has %v unless it bore an isolated loss",
 		a.address, served.CrossEquity, cross)
 	for _, p := range served.Positions {
 		m := slices.IndexFunc(l.markets, func(m market) bool { return m.Name == p.Market })
 		if pool := a.isolated[unit.Market(m)]; pool != nil && p.Isolated {
-			l.expect(Isolated, is(p.Margin, pool.balance), h, "%v is served with margin of %s in %s, but its history gives %v",
+			l.expect(Isolated, is(p.Margin, pool.balance), h,
+				"%v is served with margin of %s in %s, but its history gives %v",
 				a.address, p.Margin, p.Market, pool.balance)
 		}
 	}
@@ -74,7 +77,8 @@ func (l *accounts) checkKeysAndSettings(h unit.Height, a *account, served *halya
 		}
 	}
 	if len(gotKeys)+len(wantKeys) > 0 || a.wasDust {
-		l.expect(keysPromise, maps.Equal(gotKeys, wantKeys), h, "%v is served with the keys %v, but its history gives %v",
+		l.expect(keysPromise, maps.Equal(gotKeys, wantKeys), h,
+			"%v is served with the keys %v, but its history gives %v",
 			a.address, gotKeys, wantKeys)
 	}
 
@@ -90,7 +94,8 @@ func (l *accounts) checkKeysAndSettings(h unit.Height, a *account, served *halya
 		}
 	}
 	if len(gotIsolated)+len(wantIsolated) > 0 {
-		l.expect(settingsPromise, maps.Equal(gotIsolated, wantIsolated), h, "%v is served as isolated in %v, but its history gives %v",
+		l.expect(settingsPromise, maps.Equal(gotIsolated, wantIsolated), h,
+			"%v is served as isolated in %v, but its history gives %v",
 			a.address, gotIsolated, wantIsolated)
 	}
 }

@@ -137,8 +137,10 @@ func (r *replay) followOutcome(h unit.Height, outcome report) {
 	switch outcome.Reason {
 	case refusal.SiblingFilled:
 		r.Effects[ExitEndedWithSibling]++
-		filled := t.bracket != nil && slices.ContainsFunc(t.bracket.exits, func(o *order) bool { return o.end == block.Filled })
-		r.expect(FairDrops, filled || t.replaces != 0, h, "%v was dropped for its sibling, which has not filled", outcome.order)
+		filled := t.bracket != nil &&
+			slices.ContainsFunc(t.bracket.exits, func(o *order) bool { return o.end == block.Filled })
+		r.expect(FairDrops, filled || t.replaces != 0, h,
+			"%v was dropped for its sibling, which has not filled", outcome.order)
 	case refusal.PositionClosed:
 		r.Effects[ExitEndedWithPosition]++
 		r.expect(FairDrops, outcome.reduceOnly && r.money.closed[closedBy(outcome.account.address, outcome.order)], h,
@@ -163,7 +165,8 @@ func (r *replay) checkReplacement(h unit.Height, first report) {
 	r.Effects[ReplacementPlaced]++
 	old := first.terms.replaced
 	endedIt := old != nil && old.ended == h && old.end == block.Cancelled
-	if !r.expect(Replacements, endedIt && !old.succeeded, h, "%v was placed, though it is not what ended %v", first.order, old) {
+	if !r.expect(Replacements, endedIt && !old.succeeded, h,
+		"%v was placed, though it is not what ended %v", first.order, old) {
 		return
 	}
 	old.succeeded = true

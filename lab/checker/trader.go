@@ -169,8 +169,9 @@ func (t *trader) add(rules *genesis.Rules, e *record.Sent, key unit.Address, i i
 		t.orders = append(t.orders, filed{o.id, o})
 		if o.signed() != a.Order || key != (unit.Address{}) || o.reduceOnly && o.timeInForce.Rests() {
 			o.terms = &terms{
-				trigger: a.Order.Trigger, triggerPrice: a.Order.TriggerPrice, link: a.Order.Link, replaces: a.Order.Replaces,
-				signer: key, byWallet: e.Wallet,
+				trigger: a.Order.Trigger, triggerPrice: a.Order.TriggerPrice, link: a.Order.Link,
+				replaces: a.Order.Replaces,
+				signer:   key, byWallet: e.Wallet,
 			}
 			t.link(o)
 			t.noteCancelSent(a.Order.Replaces, e)

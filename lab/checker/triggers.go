@@ -38,11 +38,13 @@ func (r *replay) checkTrigger(h unit.Height, o *order, blockHadRoom bool) {
 		t.reached = h
 	}
 	if metBook := o.rested != 0 || o.filled > 0; metBook && r.fails(Triggers, t.reached != 0) {
-		r.broke(Triggers, h, "%v met the book, though the index, now %d, has not reached its trigger of %d", o, m.index, t.triggerPrice)
+		r.broke(Triggers, h,
+			"%v met the book, though the index, now %d, has not reached its trigger of %d", o, m.index, t.triggerPrice)
 	}
 	if isDue && o.ended == 0 && o.rested == 0 && blockHadRoom && !m.stale {
 		t.overdue++
-		r.expect(Triggers, t.overdue != maxTriggerDelay+1, h, "%v is still armed, though the index, %d, reached its trigger of %d at height %d",
+		r.expect(Triggers, t.overdue != maxTriggerDelay+1, h,
+			"%v is still armed, though the index, %d, reached its trigger of %d at height %d",
 			o, m.index, t.triggerPrice, t.reached)
 	}
 }
@@ -65,7 +67,8 @@ func (r *replay) checkExitMayStay(h unit.Height, w report) {
 	if w.isWaiting() {
 		isOpen := func(entry *order) bool { return entry.wasOpen() && entry.ended == 0 }
 		if b != nil {
-			r.expect(Exits, slices.ContainsFunc(b.entries, isOpen), h, "%v waits for an entry that is not open", w.order)
+			r.expect(Exits, slices.ContainsFunc(b.entries, isOpen), h,
+				"%v waits for an entry that is not open", w.order)
 		}
 		return
 	}
@@ -79,7 +82,8 @@ func (r *replay) checkExitMayStay(h unit.Height, w report) {
 	r.expect(Exits, !w.siblingHasFilled(), h, "%v has outlived its sibling", w.order)
 	hasFilled := func(entry *order) bool { return entry.filled > 0 }
 	if len(b.entries) > 0 {
-		r.expect(Exits, slices.ContainsFunc(b.entries, hasFilled), h, "%v is armed, though its entry has not filled", w.order)
+		r.expect(Exits, slices.ContainsFunc(b.entries, hasFilled), h,
+			"%v is armed, though its entry has not filled", w.order)
 	}
 }
 
@@ -99,7 +103,8 @@ func (l *accounts) checkTermsOfFill(h unit.Height, sequence int, f *block.Fill, 
 	l.checkKeyOfFill(h, sequence, l.account(account), o)
 	if o.reduceOnly {
 		wasActive := o.activeSince() != 0 && o.activeSince() < h
-		l.expect(Exits, !wasActive || !l.closed[closedBy(account, o)], h, "fill %d is of %v, whose position has closed", sequence, o)
+		l.expect(Exits, !wasActive || !l.closed[closedBy(account, o)], h,
+			"fill %d is of %v, whose position has closed", sequence, o)
 		l.expect(Exits, !o.siblingHasFilled(), h, "fill %d is of %v, whose sibling has filled", sequence, o)
 	}
 	o.terms.traded += f.Size
@@ -108,7 +113,8 @@ func (l *accounts) checkTermsOfFill(h unit.Height, sequence int, f *block.Fill, 
 	case b != nil && o.isExit() && len(b.entries) > 0:
 		l.Effects[EntryExitFilled]++
 		hasTraded := func(entry *order) bool { return entry.terms.traded > 0 }
-		l.expect(Exits, slices.ContainsFunc(b.entries, hasTraded), h, "fill %d is of %v, whose entry has not filled", sequence, o)
+		l.expect(Exits, slices.ContainsFunc(b.entries, hasTraded), h,
+			"fill %d is of %v, whose entry has not filled", sequence, o)
 	case b != nil && o.isExit():
 		l.Effects[PositionExitFilled]++
 	case o.terms.trigger == envelope.Stop:

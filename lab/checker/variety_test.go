@@ -29,7 +29,8 @@ func newVariedStory(t *testing.T) *story {
 	s := blankStory(t, func(g *genesis.Genesis) {
 		g.Accounts = nil
 		for _, name := range cast {
-			g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address(name), Collateral: 100_000 * unit.USD})
+			g.Accounts = append(g.Accounts,
+				genesis.Account{Address: testkit.Address(name), Collateral: 100_000 * unit.USD})
 		}
 		g.Accounts[numberOf("dusty")-1].Collateral = 10 * unit.USD
 	})
@@ -42,16 +43,19 @@ func newVariedStory(t *testing.T) *story {
 	}
 	sell := func(size unit.Lots, trigger envelope.Trigger, at unit.Ticks) envelope.Order {
 		return envelope.Order{
-			Side: unit.Sell, Size: size, Price: bid, TimeInForce: envelope.IOC, Expiry: 100, Trigger: trigger, TriggerPrice: at,
+			Side: unit.Sell, Size: size, Price: bid, TimeInForce: envelope.IOC, Expiry: 100, Trigger: trigger,
+			TriggerPrice: at,
 		}
 	}
 	key := func(name string) envelope.AccountAction {
-		return envelope.AccountAction{Address: keyring.DelegateAddress(s.workload.Seed, numberOf(name), 1, false), Until: s.time(100)}
+		return envelope.AccountAction{Address: keyring.DelegateAddress(s.workload.Seed, numberOf(name), 1, false),
+			Until: s.time(100)}
 	}
 
 	s.place("maker", "ask", envelope.Order{Side: unit.Sell, Size: 1000, Price: ask})
 	s.place("bidder", "bid", envelope.Order{Side: unit.Buy, Size: 1000, Price: bid})
-	s.send("isolator", "isolate", accountAction(envelope.SetLeverage, envelope.AccountAction{Leverage: 20, Isolated: true}))
+	s.send("isolator", "isolate",
+		accountAction(envelope.SetLeverage, envelope.AccountAction{Leverage: 20, Isolated: true}))
 	s.send("delegator", "grant", accountAction(envelope.GrantKey, key("delegator")))
 	s.send("dusty", "dusty's grant", accountAction(envelope.GrantKey, key("dusty")))
 	s.commit(100_000) // 1
@@ -68,7 +72,8 @@ func newVariedStory(t *testing.T) *story {
 	s.commit(100_000) // 2
 
 	s.send("isolator", "top up", accountAction(envelope.MoveMargin, envelope.AccountAction{Amount: 10 * unit.USD}))
-	s.send("delegator", "revoke", accountAction(envelope.RevokeKey, envelope.AccountAction{Address: key("delegator").Address}))
+	s.send("delegator", "revoke",
+		accountAction(envelope.RevokeKey, envelope.AccountAction{Address: key("delegator").Address}))
 	s.place("replacer", "new", envelope.Order{Side: unit.Buy, Size: 10, Price: 80_100, Replaces: s.ids["old"]})
 	s.place("dusty", "dump", sell(10, envelope.NoTrigger, 0))
 	s.send("saver", "withdraw", accountAction(envelope.Withdraw, envelope.AccountAction{Amount: 100 * unit.USD}))
@@ -104,7 +109,8 @@ func (s *story) sendAll(name string, labels []string, actions []envelope.Action)
 func (s *story) omit(h int, name, label string) {
 	for i := range s.at(h).Statements {
 		if statement := &s.at(h).Statements[i]; statement.Account == s.address(name) {
-			statement.Outcomes = slices.DeleteFunc(statement.Outcomes, func(o block.Outcome) bool { return o.ID == s.ids[label] })
+			statement.Outcomes = slices.DeleteFunc(statement.Outcomes,
+				func(o block.Outcome) bool { return o.ID == s.ids[label] })
 		}
 	}
 }
@@ -146,14 +152,17 @@ var variedCorruptions = []corruption{
 	{"a stop never fires", Triggers, "still armed", nil, func(r *telling) {
 		r.sentAs("distant stop").Actions[0].Order.TriggerPrice = 100_000
 	}},
-	{"an exit outlives its position", Exits, "outlived its position", func(s *story) { s.omit(4, "bracketer", "take-profit") }, nil},
-	{"an exit outlives its sibling", Exits, "outlived its sibling", func(s *story) { s.omit(4, "bracketer", "take-profit") }, nil},
+	{"an exit outlives its position", Exits, "outlived its position",
+		func(s *story) { s.omit(4, "bracketer", "take-profit") }, nil},
+	{"an exit outlives its sibling", Exits, "outlived its sibling",
+		func(s *story) { s.omit(4, "bracketer", "take-profit") }, nil},
 	{"an exit is armed before its entry fills", Exits, "entry has not filled", func(s *story) {
 		b := s.at(2)
 		i := slices.IndexFunc(b.Fills, func(f block.Fill) bool { return f.Taker.Account == s.address("bracketer") })
 		b.Fills = slices.Delete(b.Fills, i, i+1)
 	}, nil},
-	{"a replacement leaves the old order open", Replacements, "not what ended", func(s *story) { s.omit(3, "replacer", "old") }, nil},
+	{"a replacement leaves the old order open", Replacements, "not what ended",
+		func(s *story) { s.omit(3, "replacer", "old") }, nil},
 	{"a revoked key's order fills", Keys, "was revoked", func(s *story) { s.trade(3, "key's bid", "dump") }, nil},
 	{"a key that was never granted trades", Keys, "never granted", func(s *story) {
 		s.at(1).Body.Actions = []envelope.Excerpt{s.excerpt("isolate"), s.excerpt("dusty's grant")}
@@ -161,19 +170,26 @@ var variedCorruptions = []corruption{
 	{"a revoked key is still served", Keys, "served with the keys", nil, func(r *telling) {
 		r.answer("delegator").Keys = []*halyardv1.Key{{Address: "a key", Until: int64(r.time(100))}}
 	}},
-	{"a key's order passes for its owner's", Signed, "did not sign", nil, func(r *telling) { r.sentAs("key's buy").Key = 0 }},
+	{"a key's order passes for its owner's", Signed, "did not sign", nil,
+		func(r *telling) { r.sentAs("key's buy").Key = 0 }},
 	{"an order is dropped for a good key", FairDrops, "for its key", func(s *story) {
 		o := s.outcome(2, "key's bid")
 		o.Status, o.Reason = block.Dropped, refusal.KeyNotAllowed
 	}, nil},
-	{"an isolated position loses more than its margin", Isolated, "more than its margin", func(s *story) { s.at(5).Fills[0].Taker.Fee++ }, nil},
-	{"the cross pool bears an isolated loss", Isolated, "cross equity", nil, func(r *telling) { r.answer("isolator").CrossEquity = "99000" }},
-	{"an isolated margin is wrong", Isolated, "with margin of", nil, func(r *telling) { r.answer("isolator").Positions[0].Margin = "1" }},
-	{"a saver loses money", NoIdleLoss, "has no position", nil, func(r *telling) { r.answer("saver").Equity = "99899.999999" }},
-	{"a saver is deleveraged", NoIdleLoss, "is forced on", func(s *story) { s.at(5).Fills[0].Maker.Account = s.address("saver") }, nil},
+	{"an isolated position loses more than its margin", Isolated, "more than its margin",
+		func(s *story) { s.at(5).Fills[0].Taker.Fee++ }, nil},
+	{"the cross pool bears an isolated loss", Isolated, "cross equity", nil,
+		func(r *telling) { r.answer("isolator").CrossEquity = "99000" }},
+	{"an isolated margin is wrong", Isolated, "with margin of", nil,
+		func(r *telling) { r.answer("isolator").Positions[0].Margin = "1" }},
+	{"a saver loses money", NoIdleLoss, "has no position", nil,
+		func(r *telling) { r.answer("saver").Equity = "99899.999999" }},
+	{"a saver is deleveraged", NoIdleLoss, "is forced on",
+		func(s *story) { s.at(5).Fills[0].Maker.Account = s.address("saver") }, nil},
 	{"a withdrawal is cut", PaidInFull, "withdrew 100", func(s *story) { s.at(3).Withdrawals[0].Amount-- }, nil},
 	{"collateral is negative for a moment", Collateral, "collateral of -0.01", nil, func(r *telling) {
-		r.served[2].Accounts = []*halyardv1.GetAccountResponse{{Height: 3, Account: r.address("dusty").String(), Collateral: "-0.01"}}
+		r.served[2].Accounts = []*halyardv1.GetAccountResponse{{Height: 3, Account: r.address("dusty").String(),
+			Collateral: "-0.01"}}
 	}},
 	{"actions beyond the allowance", Allowance, "were spent", func(s *story) {
 		for h := 4; h <= 8; h++ {
@@ -183,5 +199,6 @@ var variedCorruptions = []corruption{
 	{"dust keeps its key", Dust, "served with the keys", nil, func(r *telling) {
 		r.answer("dusty").Keys = []*halyardv1.Key{{Address: "a key", Until: int64(r.time(100))}}
 	}},
-	{"dust grants a key", Dust, "granted a key", func(s *story) { s.at(4).Body.Actions = []envelope.Excerpt{s.excerpt("late grant")} }, nil},
+	{"dust grants a key", Dust, "granted a key",
+		func(s *story) { s.at(4).Body.Actions = []envelope.Excerpt{s.excerpt("late grant")} }, nil},
 }

@@ -56,7 +56,8 @@ func (n *Network) collect(ctx context.Context, audit func(context.Context, []err
 	accountsErr := n.collectAccounts(ctx, current)
 	final, hashes := audit(ctx, behind)
 	return errors.Join(accountsErr, n.each(func(v *validator) error {
-		served := &record.Served{Validator: v.index, Final: final, BookHash: hashes[v.index].hash, Accounts: v.accountSamples}
+		served := &record.Served{Validator: v.index, Final: final, BookHash: hashes[v.index].hash,
+			Accounts: v.accountSamples}
 		err := errors.Join(hashes[v.index].err, v.collect(ctx, n.Dir, served, n.Patience), v.collectLies(ctx, served))
 		if err != nil {
 			served.Failure = err.Error()

@@ -37,7 +37,8 @@ type composer struct {
 }
 
 func newComposer(w *workload.Workload, g *genesis.Genesis) composer {
-	return composer{seed: w.Seed, genesis: g, custodian: keyring.Custodian(w.Seed), nextID: make([]unit.ID, len(w.Population))}
+	return composer{seed: w.Seed, genesis: g, custodian: keyring.Custodian(w.Seed),
+		nextID: make([]unit.ID, len(w.Population))}
 }
 
 // compose drafts r for a to send. Only a deposit may have another owner. It is as of the given clock and committed height. Its orders live longer

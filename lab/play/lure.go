@@ -44,7 +44,8 @@ func (p *Player) lure(a *account, now time.Time) {
 			}
 			liar := l.liars[p.random.IntN(len(l.liars))]
 			move := &record.Failover{
-				At: unit.TimeOf(now), Account: uint32(a.Number), From: current, To: unit.Validator(liar), Cause: record.Lured,
+				At: unit.TimeOf(now), Account: uint32(a.Number), From: current, To: unit.Validator(liar),
+				Cause: record.Lured,
 			}
 			move.Resent = uint32(p.reconnect(a, []int{liar}, now, now))
 			p.Record.Add(move)

@@ -163,7 +163,8 @@ func accountAction(kind envelope.Kind, a envelope.AccountAction) *item {
 }
 
 func setLeverage(m unit.Market, leverage uint16, isolated bool) *item {
-	return accountAction(envelope.SetLeverage, envelope.AccountAction{Market: m, Leverage: leverage, Isolated: isolated})
+	return accountAction(envelope.SetLeverage,
+		envelope.AccountAction{Market: m, Leverage: leverage, Isolated: isolated})
 }
 
 func moveMargin(m unit.Market, amount unit.Micros) *item {

@@ -167,7 +167,8 @@ func attachExits(r *round) {
 // exits are a stop and a take-profit on one side, each a percentage from the index.
 func (r *round) exits(m unit.Market, side unit.Side, size unit.Lots, percent float64) []envelope.Order {
 	stop := envelope.Order{
-		Market: m, Side: side, Size: size, ReduceOnly: true, TimeInForce: envelope.IOC, Price: r.through(m, side, farEnough),
+		Market: m, Side: side, Size: size, ReduceOnly: true, TimeInForce: envelope.IOC,
+		Price:   r.through(m, side, farEnough),
 		Trigger: envelope.Stop, TriggerPrice: r.through(m, side, percent),
 	}
 	takeProfit := stop
