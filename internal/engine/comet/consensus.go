@@ -19,6 +19,14 @@ func RoundState(state *consensus.State) *cstypes.RoundState {
 	return &state.RoundState
 }
 
+// SetValidBlock has CometBFT propose a block, which had a polka in that round, in place of a new one. It is for the
+// hook that sees a round's propose timeout: CometBFT sets that timeout before it decides what to propose.
+func SetValidBlock(state *consensus.State, round int32, block *types.Block, parts *types.PartSet) {
+	state.ValidRound = round
+	state.ValidBlock = block
+	state.ValidBlockParts = parts
+}
+
 // Failure looks at a line of CometBFT's error log. If the line says that the consensus goroutine has died, it
 // returns the value that it panicked with. CometBFT reports that in no other way.
 func Failure(msg string, keyvals []any) (panicked any, failed bool) {

@@ -36,7 +36,8 @@ func (t Timeout) Fire(step cstypes.RoundStepType) {
 
 // TimeoutHooks take over CometBFT's timeouts.
 type TimeoutHooks struct {
-	// Wanted receives each timeout in place of CometBFT's ticker. For RoundStepPropose it may call RoundState.
+	// Wanted receives each timeout in place of CometBFT's ticker. For RoundStepPropose and
+	// RoundStepPrecommitWait it may call RoundState.
 	Wanted func(Timeout)
 	// Idle is called between messages, whenever all of this validator's own are in the log. It may call RoundState.
 	Idle func()

@@ -1,0 +1,129 @@
+package engine
+
+// A validator that sees a polka, which is a quorum's prevotes for one block, locks on that block and prevotes for no
+// other. If the liars then stop voting, nothing else can get a quorum, so the next proposer must offer the same block.
+//
+// Tendermint counts on gossip for that: whatever votes one validator sees, all soon see. Here each vote goes only
+// from its signer to each peer, so liars can complete a polka for one validator alone. The rounds would then fail until
+// that validator's own turn came. This file makes up for the missing gossip. None of it bears on safety, since a
+// proposer may offer any block, and a forwarded vote is checked like any other.
+//
+// All of it runs in callbacks from the consensus goroutine.
+
+import (
+	"slices"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
+	"github.com/halyard-exchange/halyard/internal/skip"
+)
+
+// keptCandidates bounds the blocks that are kept to be proposed again. A polka is forwarded as its round ends, so the
+// block that is needed is one of the last few.
+const keptCandidates = 3
+
+// lockAid is what this validator keeps in order to get a locked block decided.
+type lockAid struct {
+	candidates []candidate // of the open height, oldest first
+	forwarded  position    // the last round whose polka it has forwarded
+}
+
+// A candidate is a proposed block that this validator has found valid.
+type candidate struct {
+	block *types.Block
+	parts *types.PartSet
+}
+
+// keepCandidate keeps the round's block, which has just passed its check.
+func (e *Engine) keepCandidate() {
+	state := comet.RoundState(e.state)
+	kept := slices.DeleteFunc(e.lockAid.candidates, func(c candidate) bool {
+		return c.block.Height != state.Height || c.parts.HasHeader(state.ProposalBlockParts.Header())
+	})
+	if len(kept) == keptCandidates {
+		kept = slices.Delete(kept, 0, 1)
+	}
+	e.lockAid.candidates = append(kept, candidate{state.ProposalBlock, state.ProposalBlockParts})
+}
+
+// attendToLocks is called as a round begins, before its proposer chooses a block.
+func (e *Engine) attendToLocks(at position) {
+	state := comet.RoundState(e.state)
+	if state.LockedBlock != nil {
+		e.forwardPolka(state.LockedRound)
+	}
+	if e.schedule.proposer(at) != e.self {
+		return
+	}
+	round, id, found := missedPolka(state)
+	if !found {
+		return
+	}
+	for _, c := range e.lockAid.candidates {
+		if c.parts.HasHeader(id.PartSetHeader) && c.block.HashesTo(id.Hash) {
+			comet.SetValidBlock(e.state, round, c.block, c.parts)
+			e.forwardPolka(round) // the proposal will cite it
+		}
+	}
+}
+
+// missedPolka returns the last polka of an earlier round, unless CometBFT would propose its block anyway. CometBFT
+// heeds only a polka that it sees in that same round. A later quorum for nil has released the locks.
+func missedPolka(state *cstypes.RoundState) (round int32, id types.BlockID, found bool) {
+	for round := state.Round - 1; round > state.ValidRound; round-- {
+		if id, found := state.Votes.Prevotes(round).TwoThirdsMajority(); found {
+			return round, id, !id.IsZero()
+		}
+	}
+	return 0, types.BlockID{}, false
+}
+
+// lacksLockedBlock reports whether some validator is probably locked on a block that this one cannot propose. It
+// then gives up its turn, which costs far less than a round that fails. Over a third of the power prevoted for that
+// block, so a proposer that has it comes soon. If none does, the rounds that cannot be skipped go on as usual.
+func (e *Engine) lacksLockedBlock(at position) bool {
+	_, _, missed := missedPolka(comet.RoundState(e.state))
+	return missed && at.round <= skip.LastRound(len(e.cfg.Validators))
+}
+
+// forwardPolkaIfRoundFails is called when a quorum has precommitted without deciding. If this validator has just
+// locked and the round cannot succeed, it need not wait for the next round. The polka may then reach the next
+// proposer in time, and otherwise the liars could keep every proposer one polka behind.
+func (e *Engine) forwardPolkaIfRoundFails(at position) {
+	state := comet.RoundState(e.state)
+	if state.LockedBlock == nil || state.LockedRound != at.round {
+		return
+	}
+	forNil := state.Votes.Precommits(at.round).BitArrayByBlockID(types.BlockID{})
+	var against int64
+	for i, validator := range e.validators.Validators {
+		if forNil.GetIndex(i) {
+			against += validator.VotingPower
+		}
+	}
+	if 3*against >= e.validators.TotalVotingPower() {
+		e.forwardPolka(at.round)
+	}
+}
+
+// forwardPolka sends every peer the prevotes of a round's polka, unless it has sent those or later ones.
+func (e *Engine) forwardPolka(round int32) {
+	state := comet.RoundState(e.state)
+	prevotes := state.Votes.Prevotes(round)
+	id, found := prevotes.TwoThirdsMajority()
+	at := position{state.Height, round}
+	if !found || !at.after(e.lockAid.forwarded) {
+		return
+	}
+	e.lockAid.forwarded = at
+	for i := range int32(prevotes.Size()) {
+		if vote := prevotes.GetByIndex(i); vote != nil && vote.BlockID.Equals(id) {
+			e.direct.sendToAll(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()}})
+		}
+	}
+}
