@@ -152,7 +152,8 @@ func (t *tactic) drawCast(p *plot, a *act) {
 		t.liars = []*machine{oneOf(t.liars...)}
 	}
 	everyone := shuffled(p.honest())
-	t.victims = oneOf(everyone, everyone, everyone, a.sides[0], a.sides[1], everyone[:1], everyone[:between(1, len(everyone))])
+	few := everyone[:(len(p.machines)-1)/3] // the others can decide a block without them
+	t.victims = oneOf(everyone, everyone, everyone, a.sides[0], a.sides[1], few, few, few[:1])
 	camps := oneOf(1, 1, 2, len(t.victims), len(t.victims))
 	t.camp = map[*machine]int{}
 	for i, victim := range t.victims {
@@ -183,7 +184,7 @@ func (t *tactic) addOperator(o operator) {
 		t.mutations = 1
 		t.fills = chance(0.5)
 		t.copies = oneOf(1<<between(2, 12), 1<<12)
-		t.messages = oneOf(2000, 16000, 100_000)
+		t.messages = oneOf(16_000, 100_000, 100_000)
 		t.order = oneOf(inOrder, inOrder, reversed, anyOrder, firstLast)
 		t.gap = oneOf(0, 100*time.Microsecond, time.Millisecond)
 	}
