@@ -28,6 +28,7 @@ const (
 type copies struct {
 	// Each entry is an identity whose lowest bits hold a copyState. A bucket has its newest first.
 	buckets [][copyWays]uint64
+	fetched uint64 // see keySet.fetch
 }
 
 func newCopies() *copies { return &copies{buckets: make([][copyWays]uint64, copyBuckets)} }
@@ -63,9 +64,19 @@ func (c *copies) find(identity uint64) copyState {
 	return unseen
 }
 
-// raise records that an envelope has got at least as far as state.
-func (c *copies) raise(e *envelope.Envelope, state copyState) {
-	identity := identityOf(e, e.CancelsOnly)
+// raise records that envelopes have got at least as far as state.
+func (c *copies) raise(envelopes []*envelope.Envelope, state copyState) {
+	var sum uint64
+	for _, e := range envelopes { // This loop waits for all their memory at once.
+		sum += c.bucketOf(identityOf(e, e.CancelsOnly))[0]
+	}
+	c.fetched = sum
+	for _, e := range envelopes {
+		c.raiseOne(identityOf(e, e.CancelsOnly), state)
+	}
+}
+
+func (c *copies) raiseOne(identity uint64, state copyState) {
 	bucket := c.bucketOf(identity)
 	for i, entry := range bucket {
 		if entry&^stateBits == identity {

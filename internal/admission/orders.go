@@ -3,6 +3,7 @@ package admission
 import (
 	"hash/maphash"
 	"iter"
+	"math/bits"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -14,8 +15,8 @@ const (
 	// a cut that is inFlightTime later. By then the book has the order, if it ever will.
 	inFlightTime = 4 * unit.Second
 
-	// maxRecent bounds each generation of recent keys, to about 40 MB.
-	maxRecent = 1 << 21
+	// But it is forgotten once the ledger is maxBookLag further on, so that a lost book costs no memory.
+	maxBookLag = 30 * unit.Second
 )
 
 // openOrders knows which orders a cancel could end: those in the committed book, and those on their
@@ -25,16 +26,18 @@ const (
 type openOrders struct {
 	seed maphash.Seed
 
-	// inBook counts the committed book's orders under each of their keys.
+	// keys holds the book's orders for good. It holds for a while the orders that have been
+	// heard of, and the claims of urgent cancels.
+	keys *keySet
+	// counts is how many orders the book has of each account, and under each client ID.
 	// It is nil while the validator has had no book.
-	inBook   map[key]int32
+	counts   map[key]int32
 	bookTime unit.Time
-
-	// newer and older are two generations of what has lately been heard and claimed.
-	newer, older  map[key]struct{}
-	olderClosedAt unit.Time
-	// Until the book has reached forgottenUntil, some orders are in neither it nor a generation.
+	// Until the book has reached forgottenUntil, some orders are neither in it nor remembered.
 	forgottenUntil unit.Time
+
+	pending []key  // room for the keys that one call works on
+	fetched uint64 // see keySet.fetch
 }
 
 // A key is the hash of one way to name orders: an account and an ID, an account and a client ID, or an account.
@@ -48,15 +51,20 @@ type target struct {
 }
 
 func newOpenOrders() *openOrders {
-	return &openOrders{seed: maphash.MakeSeed(), newer: map[key]struct{}{}, older: map[key]struct{}{}}
+	return &openOrders{seed: maphash.MakeSeed(), keys: newKeySet()}
 }
 
 func (o *openOrders) accountKey(account unit.Address) key {
 	return key(maphash.Bytes(o.seed, account[:]))
 }
 
-// orderKey needs no second hash. The account's key is secret, so nobody can aim at another account's.
-func orderKey(account key, id unit.ID) key { return account + key(id) }
+// orderKey scatters an account's IDs. The account's key is secret, so nobody can aim two at one bucket.
+func orderKey(account key, id unit.ID) key {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(uint64(account)^uint64(id), goldenRatio)
+	high, low = bits.Mul64(high^low, uint64(account)|1)
+	return key(high ^ low)
+}
 
 func (o *openOrders) nameKey(account key, name unit.ClientID) key {
 	return account ^ key(maphash.Bytes(o.seed, name[:]))
@@ -101,88 +109,107 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 }
 
 func (o *openOrders) mayBeOpen(t target) bool {
-	knowsAll := o.inBook != nil && o.bookTime >= o.forgottenUntil
-	return !knowsAll || o.inBook[t.orders] > 0 || o.isRecent(t.orders)
-}
-
-func (o *openOrders) isRecent(k key) bool {
-	_, inNewer := o.newer[k]
-	if inNewer {
-		return true
-	}
-	_, inOlder := o.older[k]
-	return inOlder
-}
-
-func (o *openOrders) forget(k key) {
-	delete(o.newer, k)
-	delete(o.older, k)
+	knowsAll := o.counts != nil && o.bookTime >= o.forgottenUntil
+	return !knowsAll || o.keys.has(t.orders) || t.order == 0 && o.counts[t.orders] > 0
 }
 
 // claimed reports whether this lane has lately given priority to an equal cancel.
-func (o *openOrders) claimed(t target) bool { return o.isRecent(t.claim) }
+func (o *openOrders) claimed(t target) bool { return o.keys.has(t.claim) }
 
-func (o *openOrders) claim(e *envelope.Envelope) {
+func (o *openOrders) claim(e *envelope.Envelope, now unit.Time) {
 	for t := range o.targetsOf(e) {
-		o.newer[t.claim] = struct{}{}
+		o.keys.put(t.claim, leaseUntil(now+inFlightTime))
 	}
 }
 
 func (o *openOrders) unclaim(e *envelope.Envelope) {
 	for t := range o.targetsOf(e) {
-		o.forget(t.claim)
+		o.keys.remove(t.claim)
 	}
 }
 
-// hear notes the orders of an envelope that some lane carries.
-func (o *openOrders) hear(e *envelope.Envelope) {
-	if e.CancelsOnly {
-		return
+// hear notes the orders of envelopes that some lane carries.
+func (o *openOrders) hear(now unit.Time, envelopes ...*envelope.Envelope) {
+	o.pending = o.pending[:0]
+	for _, e := range envelopes {
+		if !e.CancelsOnly {
+			o.pending = o.appendKeys(o.pending, e)
+		}
 	}
+	o.fetchPending()
+	until := leaseUntil(now + inFlightTime)
+	for _, k := range o.pending {
+		o.keys.put(k, until)
+	}
+}
+
+// fetchPending has the memory of many keys fetched side by side, instead of one after another.
+func (o *openOrders) fetchPending() {
+	var sum uint64
+	for _, k := range o.pending {
+		sum += o.keys.fetch(k)
+	}
+	o.fetched = sum
+}
+
+// appendKeys appends every key under which a cancel could name the orders of e.
+func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope) []key {
 	account := o.accountKey(e.Account)
+	before := len(keys)
 	for i := range e.Actions {
 		a := &e.Actions[i]
 		mayStayOpen := a.Order.TimeInForce.Rests() || a.Order.Trigger != envelope.NoTrigger
 		if a.Kind != envelope.Place || !mayStayOpen {
 			continue
 		}
-		o.newer[account] = struct{}{}
-		o.newer[orderKey(account, e.ID(i))] = struct{}{}
+		keys = append(keys, orderKey(account, e.ID(i)))
 		if a.Order.ClientID != (unit.ClientID{}) {
-			o.newer[o.nameKey(account, a.Order.ClientID)] = struct{}{}
+			keys = append(keys, o.nameKey(account, a.Order.ClientID))
 		}
 	}
+	if len(keys) > before {
+		keys = append(keys, account)
+	}
+	return keys
 }
 
-// age starts a new generation once the book has caught up with the older, or the newer is full.
-func (o *openOrders) age(now unit.Time) {
-	coveredAt := o.olderClosedAt + inFlightTime
-	if o.bookTime < coveredAt && len(o.newer) < maxRecent {
-		return
-	}
-	o.forgottenUntil = max(o.forgottenUntil, coveredAt)
-	o.olderClosedAt = now
-	clear(o.older)
-	o.newer, o.older = o.older, o.newer
+// expire forgets what was heard long enough before the book's time, or the ledger's.
+func (o *openOrders) expire(ledgerTime unit.Time) {
+	o.forgottenUntil = max(o.forgottenUntil, ledgerTime-maxBookLag)
+	o.keys.expire(max(o.bookTime, ledgerTime-maxBookLag))
 }
 
-// count adds an order to a summary of the book, or with a change of -1 removes it.
-func (o *openOrders) count(book map[key]int32, account key, id unit.ID, name unit.ClientID, change int32) {
-	add := func(k key) {
-		if count := book[k] + change; count > 0 {
-			book[k] = count
-		} else {
-			delete(book, k)
-		}
+// open notes that an order is in the book. It returns 1 if that is news, and otherwise 0.
+func (o *openOrders) open(account, order key, name unit.ClientID) int32 {
+	wasOpen := o.keys.put(order, forever)
+	if wasOpen {
+		return 0
 	}
-	isCounted := book[orderKey(account, id)] > 0
-	if isCounted == (change > 0) {
-		return
+	o.countName(account, name, 1)
+	return 1
+}
+
+// end notes that an order has ended. It returns 1 if the order was in the book, and otherwise 0.
+func (o *openOrders) end(account, order key, name unit.ClientID) int32 {
+	wasOpen := o.keys.remove(order)
+	if !wasOpen {
+		return 0
 	}
-	add(orderKey(account, id))
-	add(account)
+	o.countName(account, name, -1)
+	return 1
+}
+
+func (o *openOrders) countName(account key, name unit.ClientID, change int32) {
 	if name != (unit.ClientID{}) {
-		add(o.nameKey(account, name))
+		o.count(o.nameKey(account, name), change)
+	}
+}
+
+func (o *openOrders) count(k key, change int32) {
+	if count := o.counts[k] + change; count > 0 {
+		o.counts[k] = count
+	} else {
+		delete(o.counts, k)
 	}
 }
 
@@ -196,39 +223,58 @@ func (q *Queue) Reached(cutTime unit.Time) { q.orders.bookTime = cutTime }
 // Followed tells the Queue of outcomes in a block that the book has followed.
 func (q *Queue) Followed(statements []block.Statement) {
 	o := q.orders
-	if o.inBook == nil {
+	if o.counts == nil {
 		return
 	}
+	o.pending = o.pending[:0]
 	for _, statement := range statements {
 		account := o.accountKey(statement.Account)
-		for _, outcome := range statement.Outcomes {
-			switch {
+		for i := range statement.Outcomes {
+			o.pending = append(o.pending, orderKey(account, statement.Outcomes[i].ID))
+		}
+	}
+	o.fetchPending()
+	orders := o.pending
+	for _, statement := range statements {
+		account := o.accountKey(statement.Account)
+		var change int32
+		for i := range statement.Outcomes {
+			switch outcome := &statement.Outcomes[i]; {
 			case outcome.Status.Ends():
-				o.count(o.inBook, account, outcome.ID, outcome.ClientID, -1)
+				change -= o.end(account, orders[i], outcome.ClientID)
 			case outcome.Status != block.Done && outcome.Status != block.Refused:
-				o.count(o.inBook, account, outcome.ID, outcome.ClientID, +1)
+				change += o.open(account, orders[i], outcome.ClientID)
 			}
+		}
+		orders = orders[len(statement.Outcomes):]
+		if change != 0 {
+			o.count(account, change)
 		}
 	}
 }
 
 // A Book is a summary of a whole book, for a validator that has just got one.
 // It can be filled while the Queue is in use elsewhere.
-type Book struct {
-	orders *openOrders
-	counts map[key]int32
-}
+type Book struct{ orders *openOrders }
 
-// NewBook returns an empty summary. Any goroutine may call it.
-func (q *Queue) NewBook() *Book { return &Book{orders: q.orders, counts: map[key]int32{}} }
+// NewBook returns an empty summary.
+func NewBook() *Book {
+	orders := newOpenOrders()
+	orders.counts = map[key]int32{}
+	return &Book{orders}
+}
 
 // Add notes one open order.
-func (b *Book) Add(account unit.Address, id unit.ID, name unit.ClientID) {
-	b.orders.count(b.counts, b.orders.accountKey(account), id, name, +1)
+func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID) {
+	account := b.orders.accountKey(address)
+	b.orders.count(account, b.orders.open(account, orderKey(account, id), name))
 }
 
-// Adopt replaces what the Queue knows of the book. The book has followed a block with that time.
-func (q *Queue) Adopt(b *Book, cutTime unit.Time) {
-	q.orders.inBook = b.counts
+// Adopt replaces what the Queue knows of orders. The book has followed a block with that time.
+// What the Queue had heard is lost, so every cancel counts as useful until the book has caught up.
+func (q *Queue) Adopt(b *Book, cutTime, now unit.Time) {
+	q.orders = b.orders
 	q.orders.bookTime = cutTime
+	q.orders.forgottenUntil = now + inFlightTime
+	q.orders.expire(q.terms.CutTime)
 }

@@ -256,12 +256,12 @@ func (q *Queue) enter(e *envelope.Envelope, way route, now unit.Time) {
 	}
 	q.demand.note(e, e.HasCancel())
 	q.allowance.take(e)
-	q.orders.hear(e)
+	q.orders.hear(now, e)
 	if way == ordinary {
 		q.ordinary.push(waiting{e, now})
 		return
 	}
-	q.orders.claim(e)
+	q.orders.claim(e, now)
 	q.urgent.push(waiting{e, now})
 }
 

@@ -30,7 +30,7 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, Queue: New(), now: 1_000_000 * unit.Second}
-	r.Adopt(r.NewBook(), r.now)
+	r.Adopt(NewBook(), r.now, r.now)
 	r.SetTerms(Terms{Rate: rate, CutTime: r.now})
 	r.wait(10 * unit.Second)
 	return r

@@ -99,9 +99,9 @@ func (q *Queue) Sealed(batch lane.Checked, now unit.Time) {
 func (q *Queue) Heard(envelopes []*envelope.Envelope, received, now unit.Time) {
 	s := &q.standby
 	s.verifyWait += (min(now-received, maxVerifyWait) - s.verifyWait) / 16
+	q.copies.raise(envelopes, heard)
+	q.orders.hear(now, envelopes...)
 	for _, e := range envelopes {
-		q.copies.raise(e, heard)
-		q.orders.hear(e)
 		if s.historyOf(e).sealedAt > received && len(s.covered) < maxCoveredAccounts {
 			s.covered[e.Account] = struct{}{}
 		}
@@ -110,14 +110,12 @@ func (q *Queue) Heard(envelopes []*envelope.Envelope, received, now unit.Time) {
 
 // Committed tells the Queue of the envelopes that a committed block took.
 func (q *Queue) Committed(envelopes []*envelope.Envelope) {
-	for _, e := range envelopes {
-		q.copies.raise(e, committed)
-	}
+	q.copies.raise(envelopes, committed)
 }
 
 // Tick does what depends on the passing of time. Call it several times a second.
 func (q *Queue) Tick(now unit.Time) {
-	q.orders.age(now)
+	q.orders.expire(q.terms.CutTime)
 	s := &q.standby
 	if now-s.agedAt > ownMemory {
 		s.agedAt = now

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/admission"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -20,7 +21,7 @@ const (
 
 	// Traders wait while admission hears of a block, so it hears of one in parts of this size.
 	statementsAtOnce = 256
-	envelopesAtOnce  = 4096
+	envelopesAtOnce  = 1024
 )
 
 // followBook passes the book's news to admission, off the matcher's goroutine, for which every block waits.
@@ -66,11 +67,11 @@ func (g *Gossip) Took(cutTime unit.Time, envelopes []*envelope.Envelope, stateme
 // Summarise reads a book that is about to replace this validator's. It is given a function that
 // lists every open order. Once the book is in place, the caller calls what Summarise returned.
 func (g *Gossip) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID))) (adopted func(cutTime unit.Time)) {
-	summary := g.queue.NewBook()
+	summary := admission.NewBook()
 	list(summary.Add)
 	return func(cutTime unit.Time) {
 		g.postBookNews(func() {
-			g.write(func(unit.Time) { g.queue.Adopt(summary, cutTime) })
+			g.write(func(now unit.Time) { g.queue.Adopt(summary, cutTime, now) })
 		})
 	}
 }
