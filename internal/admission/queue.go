@@ -12,6 +12,8 @@ const (
 	// with an urgent cancel is allowed mixedDebt, since its signature must be checked anyway.
 	placementDebt = 1250 * unit.Millisecond
 	mixedDebt     = 2 * unit.Second
+	// An envelope that protects an account is still admitted when all placements are refused.
+	protectiveDebt = 6 * unit.Second
 
 	// A queue helps a burst through, but in a lasting overload it only makes every order late.
 	// So once demand has been well above the rate for overloadTime, those limits are divided by
@@ -158,6 +160,9 @@ func (q *Queue) routeOwn(e *envelope.Envelope, now unit.Time) (route, error) {
 		}
 		return urgentCancelsOnly, ErrPlacementsShed
 	}
+	if protectsAccount(e) && q.hasRoom(e.Account, protectiveDebt) {
+		return ordinary, nil
+	}
 	if closed != nil {
 		return refused, closed
 	}
@@ -165,6 +170,22 @@ func (q *Queue) routeOwn(e *envelope.Envelope, now unit.Time) (route, error) {
 		return refused, ErrNoRoom
 	}
 	return ordinary, nil
+}
+
+// protectsAccount reports whether e is one deposit, top-up of margin or revocation of a key.
+func protectsAccount(e *envelope.Envelope) bool {
+	if len(e.Actions) != 1 {
+		return false
+	}
+	switch a := &e.Actions[0]; a.Kind {
+	case envelope.Deposit, envelope.RevokeKey:
+		return true
+	case envelope.MoveMargin:
+		return a.Account.Amount > 0
+	case envelope.GrantKey:
+		return a.Account.Address == unit.Address{} // which is how a wallet removes its API wallet
+	}
+	return false
 }
 
 // advance brings the allowance up to date, and notices a halt.
@@ -305,7 +326,8 @@ func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
 		q.standby.hold(w.Envelope, now)
 		return nil
 	}
-	if now-w.since <= maxPlacementWait && q.closed(now) == nil {
+	isFresh := now-w.since <= maxPlacementWait && q.closed(now) == nil
+	if isFresh || protectsAccount(w.Envelope) {
 		return w.Envelope
 	}
 	if q.isStillUseful(w.Envelope) {

@@ -161,6 +161,22 @@ func TestOnlyCancelsOfOpenOrdersPassAFullQueue(t *testing.T) {
 	}
 }
 
+func TestARevocationPassesAFullQueueAndAHalt(t *testing.T) {
+	r := newRig(t)
+	r.fill()
+	for _, halted := range []bool{false, true} {
+		if halted {
+			r.halt()
+			r.wait(20 * unit.Second)
+		}
+		e := r.envelope(1, envelope.Action{Kind: envelope.RevokeKey, Account: new(envelope.AccountAction)})
+		err := r.offer(e)
+		if r.wait(2 * unit.Second); err != nil || !r.hasCarried(e) {
+			t.Errorf("halted: %t; it got %v", halted, err)
+		}
+	}
+}
+
 func TestWithNoBookEveryCancelPasses(t *testing.T) {
 	r := newRig(t)
 	r.Queue = New()
