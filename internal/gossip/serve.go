@@ -51,7 +51,11 @@ func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.B
 			if size >= room {
 				break
 			}
-			batches, size = append(batches, b), size+len(b.Raw)
+			if g.store.Settled(b) && !g.ration.take(to, len(b.Raw), now) {
+				break
+			}
+			batches = append(batches, b)
+			size += len(b.Raw)
 		}
 	}
 	allowance.ReserveN(now, size)

@@ -47,6 +47,11 @@ func (s *Store) Holds(b *Batch) bool {
 	return int(b.Origin) < len(s.lanes) && s.lanes[b.Origin].byTip[b.Tip()] != nil
 }
 
+// Settled reports whether b is in the store, and is known to lie below a committed cut.
+func (s *Store) Settled(b *Batch) bool {
+	return s.Holds(b) && s.lanes[b.Origin].byTip[b.Tip()].settled
+}
+
 // Add takes a batch that Verify has judged, and reports whether it was kept.
 func (s *Store) Add(c Checked, route Route, now unit.Time) bool {
 	if c.Verdict == Forged || s.Holds(c.Batch) || (route != Own && !s.Admits(c.Batch)) {

@@ -20,8 +20,8 @@ const (
 	// despairAfter is how long recovery must look hopeless, without a break,
 	// before this validator signs for a reset. It lets slow holders be heard.
 	despairAfter = 3 * time.Second
-	// leapAfter is the lag beyond which a checkpoint is quicker than verifying and
-	// matching all that was missed. The old book is kept until the new one is whole.
+	// leapAfter is the lag beyond which a checkpoint replaces a book that is not
+	// catching up. The old book is kept until the new one is whole.
 	leapAfter = 20 * time.Second
 	// Every peer writes a checkpoint for whoever asks. So that a machine which cannot
 	// keep up does not drag the others behind too, a book must last for firstRest
@@ -34,6 +34,7 @@ type seeker struct {
 	*finder
 	resets *resets
 	rest   rest
+	trend  trend
 }
 
 func newSeeker(cfg Config, resets *resets) *seeker {
@@ -73,8 +74,15 @@ func (s *seeker) run(ctx context.Context, syncing func() bool) error {
 	return ctx.Err()
 }
 
+// needed reports whether to seek a checkpoint. The seeker calls it about twice a second, and so watches the lag.
 func (s *seeker) needed() bool {
-	return !s.Replica.Position.Load().HasBook || s.Replica.Lag() > leapAfter && time.Now().After(s.rest.until)
+	if !s.Replica.Position.Load().HasBook {
+		s.trend = trend{}
+		return true
+	}
+	lag, now := s.Replica.Lag(), time.Now()
+	s.trend.observe(lag, now)
+	return lag > leapAfter && !s.trend.catchingUp && now.After(s.rest.until)
 }
 
 // seek returns once there is a recent book, however that came about. The
