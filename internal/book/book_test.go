@@ -18,7 +18,6 @@ import (
 type listed struct {
 	OpenOrder
 	account unit.Address
-	name    unit.ClientID
 }
 
 const (
@@ -65,15 +64,15 @@ func (d *driver) add(books []*Book) {
 	for range d.IntN(600) {
 		o.Evidence = append(o.Evidence, byte(d.Uint32()))
 	}
-	o.name[0] = byte(d.IntN(3))
+	o.ClientID[0] = byte(d.IntN(3))
 	for _, b := range books {
 		a := b.Account(o.account)
 		if b.Used(a, o.ID) {
 			return
 		}
 		b.Use(a, o.ID)
-		b.Add(a, o.Order, b.Keep(a, o.name, o.Evidence, Ends{Front: int(o.ID % 3), Back: int(o.ID % 5 / 4 * 9)}))
-		b.Mark(a, Named(o.name), o.ID)
+		b.Add(a, o.Order, b.Keep(a, o.ClientID, o.Evidence, Ends{Front: int(o.ID % 3), Back: int(o.ID % 5 / 4 * 9)}))
+		b.Mark(a, Named(o.ClientID), o.ID)
 		b.SetDeadline(a, DeadMan, unit.Time(o.Expiry))
 	}
 	d.list = append(d.list, o)
@@ -115,7 +114,7 @@ func checkLive(t *testing.T, b *Book, list []listed) {
 		var got []listed
 		for h := range b.Orders(market, kind) {
 			o, a := b.Order(h)
-			got = append(got, listed{OpenOrder{o, b.Bracket(h), b.AppendEvidence(nil, h)}, a.Address(), b.ClientID(h)})
+			got = append(got, listed{OpenOrder{o, b.ClientID(h), b.Bracket(h), b.AppendEvidence(nil, h)}, a.Address()})
 		}
 		same(t, "ladder", got, inPriority(list, market, kind))
 	}
@@ -146,7 +145,7 @@ func checkCommitted(t *testing.T, b *Book, list []listed) {
 		slices.SortFunc(want, func(x, y OpenOrder) int { return cmp.Compare(x.ID, y.ID) })
 		var got []OpenOrder
 		for _, o := range b.OpenOrders(unit.Address{i}) {
-			got = append(got, OpenOrder{o.Order, b.Bracket(o.Handle), b.AppendEvidence(nil, o.Handle)})
+			got = append(got, OpenOrder{o.Order, b.ClientID(o.Handle), b.Bracket(o.Handle), b.AppendEvidence(nil, o.Handle)})
 		}
 		same(t, "open orders", got, want)
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -16,6 +17,7 @@ import (
 // OpenOrder is an order in a checkpoint.
 type OpenOrder struct {
 	Order
+	ClientID unit.ClientID
 	Bracket  unit.ID
 	Evidence []byte
 }
@@ -32,11 +34,7 @@ func Restore(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) (*B
 	if b.digest != s.digest {
 		return nil, fmt.Errorf("book checkpoint: %w: the orders do not match their digest", wire.ErrMalformed)
 	}
-	slices.SortFunc(s.arrivals, func(x, y arrival) int { return cmp.Compare(x.number, y.number) })
-	for _, a := range s.arrivals {
-		b.enqueue(a.order)
-		b.pushExpiry(a.order)
-	}
+	s.queueOrders()
 	b.Commit()
 	for _, d := range b.ladders {
 		d.touched = nil // it has listed every level
@@ -57,6 +55,33 @@ type restorer struct {
 type arrival struct {
 	number uint64
 	order  ref
+	market unit.Market
+}
+
+// queueOrders puts every order in its two queues, in order of arrival. No order can be queued until
+// the last has been read, so the validator waits for all of this. The queues by price are filled one
+// market at a time, so that its levels stay in the cache, and those by expiry are filled meanwhile.
+func (s *restorer) queueOrders() {
+	slices.SortFunc(s.arrivals, func(x, y arrival) int { return cmp.Compare(x.number, y.number) })
+	var byMarket [][]ref
+	for _, a := range s.arrivals {
+		for int(a.market) >= len(byMarket) {
+			byMarket = append(byMarket, nil)
+		}
+		byMarket[a.market] = append(byMarket[a.market], a.order)
+	}
+	var expiries sync.WaitGroup
+	expiries.Go(func() {
+		for _, a := range s.arrivals {
+			s.book.pushExpiry(a.order)
+		}
+	})
+	for _, orders := range byMarket {
+		for _, order := range orders {
+			s.book.enqueue(order)
+		}
+	}
+	expiries.Wait()
 }
 
 func (s *restorer) readFrames() error {
@@ -170,13 +195,13 @@ func (s *restorer) readOrder(id unit.ID, r *wire.Reader) {
 	if r.Err() != nil {
 		return
 	}
-	ends, err := s.check(s.account.address, OpenOrder{Order: o, Bracket: bracket, Evidence: evidence})
+	ends, err := s.check(s.account.address, OpenOrder{Order: o, ClientID: name, Bracket: bracket, Evidence: evidence})
 	if err != nil {
 		r.Fail("order %d: %v", id, err)
 		return
 	}
 	kept := s.book.KeepInBracket(s.account, name, bracket, evidence, ends)
-	s.arrivals = append(s.arrivals, arrival{number, s.book.store(s.account, o, number, kept)})
+	s.arrivals = append(s.arrivals, arrival{number, s.book.store(s.account, o, number, kept), o.Market})
 }
 
 func readNote(r *wire.Reader) (n note) {

@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -91,4 +92,46 @@ func BenchmarkCatchUp(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(time.Since(began)), "×real-time")
 	s := net.nodes[3].Stats()
 	b.ReportMetric(float64(s.ReceivedBytes)/float64(s.ReceivedBytes-s.DuplicateBytes), "copies")
+}
+
+// BenchmarkTrailing times one validator's intake of a block of peak envelopes, from their
+// arrival to their span: as a witness, and with a book that trails.
+func BenchmarkTrailing(b *testing.B) {
+	const batches = 100
+	envelopes := peakEnvelopes()
+	for _, role := range []string{"witness", "laggard"} {
+		b.Run(role, func(b *testing.B) {
+			net := newNetwork(b, 4, nil)
+			for _, other := range net.nodes[1:] {
+				other.stop()
+			}
+			node, origin := net.nodes[0], net.liar(1)
+			usage := []block.Usage{1: {Sound: true}, 3: {}}
+			var spent time.Duration
+			for b.Loop() {
+				var sealed []*lane.Batch
+				for range batches {
+					sealed = append(sealed, origin.Next(1, envelopes...))
+				}
+				from, to := net.cut(), block.Cut{1: origin.Tip, 3: {}}
+				net.cuts = append(net.cuts, to)
+				node.mu.Lock()
+				node.parking = role == "laggard"
+				node.mu.Unlock()
+
+				before := cputime.Used()
+				for _, batch := range sealed {
+					net.hand(batch, 0)
+				}
+				if role == "laggard" {
+					node.Committed(net.height(), net.ledger.at(to), usage)
+				}
+				net.span(0, from, to, 0)
+				node.Committed(net.height(), net.ledger.at(to), usage)
+				node.Followed(net.height(), to)
+				spent += cputime.Used() - before
+			}
+			b.ReportMetric(float64(spent.Nanoseconds())/float64(b.N*batches*len(envelopes)), "cpu-ns/envelope")
+		})
+	}
 }

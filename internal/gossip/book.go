@@ -6,6 +6,7 @@ package gossip
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/admission"
@@ -22,7 +23,17 @@ const (
 	// Traders wait while admission hears of a block, so it hears of one in parts of this size.
 	statementsAtOnce = 256
 	envelopesAtOnce  = 1024
+
+	// A new book's orders are counted in parts of ordersAtOnce, of which partsAhead may wait.
+	ordersAtOnce = 4096
+	partsAhead   = 64
 )
+
+type listedOrder struct {
+	account unit.Address
+	id      unit.ID
+	name    unit.ClientID
+}
 
 // followBook passes the book's news to admission, off the matcher's goroutine, for which every block waits.
 func (g *Gossip) followBook(ctx context.Context) {
@@ -66,9 +77,30 @@ func (g *Gossip) Took(cutTime unit.Time, envelopes []*envelope.Envelope, stateme
 
 // Summarise reads a book that is about to replace this validator's. It is given a function that
 // lists every open order. Once the book is in place, the caller calls what Summarise returned.
+//
+// The orders are counted on another goroutine, beside the restoring of the book that lists them.
 func (g *Gossip) Summarise(list func(add func(unit.Address, unit.ID, unit.ClientID))) (adopted func(cutTime unit.Time)) {
 	summary := admission.NewBook()
-	list(summary.Add)
+	parts := make(chan []listedOrder, partsAhead)
+	var counting sync.WaitGroup
+	counting.Go(func() {
+		for part := range parts {
+			for _, o := range part {
+				summary.Add(o.account, o.id, o.name)
+			}
+		}
+	})
+	var part []listedOrder
+	list(func(account unit.Address, id unit.ID, name unit.ClientID) {
+		part = append(part, listedOrder{account, id, name})
+		if len(part) == ordersAtOnce {
+			parts <- part
+			part = make([]listedOrder, 0, ordersAtOnce)
+		}
+	})
+	parts <- part
+	close(parts)
+	counting.Wait()
 	return func(cutTime unit.Time) {
 		g.postBookNews(func() {
 			g.write(func(now unit.Time) { g.queue.Adopt(summary, cutTime, now) })

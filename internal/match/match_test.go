@@ -244,8 +244,25 @@ func (c *comparison) restore() {
 	if !bytes.Equal(saved, encode(c, c.steady)) {
 		c.Fatalf("height %d: the checkpoints differ", c.traffic.height)
 	}
-	restored, err := Restore(c.traffic.genesis, bytes.NewReader(saved))
+	listed := map[unit.Address]map[unit.ID]unit.ClientID{}
+	count := uint64(0)
+	list := func(account unit.Address, id unit.ID, name unit.ClientID) {
+		if listed[account] == nil {
+			listed[account] = map[unit.ID]unit.ClientID{}
+		}
+		listed[account][id] = name
+		count++
+	}
+	restored, err := RestoreListing(c.traffic.genesis, bytes.NewReader(saved), list)
 	c.equal("restoring", err, nil)
+	c.equal("orders listed", count, restored.Summary().Orders)
+	for account, names := range listed {
+		open := map[unit.ID]unit.ClientID{}
+		for _, o := range restored.OpenOrders(account) {
+			open[o.ID] = o.Order.ClientID
+		}
+		c.equal("an account's listed orders", names, open)
+	}
 	restored.limits, restored.crew = c.matcher.limits, c.matcher.crew
 	c.matcher = restored
 	c.seen["restore"]++

@@ -27,7 +27,8 @@ func (noLanes) Matched(unit.Work, time.Duration) {}
 
 func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement) {}
 
-func (noLanes) Summarise(func(func(unit.Address, unit.ID, unit.ClientID))) func(unit.Time) {
+func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID))) func(unit.Time) {
+	list(func(unit.Address, unit.ID, unit.ClientID) {})
 	return func(unit.Time) {}
 }
 

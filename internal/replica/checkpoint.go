@@ -2,8 +2,11 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"runtime"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -101,11 +104,24 @@ func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
 	}
 	r.adopting.Store(true)
 	defer r.adopting.Store(false)
-	matcher, err := match.Restore(s.after.Genesis(), checkpoint)
+	if r.Position.Load().HasBook {
+		// Two books would take a third more memory. So the old one goes first, but only once the new one is safely here.
+		file, err := spool(r.cfg.Dir, checkpoint)
+		if err != nil {
+			return fmt.Errorf("fetching the book of height %d: %w", height, err)
+		}
+		defer file.Close()
+		r.makeWayFor(height)
+		checkpoint = file
+	}
+	var matcher *match.Matcher
+	var err error
+	adopted := r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID)) {
+		matcher, err = match.RestoreListing(s.after.Genesis(), checkpoint, add)
+	})
 	if err != nil {
 		return fmt.Errorf("restoring the book of height %d: %w", height, err)
 	}
-	adopted := r.summarise(matcher, s.after)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.matcher == nil || r.Position.Load().Height < height {
@@ -114,4 +130,28 @@ func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
 		r.arrive(height, s.after)
 	}
 	return nil
+}
+
+// spool copies r to a file, and returns that for reading. The file has no name, so even a crash frees it.
+func spool(dir string, r io.Reader) (*os.File, error) {
+	file, err := os.CreateTemp(dir, "checkpoint")
+	if err != nil {
+		return nil, err
+	}
+	removeErr := os.Remove(file.Name())
+	_, copyErr := io.Copy(file, r)
+	_, seekErr := file.Seek(0, io.SeekStart)
+	if err := errors.Join(removeErr, copyErr, seekErr); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// makeWayFor frees a book that has not reached that height.
+func (r *Replica) makeWayFor(height unit.Height) {
+	if at := r.Position.Load(); at.Height < height {
+		r.lose(at.Height+1, "a newer one has been fetched")
+		runtime.GC() // The book's memory is outside Go's heap, but only a collection gives it back.
+	}
 }

@@ -39,6 +39,7 @@ type Config struct {
 	Lanes Lanes
 	// Publish receives what each followed block did to the book, in order.
 	Publish func(height unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level)
+	Dir     string // for a checkpoint on its way in
 	Logger  *slog.Logger
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -26,14 +27,16 @@ func (noLanes) Matched(unit.Work, time.Duration) {}
 
 func (noLanes) Took(unit.Time, []*envelope.Envelope, []block.Statement) {}
 
-func (noLanes) Summarise(func(func(unit.Address, unit.ID, unit.ClientID))) func(unit.Time) {
+func (noLanes) Summarise(list func(func(unit.Address, unit.ID, unit.ClientID))) func(unit.Time) {
+	list(func(unit.Address, unit.ID, unit.ClientID) {})
 	return func(unit.Time) {}
 }
 
 // stalled is a replica whose book has followed none of the blocks, which came a second apart.
 func stalled(blocks unit.Height) *Replica {
 	state := ledger.New(testkit.Genesis(4, 1))
-	r := New(Config{noLanes{}, func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, slog.New(slog.DiscardHandler)}, 0, state)
+	publish := func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}
+	r := New(Config{Lanes: noLanes{}, Publish: publish, Logger: slog.New(slog.DiscardHandler)}, 0, state)
 	for height := range blocks {
 		r.Committed(height+1, 0, nil, state)
 		time.Sleep(time.Second)
@@ -75,6 +78,19 @@ func TestACheckpointMovesABookOnlyForwards(t *testing.T) {
 			if at := r.Position.Load(); !at.At(4) {
 				t.Errorf("after a checkpoint of height %d the book is at %d, want 4", height, at.Height)
 			}
+		}
+	})
+}
+
+func TestABookOutlastsADownloadThatFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := stalled(5)
+		errSilence := errors.New("the donors have gone")
+		if err := r.Adopt(4, iotest.ErrReader(errSilence)); !errors.Is(err, errSilence) {
+			t.Errorf("adopting gave %v", err)
+		}
+		if at := r.Position.Load(); !at.At(0) {
+			t.Errorf("the book is at %+v, want the old one", at)
 		}
 	})
 }

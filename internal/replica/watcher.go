@@ -45,17 +45,6 @@ func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent
 	return trial{result, in.Envelopes}
 }
 
-// summarise lists a book's orders for the Watcher. The book must not be in use yet.
-func (r *Replica) summarise(book *match.Matcher, state *ledger.State) (adopted func(cutTime unit.Time)) {
-	return r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID)) {
-		for account := range state.Addresses() {
-			for _, open := range book.OpenOrders(account) {
-				add(account, open.ID, open.Order.ClientID)
-			}
-		}
-	})
-}
-
 // startEmpty gives the validator an empty book at that height.
 func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
 	r.matcher = match.New(state.Genesis())
