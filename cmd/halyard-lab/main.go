@@ -34,7 +34,8 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("bad_flag: %w (see %s --help)", err, cmd.CommandPath())
 	})
-	root.AddCommand(runCommand(), crowdCommand(), joinCommand(), checkCommand(), relayCommand(), liarCommand())
+	root.AddCommand(runCommand(), drawCommand(), crowdCommand(), joinCommand(), checkCommand())
+	root.AddCommand(relayCommand(), liarCommand())
 	return root
 }
 

@@ -50,6 +50,8 @@ type Report struct {
 	Variety map[string]int `json:"variety,omitempty"`
 	// Sizes follows memory and the live state through the whole run.
 	Sizes []Size `json:"sizes"`
+	// Targets are the limits that hold for every workload. Missing one does not fail the run.
+	Targets []Target `json:"targets"`
 	// Origin says what produced the report, and Workload is the text of the file that was played.
 	Origin   record.Origin `json:"origin"`
 	Workload string        `json:"workload"`
@@ -217,6 +219,8 @@ func (c *Clients) Report(samples []record.Sample, origin record.Origin) (*Report
 			r.Phases = append(r.Phases, p)
 		}
 	}
+	last := w.Phases[len(w.Phases)-1]
+	r.Targets = r.targets(last.Measure && w.IsCalm(last))
 	return r, nil
 }
 

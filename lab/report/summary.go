@@ -27,6 +27,10 @@ func (r *Report) Figures() string {
 	for i := range r.Lies {
 		r.Lies[i].summarise(&b)
 	}
+	b.WriteString("\ntargets:\n")
+	for _, target := range r.Targets {
+		fmt.Fprintf(&b, "  %v\n", target)
+	}
 	return b.String()
 }
 

@@ -11,6 +11,7 @@ package workload
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"time"
 )
 
@@ -173,6 +174,25 @@ func (w *Workload) PhaseAt(t time.Duration) int {
 		}
 	}
 	return -1
+}
+
+// IsCalm reports whether a phase has the flow of [flow], and no fault, price jump or flood.
+func (w *Workload) IsCalm(p Phase) bool {
+	during := func(at, duration time.Duration) bool { return at < p.End() && p.Start < at+duration }
+	for _, f := range w.Faults {
+		if during(f.At, f.Duration) {
+			return false
+		}
+	}
+	for _, event := range w.Events {
+		if jump, ok := event.(PriceJump); ok && during(jump.At, time.Nanosecond) {
+			return false
+		}
+		if flood, ok := event.(Flood); ok && during(flood.At, flood.Duration) {
+			return false
+		}
+	}
+	return reflect.DeepEqual(p.Flow, w.Flow)
 }
 
 // Warnings lists what is legal in the file but probably not meant.
