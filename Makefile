@@ -5,6 +5,9 @@
 GO ?= go
 STATICCHECK = honnef.co/go/tools/cmd/staticcheck@v0.8.2
 
+# The lab reads the commit from the linker's flags in a binary, since Go records none in a linked git worktree.
+COMMIT ?= $(shell git describe --always --abbrev=40 --exclude '*' --dirty=+modified 2>/dev/null)
+
 JOBS ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 SEEDS ?= 1000
 FUZZTIME ?= 10s
@@ -41,7 +44,7 @@ devnet: build ## Run a network on this machine; pass flags as in ARGS="--validat
 build: go ## Build bin/halyard, with the trading screen in it if there is Node, and bin/halyard-lab
 	@if $(HAVE_NODE); then $(MAKE) --no-print-directory web; \
 	else echo "Building without the trading screen, which needs Node 20.19 or later and npm: https://nodejs.org/"; fi
-	$(GO) build -o bin/ ./cmd/...
+	$(GO) build -ldflags "-X main.commit=$(COMMIT)" -o bin/ ./cmd/...
 
 web: $(WEB_APP) ## Build the trading screen, for the next go build to embed
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -35,6 +36,9 @@ func (c *Config) Describe(machine string) record.Origin {
 	return o
 }
 
+// makeStamp finds the commit that `make build` puts among the linker's flags.
+var makeStamp = regexp.MustCompile(`main\.commit=(\S+)`)
+
 // commitOf is "unknown" for a script, and for a binary that was built outside a git repository.
 func commitOf(binary string) string {
 	info, err := buildinfo.ReadFile(binary)
@@ -43,6 +47,9 @@ func commitOf(binary string) string {
 	}
 	commit, suffix := "unknown", ""
 	for _, setting := range info.Settings {
+		if stamp := makeStamp.FindStringSubmatch(setting.Value); stamp != nil {
+			return stamp[1]
+		}
 		if setting.Key == "vcs.revision" {
 			commit = setting.Value
 		}
