@@ -25,7 +25,7 @@ stays, and `closedPnl` is net of the haircut. A bot's sum of `closedPnl` less `f
 NautilusTrader cannot connect without `cumFunding.allTime` and `sinceOpen`. Repeating `sinceChange` would have satisfied it with false numbers.
 The history index has the payments, but keeps 30 days and may have gaps, so validators would have disagreed. The ledger now keeps both totals.
 That adds 16 bytes to a position in memory, and keeps a closed position's record if it ever paid funding, as it keeps one with a setting.
-In three runs of `BenchmarkPeakBlock` on a busy machine, its figure was 41 to 56 before and 41 to 57 after, so any cost is below that noise.
+In three runs of `BenchmarkPeakBlock` on a busy machine, checking a block took 41 to 56 ms before and 41 to 57 ms after, so any cost is below that noise.
 
 ## The largest order
 
