@@ -145,3 +145,26 @@ func (d *demand) measure(laneRate unit.Work, now unit.Time) block.Load {
 	*d = next
 	return d.last
 }
+
+// trafficMemory is the time over which the traffic of all lanes is averaged.
+const trafficMemory = 200 * unit.Millisecond
+
+// traffic measures what all lanes together carry, as this validator hears it.
+type traffic struct {
+	rate unit.Work // a second
+
+	since unit.Time
+	heard cost
+}
+
+func (t *traffic) note(envelopes []*envelope.Envelope) {
+	for _, e := range envelopes {
+		t.heard += costOf(e)
+	}
+}
+
+func (t *traffic) measure(now unit.Time) {
+	elapsed := min(max(now-t.since, 0), 60*unit.Second)
+	lately := t.rate.During(trafficMemory) + t.heard.work()
+	*t = traffic{rate: lately.PerSecond(trafficMemory + elapsed), since: now}
+}

@@ -27,6 +27,11 @@ const (
 	// rate. That drains the backlog even if the budget is too high, as it is until reports correct it.
 	maxLeftBehind = unit.Second
 
+	// While all lanes together carry less than roomyPercent of the budget, a lane may go at borrowFactor
+	// times its share, as when it has just been given a failed validator's traders. Its credit bounds that.
+	roomyPercent = 70
+	borrowFactor = 2
+
 	// A placement that has waited for maxPlacementWait is dropped. Its owner may have
 	// sent the cancel to another validator, which knows of no such order.
 	maxPlacementWait = 3 * unit.Second
@@ -65,9 +70,10 @@ var (
 
 // Terms is what the newest committed block means for this lane.
 type Terms struct {
-	Rate       unit.Work // a second
-	CancelOnly bool
-	CutTime    unit.Time
+	// Rate is this lane's share of the Total. Both are work a second.
+	Rate, Total unit.Work
+	CancelOnly  bool
+	CutTime     unit.Time
 	// Pending is the stamp of the lane's oldest batch that has not committed, or 0 if there is none.
 	Pending unit.Time
 }
@@ -80,6 +86,7 @@ type Queue struct {
 
 	allowance allowance
 	demand    demand
+	traffic   traffic
 	orders    *openOrders
 	copies    *copies
 
@@ -188,15 +195,27 @@ func protectsAccount(e *envelope.Envelope) bool {
 	return false
 }
 
+// rate is how fast the lane goes for now. Its share in the ledger rests on reports that are
+// a second or two old, so it is corrected by what this validator sees at first hand.
+func (q *Queue) rate() unit.Work {
+	switch share := q.terms.Rate; {
+	case q.terms.Pending != 0 && q.terms.CutTime-q.terms.Pending > maxLeftBehind:
+		return share / 2
+	case q.networkHasRoom():
+		return share * borrowFactor
+	case q.overloaded() && !q.cancelsNeedTheRate():
+		return share * overloadPercent / 100
+	default:
+		return share
+	}
+}
+
+// networkHasRoom reports whether all lanes together have lately carried well under the budget.
+func (q *Queue) networkHasRoom() bool { return 100*q.traffic.rate < roomyPercent*q.terms.Total }
+
 // advance brings the allowance up to date, and notices a halt.
 func (q *Queue) advance(now unit.Time) {
-	rate := q.terms.Rate
-	if q.terms.Pending != 0 && q.terms.CutTime-q.terms.Pending > maxLeftBehind {
-		rate /= 2
-	} else if q.overloaded() && !q.cancelsNeedTheRate() {
-		rate = rate * overloadPercent / 100
-	}
-	q.allowance.earn(rate, now)
+	q.allowance.earn(q.rate(), now)
 
 	switch {
 	case q.stalled(now) && now-q.terms.CutTime > stallAge:
@@ -212,7 +231,9 @@ func (q *Queue) advance(now unit.Time) {
 // cancelsNeedTheRate reports whether more urgent envelopes wait than the lane carries in a moment.
 func (q *Queue) cancelsNeedTheRate() bool { return q.urgent.cost > q.allowance.during(maxCancelWait/4) }
 
-func (q *Queue) overloaded() bool { return q.demand.overloadedFor > overloadTime }
+func (q *Queue) overloaded() bool {
+	return q.demand.overloadedFor > overloadTime && !q.networkHasRoom()
+}
 
 func (q *Queue) hasRoom(account unit.Address, debtLimit unit.Time) bool {
 	if q.overloaded() {

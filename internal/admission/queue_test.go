@@ -24,6 +24,7 @@ type rig struct {
 	*Queue
 	now     unit.Time
 	lastID  unit.ID
+	total   unit.Work // of the budget; with 0, the network never has room
 	halted  bool
 	carried []*envelope.Envelope
 }
@@ -40,7 +41,7 @@ func (r *rig) wait(d unit.Time) {
 	for end := r.now + d; r.now < end; {
 		r.now += tick
 		if !r.halted {
-			r.SetTerms(Terms{Rate: rate, CutTime: r.now, CancelOnly: r.terms.CancelOnly})
+			r.SetTerms(Terms{Rate: rate, Total: r.total, CutTime: r.now, CancelOnly: r.terms.CancelOnly})
 			r.Reached(r.now)
 		}
 		r.Tick(r.now)
@@ -128,6 +129,28 @@ func TestALaneUnderOverloadCarriesItsRate(t *testing.T) {
 	r.wait(placementDebt)
 	if e := r.envelope(1, place); r.offer(e) != nil || !r.hasCarried(e) {
 		t.Error("the lane is not back to normal after the overload")
+	}
+}
+
+func TestALaneGoesFasterThanItsShareOnlyWhileTheNetworkHasRoom(t *testing.T) {
+	for _, c := range []struct{ othersCarry, wantPercent unit.Work }{{20 * rate, 200}, {50 * rate, 100}} {
+		r := newRig(t)
+		r.total = 60 * rate
+		var before int
+		for step := range 10 * unit.Second / tick {
+			if step == 5*unit.Second/tick {
+				before = len(r.carried)
+			}
+			r.traffic.heard += costOfWork(c.othersCarry.During(tick))
+			for from := range 500 {
+				_ = r.offer(r.envelope(from, place))
+			}
+			r.wait(tick)
+		}
+		carried := unit.Work(len(r.carried)-before) * costOf(r.carried[0]).work()
+		if percent := 100 * carried / (5 * rate); percent < c.wantPercent-2 || percent > c.wantPercent+2 {
+			t.Errorf("while others carry %d, the lane goes at %d%% of its share", c.othersCarry, percent)
+		}
 	}
 }
 

@@ -88,6 +88,7 @@ func (q *Queue) Sealed(batch lane.Checked, now unit.Time) {
 	}
 	overhead = max(overhead, 0)
 	q.allowance.chargeOverhead(overhead)
+	q.traffic.note(batch.Contents.Envelopes)
 	q.demand.all += overhead
 }
 
@@ -99,6 +100,7 @@ func (q *Queue) Sealed(batch lane.Checked, now unit.Time) {
 func (q *Queue) Heard(envelopes []*envelope.Envelope, received, now unit.Time) {
 	s := &q.standby
 	s.verifyWait += (min(now-received, maxVerifyWait) - s.verifyWait) / 16
+	q.traffic.note(envelopes)
 	q.copies.raise(envelopes, heard)
 	q.orders.hear(now, envelopes...)
 	for _, e := range envelopes {
@@ -116,6 +118,7 @@ func (q *Queue) Committed(envelopes []*envelope.Envelope) {
 // Tick does what depends on the passing of time. Call it several times a second.
 func (q *Queue) Tick(now unit.Time) {
 	q.orders.expire(q.terms.CutTime)
+	q.traffic.measure(now)
 	s := &q.standby
 	if now-s.agedAt > ownMemory {
 		s.agedAt = now
