@@ -17,8 +17,9 @@ import (
 
 // Defaults of a Config.
 const (
-	DefaultPatience = 2 * time.Second
-	DefaultLifetime = time.Hour
+	DefaultPatience   = 2 * time.Second
+	DefaultLifetime   = time.Hour
+	DefaultStaleAfter = 5 * time.Second
 )
 
 var (
@@ -40,7 +41,9 @@ type Config struct {
 	Patience time.Duration
 	// Lifetime is that of a resting or triggered order sent with no Expiry.
 	Lifetime time.Duration
-	Logger   *slog.Logger // hears of each failover
+	// StaleAfter is how long after Send an order may still be offered to a validator.
+	StaleAfter time.Duration
+	Logger     *slog.Logger // hears of each failover
 }
 
 // Client acts for one account, through whichever validator serves it well.
@@ -50,6 +53,9 @@ type Client struct {
 	conns   []*Conn
 	signer  *Signer // nil if there is no key
 	tickets *tracker
+
+	outbox        *outbox
+	outboxChanged chan struct{}
 
 	preferred atomic.Int64  // index in conns
 	head      atomic.Uint64 // the greatest height proved so far
@@ -74,6 +80,7 @@ func New(config Config) (*Client, error) {
 	}
 	config.Patience = cmp.Or(config.Patience, DefaultPatience)
 	config.Lifetime = cmp.Or(config.Lifetime, DefaultLifetime)
+	config.StaleAfter = cmp.Or(config.StaleAfter, DefaultStaleAfter)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 
 	c := &Client{config: config, tickets: newTracker(config.Genesis.Rules)}
@@ -89,6 +96,8 @@ func New(config Config) (*Client, error) {
 		c.signer = NewSigner(config.Genesis.ChainID, config.Key, config.Account)
 		c.config.Account = c.signer.Account()
 	}
+	c.outbox = &outbox{config: &c.config, signer: c.signer, tickets: c.tickets}
+	c.outboxChanged = make(chan struct{}, 1)
 	c.life, c.end = context.WithCancelCause(context.Background())
 	return c, nil
 }

@@ -83,7 +83,7 @@ func TestTicketsFollowAnOrderAndItsCancels(t *testing.T) {
 	expect(t, late.Wait, ending{height: 4, status: block.Refused, reason: refusal.OrderClosed})
 
 	c.Close()
-	if k := c.tickets; len(k.open)+len(k.cancels)+len(k.unheard) > 0 {
+	if k := c.tickets; len(k.open)+len(k.cancels) > 0 {
 		t.Errorf("ended tickets are still held: %+v", k)
 	}
 }
@@ -198,6 +198,9 @@ func TestSendTakesASecondOpinion(t *testing.T) {
 			validators = append(validators, &validator{chain: chain, judge: func(*envelope.Envelope) refusal.Code { return code }})
 		}
 		tickets, err := connectTo(t, patient, validators...).Send(deadline(t), Place(bid))
+		if err == nil {
+			err = tickets[0].Received(deadline(t))
+		}
 		received := len(validators[len(validators)-1].received) == 1
 		if refusal.CodeOf(err) != test.want || (err == nil) != received || len(tickets) != 1 {
 			t.Errorf("%s: %v, received %v", name, err, received)
@@ -222,8 +225,7 @@ func TestARefusalIsNotReportedIfAnEarlierOfferMayHaveArrived(t *testing.T) {
 		if !test.arrives {
 			dying.stop()
 		}
-		e, _ := c.signer.Sign(Place(bid))
-		if err := c.deliver(deadline(t), []*envelope.Envelope{e}); refusal.CodeOf(err) != test.want || (err != nil) != test.fails {
+		if _, err := c.Send(deadline(t), Place(bid)); refusal.CodeOf(err) != test.want || (err != nil) != test.fails {
 			t.Errorf("%+v: got %v", test, err)
 		}
 	}

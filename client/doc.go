@@ -6,6 +6,16 @@
 // Its parts can be used alone, say to carry many accounts over one connection:
 // [Signer], [Verifier] and [Conn].
 //
+// # What is sent again
+//
+//   - A cancel is sent until it has an outcome or its order has ended, through halts and
+//     failovers. It goes to another validator after each Patience, whatever the last one
+//     said, and is signed again before its nonce is too old.
+//   - When a validator is busy, the Client holds back all of its placements for about half
+//     a second, and then for up to about two. Cancels do not wait for that.
+//   - An order is not sent once it is older than Config.StaleAfter. If it was to replace
+//     another, that one is then cancelled, unless the new order has a trigger.
+//
 // # What is proved
 //
 // The only root of trust is the genesis, which must come from someone you

@@ -46,5 +46,10 @@ func (s *Signer) SignAt(now time.Time, actions ...envelope.Action) (*envelope.En
 	nonce := max(s.next, unit.ID(unit.TimeOf(now)))
 	s.next = nonce + unit.ID(len(actions))
 	s.mu.Unlock()
+	return s.signUnder(nonce, actions...)
+}
+
+// signUnder signs actions under IDs that the caller has chosen.
+func (s *Signer) signUnder(nonce unit.ID, actions ...envelope.Action) (*envelope.Envelope, error) {
 	return envelope.Sign(s.chainID, s.key, s.account, nonce, actions...)
 }

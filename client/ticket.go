@@ -1,14 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -32,7 +29,8 @@ type Result struct {
 	// Inferred means that no statement says this. It follows from the block at
 	// Height, and from the proof that none before held another outcome: the order
 	// has expired, or the book was reset, or the action grew too old to be taken,
-	// or another envelope's action took its ID (the reason is then replayed).
+	// or another envelope's action took its ID (the reason is then replayed),
+	// or the order that it was to cancel or replace has ended without it.
 	// If the order had rested, Filled may be short of what its fills add up to.
 	Inferred bool
 }
@@ -43,11 +41,69 @@ type Ticket struct {
 	Action envelope.Action // as signed
 
 	first, final verdict
+	receipt      verdict
+	handedOver   verdict // given with the receipt, or earlier if a validator is busy
 
 	// The tracker's lock guards these.
 	envelope *envelope.Envelope
 	filled   unit.Lots
-	doubtful bool // its outcome may have been in a Lost block
+	doubtful bool      // its outcome may have been in a Lost block
+	shed     bool      // a validator took its envelope's cancels, and had no room for it
+	copies   []signing // of a cancel that has been signed again, the newest last
+}
+
+// A signing is an ID, and the envelope that claims it.
+type signing struct {
+	id       unit.ID
+	envelope unit.Fingerprint
+}
+
+// Received waits until a validator has received the action, or the Client has stopped waiting for
+// that. The error is then the last refusal, or wraps ErrUnreachable. Neither proves what will happen.
+func (t *Ticket) Received(ctx context.Context) error {
+	_, err := t.receipt.wait(ctx)
+	return err
+}
+
+// answer gives the ticket its receipt, or the reason why it has none.
+func (t *Ticket) answer(err error) {
+	t.receipt.give(Result{}, err)
+	t.handedOver.give(Result{}, err)
+}
+
+func (t *Ticket) places() bool { return t.Action.Kind == envelope.Place }
+
+// cancels reports whether the action removes orders now. The dead-man switch does not.
+func (t *Ticket) cancels() bool {
+	switch t.Action.Kind {
+	case envelope.Cancel, envelope.CancelByClientID, envelope.CancelMarket, envelope.CancelAll:
+		return true
+	}
+	return false
+}
+
+// replaces reports whether the action is a replacement whose cancel may be carried out alone.
+func (t *Ticket) replaces() bool {
+	return t.places() && t.Action.Order.Replaces != 0 && t.Action.Order.Trigger == envelope.NoTrigger
+}
+
+// target is the one order that the action removes, or 0.
+func (t *Ticket) target() unit.ID {
+	switch {
+	case t.Action.Kind == envelope.Cancel:
+		return t.Action.Target
+	case t.replaces():
+		return t.Action.Order.Replaces
+	}
+	return 0
+}
+
+// newestID is the ID under which the action was last signed.
+func (t *Ticket) newestID() unit.ID {
+	if len(t.copies) == 0 {
+		return t.ID
+	}
+	return t.copies[len(t.copies)-1].id
 }
 
 // First waits for the action's first outcome. For an order that may be Resting,
@@ -95,80 +151,94 @@ func (v *verdict) wait(ctx context.Context) (Result, error) {
 	return v.result, v.err
 }
 
-// parcel is an envelope that a validator says it has received.
-type parcel struct {
-	envelope *envelope.Envelope
-	via      int       // index of the validator's Conn
-	due      unit.Time // a block cut after this should have taken it
-}
-
 // tracker holds the tickets that have not ended: at most the account's open
-// orders and what it sent in the last nonce window.
+// orders and what it sent in the last nonce window. Only abandon takes the lock itself.
 type tracker struct {
 	rules genesis.Rules
 
 	mu        sync.Mutex
-	open      map[unit.ID]*Ticket
+	open      map[unit.ID]*Ticket   // under each ID that they have been signed with
 	cancels   map[unit.ID][]*Ticket // open Cancel tickets, by target
-	unheard   map[*envelope.Envelope]parcel
 	abandoned error
 }
 
 func newTracker(rules genesis.Rules) *tracker {
-	return &tracker{rules: rules, open: map[unit.ID]*Ticket{}, cancels: map[unit.ID][]*Ticket{}, unheard: map[*envelope.Envelope]parcel{}}
+	return &tracker{rules: rules, open: map[unit.ID]*Ticket{}, cancels: map[unit.ID][]*Ticket{}}
 }
 
-func (k *tracker) issue(envelopes []*envelope.Envelope) (tickets []*Ticket, err error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.abandoned != nil {
-		return nil, k.abandoned
-	}
-	for _, e := range envelopes {
-		for i, action := range e.Actions {
-			t := &Ticket{ID: e.ID(i), Action: action, envelope: e}
-			t.first.ready, t.final.ready = make(chan struct{}), make(chan struct{})
-			tickets, k.open[t.ID] = append(tickets, t), t
-			if action.Kind == envelope.Cancel {
-				k.cancels[action.Target] = append(k.cancels[action.Target], t)
-			}
+func (k *tracker) issue(e *envelope.Envelope) (tickets []*Ticket) {
+	for i, action := range e.Actions {
+		t := &Ticket{ID: e.ID(i), Action: action, envelope: e}
+		for _, v := range []*verdict{&t.first, &t.final, &t.receipt, &t.handedOver} {
+			v.ready = make(chan struct{})
+		}
+		tickets = append(tickets, t)
+		k.open[t.ID] = t
+		if action.Kind == envelope.Cancel {
+			k.cancels[action.Target] = append(k.cancels[action.Target], t)
 		}
 	}
-	return tickets, nil
+	return tickets
 }
 
-func (k *tracker) received(e *envelope.Envelope, via int, due time.Time) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.unheard[e] = parcel{e, via, unit.TimeOf(due)}
+// addCopy notes that t's cancel has been signed again. The outcome of any copy is the ticket's.
+func (k *tracker) addCopy(t *Ticket, e *envelope.Envelope, id unit.ID) {
+	t.copies = append(t.copies, signing{id, e.Fingerprint})
+	k.open[id] = t
 }
 
-// apply settles what one block settles, and returns envelopes that are overdue.
-func (k *tracker) apply(b *Outcomes) []parcel {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+// mayRenumber reports whether a cancel would do no more under a fresh ID. One that names no
+// single order reaches all with lower IDs, so it must not be moved past an order that it spared.
+func (k *tracker) mayRenumber(cancel *Ticket) bool {
+	if cancel.Action.Kind == envelope.Cancel {
+		return true
+	}
+	for _, t := range k.open {
+		if t.places() && t.ID > cancel.ID && reaches(&cancel.Action, &t.Action.Order) {
+			return false
+		}
+	}
+	return true
+}
+
+func reaches(cancel *envelope.Action, order *envelope.Order) bool {
+	switch cancel.Kind {
+	case envelope.CancelByClientID:
+		return cancel.Order.ClientID == order.ClientID
+	case envelope.CancelMarket:
+		return cancel.Order.Market == order.Market
+	}
+	return true
+}
+
+// apply settles what one block settles.
+func (k *tracker) apply(b *Outcomes) {
+	ended := map[unit.ID]refusal.Code{} // the reason of each action that ended in this block
 	for _, o := range b.Outcomes {
 		k.record(o)
+		if o.Status.Ends() {
+			ended[o.ID] = o.Reason
+		}
 	}
-	waiting := map[*envelope.Envelope]bool{}
 	for _, t := range k.open {
 		t.doubtful = t.doubtful || b.Lost
+		reason, targetEnded := ended[t.target()]
 		if outcome, over := k.infer(t, &b.Block); over {
 			k.conclude(t, b.Height, outcome)
-		} else if !t.first.given() {
-			waiting[t.envelope] = true
+		} else if targetEnded && !t.first.given() {
+			k.conclude(t, b.Height, t.overtaken(reason))
 		}
 	}
-	maps.DeleteFunc(k.unheard, func(e *envelope.Envelope, _ parcel) bool { return !waiting[e] })
+}
 
-	var overdue []parcel
-	for _, p := range k.unheard {
-		if b.Header.Time > p.due {
-			overdue = append(overdue, p)
-		}
+// overtaken is the outcome of a cancel or replacement whose order has ended without it, for the reason given.
+func (t *Ticket) overtaken(reason refusal.Code) block.Outcome {
+	outcome := t.failure()
+	outcome.Reason = refusal.OrderClosed
+	if t.replaces() && t.shed && reason == refusal.Replaced {
+		outcome.Reason = refusal.PlacementsShed
 	}
-	slices.SortFunc(overdue, func(a, b parcel) int { return cmp.Compare(a.envelope.Nonce, b.envelope.Nonce) })
-	return overdue[:min(len(overdue), maxEnvelopes)]
+	return outcome
 }
 
 func (k *tracker) record(o Outcome) {
@@ -188,7 +258,8 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 	isOrder := t.Action.Kind == envelope.Place
 	overtaken := o.Status == block.Cancelled && o.Filled == 0 // true of whichever order has the ID
 	switch {
-	case o.Envelope == t.envelope.Fingerprint:
+	case o.ID == t.ID && o.Envelope == t.envelope.Fingerprint:
+	case slices.Contains(t.copies, signing{o.ID, o.Envelope}):
 	case o.Envelope.IsZero() && isOrder && (t.first.given() || overtaken):
 	case t.first.given(), t.Action.Kind == envelope.RevokeKey:
 		return // a revocation runs even under a used ID, and then has an outcome of its own
@@ -211,6 +282,7 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 		return
 	}
 	t.filled = o.Filled
+	t.answer(nil)
 	t.first.give(Result{Outcome: o}, nil)
 	if !o.Status.IsOpen() {
 		k.finish(t, Result{Outcome: o}, nil)
@@ -234,7 +306,7 @@ func (k *tracker) infer(t *Ticket, b *Block) (outcome block.Outcome, over bool) 
 		outcome.Reason = refusal.BookReset
 	case isOrder && envelope.Expired(t.Action.Order.Expiry, b.Height, b.Header.Time) && !(taken && b.Empty): // the next block with a cut will say it
 		outcome.Status = block.Expired
-	case !taken && b.Header.Time > t.ID.Time()+k.rules.NonceBehind:
+	case !taken && b.Header.Time > t.newestID().Time()+k.rules.NonceBehind:
 		outcome.Reason = refusal.NonceTooOld
 	default:
 		return outcome, false
@@ -254,9 +326,13 @@ func (k *tracker) conclude(t *Ticket, height unit.Height, outcome block.Outcome)
 }
 
 func (k *tracker) finish(t *Ticket, result Result, err error) {
+	t.answer(err)
 	t.first.give(result, err)
 	t.final.give(result, err)
 	delete(k.open, t.ID)
+	for _, signed := range t.copies {
+		delete(k.open, signed.id)
+	}
 	if target := t.Action.Target; t.Action.Kind == envelope.Cancel {
 		if k.cancels[target] = slices.DeleteFunc(k.cancels[target], func(u *Ticket) bool { return u == t }); len(k.cancels[target]) == 0 {
 			delete(k.cancels, target)

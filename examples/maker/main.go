@@ -185,11 +185,18 @@ func (m *maker) quote(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Only the cancel is awaited. If validators have no room for the new quotes, waiting
+	// for those would hold up the next cancel. They cannot outlive the next cancel of their name.
+	if _, err := tickets[0].First(ctx); err != nil {
+		return err
+	}
 	for _, t := range tickets {
-		if result, err := t.First(ctx); err != nil {
-			return err
-		} else if result.Status == block.Dropped || result.Status == block.Refused {
-			log.Printf("action %d was %v: %v", t.ID, result.Status, result.Reason)
+		select {
+		case <-t.Done():
+			if result, err := t.Wait(ctx); err == nil && (result.Status == block.Dropped || result.Status == block.Refused) {
+				log.Printf("action %d was %v: %v", t.ID, result.Status, result.Reason)
+			}
+		default:
 		}
 	}
 	return nil

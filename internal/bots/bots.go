@@ -94,8 +94,15 @@ func takeTurn(ctx context.Context, c *client.Client, decide strategy) error {
 		return err
 	}
 	tickets, err := c.Send(ctx, decide(time.Now(), index)...)
-	if err == nil && len(tickets) > 0 {
-		_, err = tickets[len(tickets)-1].First(ctx)
+	if err != nil || len(tickets) == 0 {
+		return err
+	}
+	// An order that was shed has no outcome until its nonce is too old, which is too long to leave quotes alone.
+	turn, cancel := context.WithTimeout(ctx, client.DefaultStaleAfter)
+	defer cancel()
+	_, err = tickets[len(tickets)-1].First(turn)
+	if turn.Err() != nil {
+		return nil
 	}
 	return err
 }

@@ -18,6 +18,7 @@ import { Verifier, type WithdrawalReceipt } from "./verifier.js";
 
 const DEFAULT_PATIENCE_MS = 2000;
 const DEFAULT_LIFETIME_MS = 3_600_000;
+const DEFAULT_STALE_AFTER_MS = 5000;
 const DEFAULT_LEVELS = 50;
 
 export interface Config {
@@ -32,6 +33,8 @@ export interface Config {
   patienceMs?: number;
   /** That of a resting or triggered order sent with no expiry. An hour by default. */
   lifetimeMs?: number;
+  /** How long after `send` an order may still be offered to a validator. 5 s by default. */
+  staleAfterMs?: number;
   /** Hears of each validator that fails a call or a stream. It must not throw. */
   onFailover?: (failover: Failover) => void;
   /** In place of `Date.now`, for a machine whose clock is seconds out. */
@@ -88,6 +91,8 @@ export class Client {
       key,
       transport = fetchTransport,
       patienceMs = DEFAULT_PATIENCE_MS,
+      lifetimeMs = DEFAULT_LIFETIME_MS,
+      staleAfterMs = DEFAULT_STALE_AFTER_MS,
       clock = Date.now,
       onFailover,
     } = config;
@@ -100,7 +105,7 @@ export class Client {
     if (key) {
       const signer = new Signer(genesis.chainId, key, config.account);
       this.account = signer.account;
-      this.#sender = new Sender(this.#pool, signer, genesis.rules, config.lifetimeMs ?? DEFAULT_LIFETIME_MS);
+      this.#sender = new Sender(this.#pool, signer, genesis.rules, lifetimeMs, staleAfterMs);
     }
   }
 
@@ -120,8 +125,8 @@ export class Client {
   }
 
   /**
-   * Signs actions, up to 128 under each signature, sets them on their way, and gives a ticket for each. If a receipt is
-   * followed by no outcome, the same envelope goes to another validator, which is safe: the book takes each ID once.
+   * Signs actions, up to 128 under each signature, sets them on their way, and gives a ticket for each. A cancel is sent
+   * until it has an outcome or its order has ended. An order waits while validators are busy, and is not sent once it is stale.
    * If this rejects, nothing was sent.
    */
   async send<Actions extends Action[]>(...actions: Actions): Promise<{ [I in keyof Actions]: Ticket }> {

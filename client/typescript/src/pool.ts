@@ -74,6 +74,15 @@ export class Pool {
     for (const scope of this.#scopes) scope.end(reason);
   }
 
+  get ended(): boolean {
+    return this.#life.signal.aborted;
+  }
+
+  /** The patience after so many failures in a row. It grows when all fail, so that a slow link gets through in the end. */
+  patienceMsAfter(failures: number): number {
+    return this.options.patienceMs << Math.min(Math.floor(failures / this.conns.length), MAX_DOUBLINGS);
+  }
+
   throwIfEnded(): void {
     this.#life.signal.throwIfAborted();
   }
@@ -153,9 +162,8 @@ export class Rota {
     return Math.floor(this.#failures / this.#pool.conns.length);
   }
 
-  /** It grows when all fail, so that a slow link gets through in the end. */
   get patienceMs(): number {
-    return this.#pool.options.patienceMs << Math.min(this.rounds, MAX_DOUBLINGS);
+    return this.#pool.patienceMsAfter(this.#failures);
   }
 
   /** Moves on from a validator that failed. */

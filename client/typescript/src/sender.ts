@@ -2,16 +2,16 @@
 
 import { type Action, mayWait, type Order } from "./action.js";
 import type { Conn } from "./conn.js";
-import { blamesRequest, HalyardError, messageOf, Refusal } from "./errors.js";
+import { blamesRequest, HalyardError } from "./errors.js";
 import { splitIntoEnvelopes } from "./exits.js";
 import { follow, type Source } from "./follow.js";
 import type { Rules } from "./genesis.js";
-import { type Pool, Rota } from "./pool.js";
-import { type Envelope, MAX_ACTIONS, type Signer } from "./signer.js";
+import { Outbox, type Parcel } from "./outbox.js";
+import type { Pool } from "./pool.js";
+import { MAX_ACTIONS, type Signer } from "./signer.js";
 import { Filter, type Outcomes, readOutcomes } from "./stream.js";
 import { type Ticket, Tracker } from "./ticket.js";
-import type { Time } from "./unit.js";
-import { sleep, Verdict } from "./wait.js";
+import { sleep } from "./wait.js";
 
 const MAX_ENVELOPES = 128; // in one request
 /** The most actions that one `send` takes. */
@@ -26,33 +26,28 @@ export const outcomeSource = (filter: Filter): Source<Outcomes> => ({
   lost: (block) => ({ ...block, outcomes: [], lost: (block.header?.statements.count ?? 0) > 0 }),
 });
 
-/** An envelope on its way to a validator. */
-interface Parcel {
-  envelope: Envelope;
-  receipt: Verdict<void>;
-  refusals: number;
-  /** An offer got no answer, and may have got through. So "replayed" is good news. */
-  unanswered: boolean;
-  /** That was before any refusal, so it may be refused only because it has already acted. */
-  mayHaveActed: boolean;
-}
-
 export class Sender {
   readonly #listeners = new Set<(block: Outcomes) => void>();
   readonly #tickets: Tracker;
-  /** Envelopes that a validator says it has received, and the time after which a block should have taken them. */
-  readonly #unheard = new Map<Envelope, { via: Conn; due: Time }>();
+  readonly #outbox: Outbox;
+  #timer?: ReturnType<typeof setTimeout>;
   #tracking?: Promise<void>;
   #idleBlocks = 0;
-  #resending = false;
 
   constructor(
     private readonly pool: Pool,
     private readonly signer: Signer,
     private readonly rules: Rules,
     private readonly lifetimeMs: number,
+    staleAfterMs: number,
   ) {
     this.#tickets = new Tracker(rules);
+    this.#outbox = new Outbox(signer, this.#tickets, {
+      rules,
+      validators: pool.conns.length,
+      patience: 1000 * pool.options.patienceMs,
+      staleAfter: 1000 * staleAfterMs,
+    });
   }
 
   async send(actions: Action[]): Promise<Ticket[]> {
@@ -60,16 +55,11 @@ export class Sender {
       throw new HalyardError("too_large", `${actions.length} actions; send at most ${MAX_SEND} at a time`);
     await this.track();
     this.pool.throwIfEnded();
-    const parcels: Parcel[] = [];
-    for (const batch of splitIntoEnvelopes(actions, MAX_ACTIONS)) {
-      const envelope = this.signer.sign(
-        batch.map((a) => this.#withExpiry(a)),
-        this.pool.now(),
-      );
-      parcels.push({ envelope, receipt: new Verdict(), refusals: 0, unanswered: false, mayHaveActed: false });
-    }
-    const tickets = parcels.flatMap(({ envelope, receipt }) => this.#tickets.issue(envelope, receipt.promise));
-    void this.#deliver(parcels);
+    const now = this.pool.now();
+    const batches = splitIntoEnvelopes(actions, MAX_ACTIONS).map((batch) => batch.map((a) => this.#withExpiry(a)));
+    const envelopes = batches.map((batch) => this.signer.sign(batch, now));
+    const tickets = envelopes.flatMap((envelope) => this.#outbox.add(envelope, now));
+    this.#dispatch();
     return tickets;
   }
 
@@ -112,57 +102,42 @@ export class Sender {
     return mayWait(order) ? this.lifetimeMs : IMMEDIATE_LIFETIME_MS;
   }
 
-  /** Offers envelopes to validators in turn until each is received, or is refused twice, or has grown too old to be taken. */
-  async #deliver(parcels: Parcel[]): Promise<void> {
-    const scope = this.pool.scope(undefined, this.rules.nonceBehind / 1000);
-    let failure: unknown;
-    for (const rota = new Rota(this.pool); parcels.length > 0 && !scope.signal.aborted;) {
-      failure = await this.#offer(parcels, rota, scope.signal);
-      parcels = parcels.filter((p) => !p.receipt.given);
-      if (parcels.length === 0 || scope.signal.aborted) break;
-      rota.next(failure);
-      await rota.pace(scope.signal);
+  /** Sends what the outbox says is due. Requests do not wait for each other, so one that hangs holds up no later cancel. */
+  #dispatch(): void {
+    const { pool } = this;
+    clearTimeout(this.#timer);
+    if (pool.ended) return;
+    const now = pool.now();
+    const { due, next } = this.#outbox.take(now);
+    if (next < Infinity) this.#timer = setTimeout(() => this.#dispatch(), Math.ceil((next - now) / 1000));
+
+    const byValidator = new Map<Conn, Parcel[]>();
+    for (const parcel of due) {
+      if (parcel.awaitedBy !== undefined) pool.demote(pool.conns[parcel.tried.at(-1)!]!); // its receipt led to nothing
+      const conn = pool.conns[this.#outbox.choose(parcel, pool.conns.indexOf(pool.preferred))]!;
+      if (!byValidator.has(conn)) byValidator.set(conn, []);
+      byValidator.get(conn)!.push(parcel);
     }
-    const { reason } = scope.signal;
-    const error =
-      reason?.code === "timeout"
-        ? new HalyardError("unreachable", `no validator took it; the last said ${messageOf(failure)}`)
-        : reason;
-    for (const { receipt } of parcels) receipt.fail(error);
-    scope.end();
+    for (const [conn, parcels] of byValidator)
+      for (let i = 0; i < parcels.length; i += MAX_ENVELOPES) void this.#offer(conn, parcels.slice(i, i + MAX_ENVELOPES));
   }
 
-  /** Tries one validator, and says why if some are still without a receipt. */
-  async #offer(parcels: Parcel[], { conn, patienceMs }: Rota, signal: AbortSignal): Promise<unknown> {
-    try {
-      const envelopes = parcels.map((p) => p.envelope);
-      const refusals = await this.pool.attempt((signal) => conn.submit(envelopes, signal), patienceMs, signal);
-      parcels.forEach((parcel, i) => this.#judge(parcel, refusals[i], conn));
-      if (refusals.some((refusal) => refusal?.retryable)) this.pool.demote(conn);
-      return refusals.find((_, i) => !parcels[i]!.receipt.given);
-    } catch (error) {
-      this.pool.demote(conn);
-      // Fetch does not say whether a request that failed had left this machine.
-      for (const parcel of error instanceof Refusal ? [] : parcels) {
-        parcel.unanswered = true;
-        parcel.mayHaveActed ||= parcel.refusals === 0;
-      }
-      return error;
-    }
-  }
+  /** Hands parcels to one validator, and tells the outbox what it said. */
+  async #offer(conn: Conn, parcels: Parcel[]): Promise<void> {
+    const { pool } = this;
+    const envelopes = parcels.map((p) => p.envelope);
+    const { failures } = parcels[0]!;
+    const answers: unknown[] = await pool
+      .attempt((signal) => conn.submit(envelopes, signal), pool.patienceMsAfter(failures))
+      .catch((error) => parcels.map(() => error));
+    if (pool.ended) return;
+    for (const [i, parcel] of parcels.entries()) this.#outbox.answered(parcel, answers[i], pool.now());
 
-  #judge(parcel: Parcel, refusal: Refusal | undefined, via: Conn): void {
-    if (!refusal || (refusal.code === "replayed" && parcel.unanswered)) {
-      this.#expect(parcel.envelope, via);
-      parcel.receipt.give();
-    } else if (blamesRequest(refusal) && ++parcel.refusals >= Math.min(2, this.pool.conns.length)) {
-      const doubt = `one validator may have received it, and others then said ${refusal.message}`;
-      parcel.receipt.fail(parcel.mayHaveActed ? new HalyardError("unreachable", doubt, { cause: refusal }) : refusal);
-    }
-  }
-
-  #expect(envelope: Envelope, via: Conn): void {
-    this.#unheard.set(envelope, { via, due: this.pool.now() + 1000 * this.pool.options.patienceMs });
+    if (answers.some((answer) => answer !== undefined && !blamesRequest(answer))) pool.demote(conn);
+    const reason = answers.find((answer) => answer !== undefined);
+    const rounds = Math.floor((failures + 1) / pool.conns.length);
+    if (reason !== undefined) pool.options.onFailover?.({ endpoint: conn.endpoint, reason, rounds });
+    this.#dispatch();
   }
 
   /** Follows the account's outcomes, if nothing does. It finds the height to start from first, so that none of a later send is missed. */
@@ -181,31 +156,18 @@ export class Sender {
     const source = { ...outcomeSource(new Filter([this.signer.account], [], true)), leads: true };
     try {
       for await (const block of follow(this.pool, source, from)) {
-        const waiting = this.#tickets.apply(block);
-        for (const envelope of this.#unheard.keys()) if (!waiting.has(envelope)) this.#unheard.delete(envelope);
+        this.#tickets.apply(block);
+        if (block.header) this.#outbox.noteBlock(block.header.time, this.pool.now());
+        this.#dispatch();
         // A listener that throws must not end the tickets.
         for (const listener of this.#listeners) queueMicrotask(() => listener(block));
-        if (block.header && !this.#resending) void this.#resend(block.header.time);
         this.#idleBlocks = this.#tickets.idle && this.#listeners.size === 0 ? this.#idleBlocks + 1 : 0;
         if (this.#idleBlocks >= IDLE_BLOCKS) return (this.#tracking = undefined);
       }
     } catch (error) {
       this.pool.end(error);
       this.#tickets.abandon(error);
+      clearTimeout(this.#timer);
     }
-  }
-
-  /** Gives other validators the envelopes that one said it had received, and that blocks have since gone by without. */
-  async #resend(now: Time): Promise<void> {
-    const late = [...this.#unheard].filter(([, { due }]) => now > due).slice(0, MAX_ENVELOPES);
-    if (late.length === 0) return;
-    this.#resending = true;
-    for (const [, { via }] of late) this.pool.demote(via);
-    const envelopes = late.map(([envelope]) => envelope).sort((a, b) => a.nonce - b.nonce);
-    const via = await this.pool
-      .ask((conn, signal) => conn.submit(envelopes, signal).then(() => conn))
-      .catch(() => this.pool.preferred);
-    for (const envelope of envelopes) this.#expect(envelope, via);
-    this.#resending = false;
   }
 }

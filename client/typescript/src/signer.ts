@@ -77,10 +77,16 @@ export class Signer {
 
   /** Puts actions in one envelope, under fresh IDs. */
   sign(actions: Action[], now: Time = timeOf(Date.now())): Envelope {
+    const envelope = this.signUnder(Math.max(this.#next, now), actions);
+    this.#next = envelope.nonce + actions.length;
+    return envelope;
+  }
+
+  /** Signs actions under IDs that the caller has chosen, such as those of an earlier envelope. */
+  signUnder(nonce: ID, actions: Action[]): Envelope {
     if (actions.length === 0) throw malformed("an envelope needs an action");
     if (actions.length > MAX_ACTIONS) throw new HalyardError("too_large", `an envelope holds at most ${MAX_ACTIONS} actions`);
     const { account } = this;
-    const nonce = Math.max(this.#next, now);
     const encoded = actions.map(encodeAction);
     const signed = message("halyard/envelope", this.#chainId).address(account).uint(nonce, MAX_NONCE).uint(actions.length);
     const signature = this.#key.sign(signed.raw(merkleRoot(encoded)).finish());
@@ -93,7 +99,6 @@ export class Signer {
     const bytes = w.finish();
     if (bytes.length > MAX_ENVELOPE_BYTES)
       throw new HalyardError("too_large", `an envelope holds at most ${MAX_ENVELOPE_BYTES} bytes`);
-    this.#next = nonce + actions.length;
     return { account, nonce, actions, bytes };
   }
 }

@@ -1,6 +1,6 @@
 // What committed blocks say of the actions that were sent. This computes only: the sender brings the blocks.
 
-import { type Action, hasExpired, isCancel } from "./action.js";
+import { type Action, hasExpired, isCancel, type Order } from "./action.js";
 import { type Block, fingerprintOf, type Outcome } from "./block.js";
 import { HalyardError } from "./errors.js";
 import type { Rules } from "./genesis.js";
@@ -17,8 +17,8 @@ export interface Result extends Outcome {
   /**
    * No statement says this. It follows from the block at `height`, and from the proof that none before held another
    * outcome: the order has expired, or the book was reset, or the action grew too old to be taken, or another
-   * envelope's action took its ID (the reason is then `replayed`). If the order had
-   * rested, `filled` may be short of what its fills add up to.
+   * envelope's action took its ID (the reason is then `replayed`), or the order that it was to cancel or replace has
+   * ended without it. If the order had rested, `filled` may be short of what its fills add up to.
    */
   inferred: boolean;
 }
@@ -32,8 +32,8 @@ export interface Ticket {
   /** As signed. */
   readonly action: Action;
   /**
-   * Resolves when a validator says that it has received the action. It rejects with a Refusal, or with `unreachable`.
-   * None of these proves what will happen: `first` will tell.
+   * Resolves when a validator says that it has received the action. If the client stops waiting for that, it rejects with
+   * the last Refusal, or with `unreachable`. None of these proves what will happen: `first` will tell.
    */
   readonly receipt: Promise<void>;
   /** The first outcome. For an order that may be `resting` or `armed`; for any other action it is the only one. */
@@ -42,11 +42,19 @@ export interface Ticket {
   readonly final: Promise<Result>;
 }
 
-interface Entry {
+/** A ticket as the tracker and the outbox see it. */
+export interface Entry {
   id: ID;
   action: Action;
   envelope: Envelope;
   fingerprint: string;
+  /** The IDs under which a cancel has been signed again, the newest last, with each envelope's fingerprint. */
+  copies: { id: ID; fingerprint: string }[];
+  /** The one order that the action removes, if any. */
+  target?: ID;
+  /** A validator took its envelope's cancels, and had no room for it. */
+  shed: boolean;
+  receipt: Verdict<void>;
   first: Verdict<Result>;
   final: Verdict<Result>;
   filled: Lots;
@@ -54,18 +62,49 @@ interface Entry {
   doubtful: boolean;
 }
 
+export function ticketOf({ id, action, receipt, first, final }: Entry): Ticket {
+  return { id, action, receipt: receipt.promise, first: first.promise, final: final.promise };
+}
+
+export const places = ({ action }: Entry) => action.kind === "place";
+/** Whether the action removes orders now. The dead-man switch does not. */
+export const cancels = ({ action }: { action: Action }) => isCancel(action) && action.kind !== "cancel_after";
+/** Whether the action is a replacement whose cancel may be carried out alone. */
+export const replaces = (entry: Entry) => places(entry) && entry.target !== undefined;
+
+function targetOf(action: Action): ID | undefined {
+  if (action.kind === "cancel") return action.order;
+  return action.kind === "place" && action.replaces && !action.trigger ? action.replaces : undefined;
+}
+
+/** Whether a cancel that names no single order would remove this one, were its ID higher. */
+function reaches(cancel: Action, order: Order): boolean {
+  if (cancel.kind === "cancel_market") return cancel.market === order.market;
+  if (cancel.kind === "cancel_by_client_id") return cancel.clientId.toLowerCase() === order.clientId?.toLowerCase();
+  return true;
+}
+
+type Ending = Pick<Outcome, "status" | "reason">;
+
+/** How a cancel or replacement ends when its order has ended without it. */
+function overtaken(entry: Entry, order: Outcome): Ending {
+  if (!places(entry)) return { status: "refused", reason: "order_closed" };
+  return { status: "dropped", reason: entry.shed && order.reason === "replaced" ? "placements_shed" : "order_closed" };
+}
+
 const isOpen = ({ status }: Outcome) => status === "resting" || status === "armed" || status === "waiting";
 
 /** Another of the account's keys may have used the entry's ID, so an outcome under that ID is the entry's only if it says so. */
 function isOf(entry: Entry, outcome: Outcome): boolean {
-  if (outcome.envelope !== "") return outcome.envelope === entry.fingerprint;
+  if (outcome.envelope !== "")
+    return [entry, ...entry.copies].some(({ id, fingerprint }) => outcome.id === id && outcome.envelope === fingerprint);
   const overtaken = outcome.status === "cancelled" && outcome.filled === 0n; // true of whichever order has the ID
   return entry.action.kind === "place" && (entry.first.given || overtaken);
 }
 
 /** Holds the tickets that have not ended: at most the account's open orders, and what it sent in the last nonce window. */
 export class Tracker {
-  readonly #open = new Map<ID, Entry>();
+  readonly #open = new Map<ID, Entry>(); // under each ID that they have been signed with
   readonly #cancels = new Map<ID, Set<Entry>>(); // open cancels, by their order
 
   constructor(private readonly rules: Rules) {}
@@ -74,7 +113,7 @@ export class Tracker {
     return this.#open.size === 0;
   }
 
-  issue(envelope: Envelope, receipt: Promise<void>): Ticket[] {
+  issue(envelope: Envelope): Entry[] {
     const fingerprint = fingerprintOf(envelope.bytes);
     return envelope.actions.map((action, i) => {
       const entry: Entry = {
@@ -82,6 +121,10 @@ export class Tracker {
         action,
         envelope,
         fingerprint,
+        copies: [],
+        target: targetOf(action),
+        shed: false,
+        receipt: new Verdict(),
         first: new Verdict(),
         final: new Verdict(),
         filled: 0n,
@@ -90,21 +133,44 @@ export class Tracker {
       this.#open.set(entry.id, entry);
       if (action.kind === "cancel")
         this.#cancels.set(action.order, (this.#cancels.get(action.order) ?? new Set<Entry>()).add(entry));
-      return { id: entry.id, action, receipt, first: entry.first.promise, final: entry.final.promise };
+      return entry;
     });
   }
 
-  /** Settles what one block settles, and gives the envelopes with an action that has yet to be heard of. */
-  apply(block: Outcomes): Set<Envelope> {
-    for (const outcome of block.outcomes) this.#record({ ...outcome, inferred: false });
-    const waiting = new Set<Envelope>();
+  /** Notes that cancels have been signed again, in that order. The outcome of any copy is the ticket's. */
+  addCopies(entries: Entry[], envelope: Envelope): void {
+    const fingerprint = fingerprintOf(envelope.bytes);
+    for (const [i, entry] of entries.entries()) {
+      entry.copies.push({ id: envelope.nonce + i, fingerprint });
+      this.#open.set(envelope.nonce + i, entry);
+    }
+  }
+
+  /**
+   * Whether a cancel would do no more under a fresh ID. One that names no single order reaches all with lower IDs, so
+   * it must not be moved past an order that it spared.
+   */
+  mayRenumber(cancel: Entry): boolean {
+    if (cancel.action.kind === "cancel") return true;
+    for (const { id, action } of this.#open.values())
+      if (action.kind === "place" && id > cancel.id && reaches(cancel.action, action)) return false;
+    return true;
+  }
+
+  /** Settles what one block settles. */
+  apply(block: Outcomes): void {
+    const ended = new Map<ID | undefined, Outcome>();
+    for (const outcome of block.outcomes) {
+      this.#record({ ...outcome, inferred: false });
+      if (!isOpen(outcome)) ended.set(outcome.id, outcome);
+    }
     for (const entry of this.#open.values()) {
       entry.doubtful ||= block.lost;
       const ending = this.#infer(entry, block);
+      const target = ended.get(entry.target);
       if (ending) this.#conclude(entry, block.height, ending);
-      else if (!entry.first.given) waiting.add(entry.envelope);
+      else if (target && !entry.first.given) this.#conclude(entry, block.height, overtaken(entry, target));
     }
-    return waiting;
   }
 
   /** Ends every ticket with an error. */
@@ -116,6 +182,7 @@ export class Tracker {
     const entry = this.#open.get(result.id);
     if (entry && isOf(entry, result)) {
       entry.filled = result.filled;
+      entry.receipt.give();
       entry.first.give(result);
       if (!isOpen(result)) this.#finish(entry, result);
     } else if (entry) {
@@ -140,17 +207,18 @@ export class Tracker {
   }
 
   /** How the action has ended, if the block's header alone shows that it will have no more outcomes. */
-  #infer({ id, action, first }: Entry, { height, header }: Block): Pick<Outcome, "status" | "reason"> | undefined {
+  #infer({ id, action, first, copies }: Entry, { height, header }: Block): Ending | undefined {
     const status = action.kind === "place" ? "dropped" : "refused";
     if (header?.reset && id <= header.time + this.rules.nonceAhead) return { status, reason: "book_reset" };
     // After an empty block, the next that is not will say in a statement that a resting order has expired.
     if (action.kind === "place" && hasExpired(action, height, header?.time ?? 0) && (header || !first.given))
       return { status: "expired", reason: "" };
-    if (!first.given && header && header.time > id + this.rules.nonceBehind) return { status, reason: "nonce_too_old" };
+    const newestId = copies.at(-1)?.id ?? id;
+    if (!first.given && header && header.time > newestId + this.rules.nonceBehind) return { status, reason: "nonce_too_old" };
     return undefined;
   }
 
-  #conclude(entry: Entry, height: number, ending: Pick<Outcome, "status" | "reason">): void {
+  #conclude(entry: Entry, height: number, ending: Ending): void {
     const { id, action, filled, envelope } = entry;
     if (entry.doubtful) {
       this.#fail(
@@ -167,21 +235,23 @@ export class Tracker {
   }
 
   #finish(entry: Entry, result: Result): void {
+    entry.receipt.give();
     entry.first.give(result);
     entry.final.give(result);
     this.#forget(entry);
   }
 
   #fail(entry: Entry, error: unknown): void {
+    entry.receipt.fail(error);
     entry.first.fail(error);
     entry.final.fail(error);
     this.#forget(entry);
   }
 
   #forget(entry: Entry): void {
-    this.#open.delete(entry.id);
+    for (const { id } of [entry, ...entry.copies]) this.#open.delete(id);
     if (entry.action.kind !== "cancel") return;
-    const cancels = this.#cancels.get(entry.action.order);
-    if (cancels?.delete(entry) && cancels.size === 0) this.#cancels.delete(entry.action.order);
+    const others = this.#cancels.get(entry.action.order);
+    if (others?.delete(entry) && others.size === 0) this.#cancels.delete(entry.action.order);
   }
 }

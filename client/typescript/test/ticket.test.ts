@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fingerprintOf } from "../src/block.js";
 import { type Action, type Header, type Order, type Outcome, parseGenesis, type Result } from "../src/index.js";
-import { Tracker } from "../src/ticket.js";
+import { ticketOf, Tracker } from "../src/ticket.js";
 import { vectors } from "./support.js";
 
 const { rules } = parseGenesis(vectors("verdicts").networks.four.genesis);
@@ -22,7 +22,7 @@ interface Step extends Partial<Header> {
 /** Sends actions, shows the tracker some blocks, and describes each ticket's first and final result. */
 async function after(actions: Action[], ...steps: Step[]): Promise<string[]> {
   const tracker = new Tracker(rules);
-  const tickets = tracker.issue({ account: "", nonce: ID, actions, bytes: new Uint8Array() }, Promise.resolve());
+  const tickets = tracker.issue({ account: "", nonce: ID, actions, bytes: new Uint8Array() }).map(ticketOf);
   for (const { height = 1, time = ID, reset = false, outcomes = [], empty, lost = false } of steps) {
     const header = empty ? undefined : ({ height, time, reset } as Header);
     tracker.apply({ height, time, header, lost, outcomes: outcomes.map((o) => ({ ...ours, ...o }) as Outcome) });

@@ -109,6 +109,11 @@ func await(ctx context.Context, t *client.Ticket, next func(context.Context) (cl
 // sendAll sends actions. It fails only if they were not sent or were refused: otherwise their tickets will tell.
 func (s *session) sendAll(ctx context.Context, actions ...envelope.Action) ([]*client.Ticket, error) {
 	tickets, err := s.client.Send(ctx, actions...)
+	for _, t := range tickets {
+		if err == nil {
+			err = t.Received(ctx) // Send does not wait for validators that are busy
+		}
+	}
 	if err != nil && (len(tickets) == 0 || refusal.CodeOf(err) != refusal.None) {
 		return nil, err
 	}

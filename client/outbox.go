@@ -1,0 +1,382 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// After a validator has said that it is busy, placements wait for about firstBackoff.
+	// The wait doubles, at most backoffDoublings times, until one is received again.
+	firstBackoff     = 500 * time.Millisecond
+	backoffDoublings = 2
+
+	// A cancel that is turned down goes straight on to promptTries validators. After that
+	// it pauses between tries, since the cause is most likely that its order has ended.
+	promptTries = 3
+)
+
+// A parcel is an envelope that is sent until its tickets have their first outcomes.
+type parcel struct {
+	envelope *envelope.Envelope
+	tickets  []*Ticket // those that depend on it and have had no outcome
+	deadline time.Time // after this it is sent no more, though its cancels are
+
+	due      time.Time // of the next offer
+	inFlight bool
+	tried    []int // the validators of this round, as indexes in Client.conns; the last had the newest offer
+	failures int   // offers in a row that ended with no receipt
+	refusals int   // those that blamed the envelope itself
+	failure  error // the newest
+
+	// awaitedBy is when a block should have taken it. It is zero unless the newest offer got a receipt.
+	awaitedBy time.Time
+	// mayHaveArrived is set once an offer was received or got no answer. From then on, "replayed" is good news.
+	mayHaveArrived bool
+}
+
+func (p *parcel) has(is func(*Ticket) bool) bool { return slices.ContainsFunc(p.tickets, is) }
+
+// isUrgent reports whether the parcel removes an order, so that it must wait for nothing.
+func (p *parcel) isUrgent() bool { return p.has((*Ticket).cancels) || p.has((*Ticket).replaces) }
+
+func (p *parcel) backsOff() bool { return p.has((*Ticket).places) && !p.isUrgent() }
+
+// An outbox decides what to send, when, and to which validator. It does no I/O.
+// The tracker's lock guards it, since it reads and changes tickets.
+type outbox struct {
+	config  *Config
+	signer  *Signer
+	tickets *tracker
+
+	parcels    []*parcel
+	quietUntil time.Time // placements wait until then
+	backoffs   int       // in a row
+}
+
+// add issues an envelope's tickets, and makes it due.
+func (o *outbox) add(e *envelope.Envelope, now time.Time) []*Ticket {
+	tickets := o.tickets.issue(e)
+	p := &parcel{envelope: e, tickets: slices.Clone(tickets), due: now}
+	p.deadline = now.Add(o.config.Genesis.Rules.NonceBehind.Duration())
+	if p.has((*Ticket).places) {
+		p.deadline = now.Add(o.config.StaleAfter)
+	}
+	if p.backsOff() && now.Before(o.quietUntil) {
+		p.failure = errBackingOff
+		p.postpone()
+	}
+	o.parcels = append(o.parcels, p)
+	return tickets
+}
+
+var errBackingOff = refusal.Errorf(refusal.Overloaded, "the validators are busy, so the client held the order back")
+
+// withdraw stops the sending of those tickets' envelopes, but not of the cancels in them.
+func (o *outbox) withdraw(tickets []*Ticket, now time.Time) {
+	for _, p := range o.parcels {
+		if p.has(func(t *Ticket) bool { return !t.cancels() && slices.Contains(tickets, t) }) {
+			p.deadline = now
+		}
+	}
+}
+
+// noteBlock makes due the envelopes that a block with that time should have taken.
+func (o *outbox) noteBlock(cut unit.Time, now time.Time) {
+	for _, p := range o.parcels {
+		if !p.awaitedBy.IsZero() && cut.Clock().After(p.awaitedBy) {
+			p.due = now
+		}
+	}
+}
+
+// take returns the parcels to offer now, and the time at which to call it again at the latest.
+func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
+	// The loop also visits the parcels that it adds.
+	for i := 0; i < len(o.parcels); i++ {
+		o.review(o.parcels[i], now)
+	}
+	o.parcels = slices.DeleteFunc(o.parcels, func(p *parcel) bool { return len(p.tickets) == 0 })
+
+	next = now.Add(time.Hour)
+	for _, p := range o.parcels {
+		if p.inFlight {
+			continue
+		}
+		at := p.due
+		if p.backsOff() && o.quietUntil.After(at) {
+			at = o.quietUntil
+		}
+		if !at.After(now) {
+			p.inFlight = true
+			due = append(due, p)
+			continue
+		}
+		next = earliest(next, at)
+		if !p.envelope.OnlyCancels() {
+			next = earliest(next, p.deadline)
+		}
+	}
+	return due, next
+}
+
+func earliest(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// review drops the tickets that need a parcel no more, and moves its cancels to other envelopes if they need that.
+func (o *outbox) review(p *parcel, now time.Time) {
+	p.tickets = slices.DeleteFunc(p.tickets, func(t *Ticket) bool { return t.first.given() })
+	if p.inFlight || len(p.tickets) == 0 {
+		return
+	}
+	refused := p.refusals >= min(2, len(o.config.Endpoints))
+	expired := !now.Before(p.deadline)
+	if refused {
+		p.failReceipts()
+	}
+
+	if p.has((*Ticket).cancels) && !p.envelope.OnlyCancels() {
+		troubled := p.failures > 0 || p.mayHaveArrived && !now.Before(p.due)
+		if troubled || expired {
+			o.separateCancels(p, now)
+		}
+	}
+	// A cancel that validators refuse is still sent, as they may be lying. But it is not
+	// signed again, so its ticket ends when its nonce has left the window.
+	halfWindow := o.config.Genesis.Rules.NonceBehind.Duration() / 2
+	aging := now.Sub(p.envelope.Nonce.Time().Clock()) > halfWindow
+	if aging && p.envelope.OnlyCancels() && !refused {
+		o.resign(p, o.tickets.mayRenumber, now)
+	}
+
+	if refused || expired {
+		o.giveUp(p, refused, now)
+	}
+}
+
+// separateCancels takes the cancels out of an envelope that has other actions too,
+// so that they can be sent again at their own pace, and after the rest is stale.
+func (o *outbox) separateCancels(p *parcel, now time.Time) {
+	o.resign(p, func(t *Ticket) bool { return t.Action.Kind == envelope.Cancel }, now)
+	// Any other cancel reaches the orders with lower IDs. It keeps its ID, so that it spares those signed since.
+	for _, t := range p.remove((*Ticket).cancels) {
+		e, err := o.signer.signUnder(t.ID, t.Action)
+		o.carry(p, []*Ticket{t}, e, err, now)
+	}
+}
+
+// resign moves those of a parcel's cancels that are chosen to a new envelope, under fresh IDs.
+func (o *outbox) resign(p *parcel, chosen func(*Ticket) bool, now time.Time) {
+	moved := p.remove(func(t *Ticket) bool { return t.cancels() && chosen(t) })
+	if len(moved) == 0 {
+		return
+	}
+	actions := make([]envelope.Action, len(moved))
+	for i, t := range moved {
+		actions[i] = t.Action
+	}
+	e, err := o.signer.SignAt(now, actions...)
+	o.carry(p, moved, e, err, now)
+}
+
+// carry makes a parcel of cancels that have been signed again. It goes on where the old parcel had got to.
+func (o *outbox) carry(old *parcel, tickets []*Ticket, e *envelope.Envelope, signing error, now time.Time) {
+	for i, t := range tickets {
+		if signing != nil {
+			o.tickets.finish(t, Result{}, signing)
+		} else {
+			o.tickets.addCopy(t, e, e.ID(i))
+		}
+	}
+	if signing != nil {
+		return
+	}
+	p := *old
+	p.envelope = e
+	p.tickets = tickets
+	p.tried = slices.Clone(old.tried)
+	if old.awaitedBy.IsZero() {
+		p.due = earliest(old.due, now.Add(cancelPause(old.failures)))
+	}
+	if refusal.CodeOf(old.failure) == refusal.PlacementsShed {
+		p.failures = 0
+		p.awaitedBy = now.Add(o.config.Patience)
+		p.due = p.awaitedBy
+	}
+	o.parcels = append(o.parcels, &p)
+}
+
+// giveUp stops sending all of a parcel but its cancels. If a replacement has grown
+// stale, so has the order that it was to replace, and that is cancelled.
+func (o *outbox) giveUp(p *parcel, refused bool, now time.Time) {
+	var cancels []envelope.Action
+	for _, t := range p.remove(func(t *Ticket) bool { return !t.cancels() }) {
+		t.answer(p.verdict())
+		if t.replaces() && !refused {
+			cancels = append(cancels, Cancel(t.Action.Order.Replaces))
+		}
+	}
+	if len(cancels) == 0 {
+		return
+	}
+	if e, err := o.signer.SignAt(now, cancels...); err == nil { // they fit, as they are shorter than the orders
+		o.add(e, now)
+	}
+}
+
+// remove takes the chosen tickets out of the parcel.
+func (p *parcel) remove(chosen func(*Ticket) bool) (removed []*Ticket) {
+	var kept []*Ticket
+	for _, t := range p.tickets {
+		if chosen(t) {
+			removed = append(removed, t)
+		} else {
+			kept = append(kept, t)
+		}
+	}
+	p.tickets = kept
+	return removed
+}
+
+// verdict is why the parcel has no receipt.
+func (p *parcel) verdict() error {
+	if p.mayHaveArrived && refusal.CodeOf(p.failure) != refusal.None { // it may be refused because it has already acted
+		return fmt.Errorf("%w: one validator may have received it, and others then said %v", ErrUnreachable, p.failure)
+	}
+	return cmp.Or(p.failure, ErrUnreachable)
+}
+
+func (p *parcel) failReceipts() {
+	for _, t := range p.tickets {
+		t.answer(p.verdict())
+	}
+}
+
+// postpone lets Send return, though the parcel has no receipt yet.
+func (p *parcel) postpone() {
+	for _, t := range p.tickets {
+		t.handedOver.give(Result{}, nil)
+	}
+}
+
+// choose picks the validator for a parcel's next offer: the first, from the preferred one on, that it has not tried.
+func (o *outbox) choose(p *parcel, preferred int) int {
+	validators := len(o.config.Endpoints)
+	if len(p.tried) == validators {
+		// A new round does not begin with the validator that has just had it.
+		preferred = (p.tried[validators-1] + 1) % validators
+		p.tried = nil
+	}
+	for slices.Contains(p.tried, preferred) {
+		preferred = (preferred + 1) % validators
+	}
+	p.tried = append(p.tried, preferred)
+	return preferred
+}
+
+// answered takes what a validator said to an offer: nil, a refusal, or an error that wraps ErrUnreachable.
+func (o *outbox) answered(p *parcel, err error, now time.Time) {
+	p.inFlight = false
+	code := refusal.CodeOf(err)
+	if err == nil || code == refusal.Replayed && p.mayHaveArrived {
+		o.received(p, now)
+		return
+	}
+	p.failure = err
+	p.failures++
+	p.awaitedBy = time.Time{}
+	p.mayHaveArrived = p.mayHaveArrived || mayHaveArrived(err)
+
+	switch {
+	case saysBusy(code):
+		o.busy(p, code, now)
+	case blamesRequest(err):
+		p.refusals++
+		p.due = now.Add(cancelPause(p.failures))
+	case p.failures < len(o.config.Endpoints):
+		p.due = now
+	default:
+		p.due = now.Add(jittered(firstPause << min(p.failures/len(o.config.Endpoints)-1, maxDoublings)))
+	}
+}
+
+func (o *outbox) received(p *parcel, now time.Time) {
+	if p.has((*Ticket).places) {
+		o.backoffs = 0
+	}
+	for _, t := range p.tickets {
+		t.answer(nil)
+	}
+	p.failure = nil
+	p.failures = 0
+	p.refusals = 0
+	p.mayHaveArrived = true
+	p.awaitedBy = now.Add(o.config.Patience)
+	// A cancel is sent again by the clock, since it must be waiting when a halt ends.
+	// Anything else is sent again only if a block goes by without it.
+	p.due = p.deadline
+	if p.isUrgent() {
+		p.due = p.awaitedBy
+	}
+}
+
+// busy schedules a parcel that a validator had no room for.
+func (o *outbox) busy(p *parcel, code refusal.Code, now time.Time) {
+	p.postpone()
+	// Refusals of envelopes that were on their way together count once.
+	if p.has((*Ticket).places) && !now.Before(o.quietUntil) {
+		o.quietUntil = now.Add(jittered(firstBackoff << min(o.backoffs, backoffDoublings)))
+		o.backoffs++
+	}
+	if code == refusal.PlacementsShed {
+		for _, t := range p.tickets {
+			if t.cancels() {
+				t.answer(nil)
+			} else {
+				t.shed = true
+			}
+		}
+	}
+	switch {
+	case code == refusal.PlacementsShed && p.has((*Ticket).replaces):
+		p.due = now.Add(o.config.Patience) // by then a block should have cancelled the old order
+	case code != refusal.PlacementsShed && p.isUrgent():
+		p.due = now.Add(cancelPause(p.failures))
+	default:
+		p.due = now.Add(jittered(firstBackoff))
+	}
+}
+
+func saysBusy(code refusal.Code) bool {
+	return code == refusal.Overloaded || code == refusal.PlacementsShed || code == refusal.RateLimited
+}
+
+// cancelPause is the wait after that many validators in a row have turned a cancel down.
+func cancelPause(failures int) time.Duration {
+	if failures < promptTries {
+		return 0
+	}
+	return jittered(firstPause << min(failures-promptTries, maxDoublings+1))
+}
+
+// jittered is from half of d to one and a half times d, so that clients that were refused together come back apart.
+func jittered(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+
+// mayHaveArrived is false if a call that failed was refused, or never left this machine.
+func mayHaveArrived(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return refusal.CodeOf(err) == refusal.None && !(ok && op.Op == "dial")
+}

@@ -1,0 +1,273 @@
+// What to send, when, and to which validator. This computes only: the sender makes the requests.
+
+import type { Action } from "./action.js";
+import { blamesRequest, HalyardError, messageOf, Refusal } from "./errors.js";
+import type { Rules } from "./genesis.js";
+import type { Envelope, Signer } from "./signer.js";
+import { cancels, type Entry, places, replaces, type Ticket, ticketOf, type Tracker } from "./ticket.js";
+import type { Time } from "./unit.js";
+
+const MILLISECOND = 1000;
+/** After a validator has said that it is busy, placements wait for about this long. It doubles until one is received again. */
+const FIRST_BACKOFF = 500 * MILLISECOND;
+const BACKOFF_DOUBLINGS = 2;
+/**
+ * A cancel that is turned down goes straight on to this many validators. After that it pauses between tries, since the
+ * cause is most likely that its order has ended.
+ */
+const PROMPT_TRIES = 3;
+const FIRST_PAUSE = 100 * MILLISECOND;
+const PAUSE_DOUBLINGS = 4;
+
+const BUSY = ["overloaded", "placements_shed", "rate_limited"];
+
+/** An envelope that is sent until its actions have their first outcomes. */
+export interface Parcel {
+  envelope: Envelope;
+  /** The tickets that depend on it and have had no outcome. */
+  entries: Entry[];
+  /** After this it is sent no more, though its cancels are. */
+  deadline: Time;
+  /** Of the next offer. */
+  due: Time;
+  inFlight: boolean;
+  /** The validators of this round, by their place in the client's list. The last had the newest offer. */
+  tried: number[];
+  /** Offers in a row that ended with no receipt. */
+  failures: number;
+  /** Those that blamed the envelope itself. */
+  refusals: number;
+  failure?: unknown;
+  /** When a block should have taken it, if the newest offer got a receipt. */
+  awaitedBy?: Time;
+  /** An offer was received or got no answer. From then on, "replayed" is good news. */
+  mayHaveArrived: boolean;
+  /** That was before any refusal, so it may be refused only because it has already acted. */
+  mayHaveActed: boolean;
+}
+
+export interface OutboxOptions {
+  rules: Rules;
+  validators: number;
+  patience: Time;
+  staleAfter: Time;
+}
+
+/** Whether the parcel removes an order, so that it must wait for nothing. */
+const isUrgent = (p: Parcel) => p.entries.some((entry) => cancels(entry) || replaces(entry));
+const backsOff = (p: Parcel) => p.entries.some(places) && !isUrgent(p);
+const onlyCancels = (p: Parcel) => p.envelope.actions.every((action) => cancels({ action }));
+const codeOf = (error: unknown) => (error instanceof Refusal ? error.code : "");
+
+/** From half of a time to one and a half times it, so that clients that were refused together come back apart. */
+const jittered = (time: Time) => time * (0.5 + Math.random());
+const pause = (doublings: number) => jittered(FIRST_PAUSE << Math.min(doublings, PAUSE_DOUBLINGS));
+/** The wait after that many validators in a row have turned a cancel down. */
+const cancelPause = (failures: number) => (failures < PROMPT_TRIES ? 0 : pause(failures - PROMPT_TRIES));
+
+/** Takes the chosen tickets out of a parcel. */
+function remove(p: Parcel, chosen: (entry: Entry) => boolean): Entry[] {
+  const removed = p.entries.filter(chosen);
+  p.entries = p.entries.filter((entry) => !removed.includes(entry));
+  return removed;
+}
+
+/** Why the parcel has no receipt. */
+function verdictOn({ failure, mayHaveActed }: Parcel): unknown {
+  if (!(failure instanceof Refusal))
+    return new HalyardError("unreachable", `no validator took it; the last said ${messageOf(failure)}`);
+  if (!mayHaveActed) return failure;
+  const doubt = `one validator may have received it, and others then said ${failure.message}`;
+  return new HalyardError("unreachable", doubt, { cause: failure });
+}
+
+export class Outbox {
+  #parcels: Parcel[] = [];
+  /** Placements wait until then. */
+  #quietUntil: Time = 0;
+  #backoffs = 0; // in a row
+
+  constructor(
+    private readonly signer: Signer,
+    private readonly tracker: Tracker,
+    private readonly options: OutboxOptions,
+  ) {}
+
+  /** Issues an envelope's tickets, and makes it due. */
+  add(envelope: Envelope, now: Time): Ticket[] {
+    const entries = this.tracker.issue(envelope);
+    const deadline = now + (entries.some(places) ? this.options.staleAfter : this.options.rules.nonceBehind);
+    const p: Parcel = {
+      envelope,
+      entries,
+      deadline,
+      due: now,
+      inFlight: false,
+      tried: [],
+      failures: 0,
+      refusals: 0,
+      mayHaveArrived: false,
+      mayHaveActed: false,
+    };
+    if (backsOff(p) && now < this.#quietUntil)
+      p.failure = new Refusal({ code: "overloaded", detail: "the validators are busy, so the client held the order back" });
+    this.#parcels.push(p);
+    return entries.map(ticketOf);
+  }
+
+  /** Makes due the envelopes that a block with that time should have taken. */
+  noteBlock(cut: Time, now: Time): void {
+    for (const p of this.#parcels) if (p.awaitedBy !== undefined && cut > p.awaitedBy) p.due = now;
+  }
+
+  /** The parcels to offer now, and the time at which to ask again at the latest. */
+  take(now: Time): { due: Parcel[]; next: Time } {
+    for (const p of this.#parcels) this.#review(p, now); // the loop also visits the parcels that it adds
+    this.#parcels = this.#parcels.filter((p) => p.entries.length > 0);
+
+    const due = [];
+    let next = Infinity;
+    for (const p of this.#parcels.filter((p) => !p.inFlight)) {
+      const at = backsOff(p) ? Math.max(p.due, this.#quietUntil) : p.due;
+      if (at <= now) {
+        p.inFlight = true;
+        due.push(p);
+      } else {
+        next = Math.min(next, at, onlyCancels(p) ? Infinity : p.deadline);
+      }
+    }
+    return { due, next };
+  }
+
+  /** Picks the validator for a parcel's next offer: the first, from the preferred one on, that it has not tried. */
+  choose(p: Parcel, preferred: number): number {
+    const { validators } = this.options;
+    let choice = preferred;
+    if (p.tried.length === validators) {
+      choice = (p.tried.at(-1)! + 1) % validators; // a new round does not begin with the validator that has just had it
+      p.tried = [];
+    }
+    while (p.tried.includes(choice)) choice = (choice + 1) % validators;
+    p.tried.push(choice);
+    return choice;
+  }
+
+  /** Takes what a validator said to an offer: nothing if it was received, or a Refusal, or any other error. */
+  answered(p: Parcel, error: unknown, now: Time): void {
+    p.inFlight = false;
+    if (error === undefined || (codeOf(error) === "replayed" && p.mayHaveArrived)) return this.#received(p, now);
+    p.failure = error;
+    p.failures++;
+    p.awaitedBy = undefined;
+    // Fetch does not say whether a request that failed had left this machine.
+    if (!(error instanceof Refusal)) {
+      p.mayHaveArrived = true;
+      p.mayHaveActed ||= p.refusals === 0;
+    }
+
+    if (BUSY.includes(codeOf(error))) {
+      this.#busy(p, now);
+    } else if (blamesRequest(error)) {
+      p.refusals++;
+      p.due = now + cancelPause(p.failures);
+    } else {
+      const rounds = Math.floor(p.failures / this.options.validators);
+      p.due = rounds === 0 ? now : now + pause(rounds - 1);
+    }
+  }
+
+  #received(p: Parcel, now: Time): void {
+    if (p.entries.some(places)) this.#backoffs = 0;
+    for (const entry of p.entries) entry.receipt.give();
+    p.failure = undefined;
+    p.failures = 0;
+    p.refusals = 0;
+    p.mayHaveArrived = true;
+    p.awaitedBy = now + this.options.patience;
+    // A cancel is sent again by the clock, since it must be waiting when a halt ends.
+    // Anything else is sent again only if a block goes by without it.
+    p.due = isUrgent(p) ? p.awaitedBy : p.deadline;
+  }
+
+  /** Schedules a parcel that a validator had no room for. */
+  #busy(p: Parcel, now: Time): void {
+    // Refusals of envelopes that were on their way together count once.
+    if (p.entries.some(places) && now >= this.#quietUntil) {
+      this.#quietUntil = now + jittered(FIRST_BACKOFF << Math.min(this.#backoffs, BACKOFF_DOUBLINGS));
+      this.#backoffs++;
+    }
+    if (codeOf(p.failure) !== "placements_shed") {
+      p.due = now + (isUrgent(p) ? cancelPause(p.failures) : jittered(FIRST_BACKOFF));
+      return;
+    }
+    for (const entry of p.entries) {
+      if (cancels(entry)) entry.receipt.give();
+      else entry.shed = true;
+    }
+    // Within the patience, a block should have cancelled the order that a replacement names.
+    p.due = now + (p.entries.some(replaces) ? this.options.patience : jittered(FIRST_BACKOFF));
+  }
+
+  /** Drops the tickets that need a parcel no more, and moves its cancels to other envelopes if they need that. */
+  #review(p: Parcel, now: Time): void {
+    p.entries = p.entries.filter((entry) => !entry.first.given);
+    if (p.inFlight || p.entries.length === 0) return;
+    const refused = p.refusals >= Math.min(2, this.options.validators);
+    const expired = now >= p.deadline;
+    if (refused) for (const entry of p.entries) entry.receipt.fail(verdictOn(p));
+
+    const troubled = p.failures > 0 || (p.mayHaveArrived && now >= p.due);
+    if (!onlyCancels(p) && (troubled || expired)) this.#separateCancels(p, now);
+    // A cancel that validators refuse is still sent, as they may be lying. But it is not
+    // signed again, so its ticket ends when its nonce has left the window.
+    const aging = now - p.envelope.nonce > this.options.rules.nonceBehind / 2;
+    if (aging && onlyCancels(p) && !refused) this.#resign(p, (entry) => this.tracker.mayRenumber(entry), now);
+
+    if (refused || expired) this.#giveUp(p, refused, now);
+  }
+
+  /**
+   * Takes the cancels out of an envelope that has other actions too, so that they can be sent again at their own pace,
+   * and after the rest is stale.
+   */
+  #separateCancels(p: Parcel, now: Time): void {
+    this.#resign(p, ({ action }) => action.kind === "cancel", now);
+    // Any other cancel reaches the orders with lower IDs. It keeps its ID, so that it spares those signed since.
+    for (const entry of remove(p, cancels)) this.#carry(p, [entry], this.signer.signUnder(entry.id, [entry.action]), now);
+  }
+
+  /** Moves those of a parcel's cancels that are chosen to a new envelope, under fresh IDs. */
+  #resign(p: Parcel, chosen: (entry: Entry) => boolean, now: Time): void {
+    const moved = remove(p, chosen);
+    if (moved.length === 0) return;
+    const actions = moved.map((entry) => entry.action);
+    this.#carry(p, moved, this.signer.sign(actions, now), now);
+  }
+
+  /** Makes a parcel of cancels that have been signed again. It goes on where the old parcel had got to. */
+  #carry(old: Parcel, entries: Entry[], envelope: Envelope, now: Time): void {
+    this.tracker.addCopies(entries, envelope);
+    const p = { ...old, envelope, entries, tried: [...old.tried] };
+    if (codeOf(old.failure) === "placements_shed") {
+      p.failures = 0;
+      p.awaitedBy = now + this.options.patience;
+      p.due = p.awaitedBy;
+    } else if (old.awaitedBy === undefined) {
+      p.due = Math.min(old.due, now + cancelPause(old.failures));
+    }
+    this.#parcels.push(p);
+  }
+
+  /**
+   * Stops sending all of a parcel but its cancels. If a replacement has grown stale, so has the order that it was to
+   * replace, and that is cancelled.
+   */
+  #giveUp(p: Parcel, refused: boolean, now: Time): void {
+    const actions: Action[] = [];
+    for (const entry of remove(p, (entry) => !cancels(entry))) {
+      entry.receipt.fail(verdictOn(p));
+      if (replaces(entry) && !refused) actions.push({ kind: "cancel", order: entry.target! });
+    }
+    if (actions.length > 0) this.add(this.signer.sign(actions, now), now);
+  }
+}
