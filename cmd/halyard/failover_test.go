@@ -64,8 +64,8 @@ func (n *network) killAll() {
 	}
 }
 
-// connect makes a client that prefers validator 0.
-func (n *network) connect(name string) *client.Client {
+// settings are those of a client that prefers validator 0.
+func (n *network) settings(name string) client.Config {
 	home, err := config.Load(config.HomeOf(n.dir, 0))
 	must(n.t, err)
 	settings := client.Config{Genesis: home.Genesis}
@@ -74,7 +74,11 @@ func (n *network) connect(name string) *client.Client {
 	for i := range n.nodes {
 		settings.Endpoints = append(settings.Endpoints, fmt.Sprint("http://127.0.0.1:", n.apiPort+i*portsEach))
 	}
-	c, err := client.New(settings)
+	return settings
+}
+
+func (n *network) connect(name string) *client.Client {
+	c, err := client.New(n.settings(name))
 	must(n.t, err)
 	n.t.Cleanup(c.Close)
 	return c

@@ -29,11 +29,22 @@ type caller struct {
 	earned atomic.Int64 // its credit, less the one that it starts with
 }
 
-type callerKey struct{}
+type (
+	callerKey    struct{}
+	cancellerKey struct{}
+)
 
 // WithCaller is a server's ConnContext: it gives each connection its own credit.
 func WithCaller(ctx context.Context, _ net.Conn) context.Context {
+	ctx = context.WithValue(ctx, cancellerKey{}, new(caller))
 	return context.WithValue(ctx, callerKey{}, new(caller))
+}
+
+// ForCancels returns a context that draws on the connection's second credit, which is for requests
+// that cancel. AdmitRecovered takes credit for every refusal, so in an overload a maker's
+// refused placements would otherwise leave nothing for its cancels.
+func ForCancels(ctx context.Context) context.Context {
+	return context.WithValue(ctx, callerKey{}, ctx.Value(cancellerKey{}))
 }
 
 func callerOf(ctx context.Context) *caller {

@@ -56,7 +56,8 @@ func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelo
 	c.doubted = doubted
 	passed := g.siftLocked([]candidate{c}, g.checkNew)
 	passed = sift(passed, func(c candidate) error { return state.Admit(c.Envelope, height, now) })
-	if passed = g.siftLocked(passed, func(c candidate) error { return g.publish(c, state) }); len(passed) > 0 {
+	g.siftLocked(passed, func(c candidate) error { return g.publish(c, state) })
+	if TookCancels(err) {
 		from.settle(c)
 	}
 	return err

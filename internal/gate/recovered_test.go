@@ -37,4 +37,5 @@ func TestOnlyAConnectionWithCreditCanForceARecovery(t *testing.T) {
 	equal(t, "a replay", send(replayer, last), refusal.Replayed)
 	equal(t, "which lost its credit", send(replayer, last), refusal.Overloaded)
 	equal(t, "published", len(v.lane), 3)
+	equal(t, "its cancels have their own credit", send(ForCancels(replayer), v.sign("ana", cancelAll)), refusal.None)
 }

@@ -203,6 +203,7 @@ func (r *Report) warnings() (all []string) {
 	n := r.Network
 	warn(n.VotingPower < n.QuorumPower && r.Ledger.Age > haltAfter, "only a power of %d is known to vote, so the chain may have halted", n.VotingPower)
 	warn(2*n.EmptyBlocks > n.Blocks, "%d of the last %d blocks were empty: their proposers found no witnesses", n.EmptyBlocks, n.Blocks)
+	warn(r.Traffic.CancelOnly, "blocks are cancel-only: nothing trades until makers' cancels have caught up")
 	warn(n.PassedOver, "the others do not wait for this validator's turns to propose")
 	warn(n.Liars > 0, "validators caught lying: %d", n.Liars)
 	warn(n.BooksDiffer > 0, "validators that report a book other than the committed one: %d", n.BooksDiffer)

@@ -19,7 +19,7 @@ import (
 )
 
 // maxWaitingActions bounds the actions whose requests wait for a block. Those
-// that only cancel may fill twice that.
+// that only cancel may fill twice that, and beyond it they are sent on and not awaited.
 const maxWaitingActions = 1 << 17
 
 var (

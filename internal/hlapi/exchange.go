@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -18,6 +19,14 @@ import (
 // earlyAge is how old a nonce may be and still be acknowledged early. An older
 // request may well be a resend, whose order could have ended.
 const earlyAge = time.Second
+
+var (
+	errIgnored = errors.New("the request asks for nothing that Halyard does")
+
+	errModificationShed = refuse(refusal.PlacementsShed, "placements_shed: this validator can take no new orders just now, "+
+		"so it sent on only the cancel in each modification. Expect the old order to be canceled and the new one not to be placed; "+
+		"a trigger order is left as it was. Check your open orders, and place the new one again as an order.")
+)
 
 // success is the answer to a request that got as far as its items.
 type success struct {
@@ -36,62 +45,87 @@ type statuses struct {
 
 func (s *Server) exchange(early bool) func(context.Context, []byte) (json.RawMessage, error) {
 	return func(ctx context.Context, body []byte) (json.RawMessage, error) {
-		await, _ := s.act(ctx, body, early)
+		await, _ := s.act(ctx, body, early, nil)
 		reply, err := await()
 		return encode(reply), err
 	}
 }
 
 // act puts a request into the gossip, if it may. It leaves all waiting to await,
-// which must be called.
-func (s *Server) act(ctx context.Context, body []byte, early bool) (await func() (*success, error), admitted bool) {
+// which must be called. noRoom, if not nil, is why the request may not wait for a block.
+// The error returned is why the gate did not take all of the request.
+func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error) (await func() (*success, error), _ error) {
 	deadline := time.Now().Add(s.times.answer)
 	r, err := hyperliquid.ParseRequest(body)
 	if err != nil {
-		return func() (*success, error) { return nil, err }, false
+		return func() (*success, error) { return nil, err }, err
 	} else if r.Ignored() {
-		return func() (*success, error) { return newSuccess("default"), nil }, false
+		return func() (*success, error) { return newSuccess("default"), nil }, errIgnored
 	}
-	e, t, err := s.admit(ctx, r)
+	e, t, err := s.admit(ctx, r, noRoom)
 	return func() (*success, error) {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		switch {
 		case err != nil:
 			return byItem(e, s.explainRefusal(ctx, e, err))
+		case t == nil:
+			return nil, unknown(e, "the cancel was sent on, but too many requests wait here for this one to wait too")
 		case early && s.wouldRest(t):
 			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then it guards its IDs
 			return s.describeResults(e, slices.Repeat([]result{{Outcome: block.Outcome{Status: block.Resting}, decided: true}}, len(e.Actions)))
 		}
 		return s.await(ctx, t)
-	}, err == nil
+	}, err
 }
 
-// admit returns the envelope, if it got that far, even with an error.
-func (s *Server) admit(ctx context.Context, r *hyperliquid.Request) (e *envelope.Envelope, t *ticket, err error) {
+// admit returns the envelope, if it got that far, even with an error. A cancel that
+// may not wait for its block is passed on all the same, and has no ticket.
+func (s *Server) admit(ctx context.Context, r *hyperliquid.Request, noRoom error) (e *envelope.Envelope, t *ticket, err error) {
 	// ccxt's cancelAllOrdersAfter(0) means "disarm", and signs this. It must not cancel everything.
 	if r.Type == eip712.ScheduleCancel && r.Time != 0 && r.Time <= r.Nonce {
 		return nil, nil, refuse(refusal.BadRequest, "Scheduled cancel time too early: it must be after the nonce. To disarm the switch, send no time.")
 	}
-	// A validator that could not give the answer takes no order. It still passes on a cancel.
-	if !r.Type.Cancels() {
-		if _, err := s.now(); err != nil {
-			return nil, nil, err
-		} else if err := s.checkBook(); err != nil {
-			return nil, nil, err
-		}
+	// A validator that could not give the answer takes no order. It still passes on a cancel, even that of a modification.
+	cannotAnswer := noRoom
+	if cannotAnswer == nil && !r.Type.Cancels() {
+		cannotAnswer = s.checkCurrent()
+	}
+	if r.Type.Cancels() || r.Type.Modifies() {
+		ctx = gate.ForCancels(ctx)
+	} else if cannotAnswer != nil {
+		return nil, nil, cannotAnswer
 	}
 	err = s.Port.Admit(ctx, func() (_ *envelope.Envelope, err error) {
 		state, _ := s.Node.Ledger()
-		if e, err = r.Envelope(s.genesis, state.AccountOf); err == nil {
-			t, err = s.answers.issue(e)
+		e, err = r.Envelope(s.genesis, state.AccountOf)
+		if err != nil {
+			return e, err
 		}
-		return e, err
+		if cannotAnswer == nil {
+			t, err = s.answers.issue(e)
+			if !errors.Is(err, errTooManyWaiting) {
+				return e, err
+			}
+			cannotAnswer = err
+		}
+		if !e.HasCancel() {
+			return e, cannotAnswer
+		}
+		return e.WithoutPlacements(), nil
 	})
 	if err != nil && t != nil {
 		s.answers.withdraw(t)
 	}
 	return e, t, err
+}
+
+// checkCurrent refuses unless this validator's blocks and book are both up to date.
+func (s *Server) checkCurrent() error {
+	if _, err := s.now(); err != nil {
+		return err
+	}
+	return s.checkBook()
 }
 
 // wouldRest reports whether t holds only plain orders that would rest on the
@@ -189,6 +223,9 @@ func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err e
 			"If that is not your address, the signature is not over this request, or is for another network.", stranger.Signer))
 	}
 	code := refusal.CodeOf(err)
+	if code == refusal.PlacementsShed {
+		return errModificationShed
+	}
 	if e == nil || code.Retryable() {
 		return err
 	}

@@ -2,12 +2,14 @@ package hlapi
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -278,15 +280,37 @@ func TestACancelIsAnsweredFromAPeersStatementsAndAnOrderOnlyFromTheBook(t *testi
 	v.holdsNothing()
 }
 
-func TestWaitingRequestsAreBoundedAndCancelsShedLast(t *testing.T) {
+func TestWaitingRequestsAreBoundedAndCancelsAreNeverShed(t *testing.T) {
 	v := newChain(t).serve(func(s *Server) { s.answers.limit = 2 })
 	bids := v.sign(ana, buy(1, 990), buy(1, 991))
 	waiting := v.send(bids)
 	v.post("/exchange", v.sign(ben, buy(1, 990)).json).is(http.StatusServiceUnavailable).has("code", "overloaded")
 	cancelling := v.send(v.sign(ana, cancel(bids.ID(0)), cancel(bids.ID(1))))
-	v.post("/exchange", v.sign(ana, cancelNamed).json).is(http.StatusServiceUnavailable)
+	sent := v.Gossiped()
+	v.post("/exchange", v.sign(ana, cancelNamed).json).is(http.StatusGatewayTimeout).has("code", "unknown_outcome")
+	if v.Gossiped() != sent+1 {
+		t.Error("a cancel that could not wait was not sent on")
+	}
 	v.commit()
 	<-waiting
 	(<-cancelling).has(first, "success")
 	v.holdsNothing()
+}
+
+func TestTheCancelOfAModificationIsSentOnInAHalt(t *testing.T) {
+	v := newChain(t).serve(func(s *Server) { s.times.silence = -time.Hour })
+	old := v.rest(ana, sell(1, 1001))
+	edit := v.sign(ana, sell(1, 1002, func(o *envelope.Order) { o.Replaces = old.ID(0) }))
+	v.post("/exchange", edit.json).is(http.StatusServiceUnavailable).
+		has("code", "placements_shed", "response", "placements_shed: this validator can take no new orders…")
+	v.commit()
+	v.serve().about(ana, "openOrders").has("#", 0)
+}
+
+func TestAnOrderInACancelOnlyBlockIsToldWhy(t *testing.T) {
+	v := newChain(t, func(g *genesis.Genesis) { g.Rules.HaltGap = g.Rules.BlockInterval * 2 }).serve()
+	v.rest(ana, sell(1, 1001))
+	time.Sleep(3 * v.Genesis.Rules.BlockInterval.Duration())
+	bid := v.sign(ben, buy(1, 1001))
+	v.trade(bid).has(first+".code", "cancel_only", first+".error", fmt.Sprintf("Order %d would have traded…", bid.ID(0)))
 }

@@ -170,6 +170,10 @@ func (r *result) problem(e *envelope.Envelope, i int) *failure {
 		return nil
 	case r.Status == block.Cancelled, r.Status == block.Expired:
 		return refuse(refusal.OrderClosed, fmt.Sprintf("Order %d was %v in block %d, with nothing filled.", e.ID(i), r.Status, r.height))
+	case r.Reason == refusal.CancelOnly:
+		const text = "Order %d would have traded in block %d, which was cancel-only so that makers' cancels could catch up. " +
+			"Nothing filled, and the order has ended. Sign it again."
+		return refuse(r.Reason, fmt.Sprintf(text, e.ID(i), r.height))
 	case r.Reason == refusal.ExitRefused:
 		const text = "Order %d was not placed in block %d, because its take-profit or stop-loss was refused."
 		return refuse(r.Reason, fmt.Sprintf(text, e.ID(i), r.height))

@@ -26,6 +26,9 @@ const (
 	// those have their account's limit.
 	chatRate  = 100
 	chatBurst = 2 * maxSocketTopics
+	// shedRate takes the place of chatRate for actions that the validator has no room for.
+	// It is far higher, since a maker's cancels come behind those on the same socket.
+	shedRate = 5000
 )
 
 // maxIDBytes bounds a post's id, which is held outside any budget until its block comes.
@@ -46,6 +49,7 @@ type socket struct {
 	outbox *outbox
 	end    context.CancelCauseFunc
 	chat   *rate.Limiter
+	shed   *rate.Limiter
 	posts  *semaphore.Weighted
 	work   sync.WaitGroup
 
@@ -63,7 +67,8 @@ func (s *Server) upgrade(early bool) http.Handler {
 		defer s.sockets.Release(1)
 		k := &socket{
 			Server: s, early: early, cork: &cork{ResponseWriter: w, stall: s.times.stall}, outbox: newOutbox(s.queued),
-			chat: rate.NewLimiter(chatRate, chatBurst), posts: semaphore.NewWeighted(maxPosts), topics: map[topic]struct{}{},
+			chat: rate.NewLimiter(chatRate, chatBurst), shed: rate.NewLimiter(shedRate, shedRate),
+			posts: semaphore.NewWeighted(maxPosts), topics: map[topic]struct{}{},
 		}
 		// Any origin may connect: authority lies in signatures, never in cookies.
 		conn, err := websocket.Accept(k.cork, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
@@ -159,8 +164,8 @@ func (k *socket) read(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if admitted := k.handle(ctx, text); !admitted {
-			if err := k.chat.Wait(ctx); err != nil {
+		if limit := k.handle(ctx, text); limit != nil {
+			if err := limit.Wait(ctx); err != nil {
 				return err
 			}
 		}
@@ -178,8 +183,8 @@ type command struct {
 	} `json:"request"`
 }
 
-// handle reports whether the message was an action that the gate took.
-func (k *socket) handle(ctx context.Context, text []byte) (admitted bool) {
+// handle returns the limit that the message counts against, or nil for an action that the gate took.
+func (k *socket) handle(ctx context.Context, text []byte) *rate.Limiter {
 	var c command
 	switch err := decode(text, &c); {
 	case err != nil:
@@ -199,7 +204,7 @@ func (k *socket) handle(ctx context.Context, text []byte) (admitted bool) {
 	default:
 		k.answer(c.ID, "error", "bad_request: a post is of type action or info")
 	}
-	return false
+	return k.chat
 }
 
 // complain quotes the subscription at fault, by which nktkas finds the call to fail.
@@ -224,21 +229,38 @@ func (k *socket) subscription(ctx context.Context, c *command) {
 }
 
 // postAction admits on the reader's goroutine, so that actions enter the gossip in the order sent.
-func (k *socket) postAction(ctx context.Context, c *command) (admitted bool) {
-	if k.posts.Acquire(ctx, 1) != nil {
-		return false
+// It never waits for room, since the next message may be a cancel. It returns what handle does.
+func (k *socket) postAction(ctx context.Context, c *command) *rate.Limiter {
+	hasRoom := k.posts.TryAcquire(1)
+	var noRoom error
+	if !hasRoom {
+		noRoom = errTooManyWaiting
 	}
-	await, admitted := k.act(ctx, c.Request.Payload, k.early)
+	await, refused := k.act(ctx, c.Request.Payload, k.early, noRoom)
 	id := c.ID
-	k.work.Go(k.contained(func() {
-		defer k.posts.Release(1)
+	answer := func() {
 		if reply, err := await(); err != nil {
 			k.answer(id, "action", k.failureOf(err)) // both clients take any other shape for a success
 		} else {
 			k.answer(id, "action", reply)
 		}
-	}))
-	return admitted
+	}
+	if hasRoom {
+		k.work.Go(k.contained(func() {
+			defer k.posts.Release(1)
+			answer()
+		}))
+	} else {
+		answer()
+	}
+
+	switch {
+	case refused == nil:
+		return nil
+	case refusal.CodeOf(refused).Retryable():
+		return k.shed
+	}
+	return k.chat
 }
 
 func (k *socket) postInfo(ctx context.Context, c *command) {

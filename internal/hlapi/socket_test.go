@@ -114,6 +114,20 @@ func TestPostsAreAnsweredByTheirID(t *testing.T) {
 	c.say(post, 4, "info", `{}`).next().has("data.id", 4, "data.response.type", "error")
 }
 
+func TestASocketThatIsFullOfWaitingOrdersStillPassesOnACancel(t *testing.T) {
+	v := newChain(t).serve()
+	const post = `{"method":"post","id":%d,"request":{"type":"action","payload":%s}}`
+	ask := v.rest(ana, sell(1, 1001))
+	c := v.dial()
+	for id := range maxPosts + 1 {
+		c.say(post, id, v.sign(ben, buy(1, 990)).json)
+	}
+	c.next().has("data.id", maxPosts, "data.response.payload.code", "overloaded")
+	c.say(post, 0, v.sign(ana, cancel(ask.ID(0))).json).next().has("data.response.payload.code", "unknown_outcome")
+	v.commit()
+	v.about(ana, "openOrders").has("#", 0)
+}
+
 func TestAWaitingPostCannotHoldALargeID(t *testing.T) {
 	v := newChain(t).serve()
 	c := v.dial().say(`{"method":"post","id":"%060000d","request":{"type":"action","payload":%s}}`, 1, v.sign(ana, sell(1, 1001)).json).say(ping)

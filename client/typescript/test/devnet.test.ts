@@ -24,7 +24,7 @@ import {
 } from "../src/index.js";
 import { type Devnet, relay, startDevnet, tampering, through } from "./devnet.js";
 
-const keys = Array.from({ length: 18 }, () => Key.generate());
+const keys = Array.from({ length: 19 }, () => Key.generate());
 let net: Devnet;
 
 /** A client with a funded account of its own, unless config says otherwise, and what it says of failovers. */
@@ -231,6 +231,13 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
   test("an order that a validator swallows goes to another", async (t) => {
     const client = connect(t, { transport: through(answering({ received: true }), net.endpoints[0]!) });
     assert.equal((await client.do(await lowBid(client))).status, "resting");
+  });
+
+  test("a cancel that a validator swallows goes to another", async (t) => {
+    const key = keys.pop()!;
+    const { id } = await connect(t, { key }).do(await lowBid(connect(t, { key })));
+    const client = connect(t, { key, transport: through(answering({ received: true }), net.endpoints[0]!) });
+    assert.equal((await client.do({ kind: "cancel", order: id })).status, "cancelled");
   });
 
   test("a forged fill is never given, and the true one is", async (t) => {

@@ -60,9 +60,15 @@ const scripts: [string, Action[], Step[], string[]][] = [
     ["resting, cancelled", "cancelled, cancelled"],
   ],
   [
+    "a cancel ends with its order",
+    [order, cancel],
+    [{ outcomes: [{ status: "filled" }] }],
+    ["filled, filled", "refused order_closed inferred, refused order_closed inferred"],
+  ],
+  [
     "a cancel that comes too late is refused",
     [order, cancel],
-    [{ outcomes: [{ status: "filled" }] }, { outcomes: [{ id: ID + 1, status: "refused", reason: "order_closed" }] }],
+    [{ outcomes: [{ status: "filled" }, { id: ID + 1, status: "refused", reason: "order_closed" }] }],
     ["filled, filled", "refused order_closed, refused order_closed"],
   ],
   ["an order may fill at its expiry height", [order], [{ height: 10 }], ["waiting, waiting"]],

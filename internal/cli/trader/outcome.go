@@ -49,6 +49,8 @@ var explanations = map[refusal.Code]string{
 	refusal.OpenInterestCap:    "the market's open interest is at its cap; orders that reduce a position still fill",
 	refusal.WithdrawalsPaused:  "withdrawals pause for a few minutes after a large bankruptcy or a leap of an index; try again later",
 	refusal.WithdrawalLimit:    "that is more than may leave the exchange just now; withdraw less, or wait",
+	refusal.CancelOnly:         "its block was cancel-only, so that makers' cancels could catch up; send it again",
+	refusal.PlacementsShed:     "the exchange was busy, so it cancelled the old order and had no room for the new; place that again",
 	refusal.Settling:           "the exchange was closing bankrupt accounts, and no money could move; send it again",
 }
 

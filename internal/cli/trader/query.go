@@ -161,6 +161,9 @@ type statusView struct {
 	status *halyardv1.GetStatusResponse
 }
 
+const cancelOnlyNotice = `Blocks are cancel-only for a moment, while makers' cancels catch up. Cancels work, and nothing trades.
+An order that would trade is dropped (cancel_only). One sent with a cancel is left out, and the cancel goes on (placements_shed).`
+
 func showStatus(ctx context.Context, s *session, _ []string) error {
 	views := make([]statusView, len(s.directory.Endpoints))
 	var asking sync.WaitGroup
@@ -173,6 +176,9 @@ func showStatus(ctx context.Context, s *session, _ []string) error {
 		return err
 	}
 	summary := fmt.Sprintf("height %d, committed at %s", head.Height, clock(head.Time))
+	if head.Header.CancelOnly {
+		summary += "\n" + cancelOnlyNotice
+	}
 	if err != nil {
 		summary = fmt.Sprint("no proved block: ", err)
 	}
@@ -184,8 +190,10 @@ func showStatus(ctx context.Context, s *session, _ []string) error {
 			t.add("-", view.Endpoint, "unreachable", "", "", "", "", "", "")
 		}
 	}
-	return s.report(map[string]any{"chainId": s.genesis.ChainID, "height": fmt.Sprint(head.Height), "validators": views},
-		"Network %s: %s\n\n%s", s.genesis.ChainID, summary, t.or(""))
+	view := map[string]any{
+		"chainId": s.genesis.ChainID, "height": fmt.Sprint(head.Height), "cancelOnly": head.Header.CancelOnly, "validators": views,
+	}
+	return s.report(view, "Network %s: %s\n\n%s", s.genesis.ChainID, summary, t.or(""))
 }
 
 func (s *session) statusOf(ctx context.Context, endpoint string) statusView {

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// rehearsal drives an outbox for four validators by a clock of its own.
+type rehearsal struct {
+	*outbox
+	now time.Time
+}
+
+// An offered is one envelope as one validator got it.
+type offered struct {
+	*envelope.Envelope
+	to int
+	at time.Duration // since the start of the run
+}
+
+func newRehearsal() *rehearsal {
+	config := &Config{
+		Genesis: &genesis.Genesis{Rules: genesis.DefaultRules()}, Endpoints: make([]string, 4),
+		Patience: DefaultPatience, StaleAfter: DefaultStaleAfter,
+	}
+	signer := NewSigner("test", traderKey, unit.Address{})
+	return &rehearsal{&outbox{config: config, signer: signer, tickets: newTracker(config.Genesis.Rules)}, time.Now()}
+}
+
+func (r *rehearsal) send(actions ...envelope.Action) []*Ticket {
+	return r.add(must(r.signer.SignAt(r.now, actions...)), r.now)
+}
+
+// run lets time pass with no block, while every validator gives the same answer.
+func (r *rehearsal) run(span time.Duration, answer func(*envelope.Envelope) error) (offers []offered) {
+	start := r.now
+	for end := start.Add(span); r.now.Before(end); {
+		due, next := r.take(r.now)
+		for _, p := range due {
+			offers = append(offers, offered{p.envelope, r.choose(p, 0), r.now.Sub(start)})
+			r.answered(p, answer(p.envelope), r.now)
+		}
+		if len(due) == 0 {
+			r.now = earliest(next, end)
+		}
+	}
+	return offers
+}
+
+func (r *rehearsal) commit(outcomes ...block.Outcome) {
+	b := &Outcomes{Block: Block{Height: 2, Header: block.Header{Time: unit.TimeOf(r.now)}}}
+	for _, o := range outcomes {
+		b.Outcomes = append(b.Outcomes, Outcome{Cursor{Height: 2}, trader, o})
+	}
+	r.tickets.apply(b)
+}
+
+func receiving(*envelope.Envelope) error  { return nil }
+func overloaded(*envelope.Envelope) error { return refusal.Errorf(refusal.Overloaded, "busy") }
+
+func shedding(e *envelope.Envelope) error {
+	if e.OnlyCancels() {
+		return nil
+	}
+	return refusal.Errorf(refusal.PlacementsShed, "busy")
+}
+
+var distantBid = envelope.Order{Price: 64_000, Size: 10, Expiry: 1000}
+
+func TestACancelGoesRoundTheValidatorsThroughALongHalt(t *testing.T) {
+	for _, action := range []envelope.Action{Cancel(7), CancelAll()} {
+		r := newRehearsal()
+		start := r.now
+		cancel := r.send(action)[0]
+		offers := r.run(100*time.Second, receiving)
+		if len(offers) != 50 {
+			t.Fatalf("%d offers in 100 s", len(offers))
+		}
+		for i, o := range offers {
+			if age := start.Add(o.at).Sub(o.Nonce.Time().Clock()); o.to != i%4 || age > 16*time.Second {
+				t.Fatalf("offer %d went to validator %d, signed %v before", i, o.to, age)
+			}
+		}
+		r.commit() // it is too late for the first copy, but not for the last
+		last := offers[len(offers)-1]
+		r.commit(block.Outcome{ID: last.Nonce, Envelope: last.Fingerprint, Status: block.Refused, Reason: refusal.OrderClosed})
+		expect(t, cancel.Wait, ending{height: 2, status: block.Refused, reason: refusal.OrderClosed})
+		if later := r.run(time.Minute, receiving); len(later)+len(r.parcels)+len(r.tickets.open) > 0 {
+			t.Errorf("%d offers after the outcome, and %d tickets", len(later), len(r.tickets.open))
+		}
+	}
+}
+
+func TestACancelIsSentAtABoundedRateUntilItsOrderEnds(t *testing.T) {
+	r := newRehearsal()
+	cancel := r.send(Cancel(7))[0]
+	offers := r.run(time.Minute, overloaded)
+	if len(offers) < 25 || len(offers) > 85 || offers[promptTries-1].at != 0 {
+		t.Errorf("%d offers in a minute: %v", len(offers), offers)
+	}
+	r.commit(block.Outcome{ID: 7, Status: block.Filled})
+	expect(t, cancel.Wait, ending{2, block.Refused, refusal.OrderClosed, true})
+	if later := r.run(time.Minute, overloaded); len(later) > 0 {
+		t.Errorf("%d offers after the order filled", len(later))
+	}
+}
+
+func TestPlacementsBackOffAndGoStaleWhileACancelDoesNotWait(t *testing.T) {
+	r := newRehearsal()
+	first := r.send(Place(distantBid))[0]
+	r.run(time.Millisecond, overloaded)
+	r.send(Place(distantBid))
+	r.send(Cancel(7))
+	if offers := r.run(firstBackoff/4, receiving); len(offers) != 1 || !offers[0].OnlyCancels() {
+		t.Errorf("during the back-off: %v", offers)
+	}
+	r.commit(block.Outcome{ID: 7, Status: block.Cancelled})
+	offers := r.run(time.Minute, overloaded)
+	if len(offers) < 2 || len(offers) > 12 || offers[len(offers)-1].at > DefaultStaleAfter {
+		t.Errorf("two orders were offered at %v", offers)
+	}
+	if err := first.Received(deadline(t)); refusal.CodeOf(err) != refusal.Overloaded {
+		t.Errorf("the receipt of a stale order: %v", err)
+	}
+}
+
+func TestACancelThatIsSentAgainSparesLaterOrdersAndCarriesNoStaleOnes(t *testing.T) {
+	r := newRehearsal()
+	tickets := r.send(CancelMarket(0), Place(distantBid))
+	offers := r.run(40*time.Second, shedding)
+	for _, o := range offers {
+		if o.Nonce != tickets[0].ID || !o.OnlyCancels() && o.at > DefaultStaleAfter {
+			t.Fatalf("at %v it sent %d actions from ID %d", o.at, len(o.Actions), o.Nonce)
+		}
+	}
+	if last := offers[len(offers)-1]; last.at < 37*time.Second {
+		t.Errorf("the cancel was last sent at %v", last.at)
+	}
+	cancel, order := tickets[0].Received(deadline(t)), tickets[1].Received(deadline(t))
+	if cancel != nil || refusal.CodeOf(order) != refusal.PlacementsShed {
+		t.Errorf("the receipts are %v and %v", cancel, order)
+	}
+}
+
+func TestAnOrderThatWasShedMayStillBePlaced(t *testing.T) {
+	r := newRehearsal()
+	tickets := r.send(Cancel(7), Place(distantBid))
+	r.run(time.Millisecond, shedding)
+	r.commit(block.Outcome{ID: 7, Status: block.Cancelled})
+	expect(t, tickets[0].Wait, ending{height: 2, status: block.Cancelled})
+	if offers := r.run(time.Second, receiving); len(offers) != 1 || offers[0].Envelope != tickets[1].envelope {
+		t.Fatalf("after the back-off: %v", offers)
+	}
+	r.commit(tickets[1].opening(block.Outcome{Status: block.Resting}))
+	expect(t, tickets[1].First, ending{height: 2, status: block.Resting})
+}
+
+func TestAReplacementAlwaysRemovesTheOldOrder(t *testing.T) {
+	replacement := distantBid
+	replacement.Replaces = 7
+
+	shed := newRehearsal()
+	ticket := shed.send(Place(replacement))[0]
+	shed.run(time.Second, shedding)
+	shed.commit(block.Outcome{ID: 7, Status: block.Cancelled, Reason: refusal.Replaced})
+	expect(t, ticket.Wait, ending{2, block.Dropped, refusal.PlacementsShed, true})
+
+	swallowed := newRehearsal()
+	swallowed.send(Place(replacement))
+	offers := swallowed.run(time.Minute, receiving)
+	if last := offers[len(offers)-1]; !slices.Equal(last.Actions, []envelope.Action{Cancel(7)}) || last.at < 57*time.Second {
+		t.Errorf("the last offer, at %v, was %+v", last.at, last.Actions)
+	}
+}

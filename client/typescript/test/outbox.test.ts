@@ -1,0 +1,112 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fingerprintOf } from "../src/block.js";
+import { type Action, type Header, Key, type Order, type Outcome, parseGenesis, Refusal } from "../src/index.js";
+import { Outbox } from "../src/outbox.js";
+import { type Envelope, Signer } from "../src/signer.js";
+import { Tracker } from "../src/ticket.js";
+import { vectors } from "./support.js";
+
+const { rules } = parseGenesis(vectors("verdicts").networks.four.genesis);
+const SECOND = 1_000_000;
+const order: Order = { kind: "place", market: 0, side: "buy", price: 1n, size: 5n, expiry: 1000 };
+const cancel: Action = { kind: "cancel", order: 7 };
+
+const places = (envelope: Envelope) => envelope.actions.some(({ kind }) => kind === "place");
+const receiving = () => undefined;
+const overloaded = () => new Refusal({ code: "overloaded" });
+const shedding = (envelope: Envelope) => (places(envelope) ? new Refusal({ code: "placements_shed" }) : undefined);
+
+/** Drives an outbox for four validators by a clock of its own. */
+class Rehearsal {
+  now = 1000 * SECOND;
+  readonly signer = new Signer("test", Key.generate());
+  readonly tracker = new Tracker(rules);
+  readonly outbox = new Outbox(this.signer, this.tracker, { rules, validators: 4, patience: 2 * SECOND, staleAfter: 5 * SECOND });
+
+  send = (...actions: Action[]) => this.outbox.add(this.signer.sign(actions, this.now), this.now);
+
+  /** Lets time pass with no block, while every validator gives the same answer. */
+  run(seconds: number, answer: (envelope: Envelope) => unknown) {
+    const start = this.now;
+    const end = start + seconds * SECOND;
+    const offers = [];
+    while (this.now < end) {
+      const { due, next } = this.outbox.take(this.now);
+      for (const parcel of due) {
+        const { envelope } = parcel;
+        offers.push({ envelope, to: this.outbox.choose(parcel, 0), at: this.now - start, age: this.now - envelope.nonce });
+        this.outbox.answered(parcel, answer(envelope), this.now);
+      }
+      if (due.length === 0) this.now = Math.ceil(Math.min(next, end));
+    }
+    return offers;
+  }
+
+  commit(...outcomes: Partial<Outcome>[]) {
+    const header = { height: 1, time: this.now, reset: false } as Header;
+    const whole = outcomes.map((outcome) => ({ envelope: "", reason: "", ...outcome }) as Outcome);
+    this.tracker.apply({ height: 1, time: this.now, header, lost: false, outcomes: whole });
+  }
+}
+
+test("a cancel goes round the validators through a long halt", async () => {
+  for (const action of [cancel, { kind: "cancel_all" } as const]) {
+    const r = new Rehearsal();
+    const [ticket] = r.send(action);
+    const offers = r.run(100, receiving);
+    assert.equal(offers.length, 50);
+    assert.ok(offers.every(({ to, age }, i) => to === i % 4 && age <= 16 * SECOND));
+    r.commit(); // it is too late for the first copy, but not for the last
+    const { nonce, bytes } = offers.at(-1)!.envelope;
+    r.commit({ id: nonce, envelope: fingerprintOf(bytes), status: "refused", reason: "order_closed" });
+    assert.equal((await ticket!.final).reason, "order_closed");
+    assert.deepEqual(r.run(60, receiving), []);
+    assert.ok(r.tracker.idle);
+  }
+});
+
+test("a cancel is sent at a bounded rate until its order ends", () => {
+  const r = new Rehearsal();
+  r.send(cancel);
+  const { length } = r.run(60, overloaded);
+  assert.ok(length > 25 && length < 85, `${length} offers`);
+  r.commit({ id: 7, status: "filled" });
+  assert.deepEqual(r.run(60, overloaded), []);
+});
+
+test("placements back off and go stale, while a cancel does not wait", async () => {
+  const r = new Rehearsal();
+  const [first] = r.send(order);
+  r.run(0.001, overloaded);
+  r.send(order);
+  r.send(cancel);
+  const sent = r.run(0.1, receiving).flatMap(({ envelope }) => envelope.actions);
+  assert.deepEqual(sent, [cancel]);
+  r.commit({ id: 7, status: "cancelled" });
+  const offers = r.run(60, overloaded);
+  assert.ok(offers.length >= 2 && offers.length <= 12 && offers.at(-1)!.at < 5 * SECOND);
+  await assert.rejects(first!.receipt, { code: "overloaded" });
+});
+
+test("a cancel that is sent again spares later orders, and carries no stale ones", async () => {
+  const r = new Rehearsal();
+  const [sweep, shed] = r.send({ kind: "cancel_market", market: 0 }, order);
+  const offers = r.run(40, shedding);
+  assert.ok(offers.every(({ envelope, at }) => envelope.nonce === sweep!.id && (!places(envelope) || at < 5 * SECOND)));
+  assert.ok(offers.at(-1)!.at > 37 * SECOND);
+  await sweep!.receipt;
+  await assert.rejects(shed!.receipt, { code: "placements_shed" });
+});
+
+test("a replacement always removes the old order", async () => {
+  const shed = new Rehearsal();
+  const [ticket] = shed.send({ ...order, replaces: 7 });
+  shed.run(1, shedding);
+  shed.commit({ id: 7, status: "cancelled", reason: "replaced" });
+  assert.equal((await ticket!.final).reason, "placements_shed");
+
+  const swallowed = new Rehearsal();
+  swallowed.send({ ...order, replaces: 7 });
+  assert.deepEqual(swallowed.run(60, receiving).at(-1)!.envelope.actions, [cancel]);
+});
