@@ -71,6 +71,7 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 	waited := w.elapsed(time.Now(), e.seen.quorumReached(w.at))
 	facts := e.facts(w.at)
 	facts.TimedOut = waited >= w.timeout
+	facts.NoQuorum = waited < splitWindow && e.lacksQuorum(w.at)
 	reason := skip.Decide(facts)
 
 	proposer := e.schedule.proposer(w.at)
@@ -90,6 +91,17 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 		e.giveUp(w.at)
 	}
 	timeOut()
+}
+
+// splitWindow is how long after a round has begun those who left it are taken to have skipped it. Those who leave
+// later have found its proposer late, and the others must find that for themselves, or it would never be suspected.
+const splitWindow = 500 * time.Millisecond
+
+// lacksQuorum reports whether a quorum can be reached, but so many have left the round at p that the rest are none.
+func (e *Engine) lacksQuorum(p position) bool {
+	powers := e.cfg.peerPowers(e.self)
+	stillThere := func(validator int) bool { return e.reachable(validator) && !e.seen.gaveUp(validator, p) }
+	return powers.Quorum(e.reachable) && !powers.Quorum(stillThere)
 }
 
 // logSkip logs at the level INFO when the reason differs from that of the proposer's last skip, or at most once a

@@ -32,6 +32,9 @@ const (
 	GaveUp Reason = "gave_up"
 	// Spoiled: the proposer has signed a malformed block for this round, or two different blocks.
 	Spoiled Reason = "spoiled"
+	// NoQuorum: so many have left the round that the rest who are up could not decide a block in it. With f
+	// validators down, that is so as soon as a few skip a proposer whom the others would wait for.
+	NoQuorum Reason = "no_quorum"
 )
 
 // For these reasons the round has failed. The validator prevotes nil, but it then waits for the others' votes as
@@ -69,6 +72,9 @@ type Facts struct {
 	SittingOut   bool
 	GaveUp       bool
 	Spoiled      bool
+
+	// NoQuorum says that a quorum is up, but too few of them are still in the round, which has only just begun.
+	NoQuorum bool
 
 	Tally Tally
 }
@@ -117,6 +123,8 @@ func Decide(f Facts) Reason {
 		return GaveUp
 	case f.Spoiled:
 		return Spoiled
+	case f.NoQuorum:
+		return NoQuorum
 	case f.Tally.majority(f.Tally.SuspectingOrLeft):
 		return Deserted
 	}

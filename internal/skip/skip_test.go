@@ -21,6 +21,7 @@ func TestDecide(t *testing.T) {
 		"half suspect it":       {Facts{Tally: Tally{Suspecting: 30, SuspectingOrLeft: 30}}, None, false},
 		"over half suspect it":  {Facts{Tally: Tally{Suspecting: 31, SuspectingOrLeft: 31}}, Suspected, true},
 		"over half have left":   {Facts{Tally: Tally{Suspecting: 20, SuspectingOrLeft: 31}}, Deserted, false},
+		"too few are left":      {Facts{NoQuorum: true}, NoQuorum, true},
 		"deserted, and is down": {Facts{Silent: true, Tally: Tally{SuspectingOrLeft: 31}}, Silent, true},
 
 		"its book trails":           {Facts{Tally: trailing}, BookTrails, true},
