@@ -81,7 +81,7 @@ func readEvidence(r *wire.Reader, x *envelope.Excerpt) error {
 	return r.Err()
 }
 
-// A block remembers so many of the requests that it has decoded, of those whose
+// An excerptReader remembers so many of the requests that it has decoded, of those whose
 // evidence is longer than any native order's. Takers meet their orders one after
 // another, and a fill-or-kill that fails can meet them again for nothing.
 const (
@@ -89,9 +89,21 @@ const (
 	longEvidence       = 512
 )
 
-// excerpt returns a resting order with its proof, in memory that nothing will change.
-func (r *run) excerpt(h book.Handle) *envelope.Excerpt {
-	if r.evidence = r.book.AppendEvidence(r.evidence[:0], h); len(r.evidence) < longEvidence {
+// An excerptReader decodes the evidence of resting orders, for one goroutine and one block.
+type excerptReader struct {
+	book     *book.Book
+	evidence []byte                       // of the last order read
+	requests map[string]*envelope.Excerpt // an order of each request that it remembers, by encoding
+}
+
+func newExcerptReader(b *book.Book) *excerptReader {
+	return &excerptReader{book: b, requests: map[string]*envelope.Excerpt{}}
+}
+
+// read returns a resting order with its proof, in memory that nothing will change.
+func (r *excerptReader) read(h book.Handle) *envelope.Excerpt {
+	r.evidence = r.book.AppendEvidence(r.evidence[:0], h)
+	if len(r.evidence) < longEvidence {
 		return mustDecode(r.evidence)
 	}
 	end := len(r.evidence) - 1 // where a request's order has its index, which fits one byte

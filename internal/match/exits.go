@@ -227,7 +227,7 @@ func (r *run) armExits(t *trader, bracket unit.ID) {
 // whole position is spared as long as some of the position is left for it to protect.
 func (r *run) dropSiblings(t *trader, bracket unit.ID) {
 	for _, h := range t.InBracket(bracket) {
-		sibling := &r.excerpt(h).Action.Order
+		sibling := &r.excerpts.read(h).Action.Order
 		if !sibling.ClosesWholePosition() || r.tradable(t, sibling, sibling.Size) == 0 {
 			r.end(t, h, block.Dropped, refusal.SiblingFilled)
 		}

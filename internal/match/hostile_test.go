@@ -131,12 +131,12 @@ func TestRememberedRequestsGiveEachOrderItsOwnExcerpt(t *testing.T) {
 		h := newHoard(t, 2, o)
 		r := h.begin(h.state, h.input())
 		for _, open := range h.book.OpenOrders(h.owner) {
-			if got, want := r.excerpt(open.Handle), mustDecode(h.book.AppendEvidence(nil, open.Handle)); !reflect.DeepEqual(got, want) {
+			if got, want := r.excerpts.read(open.Handle), mustDecode(h.book.AppendEvidence(nil, open.Handle)); !reflect.DeepEqual(got, want) {
 				t.Fatalf("order %d is read as %d", want.ID(), got.ID())
 			}
 		}
-		if len(r.requests) != 2 {
-			t.Errorf("%d requests are remembered", len(r.requests))
+		if len(r.excerpts.requests) != 2 {
+			t.Errorf("%d requests are remembered", len(r.excerpts.requests))
 		}
 	}
 }
