@@ -88,7 +88,7 @@ func (p pool) closable() []margin.Position {
 
 // duePools finds the pools to liquidate, in order, and counts each account's wait.
 func (d *Draft) duePools() []pool {
-	suspects := slices.Clone(d.suspects())
+	suspects := slices.Clone(d.survey().suspects)
 	for _, t := range d.edited {
 		if d.anyDue(t.account) {
 			suspects = append(suspects, t.address)
@@ -128,21 +128,8 @@ func worstFirst(pools []pool) []pool {
 	return pools
 }
 
-// survey lists the accounts that were due in the last block, or would be in this
-// one if it left them alone. It reads only the parent and the marks, neither of
-// which changes after Open, so any goroutine may run it.
-func (d *Draft) survey() (suspects []unit.Address) {
-	before := d.parent.directory
-	for i, a := range before.accounts {
-		if a.overdue > 0 || d.anyDue(a) {
-			suspects = append(suspects, before.addresses[i])
-		}
-	}
-	return suspects
-}
-
-// anyDue reports whether any of a's pools is below maintenance. It runs for
-// every account in every block, and so works out nothing else.
+// anyDue reports whether any of a's pools is below maintenance. It can run for
+// every account in a block, and so works out nothing else.
 func (d *Draft) anyDue(a *Account) bool {
 	cross := a.balance
 	for i := range a.positions {
