@@ -64,19 +64,24 @@ func (r *run) listLastChances(limit int) {
 	nextTime := unit.Height(r.time + r.genesis.Rules.BlockInterval)
 	for _, span := range [][2]unit.Height{{0, r.height + 1}, {envelope.FirstDeadline, nextTime}} {
 		for h := range r.book.Expiring(span[0], span[1]) {
-			if len(r.lastChances) == limit {
+			if limit == 0 {
 				return
 			}
+			limit--
 			o, owner := r.book.Order(h)
-			r.lastChances = append(r.lastChances, lastChance{r.trader(owner.Address()), o.ID})
+			r.trader(owner.Address()).noteLastChance(o.ID)
 		}
 	}
 }
 
+func (t *trader) noteLastChance(id unit.ID) {
+	t.desk.lastChances = append(t.desk.lastChances, lastChance{t, id})
+}
+
 // expireLastChances ends the orders for which this block was the last. Left for the next block,
 // they would show in the depth when they could no longer fill.
-func (r *run) expireLastChances() {
-	for _, e := range r.lastChances {
+func (r *run) expireLastChances(d *desk) {
+	for _, e := range d.lastChances {
 		if h := e.trader.Find(e.id); h != 0 {
 			r.end(e.trader, h, block.Expired, refusal.None)
 		}
