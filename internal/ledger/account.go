@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/margin"
@@ -21,6 +22,7 @@ type Account struct {
 	overdue   uint32            // blocks in a row in which it was due for liquidation
 	balance   wide.Int          // the cross pool's
 	positions []margin.Position // by market
+	held      uint64            // bit m is set if positions has market m, for the first heldBits markets
 	keys      []Key             // in the order granted
 	since     unit.ID           // orders with lower IDs are from before it was opened, and their records may be gone
 	spent     unit.Time         // of ownAllowance
@@ -43,7 +45,27 @@ func (a *Account) mayTrade(address, signer unit.Address, now unit.Time) bool {
 		slices.ContainsFunc(a.keys, func(k Key) bool { return k.Address == signer && now < k.Until })
 }
 
+// heldBits is how many markets Account.held covers.
+const heldBits = 64
+
+// setPositions replaces the list of positions, which must be in order of market.
+func (a *Account) setPositions(positions []margin.Position) {
+	a.positions = positions
+	a.held = 0
+	for i := range positions {
+		if m := positions[i].Market; m < heldBits {
+			a.held |= 1 << m
+		}
+	}
+}
+
+// find returns where a market's position is or belongs. Every order asks, and each probe
+// of a search would wait for memory, so for the first markets it counts bits instead.
 func (a *Account) find(m unit.Market) (int, bool) {
+	if m < heldBits {
+		bit := uint64(1) << m
+		return bits.OnesCount64(a.held & (bit - 1)), a.held&bit != 0
+	}
 	low, high := 0, len(a.positions)
 	for low < high { // slices.BinarySearchFunc would copy each position that it probes
 		mid := (low + high) / 2
@@ -71,11 +93,11 @@ func (a *Account) setPosition(p margin.Position) {
 	i, found := a.find(p.Market)
 	switch blank := (p == margin.Position{Market: p.Market}); {
 	case found && blank:
-		a.positions = slices.Delete(a.positions, i, i+1)
+		a.setPositions(slices.Delete(a.positions, i, i+1))
 	case found:
 		a.positions[i] = p
 	case !blank:
-		a.positions = slices.Insert(a.positions, i, p)
+		a.setPositions(slices.Insert(a.positions, i, p))
 	}
 }
 
@@ -124,7 +146,8 @@ func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
 	r.Fill(a.owner[:])
 	a.balance, a.overdue, a.since = wide.Read(r), wire.Uint[uint32](r), wire.Uint[unit.ID](r)
 	a.spent = wire.Int[unit.Time](r)
-	a.positions, a.keys = wire.List[margin.Position](r, len(g.Markets)), wire.List[Key](r, MaxKeys)
+	a.setPositions(wire.List[margin.Position](r, len(g.Markets)))
+	a.keys = wire.List[Key](r, MaxKeys)
 	for i, p := range a.positions {
 		if int(p.Market) >= len(g.Markets) || i > 0 && p.Market <= a.positions[i-1].Market {
 			r.Fail("market %d is unknown or out of order", p.Market)
