@@ -33,7 +33,22 @@ func (b *Book) PrefetchCancels(hints []Hint) {
 		return
 	}
 	home := b.sectionOf(hints[0].Account.slot)
-	sum := prefetchAccounts(hints)
+	sum := prefetchAccounts(hints) + prefetchEntries(hints)
+	found := hints[:0]
+	for i := range hints {
+		if at, ok := search(hints[i].run, hints[i].ID); ok && hints[i].run[at].order != 0 {
+			found = append(found, Hint{Account: hints[i].Account, Market: hints[i].run[at].market, ref: hints[i].run[at].order})
+		}
+	}
+	for i := range found {
+		sum += b.orders.at(found[i].ref).touch()
+		sum += uint64(found[i].Account.Resting(found[i].Market, unit.Buy).Untied) // the other side is beside it
+	}
+	home.prefetched += sum
+}
+
+// prefetchEntries prepares for finding each hint's ID in its account's list, and sets its run.
+func prefetchEntries(hints []Hint) (sum uint64) {
 	for i := range hints {
 		if older := hints[i].Account.ids.older; len(older) > 0 {
 			sum += uint64(older[len(older)-1].bound + older[max(len(older)-3, 0)].bound)
@@ -56,17 +71,7 @@ func (b *Book) PrefetchCancels(hints []Hint) {
 			}
 		}
 	}
-	found := hints[:0]
-	for i := range hints {
-		if at, ok := search(hints[i].run, hints[i].ID); ok && hints[i].run[at].order != 0 {
-			found = append(found, Hint{Account: hints[i].Account, Market: hints[i].run[at].market, ref: hints[i].run[at].order})
-		}
-	}
-	for i := range found {
-		sum += b.orders.at(found[i].ref).touch()
-		sum += uint64(found[i].Account.Resting(found[i].Market, unit.Buy).Untied) // the other side is beside it
-	}
-	home.prefetched += sum
+	return sum
 }
 
 // leaversAhead is how many orders are fetched together, before they leave their queues.
@@ -118,7 +123,18 @@ func (b *Book) touchNeighbours(rec *record, kind int) uint64 {
 
 // PrefetchAdds prepares for using IDs and adding orders. It uses hints as scratch space.
 func (b *Book) PrefetchAdds(hints []Hint) {
-	sum, found := prefetchAccounts(hints), hints[:0]
+	sum := prefetchAccounts(hints)
+	// An ID needs a search if it is not the account's highest. That is common, since the
+	// cancels that were sent after it have used theirs already.
+	searches := 0
+	for i := range hints {
+		if hints[i].ID <= hints[i].Account.ids.last {
+			hints[searches], hints[i] = hints[i], hints[searches]
+			searches++
+		}
+	}
+	sum += prefetchEntries(hints[:searches])
+	found := hints[:0]
 	for i := range hints {
 		h := &hints[i]
 		sum += uint64(h.Account.Resting(h.Market, unit.Side(h.Ladder)).Untied)

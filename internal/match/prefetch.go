@@ -87,7 +87,9 @@ func (r *run) prefetchPlacements(placements []*placement) {
 	for _, p := range placements {
 		o := &p.order
 		sum += uint32(p.trader.funds.Equity()) + uint32(p.trader.funds.Position(o.Market))
-		r.hints = append(r.hints, book.Hint{Account: p.trader.Account, Market: o.Market, Ladder: book.LadderOf(o.Side), Price: o.Price})
+		r.hints = append(r.hints, book.Hint{
+			Account: p.trader.Account, ID: p.id, Market: o.Market, Ladder: book.LadderOf(o.Side), Price: o.Price,
+		})
 	}
 	r.book.PrefetchAdds(r.hints)
 	r.prefetched += sum
