@@ -20,6 +20,9 @@ const (
 	firstBackoff     = 500 * time.Millisecond
 	backoffDoublings = 2
 
+	// maxWindow bounds the envelopes of placements that await a validator's answer at once.
+	maxWindow = 4 * maxEnvelopes
+
 	// A cancel that is turned down goes straight on to promptTries validators. After that
 	// it pauses between tries, since the cause is most likely that its order has ended.
 	promptTries = 3
@@ -61,6 +64,9 @@ type outbox struct {
 	parcels    []*parcel
 	quietUntil time.Time // placements wait until then
 	backoffs   int       // in a row
+	// narrowing is how far the window is below maxWindow. A busy validator narrows it to one envelope,
+	// and each receipt widens it by one, so that what has piled up in a back-off does not go out all at once.
+	narrowing int
 }
 
 // add issues an envelope's tickets, and makes it due.
@@ -72,8 +78,7 @@ func (o *outbox) add(e *envelope.Envelope, now time.Time) []*Ticket {
 		p.deadline = now.Add(o.config.StaleAfter)
 	}
 	if p.backsOff() && now.Before(o.quietUntil) {
-		p.failure = errBackingOff
-		p.postpone()
+		p.holdBack()
 	}
 	o.parcels = append(o.parcels, p)
 	return tickets
@@ -107,6 +112,13 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 	}
 	o.parcels = slices.DeleteFunc(o.parcels, func(p *parcel) bool { return len(p.tickets) == 0 })
 
+	room := maxWindow - o.narrowing
+	for _, p := range o.parcels {
+		if p.inFlight && p.backsOff() {
+			room--
+		}
+	}
+
 	next = now.Add(time.Hour)
 	for _, p := range o.parcels {
 		if p.inFlight {
@@ -116,7 +128,14 @@ func (o *outbox) take(now time.Time) (due []*parcel, next time.Time) {
 		if p.backsOff() && o.quietUntil.After(at) {
 			at = o.quietUntil
 		}
+		if !at.After(now) && p.backsOff() && room <= 0 {
+			p.holdBack()
+			at = p.deadline // or sooner, when an answer makes room
+		}
 		if !at.After(now) {
+			if p.backsOff() {
+				room--
+			}
 			p.inFlight = true
 			due = append(due, p)
 			continue
@@ -265,6 +284,12 @@ func (p *parcel) failReceipts() {
 	}
 }
 
+// holdBack notes that the client itself keeps the parcel waiting.
+func (p *parcel) holdBack() {
+	p.failure = cmp.Or(p.failure, error(errBackingOff))
+	p.postpone()
+}
+
 // postpone lets Send return, though the parcel has no receipt yet.
 func (p *parcel) postpone() {
 	for _, t := range p.tickets {
@@ -316,6 +341,7 @@ func (o *outbox) answered(p *parcel, err error, now time.Time) {
 func (o *outbox) received(p *parcel, now time.Time) {
 	if p.has((*Ticket).places) {
 		o.backoffs = 0
+		o.narrowing = max(o.narrowing-1, 0)
 	}
 	for _, t := range p.tickets {
 		t.answer(nil)
@@ -340,6 +366,7 @@ func (o *outbox) busy(p *parcel, code refusal.Code, now time.Time) {
 	if p.has((*Ticket).places) && !now.Before(o.quietUntil) {
 		o.quietUntil = now.Add(jittered(firstBackoff << min(o.backoffs, backoffDoublings)))
 		o.backoffs++
+		o.narrowing = maxWindow - 1
 	}
 	if code == refusal.PlacementsShed {
 		for _, t := range p.tickets {

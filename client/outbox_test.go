@@ -179,3 +179,21 @@ func TestAReplacementAlwaysRemovesTheOldOrder(t *testing.T) {
 		t.Errorf("the last offer, at %v, was %+v", last.at, last.Actions)
 	}
 }
+
+func TestWhatPiledUpInABackoffGoesOutALittleAtATime(t *testing.T) {
+	r := newRehearsal()
+	for range 15 {
+		r.send(Place(distantBid))
+	}
+	r.run(time.Millisecond, overloaded)
+	r.now = r.now.Add(time.Second)
+	for _, want := range []int{1, 2, 4, 8} {
+		due, _ := r.take(r.now)
+		if len(due) != want {
+			t.Fatalf("%d envelopes went out together, not %d", len(due), want)
+		}
+		for _, p := range due {
+			r.answered(p, nil, r.now)
+		}
+	}
+}

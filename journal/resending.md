@@ -53,8 +53,23 @@ those, and it turns callers away before it can know whether they cancel.
 | The account has just sent 16,384 orders, far past its rate, and the cancel shares an envelope with 127 more | after 0.28 s |
 | Three validators are frozen for 6 s, and the one that took the cancel is killed | 0.29 s after the three woke |
 
-The same test sheds a replacement at a validator whose lane has stalled. No test runs these clients against a lane that is short of
-its budget of work, and the back-off's figures have not been tuned against a crowd of them.
+The same test sheds a replacement at a validator whose lane has stalled.
+
+### In an overload
+
+A trial that is not kept pinned four validators to two cores of a busy machine. For 20 s, 24 Go clients each tried to send an envelope of
+20 IOC orders every 2 ms, without waiting. Another client cancelled 100 resting orders, each in an envelope with a new order.
+
+The first outbox sent everything that had piled up as soon as a back-off ended. The second has a window: one envelope after a refusal,
+and one more for each receipt. All 100 cancels got their proven outcome in every run. These are their times, in seconds:
+
+| Outbox | Median, in three runs | 90th percentile | Slowest |
+|---|---|---|---|
+| No window | 2.3, 3.4, 1.2 | 4.7, 6.2, 5.8 | 5.3, 6.8, 7.6 |
+| A window | 0.6, 1.0, 1.5 | 4.9, 2.4, 2.5 | 6.6, 3.2, 3.7 |
+
+The runs are noisy, since other work shared those cores, but the window was better in most and was kept. With all four validators on
+one core and no window, the cancels all got through too, but took 15 s at the median and 22 s at worst. Where that time went was not found.
 
 ## Two browser tests
 

@@ -11,6 +11,8 @@ const MILLISECOND = 1000;
 /** After a validator has said that it is busy, placements wait for about this long. It doubles until one is received again. */
 const FIRST_BACKOFF = 500 * MILLISECOND;
 const BACKOFF_DOUBLINGS = 2;
+/** Bounds the envelopes of placements that await a validator's answer at once. */
+const MAX_WINDOW = 512;
 /**
  * A cancel that is turned down goes straight on to this many validators. After that it pauses between tries, since the
  * cause is most likely that its order has ended.
@@ -72,6 +74,11 @@ function remove(p: Parcel, chosen: (entry: Entry) => boolean): Entry[] {
   return removed;
 }
 
+/** Notes that the client itself keeps the parcel waiting. */
+function holdBack(p: Parcel): void {
+  p.failure ??= new Refusal({ code: "overloaded", detail: "the validators are busy, so the client held the order back" });
+}
+
 /** Why the parcel has no receipt. */
 function verdictOn({ failure, mayHaveActed }: Parcel): unknown {
   if (!(failure instanceof Refusal))
@@ -86,6 +93,11 @@ export class Outbox {
   /** Placements wait until then. */
   #quietUntil: Time = 0;
   #backoffs = 0; // in a row
+  /**
+   * A busy validator narrows this to one envelope, and each receipt widens it by one, so that what has piled up in a
+   * back-off does not go out all at once.
+   */
+  #window = MAX_WINDOW;
 
   constructor(
     private readonly signer: Signer,
@@ -109,8 +121,7 @@ export class Outbox {
       mayHaveArrived: false,
       mayHaveActed: false,
     };
-    if (backsOff(p) && now < this.#quietUntil)
-      p.failure = new Refusal({ code: "overloaded", detail: "the validators are busy, so the client held the order back" });
+    if (backsOff(p) && now < this.#quietUntil) holdBack(p);
     this.#parcels.push(p);
     return entries.map(ticketOf);
   }
@@ -127,9 +138,14 @@ export class Outbox {
 
     const due = [];
     let next = Infinity;
+    let room = this.#window - this.#parcels.filter((p) => p.inFlight && backsOff(p)).length;
     for (const p of this.#parcels.filter((p) => !p.inFlight)) {
       const at = backsOff(p) ? Math.max(p.due, this.#quietUntil) : p.due;
-      if (at <= now) {
+      if (at <= now && backsOff(p) && room <= 0) {
+        holdBack(p);
+        next = Math.min(next, p.deadline); // or sooner, when an answer makes room
+      } else if (at <= now) {
+        if (backsOff(p)) room--;
         p.inFlight = true;
         due.push(p);
       } else {
@@ -177,7 +193,10 @@ export class Outbox {
   }
 
   #received(p: Parcel, now: Time): void {
-    if (p.entries.some(places)) this.#backoffs = 0;
+    if (p.entries.some(places)) {
+      this.#backoffs = 0;
+      this.#window = Math.min(this.#window + 1, MAX_WINDOW);
+    }
     for (const entry of p.entries) entry.receipt.give();
     p.failure = undefined;
     p.failures = 0;
@@ -195,6 +214,7 @@ export class Outbox {
     if (p.entries.some(places) && now >= this.#quietUntil) {
       this.#quietUntil = now + jittered(FIRST_BACKOFF << Math.min(this.#backoffs, BACKOFF_DOUBLINGS));
       this.#backoffs++;
+      this.#window = 1;
     }
     if (codeOf(p.failure) !== "placements_shed") {
       p.due = now + (isUrgent(p) ? cancelPause(p.failures) : jittered(FIRST_BACKOFF));

@@ -110,3 +110,15 @@ test("a replacement always removes the old order", async () => {
   swallowed.send({ ...order, replaces: 7 });
   assert.deepEqual(swallowed.run(60, receiving).at(-1)!.envelope.actions, [cancel]);
 });
+
+test("what piled up in a back-off goes out a little at a time", () => {
+  const r = new Rehearsal();
+  for (let i = 0; i < 15; i++) r.send(order);
+  r.run(0.001, overloaded);
+  r.now += SECOND;
+  for (const expected of [1, 2, 4, 8]) {
+    const { due } = r.outbox.take(r.now);
+    assert.equal(due.length, expected);
+    for (const parcel of due) r.outbox.answered(parcel, undefined, r.now);
+  }
+});
