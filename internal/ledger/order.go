@@ -39,7 +39,10 @@ func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Cod
 
 // CouldFill reports whether t has the margin to trade size at the index, and pay cost besides.
 func (t *Trader) CouldFill(market unit.Market, side unit.Side, size unit.Lots, cost wide.Int) bool {
-	m, p := &t.draft.markets[market], t.account.position(market)
+	m, p := &t.draft.markets[market], &margin.Position{}
+	if i, ok := t.account.find(market); ok {
+		p = &t.account.positions[i] // a copy would read a second cache line
+	}
 	free := t.cross.Free().Sub(cost)
 	mostAdded := m.mark.InitialOf(p.Lots()+size, p.Leverage)
 	if !p.Isolated && !free.Less(mostAdded) {

@@ -83,10 +83,18 @@ func (r *run) prefetchPlacements(placements []*placement) {
 	for _, p := range placements {
 		sum += p.trader.number + uint32(p.verdict)
 	}
+	for _, p := range placements {
+		sum += uint32(p.trader.funds.Equity())
+	}
+	for _, p := range placements {
+		sum += uint32(p.trader.funds.Markets())
+	}
+	for _, p := range placements {
+		sum += uint32(p.trader.funds.Position(p.order.Market))
+	}
 	r.hints = r.hints[:0]
 	for _, p := range placements {
 		o := &p.order
-		sum += uint32(p.trader.funds.Equity()) + uint32(p.trader.funds.Position(o.Market))
 		r.hints = append(r.hints, book.Hint{
 			Account: p.trader.Account, ID: p.id, Market: o.Market, Ladder: book.LadderOf(o.Side), Price: o.Price,
 		})
