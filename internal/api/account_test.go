@@ -19,10 +19,10 @@ func TestCollateralStaysPositiveWhenTheBalanceDoesNot(t *testing.T) {
 		v.Commit(v.sign("ana", maker), v.sign("poor", taker))
 	}
 	trade(0, unit.Buy, 100_000)
-	v.SetPrices(150_000)
+	v.SetPrices(120_000) // any more would be a leap, whose gain backs nothing
 	trade(1, unit.Buy, 109_000)
 	trade(1, unit.Sell, 91_000)
 	got := call(t, c.GetAccount, &pb.GetAccountRequest{Account: testkit.Address("poor").String()})
 	equal(t, "the balance", got.Balance, "-81.05")
-	equal(t, "the collateral", got.Collateral, "418.95")
+	equal(t, "the collateral", got.Collateral, "118.95")
 }

@@ -41,9 +41,12 @@ func (d *Draft) ImpactSize(m unit.Market) unit.Lots {
 }
 
 // enters reports whether this block is the first of a span, counted from genesis.
-func (d *Draft) enters(span unit.Time) bool {
+func (d *Draft) enters(span unit.Time) bool { return d.spansBegun(span) > 0 }
+
+// spansBegun is how many spans, counted from genesis, have begun since the last block.
+func (d *Draft) spansBegun(span unit.Time) int64 {
 	start := unit.TimeOf(d.genesis.Time)
-	return (d.time-start)/span > (d.parent.time-start)/span
+	return int64((d.time-start)/span - (d.parent.time-start)/span)
 }
 
 // samplePremiums runs before the index moves, since the impacts are those of a
@@ -51,6 +54,9 @@ func (d *Draft) enters(span unit.Time) bool {
 // is worth more to a cheat than any other.
 func (d *Draft) samplePremiums(impacts []block.Impact) {
 	weight := int64(min(d.time-d.parent.time, d.rules.FundingInterval/heaviestSample) / unit.Millisecond)
+	if d.parent.shutOut {
+		impacts = nil
+	}
 	next := 0
 	for _, impact := range impacts {
 		i := int(impact.Market)
@@ -67,6 +73,15 @@ func (d *Draft) samplePremiums(impacts []block.Impact) {
 			m.funding.weight += weight
 		}
 	}
+}
+
+// mayHaveShutOutTakers reports whether the block's trades have ended with no room for a placement's.
+// The orders that rested through such a block were at no risk, so they say nothing of the premium.
+// Otherwise a few dollars of wash trades in each block would shield any bid.
+//
+// A quarter of the room may be kept for triggers. What is left beyond that may be too little for a large request.
+func (d *Draft) mayHaveShutOutTakers() bool {
+	return d.CancelOnly() || d.TradeRoom() <= MaxTrades/4 || d.RequestRoom() <= maxRequestRoom/3
 }
 
 // premium is how far the index lies outside the impact prices, as a share of it.

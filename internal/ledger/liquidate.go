@@ -27,6 +27,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 		return
 	}
 	d.liquidated = true
+	d.shutOut = d.mayHaveShutOutTakers()
 	due := d.duePools()
 	// In a cancel-only block, a liquidation would take the very quotes whose cancels are held up.
 	if d.settling() || d.CancelOnly() {

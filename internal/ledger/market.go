@@ -17,6 +17,9 @@ type market struct {
 	funding      funding
 	highs, lows  peaks // lows holds negated prices
 
+	// The range of the index in this period and in the last. See volatility.go.
+	thisRange, lastRange priceRange
+
 	// move is what one long lot gained when the index and funding last changed.
 	move unit.Micros
 	// insuranceUsed is the part of InsurancePerDay that is not yet available again.
@@ -31,7 +34,7 @@ type market struct {
 	band     unit.Ticks // how far from the index a trade may be
 }
 
-// setIndex also brings the derived fields up to date.
+// setIndex also brings the derived fields up to date, except for the volatility margins.
 func (m *market) setIndex(index unit.Ticks) {
 	m.maxPrice = m.spec.MaxPrice()
 	m.index = min(index, m.maxPrice)
@@ -40,8 +43,10 @@ func (m *market) setIndex(index unit.Ticks) {
 }
 
 // shareOfIndex is rounded down.
-func (m *market) shareOfIndex(rate unit.Decimal) unit.Ticks {
-	return unit.Ticks(wide.Floor(wide.Of(m.index), wide.Of(rate), margin.Million).Int64())
+func (m *market) shareOfIndex(rate unit.Decimal) unit.Ticks { return shareOfPrice(m.index, rate) }
+
+func shareOfPrice(price unit.Ticks, rate unit.Decimal) unit.Ticks {
+	return unit.Ticks(wide.Floor(wide.Of(price), wide.Of(rate), margin.Million).Int64())
 }
 
 // slippage is how much worse than the index a price is for that side.
@@ -73,6 +78,7 @@ func (m *market) append(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendBool(wire.AppendInt(b, m.index), m.stale), m.openInterest)
 	b = wire.AppendInt(wire.AppendInt(wire.AppendBool(b, m.opened), m.move), m.insuranceUsed)
 	b = m.paidIn.Append(b)
+	b = m.lastRange.append(m.thisRange.append(b))
 	return wire.AppendList(wire.AppendList(m.funding.append(b), m.highs), m.lows)
 }
 
@@ -83,6 +89,8 @@ func (m *market) read(r *wire.Reader, spec *genesis.Market) {
 	m.move = wire.Int[unit.Micros](r)
 	m.insuranceUsed = wire.Int[unit.Micros](r)
 	m.paidIn = wide.Read(r)
+	m.thisRange.read(r, spec.MaxPrice())
+	m.lastRange.read(r, spec.MaxPrice())
 	m.funding.read(r)
 	m.highs, m.lows = wire.List[peak](r, maxPeaks), wire.List[peak](r, maxPeaks)
 	if m.index < 1 || m.index > spec.MaxPrice() {
@@ -90,4 +98,5 @@ func (m *market) read(r *wire.Reader, spec *genesis.Market) {
 		return
 	}
 	m.setIndex(m.index)
+	m.setVolatilityMargins()
 }

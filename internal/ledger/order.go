@@ -44,7 +44,7 @@ func (t *Trader) CouldFill(market unit.Market, side unit.Side, size unit.Lots, c
 		p = &t.account.positions[i] // a copy would read a second cache line
 	}
 	free := t.cross.Free().Sub(cost)
-	mostAdded := m.mark.InitialOf(p.Lots()+size, p.Leverage)
+	mostAdded := m.mark.InitialOf(p.Lots()+size, p.Leverage).Add(m.mark.VolatilityOf(side.Signed(size)))
 	if !p.Isolated && !free.Less(mostAdded) {
 		return true // the usual case, and a sufficient condition for the next
 	}

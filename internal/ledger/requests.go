@@ -41,10 +41,13 @@ func RequestCost(q *envelope.Request) int {
 	return (len(q.Encoding()) + requestUnit - 1) / requestUnit
 }
 
+// maxRequestRoom is the RequestRoom of a block with no trades.
+const maxRequestRoom = block.MaxRequests / wholeBlock * tradesShare
+
 // RequestRoom is the room that trades have left for requests, in units of RequestCost.
 func (d *Draft) RequestRoom() int {
 	used := max(len(d.requests.orders), (d.requests.bytes+requestUnit-1)/requestUnit)
-	return max(block.MaxRequests/wholeBlock*tradesShare-used, 0)
+	return max(maxRequestRoom-used, 0)
 }
 
 func (rs *requests) add(q *envelope.Request) {

@@ -121,6 +121,7 @@ func (h *head) append(b []byte) []byte {
 	b = h.treasury.Append(h.insurance.Append(wire.AppendInt(b, h.custody)))
 	b = wire.AppendList(wire.AppendBool(b, h.unsettled), h.advances)
 	b = wire.AppendInt(wire.AppendInt(b, h.pausedUntil), h.outflow)
+	b = wire.AppendBool(b, h.shutOut)
 	b = h.mode.Append(h.budget.Append(b))
 	for i := range h.markets {
 		b = h.markets[i].append(b)
@@ -141,6 +142,7 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	h.advances = wire.List[advance](r, math.MaxInt32)
 	h.pausedUntil = wire.Int[unit.Time](r)
 	h.outflow = wire.Int[unit.Micros](r)
+	h.shutOut = r.Bool()
 	h.budget = budget.Read(r, len(g.Validators))
 	h.mode = budget.ReadMode(r)
 	h.markets = make([]market, len(g.Markets))

@@ -17,20 +17,27 @@ func (d *Draft) Trial() Trial { return Trial{d.parent.Begin(d.height, d.time, ni
 
 // Fill has a taker ask a resting order for lots, and returns how many it would get. An
 // order fills at its own price and pays its fee, and uses up margin that the next cannot.
-func (t Trial) Fill(maker *envelope.Excerpt, lots unit.Lots) unit.Lots {
-	d, o := t.scratch, &maker.Action.Order
-	if owner := d.Trader(maker.Account); owner != nil && o.ReduceOnly {
+//
+// It takes the book's word that the order is open and has that much left. So it needs no
+// excerpt, which can be slow to decode.
+func (t Trial) Fill(account, signer unit.Address, o *envelope.Order, lots unit.Lots) unit.Lots {
+	d := t.scratch
+	owner := d.Trader(account)
+	if owner == nil || !owner.MayTrade(signer) || envelope.Expired(o.Expiry, d.height, d.time) {
+		return 0
+	}
+	if o.ReduceOnly {
 		lots = min(lots, -o.Side.Signed(owner.Position(o.Market)))
 	}
-	var l leg
-	code := d.checkLeg(&l, maker, lots, false)
-	if code == refusal.None {
-		code = l.try(lots, o.Price, l.market.spec.MakerFee)
+	s := owner.stake(o.Market)
+	if lots < 1 || !s.pricesAllow(o.Side.Signed(lots)) {
+		return 0
 	}
+	_, code := s.tryAsOrder(o.Side, lots, o.Price, s.market.spec.MakerFee)
 	if code != refusal.None {
 		return 0
 	}
-	l.store()
+	s.store()
 	return lots
 }
 
@@ -50,9 +57,9 @@ func (s *State) LargestOrder(address unit.Address, id unit.Market, side unit.Sid
 		if opened > 0 && (m.stale || !m.hasRoomFor(opened)) {
 			return false
 		}
-		l := leg{stake: t.stake(id), excerpt: new(envelope.Excerpt)}
-		l.excerpt.Action.Order.Side = side
-		return l.try(size, m.index, m.spec.TakerFee) == refusal.None
+		trial := t.stake(id)
+		_, code := trial.tryAsOrder(side, size, m.index, m.spec.TakerFee)
+		return code == refusal.None
 	}
 	// Closing and opening have different rules, so the search keeps to one of them.
 	known, limit := held, MaxOrderLots

@@ -32,6 +32,10 @@ type Mark struct {
 	Maintenance unit.Micros // below the first tier
 	Funding     wide.Int    // all that one long lot has had to pay since genesis
 
+	// After a leap of the index, each long or each short lot needs so much more initial
+	// margin: what it would lose if the index went back. NewMark leaves them at 0.
+	LongVolatility, ShortVolatility unit.Micros
+
 	// A position of plainFrom to plainTo lots is above the least margin and below the
 	// first tier. Nearly all are, and their margins take one multiplication.
 	plainFrom, plainTo unit.Lots
@@ -51,6 +55,14 @@ func NewMark(m *genesis.Market, index unit.Ticks, funding wide.Int) Mark {
 }
 
 func (m *Mark) perLot(rate unit.Decimal) unit.Micros { return Share(wide.Of(m.Value), rate).Micros() }
+
+// VolatilityOf is the volatility margin of a position of that size.
+func (m *Mark) VolatilityOf(size unit.Lots) wide.Int {
+	if size > 0 {
+		return wide.Product(size, m.LongVolatility)
+	}
+	return wide.Product(-size, m.ShortVolatility)
+}
 
 // LotValue is the value of one lot at a price of at most m.MaxPrice().
 func LotValue(m *genesis.Market, price unit.Ticks) unit.Micros {
@@ -89,16 +101,18 @@ func (h Health) Withdrawable() wide.Int {
 func (h Health) Due() bool { return h.Equity.Less(h.Maintenance) }
 
 // Allows reports whether a fill may take the pool from h to after. One that
-// only reduces a position may leave it short of initial margin, so long as the
-// ratio of equity to maintenance margin does not fall.
+// only reduces a position may leave it short of initial margin, so long as it is no
+// further short, and the ratio of equity to maintenance margin does not fall.
 func (h Health) Allows(after Health, reduces bool) bool {
 	switch {
 	case after.Equity.Negative():
 		return false
 	case !after.Free().Negative():
 		return true
+	case !reduces || after.Free().Less(h.Free()):
+		return false
 	}
-	return reduces && !after.Equity.Less(wide.Ceil(h.Equity, after.Maintenance, h.Maintenance))
+	return !after.Equity.Less(wide.Ceil(h.Equity, after.Maintenance, h.Maintenance))
 }
 
 // A Shortfall is how far a pool is from one and a half times its maintenance

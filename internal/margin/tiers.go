@@ -56,7 +56,7 @@ func (m *Mark) tieredMaintenance(lots unit.Lots) (sum wide.Int) {
 }
 
 // InitialOf is the initial margin of a position of so many lots, at a chosen
-// leverage. A leverage of 0 means the most that the market allows.
+// leverage and without its volatility margin. A leverage of 0 means the most that the market allows.
 func (m *Mark) InitialOf(lots unit.Lots, leverage uint16) wide.Int {
 	chosen := m.Initial
 	if leverage != 0 {

@@ -20,7 +20,7 @@ func (m *model) impacts() (impacts []block.Impact) {
 			left, trial := size, m.draft.Trial()
 			for _, o := range m.side(market, side) {
 				if o.seasoned && o.Size-o.filled >= size/impactParts && left > 0 {
-					taken := trial.Fill(&o.x.Excerpt, min(left, o.Size-o.filled))
+					taken := trial.Fill(o.x.Account, o.x.Signer, &o.x.Action.Order, min(left, o.Size-o.filled))
 					left -= taken
 					cost += taken * unit.Lots(o.Price)
 				}

@@ -21,6 +21,8 @@ func (r *run) cancelAlone(t *trader, e posting) {
 		switch {
 		case e.Actions[i].Kind != envelope.Place:
 			r.cancelAction(t, e.Envelope, i)
+		case r.voided(t, e.Envelope), r.replacesTrigger(t, e.Envelope, i):
+			// The old order stays. No trader has agreed to lose a stop with nothing in its place.
 		case byName:
 			r.cancelNamed(t, name, e.ID(i), stale, refusal.Replaced)
 		default:

@@ -15,7 +15,7 @@ import (
 // A venue runs the real matcher with the default rules and limits. Every envelope
 // must pass the gate's check of the ledger, and every block a voter and the audit.
 type venue struct {
-	t       *testing.T
+	t       testing.TB
 	g       *genesis.Genesis
 	matcher *match.Matcher
 	state   *ledger.State
@@ -25,7 +25,7 @@ type venue struct {
 	index   unit.Ticks // of M0
 }
 
-func newVenue(t *testing.T, g *genesis.Genesis) *venue {
+func newVenue(t testing.TB, g *genesis.Genesis) *venue {
 	if err := g.Validate(); err != nil {
 		t.Fatal(err)
 	}

@@ -92,7 +92,7 @@ func (l *accounts) standing(a *account) standing {
 			s.equity -= size * (m.funding - p.funding)
 			maintenance, initial := m.margins(abs(p.size), a.leverage(unit.Market(i)))
 			s.maintenance += maintenance
-			s.initial += initial
+			s.initial += initial + m.volatility(p.size)
 		}
 	}
 	s.equity += s.unrealised
@@ -273,7 +273,8 @@ func (l *accounts) tradeSide(h unit.Height, sequence int, f *block.Fill, party b
 	after, reduced := l.settle(h, sequence, f, party, side)
 	backed := after.equity >= after.initial
 	if reduced {
-		backed = backed || times(after.equity, before.maintenance).Cmp(times(before.equity, after.maintenance)) >= 0
+		keepsRatio := times(after.equity, before.maintenance).Cmp(times(before.equity, after.maintenance)) >= 0
+		backed = backed || keepsRatio && after.initial-after.equity <= before.initial-before.equity
 	} else if pool.cross != nil {
 		backed = !after.due() // only its new lots were given their initial margin
 	}

@@ -20,6 +20,10 @@ type market struct {
 	lot    unit.Micros // one lot's value at the index
 	tiers  []tier      // at the index, lowest first; the first is the market's own margins
 
+	// The lowest and highest index of each period of WithdrawalPause, by its number, and of the last two together.
+	ranges map[unit.Time]priceRange
+	recent priceRange
+
 	openInterest unit.Lots
 	move         unit.Micros // what a long lot gained when prices last changed
 	paidIn       unit.Micros // fees and charges paid here, less what the fund has paid here
@@ -63,6 +67,34 @@ func (m *market) tieredMargins(lots unit.Lots, leverage uint16) (maintenance, in
 func (m *market) margins(lots unit.Lots, leverage uint16) (maintenance, initial unit.Micros) {
 	maintenance, initial = m.tieredMargins(lots, leverage)
 	return max(maintenance, m.MinMargin), max(initial, 2*m.MinMargin)
+}
+
+type priceRange struct{ low, high unit.Ticks }
+
+// with is r widened to hold another. The zero range holds nothing.
+func (r priceRange) with(o priceRange) priceRange {
+	if r.low == 0 || o.low == 0 {
+		return priceRange{max(r.low, o.low), max(r.high, o.high)}
+	}
+	return priceRange{min(r.low, o.low), max(r.high, o.high)}
+}
+
+// stoodAt records that the index was at price at some time in the present period.
+func (m *market) stoodAt(price unit.Ticks, period unit.Time) {
+	m.ranges[period] = m.ranges[period].with(priceRange{price, price})
+	m.recent = m.ranges[period].with(m.ranges[period-1])
+}
+
+// volatility is the volatility margin of a position of that size.
+func (m *market) volatility(size unit.Lots) unit.Micros {
+	from := m.recent.high
+	if size > 0 {
+		from = m.recent.low
+	}
+	if from == 0 || abs(m.index-from) <= 2*scaled(from, m.Band, unit.Million) {
+		return 0
+	}
+	return unit.Micros(size) * (m.lot - m.value(from))
 }
 
 // value is one lot's worth at a price.
@@ -134,7 +166,7 @@ func newPrices(c *checker) prices {
 		markets: make([]market, len(g.Markets)), reports: make([]block.Report, len(g.Validators)),
 	}
 	for i := range p.markets {
-		p.markets[i] = market{Market: &g.Markets[i], stale: true}
+		p.markets[i] = market{Market: &g.Markets[i], stale: true, ranges: map[unit.Time]priceRange{}}
 		p.markets[i].moveTo(g.Markets[i].StartPrice())
 	}
 	return p
@@ -178,6 +210,11 @@ func (p *prices) move(h unit.Height, number unit.Market, fundingDue bool) {
 		}
 	}
 	m.move = m.lot - lot - (m.funding - funding)
+	if opened && rules.WithdrawalPause > 0 {
+		period := (p.time - unit.TimeOf(p.Genesis.Time)) / rules.WithdrawalPause
+		m.stoodAt(index, period)
+		m.stoodAt(m.index, period)
+	}
 	if opened && abs(m.index-index) > leap {
 		p.pausedUntil = p.time + rules.WithdrawalPause
 	}

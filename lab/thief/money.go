@@ -3,10 +3,41 @@ package thief
 // This file checks the promises about where money goes.
 
 import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// pastIndexes are every market's, and the time until which they stood.
+type pastIndexes struct {
+	prices []unit.Ticks
+	until  unit.Time
+}
+
+// noteIndexes records the indexes that a block has replaced, and forgets those that are too old to count.
+func (r *referee) noteIndexes(next *ledger.State) {
+	replaced := pastIndexes{until: next.Time()}
+	for market := range unit.Market(len(r.genesis.Markets)) {
+		replaced.prices = append(replaced.prices, r.state.Price(market))
+	}
+	oldest := next.Time() - 2*r.genesis.Rules.WithdrawalPause
+	r.indexes = slices.DeleteFunc(append(r.indexes, replaced), func(p pastIndexes) bool { return p.until <= oldest })
+}
+
+// longestLeap is how far index is from the furthest recent one, of those that are over two bands away.
+func (r *referee) longestLeap(market unit.Market, index unit.Ticks) (longest unit.Ticks) {
+	for _, past := range r.indexes {
+		from := past.prices[market]
+		distance := max(index-from, from-index)
+		if band := from * unit.Ticks(r.genesis.Markets[market].Band) / unit.Million; distance > 2*band {
+			longest = max(longest, distance)
+		}
+	}
+	return longest
+}
 
 // checkCrossPools requires that no cross pool loses money but by its own positions, fills and
 // actions, or as the margin for lots that it has just added to an isolated position.
@@ -21,8 +52,10 @@ func (r *referee) checkCrossPools(b *blockAccounts) {
 			explained[account] += l.bargain - l.fee
 		case !l.reduces():
 			// No margin is more than the whole value of the lots, or else the least that a position needs.
+			// After a leap of the index, the volatility margin comes on top.
 			wholeValue := r.value(l.Market, b.State.Price(l.Market), l.Size)
 			mostMargin := max(wholeValue, 2*r.genesis.Markets[l.Market].MinMargin)
+			mostMargin += r.value(l.Market, r.longestLeap(l.Market, b.State.Price(l.Market)), l.Size)
 			explained[account] -= mostMargin + max(l.fee, 0) + max(-l.bargain, 0)
 		}
 	}

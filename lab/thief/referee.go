@@ -36,6 +36,8 @@ type referee struct {
 	views map[unit.Address]ledger.AccountView // as the last block left them
 	// lastSolvent is the newest state in which no pool was bankrupt.
 	lastSolvent *ledger.State
+	// indexes are those of the blocks that may still count toward a volatility margin.
+	indexes []pastIndexes
 
 	// Whose resting orders the book has tested for margin since prices last moved.
 	testedAccounts map[unit.Address]bool
@@ -71,6 +73,7 @@ func (r *referee) judge(e evidence, result *match.Result) {
 	b := r.keepAccounts(r.views, result)
 	r.count(b)
 	r.noteTestedMargins(result)
+	r.noteIndexes(result.State)
 	r.checkCrossPools(b)
 	r.checkWithdrawals(b)
 	r.checkHaircuts(b)

@@ -20,7 +20,7 @@ import (
 const blocksPerWorld = 100
 
 var (
-	blocks    = flag.Int("blocks", 12*blocksPerWorld, "how many random blocks to run")
+	blocks    = flag.Int("blocks", 24*blocksPerWorld, "how many random blocks to run")
 	firstSeed = flag.Uint64("seed", 1, "the first world's seed; the others count up from it")
 )
 

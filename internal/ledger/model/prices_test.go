@@ -40,6 +40,11 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 		if was.opened && band.mul(of(2)).less(of(m.index-was.index).abs()) {
 			x.pausedUntil = now + x.g.Rules.WithdrawalPause
 		}
+		if pause := x.g.Rules.WithdrawalPause; was.opened && pause > 0 {
+			period := (now - start) / pause
+			m.recent = append(slices.Clone(m.recent), pastIndex{was.index, period})
+			m.recent = slices.DeleteFunc(m.recent, func(p pastIndex) bool { return p.period < period-1 })
+		}
 		m.insured = m.insured.sub(accrued(of(m.InsurancePerDay), now-before, 24*hour)).max(zero)
 	}
 	faded := accrued(x.hourlyLimit(), now-before, hour).min(x.outflow.abs())

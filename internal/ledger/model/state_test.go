@@ -50,6 +50,8 @@ type name struct {
 }
 
 type market struct {
+	recent []pastIndex // those of this period and the last
+
 	genesis.Market
 	index   unit.Ticks
 	stale   bool
@@ -159,6 +161,28 @@ func (m *market) initial(lots num, leverage uint16) num {
 	return sum.max(of(2 * m.MinMargin))
 }
 
+// volatility is the volatility margin of a position of that size.
+func (m *market) volatility(size num) num {
+	from := m.index
+	for _, r := range m.recent {
+		if size.sign() > 0 {
+			from = min(from, r.index)
+		} else {
+			from = max(from, r.index)
+		}
+	}
+	if band := of(from).mul(rate(m.Band)).floor(); !band.mul(of(2)).less(of(m.index - from).abs()) {
+		return zero
+	}
+	return size.mul(m.v.sub(m.value(from)))
+}
+
+// A pastIndex is one that stood at some time in the period of that number.
+type pastIndex struct {
+	index  unit.Ticks
+	period unit.Time
+}
+
 func (x *exchange) openInterest(id unit.Market) (longs num) {
 	for _, a := range x.accounts {
 		longs = longs.add(a.positions[id].size.max(zero))
@@ -227,7 +251,7 @@ func (x *exchange) standing(p pool) (s standing) {
 		s.unrealised = s.unrealised.add(held.unrealised(m))
 		s.equity = s.equity.add(held.unrealised(m)).sub(held.fundingOwed(m))
 		s.maintenance = s.maintenance.add(m.maintenance(lots))
-		s.initial = s.initial.add(m.initial(lots, held.leverage))
+		s.initial = s.initial.add(m.initial(lots, held.leverage)).add(m.volatility(held.size))
 		s.notional = s.notional.add(lots.mul(m.v))
 		s.stale, s.live = s.stale || m.stale, s.live || !m.stale
 	}

@@ -54,6 +54,8 @@ func (x *exchange) margined(a *account, id unit.Market, change num, price unit.T
 		return nil, "initial margin"
 	case after.equity.div(after.maintenance).less(before.equity.div(before.maintenance)):
 		return nil, "worse margin ratio"
+	case before.initial.sub(before.equity).less(after.initial.sub(after.equity)):
+		return nil, "further from initial margin"
 	}
 	return b, allowed
 }
