@@ -24,7 +24,8 @@ The tiers refuse each attack at its first size, so the last column is for a size
 | 1. The same with an empty fund and a gap of 4% | +$1,348,188 | −$84,058 |
 | 2. The fund pays to liquidate a solvent account | +$869,587 | −$57,846 |
 | 3. A doubled index, with the position handed on | +$12,224,806; a saver −$11,224,806 | −$8,000; the saver 0 |
-| 3. A real long passes its open profit to a friend during a spike | +$3,995, from the fund | **Still +$3,995**, after a pause, from the opposite holder's gain on the way back |
+| 3. A real long passes its open profit to a friend during a spike | +$3,995, from the fund | 0: the trades are refused ([why](second-money-review.md)) |
+| 3. The same long sells to the friend, who goes bankrupt on the way back | Not in the review | −$2, its fees. It still pays if the spike is under 20%, or lasts over 5 to 10 minutes |
 | 5. Positions opened at a stale index | +$983,000 | 0: the trade is refused |
 | 5. Positions opened at the genesis's price | +$989,300 | 0: the trade is refused |
 | 7. An isolated loss reaches the cross pool | The victim lost $40,000 beyond her margin | Nothing beyond it |
@@ -39,7 +40,7 @@ In these attacks the attacker is the only holder in its market. Beside honest wi
 | 9. One source of three says 3,000 for 1,000, and another is quiet | The validator reported 2,000, and 3,000 when both others were quiet | It reports no price in both cases | `go test ./internal/feed -run Audit` |
 | 11. What may be withdrawn | $50,000,000 was shown, and $42,334,134 paid | 0 is shown during the pause, and then the room in the hourly limit. A withdrawal is paid in full | On four validators, as above |
 | 11. A haircut | `Close Short` with a `fee` of 2,601,588 | `Auto-Deleveraging`, with a `fee` of 0 and a `haircut` | On four validators, as above |
-| 11. The field `collateral` | It was the cash balance, which reached −$4,966,154 | It is equity. An account with a `balance` of −$81.05 has a `collateral` of $418.95 | `go test ./internal/api -run Collateral` |
+| 11. The field `collateral` | It was the cash balance, which reached −$4,966,154 | It is equity. An account with a `balance` of −$81.05 has a `collateral` of $118.95 | `go test ./internal/api -run Collateral` |
 | 11. The largest order | It ignored tiers, the cap, fees and an isolated position's rule | The size shown fills, and one lot more does not | `go test ./internal/hlapi -run Largest` |
 
 [prices.md](prices.md) and [wrong-answers.md](wrong-answers.md) explain the changes.

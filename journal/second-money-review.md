@@ -1,0 +1,1 @@
+# A second review of the rules of money
