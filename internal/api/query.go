@@ -97,7 +97,8 @@ func (x *exchange) GetMarkets(context.Context, *connect.Request[pb.GetMarketsReq
 			FundingRate: view.FundingRate.String(), NextFundingTime: int64(view.NextFunding),
 			Premium: view.Premium.String(), LastPremium: view.LastPremium.String(),
 			OpenInterestCap: m.OpenInterestCap.String(), Tiers: describeTiers(m), MinMargin: m.MinMargin.String(),
-			InsuranceAvailable: view.Insured.String(),
+			InsuranceAvailable:   view.Insured.String(),
+			LongVolatilityMargin: view.LongVolatility.String(), ShortVolatilityMargin: view.ShortVolatility.String(),
 		})
 	}
 	return connect.NewResponse(response), nil

@@ -193,6 +193,9 @@ type MarketView struct {
 	FundingRate  unit.Decimal // the share of their value that longs would pay next at Premium
 	FundingTotal unit.Micros  // all that one long lot has had to pay since genesis
 	NextFunding  unit.Time
+
+	// The volatility margin of one lot on each side.
+	LongVolatility, ShortVolatility unit.Micros
 }
 
 // Market describes one of the genesis's markets.
@@ -201,6 +204,7 @@ func (s *State) Market(id unit.Market) MarketView {
 	elapsed := s.time - unit.TimeOf(s.genesis.Time)
 	return MarketView{
 		Price: m.index, Stale: m.stale, OpenInterest: m.openInterest,
+		LongVolatility: m.mark.LongVolatility, ShortVolatility: m.mark.ShortVolatility,
 		Insured: wide.Min(m.insurable(), s.insurance).Micros(),
 		Premium: m.funding.premium(), LastPremium: m.funding.last,
 		FundingRate:  m.funding.premium() * unit.Decimal(rules.FundingInterval) / unit.Decimal(rules.FundingPeriod),

@@ -2967,8 +2967,12 @@ type Market struct {
 	MinMargin string `protobuf:"bytes,20,opt,name=min_margin,json=minMargin,proto3" json:"min_margin,omitempty"`
 	// In dollars: the most that the fund would pay toward bankruptcies here now.
 	InsuranceAvailable string `protobuf:"bytes,21,opt,name=insurance_available,json=insuranceAvailable,proto3" json:"insurance_available,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In dollars: the extra initial margin of each long and each short lot, for some
+	// minutes after a leap of the index. Usually "0".
+	LongVolatilityMargin  string `protobuf:"bytes,22,opt,name=long_volatility_margin,json=longVolatilityMargin,proto3" json:"long_volatility_margin,omitempty"`
+	ShortVolatilityMargin string `protobuf:"bytes,23,opt,name=short_volatility_margin,json=shortVolatilityMargin,proto3" json:"short_volatility_margin,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Market) Reset() {
@@ -3144,6 +3148,20 @@ func (x *Market) GetMinMargin() string {
 func (x *Market) GetInsuranceAvailable() string {
 	if x != nil {
 		return x.InsuranceAvailable
+	}
+	return ""
+}
+
+func (x *Market) GetLongVolatilityMargin() string {
+	if x != nil {
+		return x.LongVolatilityMargin
+	}
+	return ""
+}
+
+func (x *Market) GetShortVolatilityMargin() string {
+	if x != nil {
+		return x.ShortVolatilityMargin
 	}
 	return ""
 }
@@ -6577,7 +6595,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\acustody\x18\x05 \x01(\tR\acustody\x128\n" +
 	"\x18withdrawals_paused_until\x18\x06 \x01(\x03R\x16withdrawalsPausedUntil\x12'\n" +
 	"\x0fwithdrawal_room\x18\a \x01(\tR\x0ewithdrawalRoom\x12\x1a\n" +
-	"\bsettling\x18\b \x01(\bR\bsettling\"\xb1\x05\n" +
+	"\bsettling\x18\b \x01(\bR\bsettling\"\x9f\x06\n" +
 	"\x06Market\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -6602,7 +6620,9 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05tiers\x18\x13 \x03(\v2\x16.halyard.v1.MarginTierR\x05tiers\x12\x1d\n" +
 	"\n" +
 	"min_margin\x18\x14 \x01(\tR\tminMargin\x12/\n" +
-	"\x13insurance_available\x18\x15 \x01(\tR\x12insuranceAvailable\"x\n" +
+	"\x13insurance_available\x18\x15 \x01(\tR\x12insuranceAvailable\x124\n" +
+	"\x16long_volatility_margin\x18\x16 \x01(\tR\x14longVolatilityMargin\x126\n" +
+	"\x17short_volatility_margin\x18\x17 \x01(\tR\x15shortVolatilityMargin\"x\n" +
 	"\n" +
 	"MarginTier\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\tR\x05above\x12%\n" +

@@ -17,6 +17,7 @@ type Case = Figures<
   "Market" | "StepValue" | "InitialMargin" | "MaintenanceMargin" | "MinMargin" | "Fee" | "Index" | "Price" | "Change",
   number
 > &
+  Figures<"LongVolatility" | "ShortVolatility", number> &
   Figures<"Before" | "After", AccountView> & { Allowed: boolean; Tiers: [number, number, number][] | null };
 
 const positionIn = (account: AccountView, market: number) => account.Positions?.find((p) => p.Market === market);
@@ -55,6 +56,7 @@ test("the form's margin, liquidation price and refusals are the ledger's, to the
       initialMargin: BigInt(c.InitialMargin),
       maintenanceMargin: BigInt(c.MaintenanceMargin),
       minMargin: BigInt(c.MinMargin),
+      volatility: { long: BigInt(c.LongVolatility), short: BigInt(c.ShortVolatility) },
       tiers: (c.Tiers ?? []).map(([above, initial, maintenance]) => ({
         above: BigInt(above),
         initialMargin: BigInt(initial),
@@ -77,6 +79,7 @@ test("the form's margin, liquidation price and refusals are the ledger's, to the
               ? "reduces"
               : "adds";
     met.add(`${stake.position.isolated ? "isolated" : "cross"} ${effect} ${c.Allowed ? "allowed" : "refused"}`);
+    if (c.LongVolatility + c.ShortVolatility > 0) met.add(`after a leap ${c.Allowed ? "allowed" : "refused"}`);
     if (!c.Allowed) continue;
 
     const p = positionIn(c.After, c.Market);
@@ -84,6 +87,8 @@ test("the form's margin, liquidation price and refusals are the ledger's, to the
     const want = [BigInt(p?.Size ?? 0), micros(p?.InitialMargin), BigInt(p?.LiquidationPrice ?? 0), fee];
     assert.deepEqual([got.size, got.initialMargin, got.liquidationPrice, got.fee], want, line);
   }
+  expect(met).toContain("after a leap allowed");
+  expect(met).toContain("after a leap refused");
   for (const pool of ["cross", "isolated"]) {
     for (const effect of ["opens", "adds", "reduces", "closes", "turns"]) expect(met).toContain(`${pool} ${effect} allowed`);
     for (const effect of ["opens", "adds", "turns"]) expect(met).toContain(`${pool} ${effect} refused`);

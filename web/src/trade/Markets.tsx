@@ -8,7 +8,7 @@ import { countdown, percent, priceOf, roughUsd, signed, tone } from "../parts/fo
 import { useShortcut } from "../parts/shortcut";
 import { Pending } from "../parts/Table";
 
-interface Quote {
+export interface Quote {
   market: Market;
   state: api.Market;
   index: Ticks;

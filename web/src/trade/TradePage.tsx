@@ -9,7 +9,7 @@ import { useSession } from "../data/session";
 import { Activity } from "./Activity";
 import { Book, levelsFor } from "./Book";
 import { Chart } from "./Chart";
-import { MarketList, Ticker, useQuotes } from "./Markets";
+import { MarketList, type Quote, Ticker, useQuotes } from "./Markets";
 import { OrderForm, type OrderFormHandle } from "./OrderForm";
 import { stakeOf } from "./plan";
 import { Tape } from "./Tape";
@@ -40,7 +40,7 @@ export function TradePage({ name }: { name: string }) {
       <MarketList quotes={quotes} current={market} />
       <Ticker market={market} quote={quote} />
       <Chart market={market} position={account.data?.positions.find((p) => p.market === market.name)} />
-      <Desk key={market.name} market={market} index={quote?.index} account={account} />
+      <Desk key={market.name} market={market} quote={quote} account={account} />
       <Holdings address={client.account} account={account} />
       <Tape market={market} />
     </main>
@@ -48,7 +48,8 @@ export function TradePage({ name }: { name: string }) {
 }
 
 /** The book, and the form whose estimates rest on it. */
-function Desk({ market, index, account }: { market: Market; index?: bigint; account: Answer<api.GetAccountResponse | null> }) {
+function Desk({ market, quote, account }: { market: Market; quote?: Quote; account: Answer<api.GetAccountResponse | null> }) {
+  const index = quote?.index;
   const [step, setStep] = useState(1n);
   const form = useRef<OrderFormHandle>(null);
   const depth = usePoll(
@@ -66,7 +67,11 @@ function Desk({ market, index, account }: { market: Market; index?: bigint; acco
     <>
       <Book market={market} depth={depth} step={step} onStep={setStep} onPick={(price) => form.current?.setPrice(price)} />
       <section className="panel side" aria-label="Your orders and account">
-        <OrderForm market={market} setting={stake && depth.data && { market, stake, depth: depth.data }} ref={form} />
+        <OrderForm
+          market={market}
+          setting={stake && depth.data && { market, state: quote?.state, stake, depth: depth.data }}
+          ref={form}
+        />
         <Activity />
         {account.data && <Balances account={account.data} />}
         <Wallet />

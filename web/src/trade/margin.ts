@@ -16,6 +16,13 @@ export interface Terms {
   tiers: readonly { above: bigint; initialMargin: bigint; maintenanceMargin: bigint }[];
   /** A position's least maintenance margin, and half its least initial margin. */
   minMargin: bigint;
+  volatility: Volatility;
+}
+
+/** The extra initial margin of one lot on each side, after a leap of the index. */
+export interface Volatility {
+  long: bigint;
+  short: bigint;
 }
 
 /** An account as it bears on one market, valued at `index`. */
@@ -98,7 +105,8 @@ function margins(terms: Terms, p: Position, value: bigint): Pick<Health, "initia
     maintenance += lots * ceil(value * tier.maintenanceMargin, MILLION);
     left -= lots;
   }
-  return { initial: max(initial, 2n * terms.minMargin), maintenance: max(maintenance, terms.minMargin) };
+  const volatility = abs(p.size) * (p.size > 0n ? terms.volatility.long : terms.volatility.short);
+  return { initial: max(initial, 2n * terms.minMargin) + volatility, maintenance: max(maintenance, terms.minMargin) };
 }
 
 /** The last n from 0 to `most` up to which `holds` is true. It is not asked about 0. */
@@ -154,7 +162,8 @@ export function preview(terms: Terms, stake: Stake, change: bigint, paid: bigint
     allowed = draw !== undefined && draw <= withdrawable && !isDue(health(terms, after, index));
   } else {
     const pool = add(rest, health(terms, after, index));
-    const noWeaker = reduces && pool.equity * was.maintenance >= was.equity * pool.maintenance;
+    const keepsRatio = pool.equity * was.maintenance >= was.equity * pool.maintenance;
+    const noWeaker = reduces && keepsRatio && pool.initial - pool.equity <= was.initial - was.equity;
     allowed = pool.equity >= 0n && (pool.equity >= pool.initial || noWeaker);
   }
 

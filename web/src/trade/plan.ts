@@ -12,6 +12,8 @@ const MAX_ORDER_LOTS = 500_000_000_000n;
 /** All that an estimate rests on. It is one validator's word, and a block old. */
 export interface Setting {
   market: Market;
+  /** Its latest state, if that is known. */
+  state?: api.Market;
   stake: Stake;
   depth: Depth;
 }
@@ -34,10 +36,15 @@ export interface Estimate extends Preview {
 
 export const maxLeverage = (market: Market) => Number(MILLION / market.initialMargin);
 
-const termsOf = (market: Market): Terms => ({ ...market, stepValue: market.notional(1n, 1n) });
+const micros = (text: string | undefined) => parseMicros(text || "0");
+
+const termsOf = ({ market, state }: Setting): Terms => ({
+  ...market,
+  stepValue: market.notional(1n, 1n),
+  volatility: { long: micros(state?.longVolatilityMargin), short: micros(state?.shortVolatilityMargin) },
+});
 
 export function stakeOf(market: Market, account: api.GetAccountResponse | undefined, index: Ticks): Stake {
-  const micros = (text: string | undefined) => parseMicros(text || "0");
   const position = account?.positions.find((p) => p.market === market.name);
   const unrealised = account?.positions.reduce((sum, p) => sum + (p.isolated ? 0n : micros(p.unrealizedPnl)), 0n) ?? 0n;
   return {
@@ -76,7 +83,7 @@ export function estimate(setting: Setting, intent: Intent): Estimate | undefined
   const { side, price, timeInForce } = orderOf(setting, intent);
   const size = intent.reduceOnly && closable(stake, side) < intent.size ? closable(stake, side) : intent.size;
   if (size === 0n) return undefined;
-  const terms = termsOf(market);
+  const terms = termsOf(setting);
   const { lots: taken, steps } = sweep(depth, side, price, size);
   const value = (steps + (size - taken) * price) * terms.stepValue;
   const sign = side === "buy" ? 1n : -1n;

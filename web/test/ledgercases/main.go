@@ -26,6 +26,8 @@ type fillCase struct {
 	InitialMargin     int64
 	MaintenanceMargin int64
 	MinMargin         int64
+	LongVolatility    int64
+	ShortVolatility   int64
 	Tiers             [][3]int64 // above, initial and maintenance
 	Fee               int64
 	Index, Price      unit.Ticks
@@ -94,6 +96,9 @@ func (c *chain) drift(m unit.Market) {
 		bid := c.near(price)
 		impacts, c.prices[i] = append(impacts, block.Impact{Bid: bid, Ask: bid + 1}), c.near(price)
 	}
+	if c.IntN(40) == 0 { // a leap of 25%, either way
+		c.prices[m] = c.prices[m] * unit.Ticks(3+2*c.IntN(2)) / 4
+	}
 	c.block(c.g.Rules.FundingInterval, impacts, func(d *ledger.Draft, id unit.ID) {
 		if c.IntN(3) == 0 {
 			setting := &envelope.AccountAction{Market: m, Leverage: uint16(c.IntN(15)), Isolated: c.IntN(2) == 0}
@@ -109,6 +114,8 @@ func (c *chain) fill(m unit.Market) fillCase {
 		InitialMargin: int64(spec.InitialMargin), MaintenanceMargin: int64(spec.MaintenanceMargin), Fee: int64(spec.TakerFee),
 	}
 	f.MinMargin = int64(spec.MinMargin)
+	f.LongVolatility = int64(c.state.Market(m).LongVolatility)
+	f.ShortVolatility = int64(c.state.Market(m).ShortVolatility)
 	for _, t := range spec.Tiers {
 		f.Tiers = append(f.Tiers, [3]int64{int64(t.Above), int64(t.InitialMargin), int64(t.MaintenanceMargin)})
 	}
