@@ -34,7 +34,7 @@ func TestLeastExcessHoldsAtEveryMarkInTheRange(t *testing.T) {
 				t.Fatalf("%d within %d of %d: Contains is not %v", price, reach, index, inRange)
 			}
 			if excess := position.Excess(&mark); inRange && excess.Less(least) {
-				t.Fatalf("%d lots at %d have an excess of %v, below the least of %v", position.Size, price, excess, least)
+				t.Fatalf("%d lots at %d have an excess of %v, below %v", position.Size, price, excess, least)
 			}
 		}
 		afterFunding := margin.NewMark(&market, index, funding.Add(wide.Of[int64](1)))

@@ -131,7 +131,8 @@ func TestRememberedRequestsGiveEachOrderItsOwnExcerpt(t *testing.T) {
 		h := newHoard(t, 2, o)
 		r := h.begin(h.state, h.input())
 		for _, open := range h.book.OpenOrders(h.owner) {
-			if got, want := r.excerpts.read(open.Handle), mustDecode(h.book.AppendEvidence(nil, open.Handle)); !reflect.DeepEqual(got, want) {
+			got, want := r.excerpts.read(open.Handle), mustDecode(h.book.AppendEvidence(nil, open.Handle))
+			if !reflect.DeepEqual(got, want) {
 				t.Fatalf("order %d is read as %d", want.ID(), got.ID())
 			}
 		}
