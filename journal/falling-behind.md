@@ -60,3 +60,40 @@ We had guessed that the listing was the dear part of the second step, and that a
 admission's table 1.3 s. So the restorer now hands over each order as it reads it, and another goroutine fills the table.
 
 Two fifths of restoring was queueing the orders by arrival, which jumped between the levels of 40 markets. They are now queued one market at a time.
+
+## On a network
+
+Four validators with `GOMAXPROCS=4` shared one busy machine, with the delays of `peak.toml`. There was **one run of each**. The later build also had
+other changes, among them a faster table in admission. No run broke a promise, and every phase was sustained.
+
+**A restart at the full peak.** One validator was killed 15 s into the load, and started again 5 s later. The book had 3.1 million orders.
+
+| From its start | Before | After |
+|---|---|---|
+| Donors have written the checkpoint | 5.0 s | 4.4 s |
+| It has a book | 15.2 s | 10.3 s |
+| Its book is within one block | 21.9 s | 13.1 s |
+| Its CPU until then | 44 s | 21 s |
+| Its memory by then | 2,476 MiB | 2,013 MiB |
+
+**One validator on one core, at half the peak.** This was meant to starve it, and did not. It used 0.8 of its core and kept within a block in both
+builds, for 43.9 s of CPU before and 43.8 s after. So the run shows only that a validator which keeps up pays nothing for the change.
+
+**What a healthy validator holds.** It had 2.6 GiB after a minute at the peak, of which 1.05 GiB was live on Go's heap:
+
+| | MiB |
+|---|---|
+| Batches kept for laggards | 350, and rising towards `retain_mib` (512) |
+| The book's lists of IDs, and its totals | about 220 |
+| Admission's table of open orders | 64 |
+| Ledgers, statements and fixed tables | most of the other 450 |
+
+The rest is the book's orders and proofs, which are outside the heap, and the collector's headroom. The kept batches are the largest part that is still
+growing after a minute. We left them alone: they are what lets a book replay a minute without a checkpoint.
+
+## Not measured
+
+- A validator that is starved of CPU for long, and so parks and catches up by turns. Only unit tests cover that.
+- A wiped validator at the peak, many laggards at once, and anything on 60 machines.
+- The memory of a validator that replaces a book which it still has. That it stays under 4 GiB is reasoning: it never holds two books.
+- Whether laggards ever reach the ration on a real network.
