@@ -112,3 +112,28 @@ func TestAModificationThatANoopVoidedCancelsNothingWhenItIsShed(t *testing.T) {
 		t.Errorf("the order that was to be modified must stay, but the open orders are %+v", open)
 	}
 }
+
+// The victim is under its initial margin, and long $30, so that only the least margin holds it.
+func TestABidForOneLotCannotEndTheStopOfASmallPosition(t *testing.T) {
+	for _, attack := range []bool{false, true} {
+		g := testkit.Genesis(4, 1)
+		addAccount(g, "victim", 2, 3)
+		addAccount(g, "maker", 1_000, -3)
+		addAccount(g, "thief", 10, 0)
+		g.Rules.EquityPerOrder = unit.USD
+		v := newVenue(t, g)
+		v.commit(v.sign("victim", testkit.Place(envelope.Order{
+			Side: unit.Sell, TimeInForce: envelope.IOC, ReduceOnly: true, Price: 90_000, Size: 3, Expiry: 1_000,
+			Trigger: envelope.Stop, TriggerPrice: 99_000,
+		})))
+		v.index = 99_000
+		bids := []*envelope.Envelope{v.sign("maker", testkit.Place(bidAt(98_990)))}
+		if attack {
+			bids = append(bids, v.sign("thief", testkit.Place(envelope.Order{Price: 98_991, Size: 1, Expiry: 1_000})))
+		}
+		v.commit(bids...)
+		if view, _ := v.state.View(testkit.Address("victim")); view.MaintenanceMargin != 0 {
+			t.Errorf("attack %v: the victim still has %+v", attack, view.Positions)
+		}
+	}
+}

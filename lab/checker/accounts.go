@@ -275,6 +275,8 @@ func (l *accounts) tradeSide(h unit.Height, sequence int, f *block.Fill, party b
 	if reduced {
 		keepsRatio := times(after.equity, before.maintenance).Cmp(times(before.equity, after.maintenance)) >= 0
 		backed = backed || keepsRatio && after.initial-after.equity <= before.initial-before.equity
+		isCheap := before.equity-after.equity <= unit.Micros(f.Size)*l.markets[f.Market].tiers[0].maintenance
+		backed = backed || isCheap && !after.due()
 	} else if pool.cross != nil {
 		backed = !after.due() // only its new lots were given their initial margin
 	}

@@ -45,6 +45,7 @@ func (x *exchange) margined(a *account, id unit.Market, change num, price unit.T
 		return x.drawMargin(a, b, id, change)
 	}
 	b.release(id)
+	perLot := x.markets[id].v.mul(rate(x.markets[id].MaintenanceMargin)).ceil()
 	switch {
 	case after.equity.sign() < 0:
 		return nil, "pool below zero"
@@ -52,6 +53,8 @@ func (x *exchange) margined(a *account, id unit.Market, change num, price unit.T
 		return b, allowed
 	case !reduces:
 		return nil, "initial margin"
+	case !after.due() && !change.abs().mul(perLot).less(before.equity.sub(after.equity)):
+		return b, allowed
 	case after.equity.div(after.maintenance).less(before.equity.div(before.maintenance)):
 		return nil, "worse margin ratio"
 	case before.initial.sub(before.equity).less(after.initial.sub(after.equity)):

@@ -164,7 +164,9 @@ export function preview(terms: Terms, stake: Stake, change: bigint, paid: bigint
     const pool = add(rest, health(terms, after, index));
     const keepsRatio = pool.equity * was.maintenance >= was.equity * pool.maintenance;
     const noWeaker = reduces && keepsRatio && pool.initial - pool.equity <= was.initial - was.equity;
-    allowed = pool.equity >= 0n && (pool.equity >= pool.initial || noWeaker);
+    const lotsMargin = abs(change) * ceil(index * terms.stepValue * terms.maintenanceMargin, MILLION);
+    const isCheap = reduces && was.equity - pool.equity <= lotsMargin && !isDue(pool);
+    allowed = pool.equity >= 0n && (pool.equity >= pool.initial || noWeaker || isCheap);
   }
 
   const own = health(terms, after, index);
