@@ -77,6 +77,9 @@ func (e *Engine) land(first sm.State, app App) error {
 // Verify checks the Commit of a Decided that a peer supplied. It returns the
 // block without its txs, and their Merkle root.
 func (e *Engine) Verify(commit []byte) (d Decided, txsRoot []byte, err error) {
+	if int64(len(commit)) > types.MaxHeaderBytes+types.MaxCommitBytes(len(e.cfg.Validators)) {
+		return d, nil, errors.New("an oversized signed header") // Decoding it could take forty times its size.
+	}
 	var encoded cmtproto.SignedHeader
 	if err := encoded.Unmarshal(commit); err != nil || encoded.Header == nil {
 		return d, nil, errors.New("a malformed signed header")

@@ -3,9 +3,9 @@ package engine
 import (
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
 
+	"github.com/halyard-exchange/halyard/internal/engine/intake"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -66,7 +66,8 @@ func (a *answer) Read(r *wire.Reader) {
 	for _, n := range []*int64{&a.Asked, &a.Base, &a.Height, &a.Open, &a.SignsFrom} {
 		*n = wire.Int[int64](r)
 	}
-	a.Commit, a.Proposal = readProto[cmtproto.Commit](r, len(r.Rest())), readProto[cmtproto.Proposal](r, maxSignedBytes)
+	a.Commit = readCommit(r)
+	a.Proposal = readProto[cmtproto.Proposal](r, maxSignedBytes)
 	for range r.Count(maxHandedBack) {
 		if vote := readProto[cmtproto.Vote](r, maxSignedBytes); vote != nil {
 			a.Votes = append(a.Votes, vote)
@@ -92,7 +93,7 @@ func (s *sentBlock) Append(b []byte) []byte {
 }
 
 func (s *sentBlock) Read(r *wire.Reader) {
-	s.Commit = readProto[cmtproto.Commit](r, int(types.MaxCommitBytes(types.MaxVotesCount)))
+	s.Commit = readCommit(r)
 	s.Block = r.Bytes(len(r.Rest()))
 }
 
@@ -111,8 +112,23 @@ func appendProto[T any, P protoMessage[T]](b []byte, m P) []byte {
 	return wire.AppendBytes(b, encoded)
 }
 
+// readCommit counts a commit's signatures before it decodes them. A limit on its bytes would not do, because CometBFT
+// allows over 3,000 bytes for a signature, and an empty one is two bytes on the wire and eighty in memory.
+func readCommit(r *wire.Reader) *cmtproto.Commit {
+	encoded := r.Bytes(len(r.Rest()))
+	if err := intake.CheckCommitSize(encoded); err != nil {
+		r.Fail("%v", err)
+		return nil
+	}
+	return decodeProto[cmtproto.Commit](r, encoded)
+}
+
 func readProto[T any, P protoMessage[T]](r *wire.Reader, limit int) P {
-	encoded := r.Bytes(limit)
+	return decodeProto[T, P](r, r.Bytes(limit))
+}
+
+// decodeProto returns nil for no bytes. If the bytes are malformed, it also fails the reader that they came from.
+func decodeProto[T any, P protoMessage[T]](r *wire.Reader, encoded []byte) P {
 	if len(encoded) == 0 {
 		return nil
 	}

@@ -54,13 +54,26 @@ func (r Rules) checkSizes(encoded []byte) error {
 	})
 }
 
+// CheckCommitSize bounds the memory that decoding a protobuf tendermint.types.Commit can take, to about a megabyte.
+func CheckCommitSize(encoded []byte) error {
+	const otherFields = 3 // the height, the round and the block's ID
+	fields := 0
+	return eachField(encoded, func(protowire.Number, []byte) error {
+		fields++
+		if fields > types.MaxVotesCount+otherFields {
+			return fmt.Errorf("the commit has over %d signatures", types.MaxVotesCount)
+		}
+		return nil
+	})
+}
+
 // eachField visits a protobuf message's fields, without decoding them. A field
 // that has no length, such as a number, is visited with a nil value.
 func eachField(message []byte, visit func(field protowire.Number, value []byte) error) error {
 	for len(message) > 0 {
 		field, kind, size := protowire.ConsumeField(message)
 		if size < 0 {
-			return fmt.Errorf("decoding the block: %w", protowire.ParseError(size))
+			return fmt.Errorf("decoding a field: %w", protowire.ParseError(size))
 		}
 		var value []byte
 		if kind == protowire.BytesType {

@@ -1,0 +1,40 @@
+package engine
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// An empty signature is two bytes on the wire and eighty in memory. Any peer can send a commit unasked, in a message
+// as large as a block. The test is not parallel, as it counts the allocations of the whole process.
+func TestACommitOfEmptySignaturesIsRefusedBeforeItIsDecoded(t *testing.T) {
+	const size = 2 << 20
+	commit := bytes.Repeat([]byte{4<<3 | byte(protowire.BytesType), 0}, size/2)
+	block := wire.AppendBytes(wire.AppendBytes(nil, commit), "")
+	header := protowire.AppendBytes(protowire.AppendTag(nil, 2, protowire.BytesType), commit)
+	var status []byte
+	for range 5 {
+		status = wire.AppendInt(status, int64(0))
+	}
+	status = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(status, commit), ""), uint64(0))
+	e := &Engine{cfg: testConfig("", 0, make([]string, 60))}
+
+	for name, decode := range map[string]func(){
+		"a block":         func() { _, _ = wire.Decode[sentBlock](block) },
+		"an answer":       func() { _, _ = wire.Decode[answer](status) },
+		"a signed header": func() { _, _, _ = e.Verify(header) },
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		decode()
+		runtime.ReadMemStats(&after)
+		if took := after.TotalAlloc - before.TotalAlloc; took > 4*size {
+			t.Errorf("%s of %d MiB took %d MiB to decode", name, size>>20, took>>20)
+		}
+	}
+}
