@@ -123,7 +123,8 @@ func (e *Engine) forwardPolka(round int32) {
 	e.lockAid.forwarded = at
 	for i := range int32(prevotes.Size()) {
 		if vote := prevotes.GetByIndex(i); vote != nil && vote.BlockID.Equals(id) {
-			e.direct.sendToAll(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()}})
+			message := &cmtcons.Vote{Vote: vote.ToProto()}
+			e.direct.sendToAll(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: message})
 		}
 	}
 }

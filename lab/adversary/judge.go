@@ -70,7 +70,8 @@ type signingStep struct {
 func newJudge(w *world) *judge {
 	return &judge{
 		world: w, chain: []committed{{at: time.Now(), state: ledger.New(w.genesis)}},
-		signatures: map[signingStep]cmtproto.BlockID{}, cancelled: map[unit.ID]time.Time{}, checked: map[*forge.Kind]int{},
+		signatures: map[signingStep]cmtproto.BlockID{}, cancelled: map[unit.ID]time.Time{},
+		checked: map[*forge.Kind]int{},
 	}
 }
 
@@ -107,7 +108,7 @@ func (j *judge) applied(p *process, d engine.Decided, root unit.Hash) {
 	}
 	truth := j.chain[height]
 	if !sameBlock(truth.id, id) {
-		j.fail("FORK: %v committed %.4X at height %d, where %.4X was committed before", p, id.Hash, height, truth.id.Hash)
+		j.fail("FORK: %v committed %.4X at height %d, in place of %.4X", p, id.Hash, height, truth.id.Hash)
 	}
 	if root != truth.state.Root() {
 		j.fail("%v's ledger at height %d is %v, not %v", p, height, root, truth.state.Root())
@@ -161,7 +162,8 @@ func (j *judge) filled(height unit.Height, fill block.Fill) {
 	// A validator that was away has the cancel only from when it came back.
 	hidden := fill.Taker.Order.Time().Clock().Sub(latest(held, j.lastUnwell))
 	if hidden > longestHidden {
-		j.fail("block %d fills a quote with an order signed %v after every honest validator held its cancel", height, hidden)
+		j.fail("block %d fills a quote with an order signed %v after every honest validator held its cancel",
+			height, hidden)
 	}
 	j.count("fills of quotes whose cancel was on its way")
 }

@@ -36,7 +36,7 @@ var (
 	expect   = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
 	twice    = flag.Bool("twice", false, "run each seed twice, and fail unless both runs commit the same chain")
 	verbose  = flag.Bool("v", false, "print the tactics, the faults, the blocks and the validators' logs")
-	debug    = flag.Bool("debug", false, "with -v, print the validators' debug logs too, which may change a seed's course")
+	debug    = flag.Bool("debug", false, "with -v, print debug logs too, which may change a seed's course")
 	child    = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
 )
 
@@ -165,7 +165,8 @@ func spawn(seed uint64) (r result, err error) {
 	if err := json.Unmarshal(out, &r); err != nil {
 		return r, err
 	}
-	r.Counts["processor milliseconds"] = int((cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Milliseconds())
+	used := cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	r.Counts["processor milliseconds"] = int(used.Milliseconds())
 	return r, nil
 }
 

@@ -59,11 +59,13 @@ func (j *judge) requireRecovery(usual pace) {
 	cutBefore := j.chain[j.height()].state.Cut()
 	now := j.measurePace()
 	if now.cuts*slowdownAllowed < usual.cuts || now.fills == 0 || now.mostWork > extraWorkAllowed*usual.mostWork {
-		j.fail("recovers: %v after the last lie, %v brought %v; before the first, %v", recoverWithin, paceWindow, now, usual)
+		j.fail("recovers: %v after the last lie, %v brought %v; before the first, %v",
+			recoverWithin, paceWindow, now, usual)
 	}
 	for _, m := range j.honest() {
 		if !m.isBack() || !m.hasCurrentBook() {
-			j.fail("recovers: %v after the last lie, %v does not vote or has no current book", recoverWithin+paceWindow, m)
+			j.fail("recovers: %v after the last lie, %v does not vote or has no current book",
+				recoverWithin+paceWindow, m)
 		}
 		if j.chain[j.height()].state.Cut()[m.id] == cutBefore[m.id] {
 			j.fail("recovers: %v after the last lie, no block reads %v's lane", recoverWithin, m)
@@ -75,7 +77,8 @@ func (j *judge) requireRecovery(usual pace) {
 func (j *judge) loaded(p *process) {
 	usual := j.usualStart
 	if !p.liar && usual != nil && p.loadWork > extraLoadAllowed*usual.loadWork {
-		j.fail("%v did %d MB of work to load its disk; before the lies it took %d MB", p, p.loadWork>>20, usual.loadWork>>20)
+		j.fail("%v did %d MB of work to load its disk; before the lies it took %d MB",
+			p, p.loadWork>>20, usual.loadWork>>20)
 	}
 }
 

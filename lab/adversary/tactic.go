@@ -194,7 +194,8 @@ func (t *tactic) addOperator(o operator) {
 func (t *tactic) alters() bool { return t.mutations > 0 || t.reencodes || t.fills }
 
 func (t *tactic) String() string {
-	words := []string{fmt.Sprintf("%s %v, %s, by %v to %v, rate %v", t.operator, t.kind, t.trigger, t.liars, t.camp, t.rate)}
+	gist := fmt.Sprintf("%s %v, %s, by %v to %v, rate %v", t.operator, t.kind, t.trigger, t.liars, t.camp, t.rate)
+	words := []string{gist}
 	add := func(applies bool, word string) {
 		if applies {
 			words = append(words, word)
@@ -202,7 +203,7 @@ func (t *tactic) String() string {
 	}
 	add(t.withholds && t.trigger == onSending, "in place of the original")
 	if t.copies == 0 {
-		return words[0]
+		return gist
 	}
 	add(t.stale, "stale")
 	add(t.keepAuthor, "in its author's name")

@@ -84,7 +84,8 @@ func (t *traders) tradeAtRandom() {
 		trader := oneOf(crowd...)
 		var actions []envelope.Action
 		for range between(1, 4) {
-			o := t.order(crowdMarket, oneOf(unit.Buy, unit.Sell), 10*between[unit.Ticks](-3, 3), between[unit.Lots](1, 20))
+			side := oneOf(unit.Buy, unit.Sell)
+			o := t.order(crowdMarket, side, 10*between[unit.Ticks](-3, 3), between[unit.Lots](1, 20))
 			actions = append(actions, testkit.Place(o))
 		}
 		if own := placed[trader]; len(own) > 0 {

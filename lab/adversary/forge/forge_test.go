@@ -78,7 +78,8 @@ func TestAChainOfFullBatchesIsSound(t *testing.T) {
 		}
 		checked := &lane.Checked{Batch: b}
 		lane.Verify(f.genesis, new(signature.Memory), []*lane.Checked{checked})
-		if checked.Verdict != lane.Sound || b.Origin != liar || b.Previous != previous || b.Work() < lane.MaxBatchWork*9/10 {
+		full := b.Work() >= lane.MaxBatchWork*9/10
+		if checked.Verdict != lane.Sound || b.Origin != liar || b.Previous != previous || !full {
 			t.Fatalf("batch %+v has verdict %v and work %d", b.Header, checked.Verdict, b.Work())
 		}
 		previous = b.Hash
@@ -106,7 +107,8 @@ func TestABlockIsConsistentToTheDepthOfItsSeal(t *testing.T) {
 		sealed := d.Seal(depth)
 
 		proposal := sealed.Proposal()
-		signed := ed25519.Verify(f.genesis.Validators[liar].Key[:], types.ProposalSignBytes(testkit.ChainID, proposal), proposal.Signature)
+		message := types.ProposalSignBytes(testkit.ChainID, proposal)
+		signed := ed25519.Verify(f.genesis.Validators[liar].Key[:], message, proposal.Signature)
 		var assembler Assembler
 		var whole *Message
 		for _, packet := range sealed.Packets() {

@@ -163,7 +163,8 @@ func (f *Forger) VoteFor(p *cmtproto.Proposal, kind cmtproto.SignedMsgType, vote
 }
 
 func (f *Forger) newVote(p *cmtproto.Proposal, kind cmtproto.SignedMsgType, voter unit.Validator) *cmtproto.Vote {
-	vote := &cmtproto.Vote{Type: kind, Height: p.Height, Round: p.Round, BlockID: p.BlockID, Timestamp: time.Now().UTC()}
+	vote := &cmtproto.Vote{Type: kind, Height: p.Height, Round: p.Round, BlockID: p.BlockID}
+	vote.Timestamp = time.Now().UTC()
 	f.setVoter(vote, voter)
 	f.signVote(vote)
 	return vote
@@ -185,11 +186,15 @@ func (f *Forger) sealPayload(b *block.Block) {
 	if b.Header.Reset {
 		message = block.ResetMessage(f.genesis.ChainID, b.Header.Parent)
 	}
-	b.Certificate = slices.DeleteFunc(b.Certificate, func(e block.Endorsement) bool { return f.keys[e.Validator] != nil })
+	byLiar := func(e block.Endorsement) bool { return f.keys[e.Validator] != nil }
+	b.Certificate = slices.DeleteFunc(b.Certificate, byLiar)
 	for _, v := range slices.Sorted(maps.Keys(f.keys)) {
-		b.Certificate = append(b.Certificate, block.Endorsement{Validator: v, Signature: signature.Sign(f.keys[v], message)})
+		signed := signature.Sign(f.keys[v], message)
+		b.Certificate = append(b.Certificate, block.Endorsement{Validator: v, Signature: signed})
 	}
-	slices.SortStableFunc(b.Certificate, func(x, y block.Endorsement) int { return int(x.Validator) - int(y.Validator) })
+	slices.SortStableFunc(b.Certificate, func(x, y block.Endorsement) int {
+		return int(x.Validator) - int(y.Validator)
+	})
 }
 
 func (d *Draft) signBatch(b *batch, depth Depth) {

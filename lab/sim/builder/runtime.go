@@ -4,7 +4,8 @@ package main
 // garbage collection, and give each simulated machine a clock of its own.
 var runtimeEdits = []edit{
 	// Each goroutine inherits a clock, and a stream of random numbers, from its parent.
-	{"runtime2.go", "\tvalgrindStackID uintptr\n", "\tvalgrindStackID uintptr\n\tsimRand uint64\n\tsimClock func() int64\n\tsimMeter *uint64\n"},
+	{"runtime2.go", "\tvalgrindStackID uintptr\n",
+		"\tvalgrindStackID uintptr\n\tsimRand uint64\n\tsimClock func() int64\n\tsimMeter *uint64\n"},
 	{"proc.go", "\t\tnewg.bubble = callergp.bubble\n", `
 		newg.bubble, newg.simClock, newg.simMeter = callergp.bubble, callergp.simClock, callergp.simMeter
 		if newg.bubble != nil {
@@ -39,7 +40,8 @@ var runtimeEdits = []edit{
 `},
 
 	// A goroutine's allocations are added to a meter that it inherits. They stand in for the work that it does.
-	{"malloc.go", mallocgc, mallocgc + "\tif meter := getg().simMeter; meter != nil {\n\t\t*meter += uint64(size)\n\t}\n"},
+	{"malloc.go", mallocgc, mallocgc + "\tif meter := getg().simMeter; meter != nil {\n" +
+		"\t\t*meter += uint64(size)\n\t}\n"},
 }
 
 const (
