@@ -97,3 +97,5 @@ Each bug found by a test, a fault run or a review, with its regression test.
   `TestABlockCannotBeProposedInAnotherValidatorsName`, `TestADoubleVoteIsReportedOnceAndDatedByItsBlock`.
 - **A restarted validator could wait for ever in the prevote step**, if its old prevote and a quorum's had been counted before it got there. Found by a
   test of poisoned logs. `TestPrevotesThatOutliveTheirLogsEndTheirRound`.
+- **Liars could stall a height by locking one honest validator**, and four lesser defects of restarts. Found by [the adversary](adversary.md#what-else-it-found),
+  where each is listed with its test.

@@ -107,7 +107,7 @@ func (p *plot) drawTactic(a *act, kind *forge.Kind, when trigger) *tactic {
 		operator: oneOf(operators...), kind: kind, trigger: when,
 		rate: oneOf(1, 1, 1, 0.5, 0.2), every: oneOf[time.Duration](50, 200, 1000) * time.Millisecond,
 		lot: byte(rand.Int()), withholds: chance(0.7), keepAuthor: chance(0.1),
-		depth:  oneOf(forge.Throughout, forge.Throughout, rand.N(forge.Throughout)),
+		depth:  oneOf(forge.Throughout, forge.Header, rand.N(forge.Throughout+1)),
 		choice: forge.Choice(rand.Uint64()), wanders: chance(0.4), careful: chance(0.8),
 		copies: 1, order: inOrder, backed: chance(0.6),
 		messages: 2000, bytes: 24 << 20, told: map[occasion][]forge.Message{},

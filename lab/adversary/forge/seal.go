@@ -176,12 +176,15 @@ func (f *Forger) signReport(report *block.Report) {
 	}
 }
 
-// sealPayload seals the exchange's block, and adds every liar to its witnesses.
+// sealPayload seals the exchange's block. If its certificate no longer holds, every liar signs it.
 func (f *Forger) sealPayload(b *block.Block) {
 	for i := range b.Body.Reports {
 		f.signReport(&b.Body.Reports[i])
 	}
 	b.Header.Body = unit.Sum(b.Body.Append(nil))
+	if b.Certificate.Verify(f.genesis, &b.Header) == nil {
+		return
+	}
 	message := block.WitnessMessage(f.genesis.ChainID, b.Header.Hash())
 	if b.Header.Reset {
 		message = block.ResetMessage(f.genesis.ChainID, b.Header.Parent)
