@@ -79,6 +79,10 @@ func (p *plot) beginAct() {
 	// A liar can do most in its own turn to propose, and has few of those. So each is often put to a new use.
 	if chance(0.5) {
 		p.adopt(a, oneOf(forge.Block, forge.Block, forge.Request), onSending, true)
+	} else if chance(0.6) {
+		probe := p.drawProbe(a, oneOf(forge.Block, forge.Block, drawKind(p.subject)))
+		p.note("  tactic: %v", probe)
+		a.tactics = append(a.tactics, probe)
 	}
 }
 

@@ -127,6 +127,25 @@ func (p *plot) drawTactic(a *act, kind *forge.Kind, when trigger) *tactic {
 	return t
 }
 
+// drawProbe makes a tactic that tries as many different mutations as it can. Each victim gets its own, and the
+// victims are so few that the chain goes on at its usual pace and brings the next occasion soon.
+func (p *plot) drawProbe(a *act, kind *forge.Kind) *tactic {
+	usual := p.drawTactic(a, kind, onSending)
+	t := &tactic{
+		operator: mutate, kind: kind, trigger: onSending, rate: 1,
+		liars: p.liars(), victims: shuffled(p.honest())[:between(1, p.few())], camp: map[*machine]int{},
+		withholds: true, mutations: 1, depth: usual.depth, wanders: true, careful: true, copies: 1, order: inOrder,
+		messages: usual.messages, bytes: usual.bytes, told: usual.told,
+	}
+	for i, victim := range t.victims {
+		t.camp[victim] = i
+	}
+	return t
+}
+
+// few is how many validators of equal power the others can decide a block without.
+func (w *world) few() int { return (len(w.machines) - 1) / 3 }
+
 func drawKind(subject []*forge.Kind) *forge.Kind {
 	if chance(0.2) {
 		subject = forge.Kinds
@@ -152,7 +171,7 @@ func (t *tactic) drawCast(p *plot, a *act) {
 		t.liars = []*machine{oneOf(t.liars...)}
 	}
 	everyone := shuffled(p.honest())
-	few := everyone[:(len(p.machines)-1)/3] // the others can decide a block without them
+	few := everyone[:p.few()]
 	t.victims = oneOf(everyone, everyone, everyone, a.sides[0], a.sides[1], few, few, few[:1])
 	camps := oneOf(1, 1, 2, len(t.victims), len(t.victims))
 	t.camp = map[*machine]int{}
