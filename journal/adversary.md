@@ -1,0 +1,87 @@
+# An adversary that is not a list
+
+**Decision.** Whole validators, CometBFT included, run on the simulator's clock against liars whose tactics are drawn from general
+operators. [docs/adversary.md](../docs/adversary.md) says how to use it.
+
+## The problem
+
+Our review of consensus found six ways to halt the chain, stop trading or keep validators down. The lab missed them because its liars
+tell lies that someone thought of. The simulator missed them because its consensus is a model.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Clock | Real time on loopback; stock `testing/synctest`; the simulator's edited runtime | The last. Stock `synctest` stops its clock for a goroutine that waits on a mutex, and CometBFT holds one while it proposes. The edited runtime already allows that, and replays exactly. Neither of the others was built |
+| Sockets | A transport seam in the mesh and the engine; hooks in package `net` at build time | Hooks. CometBFT calls `net.Listen` itself, and the real TLS, handshakes and redialling then run too |
+| Consensus messages | `engine.Tap`; a wiretap on the connection | The wiretap. A tap sees one reactor's decoded messages, and the wiretap sees the bytes of every channel. It needed no change while the engine was being rebuilt beside it |
+| Forms of messages | Export the validator's types; state them again | Again, since a liar must write what those types cannot hold. Real traffic must re-encode to the same bytes. A new kind and a new digest for batches arrived within the hour, and two tests failed at once |
+| A lasting cost | Time; bytes on disk; bytes allocated | Allocations, metered for each validator. Computing takes no simulated time, and the cost of defect 5 is quadratic in few bytes |
+
+A seed is about 50 simulated seconds and costs about 6 s of one core, so 2,000 take under 4 core-hours. The profile is flat: the largest item, checking votes, is 12%.
+
+## Does it find the six?
+
+`make adversary-undone` undoes one fix at a time. No tactic is a script of a defect, but I had read the review before I chose the
+operators, and that surely shaped them: "with the first one last" and the depths of a seal, for instance.
+
+| Fix undone | First failing seed, counting from 1 | What failed | With the changes below up to |
+|---|---|---|---|
+| 1, two encodings | 57 | A validator stopped: its parts were not the commit's | 6 |
+| 2, a clogged lane | Not found, in few seeds | | 9 |
+| 3, relayed heights | Not found in three runs of about 100 to 150 seeds | | 8 |
+| 4, an unverified last commit | 27 | A validator stopped: a quorum prevoted for an invalid block | 9 |
+| 5, double votes | 293 | 10 s after the last lie, eight times the usual work. The same seed passes with the fix | 7 |
+| 6, a proven height | 25 | A wiped validator signed again at height 1 | 9 |
+
+These are single runs, and each change to the adversary or the validator deals the seeds anew. Defect 4 was reached by a shorter way than the
+review's: one liar, and a changed last commit under the same header hash. Its form with two liars and CometBFT's cache was not seen.
+
+Defect 2 needs full chains of batches, a different one for each victim, delivered in a particular order with requests to match, all within
+one turn. Defect 3 needs the right message in the last second before the liars vanish, and the right seating: with that tactic forced, 1 seed
+of 12 failed. The adversary can do both, and seldom will.
+
+**What I changed after seeing defects missed.** The first version, on code with all six, failed 11 of about 275 seeds, among them by defect 1
+(seed 8) and defect 6 (seed 16). I did not trace the rest. All these changes came later, in this order. None names a
+defect or a field, but 3 to 9 were made with a missed one in mind, so "unaided" is true of the search and not of its design.
+
+1. A seed has a subject (consensus, lanes or recovery), and the tactics of an act often share their victims.
+2. Liars may leave honest lanes out of their cuts. Without that, the check on hidden cancels had little to test.
+3. What liars repeat is usually moved to a later height, often into their own turn.
+4. **Pardons.** With the right tactic forced, defect 1 still went unfound in 8 seeds of 8. A liar was caught at its first false block and
+   lost its turns, so a seed tried two or three. In most acts the penalty is now lifted.
+5. A careful flood must be of distinct messages that a peer will not hang up on. Most had been mutating fields that no signature covers.
+6. Some tactics are redrawn each second, and half of the acts have one such for the liars' own turns.
+7. Floods went from at most 16,000 messages to 100,000, and victims are more often few enough for the rest to decide without them.
+8. Seals are less often the deepest. Defect 4 had gone unfound for over 400 seeds, partly because the deepest seal signed a changed commit
+   again, and so changed the hash that the lie needed to keep.
+9. **Probes**: one new mutation for each of a few victims, at every occasion. Defect 4 had gone unfound for 480 more seeds.
+
+The check on hidden cancels can fail: with the level check removed and censorship forced, 2 seeds of 8 failed it. With the check in, none did.
+
+## What else it found
+
+All were present with the six fixed. Seeds are of the code and the adversary of that moment, so the regression tests are what remains.
+
+| Defect | Fix | Test |
+|---|---|---|
+| **Liars could stall a height for as long as a whole rotation.** They complete a polka for one honest validator, which locks, and then stop voting. No other block can get its vote, and nobody else knows to propose that one, since votes are not gossiped. Seen: 12 s with 10 validators. With 60, up to 40 failed rounds, which by the timeouts is over two minutes | The locked validator forwards the polka. The next proposer offers the block again, or declines if it lacks it (`engine/locks.go`) | `TestALockThatOnlyOneValidatorHasDoesNotWaitForItsTurn`: decided in round 6 without the fix |
+| A validator that had restarted was skipped as sitting out though the chain needed it. Each such round then failed after 3 s | A peer sits out only if the rest are a quorum | `TestAPeerThatTheChainNeedsIsNotSkippedForSittingOut` |
+| Past the last round that may be skipped, each dead proposer cost a whole timeout of 5 s or more | Such a round ends at once, as `hopeless` | `TestDecide` |
+| The sign guard counted peers that had answered once and then died as signing. A validator that the chain needed waited 5 s at each height | It forgets the word of a peer that cannot be reached | `TestAPeerThatHasGoneNoLongerCountsAsSigning` |
+| A crash while the engine's database was first being made looked like a damaged disk. The validator then would never sign at height 1 | The database is made under another name and moved into place | `TestTheDatabaseIsNeverSeenHalfMade` |
+
+For the first, I rejected two simpler cures. A locked validator could prevote nil in skipped rounds, so that a quorum for nil released it; but
+CometBFT's unlocking is safe only because locked validators never do that. Forwarding every polka would cost 145,000 messages a block with 60 validators.
+If the proposers that lack the block come first, each still costs a journey across the network. I have not timed the fix with 60 validators.
+
+## My own mistakes
+
+- A seed passed when replayed with `-v`. Printing a map draws a random number, and only verbose runs printed one. Lines are now always formatted.
+- The judge reported a fork that was its own: checking a block lets other goroutines run, and two recorded the same height.
+- I first counted a failure with fix 5 undone as finding defect 5. It was the stalled height above. So each failure in the table was read.
+
+## Result
+
+On the code with all of those fixes, about 220 seeds passed and none failed, with the adversary at change 7; and about 50 with the last
+version. The run of 2,000 seeds is a separate step.
