@@ -116,7 +116,8 @@ fault = [
 func TestCancelOnlyBlocksAreCountedAndTimed(t *testing.T) {
 	s := newScript(t)
 	for i, ms := range []int{9000, 19_000, 19_500, 21_000, 22_000} {
-		s.Add(&record.Commit{At: at(ms), Height: unit.Height(i + 1), Header: &block.Header{CancelOnly: i == 1 || i == 2}})
+		header := &block.Header{CancelOnly: i == 1 || i == 2}
+		s.Add(&record.Commit{At: at(ms), Height: unit.Height(i + 1), Header: header})
 	}
 	phases := s.phases()
 	s.equal("the first phase", phases[0].CancelOnly, CancelOnly{Blocks: 2, Seconds: 1})

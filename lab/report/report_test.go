@@ -82,7 +82,8 @@ func (s *script) send(ms, account int, action envelope.Action, receipt refusal.C
 		sent.Crossing = []byte{0}
 	}
 	s.Add(sent)
-	s.Add(&record.Receipts{At: at(ms + 30), Validator: s.validator, Items: []record.Receipt{{Request: s.requests, Refusal: receipt}}})
+	receipts := []record.Receipt{{Request: s.requests, Refusal: receipt}}
+	s.Add(&record.Receipts{At: at(ms + 30), Validator: s.validator, Items: receipts})
 	s.requests++
 	return block.Party{Account: e.Account, Order: e.Nonce}
 }
