@@ -62,3 +62,7 @@ What is left is mostly signing (a third) and the connections. A busy region need
 [`halyard-lab draw`](../docs/lab.md#drawn-workloads) writes an ordinary file, and not a hidden stream, so a miss can be read, edited and run again.
 Its drain phase is measured: left unmeasured, it would have hidden the stale fills of the very moment at which trading resumes.
 Tolerated faults always strike the same f validators, since those of an earlier phase may still be catching up.
+
+The first two drawn files were run at 922f6fe with 4 validators on one core of a busy machine, at scale 0.025. Seed 1 met every target. Seed 3 has a halt of 33 s,
+and then five times the peak with a flood and a liar. It missed three targets: 7 useful cancels were refused, 3 fills of the last phase were stale (0.31%), and that phase
+accepted only 96%. The checker also found one account left due in the first block after the halt's cancel-only blocks. None of the causes was traced then.
