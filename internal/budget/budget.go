@@ -40,6 +40,9 @@ const (
 	creditTime           = 6 * unit.Second
 	minCredit  unit.Work = 1 << 14
 
+	// Credit beyond that limit, which a lane has when its rate has fallen, fades over about fadeTime.
+	fadeTime = 2 * unit.Second
+
 	// blockTime is how much of the budget one block may spend.
 	blockTime = 1250 * unit.Millisecond
 
@@ -79,16 +82,21 @@ func New(validators int) Budget {
 // validator too, or else empty.
 func (b Budget) Next(validators genesis.Validators, loads []*block.Load, usage []block.Usage, elapsed unit.Time) Budget {
 	next := Budget{Total: b.Total, Lanes: slices.Clone(b.Lanes)}
-	if capacity, known := commonCapacity(validators, loads); known {
+	capacity, quorumReports := commonCapacity(validators, loads)
+	if quorumReports {
 		next.Total = bounded(capacity, len(validators))
 	}
 	elapsed = min(max(elapsed, 1), creditTime)
+	backlogsHaveDrained := quorumReports && !b.isBusy(usage)
 	for i := range next.Lanes {
 		var used block.Usage
 		if i < len(usage) {
 			used = usage[i]
 		}
 		next.Lanes[i].settle(used, elapsed)
+		if backlogsHaveDrained {
+			next.Lanes[i].fade(elapsed)
+		}
 	}
 	share(next.Total, next.Lanes, loads)
 	return next
@@ -97,12 +105,28 @@ func (b Budget) Next(validators genesis.Validators, loads []*block.Load, usage [
 // settle charges a lane for what a block read of it, and pays it for the time that has passed.
 func (l *Lane) settle(used block.Usage, elapsed unit.Time) {
 	left := max(l.Credit-used.Work, 0)
-	// Credit above the limit is not taken away when the rate falls, since the origin may have spent it already.
+	// Credit above the limit is not taken away as soon as the rate falls, since the origin may have spent it already.
 	l.Credit = max(left, min(left+l.Rate.During(elapsed), creditLimit(l.Rate)))
 
 	fromBefore := l.cancelRate * int64(cancelMemory)
 	fromBlock := int64(used.Cancelled) * int64(unit.Second)
 	l.cancelRate = min((fromBefore+fromBlock)/int64(cancelMemory+elapsed), int64(unit.MaxWork))
+}
+
+// fade takes away part of the credit that is above the lane's limit. If it were kept, liars could
+// take turns at the spare budget, save it all, and then put it ahead of everyone's cancels at once.
+func (l *Lane) fade(elapsed unit.Time) {
+	excess := max(l.Credit-creditLimit(l.Rate), 0)
+	l.Credit -= excess * unit.Work(min(elapsed, blockTime)) / unit.Work(fadeTime)
+}
+
+// isBusy reports whether a block was at least half full, so that lanes may be waiting for room in the next.
+func (b Budget) isBusy(usage []block.Usage) bool {
+	var work unit.Work
+	for _, used := range usage {
+		work += used.Work
+	}
+	return work >= b.BlockWork()/2
 }
 
 func creditLimit(rate unit.Work) unit.Work { return max(rate.During(creditTime), minCredit) }
