@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/halyard-exchange/halyard/internal/budget"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -15,12 +17,17 @@ const machineWeight = 85
 
 // capacity measures what this validator could carry: as much as its slowest stage.
 // The stages share the cores, so the machine as a whole is one of them.
+//
+// Batches that never commit cost a liar no credit, so it can send any amount. Work beyond a sender's
+// share of the budget is therefore left out, and so is its time. Otherwise one liar could move
+// every validator's capacity: up with batches that are cheap to verify, and down with dear ones.
 type capacity struct {
 	verifying, matching, machine budget.Meter
 
-	work    lane.Work     // that was verified or sealed since the last measure
-	vouched lane.Work     // that was taken without verifying in that time
-	cpu     time.Duration // that the process had used by then
+	work      lane.Work     // that was verified or sealed since the last measure
+	vouched   lane.Work     // that was taken without verifying in that time
+	unmetered time.Duration // that was spent in that time on verifying work which is left out
+	cpu       time.Duration // that the process had used by then
 }
 
 // measure returns the capacity in work a second. Cpu may be nil.
@@ -31,13 +38,26 @@ func (c *capacity) measure(cpu func() time.Duration, now unit.Time) lane.Work {
 	}
 	used := cpu()
 	if c.cpu > 0 {
-		perCore := (used - c.cpu + c.spared(now)) / time.Duration(runtime.GOMAXPROCS(0))
+		spent := used - c.cpu
+		// Verifying is timed by the clock, which overstates it when cores are short.
+		spent -= min(c.unmetered, spent*3/4)
+		perCore := (spent + c.spared(now)) / time.Duration(runtime.GOMAXPROCS(0))
 		c.machine.Observe(c.work+c.vouched, span(perCore)*machineWeight/100)
 	}
 	c.cpu = used
 	c.work = 0
 	c.vouched = 0
+	c.unmetered = 0
 	return min(least, c.machine.Capacity(now))
+}
+
+// setShares says how much of what each peer sends counts in the capacity: what its lane could commit.
+func (g *Gossip) setShares(b budget.Budget) {
+	now := time.Now()
+	for i, l := range b.Lanes {
+		g.peers[i].share.SetLimitAt(now, rate.Limit(l.Rate))
+		g.peers[i].share.SetBurstAt(now, int(max(l.Credit, lane.MaxBatchWork)))
+	}
 }
 
 // spared is the processor time that the vouched work would have taken to verify. It counts as spent,

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -38,6 +39,7 @@ type peer struct {
 
 	allowance  *rate.Limiter // of bytes served to it
 	forkChecks *rate.Limiter // of its proofs of forks that are verified
+	share      *rate.Limiter // of the work that it sends which counts in the capacity
 }
 
 func newPeers(n int) []peer {
@@ -45,6 +47,7 @@ func newPeers(n int) []peer {
 	for i := range peers {
 		peers[i].allowance = rate.NewLimiter(maxServeRate, 2*maxAnswerBytes)
 		peers[i].forkChecks = rate.NewLimiter(rate.Limit(forkChecksPerLane*n), forkChecksPerLane*n)
+		peers[i].share = rate.NewLimiter(rate.Limit(lane.MaxBlockWork), int(lane.MaxBlockWork))
 	}
 	return peers
 }
