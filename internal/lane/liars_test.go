@@ -342,3 +342,24 @@ func TestAFullLaneStillTakesWhatAWitnessInsistsOn(t *testing.T) {
 		t.Errorf("the lane got to %v: %v", cut[0], err)
 	}
 }
+
+// A validator has restarted twice before a block took anything of its lane, and every cut is full.
+func TestALaneThatForkedByAccidentIsReadThoughCutsAreFull(t *testing.T) {
+	w := newWorld(t, 4)
+	unlucky := &w.origins[0]
+	w.add(0, unlucky.Next(0, order(1)))
+	unlucky.Tip = block.Tip{Incarnation: 2}
+	w.add(0, unlucky.Next(0, lanetest.Cancels(1, 1)))
+
+	var now unit.Time
+	for range 20 {
+		for range 4 {
+			now += 50 * unit.Millisecond
+			w.addFull(&w.origins[1], now)
+		}
+		w.commit(w.store.Choose(w.cut, nil, 2*lane.MaxBatchWork), now)
+	}
+	if w.cut[0] != unlucky.Tip {
+		t.Errorf("after %d blocks the lane has been read to %v", w.height, w.cut[0])
+	}
+}
