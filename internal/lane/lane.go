@@ -8,6 +8,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// maxChainLength bounds the batches in a peer's chain, which every commit goes through. Any beyond
+// it are strays. An honest lane gets so long only in a stall of a minute, and its origin keeps them all.
+const maxChainLength = 2048
+
 // An entry is a batch that a Store holds.
 type entry struct {
 	Checked
@@ -17,9 +21,10 @@ type entry struct {
 	touched   unit.Height // the ledger's height when it was last of use
 	keptUntil unit.Height // it is not evicted below this height; see readLife
 	walks     int         // how many open walks of proposed cuts have found it
-	relayed   bool        // it came from someone other than its origin
+	route     Route       // by which it came
 	spread    bool        // Rare has offered it
 	settled   bool        // it is known to lie below a committed cut
+	removed   bool
 }
 
 // A lane is what is held of one origin's batches. A liar's may be a tree with gaps.
@@ -32,20 +37,23 @@ type lane struct {
 	loose     []*entry // all that are not settled, and some that have settled since the last sweep
 	looseWork Work
 
-	committed block.Tip
-	head      block.Tip // the end of the gapless chain from committed
-	chainWork Work      // of that chain
+	committed   block.Tip
+	head        block.Tip // the end of the gapless chain from committed
+	chainWork   Work      // of that chain
+	chainLength int
 
-	// front is the end of the part of that chain which one block could read. It
-	// differs from head when the chain goes on into another incarnation.
+	// front is the end of the part of that chain on which a witness may insist:
+	// about a quota of it, within one incarnation.
+	quota     Work
 	front     block.Tip
 	frontWork Work
 
 	fork *Fork // the furthest that is known, or nil
 }
 
-func newLane() *lane {
+func newLane(quota Work) *lane {
 	return &lane{
+		quota:    quota,
 		byTip:    map[block.Tip]*entry{},
 		byParent: map[block.Tip]*entry{},
 		wanted:   map[block.Tip][]*trail{},
@@ -103,21 +111,33 @@ func (l *lane) insertStart(e *entry) {
 }
 
 func (l *lane) remove(e *entry) {
-	delete(l.byTip, e.Tip())
-	if l.byParent[e.Parent()] != e {
-		return
-	}
-	delete(l.byParent, e.Parent())
+	l.unindex(e)
 	if e.Number == 1 {
-		i, _ := l.findStart(e.Incarnation)
-		l.starts = slices.Delete(l.starts, i, i+1)
+		l.sweepStarts()
 	}
+}
+
+// unindex is remove, but leaves it to the caller to sweepStarts once for many batches.
+func (l *lane) unindex(e *entry) {
+	e.removed = true
+	delete(l.byTip, e.Tip())
+	if l.byParent[e.Parent()] == e {
+		delete(l.byParent, e.Parent())
+	}
+}
+
+func (l *lane) sweepStarts() {
+	l.starts = slices.DeleteFunc(l.starts, func(e *entry) bool { return e.removed })
 }
 
 // advanceHead follows the chain as far as the batches held allow.
 func (l *lane) advanceHead(height unit.Height, now unit.Time) {
 	for e := l.successor(l.head); e != nil; e = l.successor(l.head) {
+		if l.chainLength >= maxChainLength && e.route != Own {
+			break
+		}
 		l.head = e.Tip()
+		l.chainLength++
 		l.chainWork += e.Work()
 		e.touched = height
 		e.linked = min(e.linked, now)
@@ -126,7 +146,7 @@ func (l *lane) advanceHead(height unit.Height, now unit.Time) {
 	if l.front == l.committed {
 		next = l.successor(l.committed)
 	}
-	for ; next != nil; next = l.byParent[l.front] {
+	for ; next != nil && l.frontWork < l.quota; next = l.byParent[l.front] {
 		l.front = next.Tip()
 		l.frontWork += next.Work()
 	}
@@ -135,6 +155,7 @@ func (l *lane) advanceHead(height unit.Height, now unit.Time) {
 // relink finds the chain afresh, from the committed tip.
 func (l *lane) relink(height unit.Height, now unit.Time) {
 	l.head, l.chainWork = l.committed, 0
+	l.chainLength = 0
 	l.front, l.frontWork = l.committed, 0
 	l.advanceHead(height, now)
 }

@@ -363,3 +363,48 @@ func TestALaneThatForkedByAccidentIsReadThoughCutsAreFull(t *testing.T) {
 		t.Errorf("after %d blocks the lane has been read to %v", w.height, w.cut[0])
 	}
 }
+
+// A block reads only one incarnation of a lane, so these would take hours to commit,
+// and every block meanwhile would go through them all.
+func TestALaneFullOfEmptyBatchesIsSoonForgotten(t *testing.T) {
+	const sent, mostKept = 10_000, 2_500
+	w := newWorld(t, 60)
+	liar := w.origins[0]
+	var empty *lane.Batch
+	for incarnation := range uint64(sent) {
+		liar.Tip = block.Tip{Incarnation: 1 + incarnation}
+		empty = liar.Next(0)
+		w.give(0, empty)
+	}
+	for range 30 {
+		w.commit(w.store.Choose(w.cut, nil, lane.MaxBlockWork), 0)
+	}
+	if kept := w.store.LooseWork() / empty.Work(); kept > mostKept {
+		t.Errorf("%d batches are kept, %d blocks after the liar left", kept, w.height)
+	}
+}
+
+func TestAnHonestLaneLosesNothingInALongStall(t *testing.T) {
+	origin, peer := newWorld(t, 4), newWorld(t, 4)
+	writer := &origin.origins[0]
+	for range 5_000 {
+		b := writer.Next(0)
+		origin.store.Add(lane.Checked{Batch: b, Verdict: lane.Sound}, lane.Own, 0)
+		peer.give(0, b)
+	}
+	for range 30 {
+		origin.commit(origin.cut, 0)
+		peer.commit(peer.cut, 0)
+	}
+	for range 3 {
+		head, _ := peer.store.Head(0)
+		advertised, _ := origin.store.Head(0)
+		peer.give(0, slices.Collect(origin.store.Find(lane.Want{From: head, To: advertised}))...)
+		cut := peer.store.Choose(peer.cut, nil, lane.MaxBlockWork)
+		origin.commit(cut, 0)
+		peer.commit(cut, 0)
+	}
+	if peer.cut[0] != writer.Tip {
+		t.Errorf("the lane has committed up to batch %d of %d", peer.cut[0].Number, writer.Tip.Number)
+	}
+}

@@ -44,9 +44,13 @@ func (s *Store) Admits(b *Batch) bool {
 		return false
 	}
 	fitsAnywhere := l.looseWork < s.limits.held
-	fitsTheChain := l.extends(b) && l.chainWork < s.limits.held
+	fitsTheChain := l.extends(b) && s.chainHasRoom(l)
 	witnessesMayInsist := b.Parent() == l.front && l.frontWork < s.limits.quota
 	return fitsAnywhere || fitsTheChain || witnessesMayInsist
+}
+
+func (s *Store) chainHasRoom(l *lane) bool {
+	return l.chainWork < s.limits.held && l.chainLength < maxChainLength
 }
 
 // makeRoom empties a crowded lane of all but its chain and the batches that cuts
@@ -84,7 +88,8 @@ func (l *lane) evict(unwanted func(*entry) bool) {
 			return false
 		}
 		l.looseWork -= e.Work()
-		l.remove(e)
+		l.unindex(e)
 		return true
 	})
+	l.sweepStarts()
 }

@@ -37,7 +37,7 @@ type Store struct {
 func NewStore(validators int) *Store {
 	s := &Store{limits: limitsFor(validators), lanes: make([]*lane, validators)}
 	for i := range s.lanes {
-		s.lanes[i] = newLane()
+		s.lanes[i] = newLane(s.limits.quota)
 	}
 	return s
 }
@@ -67,7 +67,7 @@ func (s *Store) add(c Checked, route Route, now unit.Time) {
 		c.Contents = nil
 	}
 	s.clock = now
-	l.insert(&entry{Checked: c, arrived: now, heardOf: now, linked: never, touched: s.height, relayed: route == Relayed})
+	l.insert(&entry{Checked: c, arrived: now, heardOf: now, linked: never, touched: s.height, route: route})
 	waiting := l.wanted[c.Tip()]
 	delete(l.wanted, c.Tip())
 	for _, t := range waiting {
@@ -79,7 +79,7 @@ func (s *Store) add(c Checked, route Route, now unit.Time) {
 // committed cut, and whether the store has room for more of it.
 func (s *Store) Head(origin unit.Validator) (head block.Tip, room bool) {
 	l := s.lanes[origin]
-	return l.head, l.chainWork < s.limits.held
+	return l.head, s.chainHasRoom(l)
 }
 
 // LooseWork is the work held that is not known to be committed.

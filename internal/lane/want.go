@@ -55,7 +55,7 @@ func (s *Store) Rare(from, to block.Cut, old unit.Time, common func(*Batch) bool
 	defer s.Close(w)
 	for _, t := range w.trails {
 		for _, e := range t.found {
-			if !e.spread && (e.relayed || e.arrived < old) && !common(e.Batch) {
+			if !e.spread && (e.route == Relayed || e.arrived < old) && !common(e.Batch) {
 				e.spread = true
 				rare = append(rare, e.Batch)
 			}
