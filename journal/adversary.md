@@ -27,9 +27,9 @@ operators, and that surely shaped them: "with the first one last" and the depths
 
 | Fix undone | First failing seed, counting from 1 | What failed | With the changes below up to |
 |---|---|---|---|
-| 1, two encodings | 57 | A validator stopped: its parts were not the commit's | 6 |
-| 2, a clogged lane | Not found, in few seeds | | 9 |
-| 3, relayed heights | Not found in three runs of about 100 to 150 seeds | | 8 |
+| 1, two encodings | 88 | A validator stopped as it saved an incomplete set of parts | 9 |
+| 2, a clogged lane | Not found in about 90 seeds | | 9 |
+| 3, relayed heights | Not found in about 100 seeds, nor in as many with earlier versions | | 9 |
 | 4, an unverified last commit | 27 | A validator stopped: a quorum prevoted for an invalid block | 9 |
 | 5, double votes | 293 | 10 s after the last lie, eight times the usual work. The same seed passes with the fix | 7 |
 | 6, a proven height | 25 | A wiped validator signed again at height 1 | 9 |
@@ -83,5 +83,5 @@ If the proposers that lack the block come first, each still costs a journey acro
 
 ## Result
 
-On the code with all of those fixes, about 220 seeds passed and none failed, with the adversary at change 7; and about 50 with the last
+On the code with all of those fixes, about 220 seeds passed and none failed, with the adversary at change 7; and about 110 with the last
 version. The run of 2,000 seeds is a separate step.
