@@ -408,3 +408,22 @@ func TestAnHonestLaneLosesNothingInALongStall(t *testing.T) {
 		t.Errorf("the lane has committed up to batch %d of %d", peer.cut[0].Number, writer.Tip.Number)
 	}
 }
+
+// This pins a limit that docs/guarantees.md states. A cut is judged against its own freshest batch and not the
+// clock, because an honest cut may be old in a backlog. So liars can keep a taker in hand, and decide on it later.
+func TestACutOfOldBatchesAloneIsLevelHoweverLateItComes(t *testing.T) {
+	w := newWorld(t, 4)
+	maker, liar := &w.origins[0], &w.origins[1]
+	w.add(0, liar.Next(0, order(2)))
+	takerAlone := w.tips()
+	w.add(unit.Second, maker.Next(0, lanetest.Cancels(1, 1)))
+	w.add(9*unit.Second, liar.Next(0, order(3)))
+	if err := w.store.Judge(w.cut, takerAlone, nil); err != nil {
+		t.Errorf("the guarantees can now promise more: %v", err)
+	}
+	withLateTaker := slices.Clone(takerAlone)
+	withLateTaker[1] = liar.Tip
+	if err := w.store.Judge(w.cut, withLateTaker, nil); !errors.Is(err, lane.ErrNotLevel) {
+		t.Errorf("a taker that came 8 s after the cancel got %v", err)
+	}
+}
