@@ -86,4 +86,5 @@ markets ceased to trade before their first index price. It now reports prices, a
 - If witnesses got a backlog in conflicting orders, and no f+1 of them can match every lane's quota within a turn, no cut commits. The waiver
   used to end that. A full block is thought to take about 1.2 s of the 2 s allowed on ordinary hosts; I did not measure it.
 - Since the budget of work, forked lanes are read after all others. While every cut is full, an accidental fork stays open and its lane waits.
+  ([Since mended](second-lanes-review.md).)
 - Nothing here was run on 60 validators, or at the peak.
