@@ -337,7 +337,8 @@ func (r *telling) stall(above unit.Height) {
 }
 
 func (r *telling) describeLedger() {
-	height, m, funds, view := uint64(len(r.blocks)), &r.genesis.Markets[0], r.state.Funds(), r.state.Market(0)
+	height := uint64(len(r.blocks))
+	funds := r.state.Funds()
 	for _, a := range r.genesis.Accounts {
 		v, _ := r.state.View(a.Address)
 		served := &halyardv1.GetAccountResponse{
@@ -345,6 +346,7 @@ func (r *telling) describeLedger() {
 			Equity: v.Equity.String(), Collateral: v.Collateral.String(), Balance: v.Balance.String(),
 		}
 		for _, p := range v.Positions {
+			m := &r.genesis.Markets[p.Market]
 			served.Positions = append(served.Positions, &halyardv1.Position{
 				Market: m.Name, Size: m.FormatSize(p.Size), Isolated: p.Isolated, Margin: p.Margin.String(),
 			})
@@ -357,7 +359,12 @@ func (r *telling) describeLedger() {
 	}
 	r.markets = &halyardv1.GetMarketsResponse{
 		Height: height, InsuranceFund: funds.Insurance.String(), Treasury: funds.Treasury.String(), Custody: funds.Custody.String(),
-		Markets: []*halyardv1.Market{{IndexPrice: m.FormatPrice(view.Price), Stale: view.Stale, OpenInterest: m.FormatSize(view.OpenInterest)}},
+	}
+	for i, m := range r.genesis.Markets {
+		view := r.state.Market(unit.Market(i))
+		r.markets.Markets = append(r.markets.Markets, &halyardv1.Market{
+			IndexPrice: m.FormatPrice(view.Price), Stale: view.Stale, OpenInterest: m.FormatSize(view.OpenInterest),
+		})
 	}
 }
 

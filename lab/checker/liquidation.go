@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -18,6 +19,7 @@ type closing struct {
 	// The accounts whose positions were taken by force, and those that took them.
 	closed, took map[*account]bool
 	liquidations int
+	offers       map[*account][]positionOffer // of the closed accounts
 
 	// The position that the last deleveraging was of, and how many more of its lots may go.
 	turn       *account
@@ -25,9 +27,20 @@ type closing struct {
 	turnLots   unit.Lots
 }
 
+// A positionOffer is one position's turn at the book. Each has one turn in a block, so what counts is the
+// limit that it had when the turn ended. Closing the account's later positions may well widen that limit.
+type positionOffer struct {
+	market unit.Market
+	side   unit.Side // on which the account trades
+	limit  unit.Ticks
+}
+
 // liquidate applies and checks the fills that follow a block's trades.
 func (l *accounts) liquidate(b *contents, trades int, resting *book) {
-	c := closing{accounts: l, height: b.height, listed: map[*account]bool{}, closed: map[*account]bool{}, took: map[*account]bool{}}
+	c := closing{
+		accounts: l, height: b.height, offers: map[*account][]positionOffer{},
+		listed: map[*account]bool{}, closed: map[*account]bool{}, took: map[*account]bool{},
+	}
 	for _, a := range l.listDue() {
 		c.listed[a] = true
 	}
@@ -95,6 +108,7 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 	before := c.standing(a)
 	grounds := c.grounds(f, a, before)
 	c.checkSize(sequence, f, a, before)
+	c.offers[a] = c.offersOf(a)
 	if f.Kind == block.Deleverage {
 		_, reduced := c.settle(c.height, sequence, f, f.Maker, f.TakerSide.Opposite())
 		grounds = grounds && reduced
@@ -112,6 +126,49 @@ func (c *closing) fill(sequence int, f *block.Fill) {
 	charge := min(unit.Micros(f.Size)*m.perLot(c.Genesis.Rules.LiquidationFee), after.equity+f.Taker.Fee)
 	c.expect(Fees, f.Taker.Fee == charge && charge >= 0, c.height, "fill %d charges %v %v, not %v", sequence, a.address, f.Taker.Fee, charge)
 	c.closed[a], c.took[maker] = true, true
+	if f.Kind == block.Liquidation {
+		c.setLimitsFrom(f.Market, a)
+	}
+}
+
+// offersOf lists a's offers in the order of their turns, which is fixed before a's first fill.
+func (c *closing) offersOf(a *account) []positionOffer {
+	if offers, begun := c.offers[a]; begun {
+		return offers
+	}
+	s := c.standing(a)
+	var offers []positionOffer
+	for i, p := range a.positions {
+		m := &c.markets[i]
+		if p.size == 0 || m.stale {
+			continue
+		}
+		side := unit.Sell
+		if p.size < 0 {
+			side = unit.Buy
+		}
+		offers = append(offers, positionOffer{market: unit.Market(i), side: side, limit: m.limit(side, s)})
+	}
+	maintenanceOf := func(o positionOffer) unit.Micros {
+		maintenance, _ := c.markets[o.market].margins(abs(a.positions[o.market].size), 0)
+		return maintenance
+	}
+	slices.SortStableFunc(offers, func(x, y positionOffer) int { return cmp.Compare(maintenanceOf(y), maintenanceOf(x)) })
+	return offers
+}
+
+// setLimitsFrom follows a liquidation of a in one market. That sets a new limit for the offer in that
+// market and for those that are still to come. The earlier ones have had their turns.
+func (c *closing) setLimitsFrom(market unit.Market, a *account) {
+	s := c.standing(a)
+	offers := c.offers[a]
+	for i := range slices.Backward(offers) {
+		o := &offers[i]
+		o.limit = c.markets[o.market].limit(o.side, s)
+		if o.market == market {
+			return
+		}
+	}
 }
 
 // checkSize checks that f closes no lot more than is needed to restore a, which stands as s.
@@ -181,23 +238,22 @@ func (c *closing) checkDealtWith(a *account, resting *book, room int) {
 	if c.pastGrace(a, s) && room > block.MaxMatches/2 {
 		c.broke(AllDue, c.height,
 			"%v was not deleveraged: %+v, overdue by %d blocks", a.address, s, c.overdue[a.address])
-	} else if o := c.buyer(a, s, resting); o != nil {
+	} else if o := c.buyer(a, resting); o != nil {
 		c.broke(AllDue, c.height, "%v is left due, with %+v, though %v would take its position", a.address, s, o)
 	}
 }
 
-// buyer is a resting order that could take some position of a's, or nil.
-func (c *closing) buyer(a *account, s standing, resting *book) *order {
-	for i, p := range a.positions {
-		m, side := &c.markets[i], unit.Sell
-		if resting == nil || p.size == 0 || m.stale {
+// buyer is a resting order that could have taken, in its turn, some position that a still holds, or nil.
+func (c *closing) buyer(a *account, resting *book) *order {
+	if resting == nil {
+		return nil
+	}
+	for _, offer := range c.offersOf(a) {
+		if a.positions[offer.market].size == 0 {
 			continue
 		}
-		if p.size < 0 {
-			side = unit.Buy
-		}
-		o := resting.best(unit.Market(i), side.Opposite())
-		if o != nil && side.Accepts(m.limit(side, s), o.price) {
+		o := resting.best(offer.market, offer.side.Opposite())
+		if o != nil && offer.side.Accepts(offer.limit, o.price) {
 			return o
 		}
 	}
