@@ -57,38 +57,70 @@ func (e *Engine) attendToLocks(at position) {
 	if state.LockedBlock != nil {
 		e.forwardPolka(state.LockedRound)
 	}
+	e.adoptMissedPolka()
 	if e.schedule.proposer(at) != e.self {
 		return
 	}
-	round, id, found := missedPolka(state)
+	// The proposer sends the votes that release the locks on any other block than the one that it is about to offer.
+	if state.ValidBlock != nil {
+		e.forwardPolka(state.ValidRound)
+	} else if missed, found := findMissedPolka(state); found && missed.releasedIn != noRound {
+		e.forwardPolka(missed.releasedIn)
+	}
+}
+
+// adoptMissedPolka makes the block of the last polka the one to propose. Every validator does that in every round, as
+// the block may no longer be a candidate when its turn comes.
+//
+// It does so even after a quorum has prevoted nil, since liars may have kept that quorum from whoever is locked.
+func (e *Engine) adoptMissedPolka() {
+	missed, found := findMissedPolka(comet.RoundState(e.state))
 	if !found {
 		return
 	}
 	for _, c := range e.lockAid.candidates {
-		if c.parts.HasHeader(id.PartSetHeader) && c.block.HashesTo(id.Hash) {
-			comet.SetValidBlock(e.state, round, c.block, c.parts)
-			e.forwardPolka(round) // the proposal will cite it
+		if c.parts.HasHeader(missed.id.PartSetHeader) && c.block.HashesTo(missed.id.Hash) {
+			comet.SetValidBlock(e.state, missed.round, c.block, c.parts)
+			return
 		}
 	}
+	// The block of an earlier polka would lack the vote of whoever is locked on this one.
+	comet.SetValidBlock(e.state, noRound, nil, nil)
 }
 
-// missedPolka returns the last polka of an earlier round, unless CometBFT would propose its block anyway. CometBFT
-// heeds only a polka that it sees in that same round. A later quorum for nil has released the locks.
-func missedPolka(state *cstypes.RoundState) (round int32, id types.BlockID, found bool) {
+// noRound is CometBFT's value for a round that there has not been.
+const noRound = -1
+
+// A missedPolka is a polka whose block CometBFT would not propose. It heeds only one that it sees in that same round.
+type missedPolka struct {
+	round int32
+	id    types.BlockID
+	// releasedIn is the last round since then in which a quorum prevoted nil, or noRound.
+	releasedIn int32
+}
+
+// findMissedPolka returns the last polka of an earlier round, unless CometBFT would propose its block anyway.
+func findMissedPolka(state *cstypes.RoundState) (missed missedPolka, found bool) {
+	releasedIn := int32(noRound)
 	for round := state.Round - 1; round > state.ValidRound; round-- {
-		if id, found := state.Votes.Prevotes(round).TwoThirdsMajority(); found {
-			return round, id, !id.IsZero()
+		id, agreed := state.Votes.Prevotes(round).TwoThirdsMajority()
+		if !agreed {
+			continue
 		}
+		if !id.IsZero() {
+			return missedPolka{round: round, id: id, releasedIn: releasedIn}, true
+		}
+		releasedIn = max(releasedIn, round)
 	}
-	return 0, types.BlockID{}, false
+	return missedPolka{}, false
 }
 
 // lacksLockedBlock reports whether some validator is probably locked on a block that this one cannot propose. It
 // then gives up its turn, which costs far less than a round that fails. Over a third of the power prevoted for that
 // block, so a proposer that has it comes soon. If none does, the rounds that cannot be skipped go on as usual.
 func (e *Engine) lacksLockedBlock(at position) bool {
-	_, _, missed := missedPolka(comet.RoundState(e.state))
-	return missed && at.round <= skip.LastRound(len(e.cfg.Validators))
+	missed, found := findMissedPolka(comet.RoundState(e.state))
+	return found && missed.releasedIn == noRound && at.round <= skip.LastRound(len(e.cfg.Validators))
 }
 
 // forwardPolkaIfRoundFails is called when a quorum has precommitted without deciding. If this validator has just

@@ -21,6 +21,7 @@ func RoundState(state *consensus.State) *cstypes.RoundState {
 
 // SetValidBlock has CometBFT propose a block, which had a polka in that round, in place of a new one. It is for the
 // hook that sees a round's propose timeout: CometBFT sets that timeout before it decides what to propose.
+// With no block and round -1, CometBFT makes a new block again.
 func SetValidBlock(state *consensus.State, round int32, block *types.Block, parts *types.PartSet) {
 	state.ValidRound = round
 	state.ValidBlock = block

@@ -25,8 +25,8 @@ const maxFarRounds = 2
 //     and the signature is left for CometBFT to check.
 //   - One for a vote with a valid signature, whoever sends it. That carries a vote
 //     around a broken link, or shows CometBFT a double vote.
-//   - One for each block that over a third has voted for. A liar's second vote may
-//     be part of a quorum that others have seen, and then it has to count here too.
+//   - One for each block, or nil, that over a third has voted for. A liar's second vote
+//     may be part of a quorum that others have seen, and then it has to count here too.
 //
 // It forgets the tickets when the next height begins, and is safe for concurrent use.
 type Votes struct {
@@ -44,7 +44,8 @@ type ticket struct {
 	round     int32
 	step      cmtproto.SignedMsgType
 	direct    bool
-	block     string // empty unless over a third has voted for it
+	backed    bool   // Over a third has voted for the same block, or for nil.
+	block     string // That block, if it is backed. It is empty for nil too.
 }
 
 // An Arrival is a well-formed vote for the open height, and what is needed to judge it.
@@ -89,6 +90,7 @@ func (v *Votes) Admit(a Arrival) (bool, error) {
 	}
 	backed := v.rules.overAThird(v.rules.powerOf(voters.GetIndex))
 	if backed {
+		t.backed = true
 		t.block = vote.BlockID.Key()
 	}
 	if v.isSpent(t, vote.Height) {

@@ -104,3 +104,22 @@ func TestLiarsAloneCannotEndorseAHeader(t *testing.T) {
 	p.send(2, p.prevote(2, testHeight, 1, "a"))
 	expect(t, "three of seven, in an earlier round", p.Endorsed(hash, p.counted, 2), true)
 }
+
+// A quorum for nil releases locks, so a liar must not be able to hide its part in one either.
+func TestALiarsVoteInAQuorumForNilCountsWhateverItSentBefore(t *testing.T) {
+	const liar = 0
+	p := newPoll()
+	forNil := func(validator int) *types.Vote {
+		vote := p.prevote(validator, testHeight, 0, "")
+		vote.BlockID = types.BlockID{}
+		return p.sign(vote)
+	}
+	for block := range 10 {
+		p.send(liar, p.prevote(liar, testHeight, 0, block))
+	}
+	for v := 1; v <= 4; v++ {
+		p.send(v, forNil(v))
+	}
+	expect(t, "admitted", p.send(1, forNil(liar))+p.send(2, forNil(liar)), 1)
+	expect(t, "a quorum with it", p.counted.Prevotes(0).HasTwoThirdsMajority(), true)
+}
