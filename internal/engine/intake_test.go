@@ -47,7 +47,8 @@ func (c *caughtLies) list() []conduct.Lie {
 	return slices.Clone(c.lies)
 }
 
-func newStage(t *testing.T, liars int) *stage {
+// newStage calls each of prepare before any validator starts.
+func newStage(t *testing.T, liars int, prepare ...func(*stage)) *stage {
 	n := 3*liars + 1
 	s := &stage{network: newNetwork(t, n), height: int64(n + 1), puppets: map[int]*puppet{}, lies: new(caughtLies)}
 	s.liars = s.rotation()[:liars]
@@ -65,6 +66,9 @@ func newStage(t *testing.T, liars int) *stage {
 	}
 	for v := range s.configs {
 		s.configs[v].ProposeTimeout = time.Hour
+	}
+	for _, change := range prepare {
+		change(s)
 	}
 	s.start(s.all()...)
 	select {

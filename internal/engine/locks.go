@@ -5,8 +5,8 @@ package engine
 //
 // Tendermint counts on gossip for that: whatever votes one validator sees, all soon see. Here each vote goes only
 // from its signer to each peer, so liars can complete a polka for one validator alone. The rounds would then fail until
-// that validator's own turn came. This file makes up for the missing gossip. None of it bears on safety, since a
-// proposer may offer any block, and a forwarded vote is checked like any other.
+// that validator's own turn came. This file makes up for the missing gossip. A proposer may offer any block, and a
+// forwarded vote is checked like any other, so only lockIsOutdated bears on safety.
 //
 // All of it runs in callbacks from the consensus goroutine.
 
@@ -54,6 +54,9 @@ func (e *Engine) keepCandidate() {
 // attendToLocks is called as a round begins, before its proposer chooses a block.
 func (e *Engine) attendToLocks(at position) {
 	state := comet.RoundState(e.state)
+	if lockIsOutdated(state) {
+		comet.ReleaseLock(e.state)
+	}
 	if state.LockedBlock != nil {
 		e.forwardPolka(state.LockedRound)
 	}
@@ -67,6 +70,22 @@ func (e *Engine) attendToLocks(at position) {
 	} else if missed, found := findMissedPolka(state); found && missed.releasedIn != noRound {
 		e.forwardPolka(missed.releasedIn)
 	}
+}
+
+// lockIsOutdated applies Tendermint's rule for releasing a lock: a quorum has prevoted for something else, in a round
+// after the lock's and no later than the open one. CometBFT applies it only as it adds a prevote of a round that it has
+// reached. So it misses a polka whose last vote is the one that draws it into that round, unless it then prevotes there.
+func lockIsOutdated(state *cstypes.RoundState) bool {
+	if state.LockedBlock == nil {
+		return false
+	}
+	for round := state.LockedRound + 1; round <= state.Round; round++ {
+		id, agreed := state.Votes.Prevotes(round).TwoThirdsMajority()
+		if agreed && !state.LockedBlock.HashesTo(id.Hash) {
+			return true
+		}
+	}
+	return false
 }
 
 // adoptMissedPolka makes the block of the last polka the one to propose. Every validator does that in every round, as

@@ -2,8 +2,12 @@ package engine
 
 import (
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
 
@@ -76,4 +80,94 @@ func TestLaterBlocksDoNotMakeValidatorsForgetTheLockedOne(t *testing.T) {
 	if d := s.decided(); d.Round >= turnOfLocked {
 		t.Errorf("the block was decided in round %d", d.Round)
 	}
+}
+
+// A laggard keeps back the messages of one height, but for the first round's block and prevotes, until it is told to
+// pass them on. That is a slow network's doing, and no lie.
+type laggard struct {
+	p2p.Reactor
+	height int64
+
+	mu       sync.Mutex
+	held     []p2p.Envelope
+	caughtUp bool
+}
+
+func (l *laggard) Receive(e p2p.Envelope) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	m, _ := newMessage(e)
+	early := m.at.round == 0 && voteIn(e).GetType() != cmtproto.PrecommitType
+	if l.caughtUp || m.at.height != l.height || early {
+		l.Reactor.Receive(e)
+		return
+	}
+	l.held = append(l.held, e)
+}
+
+func voteIn(e p2p.Envelope) *cmtproto.Vote {
+	message, _ := e.Message.(*cmtcons.Vote)
+	return message.GetVote()
+}
+
+// passQuorum passes on a round's prevotes if a quorum of seven has cast them, and reports whether it did.
+func (l *laggard) passQuorum(round int32) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	prevotes := map[int32]p2p.Envelope{}
+	for _, e := range l.held {
+		if vote := voteIn(e); vote.GetType() == cmtproto.PrevoteType && vote.Round == round {
+			prevotes[vote.ValidatorIndex] = e
+		}
+	}
+	if len(prevotes) < 5 {
+		return false
+	}
+	for _, e := range prevotes {
+		l.Reactor.Receive(e)
+	}
+	return true
+}
+
+func (l *laggard) catchUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.caughtUp = true
+	for _, e := range l.held {
+		l.Reactor.Receive(e)
+	}
+}
+
+// CometBFT releases a lock only as it adds a prevote of a round that it has reached. Here a locked validator lags. One
+// vote both completes a later polka and draws it into that round, and it is drawn on before it has prevoted there.
+// The others are locked on the later block, so with the liars gone neither block can have a quorum again.
+func TestAValidatorThatIsDrawnPastAPolkaGivesUpItsOlderLock(t *testing.T) {
+	slow := &laggard{height: 8}
+	s := newStage(t, 2, func(s *stage) {
+		s.configs[s.honest[4]].Tap = func(inner p2p.Reactor) p2p.Reactor {
+			slow.Reactor = inner
+			return slow
+		}
+	})
+	behind, others := s.honest[4], s.honest[:4]
+	s.lockOnly(behind, others, s.honest[2], s.honest[3])
+
+	drawOn := func(round int32) {
+		await(t, "a quorum of prevotes", func() bool { return slow.passQuorum(round) })
+		await(t, "the laggard to follow", func() bool { return s.engines[behind].schedule.position().round >= round })
+	}
+	first, second := s.liars[0], s.liars[1]
+	later := s.draft(second, []byte("later"))
+	s.send(second, others, s.offer(1, -1, later)...)
+	s.send(second, s.honest, s.bothVotes(second, position{s.height, 1}, later.id())[0])
+	drawOn(1)
+	time.Sleep(splitWindow) // From now on the laggard does not skip the round when the others leave it.
+	s.send(second, others, s.bothVotes(second, position{s.height, 1}, cmtproto.BlockID{})[1])
+	s.send(first, []int{behind}, s.bothVotes(first, position{s.height, 2}, cmtproto.BlockID{})[0])
+	drawOn(2)
+	for _, liar := range s.liars {
+		s.engines[liar].Stop() // Their engines have voted honestly, and would in the end hand out a commit.
+	}
+	slow.catchUp()
+	s.decided()
 }

@@ -28,6 +28,14 @@ func SetValidBlock(state *consensus.State, round int32, block *types.Block, part
 	state.ValidBlockParts = parts
 }
 
+// ReleaseLock unlocks CometBFT, as it does itself when it sees a later polka. It is for the same hook as SetValidBlock.
+// The caller must have seen such a polka, or the chain could fork.
+func ReleaseLock(state *consensus.State) {
+	state.LockedRound = -1
+	state.LockedBlock = nil
+	state.LockedBlockParts = nil
+}
+
 // Failure looks at a line of CometBFT's error log. If the line says that the consensus goroutine has died, it
 // returns the value that it panicked with. CometBFT reports that in no other way.
 func Failure(msg string, keyvals []any) (panicked any, failed bool) {

@@ -51,6 +51,25 @@ func TestALockSetBeforeTheStartIsKept(t *testing.T) {
 	}
 }
 
+func TestARoundsFirstHookMayReleaseTheLockAndDropTheValidBlock(t *testing.T) {
+	d := chainOf(t, 1).decided(1)
+	n := newNode(t, 1, 1, 1, 1)
+	n.build(0)
+	RestoreLock(n.state, 0, d.Block, d.Parts)
+	n.callback = func(name string) {
+		if name == "Wanted" {
+			ReleaseLock(n.state)
+			SetValidBlock(n.state, -1, nil, nil)
+		}
+	}
+	n.replay()
+	await(t, "the prevote", func() bool { return n.counted(0, prevote, 0) })
+	vote := n.state.GetRoundState().Votes.Prevotes(0).GetByAddress(keyOf(0).PubKey().Address())
+	if vote.BlockID.IsZero() || vote.BlockID.Equals(d.Commit.BlockID) {
+		t.Errorf("it prevoted %v, and not a new block of its own", vote)
+	}
+}
+
 func TestAFailedReplayLeavesTheLogOpenUntilItIsAbandoned(t *testing.T) {
 	n := newNode(t, four...)
 	n.start(3)

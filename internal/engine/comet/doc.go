@@ -10,6 +10,7 @@
 //	             A timeout is obeyed without the quorum that precedes it  Skipping stalls
 //	             The ticker's channel is asked for at each loop           A crash loses signed votes
 //	consensus.go Callbacks run on the goroutine that owns the round       Data races
+//	             A round's first hook may set the valid block, and unlock A height may never be decided
 //	             The text of the log line that reports a panic            A dead engine goes unnoticed
 //	             Early rounds are rationed by the name of the peer        Early votes are dropped
 //	             The round that a block part names is ignored             Blocks are not taken
