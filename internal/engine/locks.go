@@ -58,6 +58,7 @@ func (e *Engine) attendToLocks(at position) {
 		comet.ReleaseLock(e.state)
 	}
 	if state.LockedBlock != nil {
+		e.remindNextProposer(at, state.LockedRound)
 		e.forwardPolka(state.LockedRound)
 	}
 	e.adoptMissedPolka()
@@ -74,7 +75,7 @@ func (e *Engine) attendToLocks(at position) {
 
 // lockIsOutdated applies Tendermint's rule for releasing a lock: a quorum has prevoted for something else, in a round
 // after the lock's and no later than the open one. CometBFT applies it only as it adds a prevote of a round that it has
-// reached. So it misses a polka whose last vote is the one that draws it into that round, unless it then prevotes there.
+// reached. So it misses a polka whose last vote is the one that draws it into that round, unless it prevotes there.
 func lockIsOutdated(state *cstypes.RoundState) bool {
 	if state.LockedBlock == nil {
 		return false
@@ -165,17 +166,42 @@ func (e *Engine) forwardPolkaIfRoundFails(at position) {
 // forwardPolka sends every peer the prevotes of a round's polka, unless it has sent those or later ones.
 func (e *Engine) forwardPolka(round int32) {
 	state := comet.RoundState(e.state)
-	prevotes := state.Votes.Prevotes(round)
-	id, found := prevotes.TwoThirdsMajority()
 	at := position{state.Height, round}
-	if !found || !at.after(e.lockAid.forwarded) {
+	polka := polkaIn(state, round)
+	if len(polka) == 0 || !at.after(e.lockAid.forwarded) {
 		return
 	}
 	e.lockAid.forwarded = at
+	for _, vote := range polka {
+		e.direct.sendToAll(vote)
+	}
+}
+
+// remindNextProposer sends a polka that has been forwarded before to the proposer of the round after at. The first
+// copy may have been lost: a validator that is replaying its log, for one, may have no peers yet.
+func (e *Engine) remindNextProposer(at position, round int32) {
+	next := e.schedule.proposer(position{at.height, at.round + 1})
+	unsent := position{at.height, round}.after(e.lockAid.forwarded)
+	if next < 0 || unsent {
+		return
+	}
+	for _, vote := range polkaIn(comet.RoundState(e.state), round) {
+		e.direct.links[next].send(vote)
+	}
+}
+
+// polkaIn returns the prevotes of a round's polka as messages, or none if that round has no polka.
+func polkaIn(state *cstypes.RoundState, round int32) (votes []p2p.Envelope) {
+	prevotes := state.Votes.Prevotes(round)
+	id, found := prevotes.TwoThirdsMajority()
+	if !found {
+		return nil
+	}
 	for i := range int32(prevotes.Size()) {
 		if vote := prevotes.GetByIndex(i); vote != nil && vote.BlockID.Equals(id) {
 			message := &cmtcons.Vote{Vote: vote.ToProto()}
-			e.direct.sendToAll(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: message})
+			votes = append(votes, p2p.Envelope{ChannelID: consensus.VoteChannel, Message: message})
 		}
 	}
+	return votes
 }

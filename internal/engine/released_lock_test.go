@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -170,4 +172,48 @@ func TestAValidatorThatIsDrawnPastAPolkaGivesUpItsOlderLock(t *testing.T) {
 	}
 	slow.catchUp()
 	s.decided()
+}
+
+// A lossyPeer loses the votes that lossy picks.
+type lossyPeer struct {
+	p2p.Peer
+	lossy func(*cmtproto.Vote) bool
+}
+
+func (p lossyPeer) TrySend(e p2p.Envelope) bool {
+	if vote := voteIn(e); vote != nil && p.lossy(vote) {
+		return true
+	}
+	return p.Peer.TrySend(e)
+}
+
+type lossyReactor struct {
+	p2p.Reactor
+	lossy func(*cmtproto.Vote) bool
+}
+
+func (r lossyReactor) AddPeer(peer p2p.Peer) { r.Reactor.AddPeer(lossyPeer{peer, r.lossy}) }
+
+// A validator that replays its log forwards its polka before it has any peer, and a full queue drops it too.
+func TestAForwardedPolkaThatIsLostIsSentAgain(t *testing.T) {
+	var sender atomic.Pointer[Engine]
+	lossy := func(vote *cmtproto.Vote) bool {
+		e := sender.Load()
+		return e != nil && e.schedule.position().round <= 1 && !bytes.Equal(vote.ValidatorAddress, e.addresses[e.self])
+	}
+	s := newStage(t, 2, func(s *stage) {
+		s.configs[s.honest[4]].Tap = func(inner p2p.Reactor) p2p.Reactor { return lossyReactor{inner, lossy} }
+	})
+	locked, others := s.honest[4], s.honest[:4]
+	sender.Store(s.engines[locked])
+	s.lockOnly(locked, others, s.honest[2], s.honest[3])
+	for _, liar := range s.liars {
+		s.send(liar, s.honest, s.bothVotes(liar, position{s.height, 1}, s.draft(liar, []byte("junk")).id())...)
+	}
+	s.send(s.liars[1], s.honest, s.offer(1, -1, s.draft(s.liars[1], []byte("spoiled")).padded())...)
+
+	const turnOfLocked = 6
+	if d := s.decided(); d.Round >= turnOfLocked {
+		t.Errorf("the block was decided in round %d", d.Round)
+	}
 }
