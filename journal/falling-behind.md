@@ -26,7 +26,8 @@ Three things came up while building it:
 - **The first rule for unparking was wrong.** It verified a parked batch as soon as a block had passed its place. But a lane is read
   backwards from its tip, and a slow validator often hears of the block before the tip has come. A batch now stays parked while a block that vouches for its place lacks a later one.
 - **Admission stops hearing.** It learns of orders in flight from verified batches. Without them it would take a cancel of such an order for junk, and might
-  shed it. While parking, it therefore counts every cancel as useful. It also cannot see that another lane carries a copy, so a laggard carries its copies itself.
+  shed it. At first it therefore counted every cancel as useful, which [flooded its own lane](work-budget.md#on-sixty-validators). Now it keeps such cancels
+  until its book has caught up with them. It also cannot see that another lane carries a copy, so a laggard carries its copies itself.
 - **The capacity would have been wrong either way.** Counting the cheap work inflates it. Leaving that work out deflates it, since matching still uses the CPU.
   The work is counted, together with the time that verifying it would have taken.
 

@@ -8,7 +8,8 @@
 //     ahead of all others. If there is no room for the placements beside the cancel,
 //     the envelope is carried as "cancels only", and the sender is told so.
 //   - Any other waits its turn for about a second at most, or is refused.
-//     The accounts that send most are refused first.
+//     The accounts that send most are refused first. Its cancels are still kept for
+//     some seconds, and become urgent if their orders appear.
 //
 // Urgent envelopes cannot grow without bound, because each needs an open order,
 // and orders are opened only as fast as placements are admitted.

@@ -176,7 +176,12 @@ func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope) []key {
 // expire forgets what was heard long enough before the book's time, or the ledger's.
 func (o *openOrders) expire(ledgerTime unit.Time) {
 	o.forgottenUntil = max(o.forgottenUntil, ledgerTime-maxBookLag)
-	o.keys.expire(max(o.bookTime, ledgerTime-maxBookLag))
+	o.keys.expire(o.knownUntil(ledgerTime))
+}
+
+// knownUntil is the time up to which nothing more will be learned of orders.
+func (o *openOrders) knownUntil(ledgerTime unit.Time) unit.Time {
+	return max(o.bookTime, ledgerTime-maxBookLag)
 }
 
 // open notes that an order is in the book. It returns 1 if that is news, and otherwise 0.
@@ -212,10 +217,6 @@ func (o *openOrders) count(k key, change int32) {
 		delete(o.counts, k)
 	}
 }
-
-// NotHearing says that the Queue is not being told what other lanes carry. Any order
-// may then be open, until the book has followed the blocks that take those batches.
-func (q *Queue) NotHearing(now unit.Time) { q.orders.forgottenUntil = now + inFlightTime }
 
 // Reached says that the Queue has been told of all that happened up to a block with that time.
 func (q *Queue) Reached(cutTime unit.Time) { q.orders.bookTime = cutTime }

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -21,7 +23,7 @@ const (
 	// overloadPercent of its rate: blocks are then shorter, and cancels commit sooner.
 	overloadTime    = 900 * unit.Millisecond
 	overloadDivisor = 6
-	overloadPercent = 75
+	overloadPercent = 60
 
 	// While blocks leave batches behind that are older than maxLeftBehind, the lane goes at half its
 	// rate. That drains the backlog even if the budget is too high, as it is until reports correct it.
@@ -29,8 +31,10 @@ const (
 
 	// While all lanes together carry less than roomyPercent of the budget, a lane may go at borrowFactor
 	// times its share, as when it has just been given a failed validator's traders. Its credit bounds that.
+	// After borrowTime the ledger has seen the lane's demand, and would have met it if it could.
 	roomyPercent = 70
 	borrowFactor = 2
+	borrowTime   = 3500 * unit.Millisecond
 
 	// A placement that has waited for maxPlacementWait is dropped. Its owner may have
 	// sent the cancel to another validator, which knows of no such order.
@@ -41,9 +45,6 @@ const (
 
 	// stallAge is how long the lane's oldest batch may wait for a block before placements are refused.
 	stallAge = 5 * unit.Second
-
-	// hearingTime is how long after a halt a validator needs to hear what other lanes took as it began.
-	hearingTime = 2 * unit.Second
 
 	// maxUrgentBytes bounds the urgent envelopes that wait. It is about a million of them.
 	maxUrgentBytes = 256 << 20
@@ -81,8 +82,6 @@ type Terms struct {
 // A Queue holds envelopes on their way into the lane.
 type Queue struct {
 	terms Terms
-	// haltedAt is the time of the last cut before the latest halt, and haltSeen when that halt was last found to go on.
-	haltedAt, haltSeen unit.Time
 
 	allowance allowance
 	demand    demand
@@ -92,6 +91,7 @@ type Queue struct {
 
 	urgent   turns
 	ordinary fifo[waiting]
+	early    earlyCancels
 	standby  standby
 }
 
@@ -120,6 +120,7 @@ const (
 	ordinary
 	urgent
 	urgentCancelsOnly
+	early
 	held
 )
 
@@ -155,7 +156,7 @@ func (q *Queue) route(e *envelope.Envelope, now unit.Time) (route, error) {
 
 // routeOwn decides on an envelope that no other lane is relied on to carry.
 func (q *Queue) routeOwn(e *envelope.Envelope, now unit.Time) (route, error) {
-	q.advance(now)
+	q.allowance.earn(q.rate(), now)
 	closed := q.closed(now)
 	nothingWaits := q.urgent.empty() && q.ordinary.empty()
 	if closed == nil && nothingWaits && q.allowance.debt() <= 0 {
@@ -170,13 +171,16 @@ func (q *Queue) routeOwn(e *envelope.Envelope, now unit.Time) (route, error) {
 	if protectsAccount(e) && q.hasRoom(e.Account, protectiveDebt) {
 		return ordinary, nil
 	}
-	if closed != nil {
-		return refused, closed
+	if closed == nil && q.hasRoom(e.Account, placementDebt) {
+		return ordinary, nil
 	}
-	if !q.hasRoom(e.Account, placementDebt) {
-		return refused, ErrNoRoom
+	if e.HasCancel() && q.early.hasRoom() {
+		if e.OnlyCancels() {
+			return early, nil
+		}
+		return early, ErrPlacementsShed
 	}
-	return ordinary, nil
+	return refused, cmp.Or(closed, error(ErrNoRoom))
 }
 
 // protectsAccount reports whether e is one deposit, top-up of margin or revocation of a key.
@@ -201,10 +205,12 @@ func (q *Queue) rate() unit.Work {
 	switch share := q.terms.Rate; {
 	case q.terms.Pending != 0 && q.terms.CutTime-q.terms.Pending > maxLeftBehind:
 		return share / 2
+	case q.overloaded() && q.cancelsNeedTheRate():
+		return share
+	case q.overloaded():
+		return share * overloadPercent / 100
 	case q.networkHasRoom():
 		return share * borrowFactor
-	case q.overloaded() && !q.cancelsNeedTheRate():
-		return share * overloadPercent / 100
 	default:
 		return share
 	}
@@ -213,26 +219,15 @@ func (q *Queue) rate() unit.Work {
 // networkHasRoom reports whether all lanes together have lately carried well under the budget.
 func (q *Queue) networkHasRoom() bool { return 100*q.traffic.rate < roomyPercent*q.terms.Total }
 
-// advance brings the allowance up to date, and notices a halt.
-func (q *Queue) advance(now unit.Time) {
-	q.allowance.earn(q.rate(), now)
-
-	switch {
-	case q.stalled(now) && now-q.terms.CutTime > stallAge:
-		if q.haltedAt == 0 {
-			q.haltedAt = q.terms.CutTime
-		}
-		q.haltSeen = now
-	case now-q.haltSeen > hearingTime:
-		q.haltedAt = 0
-	}
-}
-
 // cancelsNeedTheRate reports whether more urgent envelopes wait than the lane carries in a moment.
 func (q *Queue) cancelsNeedTheRate() bool { return q.urgent.cost > q.allowance.during(maxCancelWait/4) }
 
+// overloaded reports whether demand is lastingly above what the lane can get.
 func (q *Queue) overloaded() bool {
-	return q.demand.overloadedFor > overloadTime && !q.networkHasRoom()
+	if q.networkHasRoom() {
+		return q.demand.overloadedFor > borrowTime
+	}
+	return q.demand.overloadedFor > overloadTime
 }
 
 func (q *Queue) hasRoom(account unit.Address, debtLimit unit.Time) bool {
@@ -260,7 +255,7 @@ func (q *Queue) stalled(now unit.Time) bool {
 // isUrgent reports whether e cancels an open order that no earlier urgent envelope has.
 func (q *Queue) isUrgent(e *envelope.Envelope) bool {
 	for t := range q.orders.targetsOf(e) {
-		if q.mayBeOpen(t) && !q.orders.claimed(t) {
+		if q.orders.mayBeOpen(t) && !q.orders.claimed(t) {
 			return true
 		}
 	}
@@ -270,20 +265,11 @@ func (q *Queue) isUrgent(e *envelope.Envelope) bool {
 // isStillUseful reports whether e cancels an open order.
 func (q *Queue) isStillUseful(e *envelope.Envelope) bool {
 	for t := range q.orders.targetsOf(e) {
-		if q.mayBeOpen(t) {
+		if q.orders.mayBeOpen(t) {
 			return true
 		}
 	}
 	return false
-}
-
-// mayBeOpen gives the benefit of the doubt to orders that were signed as a halt began. Other lanes
-// still took those, and a validator that was itself frozen or cut off has not heard of them yet.
-func (q *Queue) mayBeOpen(t target) bool {
-	const margin = 2 * unit.Second
-	signed := t.order.Time()
-	unheardOf := q.haltedAt != 0 && q.haltedAt-margin < signed && signed < q.haltedAt+stallAge+margin
-	return unheardOf || q.orders.mayBeOpen(t)
 }
 
 func (q *Queue) enter(e *envelope.Envelope, way route, now unit.Time) {
@@ -292,6 +278,10 @@ func (q *Queue) enter(e *envelope.Envelope, way route, now unit.Time) {
 		return
 	case held:
 		q.standby.hold(e, now)
+		return
+	case early:
+		q.demand.note(e, false)
+		q.keepIfEarly(e, now)
 		return
 	case urgentCancelsOnly:
 		e = e.WithoutPlacements()
@@ -310,7 +300,7 @@ func (q *Queue) enter(e *envelope.Envelope, way route, now unit.Time) {
 // Next removes the envelope that should enter the lane now. It returns nil if there is
 // none, if the lane's rate does not cover it yet, or if it is larger than room.
 func (q *Queue) Next(room unit.Work, now unit.Time) *envelope.Envelope {
-	q.advance(now)
+	q.allowance.earn(q.rate(), now)
 	for {
 		w, ok := q.pop(costOfWork(room), now)
 		if !ok {
@@ -354,6 +344,7 @@ func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
 	if q.isStillUseful(w.Envelope) {
 		return w.WithoutPlacements()
 	}
+	q.keepIfEarly(w.Envelope, now)
 	return nil
 }
 
@@ -379,7 +370,7 @@ func (q *Queue) backedUp(now unit.Time) bool {
 	if q.urgent.empty() {
 		return false
 	}
-	if q.terms.CancelOnly || q.haltedAt != 0 {
+	if q.terms.CancelOnly || q.stalled(now) {
 		return now-q.urgent.oldest() > maxCancelWait
 	}
 	return now-q.urgent.turnWantedSince() > maxCancelWait

@@ -178,9 +178,69 @@ func TestOnlyCancelsOfOpenOrdersPassAFullQueue(t *testing.T) {
 		{"of all, by an account with orders", r.envelope(1, envelope.Action{Kind: envelope.CancelAll}), true},
 		{"of all, by an account with none", r.envelope(4, envelope.Action{Kind: envelope.CancelAll}), false},
 	} {
-		if err := r.offer(c.e); (err == nil) != c.passes || r.hasCarried(c.e) != c.passes {
+		if err := r.offer(c.e); err != nil || r.hasCarried(c.e) != c.passes {
 			t.Errorf("a cancel %s got %v; carried at once: %t", c.what, err, r.hasCarried(c.e))
 		}
+	}
+}
+
+func TestACancelThatComesBeforeItsOrderIsCarriedWhenTheOrderAppears(t *testing.T) {
+	for _, c := range []struct {
+		what    string
+		halted  bool
+		after   unit.Time
+		carried bool
+	}{
+		{"that waited at another validator", false, maxPlacementWait, true},
+		{"that is heard of only after a halt", true, 20 * unit.Second, true},
+		{"that comes long after", false, 20 * unit.Second, false},
+	} {
+		r := newRig(t)
+		order := r.envelope(1, place)
+		r.fill()
+		if c.halted {
+			r.halt()
+		}
+		e := r.envelope(1, cancel(order.Nonce), place)
+		err := r.offer(e)
+		r.wait(c.after)
+		if !errors.Is(err, ErrPlacementsShed) || r.hasCarried(e) {
+			t.Fatalf("the cancel got %v; carried with no order: %t", err, r.hasCarried(e))
+		}
+		r.Heard([]*envelope.Envelope{order}, r.now, r.now)
+		r.wait(lookInterval + tick)
+		if r.hasCarried(e) != c.carried {
+			t.Errorf("the cancel of an order %s was carried: %t", c.what, !c.carried)
+		}
+		if c.carried && !r.carried[len(r.carried)-1].CancelsOnly {
+			t.Error("the placement beside the cancel was carried after it had been refused")
+		}
+	}
+}
+
+// The gate checks a whole lot of envelopes before it offers the first.
+func TestACancelInTheSameLotAsItsOrderIsNotRefused(t *testing.T) {
+	r := newRig(t)
+	r.fill()
+	order := r.envelope(1, place)
+	if err := r.Check(r.envelope(1, cancel(order.Nonce)), r.now); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEarlyCancelsAreBounded(t *testing.T) {
+	r := newRig(t)
+	r.fill()
+	for sent := 0; r.offer(r.envelope(1, cancel(7))) == nil; sent++ {
+		if sent > maxEarlyBytes/100 {
+			t.Fatal("they have no bound")
+		}
+	}
+	r.rest(2, 7)
+	e := r.envelope(2, cancel(7))
+	err := r.offer(e)
+	if err != nil || !r.hasCarried(e) {
+		t.Errorf("a cancel of an open order got %v", err)
 	}
 }
 

@@ -126,6 +126,7 @@ func (q *Queue) Tick(now unit.Time) {
 		s.newer, s.older = s.older, s.newer
 	}
 	q.reviewHeld(now)
+	q.reviewEarly(now)
 }
 
 // reviewHeld drops the held envelopes that have committed, and takes over those that the other lane has failed.

@@ -24,9 +24,12 @@ func TestGarbageGrowsOnlyWithWhatIsScanned(t *testing.T) {
 
 func TestHeavyLoadEarnsMoreGarbageWithinABound(t *testing.T) {
 	const mib = 1 << 20
-	for rate, want := range map[uint64]int{100 * mib: 10, 320 * mib: 30, 5000 * mib: 32} {
-		if got := percent(3200*mib, 100*mib, rate); got != want {
+	for rate, want := range map[uint64]int{100 * mib: 25, 320 * mib: 75, 5000 * mib: 80} {
+		if got := percent(1280*mib, 100*mib, rate); got != want {
 			t.Errorf("at %d MiB a second: GOGC is %d, want %d", rate/mib, got, want)
 		}
+	}
+	if got := percent(2048*mib, 100*mib, 5000*mib); got != 25 {
+		t.Errorf("with a large heap, GOGC is %d, want 25", got)
 	}
 }
