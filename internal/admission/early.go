@@ -7,8 +7,8 @@ import (
 
 const (
 	// An early cancel is kept until the book has followed a cut that is earlyTime later.
-	// That is longer than its order can wait in another validator's queue.
-	earlyTime = maxPlacementWait + 2*unit.Second
+	// That is longer than its order can wait in another validator's queue, on standby included.
+	earlyTime = maxOverloadAge + hearWait + maxVerifyWait + maxPlacementWait + unit.Second
 
 	// lookInterval is how often the order of an early cancel is looked for.
 	lookInterval = 300 * unit.Millisecond

@@ -40,6 +40,9 @@ const (
 	// sent the cancel to another validator, which knows of no such order.
 	maxPlacementWait = 3 * unit.Second
 
+	// maxOverloadAge is the age, by its nonce, beyond which an overloaded lane takes no placement.
+	maxOverloadAge = 1500 * unit.Millisecond
+
 	// maxCancelWait is how long urgent envelopes may wait before the lane reports that they are backed up.
 	maxCancelWait = 400 * unit.Millisecond
 
@@ -163,7 +166,7 @@ func (q *Queue) routeOwn(e *envelope.Envelope, now unit.Time) (route, error) {
 		return ordinary, nil
 	}
 	if q.isUrgent(e) && q.urgent.bytes < maxUrgentBytes {
-		if e.OnlyCancels() || closed == nil && q.hasRoom(e.Account, mixedDebt) {
+		if e.OnlyCancels() || closed == nil && q.hasRoomForOrders(e, mixedDebt, now) {
 			return urgent, nil
 		}
 		return urgentCancelsOnly, ErrPlacementsShed
@@ -171,7 +174,7 @@ func (q *Queue) routeOwn(e *envelope.Envelope, now unit.Time) (route, error) {
 	if protectsAccount(e) && q.hasRoom(e.Account, protectiveDebt) {
 		return ordinary, nil
 	}
-	if closed == nil && q.hasRoom(e.Account, placementDebt) {
+	if closed == nil && q.hasRoomForOrders(e, placementDebt, now) {
 		return ordinary, nil
 	}
 	if e.HasCancel() && q.early.hasRoom() {
@@ -235,6 +238,15 @@ func (q *Queue) hasRoom(account unit.Address, debtLimit unit.Time) bool {
 		debtLimit /= overloadDivisor
 	}
 	return q.allowance.admits(account, debtLimit)
+}
+
+// hasRoomForOrders also refuses, in a lasting overload, the orders that were signed long ago.
+// Their owners have often cancelled them since, at validators that will not wait for them.
+func (q *Queue) hasRoomForOrders(e *envelope.Envelope, debtLimit, now unit.Time) bool {
+	if q.overloaded() && now-e.Nonce.Time() > maxOverloadAge {
+		return false
+	}
+	return q.hasRoom(e.Account, debtLimit)
 }
 
 // closed says why the lane takes no placements at all, or returns nil if it takes some.

@@ -228,6 +228,20 @@ func TestACancelInTheSameLotAsItsOrderIsNotRefused(t *testing.T) {
 	}
 }
 
+func TestAnOverloadedLaneTakesNoOldOrder(t *testing.T) {
+	r := newRig(t)
+	old := r.envelope(1, place)
+	r.demand.overloadedFor = 2 * unit.Second
+	r.wait(3 * unit.Second)
+	r.fill()
+	r.wait(2 * tick)
+	oldErr := r.offer(old)
+	freshErr := r.offer(r.envelope(1, place))
+	if !errors.Is(oldErr, ErrNoRoom) || freshErr != nil {
+		t.Errorf("an old order got %v, and a fresh one %v", oldErr, freshErr)
+	}
+}
+
 func TestEarlyCancelsAreBounded(t *testing.T) {
 	r := newRig(t)
 	r.fill()

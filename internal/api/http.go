@@ -80,11 +80,31 @@ func (c longCall) stopReading() { _ = c.controller.SetReadDeadline(time.Now()) }
 
 // send sends one message, and breaks the stream if the client does not take it in time.
 func send[M any](call longCall, stream interface{ Send(*M) error }, message *M) error {
-	_ = call.controller.SetWriteDeadline(time.Now().Add(call.stall))
-	if err := stream.Send(message); err != nil {
+	disarm := call.armStallTimer()
+	err := stream.Send(message)
+	disarm()
+	if err != nil {
 		call.stopReading()
 		return connect.NewError(connect.CodeCanceled, err)
 	}
-	_ = call.controller.SetWriteDeadline(time.Time{})
 	return nil
+}
+
+// armStallTimer breaks the stream unless disarm is called in time.
+//
+// The deadline is set only when half of the time has passed. So a validator that was frozen in the middle of
+// a write does not blame its client as it wakes, and lose the cancels that wait in that client's stream.
+func (c longCall) armStallTimer() (disarm func()) {
+	deadlineSet := make(chan struct{})
+	halfway := time.AfterFunc(c.stall/2, func() {
+		_ = c.controller.SetWriteDeadline(time.Now().Add(c.stall / 2))
+		close(deadlineSet)
+	})
+	return func() {
+		stoppedInTime := halfway.Stop()
+		if !stoppedInTime {
+			<-deadlineSet
+			_ = c.controller.SetWriteDeadline(time.Time{})
+		}
+	}
 }
