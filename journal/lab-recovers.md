@@ -56,3 +56,5 @@ Failing a run for an untold lie is one line. The work was to keep good files fro
   `always-on.toml` pass as before. A liar that plays its own client would fool nobody. So the lab moves one real account to the liars, and only if none has sent to them for a second.
 - **A wrong guess.** I thought that was enough, and `false_report` was still never told. The lured client had left after 160 ms with `catching_up`. A caught liar
   spent 2 s of each of its turns waiting for witnesses who had moved on, and so was behind the chain more than half of the time. It now waits 100 ms when it knows that it is skipped.
+
+With that, `always-on.toml` told all eleven of its lies on 13 validators, `false_report` 20 times.

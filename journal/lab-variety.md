@@ -61,12 +61,13 @@ The test that runs all this in `make test` was first in `cmd/halyard-lab`, which
 
 ## Under faults
 
-Each was run once, with `--validators 13 --scale 0.02 --variety 4`, on a shared machine.
+All were run with `--validators 13 --scale 0.02 --variety 4`, on a shared machine.
 
 | Workload | Fills checked | Result |
 |---|---|---|
 | `faults-at-peak.toml` | 28,405 | No promise broke. 2,451 fills of triggers, 1,142 of exits, 1,684 replacements, 426 isolated closes by force, 726 fills by keys and wallets |
 | `price-jump.toml`, first run | 23,752 | 47 violations of `fair_drops`, and none of any other promise |
+| `price-jump.toml`, with the checker mended | 23,823 | No promise broke |
 
 Those 47 were the checker's mistake. The rules had just begun to drop an order when all of its account's orders on that side could not fill together, and the checker still judged it alone.
 The encoding of blocks changed before the checker was mended, so the same record could not be judged again.
