@@ -19,7 +19,7 @@ import (
 )
 
 func main() {
-	plan := flag.String("plan", "", "a file with what halyard-lab join prints when given no --as; without it, only judge the record")
+	plan := flag.String("plan", "", "a run's guests.txt, or what halyard-lab join prints without --as; if absent, only judge")
 	zeroAfter := flag.Duration("zero-after", 0, "the same as halyard-lab join's")
 	path := flag.String("record", "audit.zst", "the record to write and then judge")
 	report := flag.String("lab-report", "", "the lab's report.json of the same run, to show that every lie of the schedule was told")
@@ -35,9 +35,6 @@ func main() {
 }
 
 func trade(planFile string, zeroAfter time.Duration, path string) error {
-	if zeroAfter <= 0 {
-		return errors.New("give --zero-after, here and to halyard-lab join")
-	}
 	text, err := os.ReadFile(planFile)
 	if err != nil {
 		return err
@@ -45,6 +42,9 @@ func trade(planFile string, zeroAfter time.Duration, path string) error {
 	plan, err := record.ParsePlan(string(text))
 	if err != nil {
 		return err
+	}
+	if plan.StartsAt.IsZero() && zeroAfter <= 0 {
+		return errors.New("give --zero-after, here and to halyard-lab join")
 	}
 	w, err := record.Create(path)
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 
 // The kinds of fault, by what they do to a validator.
 var (
-	losesBook = []string{"crash", "wipe", "power_loss"}
+	losesBook = []string{"crash", "wipe", "old_disk", "damaged_disk", "power_loss"}
 	down      = append([]string{"pause"}, losesBook...)
 	absent    = append([]string{"partition"}, down...)
 	faulty    = append([]string{"lie"}, absent...)

@@ -16,6 +16,7 @@ type Plan struct {
 	Duration  time.Duration
 	Endpoints []string // by validator
 	Faults    []Fault
+	StartsAt  time.Time `json:"-"` // time 0, which only `halyard-lab run` gives
 }
 
 // A Fault is one of a Plan's. Its times count from time 0.
@@ -25,7 +26,8 @@ type Fault struct {
 	Validators []int
 }
 
-// ParsePlan reads what `halyard-lab join` prints when it is given no --as.
+// ParsePlan reads what `halyard-lab join` prints when it is given no --as,
+// or the guests.txt that `halyard-lab run` writes.
 func ParsePlan(text string) (p Plan, err error) {
 	for line := range strings.Lines(text) {
 		var errs [2]error
@@ -35,6 +37,8 @@ func ParsePlan(text string) (p Plan, err error) {
 			p.Duration, errs[1] = time.ParseDuration(words[6])
 		case len(words) == 3 && words[0] == "api:":
 			p.Endpoints = append(p.Endpoints, words[2])
+		case len(words) == 2 && words[0] == "zero:":
+			p.StartsAt, errs[0] = time.Parse(time.RFC3339Nano, words[1])
 		case len(words) >= 7 && words[0] == "fault:":
 			var f Fault
 			f, errs[0] = parseFault(words)

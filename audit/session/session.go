@@ -99,6 +99,9 @@ func (s *session) begin(ctx context.Context) error {
 		return err
 	}
 	s.market, s.zero = s.genesis.Markets[s.marketIndex()], founded.Add(s.ZeroAfter)
+	if !s.StartsAt.IsZero() {
+		s.zero = s.StartsAt
+	}
 	s.index.Store(int64(s.market.Price / s.market.Tick))
 	s.openAccounts()
 	s.Say("time 0 is %s", s.zero.Format(time.TimeOnly))

@@ -205,24 +205,7 @@ func (p *Plan) String() string {
 	for _, chore := range p.chores(p.workload.FaultOrder(nil)) {
 		fmt.Fprintln(&b, chore)
 	}
-	return b.String() + p.invitation()
-}
-
-// invitation is what an outside client needs to know of a run that has guests.
-func (p *Plan) invitation() string {
-	w := p.workload
-	if w.Accounts.Guests == 0 {
-		return ""
-	}
-	var b strings.Builder
-	fmt.Fprintf(&b, "guests: %d with seed %d for %v\n", w.Accounts.Guests, w.Seed, w.Duration())
-	for v := range w.Network.Validators {
-		fmt.Fprintf(&b, "api: %d %s\n", v, p.layout.Endpoint(v))
-	}
-	for _, f := range w.Faults {
-		fmt.Fprintf(&b, "fault: %s from %v to %v of %v\n", f.Kind, f.At, f.End(), f.Slice(w.FaultOrder(nil)))
-	}
-	return b.String()
+	return b.String() + p.workload.Invitation(p.workload.FaultOrder(nil), p.layout.Endpoint)
 }
 
 // chores describes the faults that are to be done from outside.
