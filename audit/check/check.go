@@ -32,6 +32,10 @@ type checker struct {
 	book     map[name]*action // the open orders
 
 	arrivals int // orders that have rested
+
+	cancelOnly cancelOnlyTime
+	resetFloor int64 // the highest ID that the last reset of the book did away with
+	pauses     []pause
 }
 
 // Judge returns an error only if the record cannot be judged.
@@ -79,6 +83,7 @@ func (c *checker) judge() {
 	c.checkStatuses()
 	c.checkRecounts()
 	c.checkReceipts()
+	c.checkSubmissions()
 	c.checkHistory()
 	c.checkHyperliquid()
 	c.checkAccusations()

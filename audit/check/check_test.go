@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -15,13 +16,6 @@ import (
 // good is a real run's record. For speed, it keeps only one in four of the commonest questions.
 var good = sync.OnceValues(func() ([]record.Entry, error) {
 	entries, err := record.Read("testdata/short.zst")
-	// When this record was made, the API's name for the cash balance was "collateral".
-	renameBalance := answers("GetAccount", `"collateral"`, `"balance"`)
-	for _, e := range entries {
-		if e.Call != nil {
-			renameBalance(e.Call)
-		}
-	}
 	n, rare := 0, []string{"ListFills", "/info", "GetBlock", "GetEvidence", "GetMarkets"}
 	return slices.DeleteFunc(entries, func(e record.Entry) bool {
 		n++
@@ -81,6 +75,8 @@ func answers(method, pattern, replacement string) func(*record.Call) {
 	}
 }
 
+var refuseEveryEnvelope = answers("Submit", `"received":\s*true`, `"refusal":{"code":"overloaded"}`)
+
 func nobodyLies(s *record.Start) {
 	s.Faults = slices.DeleteFunc(slices.Clone(s.Faults), func(f record.Fault) bool { return f.Kind == "lie" })
 }
@@ -127,7 +123,7 @@ var corruptions = []corruption{
 	{name: "fills are reverted", breaks: SameFills, call: answers("ListFills", `"leaves"`, `"lost"`)},
 	{
 		name: "collateral is negative", breaks: Solvent,
-		call: answers("GetAccount", `"balance"`, `"collateral":"-1","balance"`),
+		call: answers("GetAccount", `"collateral":\s*"`, `"collateral":"-`),
 	},
 	{name: "a book drifts", breaks: SameBook, call: answers("GetStatus", `"bookOrders":\s*"`, `"bookOrders":"1`)},
 	{name: "an order was never signed", breaks: Signed, signed: func(e *record.Signed, _ *wire.Action) { e.ID += 500 }},
@@ -189,6 +185,53 @@ var corruptions = []corruption{
 	{name: "evidence is of another validator", breaks: Evidence, call: func(c *record.Call) {
 		c.Request = regexp.MustCompile(`"validator":\d`).ReplaceAll(c.Request, []byte(`"validator":1`))
 	}},
+	{
+		name: "an ordinary block leaves due triggers armed", breaks: Triggers,
+		block: func(b *block) { b.CancelOnly = false },
+	},
+	{name: "takers trade straight after a halt", breaks: CancelOnly, block: func(b *block) { b.CancelOnly = false }},
+	{name: "an ordinary block turns takers away", breaks: FairDrops, block: func(b *block) { b.CancelOnly = false }},
+	{name: "a guest trades in a cancel-only block", breaks: CancelOnly, block: func(b *block) {
+		b.CancelOnly = b.CancelOnly || len(b.fills) > 0 && b.Height%8 == 0
+	}},
+	{name: "another market trades in a cancel-only block", breaks: CancelOnly, block: func(b *block) {
+		if b.CancelOnly {
+			b.Fills.Count++
+		}
+	}},
+	{name: "a cancel of an open order is shed", breaks: CancelsPass, call: refuseEveryEnvelope},
+	{name: "a refused envelope takes effect", breaks: Refusals, call: refuseEveryEnvelope},
+	{name: "an outcome names another envelope", breaks: Fingerprints, signed: func(e *record.Signed, _ *wire.Action) {
+		e.Fingerprint += "0"
+	}},
+	{name: "exits are armed before their entry fills", breaks: Exits, block: outcomes(func(o *wire.Outcome) {
+		if o.Status == wire.Waiting {
+			o.Status = wire.Armed
+		}
+	})},
+	{name: "an exit outlives its sibling", breaks: Exits, block: func(b *block) {
+		b.outcomes = slices.DeleteFunc(b.outcomes, func(o wire.Outcome) bool { return o.Reason == siblingFilled })
+	}},
+	{name: "an exit outlives its position", breaks: Exits, block: func(b *block) {
+		b.outcomes = slices.DeleteFunc(b.outcomes, func(o wire.Outcome) bool { return o.Reason == positionClosed })
+	}},
+	{name: "an exit is dropped for a sibling that did not fill", breaks: FairDrops, block: outcomes(func(o *wire.Outcome) {
+		if o.Reason == entryUnfilled {
+			o.Reason = siblingFilled
+		}
+	})},
+	{
+		name: "a withdrawal is paid during a pause", breaks: Receipts,
+		start: func(s *record.Start) {
+			pause := regexp.MustCompile(`"withdrawal_pause_us":\s*\d+`)
+			s.Genesis = pause.ReplaceAll(s.Genesis, []byte(`"withdrawal_pause_us":9000000000000000`))
+		},
+		call: answers("GetMarkets", `"withdrawalsPausedUntil":\s*"0"`, `"withdrawalsPausedUntil":"9000000000000000"`),
+	},
+	{
+		name: "more may leave than is free", breaks: Balances,
+		call: answers("GetAccount", `"transferable":\s*"`, `"transferable":"1`),
+	},
 }
 
 func TestACorruptRecordBreaksItsPromise(t *testing.T) {
@@ -199,6 +242,33 @@ func TestACorruptRecordBreaksItsPromise(t *testing.T) {
 				t.Errorf("%s was not noticed to be broken:\n%v", x.breaks, v)
 			}
 		})
+	}
+}
+
+func TestCancelOnlyTimeIsBounded(t *testing.T) {
+	const halt = "------"
+	repeat := strings.Repeat
+	// Each character is one second: an ordinary block (o), a cancel-only one (c), or none (-).
+	for seconds, kept := range map[string]bool{
+		"o" + halt + "cco":                                    true,
+		"o" + halt + "o":                                      false,
+		"o" + halt + repeat("c", 21) + "o":                    true,
+		"o" + halt + repeat("c", 45) + "o":                    false,
+		"o" + repeat("c", 20) + "o":                           true,
+		repeat("o", 300) + repeat("c", 23):                    false,
+		repeat("o"+repeat("c", 15), 2):                        false,
+		repeat("o"+repeat("c", 15)+repeat("o", 150), 3) + "o": true,
+	} {
+		c := &checker{Verdict: &Verdict{Findings: map[Promise]Finding{}, Seen: map[string]int{}}, Start: &record.Start{}}
+		c.genesis.Rules.HaltGap = 5 * wire.Million
+		for i, kind := range seconds {
+			if kind != '-' {
+				c.checkCancelOnly(&block{Block: &wire.Block{Time: int64(i+1) * wire.Million, CancelOnly: kind == 'c'}})
+			}
+		}
+		if got := c.Findings[CancelOnly].Violations == 0; got != kept {
+			t.Errorf("%s: kept is %v, not %v", seconds, got, kept)
+		}
 	}
 }
 

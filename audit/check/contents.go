@@ -12,19 +12,25 @@ import (
 // fills, and no other order or cancel. A body's format is not published, so it looks for signatures.
 func (c *checker) checkContents() {
 	type whole struct {
-		Block struct{ Proof wire.Proof }
-		Txs   [][]byte
+		Block      struct{ Proof wire.Proof }
+		Txs        [][]byte
+		FillLeaves []wire.Leaf
 	}
 	signers := c.tradingEnvelopes()
+	allFills := map[int64][]wire.Leaf{}
 	each(c, OnlyFills, "GetBlock", func(call *record.Call, _ question, w whole) {
 		proved, err := c.verifier.Verify(w.Block.Proof)
 		if !c.expect(Committed, err == nil && proved.Has(w.Txs), "validator %d gave a block that is not the committed one: %v", call.Validator, err) {
 			return
 		}
+		if len(w.FillLeaves) > 0 {
+			allFills[proved.Height] = w.FillLeaves
+		}
 		if b := c.addBlock(proved, call); !b.Empty && b.Height >= c.Height && b.Height <= c.last.Height {
 			c.compareContents(b, signers.within(w.Txs[1]))
 		}
 	})
+	c.checkNothingTaken(allFills)
 }
 
 func (c *checker) compareContents(b *block, carried map[*record.Signed]bool) {

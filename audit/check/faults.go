@@ -34,6 +34,19 @@ func (c *checker) tooMany(at time.Duration, kinds []string) bool {
 	return 3*len(c.struck(at, at, kinds)) >= len(c.Endpoints)
 }
 
+// hasNoQuorum reports whether neither side of a partition, if there is one, has over two thirds of the validators up.
+func (c *checker) hasNoQuorum(at time.Duration) bool {
+	stopped := c.struck(at, at, down)
+	cutOff := c.struck(at, at, []string{"partition"})
+	upOnSide := map[bool]int{}
+	for v := range c.Endpoints {
+		if !stopped[v] {
+			upOnSide[cutOff[v]]++
+		}
+	}
+	return 3*max(upOnSide[true], upOnSide[false]) <= 2*len(c.Endpoints)
+}
+
 // checkReset allows the book to be reset only once over two thirds of the validators have lost theirs.
 func (c *checker) checkReset(b *block) {
 	c.expect(BookKept, !b.Reset || 3*len(c.struck(0, c.elapsed(b.seen), losesBook)) > 2*len(c.Endpoints),

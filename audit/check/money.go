@@ -56,7 +56,8 @@ func (a *account) pool(value int64) int64 {
 	return a.equity(value)
 }
 
-// initial knows no tiers: the guests' money is far below the first.
+// initial knows no tiers and no volatility margin: the guests' money is far below the first tier,
+// and their index never leaps.
 func (c *checker) initial(a *account, value int64) int64 {
 	if a.size == 0 {
 		return 0
@@ -66,6 +67,25 @@ func (c *checker) initial(a *account, value int64) int64 {
 		perLot = (value + a.leverage - 1) / a.leverage
 	}
 	return max(abs(a.size)*perLot, 2*int64(c.market.MinMargin))
+}
+
+func (c *checker) maintenance(a *account, value int64) int64 {
+	if a.size == 0 {
+		return 0
+	}
+	return max(abs(a.size)*shareOf(value, c.market.MaintenanceMargin), int64(c.market.MinMargin))
+}
+
+// mayReduce is the margin rule's two exceptions, for a fill that reduces and leaves less than the initial margin.
+func (c *checker) mayReduce(before, after *account, value int64) bool {
+	if after.size == 0 {
+		return true
+	}
+	had, has := before.pool(value), after.pool(value)
+	ratioHolds := mulDiv(has, c.maintenance(before, value), c.maintenance(after, value)) >= had
+	lacksNoMore := c.initial(after, value)-has <= c.initial(before, value)-had
+	costsLittle := had-has <= abs(after.size-before.size)*shareOf(value, c.market.MaintenanceMargin)
+	return ratioHolds && lacksNoMore || costsLittle && has >= c.maintenance(after, value)
 }
 
 func abs(n int64) int64 { return max(n, -n) }
@@ -125,7 +145,7 @@ func (c *checker) trade(a *account, o *action, f wire.Fill, sells bool, fee int6
 		}
 	}
 	if known && !a.unsure {
-		healthier := reduced && (a.size == 0 || mulDiv(a.pool(value), abs(before.size), abs(a.size)) >= before.pool(value))
+		healthier := reduced && c.mayReduce(&before, a, value)
 		c.expect(Solvent, a.pool(value) >= 0 && a.equity(value) >= 0 && (a.pool(value)+stillLacking >= c.initial(a, value) || healthier),
 			"height %d fills %v, leaving equity of %d for a margin of %d", h, o, a.pool(value), c.initial(a, value))
 	}
@@ -138,6 +158,9 @@ func (c *checker) settle(r report) {
 	if !c.expect(Once, r.ended == 0, "height %d answers %v again", h, r.action) ||
 		!c.expect(Outcomes, r.Status == wire.Done || r.Status == wire.Refused, "height %d says %v of %v", h, r.Status, r.action) {
 		return
+	}
+	if r.Kind == wire.Withdraw {
+		c.checkPause(r)
 	}
 	if r.ended, r.end = h, r.Status; r.Status == wire.Refused {
 		if r.Kind == wire.Cancel && r.Reason == orderClosed {

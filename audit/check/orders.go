@@ -77,14 +77,20 @@ func (c *checker) fillSide(f wire.Fill, o *action, sells bool, fee int64, rate w
 // takeOutcome checks an order's outcome, and moves it on.
 func (c *checker) takeOutcome(r report, all []report) {
 	h, o := c.last.Height, r.action
+	if !r.Status.Ends() || o.filled > 0 {
+		c.expect(Once, o.id > c.resetFloor, "height %d takes %v, which is from before the book was reset", h, o)
+	}
 	if !c.expect(Once, o.ended == 0 && (r.Status.Ends() || o.rested == 0), "height %d says %v once more of %v", h, r.Status, o) {
 		return
 	}
-	if index, known := c.index[h]; known && o.Trigger != 0 && o.rested == 0 && (r.Status == wire.Resting || o.filled > 0 || r.Reason == noLiquidity) {
-		c.saw("triggers: fired")
-		c.expect(Triggers, o.reachedBy(index), "height %d, with the index at %d, fired %v", h, index, o)
+	if o.Trigger != 0 && o.rested == 0 && (r.Status == wire.Resting || o.filled > 0 || r.Reason == noLiquidity) {
+		c.checkFired(o)
 	}
 	switch r.Status {
+	case wire.Waiting:
+		c.expect(Exits, o.entry != nil && o.waited == 0 && o.armed == 0, "height %d makes %v wait", h, o)
+		o.waited = h
+		c.book[o.name] = o
 	case wire.Armed:
 		cutShort := r.Filled > 0 // by a full block, which leaves it armed
 		c.expect(Outcomes, o.Trigger != 0 && (o.armed == 0 || cutShort), "height %d arms %v", h, o)
@@ -106,13 +112,28 @@ func (c *checker) takeOutcome(r report, all []report) {
 	case wire.Dropped:
 		c.expect(FairDrops, c.fairDrop(r, all), "height %d drops %v for reason %d", h, o, r.Reason)
 	}
-	if r.Status != wire.Armed && r.Status != wire.Resting {
+	if r.Status != wire.Armed && r.Status != wire.Resting && r.Status != wire.Waiting {
 		c.expect(Outcomes, r.Status.Ends() && r.Filled == o.filled && (r.Status == wire.Filled) == (o.filled == o.Size) &&
 			(o.TimeInForce != wire.FOK || o.filled == 0 || o.filled == o.Size), "height %d says %+v of %v", h, r.Outcome, o)
 		o.ended, o.end = h, r.Status
 		c.accounts[o.account].finished = append(c.accounts[o.account].finished, o)
 		delete(c.book, o.name)
 	}
+}
+
+// checkFired checks that the last block had the right to fire a trigger.
+func (c *checker) checkFired(o *action) {
+	h := c.last.Height
+	c.expect(CancelOnly, !c.last.CancelOnly, "height %d is cancel-only, yet fired %v", h, o)
+	index, known := c.index[h]
+	if !known {
+		return
+	}
+	c.saw("triggers: fired")
+	if o.delayed {
+		c.saw("triggers: fired, after waiting out cancel-only blocks")
+	}
+	c.expect(Triggers, o.reachedBy(index), "height %d, with the index at %d, fired %v", h, index, o)
 }
 
 func (c *checker) noteRace(o *action) {
@@ -142,6 +163,16 @@ func (c *checker) fairDrop(r report, all []report) bool {
 		return o.ReduceOnly
 	case positionClosed:
 		return o.ReduceOnly && owner.positionClosed(o) == c.last.Height
+	case siblingFilled:
+		return o.sibling != nil && o.sibling.filled == o.sibling.Size
+	case entryUnfilled:
+		return o.entry != nil && o.armed == 0 && o.entry.abandonsExits()
+	case exitRefused:
+		return o.Link == wire.Entry && o.filled == 0 && slices.ContainsFunc(all, func(exit report) bool {
+			return exit.entry == o && exit.waited == 0 && exit.Status.Ends()
+		})
+	case cancelOnly:
+		return c.last.CancelOnly && o.Trigger == 0 && o.rested == 0 && c.couldHaveTraded(o, all)
 	case orderClosed:
 		return o.Target != 0 && o.rested == 0
 	case noLiquidity:
@@ -195,13 +226,17 @@ func (c *checker) checkBook() {
 		if o.expiredAt(c.last) {
 			c.expect(Expiry, false, "height %d leaves the expired %v open", h, o)
 		}
-		if opened := cmp.Or(o.armed, o.rested); o.ReduceOnly {
+		if opened := cmp.Or(o.armed, o.rested); o.ReduceOnly && !o.isWaiting() {
 			c.expect(Outcomes, c.accounts[o.account].positionClosed(o) <= opened, "height %d leaves %v open after its position", h, o)
 		}
 		if c.isCancelled(o) {
 			c.expect(Cancels, false, "height %d leaves the cancelled %v open", h, o)
 		}
 		switch {
+		case o.isWaiting():
+		case o.rested == 0 && c.last.CancelOnly:
+			// Triggers stay armed in such a block. checkCancelOnly bounds those blocks, and the next other one must fire them.
+			o.delayed = o.delayed || known && o.reachedBy(index)
 		case o.rested == 0 && known:
 			c.expect(Triggers, !o.reachedBy(index), "height %d, with the index at %d, did not fire %v", h, index, o)
 		case o.rested == 0:

@@ -12,8 +12,9 @@ const (
 	longestWait = 15 * time.Second // docs/lab.md: for a block, and for one that trades
 	step        = 100 * time.Millisecond
 	// docs/recovery.md: an answer may be four blocks behind and four seconds stale. One more is for the asking.
-	staleBlocks = 4
-	staleFor    = 5 * wire.Million
+	staleBlocks  = 4
+	staleFor     = 5 * wire.Million
+	bookMayTrail = 8 // blocks behind the ledger, by the same document
 	// haltMargin is how far from its time a fault that is done by hand may begin or end.
 	haltMargin = 5 * time.Second
 )
@@ -94,11 +95,11 @@ func (c *checker) checkWaits(p Promise, what string, times []time.Duration, unti
 }
 
 func (c *checker) checkHalts(times []time.Duration) {
-	halted := func(at time.Duration) bool { return c.tooMany(at, down) }
+	halted := c.hasNoQuorum
 	for at := time.Duration(0); at < c.Duration; at += time.Second {
 		if halted(at-haltMargin) && halted(at) && halted(at+haltMargin) {
 			c.expect(Halts, !slices.ContainsFunc(times, func(t time.Duration) bool { return t.Truncate(time.Second) == at }),
-				"a block came at %v, when a third should have been down", at)
+				"a block came at %v, when no quorum should have been in touch", at)
 		}
 	}
 }

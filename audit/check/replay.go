@@ -20,6 +20,11 @@ const (
 	orderClosed        = 25
 	deadMan            = 27
 	positionClosed     = 42
+	siblingFilled      = 43
+	entryUnfilled      = 44
+	exitRefused        = 45
+	withdrawalsPaused  = 47
+	cancelOnly         = 50
 )
 
 // A name is an action's: each ID is taken once for an account.
@@ -40,6 +45,11 @@ type action struct {
 	filled                     int64
 	cancelled                  int64 // the first height known to have read a cancel of it
 
+	waited  int64   // the height at which an exit began to wait for its entry
+	delayed bool    // a cancel-only block has kept its trigger from firing
+	entry   *action // of an exit that has one
+	sibling *action // the other exit of its bracket
+
 	arrival int   // its number among all orders that have rested
 	cut     int64 // lots that a reduce-only order has lost, for want of a position
 }
@@ -52,6 +62,7 @@ func (c *checker) addSigned(e *record.Signed) {
 	for i, signed := range e.Actions {
 		a := &action{name: name{e.Account, e.ID + int64(i)}, Action: signed, envelope: e}
 		c.actions[a.name] = a
+		c.tieBracket(a)
 		if owner := c.accounts[e.Account]; e.Attack == "" && (a.Kind < wire.Deposit && a.Kind != wire.Place || a.Target != 0) {
 			owner.cancels = append(owner.cancels, a)
 		}
@@ -102,7 +113,9 @@ func (c *checker) apply(b *block) {
 			o.ended, o.end = b.Height, wire.Dropped
 		}
 		clear(c.book)
+		c.resetFloor = b.Time + c.genesis.Rules.NonceAhead
 	}
+	c.checkCancelOnly(b)
 	reports := c.reports(b)
 	for _, r := range reports {
 		if r.Kind != wire.Place {
@@ -129,6 +142,7 @@ func (c *checker) apply(b *block) {
 			c.takeOutcome(r, reports)
 		}
 	}
+	c.checkExits(reports)
 	c.checkBook()
 }
 
@@ -141,6 +155,7 @@ func (c *checker) reports(b *block) (reports []report) {
 		}
 		reports = append(reports, report{a, outcome})
 		c.saw("outcomes: %v, reason %d", outcome.Status, outcome.Reason)
+		c.checkFingerprint(a, outcome)
 		if a.read != 0 {
 			continue
 		}
@@ -157,6 +172,21 @@ func (c *checker) reports(b *block) (reports []report) {
 		}
 	}
 	return reports
+}
+
+// checkFingerprint requires an action's first outcome to name its envelope, and no later one to name any.
+// The audit does not encode a wallet's envelope, so of that it can only require that there is a name.
+func (c *checker) checkFingerprint(a *action, outcome wire.Outcome) {
+	var holds bool
+	switch {
+	case outcome.Fingerprint == "":
+		overtaken := outcome.Status == wire.Cancelled
+		holds = a.read != 0 || overtaken
+	case a.read == 0:
+		holds = a.envelope.Wallet || outcome.Fingerprint == a.envelope.Fingerprint
+	}
+	c.expect(Fingerprints, holds, "height %d says %+v of %v, which was sent in the envelope %q",
+		c.last.Height, outcome, a, a.envelope.Fingerprint)
 }
 
 // fireSwitches fires the dead-man switches that are due.

@@ -11,6 +11,8 @@ import (
 type servedAccount struct {
 	Height                      wire.Int
 	Collateral, Balance, Equity wire.Decimal
+	Transferable, Withdrawable  wire.Decimal
+	WithdrawalsSuspended        bool
 	Positions                   []servedPosition
 }
 
@@ -27,14 +29,17 @@ type servedMarkets struct {
 		FundingRate              string
 	}
 	InsuranceFund, Treasury, Custody string
+	WithdrawalsPausedUntil           wire.Int
+	WithdrawalRoom                   string
+	Settling                         bool
 }
 
 type servedOrders struct {
 	Height wire.Int
 	Orders []struct {
-		ID     wire.Int
-		Filled wire.Decimal
-		Armed  bool
+		ID             wire.Int
+		Filled         wire.Decimal
+		Armed, Waiting bool
 	}
 }
 
@@ -59,6 +64,8 @@ func (c *checker) snapshots() map[int64][]func() {
 	})
 	first := map[wire.Int]servedMarkets{}
 	each(c, Markets, "GetMarkets", func(call *record.Call, _ question, s servedMarkets) {
+		c.checkCurrent(call, int64(s.Height))
+		c.learnPause(s)
 		if other, ok := first[s.Height]; ok {
 			c.expect(Markets, reflect.DeepEqual(s, other), "validator %d has other prices or funds at height %d", call.Validator, s.Height)
 		} else {
@@ -71,9 +78,11 @@ func (c *checker) snapshots() map[int64][]func() {
 		}
 	})
 	each(c, OpenOrders, "GetOpenOrders", func(call *record.Call, q question, s servedOrders) {
+		c.checkCurrent(call, int64(s.Height)+bookMayTrail)
 		at(s.Height, func() { c.compareOrders(call, q.Account, s) })
 	})
 	each(c, OpenOrders, "GetDepth", func(call *record.Call, _ question, s servedDepth) {
+		c.checkCurrent(call, int64(s.Height)+bookMayTrail)
 		at(s.Height, func() { c.compareDepth(call, s) })
 	})
 	return checks
@@ -101,6 +110,10 @@ func (c *checker) compareAccount(call *record.Call, address wire.Address, s serv
 		"validator %d serves %s as %+v, but its history gives a balance of %d, size %d and cost %d", call.Validator, address, s, a.balance, a.size, a.cost)
 	c.expect(Solvent, s.Collateral >= 0,
 		"validator %d serves %s with collateral of %v", call.Validator, address, s.Collateral)
+	// The two differ only for a bankrupt pool, and no guest has one.
+	c.expect(Balances, s.Collateral == s.Equity,
+		"validator %d serves %s with collateral that is not its equity: %+v", call.Validator, address, s)
+	c.compareWithdrawable(call, a, s)
 	if a.unsure {
 		a.margin, a.unsure = int64(p.Margin), false
 	} else if a.isolated || p.Isolated {
@@ -110,16 +123,16 @@ func (c *checker) compareAccount(call *record.Call, address wire.Address, s serv
 
 func (c *checker) compareOrders(call *record.Call, address wire.Address, s servedOrders) {
 	type state struct {
-		filled int64
-		armed  bool
+		filled         int64
+		armed, waiting bool
 	}
 	got, want := map[int64]state{}, map[int64]state{}
 	for _, o := range s.Orders {
-		got[int64(o.ID)] = state{c.lots(o.Filled), o.Armed}
+		got[int64(o.ID)] = state{c.lots(o.Filled), o.Armed, o.Waiting}
 	}
 	for _, o := range c.book {
 		if o.account == address {
-			want[o.id] = state{o.filled, o.rested == 0}
+			want[o.id] = state{o.filled, o.rested == 0 && !o.isWaiting(), o.isWaiting()}
 		}
 	}
 	c.expect(OpenOrders, maps.Equal(got, want), "validator %d at height %d gives %s the orders %v, not %v", call.Validator, s.Height, address, got, want)

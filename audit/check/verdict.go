@@ -28,6 +28,11 @@ const (
 	FairDrops    Promise = "fair_drops"
 	Keys         Promise = "keys"
 	Triggers     Promise = "triggers"
+	Exits        Promise = "exits"
+	CancelOnly   Promise = "cancel_only"
+	CancelsPass  Promise = "cancels_pass"
+	Refusals     Promise = "refusals"
+	Fingerprints Promise = "fingerprints"
 	Solvent      Promise = "solvent"
 	Isolated     Promise = "isolated"
 	Fees         Promise = "fees"
@@ -60,6 +65,7 @@ var promises = []Promise{
 	Committed, NoFork, SameFills, SameOutcomes, SameBook, Signed, WithinOrder, Cancels, Reasons, Expiry, Once, Outcomes, Priority, FairDrops,
 	Keys, Triggers, Solvent, Isolated, Fees, Balances, Receipts, OpenOrders, History, Hyperliquid, OrderStatus, Current, NoSlander, Live, Halts,
 	Trading, OnlyFills, Markets, Laggards, BookKept, Recovers, Evidence,
+	Exits, CancelOnly, CancelsPass, Refusals, Fingerprints,
 }
 
 const maxEvidence = 4

@@ -42,6 +42,7 @@ type Signed struct {
 	Actions         []wire.Action
 	Wallet          bool   `json:",omitzero"`
 	Signature       []byte `json:",omitzero"` // if it is no wallet's
+	Fingerprint     string `json:",omitzero"` // the same
 	// Attack says why it must have no effect, if it must not.
 	Attack string `json:",omitzero"`
 }

@@ -105,6 +105,7 @@ func (s *session) seal(k signer, chain string, e record.Signed) parcel {
 	} else {
 		var envelope []byte
 		envelope, e.Signature = k.key.Seal(chain, e.Account, e.ID, e.Actions...)
+		e.Fingerprint = wire.Fingerprint(envelope)
 		p.request = fields{"envelopes": [][]byte{envelope}}
 	}
 	p.sentAction = sentAction{e.Account, e.ID}

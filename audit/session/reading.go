@@ -58,16 +58,19 @@ func (s *session) visit(ctx context.Context, validator int, method string, from 
 	}
 	c := newCall(validator, method, request)
 	c.Height = from
-	return s.stream(ctx, *c, pages, s.proves)
+	return s.stream(ctx, *c, pages, func(page *record.Call) bool { return s.proves(ctx, page) })
 }
 
-func (s *session) proves(c *record.Call) bool {
+func (s *session) proves(ctx context.Context, c *record.Call) bool {
 	var page wire.Page
 	if !decode(c, &page) {
 		return false
 	}
 	if c.Method == "StreamFills" {
-		_, err := s.verifier.ProveFills(page, c.Height)
+		got, err := s.verifier.ProveFills(page, c.Height)
+		if err == nil && got.CancelOnly && got.Block.Fills.Count > 0 {
+			s.tasks.Go(func() { s.askAllFills(ctx, c.Height) })
+		}
 		return err == nil
 	}
 	_, err := s.verifier.ProveOutcomes(page, c.Height, s.addresses)
@@ -108,6 +111,17 @@ func (s *session) askMarkets(ctx context.Context) {
 func (s *session) askBlock(ctx context.Context) {
 	height := max(s.first, s.height.Load()-2)
 	s.ask(ctx, s.anyValidator(), "GetBlock", fields{"height": height, "format": "FORMAT_PROVED", "headerOnly": true, "withTxs": true})
+}
+
+// askAllFills fetches a block's fills in every market, from the first honest validator that gives them.
+func (s *session) askAllFills(ctx context.Context, height int64) {
+	request := fields{"height": height, "format": "FORMAT_PROVED", "withTxs": true}
+	for sleep(ctx, 100*time.Millisecond) {
+		v := s.anyValidator()
+		if !s.Liar(v) && decode(s.ask(ctx, v, "GetBlock", request), &struct{}{}) {
+			return
+		}
+	}
 }
 
 // askEvidence has a validator back one of its accusations.

@@ -35,6 +35,7 @@ func (s *session) trade(ctx context.Context) {
 		{150 * ms, s.quote}, {170 * ms, s.take}, {900 * ms, s.compete}, {400 * ms, s.raceCancel}, {600 * ms, s.raceExpiry},
 		{1100 * ms, s.replace}, {2300 * ms, s.cancelMany}, {700 * ms, s.arm}, {800 * ms, s.overreach}, {1300 * ms, s.moveMargin},
 		{500 * ms, s.pay}, {3100 * ms, s.depositTwice}, {1000 * ms, s.attack},
+		{450 * ms, s.bracket}, {1700 * ms, s.guardPosition}, {350 * ms, s.cancelLater},
 		{4500 * ms, func(ctx context.Context) { s.lendKey(ctx, s.natives[2]) }},
 		{4700 * ms, func(ctx context.Context) { s.lendKey(ctx, s.wallets[2]) }},
 	} {
@@ -155,6 +156,56 @@ func (s *session) arm(ctx context.Context) {
 	o := s.order(coin(), -3, oneOf[byte](wire.IOC, wire.Limit))
 	o.Trigger, o.TriggerPrice = oneOf[byte](wire.Stop, wire.TakeProfit), s.index.Load()-25+rand.N[int64](51)
 	s.send(ctx, s.sign(s.anyRichNative(), o), 1)
+}
+
+// exits makes a stop and a take-profit with triggers near the index, so that either may fire or both may expire.
+func (s *session) exits(sell bool, size int64, link byte) []wire.Action {
+	var exits []wire.Action
+	for _, trigger := range []byte{wire.Stop, wire.TakeProfit} {
+		o := s.order(sell, oneOf[int64](-3, -3, 1), oneOf[byte](wire.IOC, wire.Limit))
+		o.ReduceOnly = true
+		o.Size = size
+		o.Link = link
+		o.Trigger = trigger
+		o.TriggerPrice = s.index.Load() - 25 + rand.N[int64](51)
+		exits = append(exits, o)
+	}
+	return exits
+}
+
+// bracket sends an entry with its exits. The entry may fill at once, rest, expire or be cancelled.
+func (s *session) bracket(ctx context.Context) {
+	a := s.anyRichNative()
+	entry := s.order(coin(), oneOf[int64](-3, -1, 0, 2), oneOf[byte](wire.IOC, wire.Limit))
+	entry.Link = wire.Entry
+	entry.Expiry -= 10
+	actions := append([]wire.Action{entry}, s.exits(!entry.Sell, entry.Size, wire.EntryExit)...)
+	p := s.send(ctx, s.sign(a, actions...), 1+rand.N(2))
+	if rand.N(4) == 0 && sleep(ctx, rand.N(1500*ms)) {
+		s.send(ctx, s.sign(a, s.cancel(p.id)), 1)
+	}
+}
+
+// guardPosition sends exits for a position that the account may not have.
+func (s *session) guardPosition(ctx context.Context) {
+	exits := s.exits(coin(), 1+rand.N[int64](20), wire.PositionExit)
+	s.send(ctx, s.sign(s.anyRichNative(), exits...), 1)
+}
+
+// cancelLater rests an order far from the index and cancels it up to 14 s later, so that some cancels of open
+// orders are sent during a halt. Half have a placement beside them, which a validator may shed.
+func (s *session) cancelLater(ctx context.Context) {
+	a := s.anyRichNative()
+	o := s.order(coin(), 100, wire.Limit)
+	o.Expiry += 60
+	actions := []wire.Action{s.cancel(s.send(ctx, s.sign(a, o), 1).id)}
+	if !sleep(ctx, rand.N(14*time.Second)) {
+		return
+	}
+	if coin() {
+		actions = append(actions, s.order(coin(), 100, wire.Limit))
+	}
+	s.send(ctx, s.sign(a, actions...), 1)
 }
 
 // impoverish leaves the poor account $300. Once it has, the same withdrawal must be refused.

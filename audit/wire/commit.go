@@ -18,7 +18,7 @@ type Block struct {
 	Height         int64
 	Hash, Previous string // CometBFT's, of this block and the one before
 
-	Empty, Reset                   bool
+	Empty, Reset, CancelOnly       bool
 	Time                           int64
 	Parent, Ledger                 string
 	body                           []byte // its hash
@@ -92,7 +92,16 @@ func (b *Block) decode(header []byte) error {
 	if r.uint() != b.Height {
 		return errors.New("the header is of another height")
 	}
-	b.Time, b.Reset = r.int(), r.uint() == 1
+	b.Time = r.int()
+	switch kind := r.uint(); kind {
+	case 0:
+	case 1:
+		b.Reset = true
+	case 2:
+		b.CancelOnly = true
+	default:
+		return fmt.Errorf("the header is of the unknown kind %d", kind)
+	}
 	b.Parent, b.body, b.Ledger = hex.EncodeToString(r.take(32)), r.take(32), hex.EncodeToString(r.take(32))
 	for _, list := range []*List{&b.Fills, &b.Withdrawals, &b.Statements} {
 		list.root, list.Count = r.take(32), r.uint()

@@ -3,6 +3,7 @@ package wire
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"encoding/hex"
 	"slices"
 )
 
@@ -39,6 +40,13 @@ const (
 	TakeProfit
 )
 
+// An order's part in a bracket.
+const (
+	Entry = iota + 1
+	EntryExit
+	PositionExit
+)
+
 // DeadlineFrom is the least expiry that is a time, and not a height.
 const DeadlineFrom = 1 << 50
 
@@ -49,6 +57,7 @@ type Action struct {
 
 	Sell, ReduceOnly      bool  `json:",omitzero"`
 	TimeInForce, Trigger  byte  `json:",omitzero"`
+	Link                  byte  `json:",omitzero"`
 	Price, Size           int64 `json:",omitzero"`
 	Expiry, TriggerPrice  int64 `json:",omitzero"`
 	Target                int64 `json:",omitzero"` // the order to cancel or replace
@@ -73,7 +82,12 @@ func (a Action) Encode() []byte {
 	b := putUint(nil, int64(a.Kind))
 	switch a.Kind {
 	case Place:
-		b = append(b, bit(a.Sell, 0)|a.TimeInForce<<1|bit(a.ReduceOnly, 3)|a.Trigger<<4|bit(a.Target != 0, 6))
+		flags := bit(a.Sell, 0) | a.TimeInForce<<1 | bit(a.ReduceOnly, 3) | bit(a.Target != 0, 6)
+		if a.Link == 0 {
+			b = append(b, flags|a.Trigger<<4)
+		} else {
+			b = append(b, flags|3<<4, a.Trigger+4*a.Link)
+		}
 		b = putUint(putUint(putUint(putUint(b, a.Market), a.Price), a.Size), a.Expiry)
 		if a.Trigger != 0 {
 			b = putUint(b, a.TriggerPrice)
@@ -128,6 +142,9 @@ func (k Key) sign(purpose, chain string, content ...[]byte) []byte {
 func (k Key) Attest(chain string, deposit Action) []byte {
 	return k.sign("halyard/deposit", chain, deposit.credit())
 }
+
+// Fingerprint is how an outcome names an envelope, in hex.
+func Fingerprint(envelope []byte) string { return hex.EncodeToString(hash(envelope)[:8]) }
 
 // Seal signs an envelope of actions for an account.
 func (k Key) Seal(chain string, account Address, nonce int64, actions ...Action) (envelope, signature []byte) {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 )
@@ -39,6 +40,9 @@ func (l List) holdsInOrder(leaves []Leaf) error {
 	}
 	return nil
 }
+
+// Deleverage is the kind of a fill that closes a position against another, and not against the book.
+const Deleverage = 2
 
 // A Fill is one match of two orders.
 type Fill struct {
@@ -90,16 +94,18 @@ const (
 	Dropped
 	Done
 	Refused
+	Waiting
 )
 
 // Ends reports whether an order is over.
 func (s Status) Ends() bool { return Filled <= s && s <= Dropped }
 
 func (s Status) String() string {
-	if s < Resting || s > Refused {
+	if s < Resting || s > Waiting {
 		return "unknown"
 	}
-	return [...]string{"resting", "armed", "filled", "cancelled", "expired", "dropped", "done", "refused"}[s]
+	names := [...]string{"resting", "armed", "filled", "cancelled", "expired", "dropped", "done", "refused", "waiting"}
+	return names[s]
 }
 
 // An Outcome is a committed fact about one action.
@@ -108,20 +114,22 @@ type Outcome struct {
 	ID             int64
 	Status         Status
 	Reason, Filled int64
+	Fingerprint    string // of the envelope, in hex; only an action's first outcome has one
 }
 
 func decodeStatement(item []byte) (account Address, outcomes []Outcome, err error) {
 	r := reader{rest: item}
 	account, _ = r.address(), r.uint()
 	for n := r.uint(); n > 0 && !r.bad; n-- {
-		outcomes = append(outcomes, Outcome{account, r.uint(), Status(r.uint()), r.uint(), r.int()})
+		outcome := Outcome{Account: account, ID: r.uint(), Status: Status(r.uint()), Reason: r.uint(), Filled: r.int()}
 		flags := r.uint()
 		if flags&1 != 0 {
 			r.take(16) // the client id
 		}
 		if flags&2 != 0 {
-			r.take(8) // the envelope's fingerprint
+			outcome.Fingerprint = hex.EncodeToString(r.take(8))
 		}
+		outcomes = append(outcomes, outcome)
 	}
 	return account, outcomes, r.end()
 }

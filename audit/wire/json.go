@@ -50,9 +50,12 @@ type Genesis struct {
 		Power int64
 	}
 	Rules struct {
-		NonceBehind   int64 `json:"nonce_behind_us"`
-		NonceAhead    int64 `json:"nonce_ahead_us"`
-		BlockInterval int64 `json:"block_interval_us"`
+		NonceBehind     int64   `json:"nonce_behind_us"`
+		NonceAhead      int64   `json:"nonce_ahead_us"`
+		BlockInterval   int64   `json:"block_interval_us"`
+		HaltGap         int64   `json:"halt_gap_us"`
+		WithdrawalPause int64   `json:"withdrawal_pause_us"`
+		MinDeposit      Decimal `json:"min_deposit"`
 	}
 	Markets  []Market
 	Accounts []struct {

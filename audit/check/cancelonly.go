@@ -1,0 +1,100 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/audit/wire"
+)
+
+// The bounds of docs/trading.md#overload-and-cancel-only-blocks, in microseconds of block time.
+const (
+	longestAfterHalt = 20 * wire.Million
+	longestStretch   = 20 * wire.Million // under overload
+	overloadShare    = 10                // overload may have one part in so many of all time
+)
+
+// cancelOnlyTime follows the headers of the blocks that have a cut.
+type cancelOnlyTime struct {
+	firstCut, lastCut int64
+	resumed           int64 // the time of the first cut after a halt, while blocks are cancel-only for that halt
+	stretch, total    int64 // how long they have been so for no halt: without a break, and in all
+}
+
+// checkCancelOnly holds a block's kind to the rules: the first after a halt is cancel-only, such blocks stay within
+// their bounds, and no guest trades in one. A client cannot see the validators' reports, so it cannot tell
+// whether a cancel-only block that keeps those bounds was needed.
+func (c *checker) checkCancelOnly(b *block) {
+	t := &c.cancelOnly
+	if t.firstCut == 0 {
+		t.firstCut = b.Time
+		t.lastCut = b.Time
+	}
+	gap := b.Time - t.lastCut
+	t.lastCut = b.Time
+	if gap > c.genesis.Rules.HaltGap {
+		t.resumed = b.Time
+		// A reset has a kind of its own, and leaves no quote to take.
+		c.expect(CancelOnly, b.CancelOnly || b.Reset,
+			"height %d comes %d µs after the last cut, and is not cancel-only", b.Height, gap)
+	}
+	if !b.CancelOnly {
+		c.endCancelOnly(b)
+		return
+	}
+	c.expect(CancelOnly, len(b.fills) == 0, "height %d is cancel-only, yet has the fills %v", b.Height, b.fills)
+	if t.resumed != 0 && b.Time-t.resumed <= longestAfterHalt {
+		c.saw("blocks: cancel-only, after a halt")
+		return
+	}
+	c.saw("blocks: cancel-only, with no halt to explain it")
+	t.stretch += gap
+	t.total += gap
+	withinShare := t.total <= longestStretch+(b.Time-t.firstCut)/overloadShare
+	c.expect(CancelOnly, t.stretch <= longestStretch+gap && withinShare,
+		"height %d is cancel-only after %d µs of that at a stretch, and %d in all", b.Height, t.stretch, t.total)
+}
+
+func (c *checker) endCancelOnly(b *block) {
+	t := &c.cancelOnly
+	t.stretch = 0
+	if t.resumed != 0 && !b.Reset {
+		c.saw("waits: from the first cut after a halt, at %.0f s, an ordinary block took %.1f s",
+			c.second(t.resumed), float64(b.Time-t.resumed)/wire.Million)
+		t.resumed = 0
+	}
+}
+
+// checkNothingTaken requires every fill of a cancel-only block, in any market, to be one that uses no quote.
+// allFills has, by height, the whole lists that the audit fetched.
+func (c *checker) checkNothingTaken(allFills map[int64][]wire.Leaf) {
+	for h, b := range c.blocks {
+		if !b.CancelOnly || h < c.Height || h > c.last.Height {
+			continue
+		}
+		closures := map[int64]bool{}
+		for _, leaf := range allFills[h] {
+			f, err := wire.DecodeFill(leaf)
+			if err == nil && b.Fills.Holds(leaf) && f.Kind == wire.Deleverage {
+				c.saw("fills: of a bankruptcy, in a cancel-only block")
+				closures[leaf.Index] = true
+			}
+		}
+		c.expect(CancelOnly, int64(len(closures)) == b.Fills.Count,
+			"height %d is cancel-only, but only %d of its %d fills are proved to take no quote",
+			h, len(closures), b.Fills.Count)
+	}
+}
+
+// couldHaveTraded reports whether the book had an order that o crosses, at any time in the last block's placements.
+func (c *checker) couldHaveTraded(o *action, all []report) bool {
+	crosses := func(other *action) bool { return other.Sell != o.Sell && o.accepts(other.Price) }
+	for _, other := range c.book {
+		if other.onBook() && crosses(other) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(all, func(r report) bool {
+		wasOnBook := r.Status == wire.Resting || r.rested != 0 && r.Status != wire.Cancelled
+		return wasOnBook && crosses(r.action)
+	})
+}

@@ -1,0 +1,79 @@
+package check
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/audit/record"
+	"github.com/halyard-exchange/halyard/audit/wire"
+)
+
+// A receipt is a validator's answer to one native envelope.
+type receipt struct {
+	height  int64
+	refusal string // the code; empty if the envelope was received
+}
+
+// receiptOf reads an answer to Submit. It is not ok if there was none, or if the validator lies.
+func (c *checker) receiptOf(call *record.Call) (r receipt, ok bool) {
+	var answer struct {
+		Height   wire.Int
+		Receipts []struct{ Refusal struct{ Code string } }
+	}
+	err := json.Unmarshal(call.Response, &answer)
+	if err != nil || len(answer.Receipts) != 1 || c.Liar(call.Validator) {
+		return r, false
+	}
+	return receipt{int64(answer.Height), answer.Receipts[0].Refusal.Code}, true
+}
+
+// checkSubmissions holds what honest validators refused against docs/api.md#submitting.
+func (c *checker) checkSubmissions() {
+	for _, a := range c.actions {
+		if a.envelope.Wallet || a.envelope.Attack != "" {
+			continue
+		}
+		copies := c.actions[name{a.account, a.envelope.ID}].copies
+		c.checkRefusals(a, copies)
+		if a.Kind == wire.Cancel {
+			for _, call := range copies {
+				c.checkCancelPasses(a, call)
+			}
+		}
+	}
+}
+
+// checkRefusals requires that an action has no effect if every copy of it was refused or shed.
+func (c *checker) checkRefusals(a *action, copies []*record.Call) {
+	isCancel := a.Kind != wire.Place && a.Kind < wire.Deposit
+	mayHavePassed := func(call *record.Call) bool {
+		r, ok := c.receiptOf(call)
+		return !ok || r.refusal == "" || r.refusal == "placements_shed" && isCancel
+	}
+	if len(copies) == 0 || slices.ContainsFunc(copies, mayHavePassed) {
+		return
+	}
+	overtaken := a.end == wire.Cancelled && a.ended == a.read
+	c.expect(Refusals, a.read == 0 || overtaken, "every copy was refused, yet a block read %v", a)
+}
+
+// checkCancelPasses requires that a cancel is not shed if its order was open, as of the height of the answer.
+func (c *checker) checkCancelPasses(cancel *action, call *record.Call) {
+	r, ok := c.receiptOf(call)
+	o := c.actions[name{cancel.account, cancel.Target}]
+	if !ok || o == nil || r.height > c.last.Height || o.read == 0 || o.read > r.height {
+		return
+	}
+	// The validator may have taken the next block between naming its height and looking at its book.
+	if o.ended != 0 && o.ended <= r.height+1 {
+		return
+	}
+	if c.hasNoQuorum(c.elapsed(call.At)) && r.refusal != "catching_up" {
+		c.saw("cancels: of open orders, answered during a halt")
+	}
+	if r.refusal != "" {
+		c.saw("cancels: of open orders, answered %s", r.refusal)
+	}
+	c.expect(CancelsPass, r.refusal != "overloaded",
+		"at %.1f s validator %d answered %s to a cancel of %v", c.second(call.At), call.Validator, call.Response, o)
+}
