@@ -199,6 +199,10 @@ var corruptions = []corruption{
 			b.Fills.Count++
 		}
 	}},
+	{name: "outcomes are lost while books are not", breaks: Outcomes, block: func(b *block) {
+		b.hasOutcomes = b.hasOutcomes && b.Height != 100
+		b.Reset = b.Height == 101
+	}},
 	{name: "a cancel of an open order is shed", breaks: CancelsPass, call: refuseEveryEnvelope},
 	{name: "a refused envelope takes effect", breaks: Refusals, call: refuseEveryEnvelope},
 	{name: "an outcome names another envelope", breaks: Fingerprints, signed: func(e *record.Signed, _ *wire.Action) {

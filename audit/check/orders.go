@@ -24,11 +24,20 @@ func (o *action) reachedBy(index int64) bool {
 
 func (o *action) onBook() bool { return o.rested != 0 && o.filled < o.Size }
 
+// ordersOf finds the two orders of a fill, and requires that they were signed.
+func (c *checker) ordersOf(f wire.Fill) (maker, taker *action, ok bool) {
+	maker = c.actions[name{f.Maker.Account, f.Maker.Order}]
+	taker = c.actions[name{f.Taker.Account, f.Taker.Order}]
+	ok = maker != nil && taker != nil && maker.Kind == wire.Place && taker.Kind == wire.Place
+	c.expect(Signed, ok, "height %d fills what was never signed: %+v", c.last.Height, f)
+	return maker, taker, ok
+}
+
 // fill checks one fill. The orders that this block rests are not yet in the book, and those in leaving are dropped by it.
 func (c *checker) fill(f wire.Fill, reports []report, leaving map[*action]bool) {
 	h := c.last.Height
-	maker, taker := c.actions[name{f.Maker.Account, f.Maker.Order}], c.actions[name{f.Taker.Account, f.Taker.Order}]
-	if !c.expect(Signed, maker != nil && taker != nil && maker.Kind == wire.Place && taker.Kind == wire.Place, "height %d fills what was never signed: %+v", h, f) {
+	maker, taker, ok := c.ordersOf(f)
+	if !ok {
 		return
 	}
 	c.saw("fills")

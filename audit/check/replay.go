@@ -74,11 +74,16 @@ func (c *checker) replay(snapshots map[int64][]func()) {
 	c.last = &block{Block: &wire.Block{Height: c.Height - 1}}
 	for {
 		b := c.blocks[c.last.Height+1]
-		if b == nil || !b.hasFills || !b.hasOutcomes {
+		if b == nil || !b.hasFills || !b.hasOutcomes && !c.mayLackOutcomes(b) {
 			break
 		}
-		if c.last = b; !b.Empty {
+		c.last = b
+		switch {
+		case b.Empty:
+		case b.hasOutcomes:
 			c.apply(b)
+		default:
+			c.applyWithoutOutcomes(b)
 		}
 		for _, check := range snapshots[b.Height] {
 			check()

@@ -43,6 +43,7 @@ func (s *session) follow(ctx context.Context, method string) {
 			due, refusals = next, 0
 		} else if strings.Contains(last.Error, "not_kept") {
 			if refusals++; refusals > 2*len(s.Endpoints) {
+				s.askWholeBlock(ctx, due)
 				due, refusals = due+1, 0
 			}
 		}
@@ -69,7 +70,7 @@ func (s *session) proves(ctx context.Context, c *record.Call) bool {
 	if c.Method == "StreamFills" {
 		got, err := s.verifier.ProveFills(page, c.Height)
 		if err == nil && got.CancelOnly && got.Block.Fills.Count > 0 {
-			s.tasks.Go(func() { s.askAllFills(ctx, c.Height) })
+			s.tasks.Go(func() { s.askWholeBlock(ctx, c.Height) })
 		}
 		return err == nil
 	}
@@ -113,8 +114,8 @@ func (s *session) askBlock(ctx context.Context) {
 	s.ask(ctx, s.anyValidator(), "GetBlock", fields{"height": height, "format": "FORMAT_PROVED", "headerOnly": true, "withTxs": true})
 }
 
-// askAllFills fetches a block's fills in every market, from the first honest validator that gives them.
-func (s *session) askAllFills(ctx context.Context, height int64) {
+// askWholeBlock fetches a block's body and its fills in every market, from the first honest validator that gives them.
+func (s *session) askWholeBlock(ctx context.Context, height int64) {
 	request := fields{"height": height, "format": "FORMAT_PROVED", "withTxs": true}
 	for sleep(ctx, 100*time.Millisecond) {
 		v := s.anyValidator()
