@@ -41,6 +41,15 @@ always by age would let one liar spoil every first cut in a backlog.
 - **f liars and one backed-up lane make blocks cancel-only.** A block counts as 1.25 s at most towards the limit, so slow blocks stretch the 20 s.
 - **Admission believes batches that never commit.** A liar that is sent a copy of a cancel can have the honest copy held back for a second or so.
 
+## The replay flood that slowed blocks
+
+[An earlier run](level-check-always-on.md#measured) of `floods.toml` had blocks 1.4 s apart under `replay`. **It did not happen again, and its cause is not known.**
+One run of that flood alone, with the fixes above and at a load average of about 30, had a median block of 243 ms against 248 ms before the flood.
+
+The flood does double a validator's CPU, from 0.44 to 0.94 cores. In the profile the gate has an eighth of all time, and HTTP/2 and the scheduler have more. A stream
+is excused 65,536 replays before it is slowed, and each of these 20 sends only 24,000, so none ever is. Decoding is not the cause: it costs 0.8 µs for one
+action and 43 µs for 128, against 0.5 and 43 at 961dcce. A shortage of cores on the shared machine is the best guess.
+
 ## Examined, and found sound
 
 - **Batches taken without verifying.** A cut's hashes cover every signature, `Sound` is under the certificate, a jump or a reset vouches for nothing, and
@@ -54,3 +63,4 @@ always by age would let one liar spoil every first cut in a backlog.
 - **The rations** for ledgers and for committed batches, and the bound on parked batches.
 
 Downloads of checkpoints and the trend of a book's lag were only skimmed.
+After the fixes, `make adversary SEEDS=24 JOBS=6` passed every seed.
