@@ -95,6 +95,10 @@ func (v *Verifier) Block(proof *halyardv1.BlockProof) (Block, error) {
 }
 
 func (v *Verifier) parse(encoded []byte) (*cmt.SignedHeader, error) {
+	// Decoding can take forty times the size, so the size is checked first.
+	if int64(len(encoded)) > cmt.MaxHeaderBytes+cmt.MaxCommitBytes(v.validators.Size()) {
+		return nil, errors.New("it is too large for these validators")
+	}
 	var message cmtproto.SignedHeader
 	if err := message.Unmarshal(encoded); err != nil {
 		return nil, err

@@ -1,14 +1,17 @@
 package client
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	cmt "github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -190,4 +193,15 @@ func BenchmarkVerifier(b *testing.B) {
 			_, _ = verified.Fill(leaf)
 		}
 	})
+}
+
+// An empty signature is two bytes on the wire and eighty in memory, and a validator may send 64 MiB of them.
+func TestAnOversizedHeaderIsRefusedBeforeItIsDecoded(t *testing.T) {
+	const size = 2 << 20
+	commit := bytes.Repeat([]byte{4<<3 | byte(protowire.BytesType), 0}, size/2)
+	proof := &pb.BlockProof{SignedHeader: protowire.AppendBytes(protowire.AppendTag(nil, 2, protowire.BytesType), commit)}
+	_, err := NewVerifier(newChain("test", "validator", 1, 1, 1, 1).genesis).Block(proof)
+	if !errors.Is(err, ErrBadProof) || !strings.Contains(err.Error(), "too large") {
+		t.Errorf("got %v", err)
+	}
 }
