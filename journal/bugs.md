@@ -99,3 +99,5 @@ Each bug found by a test, a fault run or a review, with its regression test.
   test of poisoned logs. `TestPrevotesThatOutliveTheirLogsEndTheirRound`.
 - **Liars could stall a height by locking one honest validator**, and four lesser defects of restarts. Found by [the adversary](adversary.md#what-else-it-found),
   where each is listed with its test.
+- **A height could stay undecided for ever** behind a lock that CometBFT failed to release, **one message could take 7 GiB to decode**, and liars had
+  three ways round the forwarding of locks. Found by [a second review](second-protocol-review.md), where each is listed with its test.

@@ -12,8 +12,10 @@ you are aware of these defects.
 | 1. Two encodings of one block | One proposer | Up to f honest validators panic, and again at every restart |
 | 2. The cache of validated blocks | Two proposers with turns in a row, and f faulty votes | An invalid block commits, and nodes that did not vote for it can never apply it |
 | 3. The evidence pool | One validator | Every block is slower, and a start takes time that grows with the square of the backlog |
+| 4. A lock that is not released | f faulty votes, and one honest validator that lags | A height is never decided, even after the faulty have left |
+| 5. The size of a decoded commit | One peer | A message of 31 MiB allocates 7 GiB |
 
-We reproduced 1 and 2 in your own `consensus` package, with [the tests below](#tests). We saw all three on networks of our application,
+We reproduced 1 and 2 in your own `consensus` package, with [the tests below](#tests). We saw all five on networks of our application,
 which uses your state machine, log, stores and transport, but its own gossip. We have not attacked a network of stock nodes.
 
 ## 1. Two encodings of one block
@@ -76,6 +78,20 @@ Stock settings would fill the pool more slowly and drain it faster, and most cha
 on disk, though, so what has been sent by then stays.
 
 **Suggested fix.** Keep one piece of evidence for each validator and height, and add up sizes as the list grows.
+
+## 4. A lock that is not released
+
+`addVote` unlocks on a later polka only if `vote.Round <= cs.Round`, and tests that before it skips to the vote's round. Take a validator that is locked
+in round 0, and to which one vote brings both +2/3 of any prevotes of round 1 and a polka for another block. It enters round 1 still locked. If it
+is drawn into round 2 before it prevotes, no other prevote of round 1 is ever added, and `defaultDoPrevote` prevotes the old block in every round.
+If another honest validator is locked on the new block and the faulty stop voting, neither block can have a polka again.
+
+**Suggested fix.** Look for a later polka in `enterNewRound` too. Our test is `TestAValidatorThatIsDrawnPastAPolkaGivesUpItsOlderLock`.
+
+## 5. The size of a decoded commit
+
+An empty `CommitSig` is two bytes on the wire and eighty in memory, and `Unmarshal` appends each before anything counts them. `MaxCommitBytes` is no guard,
+as it allows over 3,000 bytes for a signature. We met this in a message of our own, and have not looked at which of yours carry a commit that large.
 
 ## Tests
 
