@@ -1,6 +1,10 @@
 package check
 
-import "github.com/halyard-exchange/halyard/audit/wire"
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/audit/wire"
+)
 
 // tieBracket links an exit to the orders signed just before it, by docs/protocol.md#brackets.
 // The audit puts at most one bracket in an envelope, and replaces none of its orders.
@@ -26,6 +30,12 @@ func (o *action) abandonsExits() bool {
 	return o.ended != 0 && (o.filled == 0 || o.end == wire.Cancelled)
 }
 
+// endsAfterTriggers reports whether an outcome can be of step 9 of docs/trading.md#matching, which follows the triggers.
+func (c *checker) endsAfterTriggers(r report) bool {
+	inItsLastBlock := r.Status == wire.Expired && !r.expiredAt(c.last)
+	return inItsLastBlock || r.Status == wire.Dropped && r.rested != 0 && r.Reason == insufficientMargin
+}
+
 // checkExits holds the brackets, as a block leaves them, to the tables of docs/trading.md#exits.
 func (c *checker) checkExits(reports []report) {
 	h := c.last.Height
@@ -39,6 +49,9 @@ func (c *checker) checkExits(reports []report) {
 		}
 		if r.Status == wire.Armed {
 			c.saw("exits: armed by their entry")
+			r.armedLast = slices.ContainsFunc(reports, func(end report) bool {
+				return end.action == r.entry && c.endsAfterTriggers(end)
+			})
 		}
 	}
 	for _, o := range c.book {

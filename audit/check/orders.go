@@ -242,7 +242,7 @@ func (c *checker) checkBook() {
 			c.expect(Cancels, false, "height %d leaves the cancelled %v open", h, o)
 		}
 		switch {
-		case o.isWaiting():
+		case o.isWaiting(), o.armedLast && o.armed == h && o.rested == 0:
 		case o.rested == 0 && c.last.CancelOnly:
 			// Triggers stay armed in such a block. checkCancelOnly bounds those blocks, and the next other one must fire them.
 			o.delayed = o.delayed || known && o.reachedBy(index)

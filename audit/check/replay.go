@@ -45,10 +45,11 @@ type action struct {
 	filled                     int64
 	cancelled                  int64 // the first height known to have read a cancel of it
 
-	waited  int64   // the height at which an exit began to wait for its entry
-	delayed bool    // a cancel-only block has kept its trigger from firing
-	entry   *action // of an exit that has one
-	sibling *action // the other exit of its bracket
+	waited    int64   // the height at which an exit began to wait for its entry
+	delayed   bool    // a cancel-only block has kept its trigger from firing
+	armedLast bool    // its entry ended, and so armed it, when that block's triggers had already fired
+	entry     *action // of an exit that has one
+	sibling   *action // the other exit of its bracket
 
 	arrival int   // its number among all orders that have rested
 	cut     int64 // lots that a reduce-only order has lost, for want of a position

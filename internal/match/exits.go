@@ -215,6 +215,7 @@ func (r *run) armExits(t *trader, bracket unit.ID) {
 		out := block.Outcome{ID: p.id, ClientID: p.order.ClientID}
 		if r.tradable(t, &p.order, p.order.Size) > 0 {
 			out.Status = r.add(p, triggerLadder(&p.order), p.order.TriggerPrice, p.order.Size)
+			r.wokenExits = append(r.wokenExits, subject{t, p.id})
 		} else {
 			out.Status = block.Dropped
 			out.Reason = refusal.NothingToReduce

@@ -220,6 +220,7 @@ func (m *model) followCompleted(completed, other *modelOrder) {
 		m.settle(other, block.Dropped, refusal.NothingToReduce)
 	default:
 		m.settle(other, block.Armed, refusal.None)
+		m.woken = append(m.woken, other)
 		m.seen["woken"]++
 	}
 }

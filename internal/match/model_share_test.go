@@ -155,10 +155,25 @@ func (m *model) dueTriggers() []*modelOrder {
 	return due[:min(len(due), m.room.dueTriggers)]
 }
 
+// trigger fires what is due, and then the due exits that those fills have armed, until there are no more.
 func (m *model) trigger() {
+	isNotDue := func(o *modelOrder) bool {
+		beyond := m.draft.Price(o.Market) - o.TriggerPrice
+		if !o.TriggersOnRise() {
+			beyond = -beyond
+		}
+		return beyond < 0 || !slices.Contains(m.orders, o)
+	}
+	for due := m.dueTriggers(); len(due) > 0; due = slices.DeleteFunc(m.woken, isNotDue) {
+		m.woken = nil
+		m.fireAll(due)
+	}
+}
+
+func (m *model) fireAll(due []*modelOrder) {
 	stakes := map[claimant]int64{}
 	var jobs []job
-	for _, o := range m.dueTriggers() {
+	for _, o := range due {
 		who := claimant{account: o.x.Account}
 		stakes[who] = m.dollars(o.x.Account)
 		jobs = append(jobs, job{who, func() bool { return m.fire(o) }})
