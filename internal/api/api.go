@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -93,6 +94,9 @@ type exchange struct {
 
 	followed, queries      *semaphore.Weighted
 	stallTimeout, maxPause time.Duration
+
+	// behindSince is when a submit stream first found the validator behind. It is nil once one has found it current.
+	behindSince atomic.Pointer[time.Time]
 }
 
 func newExchange(node Node, archive *archive.Archive) *exchange {

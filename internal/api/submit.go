@@ -56,14 +56,12 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 	})
 	group.Go(func() error {
 		var refused streak
-		var patience time.Duration // none for a stream that has never found the validator current
 		for first := range queue {
-			if !x.awaitCurrent(ctx, patience) {
+			if !x.awaitCurrent(ctx) {
 				// The client should move, and send all that is unanswered again.
 				call.stopReading()
 				return gate.ErrCatchingUp
 			}
-			patience = catchUpPatience
 			lot := []submission{first}
 			for more := len(queue); more > 0 && refused.pause() == 0; more-- {
 				lot = append(lot, <-queue)
@@ -85,18 +83,27 @@ func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[
 	return group.Wait()
 }
 
-// catchUpPatience is how long a stream waits for a validator that has fallen behind. One that was only
+// catchUpPatience is how long streams wait for a validator that has fallen behind. One that was only
 // frozen is current again by then, and must not throw away the cancels that waited in its sockets.
+// That goes for new streams too, since traders who fail over in a halt open them while it is frozen.
 const catchUpPatience = 2 * time.Second
 
-// awaitCurrent reports whether the validator is current, or becomes so within patience.
-func (x *exchange) awaitCurrent(ctx context.Context, patience time.Duration) bool {
+// awaitCurrent reports whether the validator is current, or becomes so within catchUpPatience of
+// when a stream first found it behind. So one that is really behind soon turns streams away at once.
+func (x *exchange) awaitCurrent(ctx context.Context) bool {
 	const poll = 20 * time.Millisecond
-	for waited := time.Duration(0); x.node.CatchingUp(); waited += poll {
-		if waited >= patience || watch.Sleep(ctx, poll) != nil {
+	for x.node.CatchingUp() {
+		now := time.Now()
+		x.behindSince.CompareAndSwap(nil, &now)
+		since := x.behindSince.Load()
+		if since != nil && now.Sub(*since) >= catchUpPatience {
+			return false
+		}
+		if watch.Sleep(ctx, poll) != nil {
 			return false
 		}
 	}
+	x.behindSince.Store(nil)
 	return true
 }
 

@@ -126,12 +126,36 @@ func TestAFloodIsLimitedButItsCancelsAndOthersPass(t *testing.T) {
 }
 
 func TestSubmitStreamEndsWhileCatchingUp(t *testing.T) {
+	t.Parallel()
+	v := start(t, nil)
+	v.Behind.Store(true)
+	timeToEnd := func() time.Duration {
+		began := time.Now()
+		stream := v.client().SubmitStream(t.Context())
+		_ = stream.Send(&pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})
+		_, err := stream.Receive()
+		equal(t, "the stream's end", refusalIn(err).GetCode(), "catching_up")
+		return time.Since(began)
+	}
+	timeToEnd()
+	if took := timeToEnd(); took >= catchUpPatience {
+		t.Errorf("a validator that had long been behind held a stream for %v", took)
+	}
+}
+
+// Traders who fail over in a halt open their streams while the validator is frozen. It finds
+// those as it wakes, a moment before it has learned that it is still current.
+func TestANewStreamWaitsForAValidatorThatHasJustWoken(t *testing.T) {
 	v := start(t, nil)
 	v.Behind.Store(true)
 	stream := v.client().SubmitStream(t.Context())
 	_ = stream.Send(&pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})
-	_, err := stream.Receive()
-	equal(t, "the stream's end", refusalIn(err).GetCode(), "catching_up")
+	time.AfterFunc(catchUpPatience/10, func() { v.Behind.Store(false) })
+	response, err := stream.Receive()
+	if err != nil {
+		t.Fatalf("the cancel was thrown away: %v", err)
+	}
+	equal(t, "the receipt", verdicts(response), "received")
 }
 
 func TestSubmitStreamAnswersAndPublishesInOrder(t *testing.T) {
