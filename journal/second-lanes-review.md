@@ -30,14 +30,14 @@ always by age would let one liar spoil every first cut in a backlog.
 
 ## Not fixed
 
-[The guarantees](../docs/guarantees.md) state each of these.
+[The guarantees](../docs/guarantees.md) state each of these that remains.
 
 - **The 1.25 s bounds a taker's arrival, and not the liars' choice.** A cut of old batches alone is level however late it comes. Judging by the clock would
   refuse honest cuts in a backlog. Excusing only full cuts would not stop liars, whose least credit together can fill one.
 - **Cancels that end nothing can be urgent.** A hundred accounts with one order each, cancelling other markets at the rate that the gate allows,
-  had 362 of 400 honest placements refused in one lane of 4,000 work a second.
+  had 362 of 400 honest placements refused in one lane of 4,000 work a second. This was [fixed afterwards](work-budget.md#after-the-review).
 - **Four or more liars with funded accounts can still crowd out placements,** by the first attack.
-- **All CPU counts against capacity.** By the arithmetic, any load that keeps the cores over 82% busy walks the budget down to its floor.
+- **All CPU counts against capacity.** By the arithmetic, any load that keeps the cores over 82% busy walks the budget down to its floor. That has since been [bounded](work-budget.md#after-the-review).
 - **f liars and one backed-up lane make blocks cancel-only.** A block counts as 1.25 s at most towards the limit, so slow blocks stretch the 20 s.
 - **Admission believes batches that never commit.** A liar that is sent a copy of a cancel can have the honest copy held back for a second or so.
 

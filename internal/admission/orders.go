@@ -17,6 +17,12 @@ const (
 
 	// But it is forgotten once the ledger is maxBookLag further on, so that a lost book costs no memory.
 	maxBookLag = 30 * unit.Second
+
+	// A wide cancel names no single order, so it may end none although its account has some open.
+	// An account may have spareWideCancels more of them on trust than it has open orders.
+	// Each order that ends gives one back, and so does each forgiveInterval.
+	spareWideCancels = 8
+	forgiveInterval  = 5 * unit.Second
 )
 
 // openOrders knows which orders a cancel could end: those in the committed book, and those on their
@@ -36,6 +42,10 @@ type openOrders struct {
 	// Until the book has reached forgottenUntil, some orders are neither in it nor remembered.
 	forgottenUntil unit.Time
 
+	// onTrust is how many wide cancels of each account were given priority, less those given back.
+	onTrust    map[key]int32
+	forgivenAt unit.Time
+
 	pending []key  // room for the keys that one call works on
 	fetched uint64 // see keySet.fetch
 }
@@ -45,13 +55,14 @@ type key uint64
 
 // A target is what one cancel names.
 type target struct {
-	orders key
-	claim  key     // equal for cancels that would end the same orders
-	order  unit.ID // or 0 if the cancel names no single order
+	account key
+	orders  key
+	claim   key     // equal for cancels that would end the same orders
+	order   unit.ID // or 0 if the cancel names no single order
 }
 
 func newOpenOrders() *openOrders {
-	return &openOrders{seed: maphash.MakeSeed(), keys: newKeySet()}
+	return &openOrders{seed: maphash.MakeSeed(), keys: newKeySet(), onTrust: map[key]int32{}}
 }
 
 func (o *openOrders) accountKey(account unit.Address) key {
@@ -84,14 +95,14 @@ func (o *openOrders) targetsOf(e *envelope.Envelope) iter.Seq[target] {
 
 func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 	byID := func(id unit.ID) target {
-		return target{orders: orderKey(account, id), claim: ^orderKey(account, id), order: id}
+		return target{account: account, orders: orderKey(account, id), claim: ^orderKey(account, id), order: id}
 	}
 	// A cancel that names no single order also reaches the orders that were signed since the last
 	// one like it. So each kind of such cancel can be urgent again after a tenth of a second.
 	wide := func(orders key, kind envelope.Kind, market unit.Market) target {
 		moment := uint64(e.Nonce.Time() / (100 * unit.Millisecond))
 		claim := maphash.Comparable(o.seed, [4]uint64{uint64(orders), uint64(kind), uint64(market), moment})
-		return target{orders: orders, claim: key(claim)}
+		return target{account: account, orders: orders, claim: key(claim)}
 	}
 	if name, named := e.ReplacedName(i); named {
 		return wide(o.nameKey(account, name), envelope.CancelByClientID, 0)
@@ -110,21 +121,55 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 
 func (o *openOrders) mayBeOpen(t target) bool {
 	knowsAll := o.counts != nil && o.bookTime >= o.forgottenUntil
-	return !knowsAll || o.keys.has(t.orders) || t.order == 0 && o.counts[t.orders] > 0
+	return !knowsAll || o.keys.has(t.orders) || t.isWide() && o.counts[t.orders] > 0
 }
 
-// claimed reports whether this lane has lately given priority to an equal cancel.
-func (o *openOrders) claimed(t target) bool { return o.keys.has(t.claim) }
+func (t target) isWide() bool { return t.order == 0 }
+
+// mayClaim reports whether a cancel may be given priority. It may not if this lane has lately
+// given that to an equal cancel, or to many wide ones of the same account that ended nothing.
+func (o *openOrders) mayClaim(t target) bool {
+	if t.isWide() && o.counts != nil && o.onTrust[t.account] >= o.counts[t.account]+spareWideCancels {
+		return false
+	}
+	return !o.keys.has(t.claim)
+}
+
+// giveBack lowers the count of an account's wide cancels that were taken on trust.
+func (o *openOrders) giveBack(account key, cancels int32) {
+	if left := o.onTrust[account] - cancels; left > 0 {
+		o.onTrust[account] = left
+	} else {
+		delete(o.onTrust, account)
+	}
+}
+
+// forgive gives one wide cancel back to every account, if it is time to.
+func (o *openOrders) forgive(now unit.Time) {
+	if now-o.forgivenAt < forgiveInterval {
+		return
+	}
+	o.forgivenAt = now
+	for account := range o.onTrust {
+		o.giveBack(account, 1)
+	}
+}
 
 func (o *openOrders) claim(e *envelope.Envelope, now unit.Time) {
 	for t := range o.targetsOf(e) {
 		o.keys.put(t.claim, leaseUntil(now+inFlightTime))
+		if t.isWide() {
+			o.onTrust[t.account]++
+		}
 	}
 }
 
 func (o *openOrders) unclaim(e *envelope.Envelope) {
 	for t := range o.targetsOf(e) {
 		o.keys.remove(t.claim)
+		if t.isWide() {
+			o.giveBack(t.account, 1)
+		}
 	}
 }
 
@@ -238,11 +283,12 @@ func (q *Queue) Followed(statements []block.Statement) {
 	orders := o.pending
 	for _, statement := range statements {
 		account := o.accountKey(statement.Account)
-		var change int32
+		var change, ended int32
 		for i := range statement.Outcomes {
 			switch outcome := &statement.Outcomes[i]; {
 			case outcome.Status.Ends():
 				change -= o.end(account, orders[i], outcome.ClientID)
+				ended++
 			case outcome.Status != block.Done && outcome.Status != block.Refused:
 				change += o.open(account, orders[i], outcome.ClientID)
 			}
@@ -251,6 +297,7 @@ func (q *Queue) Followed(statements []block.Statement) {
 		if change != 0 {
 			o.count(account, change)
 		}
+		o.giveBack(account, ended)
 	}
 }
 

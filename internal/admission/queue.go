@@ -14,6 +14,8 @@ const (
 	// with an urgent cancel is allowed mixedDebt, since its signature must be checked anyway.
 	placementDebt = 1250 * unit.Millisecond
 	mixedDebt     = 2 * unit.Second
+	// Cancels that seem to end nothing give way to placements.
+	idleCancelDebt = placementDebt / 2
 	// An envelope that protects an account is still admitted when all placements are refused.
 	protectiveDebt = 6 * unit.Second
 
@@ -174,7 +176,11 @@ func (q *Queue) routeOwn(e *envelope.Envelope, now unit.Time) (route, error) {
 	if protectsAccount(e) && q.hasRoom(e.Account, protectiveDebt) {
 		return ordinary, nil
 	}
-	if closed == nil && q.hasRoomForOrders(e, placementDebt, now) {
+	debtLimit := placementDebt
+	if e.OnlyCancels() {
+		debtLimit = idleCancelDebt
+	}
+	if closed == nil && q.hasRoomForOrders(e, debtLimit, now) {
 		return ordinary, nil
 	}
 	if e.HasCancel() && q.early.hasRoom() {
@@ -267,7 +273,7 @@ func (q *Queue) stalled(now unit.Time) bool {
 // isUrgent reports whether e cancels an open order that no earlier urgent envelope has.
 func (q *Queue) isUrgent(e *envelope.Envelope) bool {
 	for t := range q.orders.targetsOf(e) {
-		if q.orders.mayBeOpen(t) && !q.orders.claimed(t) {
+		if q.orders.mayBeOpen(t) && q.orders.mayClaim(t) {
 			return true
 		}
 	}

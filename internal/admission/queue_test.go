@@ -435,3 +435,58 @@ func TestCancelsCarriedAloneDoNotStandForTheWholeEnvelope(t *testing.T) {
 		t.Errorf("a replay of a committed envelope got %v", err)
 	}
 }
+
+// Each account rests one order in market 0, and cancels other markets at the 40 a second that the gate allows it.
+func TestCancelsThatEndNothingDoNotShutOutPlacements(t *testing.T) {
+	const attackers = 100
+	r := newRig(t)
+	for a := range attackers {
+		r.rest(100+a, 1)
+	}
+	var offered, refused int
+	for step := range 20 * unit.Second / tick {
+		for a := range attackers {
+			for i := range 2 {
+				elsewhere := envelope.Order{Market: unit.Market(1 + 2*(int(step)%10) + i)}
+				_ = r.offer(r.envelope(100+a, envelope.Action{Kind: envelope.CancelMarket, Order: elsewhere}))
+			}
+		}
+		offered++
+		if r.offer(r.envelope(1, place)) != nil {
+			refused++
+		}
+		r.wait(tick)
+	}
+	if refused > offered/10 {
+		t.Errorf("%d of %d honest placements were refused; %d work of urgent envelopes waits; backed up: %v",
+			refused, offered, r.urgent.cost.work(), r.Load(r.now).BackedUp)
+	}
+}
+
+func TestAMakerCanCancelAllItsOrdersByName(t *testing.T) {
+	const orders = 500
+	r := newRig(t)
+	nameOf := func(id unit.ID) (name unit.ClientID) {
+		binary.BigEndian.PutUint64(name[:], uint64(id))
+		return name
+	}
+	report := func(id unit.ID, status block.Status) {
+		outcome := block.Outcome{ID: id, Status: status, ClientID: nameOf(id)}
+		r.Followed([]block.Statement{{Account: account(1), Outcomes: []block.Outcome{outcome}}})
+	}
+	for id := unit.ID(1); id <= orders; id++ {
+		report(id, block.Resting)
+	}
+	r.halt()
+	r.wait(20 * unit.Second)
+	for id := unit.ID(1); id <= orders; id++ {
+		e := r.envelope(1, envelope.Action{Kind: envelope.CancelByClientID, Order: envelope.Order{ClientID: nameOf(id)}})
+		err := r.offer(e)
+		if err != nil || !r.hasCarried(e) {
+			t.Fatalf("cancel %d got %v, and was not carried at once", id, err)
+		}
+		if id > 100 {
+			report(id-100, block.Cancelled)
+		}
+	}
+}

@@ -118,6 +118,7 @@ func (q *Queue) Committed(envelopes []*envelope.Envelope) {
 // Tick does what depends on the passing of time. Call it several times a second.
 func (q *Queue) Tick(now unit.Time) {
 	q.orders.expire(q.terms.CutTime)
+	q.orders.forgive(now)
 	q.traffic.measure(now)
 	s := &q.standby
 	if now-s.agedAt > ownMemory {

@@ -15,6 +15,10 @@ import (
 // together can safely be fuller than that, so their time counts for only machineWeight percent.
 const machineWeight = 85
 
+// The machine counts as at least one part in leastMachineShare of the slowest other stage. A flood
+// that keeps the cores busy whatever the budget is would otherwise walk the budget down to its floor.
+const leastMachineShare = 3
+
 // capacity measures what this validator could carry: as much as its slowest stage.
 // The stages share the cores, so the machine as a whole is one of them.
 //
@@ -48,7 +52,8 @@ func (c *capacity) measure(cpu func() time.Duration, now unit.Time) lane.Work {
 	c.work = 0
 	c.vouched = 0
 	c.unmetered = 0
-	return min(least, c.machine.Capacity(now))
+	machine := max(c.machine.Capacity(now), least/leastMachineShare)
+	return min(least, machine)
 }
 
 // setShares says how much of what each peer sends counts in the capacity: what its lane could commit.

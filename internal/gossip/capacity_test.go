@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -51,5 +52,19 @@ func TestTimeSpentBeyondLanesSharesDoesNotLowerTheCapacity(t *testing.T) {
 	}
 	if calm, flooded := measured(0), measured(14*time.Second); flooded != calm {
 		t.Errorf("the capacity is %d, and %d while a liar floods the verifiers", calm, flooded)
+	}
+}
+
+func TestBusyCoresAloneDoNotWalkTheCapacityDownToNothing(t *testing.T) {
+	var c capacity
+	var cpu time.Duration
+	capacity := budget.DesignCapacity
+	for second := range unit.Time(120) {
+		cpu += time.Duration(runtime.GOMAXPROCS(0)) * time.Second
+		c.work += capacity * 70 / 100
+		capacity = c.measure(func() time.Duration { return cpu }, (1+second)*unit.Second)
+	}
+	if want := budget.DesignCapacity / leastMachineShare; capacity != want {
+		t.Errorf("the capacity settled at %d, want %d", capacity, want)
 	}
 }
