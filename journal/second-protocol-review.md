@@ -56,6 +56,11 @@ Votes are not gossiped, so `locks.go` has a locked validator forward its polka, 
 **Rejected:** to decline every turn for lack of the block, even after a quorum for nil. Liars could then reveal an old polka whose block nobody still had,
 and 40 turns would be declined. **Also rejected:** to send the polka to everyone in every round, which with 40 locked validators is 97,000 messages a round.
 
+## A data race
+
+The new tests now and then failed under the race detector. CometBFT writes a proposal's signature back into it, and repair could be reading the same
+proposal. The bytes written are the same, so nothing came of it. CometBFT is now given a copy.
+
 ## Left open
 
 These are from reading, and none was run. They are now in [the guarantees](../docs/guarantees.md#lies-that-cost-time) and [recovery.md](../docs/recovery.md).

@@ -62,9 +62,11 @@ func QueueOwnVote(state *consensus.State, vote *types.Vote) {
 // somePeer is the sender of a block. With no name, CometBFT would take the block for this validator's own.
 const somePeer = p2p.ID("intake")
 
-// QueueProposal gives CometBFT another validator's proposal.
+// QueueProposal gives CometBFT another validator's proposal. It gets a copy, because it writes to the proposal while
+// repair may be reading it.
 func QueueProposal(state *consensus.State, proposal *types.Proposal) {
-	_ = state.SetProposal(proposal, somePeer) // It only queues, and cannot fail.
+	copied := *proposal
+	_ = state.SetProposal(&copied, somePeer) // It only queues, and cannot fail.
 }
 
 // QueuePart gives CometBFT a part of the block that it is collecting. It ignores the round that a part names.
