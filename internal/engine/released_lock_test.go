@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -140,17 +141,53 @@ func (l *laggard) catchUp() {
 	}
 }
 
+// A deaf engine hears nothing of one height, and so never has a commit of it to hand out.
+type deaf struct {
+	p2p.Reactor
+	height int64
+}
+
+func (d deaf) Receive(e p2p.Envelope) {
+	if m, _ := newMessage(e); m.at.height != d.height {
+		d.Reactor.Receive(e)
+	}
+}
+
+// An unhelpful validator ignores requests for repair until it is told otherwise.
+type unhelpful struct {
+	p2p.Reactor
+	helps *atomic.Bool
+}
+
+func (u unhelpful) Receive(e p2p.Envelope) {
+	if u.helps.Load() || e.ChannelID != consensus.StateChannel {
+		u.Reactor.Receive(e)
+	}
+}
+
 // CometBFT releases a lock only as it adds a prevote of a round that it has reached. Here a locked validator lags. One
 // vote both completes a later polka and draws it into that round, and it is drawn on before it has prevoted there.
 // The others are locked on the later block, so with the liars gone neither block can have a quorum again.
 func TestAValidatorThatIsDrawnPastAPolkaGivesUpItsOlderLock(t *testing.T) {
 	slow := &laggard{height: 8}
+	var helps atomic.Bool
+	helps.Store(true)
 	s := newStage(t, 2, func(s *stage) {
+		for _, v := range s.honest[:4] {
+			s.configs[v].Tap = func(inner p2p.Reactor) p2p.Reactor { return unhelpful{inner, &helps} }
+		}
+		for _, liar := range s.liars {
+			puppet := s.configs[liar].Tap
+			s.configs[liar].Tap = func(inner p2p.Reactor) p2p.Reactor { return deaf{puppet(inner), s.height} }
+		}
 		s.configs[s.honest[4]].Tap = func(inner p2p.Reactor) p2p.Reactor {
-			slow.Reactor = inner
+			slow.Reactor = unhelpful{inner, &helps}
 			return slow
 		}
 	})
+	// On a slow machine, repair or a liar's engine would have the height decided before the lie was told.
+	helps.Store(false)
+	time.Sleep(lease)
 	behind, others := s.honest[4], s.honest[:4]
 	s.lockOnly(behind, others, s.honest[2], s.honest[3])
 
@@ -163,13 +200,14 @@ func TestAValidatorThatIsDrawnPastAPolkaGivesUpItsOlderLock(t *testing.T) {
 	s.send(second, others, s.offer(1, -1, later)...)
 	s.send(second, s.honest, s.bothVotes(second, position{s.height, 1}, later.id())[0])
 	drawOn(1)
-	time.Sleep(splitWindow) // From now on the laggard does not skip the round when the others leave it.
+	time.Sleep(splitWindow + proposalPoll) // The laggard then no longer skips the round when the others leave it.
 	s.send(second, others, s.bothVotes(second, position{s.height, 1}, cmtproto.BlockID{})[1])
 	s.send(first, []int{behind}, s.bothVotes(first, position{s.height, 2}, cmtproto.BlockID{})[0])
 	drawOn(2)
 	for _, liar := range s.liars {
-		s.engines[liar].Stop() // Their engines have voted honestly, and would in the end hand out a commit.
+		s.engines[liar].Stop()
 	}
+	helps.Store(true)
 	slow.catchUp()
 	s.decided()
 }
