@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// A Promise is named as in journal/audit.md.
+// A Promise is named as in audit/results.md.
 type Promise string
 
 // The promises that a record can show to be broken.

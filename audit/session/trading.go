@@ -195,7 +195,7 @@ func (s *session) guardPosition(ctx context.Context) {
 // cancelLater rests an order far from the index and cancels it up to 14 s later, so that some cancels of open
 // orders are sent during a halt. Half have a placement beside them, which a validator may shed.
 func (s *session) cancelLater(ctx context.Context) {
-	a := s.anyRichNative()
+	a := s.natives[2] // which never cancels all its orders at once
 	o := s.order(coin(), 100, wire.Limit)
 	o.Expiry += 60
 	actions := []wire.Action{s.cancel(s.send(ctx, s.sign(a, o), 1).id)}
