@@ -93,7 +93,7 @@ func TestAClientsCancelsGetThrough(t *testing.T) {
 	t.Run("while their validator sheds placements", func(t *testing.T) {
 		settings := n.settings("alice")
 		settings.Endpoints = settings.Endpoints[:1]
-		settings.StaleAfter = 25 * time.Second
+		settings.StaleAfter = 8 * time.Second
 		c, err := client.New(settings)
 		must(t, err)
 		defer c.Close()
@@ -106,6 +106,7 @@ func TestAClientsCancelsGetThrough(t *testing.T) {
 		replacement.Replaces = orders[4].ID
 		moved := send(t, c, client.Place(replacement))[0]
 		heldBack := send(t, c, client.Place(bid))[0]
+		time.Sleep(2 * time.Second) // after which an order from a halt is too old to be taken
 		signalAll(t, syscall.SIGCONT, n.nodes[2:])
 		if r, err := moved.Wait(ctx); err != nil || r.Status != block.Dropped || r.Reason != refusal.PlacementsShed {
 			t.Errorf("the replacement: %+v, %v", r, err)
@@ -113,7 +114,11 @@ func TestAClientsCancelsGetThrough(t *testing.T) {
 		if r, err := orders[4].Wait(ctx); err != nil || r.Status != block.Cancelled {
 			t.Errorf("the old order: %+v, %v", r, err)
 		}
-		expect(t, heldBack, block.Resting)
+		// The client goes on offering this order after the halt, but its owner might have cancelled it elsewhere by then.
+		if err := heldBack.Received(ctx); refusal.CodeOf(err) != refusal.Overloaded {
+			t.Errorf("the order from the halt: %v", err)
+		}
+		expect(t, send(t, c, client.Place(bid))[0], block.Resting)
 	})
 
 	t.Run("while the account sends far more than its rate", func(t *testing.T) {

@@ -42,9 +42,6 @@ const (
 	// sent the cancel to another validator, which knows of no such order.
 	maxPlacementWait = 3 * unit.Second
 
-	// maxOverloadAge is the age, by its nonce, beyond which an overloaded lane takes no placement.
-	maxOverloadAge = 1500 * unit.Millisecond
-
 	// maxCancelWait is how long urgent envelopes may wait before the lane reports that they are backed up.
 	maxCancelWait = 400 * unit.Millisecond
 
@@ -71,6 +68,9 @@ var (
 	errCancelOnly = refusal.Errorf(refusal.Overloaded,
 		"blocks are cancel-only until the cancels that are waiting have got through: send it again in a second")
 
+	errHeldUp = refusal.Errorf(refusal.Overloaded,
+		"the order was held up by a halt or an overload, and may have been cancelled since: sign it again, and check your clock")
+
 	errCommitted = refusal.Errorf(refusal.Replayed, "a committed block has already taken that very envelope")
 )
 
@@ -86,7 +86,8 @@ type Terms struct {
 
 // A Queue holds envelopes on their way into the lane.
 type Queue struct {
-	terms Terms
+	terms   Terms
+	trouble trouble
 
 	allowance allowance
 	demand    demand
@@ -162,13 +163,17 @@ func (q *Queue) route(e *envelope.Envelope, now unit.Time) (route, error) {
 // routeOwn decides on an envelope that no other lane is relied on to carry.
 func (q *Queue) routeOwn(e *envelope.Envelope, now unit.Time) (route, error) {
 	q.allowance.earn(q.rate(), now)
+	q.noteTrouble(now)
 	closed := q.closed(now)
+	if closed == nil && q.trouble.heldUpOrders(e, now) {
+		closed = errHeldUp
+	}
 	nothingWaits := q.urgent.empty() && q.ordinary.empty()
 	if closed == nil && nothingWaits && q.allowance.debt() <= 0 {
 		return ordinary, nil
 	}
 	if q.isUrgent(e) && q.urgent.bytes < maxUrgentBytes {
-		if e.OnlyCancels() || closed == nil && q.hasRoomForOrders(e, mixedDebt, now) {
+		if e.OnlyCancels() || closed == nil && q.hasRoom(e.Account, mixedDebt) {
 			return urgent, nil
 		}
 		return urgentCancelsOnly, ErrPlacementsShed
@@ -180,7 +185,7 @@ func (q *Queue) routeOwn(e *envelope.Envelope, now unit.Time) (route, error) {
 	if e.OnlyCancels() {
 		debtLimit = idleCancelDebt
 	}
-	if closed == nil && q.hasRoomForOrders(e, debtLimit, now) {
+	if closed == nil && q.hasRoom(e.Account, debtLimit) {
 		return ordinary, nil
 	}
 	if e.HasCancel() && q.early.hasRoom() {
@@ -246,15 +251,6 @@ func (q *Queue) hasRoom(account unit.Address, debtLimit unit.Time) bool {
 	return q.allowance.admits(account, debtLimit)
 }
 
-// hasRoomForOrders also refuses, in a lasting overload, the orders that were signed long ago.
-// Their owners have often cancelled them since, at validators that will not wait for them.
-func (q *Queue) hasRoomForOrders(e *envelope.Envelope, debtLimit, now unit.Time) bool {
-	if q.overloaded() && now-e.Nonce.Time() > maxOverloadAge {
-		return false
-	}
-	return q.hasRoom(e.Account, debtLimit)
-}
-
 // closed says why the lane takes no placements at all, or returns nil if it takes some.
 func (q *Queue) closed(now unit.Time) error {
 	switch {
@@ -311,6 +307,7 @@ func (q *Queue) enter(e *envelope.Envelope, way route, now unit.Time) {
 		q.ordinary.push(waiting{e, now})
 		return
 	}
+	q.trouble.noteUrgent(e, now)
 	q.orders.claim(e, now)
 	q.urgent.push(waiting{e, now})
 }
@@ -383,8 +380,11 @@ func (q *Queue) Load(now unit.Time) block.Load {
 //
 // One account's pile of cancels delays only that account, so it does not count. What counts
 // is that every account waits long for its turn. But once blocks are cancel-only, they stay
-// so until the largest makers' cancels are through as well.
+// so until the largest makers' cancels are through as well, and those that a halt left in the sockets.
 func (q *Queue) backedUp(now unit.Time) bool {
+	if q.terms.CancelOnly && q.trouble.cancelsStillCome(now) {
+		return true
+	}
 	if q.urgent.empty() {
 		return false
 	}

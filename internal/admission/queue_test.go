@@ -237,8 +237,73 @@ func TestAnOverloadedLaneTakesNoOldOrder(t *testing.T) {
 	r.wait(2 * tick)
 	oldErr := r.offer(old)
 	freshErr := r.offer(r.envelope(1, place))
-	if !errors.Is(oldErr, ErrNoRoom) || freshErr != nil {
+	if refusal.CodeOf(oldErr) != refusal.Overloaded || freshErr != nil {
 		t.Errorf("an old order got %v, and a fresh one %v", oldErr, freshErr)
+	}
+}
+
+// A validator that was frozen finds such orders in its sockets, long after blocks have resumed. Their
+// cancels went to other validators, which have given up waiting for them.
+func TestAnOrderThatWasSignedInAHaltIsNotTakenAfterIt(t *testing.T) {
+	r := newRig(t)
+	r.halted = true // The lane has nothing pending, so it is not stalled.
+	r.wait(10 * unit.Second)
+	fromTheHalt := r.envelope(1, place)
+	cancelFromTheHalt := r.envelope(2, cancel(7))
+	r.wait(unit.Second)
+	r.halted = false
+	r.wait(unit.Second)
+	fromASlowClock := r.envelope(3, place)
+	r.wait(5 * unit.Second)
+
+	if err := r.offer(fromTheHalt); refusal.CodeOf(err) != refusal.Overloaded {
+		t.Errorf("an order from the halt got %v", err)
+	}
+	for _, e := range []*envelope.Envelope{cancelFromTheHalt, fromASlowClock} {
+		if err := r.offer(e); err != nil || !r.hasCarried(e) {
+			t.Errorf("the envelope of account %v got %v, and was not carried", e.Account, err)
+		}
+	}
+}
+
+func TestAnOrderMayWaitOutAFewCancelOnlyBlocks(t *testing.T) {
+	r := newRig(t)
+	r.terms.CancelOnly = true
+	r.wait(tick)
+	resentSoon := r.envelope(1, place)
+	resentLate := r.envelope(2, place)
+	r.wait(3 * unit.Second)
+	r.terms.CancelOnly = false
+	soonErr := r.offer(resentSoon)
+	r.wait(3 * unit.Second)
+	lateErr := r.offer(resentLate)
+	if soonErr != nil || refusal.CodeOf(lateErr) != refusal.Overloaded {
+		t.Errorf("after 3 s an order got %v, and after 6 s %v", soonErr, lateErr)
+	}
+}
+
+func TestCancelsThatStillComeFromTheHaltCountAsBackedUp(t *testing.T) {
+	r := newRig(t)
+	r.rest(1, 7)
+	r.rest(1, 8)
+	r.halted = true
+	r.wait(10 * unit.Second)
+	fromTheHalt := r.envelope(1, cancel(7))
+	r.wait(unit.Second)
+	r.halted = false
+	r.terms.CancelOnly = true
+	r.wait(unit.Second)
+	fromASlowClock := r.envelope(1, cancel(8))
+	r.wait(2 * unit.Second)
+
+	_ = r.offer(fromTheHalt)
+	if !r.Load(r.now).BackedUp {
+		t.Error("trading may resume while cancels from the halt are still being read")
+	}
+	r.wait(2 * unit.Second)
+	_ = r.offer(fromASlowClock)
+	if r.Load(r.now).BackedUp {
+		t.Error("a cancel that was signed after the halt keeps blocks cancel-only")
 	}
 }
 

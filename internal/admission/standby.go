@@ -120,6 +120,7 @@ func (q *Queue) Tick(now unit.Time) {
 	q.orders.expire(q.terms.CutTime)
 	q.orders.forgive(now)
 	q.traffic.measure(now)
+	q.noteTrouble(now)
 	s := &q.standby
 	if now-s.agedAt > ownMemory {
 		s.agedAt = now
