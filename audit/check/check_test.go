@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/audit/record"
 	"github.com/halyard-exchange/halyard/audit/wire"
@@ -167,6 +168,12 @@ var corruptions = []corruption{
 	{name: "the chain stops early", breaks: Live, start: func(s *record.Start) { s.Duration += longestWait }},
 	{name: "half of the validators commit", breaks: Halts, start: func(s *record.Start) {
 		s.Faults = append(slices.Clone(s.Faults), record.Fault{Kind: "crash", To: s.Duration, Validators: []int{0, 1}})
+	}},
+	{name: "half of them commit after a partition", breaks: Halts, start: func(s *record.Start) {
+		s.Faults = []record.Fault{{Kind: "crash", From: 35 * time.Second, To: s.Duration, Validators: []int{0, 1}}}
+		for at := 35 * time.Second; at < s.Duration; at += time.Second {
+			s.Faults = append(s.Faults, record.Fault{Kind: "partition", From: at, To: at + time.Second, Validators: []int{2}})
+		}
 	}},
 	{name: "blocks come, but nothing fills", breaks: Trading, block: func(b *block) { b.fills = nil }},
 	{name: "a block carries orders that do not fill", breaks: OnlyFills, block: func(b *block) { b.fills = nil }},

@@ -47,6 +47,18 @@ func (c *checker) hasNoQuorum(at time.Duration) bool {
 	return 3*max(upOnSide[true], upOnSide[false]) <= 2*len(c.Endpoints)
 }
 
+// wasHeldByPartition reports whether a block can be the one that was under way when the quorum was lost, and whose last
+// votes a partition then kept apart. It commits when that partition ends, even if some of its voters have stopped since.
+// So it must have been cut while there was a quorum, and first be heard of just after a partition's end.
+func (c *checker) wasHeldByPartition(b *block, heard time.Duration) bool {
+	if b.Empty || c.hasNoQuorum(c.elapsed(b.Time)) {
+		return false
+	}
+	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+		return f.Kind == "partition" && f.To <= heard && heard < f.To+haltMargin
+	})
+}
+
 // checkReset allows the book to be reset only once over two thirds of the validators have lost theirs.
 func (c *checker) checkReset(b *block) {
 	c.expect(BookKept, !b.Reset || 3*len(c.struck(0, c.elapsed(b.seen), losesBook)) > 2*len(c.Endpoints),

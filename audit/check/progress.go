@@ -50,10 +50,13 @@ func (c *checker) checkStatuses() {
 			c.checkCurrent(call, h)
 		}
 	})
-	var all, trading, filling []time.Duration
+	var all, decided, trading, filling []time.Duration
 	for h, at := range heard {
 		if b := c.blocks[h]; b != nil {
 			all = append(all, c.elapsed(at))
+			if !c.wasHeldByPartition(b, c.elapsed(at)) {
+				decided = append(decided, c.elapsed(at))
+			}
 			if !b.Empty {
 				trading = append(trading, c.elapsed(at))
 			}
@@ -66,7 +69,7 @@ func (c *checker) checkStatuses() {
 	c.checkWaits(Live, "block that trades", trading, c.Duration)
 	c.checkWaits(Trading, "fill of a guest", filling, c.elapsed(c.lastSigned))
 	c.noteWitnesses(trading, books)
-	c.checkHalts(all)
+	c.checkHalts(decided)
 }
 
 func (c *checker) checkCurrent(call *record.Call, height int64) {
