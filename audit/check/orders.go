@@ -15,6 +15,12 @@ func (o *action) expiredAt(b *block) bool {
 	return o.Expiry < wire.DeadlineFrom && b.Height > o.Expiry || o.Expiry >= wire.DeadlineFrom && b.Time > o.Expiry
 }
 
+// isLastBlock reports whether no block after the last one could fill o.
+func (c *checker) isLastBlock(o *action) bool {
+	next := wire.Block{Height: c.last.Height + 1, Time: c.last.Time + c.genesis.Rules.BlockInterval}
+	return o.expiredAt(&block{Block: &next})
+}
+
 func (o *action) reachedBy(index int64) bool {
 	if rising := o.Sell == (o.Trigger == wire.TakeProfit); rising {
 		return index >= o.TriggerPrice
@@ -116,8 +122,7 @@ func (c *checker) takeOutcome(r report, all []report) {
 		c.noteRace(o)
 		o.cancelled = h
 	case wire.Expired:
-		next := &block{Block: &wire.Block{Height: h + 1, Time: c.last.Time + c.genesis.Rules.BlockInterval}}
-		c.expect(Expiry, o.expiredAt(next), "height %d is too early to expire %v", h, o)
+		c.expect(Expiry, c.isLastBlock(o), "height %d is too early to expire %v", h, o)
 	case wire.Dropped:
 		c.expect(FairDrops, c.fairDrop(r, all), "height %d drops %v for reason %d", h, o, r.Reason)
 	}
@@ -232,7 +237,7 @@ func (c *checker) checkBook() {
 	var bid, ask *action
 	for _, o := range c.book {
 		c.expect(Outcomes, o.filled < o.Size, "height %d leaves the filled %v open", h, o)
-		if o.expiredAt(c.last) {
+		if c.isLastBlock(o) {
 			c.expect(Expiry, false, "height %d leaves the expired %v open", h, o)
 		}
 		if opened := cmp.Or(o.armed, o.rested); o.ReduceOnly && !o.isWaiting() {

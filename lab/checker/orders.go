@@ -222,9 +222,9 @@ func (s *orders) objection(o *order, outcome block.Outcome) string {
 		return "its owner sent no cancel until after the block had committed"
 	case status == block.Resting && o.lapsed(s.time):
 		return "it arrived after its expiresAfter"
-	case status == block.Expired && !pastExpiry(o.expiry, s.height+1, s.time+s.Genesis.Rules.BlockInterval) && (o.rested != 0 || !o.lapsed(s.time)):
+	case status == block.Expired && !s.isLastBlock(o, s.height, s.time) && (o.rested != 0 || !o.lapsed(s.time)):
 		return "its time has not come"
-	case o.wasOpen() && pastExpiry(o.expiry, s.previous, s.before) && s.book != nil:
+	case o.wasOpen() && s.isLastBlock(o, s.previous, s.before) && s.book != nil:
 		return "an earlier block should have expired it"
 	}
 	return ""
@@ -293,6 +293,11 @@ func (s *reading) checkAgainstFills() {
 			s.broke(CancelsFirst, s.block.height, "the block read a cancel of %v, which still rests", o)
 		}
 	}
+}
+
+// isLastBlock reports whether no block after the one of that height and time could fill o.
+func (s *orders) isLastBlock(o *order, height unit.Height, time unit.Time) bool {
+	return pastExpiry(o.expiry, height+1, time+s.Genesis.Rules.BlockInterval)
 }
 
 func (s *orders) checkTraded() {

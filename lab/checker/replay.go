@@ -24,6 +24,9 @@ type replay struct {
 	*checker
 	money  *accounts
 	orders *orders
+
+	cancelOnly cancelOnlyTime
+
 	// watched are the open orders that have a trigger or are reduce-only, each with its first outcome.
 	watched []report
 	next    func() (*contents, error, bool)
@@ -98,6 +101,7 @@ func (r *replay) apply(b *contents) {
 		r.money.apply(b, r.orders.book)
 		r.money.checkDrops(b, r.orders.reported)
 		r.checkTerms(b)
+		r.checkCancelOnly(&b.Header)
 		r.Fills += len(b.fills)
 	}
 	r.money.compare(b.height)

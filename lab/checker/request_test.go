@@ -123,7 +123,10 @@ func TestRequestsAreChecked(t *testing.T) {
 		{"a fill after expiresAfter", NoDeadFill, "fill 0", func(s *story) { s.trade(10, "bid", "lapsed") }, nil},
 		{"a rest after expiresAfter", Outcomes, "expiresAfter", func(s *story) { s.outcome(10, "lapsed").Status = block.Resting }, nil},
 		{"an early expiry", Outcomes, "has not come", func(s *story) { s.at(12).Statements = s.at(13).Statements }, nil},
-		{"a late expiry", Outcomes, "should have expired", func(s *story) { s.at(13).Statements, s.at(15).Statements = nil, s.at(13).Statements }, nil},
+		{"a late expiry", Outcomes, "should have expired", func(s *story) {
+			s.at(14).Statements = s.at(13).Statements
+			s.at(13).Statements = nil
+		}, nil},
 	} {
 		s := newWalletStory(t)
 		c.story(s)

@@ -1,0 +1,46 @@
+package checker
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// The bounds of docs/trading.md#overload-and-cancel-only-blocks.
+const (
+	longestAfterHalt = 20 * unit.Second
+	longestSpell     = 25 * unit.Second // the document says "about 20 s"
+	spellShare       = 10               // spells may take one part in so many of all time
+)
+
+// cancelOnlyTime follows how long blocks have been cancel-only. Such a block has a cut, so checkStalls counts
+// it as progress, and the other rules excuse it from liquidating and from firing triggers. Without a bound
+// on them, a network that never traded again would keep every promise.
+type cancelOnlyTime struct {
+	lastCut unit.Time
+	resumed unit.Time // the time of the first cut after the last halt
+	// spent is the cancel-only time that no halt explains, less the share of time that has passed since.
+	spent unit.Time
+}
+
+// checkCancelOnly takes the header of each block that has a cut, in order.
+func (r *replay) checkCancelOnly(header *block.Header) {
+	t := &r.cancelOnly
+	var gap unit.Time
+	if t.lastCut != 0 {
+		gap = header.Time - t.lastCut
+	}
+	t.lastCut = header.Time
+	if haltGap := r.Genesis.Rules.HaltGap; haltGap > 0 && gap > haltGap {
+		t.resumed = header.Time
+	}
+	t.spent = max(0, t.spent-gap/spellShare)
+
+	followsHalt := header.Time-t.resumed <= longestAfterHalt
+	if !header.CancelOnly || followsHalt {
+		return
+	}
+	t.spent += gap
+	r.expect(Trading, t.spent <= longestSpell, header.Height,
+		"blocks have been cancel-only for %v more than their share of time, with no halt to explain it",
+		t.spent.Duration())
+}
