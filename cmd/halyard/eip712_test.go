@@ -27,11 +27,15 @@ func TestAnEthereumAccountTradesWithANativeOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	now := func() unit.ID { return unit.ID(unit.TimeOf(time.Now())) }
-	received := func(validator int, e *envelope.Envelope) bool {
+	submit := func(validator int, e *envelope.Envelope) *halyardv1.Receipt {
 		exchange := halyardv1connect.NewExchangeClient(http.DefaultClient, fmt.Sprint("http://127.0.0.1:", u.apiPort+validator))
 		response, err := exchange.Submit(t.Context(), connect.NewRequest(&halyardv1.SubmitRequest{Envelopes: [][]byte{e.Raw}}))
-		return err == nil && response.Msg.Receipts[0].Received
+		if err != nil {
+			return nil
+		}
+		return response.Msg.Receipts[0]
 	}
+	received := func(validator int, e *envelope.Envelope) bool { return submit(validator, e).GetReceived() }
 
 	approval := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: bot.Address()}}
 	u.await("the approval to be received", func() bool { return received(0, testkit.Request(g, owner, owner.Address(), now(), nil, approval)) })
@@ -46,7 +50,9 @@ func TestAnEthereumAccountTradesWithANativeOne(t *testing.T) {
 
 	// Had the replay filled, the last order would come too late. The validator refuses it
 	// if its book has followed that block by now, and otherwise the book ignores it.
-	_ = received(3, bids)
+	if receipt := submit(3, bids); !receipt.GetReceived() && receipt.GetRefusal().GetCode() != "replayed" {
+		t.Errorf("the replay neither reached the book nor was refused as one: %v", receipt)
+	}
 	bid.Order.Size = 3000
 	u.await("the owner's order to be received", func() bool { return received(3, testkit.Request(g, owner, owner.Address(), now(), nil, bid)) })
 	for validator := range 4 {

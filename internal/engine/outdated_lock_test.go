@@ -30,6 +30,7 @@ func TestOnlyALaterPolkaForSomethingElseOutdatesALock(t *testing.T) {
 		{"in the open round", openRound, other, 3, true},
 		{"the same block", 3, same, 3, false},
 		{"too few", 3, other, 2, false},
+		{"in the lock's round", lockedRound, other, 3, false},
 		{"before the lock", 1, other, 3, false},
 		{"after the open round", 5, other, 3, false},
 	} {

@@ -1,0 +1,45 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// An envelope that is mistaken for a copy would be held back, or refused as already committed.
+func TestNewEnvelopesAreNotTakenForCopies(t *testing.T) {
+	known := newCopies()
+	random := rand.NewChaCha8([32]byte{})
+	fresh := func() *envelope.Envelope {
+		e := new(envelope.Envelope)
+		_, _ = random.Read(e.Fingerprint[:]) // It cannot fail.
+		return e
+	}
+	for range 300_000 {
+		known.raise([]*envelope.Envelope{fresh()}, heard)
+	}
+	for i := range 100_000 {
+		if known.stateOf(fresh()) != unseen {
+			t.Fatalf("new envelope %d is taken for a copy", i)
+		}
+	}
+}
+
+// A wallet's request has no native signature, so that cannot be what tells two requests apart.
+func TestARequestIsACopyOnlyOfItself(t *testing.T) {
+	g := testkit.Genesis(4, 1)
+	wallet := testkit.Wallet("bot")
+	request := func(number unit.ID) *envelope.Envelope {
+		return testkit.Request(g, wallet, wallet.Address(), 1000*(1_800_000_000_000+number), nil, cancel(1))
+	}
+	known := newCopies()
+	known.raise([]*envelope.Envelope{request(0)}, heard)
+	for number := range unit.ID(1000) {
+		if isCopy := known.stateOf(request(number)) != unseen; isCopy != (number == 0) {
+			t.Fatalf("request %d is taken for a copy: %t", number, isCopy)
+		}
+	}
+}
