@@ -1,0 +1,72 @@
+# Tests that were changed
+
+When a fault test fails, the system is fixed. A test that is itself wrong may be replaced only by one as strict, and
+somebody who did not write the change must check it. This is that check, for the changes since 961dcce. It is our own.
+
+The method was to read each declared change against the test that it replaced, and then the rest of the difference in
+`workloads/`, the two checkers, the simulator, and the tests of the packages that run networks. The reviews' tests were
+compared line by line with their first versions. No seed, fault or time limit of a fault test was changed to make it pass.
+
+## Weaker, and now restored
+
+| Test | What had been lost | What was done |
+|---|---|---|
+| The lab's `trading` | Cancel-only blocks counted as trading, and were excused from liquidating, with no bound. A network that never traded again would have kept every promise | They may last 20 s after a halt, and otherwise 25 s and a tenth of the time |
+| Expiry, in both checkers | When orders began to expire at the end of their last block, only the early bound moved. So an expiry one block late passed, and the doctored record was made two blocks late | Both bounds follow the rule, and the record is one block late again |
+| `TestAnEthereumAccountTradesWithANativeOne` | It ignored the answer to its replay, so a replay that never arrived passed | The replay must be received, or refused as `replayed` |
+| `TestNewEnvelopesAreNotTakenForCopies`, `TestARequestIsACopyOnlyOfItself` | They were deleted with the lane's windows, but the table of copies lives on in `admission` | They are back, at their old sizes |
+
+All of these pass. Thirty records of drawn workloads and seven of the audit were judged again, and the stricter rules raised no alarm.
+
+## Weaker for a reason
+
+| Test | Change | Why it stands |
+|---|---|---|
+| `TestBlockSpaceIsSharedFairlyAndStaysLevel` | A lane is starved below its quota, not above it | [The rule itself is weaker](level-check-always-on.md), and the guarantees say so |
+| The audit's `triggers` | Excused in cancel-only blocks, and for an exit armed after the block's triggers | Both are documented. Such blocks are bounded, and the next must fire |
+| The audit's `outcomes` | May pass a block that has no outcomes | Only if it is empty, or if every honest validator lost its book just after it and a reset follows |
+| The audit's `halts` | Excuses a block that commits as a partition ends | Only one that was cut while a quorum was in touch. The rule now also judges partitions |
+| The lab's `fair_drops`, `margin` and `all_due` | They follow new rules of margin and liquidation | The old checks raised false alarms under those rules. `all_due` is now exact |
+| `TestOnlyCancelsOfOpenOrdersPassAFullQueue` | A cancel that ends nothing is kept, not refused | It still may not pass the queue. Other tests bound what is kept, and for how long |
+| `TestAClientsCancelsGetThrough`, and the web's test of a halt | An order from a halt must now be refused or dropped, not rest or fill | The old demand is what left cancelled orders resting. A fresh order must succeed |
+| The windows', strain's and pace's tests, and the flooding mode's | Deleted | Their mechanisms are gone. `admission` and `budget` test what took their place |
+| The lab's liars | A liar that is skipped waits only 100 ms for witnesses | It then stays current and keeps its clients, and matches alone to tell an untold lie. A lie that it repeats while skipped may lack a certificate |
+| `TestHistoryAddsUpToTheLedger` | Seed 5 in place of 1 | It is no fault test. Seed 1 no longer has a forced close, which the test requires |
+
+## As strict, or stricter
+
+| Test | Change |
+|---|---|
+| `TestOneForkedLaneDoesNotStopTrading` | It waits 5 s for a cut, not 60. It fails with its fix undone |
+| `TestLiarsCannotHideACancelForLong` | It reports prices and has a control. It fails with its fix undone |
+| The other tests from the reviews of consensus and money | Controls, shared fixtures and re-recorded scripts. The test of a stolen key could not pass as written, and now asks more |
+| `TestAuditOnFourValidators` | Each theft must be refused at its old size and lose at an allowed one. It passes, but runs only if `HALYARD` is set |
+| `TestAValidatorThatIsDrawnPastAPolkaGivesUpItsOlderLock` | Nothing can decide the height before the lie is complete |
+| `TestNobodyEscapesWhileBankruptciesTakeTwoBlocks` | It replaces the test of a position with more counterparties than a block holds, and asks more |
+| `TestHeavyLoadEarnsMoreGarbageWithinABound` | The same three cases on a smaller heap, and a fourth for the new limit on large heaps |
+| `faults-in-brief.toml`, `lies/always-on.toml` | A longer quiet end, which `recovers` judges. The faults and seeds are the same |
+| The simulator | More kinds of order and one more rule, so every seed has a new history |
+| The lab's checks of requests and balances, the clients' tests, the web's forgeries, the planted patches | They follow new fields, names and lines |
+
+## Tests that could not fail
+
+No market trades before its first index, so "nothing filled" proves nothing on a network without price reports.
+A temporary probe logged every placement in a block with no open market, through the tests of the matcher, the node,
+the witnesses, the APIs and the command. The matcher's tests that it named count resting orders or fuzz a checkpoint.
+It also saw one such block in the command's tests, whose only assertion of no fills is beside fills in another market.
+So `TestLiarsCannotHideACancelForLong`, which had already been mended, is the only case found.
+
+## Left as it is
+
+- Two of the engine's tests of liars skip themselves if a liar's turn comes at another height. Neither did in eight runs.
+- The ledger charges a cancel-only block at most 1.25 s. With blocks 2.5 s apart, a spell could so last about 50 s,
+  where the documents say about 20. That comes from reading the code. No record shows it, and the lab would now say so.
+- A network whose cuts all came 5 to 15 s apart would be in a halt at each, never trade, and still keep the lab's `trading`.
+
+## Releasing a lock
+
+`lockIsOutdated` is the only code of ours that unlocks CometBFT, so it had a second reading. It is CometBFT's own test,
+on the same verified votes, asked again as each round begins. If a block is decided in a round, honest validators with
+over a third of the power are locked on it from that round. A later polka for anything else needs one of their prevotes,
+and so an earlier such polka. There can be no first one. A validator that has lost its log may not know its last lock,
+but the sign guard then applies the same rule to the precommit that its peers hand back.
