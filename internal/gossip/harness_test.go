@@ -41,9 +41,12 @@ func ampleLedger(validators int) fakeLedger {
 
 func (l fakeLedger) at(cut block.Cut) fakeLedger { return fakeLedger{cut: cut, budget: l.budget} }
 func (l fakeLedger) Cut() block.Cut              { return l.cut }
-func (l fakeLedger) Time() unit.Time             { return unit.TimeOf(time.Now()) }
 func (l fakeLedger) Budget() budget.Budget       { return l.budget }
 func (l fakeLedger) CancelOnly() bool            { return false }
+
+// Time is that of a ledger with no cut yet. The tests commit only when they choose to, and
+// admission would take a long wait since a real time for a halt.
+func (l fakeLedger) Time() unit.Time { return 0 }
 
 type node struct {
 	*Gossip
