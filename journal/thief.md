@@ -38,5 +38,8 @@ so "unaided" means only that it holds no script. That version was not committed,
 It found two defects in the first version of the new rules, both since [fixed](real-depth.md). An order stayed in the depth during the block
 in which it expired. And an order far through the index was backed at the index, and not at its own price.
 
+A later run with new seeds (from 1305000) failed in 2 games of 400. In both, a dead-man switch cancelled the shown orders before the probe
+could take them. That is the owner's own cancel, which the rules allow, so the referee was wrong and now excuses that one reason.
+
 It now passes 100,000 blocks. That is weak evidence: [a second review](second-money-review.md) then found six more attacks by reading, and
 the search had found none of them. Its referee also allows the gains that [the rules admit](../docs/trading.md#what-a-bad-price-can-cost).

@@ -104,6 +104,8 @@ func (r *referee) isExcused(maker quoter, shown []match.OpenOrder, outcome block
 		return !tested || hasReduceOnly
 	case refusal.NothingToReduce, refusal.PositionClosed:
 		return positionCountsTwice
+	case refusal.DeadMan: // which is the owner's own cancel
+		return true
 	case refusal.StalePrices:
 		return true
 	}
