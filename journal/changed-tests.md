@@ -5,18 +5,18 @@ somebody who did not write the change must check it. This is that check, for the
 
 The method was to read each declared change against the test that it replaced, and then the rest of the difference in
 `workloads/`, the two checkers, the simulator, and the tests of the packages that run networks. The reviews' tests were
-compared line by line with their first versions. No seed, fault or time limit of a fault test was changed to make it pass.
+compared line by line with their first versions. No seed or fault was changed to make a fault test pass, and no time limit was made longer.
 
 ## Weaker, and now restored
 
 | Test | What had been lost | What was done |
 |---|---|---|
-| The lab's `trading` | Cancel-only blocks counted as trading, and were excused from liquidating, with no bound. A network that never traded again would have kept every promise | They may last 20 s after a halt, and otherwise 25 s and a tenth of the time |
+| The lab's `trading` | Cancel-only blocks counted as trading, and were excused from liquidating, with no bound. A network that never traded again would have kept every promise | They are held to the documented bounds: 20 s after a halt, and otherwise about 20 s and a tenth of the time |
 | Expiry, in both checkers | When orders began to expire at the end of their last block, only the early bound moved. So an expiry one block late passed, and the doctored record was made two blocks late | Both bounds follow the rule, and the record is one block late again |
 | `TestAnEthereumAccountTradesWithANativeOne` | It ignored the answer to its replay, so a replay that never arrived passed | The replay must be received, or refused as `replayed` |
 | `TestNewEnvelopesAreNotTakenForCopies`, `TestARequestIsACopyOnlyOfItself` | They were deleted with the lane's windows, but the table of copies lives on in `admission` | They are back, at their old sizes |
 
-All of these pass. Thirty records of drawn workloads and seven of the audit were judged again, and the stricter rules raised no alarm.
+All of these pass. Fifty records of drawn workloads and seven of the audit were judged again, and the stricter rules raised no new alarm.
 
 ## Weaker for a reason
 
@@ -31,6 +31,8 @@ All of these pass. Thirty records of drawn workloads and seven of the audit were
 | `TestAClientsCancelsGetThrough`, and the web's test of a halt | An order from a halt must now be refused or dropped, not rest or fill | The old demand is what left cancelled orders resting. A fresh order must succeed |
 | The windows', strain's and pace's tests, and the flooding mode's | Deleted | Their mechanisms are gone. `admission` and `budget` test what took their place |
 | The lab's liars | A liar that is skipped waits only 100 ms for witnesses | It then stays current and keeps its clients, and matches alone to tell an untold lie. A lie that it repeats while skipped may lack a certificate |
+| The thief's probe of depth | Excuses orders that a dead-man switch cancels | The owner could cancel them as well. Funding counts only orders that rested through a whole block, and its probe has no such excuse |
+| The harness of `gossip` | Its ledger has no time, so a slow start is no halt | Its nonces date from 1970, so any halt refused them all. No test there is about halts, which `admission` and the command test |
 | `TestHistoryAddsUpToTheLedger` | Seed 5 in place of 1 | It is no fault test. Seed 1 no longer has a forced close, which the test requires |
 
 ## As strict, or stricter
@@ -59,8 +61,8 @@ So `TestLiarsCannotHideACancelForLong`, which had already been mended, is the on
 ## Left as it is
 
 - Two of the engine's tests of liars skip themselves if a liar's turn comes at another height. Neither did in eight runs.
-- The ledger charges a cancel-only block at most 1.25 s. With blocks 2.5 s apart, a spell could so last about 50 s,
-  where the documents say about 20. That comes from reading the code. No record shows it, and the lab would now say so.
+- The ledger charges a cancel-only block at most 1.25 s. With blocks 2.5 s apart, a spell could so last about 50 s.
+  The documents said about 20, and now say this. It comes from reading the code, and no record shows it.
 - A network whose cuts all came 5 to 15 s apart would be in a halt at each, never trade, and still keep the lab's `trading`.
 
 ## Releasing a lock

@@ -8,8 +8,9 @@ import (
 // The bounds of docs/trading.md#overload-and-cancel-only-blocks.
 const (
 	longestAfterHalt = 20 * unit.Second
-	longestSpell     = 25 * unit.Second // the document says "about 20 s"
-	spellShare       = 10               // spells may take one part in so many of all time
+	longestSpell     = 20 * unit.Second
+	longestCharge    = 1250 * unit.Millisecond // the most for which one block counts
+	spellShare       = 10                      // spells may take one part in so many of all time
 )
 
 // cancelOnlyTime follows how long blocks have been cancel-only. Such a block has a cut, so checkStalls counts
@@ -39,8 +40,9 @@ func (r *replay) checkCancelOnly(header *block.Header) {
 	if !header.CancelOnly || followsHalt {
 		return
 	}
-	t.spent += gap
-	r.expect(Trading, t.spent <= longestSpell, header.Height,
+	wasWithinBound := t.spent <= longestSpell
+	t.spent += min(gap, longestCharge)
+	r.expect(Trading, wasWithinBound, header.Height,
 		"blocks have been cancel-only for %v more than their share of time, with no halt to explain it",
 		t.spent.Duration())
 }

@@ -161,11 +161,6 @@ var corruptions = []corruption{
 		s.network.Faults[0].Ended = s.time(4)
 	}, func(r *telling) { r.stall(1) }},
 	{"only empty blocks", Trading, "none followed", func(s *story) { clear(s.blocks[3:7]) }, nil},
-	{"only cancel-only blocks", Trading, "cancel-only for", func(s *story) {
-		for _, h := range []int{1, 2, 3, 5, 6, 7} {
-			s.at(h).Header.CancelOnly = true
-		}
-	}, nil},
 	{"no trading 10 s after a lie", Recovers, "0.0 blocks a second", func(s *story) {
 		briefLie(s)
 		clear(s.blocks[4:6])

@@ -1,0 +1,38 @@
+package checker
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func TestBlocksThatStayCancelOnlyAreNotTrading(t *testing.T) {
+	const halt = "------"
+	repeat := strings.Repeat
+	// Each character is one second: an ordinary block (o), a cancel-only one (c), or none (-).
+	for seconds, kept := range map[string]bool{
+		"o" + repeat("c", 22):                           true,
+		"o" + repeat("c", 25):                           false,
+		"o" + halt + repeat("c", 43):                    true,
+		"o" + halt + repeat("c", 46):                    false,
+		repeat("o"+repeat("c", 15), 2):                  false,
+		repeat("o"+repeat("c", 15)+repeat("o", 150), 3): true,
+		"o" + repeat("-c", 19):                          true,
+		"o" + repeat("-c", 22):                          false,
+	} {
+		g := &genesis.Genesis{Rules: genesis.DefaultRules()}
+		r := &replay{checker: &checker{Run: &record.Run{Genesis: g}, Verdict: new(Verdict)}}
+		for i, kind := range seconds {
+			if kind != '-' {
+				r.checkCancelOnly(&block.Header{Time: unit.Time(1000+i) * unit.Second, CancelOnly: kind == 'c'})
+			}
+		}
+		if got := r.Findings[Trading].Violations == 0; got != kept {
+			t.Errorf("%s: kept is %v, not %v", seconds, got, kept)
+		}
+	}
+}
