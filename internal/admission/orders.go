@@ -41,6 +41,8 @@ type openOrders struct {
 	bookTime unit.Time
 	// Until the book has reached forgottenUntil, some orders are neither in it nor remembered.
 	forgottenUntil unit.Time
+	// lastHeard is when an order was last heard of in any lane.
+	lastHeard unit.Time
 
 	// onTrust is how many wide cancels of each account were given priority, less those given back.
 	onTrust    map[key]int32
@@ -180,6 +182,9 @@ func (o *openOrders) hear(now unit.Time, envelopes ...*envelope.Envelope) {
 		if !e.CancelsOnly {
 			o.pending = o.appendKeys(o.pending, e)
 		}
+	}
+	if len(o.pending) > 0 {
+		o.lastHeard = now
 	}
 	o.fetchPending()
 	until := leaseUntil(now + inFlightTime)

@@ -99,6 +99,9 @@ type Queue struct {
 	ordinary fifo[waiting]
 	early    earlyCancels
 	standby  standby
+
+	// reviewedAt is when the early cancels and those on standby were last gone through.
+	reviewedAt unit.Time
 }
 
 // waiting is an envelope and when it came.

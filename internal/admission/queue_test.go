@@ -307,6 +307,36 @@ func TestCancelsThatStillComeFromTheHaltCountAsBackedUp(t *testing.T) {
 	}
 }
 
+// Nothing expires in a halt, so the early cancels pile up. Going through them several times a second
+// would take the processor from the match that is to end the halt.
+func TestEarlyCancelsAreLookedAtSeldomInAHaltAndAtOnceAfterIt(t *testing.T) {
+	r := newRig(t)
+	r.halt()
+	r.wait(stallAge + unit.Second)
+	cancels := make([]*envelope.Envelope, 2)
+	for i := range cancels {
+		cancels[i] = r.envelope(1, cancel(unit.ID(7+i)))
+		_ = r.offer(cancels[i])
+	}
+	r.rest(1, 7)
+	for waited := unit.Time(0); !r.hasCarried(cancels[0]); waited += tick {
+		if waited > 2*haltReviewInterval {
+			t.Fatal("an early cancel is never carried in a halt")
+		}
+		r.wait(tick)
+	}
+	r.rest(1, 8)
+	r.wait(haltReviewInterval / 2)
+	if r.hasCarried(cancels[1]) {
+		t.Error("the early cancels were looked at again so soon")
+	}
+	r.halted = false
+	r.wait(tick)
+	if !r.hasCarried(cancels[1]) {
+		t.Error("an early cancel was not carried as soon as the halt had ended")
+	}
+}
+
 func TestEarlyCancelsAreBounded(t *testing.T) {
 	r := newRig(t)
 	r.fill()

@@ -127,6 +127,13 @@ func (q *Queue) Tick(now unit.Time) {
 		clear(s.older)
 		s.newer, s.older = s.older, s.newer
 	}
+	// In a halt both lists only grow, and the processor is needed for the large match that will end it.
+	// Few orders are heard of then, and the first blocks after it are cancel-only, so it is safe to wait.
+	nothingNew := q.chainIsHalted(now) && now-q.orders.lastHeard > 2*lookInterval
+	if nothingNew && now-q.reviewedAt < haltReviewInterval {
+		return
+	}
+	q.reviewedAt = now
 	q.reviewHeld(now)
 	q.reviewEarly(now)
 }

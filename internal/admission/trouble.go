@@ -17,6 +17,10 @@ const (
 
 	// drainedAfter is how long no cancel from a halt must have come, before the sockets are taken to hold no more.
 	drainedAfter = 500 * unit.Millisecond
+
+	// haltReviewInterval is how often the held envelopes and the early cancels are gone through in a halt,
+	// unless an order is heard of.
+	haltReviewInterval = 2 * unit.Second
 )
 
 // trouble remembers the lane's last halt or overload. What traders sent meanwhile may wait in the
@@ -32,8 +36,13 @@ type trouble struct {
 	lastHaltCancel unit.Time
 }
 
+// chainIsHalted reports whether no cut has committed for long.
+func (q *Queue) chainIsHalted(now unit.Time) bool {
+	return q.terms.CutTime != 0 && now-q.terms.CutTime > stallAge
+}
+
 func (q *Queue) noteTrouble(now unit.Time) {
-	halted := q.terms.CutTime != 0 && now-q.terms.CutTime > stallAge
+	halted := q.chainIsHalted(now)
 	if halted {
 		q.trouble.haltedUntil = now
 	}
