@@ -66,3 +66,4 @@ Tolerated faults always strike the same f validators, since those of an earlier 
 The first two drawn files were run at 922f6fe with 4 validators on one core of a busy machine, at scale 0.025. Seed 1 met every target. Seed 3 has a halt of 33 s,
 and then five times the peak with a flood and a liar. It missed three targets: 7 useful cancels were refused, 3 fills of the last phase were stale (0.31%), and that phase
 accepted only 96%. The checker also found one account left due in the first block after the halt's cancel-only blocks. None of the causes was traced then.
+[That alarm was false](drawn-workloads.md#first-a-false-alarm).
