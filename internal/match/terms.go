@@ -112,7 +112,8 @@ func (t *Terms) Append(b []byte) []byte {
 
 // Read decodes t.
 func (t *Terms) Read(r *wire.Reader) {
-	if *t = tagged(wire.UpTo[uint16](r, maxTag)); !t.Known {
+	*t = tagged(wire.UpTo[uint16](r, maxTag))
+	if !t.Known {
 		return
 	}
 	t.Market, t.Price, t.Size = wire.Uint[unit.Market](r), wire.Int[unit.Ticks](r), wire.Int[unit.Lots](r)
