@@ -119,10 +119,27 @@ func (w *network) awaitLock(v int, height int64) (hash []byte) {
 	return hash
 }
 
+// votesOnly keeps everything but votes from a validator while it is cut off.
+type votesOnly struct {
+	p2p.Reactor
+	cutOff *atomic.Bool
+}
+
+func (v votesOnly) Receive(e p2p.Envelope) {
+	if e.ChannelID == consensus.VoteChannel || !v.cutOff.Load() {
+		v.Reactor.Receive(e)
+	}
+}
+
 // The victim's CometBFT is handed a second encoding behind the intake's back. It
 // panics, and writes the log that stopped a validator at every start.
 func TestTheLogOfARealCrashIsSetAside(t *testing.T) {
-	s := newStage(t, 1)
+	// If the others' block reached the victim before their precommits, it would have no cause to panic.
+	var cutOff atomic.Bool
+	s := newStage(t, 1, func(s *stage) {
+		s.configs[s.honest[0]].Tap = func(r p2p.Reactor) p2p.Reactor { return votesOnly{r, &cutOff} }
+	})
+	cutOff.Store(true)
 	liar, victim := s.liars[0], s.honest[0]
 	plain := s.draft(liar, []byte("a"))
 	for _, m := range s.offer(0, -1, plain.padded()) {
@@ -139,6 +156,7 @@ func TestTheLogOfARealCrashIsSetAside(t *testing.T) {
 	s.send(liar, s.honest, s.bothVotes(liar, position{s.height, 0}, plain.id())...)
 	t.Log(s.expectFailure(victim))
 
+	cutOff.Store(false)
 	s.revive(victim)
 	s.reach(int(s.height)+2, s.honest...) // The liar is silent, so this needs the victim's votes.
 }
