@@ -28,7 +28,7 @@ func (r *referee) checkDepth() {
 	for _, level := range levels {
 		order.Size += level.Size
 	}
-	p := r.probe(order)
+	p := r.probe(order, r.genesis.Rules.BlockInterval)
 	if !p.conclusive {
 		return
 	}
@@ -129,7 +129,12 @@ func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice un
 	index := r.state.Price(market)
 	size := max(1, unit.Lots(r.genesis.Rules.ImpactValue/r.value(market, index, 1)))
 	order := envelope.Order{Market: market, Side: side, Price: moved(index, direction(side)*0.5), Size: size}
-	p := r.probe(order)
+	p := r.probe(order, r.genesis.Rules.BlockInterval)
+	if deadManFired(p.trial) {
+		// An impact price describes the book that the last block left, whatever its owners cancel next.
+		// So the same orders must fill in a trial that comes before the switch's deadline.
+		p = r.probe(order, 1)
+	}
 	filled, average := p.filled, p.average
 	if !p.conclusive {
 		return
@@ -142,6 +147,17 @@ func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice un
 	}
 }
 
+func deadManFired(trial *match.Result) bool {
+	for _, statement := range trial.Statements {
+		for _, outcome := range statement.Outcomes {
+			if outcome.Reason == refusal.DeadMan {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // A probe is how much of an order would fill in the next block, and at what average price.
 // That is not conclusive if the order was itself refused, or if funding changed the makers' equity.
 type probe struct {
@@ -151,8 +167,9 @@ type probe struct {
 	conclusive bool
 }
 
-func (r *referee) probe(order envelope.Order) probe {
-	time := r.state.Time() + r.genesis.Rules.BlockInterval
+// probe tries an order in a block that comes delay after the last.
+func (r *referee) probe(order envelope.Order, delay unit.Time) probe {
+	time := r.state.Time() + delay
 	prices := make([]unit.Ticks, len(r.genesis.Markets))
 	for market := range unit.Market(len(prices)) {
 		if !r.state.Stale(market) {
