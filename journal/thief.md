@@ -41,5 +41,42 @@ in which it expired. And an order far through the index was backed at the index,
 A later run with new seeds (from 1305000) failed in 2 games of 400. In both, a dead-man switch cancelled the shown orders before the probe
 could take them. That is the owner's own cancel, which the rules allow, so the referee was wrong and now excuses that one reason.
 
-It now passes 100,000 blocks. That is weak evidence: [a second review](second-money-review.md) then found six more attacks by reading, and
+It then passed 100,000 blocks. That was weak evidence: [a second review](second-money-review.md) then found six more attacks by reading, and
 the search had found none of them. Its referee also allows the gains that [the rules admit](../docs/trading.md#what-a-bad-price-can-cost).
+
+## Two defects that it still finds
+
+More seeds broke a promise in five games. One was the referee's mistake. The other four come from two defects of the rules, which are
+**not fixed and not excused**, so `make thief` fails about once in 400 games. Replay a game with `go test ./lab/thief -run NoGang -blocks 250 -seed N`.
+
+| Seed | What happened | Whose fault |
+|---|---|---|
+| 1306039 | A hedged pool had $171,593 and could not pay its haircut, by $262,385. All its losing lots were closed, for $2.1 million of other winners' gains, and it kept the $1.84 million that its winning lots had gained | [The rules'](../docs/trading.md#bankruptcy) |
+| 1307233 | The same, and the pool kept $40.46 | The rules' |
+| 1307341 | A long with no spare margin offered 6,480 lots at 5% under the index. That rested only on the margin that its dearer asks would free, and a taker meets those later | [The rules'](../docs/trading.md#what-may-rest) |
+| 1308105 | The same, with an order of $4.7 million | The rules' |
+| 1306067 | A bid counted in funding, and its owner's dead-man switch cancelled it in the trial block. It had rested through the whole block before | The referee's |
+
+For the last, the referee now tries the same order again before the switch's deadline, and it must fill in full.
+
+**The surplus.** The ledger follows its formula here. We had [accepted this price](risk-rules.md) to stop a deficit from circling, since the owner
+could gain as much by isolating the positions. But the documents said only that the fund pays "toward bankruptcies", and did not say
+that winners can give back eight times a pool's deficit. We considered three cures, and built none:
+
+| Cure | Why not |
+|---|---|
+| Close all losing lots only in a pool's second turn | It makes the surplus rarer, but a pool that is haircut again still gets it |
+| Close the winning lots too | Another bankrupt pool may need them as its counterparty |
+| Give unused surpluses back when the settlement ends | This is the real cure. It needs a record of who paid, kept across settling blocks, and a payment that is not a fill |
+
+**The false depth.** The cure is to test an account's orders in the order in which a taker meets them, each after those before it.
+That changes which orders are dropped, in the matcher, its model and the lab's checker. It was found too late to test such a change under load.
+
+Each defect has an example in docs/trading.md, which runs as a test. With the corrected referee, in ranges of 400 games and 100,000 blocks:
+
+| First seed | Games that failed |
+|---|---|
+| 1305000 | None |
+| 1306000 | 1306039 |
+| 1307000 | 1307233, 1307341 |
+| 1308000, not played before | 1308105 |
