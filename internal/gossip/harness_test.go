@@ -106,7 +106,7 @@ func (net *network) cut() block.Cut      { return net.cuts[net.height()] }
 func (net *network) publish(validators ...int) (nonces []unit.ID) {
 	net.tb.Helper()
 	for _, i := range validators {
-		net.nonce++
+		net.nonce = max(net.nonce+1, unit.ID(unit.TimeOf(time.Now()))) // As a trader's would, it says when it was signed.
 		if err := net.nodes[i].Publish(lanetest.Orders(net.nonce, 1)); err != nil {
 			net.tb.Fatal(err)
 		}
