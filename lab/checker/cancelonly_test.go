@@ -36,3 +36,16 @@ func TestBlocksThatStayCancelOnlyAreNotTrading(t *testing.T) {
 		}
 	}
 }
+
+func TestARecordOfOnlyCancelOnlyBlocksIsCaught(t *testing.T) {
+	t.Parallel()
+	s := blankStory(t)
+	for h := 1; h <= 32; h++ {
+		s.commit(100_000)
+		s.at(h).Header.CancelOnly = true
+	}
+	v := must(s.tell().judge())
+	if !strings.Contains(strings.Join(v.Findings[Trading].Evidence, "\n"), "cancel-only for") {
+		t.Errorf("want trading broken, got\n%v", v)
+	}
+}

@@ -28,7 +28,7 @@ func (r *referee) checkDepth() {
 	for _, level := range levels {
 		order.Size += level.Size
 	}
-	p := r.probe(order, r.genesis.Rules.BlockInterval)
+	p := r.probe(order)
 	if !p.conclusive {
 		return
 	}
@@ -75,15 +75,20 @@ func (r *referee) noteTestedMargins(result *match.Result) {
 	}
 }
 
+// shownTo lists an account's resting orders that are within a taker's limit.
+func (r *referee) shownTo(taker envelope.Order, account unit.Address) []match.OpenOrder {
+	return slices.DeleteFunc(r.matcher.OpenOrders(account), func(o match.OpenOrder) bool {
+		facesTaker := o.Status() == block.Resting && o.Order.Market == taker.Market && o.Order.Side != taker.Side
+		return !facesTaker || !taker.Side.Accepts(taker.Price, o.Order.Price)
+	})
+}
+
 // excusedLots sums what a taker could not get from the orders that it met in a trial, for the
 // reasons for which docs/trading.md lets the depth overstate, and for no others.
 func (r *referee) excusedLots(taker envelope.Order, trial *match.Result) (lots unit.Lots) {
 	for _, statement := range trial.Statements {
 		maker := quoter{statement.Account, taker.Market, taker.Side.Opposite()}
-		shown := slices.DeleteFunc(r.matcher.OpenOrders(maker.account), func(o match.OpenOrder) bool {
-			onThatSide := o.Status() == block.Resting && o.Order.Market == maker.market && o.Order.Side == maker.side
-			return !onThatSide || !taker.Side.Accepts(taker.Price, o.Order.Price)
-		})
+		shown := r.shownTo(taker, maker.account)
 		for _, o := range shown {
 			outcome, _ := lastOutcome(trial, maker.account, o.ID)
 			if outcome.Status.Ends() && r.isExcused(maker, shown, outcome) {
@@ -104,8 +109,6 @@ func (r *referee) isExcused(maker quoter, shown []match.OpenOrder, outcome block
 		return !tested || hasReduceOnly
 	case refusal.NothingToReduce, refusal.PositionClosed:
 		return positionCountsTwice
-	case refusal.DeadMan: // which is the owner's own cancel
-		return true
 	case refusal.StalePrices:
 		return true
 	}
@@ -129,12 +132,7 @@ func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice un
 	index := r.state.Price(market)
 	size := max(1, unit.Lots(r.genesis.Rules.ImpactValue/r.value(market, index, 1)))
 	order := envelope.Order{Market: market, Side: side, Price: moved(index, direction(side)*0.5), Size: size}
-	p := r.probe(order, r.genesis.Rules.BlockInterval)
-	if deadManFired(p.trial) {
-		// An impact price describes the book that the last block left, whatever its owners cancel next.
-		// So the same orders must fill in a trial that comes before the switch's deadline.
-		p = r.probe(order, 1)
-	}
+	p := r.probe(order)
 	filled, average := p.filled, p.average
 	if !p.conclusive {
 		return
@@ -147,17 +145,6 @@ func (r *referee) checkImpact(market unit.Market, side unit.Side, impactPrice un
 	}
 }
 
-func deadManFired(trial *match.Result) bool {
-	for _, statement := range trial.Statements {
-		for _, outcome := range statement.Outcomes {
-			if outcome.Reason == refusal.DeadMan {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // A probe is how much of an order would fill in the next block, and at what average price.
 // That is not conclusive if the order was itself refused, or if funding changed the makers' equity.
 type probe struct {
@@ -167,8 +154,32 @@ type probe struct {
 	conclusive bool
 }
 
-// probe tries an order in a block that comes delay after the last.
-func (r *referee) probe(order envelope.Order, delay unit.Time) probe {
+// probe tries an order in the next block. Depth and impact prices describe the book that the last block
+// left, whatever its owners cancel next. So if a dead-man switch takes away an order that this one would
+// meet, the trial is held again before the switch's deadline, and there that order must fill too.
+func (r *referee) probe(order envelope.Order) probe {
+	p := r.probeAfter(order, r.genesis.Rules.BlockInterval)
+	if !r.lostToDeadMan(order, p.trial) {
+		return p
+	}
+	r.report.Seen["probe before a dead-man switch"]++
+	return r.probeAfter(order, 1)
+}
+
+// lostToDeadMan reports whether, in a trial, a dead-man switch cancelled an order that the taker could have met.
+func (r *referee) lostToDeadMan(taker envelope.Order, trial *match.Result) bool {
+	for _, statement := range trial.Statements {
+		for _, o := range r.shownTo(taker, statement.Account) {
+			if outcome, _ := lastOutcome(trial, statement.Account, o.ID); outcome.Reason == refusal.DeadMan {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// probeAfter tries an order in a block that comes delay after the last.
+func (r *referee) probeAfter(order envelope.Order, delay unit.Time) probe {
 	time := r.state.Time() + delay
 	prices := make([]unit.Ticks, len(r.genesis.Markets))
 	for market := range unit.Market(len(prices)) {
