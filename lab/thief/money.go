@@ -168,15 +168,25 @@ func (r *referee) checkGangsGain(b *blockAccounts) {
 	}
 }
 
-// mostForgiven is the bound that docs/trading.md gives: what the move cost the losing lots of the
-// gang's bankrupt pools, less those pools' equity before it.
+// mostForgiven is the deficit of the gang's bankrupt pools, and what rounding adds to it. A hedged pool closes whole
+// lots until they have lost as much as the pool did, so it may be forgiven the loss of one lot too many.
+// The bound in docs/trading.md is wider, but all that it adds is the known defect of a pool with an advance.
 func (r *referee) mostForgiven(b *blockAccounts) unit.Micros {
 	bound := deficit(b.opening, r.inGang)
+	winnings := map[pool]unit.Micros{}
+	lossOfOneLot := map[pool]unit.Micros{}
 	for account := range r.gang.owns {
 		for _, p := range openPositions(b.before[account]) {
-			if b.opening[poolOf(account, p.Market, p.Isolated)] < 0 {
-				bound += max(r.gainBetween(r.state, b.State, p.Market, p.Size), 0)
-			}
+			holder := poolOf(account, p.Market, p.Isolated)
+			gain := r.gainBetween(r.state, b.State, p.Market, p.Size)
+			lots := unit.Micros(max(p.Size, -p.Size))
+			winnings[holder] += max(gain, 0)
+			lossOfOneLot[holder] = max(lossOfOneLot[holder], -gain/lots)
+		}
+	}
+	for holder, won := range winnings {
+		if b.opening[holder] < 0 {
+			bound += min(won, lossOfOneLot[holder])
 		}
 	}
 	return bound
