@@ -31,7 +31,6 @@ All of these pass. Fifty records of drawn workloads and seven of the audit were 
 | `TestAClientsCancelsGetThrough`, and the web's test of a halt | An order from a halt must now be refused or dropped, not rest or fill | The old demand is what left cancelled orders resting. A fresh order must succeed |
 | The windows', strain's and pace's tests, and the flooding mode's | Deleted | Their mechanisms are gone. `admission` and `budget` test what took their place |
 | The lab's liars | A liar that is skipped waits only 100 ms for witnesses | It then stays current and keeps its clients, and matches alone to tell an untold lie. A lie that it repeats while skipped may lack a certificate |
-| The thief's probe of depth | Excuses orders that a dead-man switch cancels | The owner could cancel them as well. Funding counts only orders that rested through a whole block, and its probe has no such excuse |
 | The harness of `gossip` | Its ledger has no time, so a slow start is no halt | Its nonces date from 1970, so any halt refused them all. No test there is about halts, which `admission` and the command test |
 | `TestHistoryAddsUpToTheLedger` | Seed 5 in place of 1 | It is no fault test. Seed 1 no longer has a forced close, which the test requires |
 
@@ -64,6 +63,42 @@ So `TestLiarsCannotHideACancelForLong`, which had already been mended, is the on
 - The ledger charges a cancel-only block at most 1.25 s. With blocks 2.5 s apart, a spell could so last about 50 s.
   The documents said about 20, and now say this. It comes from reading the code, and no record shows it.
 - A network whose cuts all came 5 to 15 s apart would be in a halt at each, never trade, and still keep the lab's `trading`.
+
+## A second check
+
+Somebody who wrote none of the changes then checked the later ones, those above again where they touch the checkers, and the
+first check's own. Where it was cheap, a bug was planted to see whether the changed test still fails.
+
+Three tests had become weaker, and are strict again:
+
+| Test | What had been lost | What was done |
+|---|---|---|
+| The thief's bound on a gang's gain (c564549, not declared) | It grew from the deficits of the gang's bankrupt pools to those plus all that their hedges won. A ledger that forgave every losing lot of a bankrupt pool passed 400 games | The bound is the deficits, and one lot's loss for each hedged pool, which rounding needs. That ledger now fails 9 of the 400. In one, the gang took $132,252 where $21,252 is allowed |
+| The thief's probes of depth (81b3444) and of funding (ebde1a2) | The old probes were wrong, since a dead-man switch is the owner's own cancel. But depth then excused those orders untried, and funding discarded its trial if any switch fired, in any market | The excuse is gone. Both hold the trial again before the deadline, and only if a switch cancelled an order that the taker could meet |
+| The doctored record of cancel-only blocks (23f0d60) | It was replaced by a test of the rule alone, so nothing failed if the checker never applied the rule | `TestARecordOfOnlyCancelOnlyBlocksIsCaught` judges a whole record, and fails in that case |
+
+The stricter referee played 1,800 games, from seeds 1305000 to 1305399 and 1306000 to 1307399. It fails only the three that
+[failed before](thief.md#two-defects-that-it-still-finds). So the wider bound hid no theft in those games: no gang gained more than $16 beyond its deficits.
+
+These stand:
+
+| Test | Verdict |
+|---|---|
+| `TestTheLogOfARealCrashIsSetAside` (9e9e1f3) | As strict. The old script could miss the crash that it needs. The victim must still panic, restart and vote, and hears everything from its restart on |
+| `TestABlockThatCommitsIsValidForEveryone` and its control (9e9e1f3) | As strict. The liar waits until it can be heard. The test fails without the check of the last commit. That this race made the control fail once is inferred, and was not reproduced |
+| `TestAClientsCancelsGetThrough` (2a61c6c) | The old test was right for the old rule, and the rule changed. The new one fails if an order from a halt is taken |
+| `TestSubmitStreamEndsWhileCatchingUp` (68085ba) | Stricter |
+| The harness of `gossip` (0f70929) | As strict. Its orders are dated as a trader's are. The test of overload is still refused for want of room, not for age |
+| The lab's `all_due` (cdaada9) | The old rule was wrong: a position has one turn in a block. Both sides of the limit are tested |
+| Expiry, the replay and the tests of copies (f89c1da, 43a2c60) | Stricter |
+| The lab's bound on cancel-only time (23f0d60) | Weaker than f89c1da's for blocks over 1.25 s apart, because the documents were changed to match the ledger. The audit still counts the whole time |
+| The audit's `triggers`, `outcomes` and `halts` (2031fef, 3476033, 75b8068, 2302d93) | The old rules forbade what is documented or unavoidable, and each excuse is bounded. These were read, not run again |
+| The thief's allowance for volatility margin (0155d0e) | It follows the new rule, from the referee's own record of indexes. The money stays in the same account |
+| The thief's other excuses of depth (d4e88d1) | Each is in docs/trading.md, and none applies to funding. They excused 163 of 58,600 probes |
+
+Two excuses are a little wider than the rules, and were left. For 20 s after a halt the lab counts no cancel-only block, even if an
+ordinary one came between. And the audit lets an exit fire a block late whenever its resting entry was dropped for margin,
+though a taker may have caused that before the triggers ran.
 
 ## Releasing a lock
 

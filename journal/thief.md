@@ -39,10 +39,11 @@ It found two defects in the first version of the new rules, both since [fixed](r
 in which it expired. And an order far through the index was backed at the index, and not at its own price.
 
 A later run with new seeds (from 1305000) failed in 2 games of 400. In both, a dead-man switch cancelled the shown orders before the probe
-could take them. That is the owner's own cancel, which the rules allow, so the referee was wrong and now excuses that one reason.
+could take them. That is the owner's own cancel, which the rules allow, so the referee was wrong. It now tries those orders again before the switch's deadline.
 
 It then passed 100,000 blocks. That was weak evidence: [a second review](second-money-review.md) then found six more attacks by reading, and
-the search had found none of them. Its referee also allows the gains that [the rules admit](../docs/trading.md#what-a-bad-price-can-cost).
+the search had found none of them. Its referee also allows a gang to gain the deficits of its bankrupt pools, as [the rules do](../docs/trading.md#what-a-bad-price-can-cost).
+For a time it [allowed far more](changed-tests.md#a-second-check).
 
 ## Two defects that it still finds
 
