@@ -58,3 +58,11 @@ Failing a run for an untold lie is one line. The work was to keep good files fro
   spent 2 s of each of its turns waiting for witnesses who had moved on, and so was behind the chain more than half of the time. It now waits 100 ms when it knows that it is skipped.
 
 With that, `always-on.toml` told all eleven of its lies on 13 validators, `false_report` 20 times.
+
+## The two lies on the fixed engine
+
+`reencode.toml` and `relay-height.toml` each ran at scale 0.003 with five seeds on 16 validators, and with five on 60 machines in five regions.
+That was done on 208454d and again, with other seeds, on 0f70929. All forty runs kept every promise.
+
+An earlier batch on 60 machines broke `same_chain` in three runs of five, though it kept `live`, `trading` and `recovers`. One machine had been busy, and started its validator 81 s
+late. That validator rightly jumped over 250 blocks, but the lab believed that it had never been away. The lab should record a late start, and does not.
