@@ -103,3 +103,5 @@ Each bug found by a test, a fault run or a review, with its regression test.
   three ways round the forwarding of locks. Found by [a second review](second-protocol-review.md), where each is listed with its test.
 - **A stop that the index had passed stayed armed for a block, if a trigger had filled its entry.** Found by [the audit](../audit/results.md#what-the-earlier-runs-found).
   The script `exits-armed-by-a-trigger` guards it.
+- **A vote was never made up if the remote signer reconnected just after it failed.** A chain that needed that vote then waited for ever. Found when
+  `TestVotesMissedWithoutASignerAreMadeUp` timed out once. Under stress 7 networks of 384 stalled before the fix, and none after. `TestAVoteIsMadeUpEvenIfTheSignerIsBackAtOnce` guards it.

@@ -38,12 +38,16 @@ func (s *signer) signVoteRemotely(vote *cmtproto.Vote) error {
 	if vote.Type == cmtproto.PrecommitType {
 		step = comet.PrecommitStep
 	}
+	var remoteErr error
 	err := s.onRecord(roundOf(vote), step, func() (message, signature []byte, err error) {
-		err = s.remote.SignVote(vote)
-		return types.VoteSignBytes(s.chainID, vote), vote.Signature, err
+		remoteErr = s.remote.SignVote(vote)
+		return types.VoteSignBytes(s.chainID, vote), vote.Signature, remoteErr
 	})
-	if err != nil && !s.ready() {
+	// The signer may have reconnected since it failed, so the vote is kept whether or not it is there now.
+	if remoteErr != nil {
 		s.missed = append(s.missed[max(0, len(s.missed)+1-maxMissed):], *vote)
+	}
+	if err != nil && !s.ready() {
 		return errSittingOut
 	}
 	return err

@@ -77,3 +77,28 @@ func TestVotesMissedWithoutASignerAreMadeUp(t *testing.T) {
 	}
 	w.reach(w.apps[0].height()+2, 0, 1)
 }
+
+// blinking is a remote signer that loses one vote, and is connected again before anybody looks.
+type blinking struct {
+	forgetful
+	blinked atomic.Bool
+}
+
+func (b *blinking) SignVote(v *cmtproto.Vote) error {
+	if v.Height == 3 && !b.blinked.Load() {
+		b.blinked.Store(true)
+		return errors.New("the connection broke")
+	}
+	return b.forgetful.SignVote(v)
+}
+
+func TestAVoteIsMadeUpEvenIfTheSignerIsBackAtOnce(t *testing.T) {
+	w := newNetwork(t, 2) // so every vote is needed
+	remote := &blinking{forgetful: forgetful{key: testKey(0)}}
+	w.configs[0].Remote = remote
+	w.start(0, 1)
+	w.reach(5, 0, 1)
+	if !remote.blinked.Load() {
+		t.Error("no vote was lost")
+	}
+}
