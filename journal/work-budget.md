@@ -70,8 +70,8 @@ The limit on age stayed, because [drawn workloads](drawn-workloads.md) needed it
 
 ## What still misses, and why
 
-All of these are single runs on the slow hosts, where the ordinary peak already has a p99 of 1.2 to 1.8 s. None broke a promise, refused a useful cancel,
-had over 0.1% stale fills or used over 4 GiB.
+All of these are single runs on the slow hosts, where the ordinary peak already has a p99 of 1.2 to 1.8 s. None refused a useful cancel or
+had over 0.1% stale fills. Only the last broke a promise or used over 4 GiB.
 
 - **Five times the peak** settles 117,000 messages a second where 150,000 are wanted, and cancel p99 is 5.0 s where 2 s is wanted. Spending less helps the one and hurts the other.
   The longest blocks come in the first six seconds, before lanes know that the overload will last. Clients then fail over every 2 s, since their takers are shed.
@@ -80,6 +80,10 @@ had over 0.1% stale fills or used over 4 GiB.
 - **`copies.toml`** (seed 1417) held for 70 s and then **degraded with no fault**: 87% of messages were accepted, and cancel p99 was 12 s. It had held on 10 validators.
   From the logs, blocks lengthened, lanes' demand then tripled, and it did not come back. My guess is that standbys give up on an account
   after one late envelope, and that two validators which get a copy at the same moment never agree on who stands by. A rule that breaks that tie is the next thing to try.
+- **`faults-at-peak.toml`** (seed 1418) was sustained in two phases of seven, broke `recovers`, and used 6.3 GiB. One cause is in the logs. A validator that is
+  cut off from gossip verifies almost nothing and still uses CPU, so it measured its machine at about 25,000 a second. Twenty such validators are a third, so the
+  budget shrank and 13% of messages were shed although blocks were short. A validator that is starved of work should not measure at all.
+  After the restarts, blocks stayed near 0.8 s to the end, as on the crash day. I did not find why, nor what holds the memory.
 
 Not yet built both ways: whether takers at a block's cap are dropped or carried over, and whether liquidations go on in cancel-only blocks. Today takers are dropped, and liquidations wait.
 
