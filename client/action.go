@@ -66,9 +66,9 @@ func Deposit(number uint64, to unit.Address, amount unit.Micros, attestations ..
 	return accountAction(envelope.Deposit, envelope.AccountAction{Number: number, Address: to, Amount: amount, Attestations: attestations})
 }
 
-// Withdraw takes money off the exchange, less its share of any gap in custody
-// (see docs/trading.md). Client.WithdrawalReceipt then gives the proof on which
-// a custodian pays destination.
+// Withdraw takes money off the exchange, in full or not at all.
+// Client.WithdrawalReceipt then gives the proof on which a custodian pays
+// destination.
 func Withdraw(amount unit.Micros, destination string) envelope.Action {
 	return accountAction(envelope.Withdraw, envelope.AccountAction{Amount: amount, Destination: destination})
 }

@@ -18,7 +18,10 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
 
-const guidePath = "../../docs/operating.md"
+const (
+	guidePath        = "../../docs/operating.md"
+	custodyGuidePath = "../../docs/custody.md"
+)
 
 // A guide is the steps of docs/operating.md that are marked to be run.
 type guide struct {
@@ -30,7 +33,8 @@ type guide struct {
 
 func newGuide(t *testing.T, validators int) *guide {
 	g := &guide{user: newUser(t, validators*portsEach), steps: map[string]string{}}
-	for _, m := range regexp.MustCompile("(?s)<!-- step: ([a-z ]+) -->\n```sh\n(.*?)```").FindAllStringSubmatch(read(t, guidePath), -1) {
+	text := read(t, guidePath) + read(t, custodyGuidePath)
+	for _, m := range regexp.MustCompile("(?s)<!-- step: ([a-z ]+) -->\n```sh\n(.*?)```").FindAllStringSubmatch(text, -1) {
 		g.steps[m[1]] = m[2]
 	}
 	r, w, err := os.Pipe()
@@ -104,7 +108,12 @@ func (m *machine) follow(step string) string {
 // joins, another loses its disk, and then each upgrades in turn.
 func TestTheOperatingGuide(t *testing.T) {
 	g := newGuide(t, 4)
-	custodian, prices := config.NewKey(), steadyPrices(t)
+	prices := steadyPrices(t)
+	bank := g.machine("bank")
+	bank.env = append(bank.env, "HALYARD_HOME="+bank.root)
+	bank.follow("make a key")
+	custodian, err := config.ReadKey(bank.path("keys/custodian.key"))
+	must(t, err)
 	organiser := g.machine("organiser", "CUSTODIANS="+signature.KeyOf(custodian).String())
 	var operators []*machine
 	for i, name := range []string{"ana", "ben", "cy", "di"} {
@@ -144,10 +153,24 @@ func TestTheOperatingGuide(t *testing.T) {
 		}
 	}
 	load.finish()
+	bank.do(fmt.Sprintf("cp -r '%s' .", organiser.path("halyard-net")))
+	followTheCustodyGuide(bank)
 	for step := range g.steps {
 		if _, ran := g.ran.Load(step); !ran {
 			t.Errorf("the step %q was not run", step)
 		}
+	}
+}
+
+// followTheCustodyGuide brings a new trader's money in, and takes some of it out again.
+func followTheCustodyGuide(bank *machine) {
+	address := regexp.MustCompile("0x[0-9a-f]{40}").FindString(bank.do("mkdir attestations; halyard keys new trader"))
+	bank.env = append(bank.env, "NUMBER=1000", "ADDRESS="+address, "USD=100")
+	bank.follow("attest")
+	bank.follow("credit")
+	bank.follow("withdraw")
+	if out := bank.follow("verify"); !strings.Contains(out, "25 USD from "+address) {
+		bank.t.Errorf("the custodian is told: %s", out)
 	}
 }
 

@@ -7,7 +7,7 @@ const SYMBOL = "ETH/USDC:USDC";
 const SIZE = 0.1;
 const QUOTES = 2; // on each side
 const MAX_POSITION = 5 * SIZE;
-const HALF_SPREAD = 0.001;
+const HALF_SPREAD = 0.00015; // just inside the devnet's own makers, or it would never trade
 const REFRESH_MS = 500;
 const DEAD_MAN_MS = 15_000;
 
@@ -50,6 +50,12 @@ async function quote() {
   if (fresh.length > 0) await exchange.createOrders(fresh);
 }
 
+/** A quote this close to the index often crosses, or fills before it is moved. Those are not worth a line. */
+function report(error) {
+  const routine = /would have immediately matched|already canceled, or filled/.test(error.message);
+  if (!routine) console.error(`${error}`);
+}
+
 async function printFills() {
   while (running) {
     try {
@@ -64,8 +70,8 @@ async function printFills() {
 printFills();
 console.log(`quoting ${SYMBOL}; Ctrl-C stops`);
 while (running) {
-  // A quote may have crossed or filled meanwhile, or its outcome may be unknown. The next round starts from the facts.
-  await quote().catch((error) => console.error(`${error}`));
+  // Whatever goes wrong in a round, the next one starts again from the exchange's list of open orders.
+  await quote().catch(report);
   await sleep(REFRESH_MS);
 }
 await cancelQuotes().catch(cancelQuotes); // ccxt throws if one has just filled

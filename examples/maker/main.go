@@ -31,9 +31,11 @@ const (
 	refresh = 500 * time.Millisecond
 	pairs   = 2 // of a bid and an ask; one pair moves at each refresh
 	// lifetime is signed into each quote, so none outlives this process for long.
-	lifetime    = 10 * time.Second
-	spreadParts = 1000 // each quote is the index divided by this from the centre
-	maxQuotes   = 5    // the position stays within so many times the size of one
+	lifetime = 10 * time.Second
+	// halfSpread is each quote's distance from the centre, in millionths of the index.
+	// That is just inside the devnet's own makers, behind whom it would never trade.
+	halfSpread = 150
+	maxQuotes  = 5 // the position stays within so many times the size of one
 )
 
 var (
@@ -170,7 +172,7 @@ func (m *maker) quote(ctx context.Context) error {
 		return err
 	}
 	position, limit := unit.Lots(m.position.Load()), maxQuotes*m.size
-	half := max(1, index/spreadParts)
+	half := max(1, index*halfSpread/unit.Million)
 	centre := index - half*unit.Ticks(position)/unit.Ticks(limit)
 
 	m.pair = (m.pair + 1) % pairs

@@ -27,9 +27,12 @@ func enrolCommand() *cobra.Command {
 		Short: "Make your validator's keys, and the public card that names them",
 		Long: `Make a home folder with two new keys, a commented config, and card.json.
 
-The card holds no secret. Send it to whoever runs "halyard genesis", and then run
-"halyard join". The validator takes five ports from --port up: the traders' API,
-the admin API (loopback only), consensus, control and orders.`,
+The card holds no secret, but publish only its hash at first. Once every operator
+has published one, send the card to whoever runs "halyard genesis", and then run
+"halyard join". That way nobody chooses keys after seeing the others'.
+
+The validator takes five ports from --port up: the traders' API, the admin API
+(loopback only), consensus, control and orders.`,
 		Example: "  halyard enrol --home /var/lib/halyard --chain-id halyard-1 --name ana --host ana.example",
 		Args:    usage.Arguments(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.OutOrStdout()) },
@@ -68,7 +71,10 @@ func (f *enrolFlags) run(out io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(out, "Made the keys of %s for %s.\n\n  consensus key  %v\n  node key       %v\n\n", card.Name, card.ChainID, card.Key, card.NodeKey)
-	fmt.Fprintf(out, "Publish %s, which holds no secret. Back up the two .key files: they cannot be replaced.\n", filepath.Join(f.home, config.CardFile))
+	cardPath := filepath.Join(f.home, config.CardFile)
+	fmt.Fprintf(out, "Publish the SHA-256 hash of %s now.\n", cardPath)
+	fmt.Fprintln(out, "Publish the card itself only when every operator has published a hash.")
+	fmt.Fprintln(out, "Back up the two .key files: they cannot be replaced.")
 	return nil
 }
 

@@ -113,7 +113,7 @@ func withdrawCommand() *cobra.Command {
 		Use: "withdraw USD DESTINATION", Short: "Take money off the exchange, and get a receipt",
 		Long: `Debit the account, and save a receipt on which a custodian pays. Halyard itself pays
 nothing: the destination is any text, of up to 128 bytes, that the custodian understands.
-If losses have left custody short, the receipt is for the amount less its share of them.`,
+A withdrawal is granted in full or refused. It is never cut.`,
 		Example: `  halyard withdraw 500 "IBAN DE89 3704 0044 0532 0130 00"`, Args: usage.Arguments(2, 2),
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
 		amount, err := parseUSD(args[0])
