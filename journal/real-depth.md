@@ -27,6 +27,25 @@ only [the stated exceptions](../docs/trading.md#what-may-rest).
 
 A reduce-only order is cut to the position rather than dropped, because a take-profit is larger than its position whenever part has been closed by hand. It is cut in place, so it keeps its turn.
 
+## The order of the fills
+
+The test first filled a side's orders all at once. `lab/thief` then found two games in 1,600 where that showed an order which could not fill. A long with no
+spare margin offered lots at 5% under the index, and dearer lots behind them. Together they freed more margin than they cost. But a taker meets the
+cheap offer first, and the ledger tests each fill alone.
+
+| Cure | Verdict |
+|---|---|
+| Never count freed margin | A trader with no spare margin could not rest an order to close, since even its fee is a cost. That is when it most needs one. |
+| A formula for the margin that each lot surely frees | Tiers, `min_margin`, isolated pools and the three ways to pass the margin rule each need a case. It would be a second margin rule. |
+| Try the orders in a taker's order, with the ledger's own test of a fill | Chosen. It cannot disagree with the ledger, and it replaces the old pass from the lowest ID up. |
+
+The walk is needed only where a quick test leaves doubt. That test now refuses to count freed margin, so it holds for the orders in any order.
+The model takes no such shortcut and walks every side, so the random tests check that the quick test is sound.
+
+Working out whether a cancel could spoil a side that had passed showed a second case, which the search had not found. Two offers close a position between them.
+If the first is cancelled, the second leaves a remainder that is held to `min_margin`, and can fail at any size. So a side that reduces a position is also tested when one
+of its orders ends, unless the account could back it at any price. Both cases are in [a script](../internal/match/testdata/rules/backing).
+
 ## Funding
 
 A sample at a secret moment would take its secret from the block, which the proposer can choose. Sampling every block needs none. It is cheap because a side can only give a premium if its best

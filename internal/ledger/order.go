@@ -39,17 +39,23 @@ func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Cod
 
 // CouldFill reports whether t has the margin to trade size at the index, and pay cost besides.
 func (t *Trader) CouldFill(market unit.Market, side unit.Side, size unit.Lots, cost wide.Int) bool {
+	if t.coversOutright(market, side, size, cost) {
+		return true // the usual case, and a sufficient condition for the next
+	}
+	s := t.stake(market)
+	return s.tryFill(side.Signed(size), s.market.index, cost)
+}
+
+// coversOutright reports whether the cross pool's free margin covers cost, and also the margin of
+// size and of the present position together.
+func (t *Trader) coversOutright(market unit.Market, side unit.Side, size unit.Lots, cost wide.Int) bool {
 	m, p := &t.draft.markets[market], &margin.Position{}
 	if i, ok := t.account.find(market); ok {
 		p = &t.account.positions[i] // a copy would read a second cache line
 	}
 	free := t.cross.Free().Sub(cost)
 	mostAdded := m.mark.InitialOf(p.Lots()+size, p.Leverage).Add(m.mark.VolatilityOf(side.Signed(size)))
-	if !p.Isolated && !free.Less(mostAdded) {
-		return true // the usual case, and a sufficient condition for the next
-	}
-	s := t.stake(market)
-	return s.tryFill(side.Signed(size), m.index, cost)
+	return !p.Isolated && !free.Less(mostAdded)
 }
 
 // MakerCost is the most that lots which rest at a price take from their owner's equity as

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/book"
-	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -17,7 +16,8 @@ import (
 //
 //   - Every order may fill in the next block, and was signed by a key that may still trade.
 //   - An account that traded or moved money has the margin for all its orders on any one
-//     side of a market to fill together. An order rests only if that holds with it.
+//     side of a market to fill, one after another, as a taker would meet them. An order
+//     stays only if that holds with it.
 //   - Its reduce-only orders on that side add up to no more than its position.
 
 // backs reports whether a trader has the margin to rest lots of an order beside its others.
@@ -37,9 +37,28 @@ func (r *run) backs(t *trader, o *envelope.Order, lots unit.Lots) bool {
 	return t.funds.CouldFill(o.Market, o.Side, total, r.draft.MakerCost(o.Market, o.Side, o.Price, lots))
 }
 
-// backsAt reports whether a trader could fill lots if they all rested at one price.
+// backsAt reports whether a trader could surely fill lots that rest at that price or at worse ones.
 func (r *run) backsAt(t *trader, market unit.Market, side unit.Side, price unit.Ticks, lots unit.Lots) bool {
-	return r.funds(t).CouldFill(market, side, lots, r.draft.MakerCost(market, side, price, lots))
+	return r.funds(t).SurelyBacks(market, side, lots, r.draft.MakerCost(market, side, price, lots))
+}
+
+// backsAmply reports whether a trader could surely fill lots, at whatever prices they rest.
+func (r *run) backsAmply(t *trader, market unit.Market, side unit.Side, lots unit.Lots) bool {
+	return r.backsAt(t, market, side, r.draft.BandEdge(market, side), lots)
+}
+
+// noteLeaving is for an order that has just left the book. If it would have reduced a
+// position, the orders behind it may have rested on the margin that it would have freed.
+func (r *run) noteLeaving(t *trader, o *book.Order) {
+	if o.Ladder.Waits() || o.TiedTo != book.NoPosition || r.funds(t) == nil {
+		return
+	}
+	side := tagged(o.Tag).Side
+	others := t.Resting(o.Market, side).Untied
+	reduces := others > 0 && side.Signed(t.funds.Position(o.Market)) < 0
+	if reduces && !r.backsAmply(t, o.Market, side, others) {
+		t.nearItsMargin = true
+	}
 }
 
 // A cut takes lots off a reduce-only order, which keeps its place.
@@ -142,45 +161,69 @@ func (r *run) watchKeys(t *trader) {
 }
 
 // dropUnbacked goes through the orders on each side that the account may be unable to back,
-// oldest first, and drops those that do not fit beside the ones that it has kept.
+// as a taker would meet them, and drops those that could not fill after the ones before.
 func (r *run) dropUnbacked(t *trader) {
-	type marketSide struct {
-		market unit.Market
-		side   unit.Side
-	}
-	type sum struct {
-		lots unit.Lots
-		cost wide.Int
-	}
-	kept := map[marketSide]sum{}
+	var doubtful map[ladderName][]book.Handle
 	for market := range t.MarketsUsed() {
 		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
 			resting := t.Resting(market, side).Untied
 			if resting == 0 {
 				continue
 			}
-			if best, _ := r.book.BestPrice(market, book.LadderOf(side)); !r.backsAt(t, market, side, best, resting) {
-				kept[marketSide{market, side}] = sum{}
+			if best, _ := r.book.BestPrice(market, book.LadderOf(side)); r.backsAt(t, market, side, best, resting) {
+				continue
 			}
+			if doubtful == nil {
+				doubtful = map[ladderName][]book.Handle{}
+			}
+			doubtful[ladderName{market, book.LadderOf(side)}] = nil
 		}
 	}
-	if len(kept) == 0 {
+	if doubtful == nil {
 		return
 	}
 	for h := range t.Before(unit.MaxID + 1) {
 		o, _ := r.book.Order(h)
-		at := marketSide{o.Market, tagged(o.Tag).Side}
-		before, inDoubt := kept[at]
-		if !inDoubt || o.Ladder.Waits() || o.TiedTo != book.NoPosition {
-			continue
+		at := ladderName{o.Market, o.Ladder}
+		if orders, inDoubt := doubtful[at]; inDoubt && o.TiedTo == book.NoPosition {
+			doubtful[at] = append(orders, h)
 		}
-		with := sum{before.lots + o.Left, before.cost.Add(r.draft.MakerCost(at.market, at.side, o.Price, o.Left))}
-		if t.funds.CouldFill(at.market, at.side, with.lots, with.cost) {
-			kept[at] = with
-		} else {
+	}
+	for market := range t.MarketsUsed() {
+		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
+			if orders := doubtful[ladderName{market, book.LadderOf(side)}]; len(orders) > 0 {
+				r.sweepSide(t, market, side, orders)
+			}
+		}
+	}
+}
+
+type ladderName struct {
+	market unit.Market
+	ladder book.Ladder
+}
+
+// sweepSide drops those of a trader's orders that would fail if one taker took them all.
+func (r *run) sweepSide(t *trader, market unit.Market, side unit.Side, orders []book.Handle) {
+	r.sortByPriority(orders, side)
+	sweep := t.funds.Sweep(market, side)
+	for _, h := range orders {
+		o, _ := r.book.Order(h)
+		filled := sweep.Fill(o.Price, o.Left)
+		if !filled {
 			r.end(t, h, block.Dropped, refusal.InsufficientMargin)
 		}
 	}
+}
+
+// sortByPriority puts orders of one side in the order in which a taker meets them.
+func (r *run) sortByPriority(orders []book.Handle, side unit.Side) {
+	slices.SortFunc(orders, func(x, y book.Handle) int {
+		first, _ := r.book.Order(x)
+		second, _ := r.book.Order(y)
+		byPrice := side.Signed(unit.Lots(second.Price - first.Price))
+		return cmp.Or(cmp.Compare(byPrice, 0), cmp.Compare(r.book.Arrival(x), r.book.Arrival(y)))
+	})
 }
 
 // fitReduceOnly cuts a trader's resting reduce-only orders down to its positions.
@@ -201,12 +244,7 @@ func (r *run) fitReduceOnly(t *trader) {
 // fitSide gives the lots that are held to the orders that would fill first.
 func (r *run) fitSide(t *trader, market unit.Market, side unit.Side, held unit.Lots) {
 	orders := t.TiedToPosition(market, book.PositionClosedBy(side))
-	slices.SortFunc(orders, func(x, y book.Handle) int {
-		first, _ := r.book.Order(x)
-		second, _ := r.book.Order(y)
-		byPrice := side.Signed(unit.Lots(second.Price - first.Price))
-		return cmp.Or(cmp.Compare(byPrice, 0), cmp.Compare(r.book.Arrival(x), r.book.Arrival(y)))
-	})
+	r.sortByPriority(orders, side)
 	for _, h := range orders {
 		o, _ := r.book.Order(h)
 		switch {

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -50,14 +49,29 @@ func beside(o *modelOrder, others []*modelOrder) []*modelOrder {
 	}), o)
 }
 
-// couldFill tests some orders of one account and side, taking each to rest at the price given.
-func (m *model) couldFill(orders []*modelOrder, priceOf func(*modelOrder) unit.Ticks) bool {
-	lots, cost, first := unit.Lots(0), wide.Zero, orders[0]
+func lotsLeft(orders []*modelOrder) (lots unit.Lots) {
 	for _, o := range orders {
 		lots += o.Size - o.filled
-		cost = cost.Add(m.draft.MakerCost(o.Market, o.Side, priceOf(o), o.Size-o.filled))
 	}
-	return m.draft.Trader(first.x.Account).CouldFill(first.Market, first.Side, lots, cost)
+	return lots
+}
+
+// surelyBacks tests lots of o's account and side, taking them all to rest at one price.
+func (m *model) surelyBacks(o *modelOrder, lots unit.Lots, price unit.Ticks) bool {
+	cost := m.draft.MakerCost(o.Market, o.Side, price, lots)
+	return m.draft.Trader(o.x.Account).SurelyBacks(o.Market, o.Side, lots, cost)
+}
+
+// noteLeaving has the account of a resting order that has ended tested again, if its others may have needed it.
+func (m *model) noteLeaving(o *modelOrder) {
+	t := m.draft.Trader(o.x.Account)
+	if o.armed || o.ReduceOnly || t == nil || o.Side.Signed(t.Position(o.Market)) >= 0 {
+		return
+	}
+	others := lotsLeft(beside(o, m.orders)) - (o.Size - o.filled)
+	if others > 0 && !m.surelyBacks(o, others, m.draft.BandEdge(o.Market, o.Side)) {
+		m.adjusted = append(m.adjusted, o.x.Account)
+	}
 }
 
 func (m *model) mayRest(o *modelOrder) bool {
@@ -70,47 +84,39 @@ func (m *model) mayRest(o *modelOrder) bool {
 			best = p.Price
 		}
 	}
-	orders := beside(o, m.orders)
-	if m.couldFill(orders, func(*modelOrder) unit.Ticks { return best }) {
+	lots := lotsLeft(beside(o, m.orders))
+	if m.surelyBacks(o, lots, best) {
 		return true
 	}
 	m.adjusted = append(m.adjusted, o.x.Account)
-	var lots unit.Lots
-	for _, p := range orders {
-		lots += p.Size - p.filled
-	}
 	cost := m.draft.MakerCost(o.Market, o.Side, o.Price, o.Size-o.filled)
 	return m.draft.Trader(o.x.Account).CouldFill(o.Market, o.Side, lots, cost)
 }
 
 func (m *model) dropUnfillable() {
-	changed := maps.Clone(m.poorer)
-	for _, a := range m.adjusted {
-		changed[a] = true
-	}
-	m.adjusted = nil
-	for _, f := range m.draft.Fills() {
-		if f.Kind == block.Deleverage {
-			changed[f.Maker.Account], changed[f.Taker.Account] = true, true
-		}
-	}
-	best := map[[2]int]unit.Ticks{} // by market and side, before any of these drops
-	for _, o := range m.where(func(o *modelOrder) bool { return !o.armed }) {
-		at := [2]int{int(o.Market), int(o.Side)}
-		if best[at] == 0 || o.Side.Accepts(o.Price, best[at]) {
-			best[at] = o.Price
-		}
-	}
 	for a := range m.people {
 		for _, o := range m.ordersOf(a) {
 			if t := m.draft.Trader(a); t == nil || !t.MayTrade(o.x.Signer) {
 				m.settle(o, block.Dropped, refusal.KeyNotAllowed)
 			}
 		}
-		if changed[a] {
-			m.dropUnbacked(a, func(o *modelOrder) unit.Ticks { return best[[2]int{int(o.Market), int(o.Side)}] })
+	}
+	changed := maps.Clone(m.poorer)
+	for _, a := range m.adjusted {
+		changed[a] = true
+	}
+	for _, f := range m.draft.Fills() {
+		if f.Kind == block.Deleverage {
+			changed[f.Maker.Account], changed[f.Taker.Account] = true, true
 		}
 	}
+	for a := range changed {
+		for market := range unit.Market(len(m.genesis.Markets)) {
+			m.dropUnbacked(a, market, unit.Buy)
+			m.dropUnbacked(a, market, unit.Sell)
+		}
+	}
+	m.adjusted = nil
 	for market := range unit.Market(len(m.genesis.Markets)) {
 		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
 			m.fitReduceOnly(market, side)
@@ -118,14 +124,16 @@ func (m *model) dropUnfillable() {
 	}
 }
 
-func (m *model) dropUnbacked(a unit.Address, bestPrice func(*modelOrder) unit.Ticks) {
-	open := slices.DeleteFunc(m.ordersOf(a), func(o *modelOrder) bool { return o.armed || o.ReduceOnly })
-	ownPrice := func(o *modelOrder) unit.Ticks { return o.Price }
-	var kept []*modelOrder
-	for _, o := range open {
-		if m.couldFill(beside(o, open), bestPrice) || m.couldFill(beside(o, kept), ownPrice) {
-			kept = append(kept, o)
-		} else {
+// dropUnbacked takes no shortcut: it tries every order, however rich its account.
+func (m *model) dropUnbacked(a unit.Address, market unit.Market, side unit.Side) {
+	orders := slices.DeleteFunc(m.side(market, side), func(o *modelOrder) bool { return o.x.Account != a || o.ReduceOnly })
+	if len(orders) == 0 {
+		return
+	}
+	sweep := m.draft.Trader(a).Sweep(market, side)
+	for _, o := range orders {
+		filled := sweep.Fill(o.Price, o.Size-o.filled)
+		if !filled {
 			m.settle(o, block.Dropped, refusal.InsufficientMargin)
 			m.seen["unbacked"]++
 		}

@@ -51,6 +51,7 @@ func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.
 		r.noteOutcome(t, r.book.Bracket(h), terms.Link, &out)
 	}
 	r.book.Remove(h)
+	r.noteLeaving(t, &o)
 }
 
 // A drop is a resting order that is about to be dropped.
