@@ -70,8 +70,7 @@ that winners can give back eight times a pool's deficit. We considered three cur
 | Close the winning lots too | Another bankrupt pool may need them as its counterparty |
 | Give unused surpluses back when the settlement ends | This is the real cure. It needs a record of who paid, kept across settling blocks, and a payment that is not a fill |
 
-**The false depth.** The cure is to test an account's orders in the order in which a taker meets them, each after those before it.
-That changes which orders are dropped, in the matcher, its model and the lab's checker. It was found too late to test such a change under load.
+**The false depth** is [fixed](real-depth.md#the-order-of-the-fills): an account's orders are now tested in the order in which a taker meets them.
 
 Each defect has an example in docs/trading.md, which runs as a test. With the corrected referee, in ranges of 400 games and 100,000 blocks:
 
