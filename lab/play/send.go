@@ -78,7 +78,7 @@ func (p *Player) gather(r workload.Request, scheduled time.Time, extraLife time.
 	case len(r.Messages) > envelope.MaxActions:
 		parts = slices.Collect(slices.Chunk(r.Messages, envelope.MaxActions))
 	}
-	if !sender.played && !sender.Wallet && len(r.Messages) > 0 {
+	if !sender.played && len(r.Messages) > 0 {
 		for _, messages := range parts {
 			p.composer.skip(messages)
 		}
