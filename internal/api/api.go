@@ -66,7 +66,7 @@ type Status struct {
 
 	HasBook, Voting, Witnessing bool
 	Peers                       int
-	ReceivedBytes               uint64
+	ReceivedBytes, SentBytes    uint64
 	Gossip                      *pb.GossipTotals
 }
 

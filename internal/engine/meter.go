@@ -6,14 +6,22 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 )
 
-// A meter totals the bytes that peers have sent. CometBFT counts them for each
+// A meter totals the bytes exchanged with peers. CometBFT counts them for each
 // connection, and forgets the count with it. It is a reactor with no channels.
 type meter struct {
 	p2p.BaseReactor
 
 	mu       sync.Mutex
 	peers    map[p2p.Peer]struct{}
-	departed uint64
+	departed traffic
+}
+
+type traffic struct{ sent, received uint64 }
+
+func (t *traffic) add(peer p2p.Peer) {
+	status := peer.Status()
+	t.sent += uint64(status.SendMonitor.Bytes)
+	t.received += uint64(status.RecvMonitor.Bytes)
 }
 
 func newMeter() *meter {
@@ -34,20 +42,23 @@ func (m *meter) RemovePeer(peer p2p.Peer, _ any) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if _, ok := m.peers[peer]; ok {
-		m.departed += bytesFrom(peer)
+		m.departed.add(peer)
 		delete(m.peers, peer)
 	}
 }
 
-func bytesFrom(peer p2p.Peer) uint64 { return uint64(peer.Status().RecvMonitor.Bytes) }
-
-// BytesReceived counts the votes and blocks that peers have sent since Start.
-func (e *Engine) BytesReceived() uint64 {
-	e.meter.mu.Lock()
-	defer e.meter.mu.Unlock()
-	total := e.meter.departed
-	for peer := range e.meter.peers {
-		total += bytesFrom(peer)
+func (m *meter) total() traffic {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	total := m.departed
+	for peer := range m.peers {
+		total.add(peer)
 	}
 	return total
 }
+
+// BytesReceived counts the votes and blocks that peers have sent since Start.
+func (e *Engine) BytesReceived() uint64 { return e.meter.total().received }
+
+// BytesSent counts the votes and blocks that have been sent to peers since Start.
+func (e *Engine) BytesSent() uint64 { return e.meter.total().sent }

@@ -91,6 +91,7 @@ func (e exporter) machine(m Machine) {
 func (e exporter) traffic(t Traffic) {
 	e.send(prometheus.CounterValue, "outcomes_total", "Outcomes of orders and other actions, in the blocks that the book followed.", float64(t.Outcomes))
 	e.send(prometheus.CounterValue, "peer_received_bytes_total", "Bytes received from other validators.", float64(t.ReceivedBytes))
+	e.send(prometheus.CounterValue, "peer_sent_bytes_total", "Bytes sent to other validators.", float64(t.SentBytes))
 	e.send(prometheus.CounterValue, "gossip_pulls_total", "Requests for gossip that did not arrive unasked.", float64(t.Pulls))
 	e.send(prometheus.CounterValue, "gossip_vouched_total",
 		"Batches that were taken unverified, on the word of a committed block.", float64(t.Vouched))

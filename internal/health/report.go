@@ -88,6 +88,7 @@ type Machine struct {
 type Traffic struct {
 	Outcomes       uint64 `json:"outcomes"`
 	ReceivedBytes  uint64 `json:"received_bytes"`
+	SentBytes      uint64 `json:"sent_bytes"`
 	Pulls          uint64 `json:"pulls"`
 	Vouched        uint64 `json:"vouched_batches"`
 	Backlog        int    `json:"backlog"`

@@ -27,6 +27,7 @@ func (n *node) readiness() health.Report {
 	r.Ledger.Fetched.Done, r.Ledger.Fetched.Total = n.ledgers.Fetched()
 	r.Book.Fetched.Done, r.Book.Fetched.Total = n.recovery.Fetched()
 	r.Network.Validators, r.Network.Peers, r.Traffic.ReceivedBytes = len(n.Genesis.Validators), status.Peers, status.ReceivedBytes
+	r.Traffic.SentBytes = status.SentBytes
 	return r
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -93,7 +94,12 @@ func (s served) Status() api.Status {
 		BookHeight:    book.Height,
 		Book:          book.Book,
 		Voting:        s.engine.Voting(),
-		ReceivedBytes: s.control.Stats().BytesReceived + s.annex.Stats().BytesReceived + s.orders.Stats().BytesReceived + s.engine.BytesReceived(),
+		ReceivedBytes: s.engine.BytesReceived(),
+		SentBytes:     s.engine.BytesSent(),
+	}
+	for _, connections := range []mesh.Stats{s.control.Stats(), s.annex.Stats(), s.orders.Stats()} {
+		status.ReceivedBytes += connections.BytesReceived
+		status.SentBytes += connections.BytesSent
 	}
 	heard := s.gossip.Stats()
 	status.Gossip = &halyardv1.GossipTotals{

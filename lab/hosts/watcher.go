@@ -126,7 +126,9 @@ func (s *series) last() (last record.Sample) {
 
 func (s *series) add(sample record.Sample) {
 	if sample.At > s.last().At {
-		sample.CPU, sample.Received = sample.CPU+s.base.CPU, sample.Received+s.base.Received
+		sample.CPU += s.base.CPU
+		sample.Received += s.base.Received
+		sample.Sent += s.base.Sent
 		s.samples = append(s.samples, sample)
 	}
 }

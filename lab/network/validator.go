@@ -42,6 +42,7 @@ type validator struct {
 	harmed       harm          // since it last ran
 	pastCPU      time.Duration // of its earlier lives
 	pastReceived uint64
+	pastSent     uint64
 	latest       record.Sample
 	samples      []record.Sample
 }
@@ -80,6 +81,7 @@ func (v *validator) kill() {
 	if v.process != nil {
 		v.pastCPU += v.process.kill()
 		v.pastReceived = v.latest.Received
+		v.pastSent = v.latest.Sent
 		v.process, v.paused, v.latest.Up = nil, false, false
 	}
 }
@@ -143,6 +145,7 @@ func (v *validator) note(asked *process, status *halyardv1.GetStatusResponse) {
 	}
 	if s.Up = status != nil && asked == v.process; s.Up {
 		s.Received = v.pastReceived + status.ReceivedBytes
+		s.Sent = v.pastSent + status.SentBytes
 		s.Height, s.BookHeight = unit.Height(status.Height), unit.Height(status.BookHeight)
 		s.Resting, s.BookDigest = status.BookOrders, status.BookDigest
 		s.HasBook, s.Voting = status.HasBook, status.Voting

@@ -84,6 +84,7 @@ type Sample struct {
 	RSS uint64        `json:"rss"`    // bytes; 0 while it is down
 
 	Received   uint64      `json:"received"` // bytes from other validators so far, over all its restarts
+	Sent       uint64      `json:"sent"`     // bytes to them, likewise
 	Height     unit.Height `json:"height"`
 	BookHeight unit.Height `json:"book_height"`
 	Resting    uint64      `json:"resting"`

@@ -82,6 +82,8 @@ type Phase struct {
 	IdealResting int     `json:"ideal_resting"`
 	// RestingByValidator has every validator that no fault touched.
 	RestingByValidator map[int]int `json:"resting_by_validator"`
+	// ByValidator is what each validator that no fault touched used. Validator has the worst of each figure.
+	ByValidator map[int]Resources `json:"resources_by_validator"`
 	// BooksBehind lists those of them whose book was missing or far behind at the phase's end.
 	// Their resting orders are those of the last sample in which it was not.
 	BooksBehind []int `json:"books_behind,omitempty"`

@@ -207,13 +207,15 @@ func TestTheWorstUntouchedValidator(t *testing.T) {
 			s.samples = append(s.samples, record.Sample{
 				At: at(1000 * second), Validator: v, Up: true, HasBook: true, BookHeight: 10, Resting: resting,
 				CPU: time.Duration(second*v) * time.Second / 10, RSS: uint64(100-v) << 20, Received: uint64(second * v * 1e6),
+				Sent:          uint64(second * (5 - v) * 1e6),
 				LedgerRecords: uint64(second + v),
 				Gossip:        record.Gossip{Batches: uint64(second * (10 + v)), Bytes: uint64(second * (120 + v)), DistinctBatches: uint64(second * 10), DistinctBytes: uint64(second * 100)},
 			})
 		}
 	}
 	phases := s.phases()
-	s.equal("validator", phases[0].Validator, Resources{Cores: 0.2, RSSMiB: 100, ReceivedMB: 2})
+	s.equal("validator", phases[0].Validator, Resources{Cores: 0.2, RSSMiB: 100, ReceivedMB: 2, SentMB: 5})
+	s.equal("validator 1", phases[0].ByValidator[1], Resources{Cores: 0.1, RSSMiB: 99, ReceivedMB: 1, SentMB: 4})
 	s.equal("gossip", phases[0].Gossip, Gossip{
 		Bytes: Ratio{1.21, 1.22, map[int]float64{0: 1.2, 1: 1.21, 2: 1.22}}, Batches: Ratio{1.1, 1.2, map[int]float64{0: 1, 1: 1.1, 2: 1.2}},
 	})

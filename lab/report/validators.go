@@ -15,6 +15,7 @@ type Resources struct {
 	Cores      float64 `json:"cores"`         // the mean
 	RSSMiB     int     `json:"rss_mib"`       // the peak
 	ReceivedMB float64 `json:"received_mb_s"` // the mean, in millions of bytes a second
+	SentMB     float64 `json:"sent_mb_s"`     // likewise
 }
 
 // addValidators fills in the figures that come from the validators that no fault touched.
@@ -36,6 +37,7 @@ func (p *Phase) addValidators(h *history, phase workload.Phase, samples []record
 	p.Stages.addMilestones(series, touched)
 	p.Gossip = gossipOf(series, touched)
 	p.RestingByValidator = map[int]int{}
+	p.ByValidator = map[int]Resources{}
 	for v, samples := range series {
 		if touched[v] {
 			continue
@@ -47,7 +49,8 @@ func (p *Phase) addValidators(h *history, phase workload.Phase, samples []record
 			p.BooksBehind = append(p.BooksBehind, v)
 		}
 		if len(samples) > 0 {
-			p.Validator.takeWorse(samples)
+			p.ByValidator[v] = resourcesOf(samples)
+			p.Validator.takeWorse(p.ByValidator[v])
 		}
 	}
 	if counts := slices.Sorted(maps.Values(p.RestingByValidator)); len(counts) > 0 {
@@ -62,16 +65,26 @@ func hasCurrentBook(s record.Sample) bool {
 	return s.Up && s.HasBook && s.BookHeight+replayingBehind >= s.Height
 }
 
-// takeWorse raises r to one validator's use over its samples.
-func (r *Resources) takeWorse(samples []record.Sample) {
+// resourcesOf is one validator's use over its samples.
+func resourcesOf(samples []record.Sample) (r Resources) {
 	for _, s := range samples {
 		r.RSSMiB = max(r.RSSMiB, int(s.RSS>>20))
 	}
 	first, last := samples[0], samples[len(samples)-1]
 	if seconds := (last.At - first.At).Duration().Seconds(); seconds > 0 {
-		r.Cores = max(r.Cores, round((last.CPU-first.CPU).Seconds()/seconds, 3))
-		r.ReceivedMB = max(r.ReceivedMB, round(float64(last.Received-first.Received)/1e6/seconds, 3))
+		r.Cores = round((last.CPU-first.CPU).Seconds()/seconds, 3)
+		r.ReceivedMB = round(float64(last.Received-first.Received)/1e6/seconds, 3)
+		r.SentMB = round(float64(last.Sent-first.Sent)/1e6/seconds, 3)
 	}
+	return r
+}
+
+// takeWorse raises each figure of r to the other's.
+func (r *Resources) takeWorse(other Resources) {
+	r.Cores = max(r.Cores, other.Cores)
+	r.RSSMiB = max(r.RSSMiB, other.RSSMiB)
+	r.ReceivedMB = max(r.ReceivedMB, other.ReceivedMB)
+	r.SentMB = max(r.SentMB, other.SentMB)
 }
 
 // A dustCount follows the resting orders of floods, which must not count in a book's size.
