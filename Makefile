@@ -33,7 +33,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: $(NETWORK_TESTS) test-long test-book test-sim test-node node-packages generate help build web devnet test faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -57,10 +57,13 @@ test: lint ## Lint, run every test under the race detector, the book's model at 
 	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
 
 # Each of these gets eight cores, or else the machine to itself.
-test-long: $(firstword $(NETWORK_TESTS)) test-node $(NETWORK_TESTS) test-sim test-adversary test-book
+test-long: $(firstword $(NETWORK_TESTS)) test-node $(NETWORK_TESTS) test-sim test-adversary test-thefts test-book
 
 $(NETWORK_TESTS): test-%:
 	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 ./$*
+
+test-thefts: build
+	@$(TIDILY) HALYARD=$(CURDIR)/bin/halyard $(GO) test -count 1 -run TestAuditOnFourValidators ./internal/devnet
 
 test-book:
 	$(GO) test ./internal/match

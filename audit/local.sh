@@ -3,6 +3,7 @@
 #   audit/local.sh BIN OUT WORKLOAD [FLAGS OF halyard-lab run]
 # It exits 0 only if both the lab's checker and the audit's pass.
 set -u
+source "$(dirname "$0")/conclude.sh"
 bin=$1 out=$2 file=$3
 mkdir -p "$out" && rm -f "$out/lab/guests.txt" || exit 1
 
@@ -17,7 +18,4 @@ done
 audit=$?
 wait "$lab"
 judged=$?
-
-cat "$out/lab.txt"
-"$bin/halyard-audit" --record "$out/audit.zst" --lab-report "$out/lab/report.json"
-exit $(($? | audit | judged))
+conclude "$out/lab.txt" "$out/lab/report.json" $((audit | judged))

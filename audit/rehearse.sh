@@ -3,6 +3,7 @@
 #   audit/rehearse.sh BIN OUT VALIDATORS SCALE [WORKLOAD]
 # A loss of power is imitated by SIGKILL, which loses no write, and a partition by SIGSTOP.
 set -u
+source "$(dirname "$0")/conclude.sh"
 bin=$1 out=$2 n=$3 scale=$4 file=${5:-workloads/audit/second.toml} zero=${ZERO_AFTER:-20}
 hosts=$(seq -s, -f '127.0.1.%g' "$n")
 join=("$bin/halyard-lab" join "$file" --validators "$n" --scale "$scale" --hosts "$hosts" --clients 127.0.2.1
@@ -41,6 +42,4 @@ wait "${pid[audit]}"
 audit=$?
 wait "${pid[127.0.2.1]}"
 lab=$?
-cat "$out/127.0.2.1.log"
-"$bin/halyard-audit" --record "$out/audit.zst" --lab-report "$out/127.0.2.1/report.json"
-exit $(($? | audit | lab))
+conclude "$out/127.0.2.1.log" "$out/127.0.2.1/report.json" $((audit | lab))

@@ -41,7 +41,7 @@ All of these pass. Fifty records of drawn workloads and seven of the audit were 
 | `TestOneForkedLaneDoesNotStopTrading` | It waits 5 s for a cut, not 60. It fails with its fix undone |
 | `TestLiarsCannotHideACancelForLong` | It reports prices and has a control. It fails with its fix undone |
 | The other tests from the reviews of consensus and money | Controls, shared fixtures and re-recorded scripts. The test of a stolen key could not pass as written, and now asks more |
-| `TestAuditOnFourValidators` | Each theft must be refused at its old size and lose at an allowed one. It passes, but runs only if `HALYARD` is set |
+| `TestAuditOnFourValidators` | Each theft must be refused at its old size and lose at an allowed one. It passes, and `make test` now runs it |
 | `TestAValidatorThatIsDrawnPastAPolkaGivesUpItsOlderLock` | Nothing can decide the height before the lie is complete |
 | `TestNobodyEscapesWhileBankruptciesTakeTwoBlocks` | It replaces the test of a position with more counterparties than a block holds, and asks more |
 | `TestHeavyLoadEarnsMoreGarbageWithinABound` | The same three cases on a smaller heap, and a fourth for the new limit on large heaps |

@@ -65,4 +65,4 @@ With that, `always-on.toml` told all eleven of its lies on 13 validators, `false
 That was done on 208454d and again, with other seeds, on 0f70929. All forty runs kept every promise.
 
 An earlier batch on 60 machines broke `same_chain` in three runs of five, though it kept `live`, `trading` and `recovers`. One machine had been busy, and started its validator 81 s
-late. That validator rightly jumped over 250 blocks, but the lab believed that it had never been away. The lab should record a late start, and does not.
+late. That validator rightly jumped over 250 blocks, but the lab believed that it had never been away. The checker now finds a late start in its samples, and excuses the blocks up to that validator's first vote.

@@ -3,21 +3,55 @@ package ports
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"time"
 )
 
-// Ports come from below the range that Linux and macOS use for outgoing
-// connections, one of which could otherwise take a crashed validator's port.
+// Ports are claimed in blocks of blockPorts, from firstPort up.
 const (
 	firstPort  = 10240
-	lastPort   = 32767
+	lastPort   = 65535 - blockPorts
 	blockPorts = 64
-	blocks     = (lastPort + 1 - firstPort) / blockPorts
 )
+
+// A span is the ports from low to high, inclusive.
+type span struct{ low, high int }
+
+// usualEphemeral covers the ports that Linux and macOS give to outgoing connections by default.
+var usualEphemeral = span{32768, 65535}
+
+// ephemeral is the range that this machine gives to outgoing connections.
+func ephemeral() span {
+	setting, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if err != nil {
+		return usualEphemeral
+	}
+	var s span
+	if _, err := fmt.Sscan(string(setting), &s.low, &s.high); err != nil {
+		return usualEphemeral
+	}
+	return s
+}
+
+// blocksAvoiding lists the first port of every block in random order, but those that overlap the ephemeral
+// range last. An outgoing connection could take a port in that range while its validator is down.
+func blocksAvoiding(ephemeral span) []int {
+	var safe, risky []int
+	for _, block := range rand.Perm((lastPort + 1 - firstPort) / blockPorts) {
+		first := firstPort + block*blockPorts
+		if first+blockPorts <= ephemeral.low || first > ephemeral.high {
+			safe = append(safe, first)
+		} else {
+			risky = append(risky, first)
+		}
+	}
+	return append(safe, risky...)
+}
 
 // knockTimeout bounds the wait on a listener whose queue is full.
 const knockTimeout = time.Second
@@ -56,8 +90,8 @@ func free(address netip.AddrPort) bool {
 }
 
 func (p *Pool) claim() bool {
-	for _, block := range rand.Perm(blocks) {
-		first := uint16(firstPort + block*blockPorts)
+	for _, block := range blocksAvoiding(ephemeral()) {
+		first := uint16(block)
 		if claim, err := net.Listen("tcp", loopback(first).String()); err == nil {
 			p.claims, p.next, p.end = append(p.claims, claim), first+1, first+blockPorts
 			return true

@@ -42,6 +42,17 @@ func TestPoolsNeverShareAPort(t *testing.T) {
 	}
 }
 
+func TestPortsForOutgoingConnectionsAreTakenLast(t *testing.T) {
+	outgoing := span{16000, 60999}
+	const safeBlocks = 90 + 69 // below and above
+	for i, first := range blocksAvoiding(outgoing) {
+		overlaps := first+blockPorts-1 >= outgoing.low && first <= outgoing.high
+		if overlaps != (i >= safeBlocks) {
+			t.Fatalf("choice %d is the block from port %d", i, first)
+		}
+	}
+}
+
 func TestAPortInUseIsPassedOver(t *testing.T) {
 	var pool Pool
 	t.Cleanup(pool.Release)

@@ -31,7 +31,8 @@ type checker struct {
 	samples []record.Sample
 	// sampledAccounts are the honest validators' answers while the load ran.
 	sampledAccounts []*halyardv1.GetAccountResponse
-	liar            []bool // by validator: a lie fault had it at some time
+	liar            []bool              // by validator: a lie fault had it at some time
+	joinedAt        map[int]unit.Height // see lateStarts
 
 	guests guests
 
@@ -78,6 +79,7 @@ func open(dir string) (*checker, error) {
 	c := &checker{
 		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0}, network: network, samples: samples,
 		liar:     make([]bool, len(run.Genesis.Validators)),
+		joinedAt: lateStarts(samples),
 		guests:   guestsOf(run.Workload),
 		traders:  map[unit.Address]*trader{},
 		numbered: map[uint32]*trader{},

@@ -105,7 +105,9 @@ func (c *checker) addServed(v int, proof claim, served *record.ServedBlock) {
 	b, err := c.chain.add(proof, fmt.Sprintf("validator %d", v))
 	if !c.liar[v] && c.expect(Committed, err == nil, h, "validator %d served a block with a bad proof: %v", v, err) {
 		c.expect(SameChain, summarises(served.Block, b), h, "validator %d's summary is not of the block that it proves", v)
-		c.expect(SameChain, served.Txs != record.NotKept || c.mayHaveJumped(v), h, "validator %d lacks the transactions, though it was never away", v)
+		excused := h <= c.joinedAt[v] || c.mayHaveJumped(v)
+		c.expect(SameChain, served.Txs != record.NotKept || excused, h,
+			"validator %d lacks the transactions, though it was never away", v)
 	}
 	if err != nil {
 		return
@@ -124,7 +126,28 @@ func (c *checker) addServed(v int, proof claim, served *record.ServedBlock) {
 	}
 }
 
-// mayHaveJumped reports whether a fault kept v from the blocks, which alone excuses a state sync.
+// lateStarts has the validators that the lab started when others had committed blocks already, as it
+// may across machines. Each may jump to the chain's head, so the map gives its height when it first voted.
+func lateStarts(samples []record.Sample) map[int]unit.Height {
+	inTimeOrder := slices.SortedStableFunc(slices.Values(samples), func(a, b record.Sample) int {
+		return cmp.Compare(a.At, b.At)
+	})
+	var chainBegan bool
+	startedLate := map[int]bool{} // has every validator that has been sampled, which is done from its launch on
+	joinedAt := map[int]unit.Height{}
+	for _, s := range inTimeOrder {
+		if _, sampled := startedLate[s.Validator]; !sampled {
+			startedLate[s.Validator] = chainBegan
+		}
+		if _, joined := joinedAt[s.Validator]; !joined && startedLate[s.Validator] && s.Voting {
+			joinedAt[s.Validator] = s.Height
+		}
+		chainBegan = chainBegan || s.Height > 0
+	}
+	return joinedAt
+}
+
+// mayHaveJumped reports whether a fault kept v from the blocks. Only that or a late start excuses a state sync.
 func (c *checker) mayHaveJumped(v int) bool {
 	return slices.ContainsFunc(c.network.Faults, func(f record.Fault) bool {
 		onlyOrders := f.Kind == workload.GossipCut || f.Kind == workload.GossipDelay
