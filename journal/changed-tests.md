@@ -100,6 +100,17 @@ Two excuses are a little wider than the rules, and were left. For 20 s after a h
 ordinary one came between. And the audit lets an exit fire a block late whenever its resting entry was dropped for margin,
 though a taker may have caused that before the triggers ran.
 
+## A third check
+
+The second check changed three tests itself, so somebody who wrote none of them read those commits.
+
+| Test | Verdict |
+|---|---|
+| The thief's bound on a gang's gain (c0bfa75) | Stricter than the bound that it replaced, in every state: for each bankrupt pool it adds the lesser of the hedges' winnings and one lot's loss, where that one added all the winnings. It is wider than the first bound, of the deficits alone, by that one lot |
+| The thief's probe of funding (e04e70f) | Stricter. It holds its trial again in fewer cases, and judges it as before |
+| The thief's probe of depth (e04e70f) | Stricter: orders that were excused must now fill. The second trial takes the place of the first, so in that probe the other makers' orders are tried a microsecond after the last block, and not an interval after it. That happened in 1 of 26,506 probes (40,000 blocks from seed 7700100, which passed) |
+| `TestARecordOfOnlyCancelOnlyBlocksIsCaught` (e04e70f) | New, and it can fail. With the call of `checkCancelOnly` removed it is the only test of the checker that does |
+
 ## Releasing a lock
 
 `lockIsOutdated` is the only code of ours that unlocks CometBFT, so it had a second reading. It is CometBFT's own test,

@@ -12,10 +12,11 @@ type account struct {
 	cash       workload.Micros
 	positions  []workload.Position // none of size 0
 	liquidated bool
+	wallet     bool
 }
 
 func newAccount(start workload.Account) account {
-	a := account{cash: start.Collateral}
+	a := account{cash: start.Collateral, wallet: start.Wallet}
 	for _, p := range start.Positions {
 		a.trade(p.Market, p.Size, workload.StartPrice)
 	}

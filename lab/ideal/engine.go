@@ -1,6 +1,7 @@
 package ideal
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -17,6 +18,8 @@ type engine struct {
 	queues   [][2]queue // by market and side
 	resting  map[uint64]*order
 	tally    Phase
+	// walletLife is how long a wallet's resting order lasts, since a wallet cannot sign an expiry.
+	walletLife time.Duration
 }
 
 type order struct {
@@ -34,6 +37,7 @@ func (o *order) crosses(maker *order) bool {
 
 func newEngine(w *workload.Workload) *engine {
 	e := &engine{markets: w.Markets, prices: w.Index.At(0), resting: map[uint64]*order{}}
+	e.walletLife = cmp.Or(w.Book.MaxLife, 28*24*time.Hour)
 	for _, a := range w.Population {
 		e.accounts = append(e.accounts, newAccount(a))
 	}
@@ -79,6 +83,9 @@ func (e *engine) place(o *order) {
 		}
 	}
 	if o.Size > 0 && !o.Kind.Taker() {
+		if o.owner.wallet {
+			o.Expires = e.now + e.walletLife
+		}
 		e.resting[o.Order] = o
 		e.queues[o.Market-1][o.Side].add(o)
 	}

@@ -101,6 +101,15 @@ func TestPriceThenTime(t *testing.T) {
 	d.expect(t, Phase{Resting: 1}, 0, -7, 7)
 }
 
+func TestAWalletsOrderOutlivesTheExpiryThatItCannotSign(t *testing.T) {
+	d := newDesk()
+	d.accounts[0].wallet = true
+	d.send(1, workload.PostOnly, workload.Sell, 5, 1001)
+	d.send(2, workload.PostOnly, workload.Sell, 5, 1001)
+	d.now += time.Hour
+	d.expect(t, Phase{Resting: 1})
+}
+
 func TestMarginAndLiquidation(t *testing.T) {
 	d := newDesk()
 	d.send(2, workload.PostOnly, workload.Sell, 1900, 1000)
