@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -44,6 +45,9 @@ type Config struct {
 	// StaleAfter is how long after Send an order may still be offered to a validator.
 	StaleAfter time.Duration
 	Logger     *slog.Logger // hears of each failover
+	Trace      Trace
+	// Verifier, if set, must be of the same genesis. Clients that share one check each commit only once.
+	Verifier *Verifier
 }
 
 // Client acts for one account, through whichever validator serves it well.
@@ -72,8 +76,11 @@ func New(config Config) (*Client, error) {
 	if config.Genesis == nil || len(config.Endpoints) == 0 {
 		return nil, refusal.Errorf(refusal.BadRequest, "a client needs a genesis and at least one endpoint")
 	}
-	if err := config.Genesis.Validate(); err != nil {
-		return nil, err
+	if config.Verifier == nil { // whoever made a Verifier has validated its genesis, which takes a while
+		if err := config.Genesis.Validate(); err != nil {
+			return nil, err
+		}
+		config.Verifier = NewVerifier(config.Genesis)
 	}
 	if config.Key != nil && len(config.Key) != ed25519.PrivateKeySize {
 		return nil, refusal.Errorf(refusal.BadRequest, "the key has %d bytes, not %d", len(config.Key), ed25519.PrivateKeySize)
@@ -82,14 +89,15 @@ func New(config Config) (*Client, error) {
 	config.Lifetime = cmp.Or(config.Lifetime, DefaultLifetime)
 	config.StaleAfter = cmp.Or(config.StaleAfter, DefaultStaleAfter)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Trace = config.Trace.withDefaults()
 
 	c := &Client{config: config, tickets: newTracker(config.Genesis.Rules)}
-	verifier := NewVerifier(config.Genesis)
-	for _, endpoint := range config.Endpoints {
-		conn, err := NewConn(endpoint, verifier)
+	for index, endpoint := range config.Endpoints {
+		conn, err := NewConn(endpoint, config.Verifier)
 		if err != nil {
 			return nil, err
 		}
+		conn.proved = func(blocks []Block, proofs []*halyardv1.BlockProof) { config.Trace.Proved(index, blocks, proofs) }
 		c.conns = append(c.conns, conn)
 	}
 	if config.Key != nil {
@@ -115,6 +123,9 @@ func (c *Client) Close() {
 
 // Account is the account that the Client acts for.
 func (c *Client) Account() unit.Address { return c.config.Account }
+
+// Signer gives out the account's IDs. It is nil if the Client has no key.
+func (c *Client) Signer() *Signer { return c.signer }
 
 // Genesis is the network that the Client trusts.
 func (c *Client) Genesis() *genesis.Genesis { return c.config.Genesis }
@@ -161,7 +172,7 @@ func (c *Client) Expiry(ctx context.Context, lifetime time.Duration) (unit.Heigh
 	if longest := time.Duration(rules.MaxLifetime) * interval; lifetime <= 0 || lifetime > longest {
 		return 0, refusal.Errorf(refusal.ExpiryTooFar, "a lifetime of %v; it must be above zero and at most %v", lifetime, longest)
 	}
-	if err := c.track(ctx); err != nil {
+	if err := c.Connect(ctx); err != nil {
 		return 0, err
 	}
 	return c.expiry(lifetime), nil

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -32,7 +33,10 @@ type Conn struct {
 	endpoint  string
 	verifier  *Verifier
 	transport *http.Transport
-	api       halyardv1connect.ExchangeClient
+	// api is built on first use. It takes about 20 KB, and a Client never calls most of its endpoints.
+	api func() halyardv1connect.ExchangeClient
+	// proved is told of the blocks that the validator proves.
+	proved func([]Block, []*halyardv1.BlockProof)
 }
 
 // NewConn prepares to talk to the validator at an http:// or https:// URL.
@@ -43,16 +47,19 @@ func NewConn(endpoint string, verifier *Verifier) (*Conn, error) {
 	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter}}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	api := halyardv1connect.NewExchangeClient(&http.Client{Transport: transport}, endpoint,
-		connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
-	return &Conn{endpoint, verifier, transport, api}, nil
+	api := sync.OnceValue(func() halyardv1connect.ExchangeClient {
+		return halyardv1connect.NewExchangeClient(&http.Client{Transport: transport}, endpoint,
+			connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	})
+	ignore := func([]Block, []*halyardv1.BlockProof) {}
+	return &Conn{endpoint: endpoint, verifier: verifier, transport: transport, api: api, proved: ignore}, nil
 }
 
 // Endpoint is the validator's URL.
 func (c *Conn) Endpoint() string { return c.endpoint }
 
 // API is the validator's whole API. Nothing that comes through it is verified.
-func (c *Conn) API() halyardv1connect.ExchangeClient { return c.api }
+func (c *Conn) API() halyardv1connect.ExchangeClient { return c.api() }
 
 // Close frees the connection. End its calls first, through their contexts.
 func (c *Conn) Close() { c.transport.CloseIdleConnections() }
@@ -61,7 +68,7 @@ func (c *Conn) Close() { c.transport.CloseIdleConnections() }
 // validator admits to.
 func (c *Conn) Block(ctx context.Context, height unit.Height) (Block, error) {
 	request := &halyardv1.GetBlockRequest{Height: uint64(height), Format: halyardv1.Format_FORMAT_PROVED, HeaderOnly: true}
-	response, err := c.api.GetBlock(ctx, connect.NewRequest(request))
+	response, err := c.API().GetBlock(ctx, connect.NewRequest(request))
 	if err != nil {
 		return Block{}, refusalIn(err)
 	}
@@ -70,11 +77,17 @@ func (c *Conn) Block(ctx context.Context, height unit.Height) (Block, error) {
 
 // verify checks a block that must be at the given height, unless that is 0.
 func (c *Conn) verify(claimed *halyardv1.Block, height unit.Height) (Block, error) {
-	b, err := c.verifier.Block(claimed.GetProof())
-	if err == nil && height != 0 && b.Height != height {
+	b, err := c.verifier.check(claimed.GetProof())
+	if err == nil || errors.Is(err, ErrFork) {
+		c.proved([]Block{b}, []*halyardv1.BlockProof{claimed.GetProof()})
+	}
+	if err != nil {
+		return Block{}, err
+	}
+	if height != 0 && b.Height != height {
 		return Block{}, badProof("block %d came in place of block %d", b.Height, height)
 	}
-	return b, err
+	return b, nil
 }
 
 // Receipts is a validator's answer to some envelopes. It proves nothing.
@@ -85,7 +98,7 @@ type Receipts struct {
 
 // Submit hands envelopes to the validator.
 func (c *Conn) Submit(ctx context.Context, envelopes ...*envelope.Envelope) (Receipts, error) {
-	response, err := c.api.Submit(ctx, connect.NewRequest(submitRequest(envelopes)))
+	response, err := c.API().Submit(ctx, connect.NewRequest(submitRequest(envelopes)))
 	if err != nil {
 		return Receipts{}, refusalIn(err)
 	}
@@ -103,7 +116,7 @@ type SubmitStream struct {
 
 // SubmitStream makes a stream, which opens at its first Send and lasts until ctx ends.
 func (c *Conn) SubmitStream(ctx context.Context) *SubmitStream {
-	return &SubmitStream{c.api.SubmitStream(ctx)}
+	return &SubmitStream{c.API().SubmitStream(ctx)}
 }
 
 // Send sends at most 4,096 envelopes, of 4 MiB in all. If it fails, Receive says why.

@@ -37,6 +37,7 @@ func (r *rota) patience() time.Duration {
 // next moves on from a validator that failed.
 func (r *rota) next(reason error) {
 	r.client.config.Logger.Info("trying the next validator", "after", r.conn().endpoint, "reason", reason)
+	r.client.config.Trace.Failed(r.index, reason)
 	r.index = (r.index + 1) % len(r.client.conns)
 	r.failures++
 }
@@ -53,8 +54,12 @@ func (r *rota) pace(ctx context.Context) error {
 }
 
 // demote stops preferring a validator, if it still is preferred.
-func (c *Client) demote(index int) {
-	c.preferred.CompareAndSwap(int64(index), int64((index+1)%len(c.conns)))
+func (c *Client) demote(index int, reason error) {
+	next := (index + 1) % len(c.conns)
+	moved := c.preferred.CompareAndSwap(int64(index), int64(next))
+	if moved && next != index {
+		c.config.Trace.Moved(index, next, reason)
+	}
 }
 
 // blamesRequest reports whether err is a refusal that any validator should repeat.
@@ -83,10 +88,10 @@ func (c *Client) ask(ctx context.Context, call func(context.Context, *Conn) erro
 			refused = err
 		case refusal.CodeOf(err) != refusal.None:
 			refused = cmp.Or(refused, err)
-			c.demote(r.index)
+			c.demote(r.index, err)
 		default:
 			failed = fmt.Errorf("%w: no validator answered well; %s: %w", ErrUnreachable, r.conn().endpoint, err)
-			c.demote(r.index)
+			c.demote(r.index, err)
 		}
 		r.next(err)
 	}

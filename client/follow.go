@@ -16,7 +16,8 @@ const (
 	maxLostAtOnce    = 256 // blocks passed over before asking again
 )
 
-var errStalled = errors.New("it is silent, or behind the others")
+// ErrStalled is why a Client leaves a validator that has stopped proving new blocks to it.
+var ErrStalled = errors.New("it is silent, or behind the others")
 
 // Fills yields every block from sub.From on with its verified fills, with no
 // gap or repeat, changing validators as needed. It yields an error, and stops,
@@ -85,7 +86,7 @@ func (f *follower[B]) run(ctx context.Context, yield func(B) bool) error {
 			keptFrom = e.KeptFrom
 		}
 		if f.leads {
-			f.client.demote(r.index)
+			f.client.demote(r.index, err)
 		}
 		r.next(err)
 		if f.lost != nil && keptFrom != 0 && r.rounds() >= roundsBeforeLost {
@@ -139,7 +140,7 @@ func (c *Client) watch(ctx context.Context, serving int, patience time.Duration,
 		<-span.Done()
 		cancel()
 		if next.Load() <= due {
-			return errStalled
+			return ErrStalled
 		}
 	}
 	return nil

@@ -223,6 +223,7 @@ func (o *outbox) carry(old *parcel, tickets []*Ticket, e *envelope.Envelope, sig
 	if signing != nil {
 		return
 	}
+	o.config.Trace.Signed(e)
 	p := *old
 	p.envelope = e
 	p.tickets = tickets
@@ -252,6 +253,7 @@ func (o *outbox) giveUp(p *parcel, refused bool, now time.Time) {
 		return
 	}
 	if e, err := o.signer.SignAt(now, cancels...); err == nil { // they fit, as they are shorter than the orders
+		o.config.Trace.Signed(e)
 		o.add(e, now)
 	}
 }

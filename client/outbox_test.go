@@ -31,6 +31,7 @@ func newRehearsal() *rehearsal {
 		Patience: DefaultPatience, StaleAfter: DefaultStaleAfter,
 	}
 	signer := NewSigner("test", traderKey, unit.Address{})
+	config.Trace = config.Trace.withDefaults()
 	return &rehearsal{&outbox{config: config, signer: signer, tickets: newTracker(config.Genesis.Rules)}, time.Now()}
 }
 

@@ -18,7 +18,7 @@ func query[Request, Response any](ctx context.Context, c *Client,
 	method func(exchange, context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request,
 ) (answer *Response, err error) {
 	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
-		response, err := method(conn.api, ctx, connect.NewRequest(request))
+		response, err := method(conn.API(), ctx, connect.NewRequest(request))
 		if err == nil {
 			answer = response.Msg
 		}
@@ -82,7 +82,7 @@ func (c *Client) PastFills(ctx context.Context, from, to unit.Height, accounts .
 }
 
 func (c *Conn) listFills(ctx context.Context, at Cursor, to unit.Height, wanted accountSet) (found []*Fills, next Cursor, more bool, err error) {
-	response, err := c.api.ListFills(ctx, connect.NewRequest(&halyardv1.FillsRequest{
+	response, err := c.API().ListFills(ctx, connect.NewRequest(&halyardv1.FillsRequest{
 		From:     &halyardv1.Cursor{Height: uint64(at.Height), Sequence: at.Sequence},
 		Accounts: wanted.names(), Format: halyardv1.Format_FORMAT_PROVED,
 	}))

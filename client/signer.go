@@ -42,11 +42,17 @@ func (s *Signer) Sign(actions ...envelope.Action) (*envelope.Envelope, error) {
 
 // SignAt is Sign with the clock reading given.
 func (s *Signer) SignAt(now time.Time, actions ...envelope.Action) (*envelope.Envelope, error) {
+	return s.signUnder(s.Reserve(now, len(actions)), actions...)
+}
+
+// Reserve sets aside count fresh IDs and returns the first, for an envelope that is signed
+// elsewhere or whose actions name one another.
+func (s *Signer) Reserve(now time.Time, count int) unit.ID {
 	s.mu.Lock()
-	nonce := max(s.next, unit.ID(unit.TimeOf(now)))
-	s.next = nonce + unit.ID(len(actions))
-	s.mu.Unlock()
-	return s.signUnder(nonce, actions...)
+	defer s.mu.Unlock()
+	first := max(s.next, unit.ID(unit.TimeOf(now)))
+	s.next = first + unit.ID(count)
+	return first
 }
 
 // signUnder signs actions under IDs that the caller has chosen.

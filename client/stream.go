@@ -70,7 +70,7 @@ func (c *Conn) Fills(ctx context.Context, sub Subscription) iter.Seq2[*Fills, er
 		request.Accounts = wanted.names()
 	}
 	open := func(ctx context.Context) (*connect.ServerStreamForClient[halyardv1.FillsPage], error) {
-		return c.api.StreamFills(ctx, connect.NewRequest(request))
+		return c.API().StreamFills(ctx, connect.NewRequest(request))
 	}
 	return readBlocks(ctx, c, sub.From.Height, open, func(b Block, leaves iter.Seq[*halyardv1.Leaf]) (*Fills, error) {
 		result, count := &Fills{Block: b}, uint32(0)
@@ -96,7 +96,7 @@ func (c *Conn) Outcomes(ctx context.Context, sub Subscription) iter.Seq2[*Outcom
 	request := &halyardv1.OutcomesRequest{From: sub.start(), Accounts: wanted.names(), Format: halyardv1.Format_FORMAT_PROVED, Complete: sub.Complete}
 	complete := sub.Complete || len(wanted) == 0
 	open := func(ctx context.Context) (*connect.ServerStreamForClient[halyardv1.OutcomesPage], error) {
-		return c.api.StreamOutcomes(ctx, connect.NewRequest(request))
+		return c.API().StreamOutcomes(ctx, connect.NewRequest(request))
 	}
 	return readBlocks(ctx, c, sub.From.Height, open, func(b Block, leaves iter.Seq[*halyardv1.Leaf]) (*Outcomes, error) {
 		// Statements are sorted by account, so those not shown belong to

@@ -69,13 +69,28 @@ type Block struct {
 
 // Block checks a block's commit, and that its header is the one committed.
 func (v *Verifier) Block(proof *halyardv1.BlockProof) (Block, error) {
+	b, err := v.check(proof)
+	if err != nil {
+		return Block{}, err
+	}
+	return b, nil
+}
+
+// check is Block, except that it also returns the block that shows a fork.
+func (v *Verifier) check(proof *halyardv1.BlockProof) (Block, error) {
 	signed, err := v.parse(proof.GetSignedHeader())
 	if err != nil {
 		return Block{}, badProof("signed header: %v", err)
 	}
-	if err := v.checkCommit(signed); err != nil {
+	b, err := blockOf(signed.Header, proof)
+	if err != nil {
 		return Block{}, err
 	}
+	return b, v.checkCommit(signed)
+}
+
+// blockOf checks that a proof's Halyard header is the one inside CometBFT's header.
+func blockOf(signed *cmt.Header, proof *halyardv1.BlockProof) (Block, error) {
 	b := Block{Height: unit.Height(signed.Height), Time: unit.TimeOf(signed.Time), Empty: len(proof.Header) == 0}
 	data := unit.Sum(nil)
 	if !b.Empty {

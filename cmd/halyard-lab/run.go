@@ -162,7 +162,8 @@ func (r *run) networkConfig() (cfg network.Config, err error) {
 	}
 	cfg = network.Config{
 		Workload: w, Dir: r.dir, Relay: []string{self, relayName}, Liar: []string{self, liarName},
-		Patience: r.patience, Say: r.console.say, Settings: r.settings, ProfileAt: r.profileAt,
+		Patience: r.patience, Say: r.console.say, ProfileAt: r.profileAt,
+		Settings: append(network.SettingsForClients(w), r.settings...),
 	}
 	if cfg.Node, err = exec.LookPath(cmp.Or(r.node, filepath.Join(filepath.Dir(self), "halyard"))); err != nil {
 		return cfg, fmt.Errorf("%w: `make build` puts halyard beside halyard-lab, or give --halyard", err)

@@ -183,7 +183,7 @@ func (t *trader) add(rules *genesis.Rules, e *record.Sent, key unit.Address, i i
 		}
 		return modelled
 	case envelope.Cancel:
-		t.cancels = append(t.cancels, cancel{id: e.ID(i), target: a.Target})
+		t.addCancel(cancel{id: e.ID(i), target: a.Target})
 		t.noteCancelSent(a.Target, e)
 		return e.ExpiresAfter == 0
 	case envelope.Deposit, envelope.Withdraw, envelope.Transfer,
@@ -192,6 +192,15 @@ func (t *trader) add(rules *genesis.Rules, e *record.Sent, key unit.Address, i i
 		return true
 	}
 	return false
+}
+
+// addCancel keeps the cancels in order of ID. One that a client signed again may be logged a little out of turn.
+func (t *trader) addCancel(c cancel) {
+	at := len(t.cancels)
+	for at > 0 && t.cancels[at-1].id > c.id {
+		at--
+	}
+	t.cancels = slices.Insert(t.cancels, at, c)
 }
 
 func (t *trader) noteCancelSent(target unit.ID, e *record.Sent) {

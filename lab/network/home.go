@@ -56,6 +56,21 @@ func (n *Network) configOf(v *validator) (config.Config, error) {
 	return c, err
 }
 
+// SettingsForClients are the lines of config.toml that a workload's clients need. Shipped clients
+// stand for traders with an address each, but thousands of them share a machine. So the limits
+// of one address are multiplied by their number, as an operator would do for a large customer.
+func SettingsForClients(w *workload.Workload) []string {
+	if !w.Clients.Shipped {
+		return nil
+	}
+	limits, traders := config.Default().API, w.Accounts.Count
+	return []string{
+		fmt.Sprintf("api.connections_per_address=%d", traders*limits.ConnectionsPerAddress),
+		fmt.Sprintf("api.calls_per_address=%d", traders*limits.CallsPerAddress),
+		fmt.Sprintf("api.requests_per_second=%d", traders*limits.RequestsPerSecond),
+	}
+}
+
 // CheckSettings says what is wrong with a Config's Settings.
 func CheckSettings(settings []string) error { return overrule(new(config.Config), settings) }
 

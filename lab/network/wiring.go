@@ -58,6 +58,13 @@ func wire(w *workload.Workload, pool *ports.Pool) (*wiring, error) {
 			}
 		}
 	}
+	if w.Clients.Shipped {
+		for _, a := range w.Population {
+			first := a.Validators[0]
+			region := w.Network.RegionOf[first]
+			x.add(hop{region, first, apiPort}, path(w.Network, region, region))
+		}
+	}
 	return x, x.assign(pool)
 }
 

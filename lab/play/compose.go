@@ -20,8 +20,9 @@ type draft struct {
 	key      int // the number of the trading key or API wallet that signs, or 0
 	nonce    unit.ID
 	actions  []envelope.Action
-	crossing []byte          // indexes into actions
-	message  *eip712.Message // what a wallet signs
+	crossing []byte             // indexes into actions
+	signed   *envelope.Envelope // once it is, unless it is a wallet's or a replay
+	message  *eip712.Message    // what a wallet signs
 }
 
 // A composer translates the workload's requests. It must see them in the stream's
@@ -49,6 +50,9 @@ func (c *composer) compose(r workload.Request, a, owner *account, clock unit.Tim
 		style:   r.Style,
 		nonce:   max(c.nextID[a.Number-1], unit.ID(clock)),
 		actions: make([]envelope.Action, len(r.Messages)),
+	}
+	if a.bot != nil { // its client takes IDs too, when it signs a cancel again
+		d.nonce = a.bot.client.Signer().Reserve(clock.Clock(), max(len(r.Messages), 1))
 	}
 	for i, m := range r.Messages {
 		if m.Kind == workload.Cancel {

@@ -2,10 +2,12 @@
 // sends each at its scheduled time through the public API, reads commits and checks
 // their proofs, fails over as the workload says, and records all of it.
 //
-// The run is open loop: nothing that a validator does can delay a send. Accounts that
-// are in one region and use one validator share a connection and its subscriptions,
-// since 20,000 of each would measure the lab and not the exchange. In every other way
-// an account acts alone: it knows only what its own validator has proved to it.
+// The run is open loop: nothing that a validator does can delay a send. An account knows only
+// what its own validator has proved to it. It reaches that validator in one of two styles:
+//
+//   - Shared: accounts that are in one region and use one validator share a line, which is a
+//     connection with its subscriptions. That measures the flow of orders alone.
+//   - Shipped: after the preload each account is a bot, with a client.Client of its own.
 package play
 
 import (
@@ -73,7 +75,7 @@ type Player struct {
 	Config
 	stream     *workload.Stream
 	population []*account // by number, less 1
-	accounts   []*account // those that it plays
+	bots       []*bot
 	composer   composer
 	signers    []signer
 	prover     *prover
@@ -86,6 +88,7 @@ type Player struct {
 	// mu guards the rest, and the parts of accounts and lines that say so. Nothing
 	// is signed, verified or waited for under it.
 	mu       sync.Mutex
+	accounts []*account // those that it plays over lines
 	lines    map[lineKey]*line
 	random   *rand.Rand
 	replays  reservoir
@@ -101,7 +104,8 @@ type account struct {
 	address unit.Address
 	region  int
 	played  bool
-	signer  int // its index in Player.signers
+	bot     *bot // nil unless its style is shipped
+	signer  int  // its index in Player.signers
 
 	// Guarded by Player.mu.
 	lines  []*line   // it reads from the first
@@ -132,6 +136,10 @@ func New(c Config) *Player {
 		a.places = [feeds]place{{next: 1}, {next: 1}}
 		if a.played = c.Plays == nil || c.Plays(a.Account); a.played {
 			p.accounts = append(p.accounts, a)
+			if w.Clients.Shipped && a.Role != workload.Flooder && a.Role != workload.Counterparty {
+				a.bot = p.newBot(a)
+				p.bots = append(p.bots, a.bot)
+			}
 		}
 		p.population = append(p.population, a)
 	}
@@ -151,6 +159,9 @@ func New(c Config) *Player {
 // Close ends every connection. After it, the player writes nothing more to the record.
 func (p *Player) Close() {
 	p.locked(p.stop)
+	for _, b := range p.bots {
+		b.client.Close()
+	}
 	p.workers.Wait()
 }
 

@@ -50,21 +50,26 @@ func (p *prover) prove(from unit.Validator, height unit.Height, proof *halyardv1
 	if b.Height != height {
 		return b, fmt.Errorf("the proof is of height %d", b.Height)
 	}
+	p.note(from, b, proof)
+	return b, nil
+}
 
+// note records a proof that has been checked, if it is the first of its block.
+func (p *prover) note(from unit.Validator, b client.Block, proof *halyardv1.BlockProof) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.proved[b] {
-		return b, nil
+		return
 	}
 	p.proved[b] = true
-	p.height, p.cut = max(p.height, height), max(p.cut, b.Header.Time)
-	commit := &record.Commit{At: now(), Validator: from, Height: height}
+	p.height = max(p.height, b.Height)
+	p.cut = max(p.cut, b.Header.Time)
+	commit := &record.Commit{At: now(), Validator: from, Height: b.Height}
 	if !b.Empty {
 		commit.Header = &b.Header
 	}
 	commit.Proof, _ = proto.Marshal(proof) // it has only bytes fields, which cannot fail
 	p.record.Add(commit)
-	return b, nil
 }
 
 // openLeaves checks that leaves are in order, and opens each with its proof.

@@ -149,16 +149,20 @@ func (r *reader) deliverFills(b *client.Block) error {
 			held = append(held, record.HeldFill{Fill: fill.Fill, Sequence: fill.Sequence, ByMaker: maker != nil, ByTaker: taker != nil})
 		}
 		if taker != nil {
-			r.progress.Fills++
-			if request := taker.answer(fill.Taker.Order); request != nil {
-				r.progress.FillLatency = clock.Sub(request.scheduled)
-			}
+			r.noteTakersFill(taker, fill.Taker.Order, clock)
 		}
 	}
 	if len(held) > 0 {
 		r.Record.Add(&record.Delivery{At: unit.TimeOf(clock), Validator: r.line.validator, Height: r.height, Fills: held})
 	}
 	return nil
+}
+
+func (p *Player) noteTakersFill(taker *account, order unit.ID, clock time.Time) {
+	p.progress.Fills++
+	if request := taker.answer(order); request != nil {
+		p.progress.FillLatency = clock.Sub(request.scheduled)
+	}
 }
 
 func (r *reader) deliverStatements(b *client.Block) error {

@@ -64,7 +64,10 @@ func (p *Player) Preload(ctx context.Context) error {
 			sent += len(r.Messages)
 		}
 	}
-	return awaitOutcomes(0)
+	if err := awaitOutcomes(0); err != nil {
+		return err
+	}
+	return p.startBots(ctx)
 }
 
 // Run plays the phases with their time 0 at zero, and then waits a little for the last
@@ -107,7 +110,9 @@ func (p *Player) drain(ctx context.Context, end unit.Time) {
 }
 
 func (p *Player) allHaveRead(height unit.Height) bool {
-	return !slices.ContainsFunc(p.accounts, func(a *account) bool {
+	hasYetToRead := func(a *account) bool {
 		return p.reads(a) && min(a.places[fillFeed].next, a.places[outcomeFeed].next) <= height
-	})
+	}
+	botHasYetToRead := func(b *bot) bool { return hasYetToRead(b.account) }
+	return !slices.ContainsFunc(p.accounts, hasYetToRead) && !slices.ContainsFunc(p.bots, botHasYetToRead)
 }

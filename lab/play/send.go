@@ -114,10 +114,16 @@ func (p *Player) signAndSend(drafts []draft) {
 	for i := range drafts {
 		drafts[i].raw = p.sign(&drafts[i])
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.locked(func() {
+		for i := range drafts {
+			p.send(&drafts[i])
+		}
+	})
+	// A client calls back into the player with its own lock held, so it must not be called with ours.
 	for i := range drafts {
-		p.send(&drafts[i])
+		if d := &drafts[i]; d.goesByBot() {
+			d.account.bot.post(d)
+		}
 	}
 }
 
@@ -143,31 +149,46 @@ func (p *Player) sign(d *draft) (raw []byte) {
 		// it takes a full verification.
 		e.Raw[bytes.Index(e.Raw, e.Signature[:])+len(e.Signature)/2] ^= 1
 	}
+	d.signed = e
 	return e.Raw
 }
 
 func (p *Player) send(d *draft) {
 	r, a := new(d.request), d.account
 	r.sent = time.Now()
-	p.lure(a, r.sent)
+	if a.bot == nil {
+		p.lure(a, r.sent)
+	}
 	p.Record.Add(&record.Sent{
 		Request: r.number, Account: uint32(a.Number), Source: r.source,
-		Scheduled: unit.TimeOf(r.scheduled), At: unit.TimeOf(r.sent), Validator: a.lines[0].validator,
+		Scheduled: unit.TimeOf(r.scheduled), At: unit.TimeOf(r.sent), Validator: a.validator(),
 		Bogus: d.style == workload.BadSignature || d.style == workload.Replay, Crossing: d.crossing,
 		Address: a.address, Key: uint32(d.key), Nonce: d.nonce, Actions: d.actions,
 		Wallet: a.Wallet, ExpiresAfter: d.expiresAfter(),
 	})
-	a.submit(r)
+	if !d.goesByBot() {
+		a.submit(r)
+	}
 	if r.source == workload.FromFlood {
 		return
 	}
-	p.remember(r)
+	if !d.goesByBot() {
+		p.remember(r)
+	}
 	for _, i := range d.crossing {
 		a.takers = append(a.takers, waitingTaker{d.nonce + unit.ID(i), r, r.sent})
 	}
 	p.replays.offer(p.random, r.raw)
 	p.progress.Sent += r.messages
 	p.lateness.Store(int64(r.sent.Sub(r.scheduled)))
+}
+
+// validator is the first that the account uses now.
+func (a *account) validator() unit.Validator {
+	if a.bot != nil {
+		return a.bot.validator()
+	}
+	return a.lines[0].validator
 }
 
 func (a *account) submit(r *request) {

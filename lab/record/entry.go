@@ -15,8 +15,9 @@ import (
 // *Gap, *Failover or *Forgery.
 //
 // The log is in causal order. A Sent comes before anything that answers it, a Commit
-// before any Delivery of its height, and an account's Sents are in order of ID. Times
-// are from the clock of the client's machine. Accounts go by their numbers in the workload.
+// before any Delivery of its height, and an account's Sents are in order of ID, but for
+// those of workload.FromResigning. Times are from the clock of the client's machine.
+// Accounts go by their numbers in the workload.
 type Entry interface {
 	Append(b []byte) []byte
 	Read(r *wire.Reader)
@@ -74,6 +75,12 @@ type Sent struct {
 	// Wallet marks an EIP-712 request, whose orders have no Expiry: none is signed.
 	Wallet       bool
 	ExpiresAfter unit.Time // or 0
+}
+
+// ResigningNumber is the Request of the count-th envelope that an account's client has signed by itself.
+// It is far above those of the workload's requests, and no other machine gives it out.
+func ResigningNumber(account, count uint32) uint64 {
+	return 1<<63 | uint64(account)<<32 | uint64(count)
 }
 
 // ID is that of action i.
@@ -265,10 +272,14 @@ const (
 	HeightNotKept // its validator ended its subscription, for want of the height that it needed
 	BookBehind    // its validator ended its subscription to outcomes, as its book was missing or trailing
 	Lured         // the lab led it to a liar that had no client to lie to
+	Refused       // its validator had no room for a request; only shipped clients move for that
+	NoOutcome     // its validator received a request that no block took; likewise
 )
 
 func (c Cause) String() string {
-	return [...]string{"connection_failed", "no_blocks", "taker_unanswered", "not_kept", "book_behind", "lured"}[c]
+	return [...]string{
+		"connection_failed", "no_blocks", "taker_unanswered", "not_kept", "book_behind", "lured", "refused", "no_outcome",
+	}[c]
 }
 
 // Failover is an account's move. From and To are its first validator before and after.
@@ -291,7 +302,7 @@ func (f *Failover) Append(b []byte) []byte {
 func (f *Failover) Read(r *wire.Reader) {
 	f.At, f.Account = wire.Int[unit.Time](r), wire.Uint[uint32](r)
 	f.From, f.To = wire.Uint[unit.Validator](r), wire.Uint[unit.Validator](r)
-	f.Cause, f.Resent, f.Detail = wire.UpTo(r, Lured), wire.Uint[uint32](r), string(r.Bytes(anyLength))
+	f.Cause, f.Resent, f.Detail = wire.UpTo(r, NoOutcome), wire.Uint[uint32](r), string(r.Bytes(anyLength))
 }
 
 // Forgery is something that a validator told its clients and could not prove. They

@@ -29,6 +29,7 @@ type history struct {
 	accounts  []account // by number, less 1
 	byAddress map[unit.Address]*account
 	requests  requestTable
+	resigned  map[uint64]*record.Sent  // by number
 	sent      uint64                   // the highest number of a request yet
 	fills     map[unit.Height]*big.Int // a bit for each sequence that a client holds
 	commitAt  map[unit.Height]time.Duration
@@ -54,6 +55,7 @@ func readHistory(
 		accounts:  make([]account, len(w.Population)),
 		byAddress: map[unit.Address]*account{},
 		requests:  requestTable{},
+		resigned:  map[uint64]*record.Sent{},
 		faults:    newFaultSchedule(w, faultOrder),
 		fills:     map[unit.Height]*big.Int{},
 		commitAt:  map[unit.Height]time.Duration{},
@@ -161,6 +163,9 @@ func (h *history) account(number uint32) *account {
 }
 
 func (h *history) addSent(s *record.Sent) error {
+	if s.Source == workload.FromResigning {
+		return h.addResigned(s)
+	}
 	h.sent = max(h.sent, s.Request)
 	if s.Source == workload.FromFlood {
 		return nil
@@ -211,6 +216,10 @@ func (h *history) addReceipts(e *record.Receipts) error {
 		return fmt.Errorf("the record has receipts from validator %d, which does not exist", e.Validator)
 	}
 	for _, item := range e.Items {
+		if resigned := h.resigned[item.Request]; resigned != nil {
+			h.addResignedReceipt(resigned, e, item.Refusal)
+			continue
+		}
 		if item.Request > h.sent {
 			return fmt.Errorf("the record has a receipt for request %d, which was not sent", item.Request)
 		}
@@ -328,6 +337,9 @@ func (h *history) addStatement(d *record.Delivery, s *block.Statement) {
 	}
 	for _, outcome := range s.Outcomes {
 		m := a.find(outcome.ID)
+		if m == nil {
+			m = a.originalOf(outcome.ID)
+		}
 		if m == nil {
 			continue
 		}

@@ -92,6 +92,7 @@ type account struct {
 	messages  []message
 	sweepAt   int // the number of messages at which the complete ones are next counted and dropped
 	failovers []*record.Failover
+	originals map[unit.ID]unit.ID // of the cancels that were signed again, by their new IDs
 }
 
 // find returns nil if the message was never sent, or has been counted and dropped. The pointer is

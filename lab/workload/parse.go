@@ -85,6 +85,9 @@ func readFile(t *table, o Overrides) *Workload {
 		t.fail("markets.index_interval_ms", "gives over %d prices in this run", maxIndexPrices)
 	}
 	w.Variety = w.readVariety(t.sub("variety"), o.VarietyTeams)
+	if w.Clients.Shipped {
+		w.checkShipped(t)
+	}
 	for _, event := range t.subs("event") {
 		w.Events = append(w.Events, w.readEvent(event))
 	}
@@ -138,14 +141,25 @@ func readAccounts(t *table, scale float64) Accounts {
 
 func readClients(t *table, validators int) Clients {
 	defer t.done()
-	if t.choice("style", "shared", "shared", "shipped") == "shipped" {
-		t.fail("style", `the lab cannot play "shipped" clients yet, only "shared" ones`)
-	}
 	return Clients{
+		Shipped:       t.choice("style", "shared", "shared", "shipped") == "shipped",
 		ValidatorZipf: t.number("validator_zipf", 0.7, exponent),
 		Copies:        t.integer("copies", 1, between(1, float64(validators))),
 		Failover:      t.duration("failover_ms", 2*time.Second, positive),
 		SeekOutcomes:  get(t, "seek_outcomes", false, "true or false"),
+	}
+}
+
+// checkShipped refuses what Halyard's Go client does not do.
+func (w *Workload) checkShipped(t *table) {
+	if w.Clients.Copies > 1 {
+		t.fail("clients.copies", "a shipped client sends each request to one validator at a time")
+	}
+	if w.Accounts.EIP712Share > 0 {
+		t.fail("accounts.eip712_share", "a shipped client has no Ethereum wallet")
+	}
+	if w.Variety.Teams > 0 {
+		t.fail("variety", "its accounts sign with several keys, and a shipped client has one")
 	}
 }
 

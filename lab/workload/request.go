@@ -28,6 +28,8 @@ const (
 	FromTransfer
 	FromFlood
 	FromVariety // never in a Stream: see package variety
+	// FromResigning is never in a Stream either. It marks cancels that a shipped client has signed again.
+	FromResigning
 )
 
 // Message is one placement or one cancel.

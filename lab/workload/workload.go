@@ -85,6 +85,9 @@ type Accounts struct {
 
 // Clients is the file's [clients] table.
 type Clients struct {
+	// Shipped gives each account a client.Client of its own, whose rules replace those below.
+	Shipped bool
+
 	ValidatorZipf float64
 	Copies        int
 	Failover      time.Duration
