@@ -1,8 +1,10 @@
 package ledger_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -119,5 +121,107 @@ func TestASoundAccountIsClosedInTheBlockThatBankruptsIt(t *testing.T) {
 			t.Errorf("at %d, closed is %v", index, closed)
 		}
 		c.commit(c.seal())
+	}
+}
+
+// hedgedWeb is a genesis of thinly backed pools, each of which is long in some markets and short in others.
+func hedgedWeb(rng *rand.Rand, pools, markets int) *genesis.Genesis {
+	g := testkit.Genesis(1, markets)
+	sizes := make([][]unit.Lots, pools)
+	for i := range sizes {
+		sizes[i] = make([]unit.Lots, markets)
+	}
+	for range 3 * pools {
+		market := rng.IntN(markets)
+		lots := unit.Lots(1 + rng.IntN(1000))
+		sizes[rng.IntN(pools)][market] += lots
+		sizes[rng.IntN(pools)][market] -= lots
+	}
+	for i := range pools {
+		a := genesis.Account{Address: numbered(i), Collateral: unit.Micros(rng.IntN(200)) * unit.USD}
+		for market, size := range sizes[i] {
+			if size != 0 {
+				a.Positions = append(a.Positions, genesis.Position{Market: unit.Market(market), Size: size})
+			}
+		}
+		g.Accounts = append(g.Accounts, a)
+	}
+	return g
+}
+
+// Hedged pools pass losses on to each other, in chains and rings. However they do, no pool may
+// come out with more than the move gave it, except that a bankrupt one comes out with nothing.
+func TestNoPoolIsPaidMoreThanItsDeficit(t *testing.T) {
+	const markets = 4
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		g := hedgedWeb(rng, 2+rng.IntN(12), markets)
+		prices := make([]unit.Ticks, markets)
+		for i := range prices {
+			prices[i] = start/2 + unit.Ticks(rng.IntN(int(start)))
+		}
+		c := newChain(t, g)
+		c.open(0, prices)
+
+		charged := map[unit.Address]unit.Micros{}
+		wasPaid := map[unit.Address]bool{}
+		for _, f := range c.draft.OpeningFills() {
+			for _, party := range []block.Party{f.Maker, f.Taker} {
+				charged[party.Account] += party.Fee
+				wasPaid[party.Account] = wasPaid[party.Account] || party.Fee < 0
+			}
+		}
+		for address, fees := range charged {
+			if equity := c.draft.Trader(address).Equity(); equity < 0 || wasPaid[address] && equity > 0 {
+				t.Fatalf("seed %d: %v was charged %v in all, and has %v", seed, address, fees, equity)
+			}
+		}
+		c.commit(c.seal())
+	}
+}
+
+// Ana is hedged and a little bankrupt, and Ben's bankruptcy then gives her a second turn, in which
+// she collects for all her losing lots. The last of those fills come a block later, after a restart.
+// Her counterparties must still give back no more than the two deficits.
+func TestASurplusIsGivenBackWhenASettlementTakesTwoBlocks(t *testing.T) {
+	const winners = block.MaxMatches + 99
+	g := testkit.Genesis(1, 2)
+	g.Accounts = append(g.Accounts,
+		genesis.Account{Address: testkit.Address("ana"), Positions: []genesis.Position{
+			{Market: 0, Size: winners - 100}, {Market: 1, Size: -winners},
+		}},
+		holding("ben", 100*unit.USD-unit.USD/100, -10), // less bankrupt than Ana, so his turn comes after hers
+		holding("dan", 1_000_000*unit.USD, -(winners-110)))
+	for i := range winners {
+		position := genesis.Position{Market: 1, Size: 1}
+		winner := genesis.Account{Address: numbered(i), Collateral: 2 * unit.USD, Positions: []genesis.Position{position}}
+		g.Accounts = append(g.Accounts, winner)
+	}
+	c := newChain(t, g)
+	for i := range 2 {
+		c.open(0, []unit.Ticks{2 * start, 2 * start})
+		c.commit(c.seal())
+		if settling := c.state.Funds().Settling; settling != (i == 0) {
+			t.Fatalf("after block %d, settling is %v", i, settling)
+		}
+		records := map[string][]byte{}
+		c.state.Changes(nil, func(key, value []byte) { records[string(key)] = value })
+		loaded, err := ledger.Load(g, func(yield func(key, value []byte) bool) {
+			for key, value := range records {
+				yield([]byte(key), value)
+			}
+		})
+		if err != nil || loaded.Root() != c.state.Root() {
+			t.Fatalf("block %d's ledger does not load: %v", i, err)
+		}
+		c.state = loaded
+	}
+	// Each winner had $2 and gained $10. Ana was $1,000 short, and Ben one cent.
+	givenBack := winners * 12 * unit.USD
+	for i := range winners {
+		givenBack -= c.equity(numbered(i))
+	}
+	if ana := c.equity(testkit.Address("ana")); ana != 0 || givenBack != 1000*unit.USD+unit.USD/100 {
+		t.Errorf("Ana has %v, and the winners gave back %v", ana, givenBack)
 	}
 }

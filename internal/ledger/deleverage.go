@@ -83,8 +83,9 @@ type queue struct {
 }
 
 type holder struct {
-	address unit.Address
-	score   wide.Int
+	address  unit.Address
+	score    wide.Int
+	reserved unit.Lots // for handovers that are planned and not yet made
 }
 
 // rankCounterparties scores every position, for the closing of those pools.
@@ -99,7 +100,8 @@ func (d *Draft) rankCounterparties(closing []pool) *counterparties {
 		for i := range a.positions {
 			if p := &a.positions[i]; p.Size != 0 {
 				q := c.queues[exit{p.Market, p.ClosingSide().Opposite()}]
-				q.holders = append(q.holders, holder{address, score(p, &d.markets[p.Market].mark, equity, notional)})
+				mark := &d.markets[p.Market].mark
+				q.holders = append(q.holders, holder{address: address, score: score(p, mark, equity, notional)})
 			}
 		}
 	}
@@ -142,11 +144,19 @@ func (c *counterparties) next(m unit.Market, side unit.Side, wanted unit.Lots) (
 	}
 	for {
 		t := c.draft.Trader(q.holders[0].address)
-		if size := t.Position(m); size != 0 {
-			return t, min(wanted, max(size, -size))
+		size := t.Position(m)
+		if free := max(size, -size) - q.holders[0].reserved; free > 0 {
+			return t, min(wanted, free)
 		}
 		q.holders = q.holders[1:]
 	}
+}
+
+// reserve is next for a fill that will be made later. It does not offer the same lots again.
+func (c *counterparties) reserve(m unit.Market, side unit.Side, wanted unit.Lots) (*Trader, unit.Lots) {
+	t, lots := c.next(m, side, wanted)
+	c.queues[exit{m, side}].holders[0].reserved += lots
+	return t, lots
 }
 
 // sortAhead sorts, side by side, the queues that the pools are likely to need.

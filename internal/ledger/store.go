@@ -26,10 +26,14 @@ const (
 	depositsTable
 	walletsTable
 	retiredTable
+	waitingTable
 )
 
 // keyLengths is that of the rest of a record's key, by table.
-var keyLengths = [...]int{headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 28, actedTable: 29, depositsTable: 8, walletsTable: 20, retiredTable: 28}
+var keyLengths = [...]int{
+	headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 28, actedTable: 29,
+	depositsTable: 8, walletsTable: 20, retiredTable: 28, waitingTable: 8,
+}
 
 // number is a plain integer in a trie.
 type number uint64
@@ -38,7 +42,8 @@ func (n number) AppendTo(b []byte) []byte { return wire.AppendUint(b, n) }
 
 // Records is how many the state holds: as many as Changes gives since nil.
 func (s *State) Records() int {
-	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.Len() + s.acted.Len() + s.deposits.Len() + s.wallets.Len() + s.retired.Len()
+	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.Len() + s.acted.Len() +
+		s.deposits.Len() + s.wallets.Len() + s.retired.Len() + s.waiting.Len()
 }
 
 // Changes calls put, in key order, with each record that differs from since's.
@@ -59,6 +64,7 @@ func (s *State) Changes(since *State, put func(key, value []byte)) {
 	putChanges(depositsTable, s.deposits, since.deposits, put)
 	putChanges(walletsTable, s.wallets, since.wallets, put)
 	putChanges(retiredTable, s.retired, since.retired, put)
+	putChanges(waitingTable, s.waiting, since.waiting, put)
 }
 
 func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key, value []byte)) {
@@ -77,6 +83,7 @@ func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key,
 func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error) {
 	s := new(State)
 	accounts, reports, filled, wallets := s.accounts.Edit(), s.reports.Edit(), s.filled.Edit(), s.wallets.Edit()
+	waiting := s.waiting.Edit()
 	numbers := map[byte]*trie.Editor[number]{
 		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
 	}
@@ -98,6 +105,8 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 			filled.Set(rest, readOrderRecord(r))
 		case walletsTable:
 			wallets.Set(rest, readBinding(r))
+		case waitingTable:
+			waiting.Set(rest, readHandover(r))
 		default:
 			numbers[table].Set(rest, wire.Uint[number](r))
 		}
@@ -111,6 +120,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	s.setAccounts(accounts, new(State))
 	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
 	s.filled, s.acted, s.deposits = filled.Freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
+	s.waiting = waiting.Freeze()
 	return s.seal(), nil
 }
 

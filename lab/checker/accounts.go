@@ -20,6 +20,7 @@ type accounts struct {
 	withdrawals                  uint64
 	outflow                      unit.Micros              // recent withdrawals less recent deposits
 	advances                     map[*account]unit.Micros // to bankrupt accounts, ahead of their haircuts
+	planned                      []*handover              // the fills of a settlement that are still to come
 
 	overdue map[unit.Address]uint32 // how many blocks in a row have listed one of an account's pools
 	shared  allowance

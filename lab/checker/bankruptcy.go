@@ -1,106 +1,67 @@
 package checker
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A bankruptTurn is what is left of one account's turn, in docs/trading.md#bankruptcy.
-type bankruptTurn struct {
-	account    *account
-	lots       map[unit.Market]unit.Lots // still to close
-	loss, owed unit.Micros               // on those lots, and the part that others must bear
-}
-
 // closeBankrupt applies and checks the fills with which a block closes bankrupt accounts,
-// and returns how many there are. It does not check who is chosen to take the positions.
+// and returns how many there are.
 func (l *accounts) closeBankrupt(b *contents) (count int) {
-	var turn bankruptTurn
+	isBankrupt := func(a *account) bool { return l.deficit(a) > 0 }
+	if len(l.planned) == 0 {
+		bankrupt := l.accountsThat(isBankrupt)
+		if len(bankrupt) == 0 {
+			l.held = false
+			return 0
+		}
+		l.planned = l.planSettlement(bankrupt)
+	}
 	var covered unit.Micros
-	for ; count < len(b.fills); count++ {
+	for ; count < len(b.fills) && len(l.planned) > 0; count++ {
 		f := &b.fills[count]
 		if f.Kind != block.Deleverage || !l.known(b.height, f) {
 			break
 		}
-		if a := l.pool(f.Taker.Account, f.Market); turn.account != a || turn.loss <= 0 {
-			if l.deficit(a) <= 0 {
-				break
-			}
-			turn = l.beginTurn(a)
-		}
-		covered += l.handOver(b.height, count, f, &turn)
+		covered += l.handOver(b.height, count, f, l.planned[0])
+		l.planned = l.planned[1:]
 	}
 	if covered >= l.Genesis.Rules.PauseDeficit {
 		l.pausedUntil = l.time + l.Genesis.Rules.WithdrawalPause
 	}
-	left := l.accountsThat(func(a *account) bool { return l.deficit(a) > 0 })
-	l.held = len(left) > 0 && count == block.MaxMatches
-	if len(left) > 0 && !l.held {
-		l.broke(AllDue, b.height, "%v is bankrupt by %v, and was not deleveraged", left[0].address, l.deficit(left[0]))
+	l.held = len(l.planned) > 0 && count == block.MaxMatches
+	if l.held {
+		return count
 	}
+	if left := l.accountsThat(isBankrupt); len(left) > 0 {
+		l.broke(AllDue, b.height, "%v is bankrupt by %v, and was not deleveraged", left[0].address, l.deficit(left[0]))
+	} else if len(l.planned) > 0 {
+		l.broke(AllDue, b.height, "%v was not deleveraged as far as the rules say", l.planned[0].taker.address)
+	}
+	l.planned = nil
 	return count
 }
 
 func (l *accounts) deficit(a *account) unit.Micros { return l.advances[a] - l.standing(a).equity }
 
-// lossPerLot is what the last move cost one lot of a position of that size.
-func (m *market) lossPerLot(size unit.Lots) unit.Micros {
-	return -m.move * unit.Micros(cmp.Compare(size, 0))
-}
-
-func (l *accounts) beginTurn(a *account) bankruptTurn {
-	var netLoss unit.Micros
-	var losing []unit.Market
-	for i, p := range a.positions {
-		perLot := l.markets[i].lossPerLot(p.size)
-		netLoss += unit.Micros(abs(p.size)) * perLot
-		if perLot > 0 {
-			losing = append(losing, unit.Market(i))
-		}
-	}
-	weight := func(i unit.Market) unit.Micros {
-		maintenance, _ := l.markets[i].margins(abs(a.positions[i].size), 0)
-		return maintenance
-	}
-	slices.SortStableFunc(losing, func(i, j unit.Market) int { return cmp.Compare(weight(j), weight(i)) })
-
-	turn := bankruptTurn{account: a, lots: map[unit.Market]unit.Lots{}}
-	for _, i := range losing {
-		lots, perLot := abs(a.positions[i].size), l.markets[i].lossPerLot(a.positions[i].size)
-		if l.advances[a] == 0 {
-			missing := max(0, netLoss-turn.loss)
-			lots = min(lots, unit.Lots((missing+perLot-1)/perLot))
-		}
-		turn.lots[i] = lots
-		turn.loss += unit.Micros(lots) * perLot
-	}
-	turn.owed = l.deficit(a) + turn.loss - netLoss
-	return turn
-}
-
-// handOver applies one fill of a turn, and returns what it pays toward the deficit.
-func (l *accounts) handOver(h unit.Height, sequence int, f *block.Fill, turn *bankruptTurn) (share unit.Micros) {
+// handOver applies one fill, which must be the planned one, and returns what it pays toward a deficit.
+func (l *accounts) handOver(h unit.Height, sequence int, f *block.Fill, planned *handover) (share unit.Micros) {
 	m := &l.markets[f.Market]
-	gained := unit.Micros(f.Size) * abs(m.move)
-	grounds := f.Size <= turn.lots[f.Market] && f.Price == m.index
-	if grounds {
-		share = -scaled(-turn.owed, gained, turn.loss)
-	}
-	turn.lots[f.Market] -= f.Size
-	turn.owed -= share
-	turn.loss -= gained
-	insured := min(share, l.insurance, m.paidIn, m.InsurancePerDay-m.insured)
-	l.insurance -= insured
-	m.paidIn -= insured
-	m.insured += insured
+	l.insurance -= planned.insured
+	m.paidIn -= planned.insured
+	m.insured += planned.insured
+	share = planned.insured + planned.haircut
 
+	sameParties := f.Taker.Account == planned.taker.address && f.Maker.Account == planned.maker.address
+	sameTerms := f.Market == planned.market && f.Size == planned.lots && f.Price == m.index
 	takerReduced := l.charge(h, sequence, f, f.Taker, f.TakerSide, -share)
-	makerReduced := l.charge(h, sequence, f, f.Maker, f.TakerSide.Opposite(), share-insured)
-	l.expect(OnlyDue, grounds && takerReduced && makerReduced, h, "fill %d, %+v, has no grounds: index %d, move %v", sequence, *f, m.index, m.move)
-	l.expect(Fees, f.Maker.Fee <= gained, h, "fill %d takes a haircut of %v from lots that gained %v", sequence, f.Maker.Fee, gained)
+	makerReduced := l.charge(h, sequence, f, f.Maker, f.TakerSide.Opposite(), planned.haircut)
+	l.expect(OnlyDue, sameParties && sameTerms && takerReduced && makerReduced, h,
+		"fill %d, %+v, has no grounds: %v should hand %d lots of market %d to %v",
+		sequence, *f, planned.taker.address, planned.lots, planned.market, planned.maker.address)
+	gained := unit.Micros(f.Size) * abs(m.move)
+	l.expect(Fees, planned.haircut <= gained, h,
+		"fill %d takes a haircut of %v from lots that gained %v", sequence, planned.haircut, gained)
 	return share
 }
 

@@ -3,6 +3,7 @@ package thief
 // This file checks the promises about where money goes.
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -110,21 +111,29 @@ func (r *referee) checkHaircuts(b *blockAccounts) {
 	}
 }
 
-// checkFundPayments requires that a forced close pays nothing to a pool that was solvent at the
-// index, unless a haircut has since made it bankrupt.
-func (r *referee) checkFundPayments(b *blockAccounts) {
-	haircuts := map[pool]unit.Micros{}
-	for _, l := range b.legs {
-		if l.Kind == block.Deleverage && l.isMaker {
-			haircuts[l.pool] += max(l.fee-l.bargain, 0)
-		}
-	}
+// checkPaymentsToPools requires that a forced close pays a pool its deficit and nothing more. So a pool that
+// is paid anything must be left with no equity, whether it was bankrupt at the index or became so by a haircut.
+func (r *referee) checkPaymentsToPools(b *blockAccounts) {
+	equity := maps.Clone(b.opening)
+	kept := map[pool]unit.Micros{} // by each pool that was paid, after its last payment and all its haircuts
 	for _, l := range b.legs {
 		forced := l.Kind == block.Deleverage || l.Kind == block.Liquidation && !l.isMaker
-		solvent := b.opening[l.pool]-haircuts[l.pool] >= 0
-		if forced && solvent && l.fee < 0 {
-			r.breach(FundPaysOnlyBankrupts, "%v had $%v at the index, and was paid $%v in a %v",
-				l.pool.account, b.opening[l.pool], -l.fee, l.Kind)
+		if !forced {
+			continue
+		}
+		equity[l.pool] -= l.fee
+		_, wasPaid := kept[l.pool]
+		switch {
+		case l.fee < 0:
+			kept[l.pool] = equity[l.pool]
+		case wasPaid && l.isMaker:
+			kept[l.pool] -= l.fee
+		}
+	}
+	for paid, surplus := range kept {
+		if surplus > 0 {
+			r.breach(OnlyDeficitsArePaid, "%v had $%v at the index, and was paid $%v more than it needed",
+				paid.account, b.opening[paid], surplus)
 		}
 	}
 }
@@ -163,33 +172,9 @@ func (r *referee) checkGangsGain(b *blockAccounts) {
 			taken -= l.bargain
 		}
 	}
-	if bound := r.mostForgiven(b); taken > bound {
+	if bound := deficit(b.opening, r.inGang); taken > bound {
 		r.breach(GangGainsNothing, "the gang took $%v, where its bankruptcies allow $%v", taken, bound)
 	}
-}
-
-// mostForgiven is the deficit of the gang's bankrupt pools, and what rounding adds to it. A hedged pool closes whole
-// lots until they have lost as much as the pool did, so it may be forgiven the loss of one lot too many.
-// The bound in docs/trading.md is wider, but all that it adds is the known defect of a pool with an advance.
-func (r *referee) mostForgiven(b *blockAccounts) unit.Micros {
-	bound := deficit(b.opening, r.inGang)
-	winnings := map[pool]unit.Micros{}
-	lossOfOneLot := map[pool]unit.Micros{}
-	for account := range r.gang.owns {
-		for _, p := range openPositions(b.before[account]) {
-			holder := poolOf(account, p.Market, p.Isolated)
-			gain := r.gainBetween(r.state, b.State, p.Market, p.Size)
-			lots := unit.Micros(max(p.Size, -p.Size))
-			winnings[holder] += max(gain, 0)
-			lossOfOneLot[holder] = max(lossOfOneLot[holder], -gain/lots)
-		}
-	}
-	for holder, won := range winnings {
-		if b.opening[holder] < 0 {
-			bound += min(won, lossOfOneLot[holder])
-		}
-	}
-	return bound
 }
 
 // checkBounds holds the block to the limits on what a bad price can cost.

@@ -129,10 +129,7 @@ type deleveraging struct {
 	ranks map[marketSide][]*account
 	made  func(block.Fill)
 
-	// These are for bankruptcies.
-	advances map[pool]num
-	debtors  []pool
-	covered  num
+	advances map[pool]num // for bankruptcies
 }
 
 // marketSide is the positions in a market that close on one side.
@@ -250,64 +247,187 @@ func (x *exchange) closeBankrupt(made func(block.Fill)) {
 	slices.SortStableFunc(list, func(p, q pool) int { return health[p].cmp(health[q]) })
 	d := &deleveraging{exchange: x, made: made, advances: map[pool]num{}}
 	d.rank()
-	for _, p := range list {
-		d.turn(p)
-		for ; len(d.debtors) > 0; d.debtors = d.debtors[1:] {
-			d.turn(d.debtors[0])
-		}
+	s := &settlement{deleveraging: d, turns: list, closed: map[holding]num{}}
+	for turn := 0; turn < len(s.turns); turn++ {
+		s.planTurn(s.turns[turn], slices.Contains(s.turns[:turn], s.turns[turn]))
 	}
-	if !d.covered.less(of(x.g.Rules.PauseDeficit)) {
-		x.pausedUntil = x.time + x.g.Rules.WithdrawalPause
+	for _, p := range s.turns {
+		s.refund(p)
 	}
+	s.carryOut()
 }
 
-func (d *deleveraging) turn(p pool) {
-	deficit := d.advances[p].sub(d.standing(p).equity)
-	if deficit.sign() <= 0 {
-		return
+// A settlement is a plan in the making. It keeps no running totals of money, but adds up its fills each time.
+type settlement struct {
+	*deleveraging
+	turns  []pool
+	fills  []*plannedFill
+	closed map[holding]num // lots
+}
+
+type holding struct {
+	account *account
+	market  unit.Market
+}
+
+type plannedFill struct {
+	handover
+	taker, maker     pool
+	insured, haircut num
+}
+
+// equity is what p would have after the fills so far.
+func (s *settlement) equity(p pool) num {
+	equity := s.standing(p).equity
+	for _, f := range s.fills {
+		if f.taker == p {
+			equity = equity.add(f.insured).add(f.haircut)
+		}
+		if f.maker == p {
+			equity = equity.sub(f.haircut)
+		}
 	}
+	return equity
+}
+
+func (s *settlement) lotsLeft(a *account, id unit.Market) num {
+	return a.positions[id].size.abs().sub(s.closed[holding{a, id}])
+}
+
+// insurable is what the fund may still pay in a market.
+func (s *settlement) insurable(id unit.Market) num {
+	m := s.markets[id]
+	fund := s.fund
+	inMarket := m.paidIn.min(of(m.InsurancePerDay).sub(m.insured))
+	for _, f := range s.fills {
+		fund = fund.sub(f.insured)
+		if f.market == id {
+			inMarket = inMarket.sub(f.insured)
+		}
+	}
+	return fund.min(inMarket)
+}
+
+func (s *settlement) planTurn(p pool, isSecond bool) {
+	deficit := s.equity(p).neg()
 	lossPerLot := map[unit.Market]num{}
 	var netLoss num
 	for _, id := range p.held() {
-		lossPerLot[id] = signed(p.positions[id].closingSide(), d.markets[id].move)
-		netLoss = netLoss.add(p.positions[id].size.abs().mul(lossPerLot[id]))
+		lossPerLot[id] = signed(p.positions[id].closingSide(), s.markets[id].move)
+		netLoss = netLoss.add(s.lotsLeft(p.account, id).mul(lossPerLot[id]))
 	}
-	var plan []handover
+	var handovers []handover
 	var loss num
-	for _, id := range d.closable(p) {
+	for _, id := range s.closable(p) {
 		if lossPerLot[id].sign() <= 0 {
 			continue
 		}
-		lots := p.positions[id].size.abs()
-		if d.advances[p].sign() == 0 {
+		lots := s.lotsLeft(p.account, id)
+		if !isSecond {
 			lots = lots.min(netLoss.sub(loss).div(lossPerLot[id]).ceil().max(zero))
 		}
-		plan = append(plan, d.plan(p, id, lots)...)
+		handovers = append(handovers, s.reserve(p, id, lots)...)
 		loss = loss.add(lots.mul(lossPerLot[id]))
 	}
-	d.seen.count(d.advances[p].sign() > 0, "bankruptcy: the loss is passed on")
-	d.seen.count(of(deficit.shown()).less(deficit), "bankruptcy: a deficit beyond 64 bits")
+	s.seen.count(isSecond, "bankruptcy: a second turn")
+	s.seen.count(of(deficit.shown()).less(deficit), "bankruptcy: a deficit beyond 64 bits")
 	owed := deficit.add(loss).sub(netLoss)
-	for _, h := range plan {
-		m, lost := d.markets[h.market], h.lots.mul(lossPerLot[h.market])
+	for _, h := range handovers {
+		lost := h.lots.mul(lossPerLot[h.market])
 		share := owed.mul(lost).div(loss).ceil()
 		owed = owed.sub(share)
 		loss = loss.sub(lost)
-		insured := share.min(d.fund).min(m.paidIn).min(of(m.InsurancePerDay).sub(m.insured))
-		d.fund = d.fund.sub(insured)
-		m.paidIn = m.paidIn.sub(insured)
-		m.insured = m.insured.add(insured)
-		d.covered = d.covered.add(share)
-		d.seen.count(insured.sign() > 0, "bankruptcy: the fund pays")
-		d.seen.count(insured.less(share), "bankruptcy: with a haircut")
+		insured := share.min(s.insurable(h.market))
+		maker := h.to.poolOf(h.market)
+		wasSolvent := s.equity(maker).sign() >= 0
+		s.fills = append(s.fills, &plannedFill{h, p, maker, insured, share.sub(insured)})
+		s.seen.count(insured.less(share) && s.equity(maker).sign() < 0, "bankruptcy: the loss is passed on")
+		if wasSolvent && s.equity(maker).sign() < 0 {
+			s.turns = append(s.turns, maker)
+		}
+	}
+}
 
-		side := p.positions[h.market].closingSide()
-		takerFee := d.charge(p.account, h, share.neg())
-		makerFee := d.charge(h.to, h, share.sub(insured))
-		if lost.less(makerFee) {
+// reserve finds who takes lots of p's position in a market, among the lots that the plan has not yet closed.
+func (s *settlement) reserve(p pool, id unit.Market, lots num) (handovers []handover) {
+	own := holding{p.account, id}
+	s.closed[own] = s.closed[own].add(lots)
+	for _, to := range s.ranks[marketSide{id, p.positions[id].closingSide().Opposite()}] {
+		if taken := lots.min(s.lotsLeft(to, id)); taken.sign() > 0 {
+			handovers = append(handovers, handover{id, to, taken})
+			s.closed[holding{to, id}] = s.closed[holding{to, id}].add(taken)
+			lots = lots.sub(taken)
+		}
+	}
+	return handovers
+}
+
+// latestPayment is the last amount above 0 that p is paid, and the pool that pays it. That is
+// the zero pool if the fund does.
+func (s *settlement) latestPayment(p pool) (amount *num, payer pool) {
+	for _, f := range slices.Backward(s.fills) {
+		switch {
+		case f.taker == p && f.haircut.sign() > 0:
+			return &f.haircut, f.maker
+		case f.taker == p && f.insured.sign() > 0:
+			return &f.insured, pool{}
+		}
+	}
+	return nil, pool{}
+}
+
+func (s *settlement) refund(p pool) {
+	for s.equity(p).sign() > 0 {
+		var path []*num
+		refund := s.equity(p)
+		for amount, payer := s.latestPayment(p); amount != nil; amount, payer = s.latestPayment(payer) {
+			if ring := slices.Index(path, amount); ring >= 0 {
+				s.seen.count(true, "bankruptcy: a ring of payments")
+				path = path[ring:]
+				refund = *amount
+				break
+			}
+			path = append(path, amount)
+		}
+		if len(path) == 0 {
+			return
+		}
+		s.seen.count(true, "bankruptcy: a surplus is given back")
+		for _, amount := range path {
+			refund = refund.min(*amount)
+		}
+		for _, amount := range path {
+			*amount = amount.sub(refund)
+		}
+	}
+}
+
+func (s *settlement) carryOut() {
+	for _, f := range s.fills {
+		if f.insured.add(f.haircut).sign() > 0 && s.equity(f.taker).sign() != 0 {
+			panic("a pool is paid more or less than its deficit")
+		}
+	}
+	var covered num
+	for _, f := range s.fills {
+		m, share := s.markets[f.market], f.insured.add(f.haircut)
+		s.fund = s.fund.sub(f.insured)
+		m.paidIn = m.paidIn.sub(f.insured)
+		m.insured = m.insured.add(f.insured)
+		covered = covered.add(share)
+		s.seen.count(f.insured.sign() > 0, "bankruptcy: the fund pays")
+		s.seen.count(f.haircut.sign() > 0, "bankruptcy: with a haircut")
+		if f.lots.mul(m.move.abs()).less(f.haircut) {
 			panic("a haircut is more than the closed lots gained")
 		}
-		d.announce(p, h, side, takerFee, makerFee)
+
+		side := f.taker.positions[f.market].closingSide()
+		takerFee := s.charge(f.taker.account, f.handover, share.neg())
+		makerFee := s.charge(f.to, f.handover, f.haircut)
+		s.announce(f.taker, f.handover, side, takerFee, makerFee)
+	}
+	if !covered.less(of(s.g.Rules.PauseDeficit)) {
+		s.pausedUntil = s.time + s.g.Rules.WithdrawalPause
 	}
 }
 
@@ -319,9 +439,6 @@ func (d *deleveraging) charge(a *account, h handover, amount num) (fee num) {
 	fee = due.min(d.standing(p).equity)
 	p.credit(fee.neg())
 	a.release(h.market)
-	if d.advances[p].sign() == 0 && fee.less(due) {
-		d.debtors = append(d.debtors, p)
-	}
 	d.advances[p] = due.sub(fee)
 	return fee
 }

@@ -31,6 +31,7 @@ var needed = []string{
 	"liquidation: only a part is needed", "liquidation: the book is empty",
 	"deleveraging: of a solvent pool",
 	"bankruptcy: with a haircut", "bankruptcy: the fund pays", "bankruptcy: the loss is passed on",
+	"bankruptcy: a surplus is given back",
 	"probe: refused: stale", "probe: refused: open interest", "action: refused: paused",
 	"fund: empty", "order: filled from a request",
 	"exit: of a whole position fills", "exit: its position is closed by force",
