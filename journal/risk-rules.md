@@ -24,8 +24,8 @@ The hard case is a pool that won in one market and lost in another. We worked th
 | Close only enough losing lots for the net loss | Right, but two pools that owe each other pass a small deficit back and forth, a few lots at a time, and hold the exchange still |
 | **The last for a first turn, and the one before once a pool has had to be advanced money** | Chosen. A pool can have a second turn but never a third |
 
-The price is that a pool in a cascade keeps its winning lots' gain, as if they had been isolated. Its owner could have isolated them anyway.
-`TestADeficitCannotCircle` has the ring.
+The price was that a pool in a cascade kept its winning lots' gain, as if they had been isolated. We accepted that, since its owner could have
+isolated them anyway, and [that was a mistake](haircut-surplus.md). The surplus is now given back. `TestADeficitCannotCircle` has the ring.
 
 Closing at the bankruptcy price would be simpler than advances, but leaves a pool below zero between its fills, and takes a counterparty
 below zero *by* a fill. The brief forbids that.
@@ -40,7 +40,7 @@ A stale market pays no funding, so that its move is always 0 and no position eve
 | Move the index only as far as fits | The rest of the move is then known in advance, which is the stale-price attack |
 | Halt only the markets concerned | Cross pools tie markets together, and in the crash that matters it is all of them |
 | Have the fund take over the winners' side, and close small pools later | It needs positions in the fund and seized accounts, and does not help when the winners are the small ones |
-| **Hold prices, trades and payments until it is done** | Chosen. The state remembers only each market's move and any unpaid advances |
+| **Hold prices, trades and payments until it is done** | Chosen. The state remembers the fills that are still to be made, and any unpaid advances |
 
 That made tiny positions a weapon: $10 could hold 40 of them, and could then be traded away. So every position now needs $2 to open and $1
 to keep. One block of delay takes 16,384 positions, or $33,000, and a real gap in the price. That is dearer, and not impossible.

@@ -45,10 +45,10 @@ It then passed 100,000 blocks. That was weak evidence: [a second review](second-
 the search had found none of them. Its referee also allows a gang to gain the deficits of its bankrupt pools, as [the rules do](../docs/trading.md#what-a-bad-price-can-cost).
 For a time it [allowed far more](changed-tests.md#a-second-check).
 
-## Two defects that it still finds
+## Two defects that more seeds found
 
-More seeds broke a promise in five games. One was the referee's mistake. The other four come from two defects of the rules, which are
-**not fixed and not excused**, so `make thief` fails about once in 400 games. Replay a game with `go test ./lab/thief -run NoGang -blocks 250 -seed N`.
+More seeds broke a promise in five games. One was the referee's mistake. The other four came from two defects of the rules, which made
+`make thief` fail about once in 400 games. Both are now fixed. Replay a game with `go test ./lab/thief -run NoGang -blocks 250 -seed N`.
 
 | Seed | What happened | Whose fault |
 |---|---|---|
@@ -60,19 +60,12 @@ More seeds broke a promise in five games. One was the referee's mistake. The oth
 
 For the last, the referee now tries the same order again before the switch's deadline, and it must fill in full.
 
-**The surplus.** The ledger follows its formula here. We had [accepted this price](risk-rules.md) to stop a deficit from circling, since the owner
-could gain as much by isolating the positions. But the documents said only that the fund pays "toward bankruptcies", and did not say
-that winners can give back eight times a pool's deficit. We considered three cures, and built none:
-
-| Cure | Why not |
-|---|---|
-| Close all losing lots only in a pool's second turn | It makes the surplus rarer, but a pool that is haircut again still gets it |
-| Close the winning lots too | Another bankrupt pool may need them as its counterparty |
-| Give unused surpluses back when the settlement ends | This is the real cure. It needs a record of who paid, kept across settling blocks, and a payment that is not a fill |
+**The surplus** is [fixed](haircut-surplus.md): a pool now gives back what it was paid beyond its deficit. The referee had seen that defect
+only in a pool that was solvent at the index. It now sees it in any pool, and on the old rules it fails 168 games of 400 where it had failed one.
 
 **The false depth** is [fixed](real-depth.md#the-order-of-the-fills): an account's orders are now tested in the order in which a taker meets them.
 
-Each defect has an example in docs/trading.md, which runs as a test. With the corrected referee, in ranges of 400 games and 100,000 blocks:
+Before those fixes, with the corrected referee, in ranges of 400 games and 100,000 blocks:
 
 | First seed | Games that failed |
 |---|---|

@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -65,6 +66,31 @@ func TestLedgerAgreesWithModel(t *testing.T) {
 	}
 }
 
+// Ordinary worlds seldom pass a loss from pool to pool. These begin with thinly backed, hedged pools
+// and a gap in every price, so that losses go along chains and round rings.
+func TestLedgerAgreesWithModelOnHedgedPools(t *testing.T) {
+	total := tally{}
+	for i := range uint64(*blocks / 8) {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			d := dice{rand.New(rand.NewPCG(seed, 1))}
+			w := newWorldAt(t, seed, d, d.hedgedGenesis())
+			w.x.seen = total
+			for id, price := range w.traffic.prices {
+				w.traffic.prices[id] = price/2 + unit.Ticks(d.IntN(int(price)))
+			}
+			w.step()
+			w.step()
+		})
+	}
+	for _, what := range []string{"bankruptcy: a second turn", "bankruptcy: a ring of payments"} {
+		t.Logf("%d %s", total[what], what)
+		if *blocks > blocksPerWorld && total[what] == 0 {
+			t.Errorf("never happened: %s", what)
+		}
+	}
+}
+
 // tally counts how often each case arose.
 type tally map[string]int
 
@@ -102,7 +128,10 @@ type world struct {
 
 func newWorld(t *testing.T, seed uint64) *world {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
-	g := d.genesis()
+	return newWorldAt(t, seed, d, d.genesis())
+}
+
+func newWorldAt(t *testing.T, seed uint64, d dice, g *genesis.Genesis) *world {
 	if err := g.Validate(); err != nil {
 		t.Fatal(err)
 	}

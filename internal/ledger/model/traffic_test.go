@@ -83,6 +83,28 @@ func (d dice) genesis() *genesis.Genesis {
 	return g
 }
 
+// hedgedGenesis has accounts with little money, each long in some markets and short in others.
+func (d dice) hedgedGenesis() *genesis.Genesis {
+	g := testkit.Genesis(1, markets)
+	sizes := make([][markets]unit.Lots, len(owners))
+	for range 3 * len(owners) {
+		id := d.IntN(markets)
+		lots := unit.Lots(1 + d.IntN(1000))
+		sizes[d.IntN(len(owners))][id] += lots
+		sizes[d.IntN(len(owners))][id] -= lots
+	}
+	for i := range owners {
+		a := genesis.Account{Address: owners[i].address, Collateral: upTo(d, 1000*unit.USD)}
+		for id, size := range sizes[i] {
+			if size != 0 {
+				a.Positions = append(a.Positions, genesis.Position{Market: unit.Market(id), Size: size})
+			}
+		}
+		g.Accounts = append(g.Accounts, a)
+	}
+	return g
+}
+
 // boundRisk gives a market bounds that accounts with money of that scale will meet.
 func (d dice) boundRisk(m *genesis.Market, scale unit.Micros) {
 	m.MinMargin = pick(d, 0, unit.USD, unit.USD, min(scale/100, maxLotValue))
