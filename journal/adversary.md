@@ -89,7 +89,7 @@ version.
 The long runs came after [the second review](second-protocol-review.md), which found five defects that the adversary had not.
 
 - 2,040 seeds from 10000 passed on 6228899, and 2,004 from 20000 on 208454d.
-- **Of 2,000 seeds from 30000 on 0f70929, one failed, and that is not fixed.** See below.
+- **Of 2,000 seeds from 30000 on 0f70929, one failed.** See below; it has [since been fixed](saving-witnessed-cuts.md).
 - Seed 10870 ran for minutes, and I took it for a hang. Its liar was signing very long lists of fork proofs, and it passed.
 - On 208454d with each fix undone, it found defect 1 at seeds 36 and 1004, defect 4 at 27 and 1001, defect 5 at 72 and 1014, and defect 6 at 25.
   Seeds 1004, 1001, 1014 and 25 pass with the fixes in. It did not find defects 2 and 3 in four minutes on 16 cores each.
@@ -103,8 +103,4 @@ The long runs came after [the second review](second-protocol-review.md), which f
 My reading of the log is that the block read a batch which only the liar and validator 2 held. A certificate has f+1 witnesses, so it is sure
 of only one honest holder, and a crash can take that one away. That makes f+1 faults at once, but the harm outlasts them, so the adversary is right to fail.
 
-| Possible cure; none has been tried | Its price |
-|---|---|
-| A witness pushes the batches that its peers have not advertised, before it signs | It narrows the window and does not close it |
-| A witness writes such batches to disk before it signs | A synced write on the way to a block, whenever a liar likes |
-| A cut reads a lane only as far as a quorum has advertised it | Latency for every order, and lagging validators would hold up cuts |
+[Saving witnessed cuts](saving-witnessed-cuts.md) has the cures that were weighed, and the one that was built.

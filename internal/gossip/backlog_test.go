@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/cutlog/cutlogtest"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -38,7 +39,9 @@ func stepped(n int) []*Gossip {
 	}
 	for i := range unit.Validator(n) {
 		link := direct{self: i, nodes: nodes}
-		nodes[i] = New(Config{Genesis: lanetest.Genesis(keys), Self: i, Key: keys[i], Orders: link, Control: link})
+		nodes[i] = New(Config{
+			Genesis: lanetest.Genesis(keys), Self: i, Key: keys[i], Orders: link, Control: link, Cuts: cutlogtest.Empty(),
+		})
 		nodes[i].Committed(0, ampleLedger(n), nil)
 	}
 	return nodes

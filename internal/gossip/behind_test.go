@@ -3,6 +3,7 @@ package gossip
 import (
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/cutlog/cutlogtest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -12,7 +13,10 @@ import (
 func told(t *testing.T, lanes ...int) *Gossip {
 	const size = 7
 	meshes := meshtest.New(t, size)
-	g := New(Config{Genesis: testkit.Genesis(size, 1), Key: meshes.Keys[0], Orders: meshes.Listen(0), Control: meshtest.New(t, size).Listen(0)})
+	g := New(Config{
+		Genesis: testkit.Genesis(size, 1), Key: meshes.Keys[0], Cuts: cutlogtest.Empty(),
+		Orders: meshes.Listen(0), Control: meshtest.New(t, size).Listen(0),
+	})
 	claim := advert{heads: make([]place, size)}
 	for _, l := range lanes {
 		claim.heads[l] = place{1, 1}

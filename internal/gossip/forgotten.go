@@ -7,15 +7,20 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// doubtFor is how long a committed block's batches are sought from a network
-// that can be heard, but in which fewer than f+1 say that they have them.
-const doubtFor = 10 * unit.Second
+// A book that is given up may be one of the last, and then every resting order goes with it. One honest
+// witness has each committed block's batches on its disk, so they are lost only if that disk is.
+const (
+	// shortDoubt is how long the batches are sought when every validator says that it does not have them.
+	shortDoubt = 10 * unit.Second
+	// longDoubt is how long they are sought while a validator that may have them is down, or
+	// while so few claim them that all may be lying. It is time enough to restart a machine.
+	longDoubt = 600 * unit.Second
+)
 
 // Forgotten reports whether, by the adverts, the batches of the block at height
 // are no longer to be had. A book that waits for them should keep asking.
 //
-// Its witnesses held them, but may since have dropped them, crashed or lied.
-// Neither liars nor other books that wait for the same block can keep it false.
+// Neither liars nor other books that wait for the same block can keep it false for ever.
 func (g *Gossip) Forgotten(height unit.Height) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -32,15 +37,19 @@ func (g *Gossip) Forgotten(height unit.Height) bool {
 
 // A census is the voting power behind each thing that adverts say of one block.
 type census struct {
-	audible int64 // could send its batches, if they had them
-	holding int64 // have followed it, and keep them
-	past    int64 // have followed it, and do not
-	waiting int64 // have yet to follow it
+	audible  int64 // could send its batches, if they had them
+	holding  int64 // have followed it, and keep them
+	past     int64 // have followed it, and do not
+	waiting  int64 // have yet to follow it
+	restored int64 // may have saved them as witnesses before a restart
 }
 
 func (c *census) count(a *advert, power int64, audible bool, height unit.Height) {
 	if audible {
 		c.audible += power
+	}
+	if height <= a.restored {
+		c.restored += power
 	}
 	switch {
 	case a.oldest <= height && height <= a.book:
@@ -54,20 +63,29 @@ func (c *census) count(a *advert, power int64, audible bool, height unit.Height)
 
 // A doubt is an unbroken time in which a block's batches have looked lost.
 type doubt struct {
-	height unit.Height
-	since  unit.Time
+	height   unit.Height
+	since    unit.Time
+	lastHope unit.Time // when somebody might last have had them
 }
 
 func (d *doubt) forgotten(height unit.Height, c census, validators genesis.Validators, now unit.Time) bool {
-	few, heard := c.holding < validators.OneHonest(), c.audible >= validators.Quorum()
-	switch {
-	case few && c.past >= validators.OneHonest(), heard && c.holding+c.waiting == 0:
-		return true
-	case !few || !heard:
+	if c.past >= validators.Quorum() {
+		return true // f+1 honest books are past the block, and will give a checkpoint.
+	}
+	heard := c.audible >= validators.Quorum()
+	if heard && c.holding+c.waiting == 0 {
+		return true // This validator has dropped the block too, and no other book waits for it.
+	}
+	if !heard || c.holding >= validators.OneHonest() {
 		*d = doubt{}
 		return false
-	case d.height != height:
-		*d = doubt{height, now}
 	}
-	return now-d.since >= doubtFor
+	if d.height != height {
+		*d = doubt{height: height, since: now, lastHope: now}
+	}
+	someoneIsSilent := c.audible < validators.Power()
+	if someoneIsSilent || c.holding+c.restored > 0 {
+		d.lastHope = now
+	}
+	return now-d.lastHope >= shortDoubt || now-d.since >= longDoubt
 }

@@ -8,29 +8,40 @@ import (
 )
 
 func TestWhenABlockIsForgotten(t *testing.T) {
-	const height = 5
+	const height, never = 5, -1
 	validators := testkit.Genesis(4, 1).Validators
-	holds, dropped, waits, restarted := advert{oldest: 1, book: 9}, advert{oldest: 7, book: 9}, advert{oldest: 1, book: 4}, advert{oldest: 7}
+	var (
+		holds     = advert{oldest: 1, book: 9}
+		dropped   = advert{oldest: 7, book: 9}
+		waits     = advert{oldest: 1, book: 4}
+		restarted = advert{oldest: 7}
+		restored  = advert{oldest: 7, restored: 6}
+	)
 	for name, test := range map[string]struct {
-		adverts       []advert
-		audible       bool
-		atOnce, later bool
+		adverts []advert
+		audible bool
+		after   unit.Time
 	}{
-		"f+1 hold it":                           {[]advert{waits, holds, holds, dropped}, true, false, false},
-		"f+1 dropped it, and two books wait":    {[]advert{waits, waits, dropped, dropped}, true, true, true},
-		"its witnesses crashed":                 {[]advert{waits, waits, restarted, restarted}, true, false, true},
-		"a liar claims it":                      {[]advert{waits, waits, waits, holds}, true, false, true},
-		"no batches are getting through":        {[]advert{waits, waits, waits, holds}, false, false, false},
-		"those who may hold it cannot be heard": {[]advert{waits, waits}, true, false, false},
+		"f+1 hold it":                           {[]advert{waits, holds, holds, dropped}, true, never},
+		"a quorum dropped it":                   {[]advert{waits, dropped, dropped, dropped}, true, 0},
+		"f+1 dropped it, and two books wait":    {[]advert{waits, waits, dropped, dropped}, true, shortDoubt},
+		"its witnesses lost their disks":        {[]advert{waits, waits, restarted, restarted}, true, shortDoubt},
+		"a witness has restarted":               {[]advert{waits, waits, restored, restarted}, true, longDoubt},
+		"a witness is down":                     {[]advert{waits, waits, restarted}, true, longDoubt},
+		"a liar claims it":                      {[]advert{waits, waits, waits, holds}, true, longDoubt},
+		"no batches are getting through":        {[]advert{waits, waits, waits, holds}, false, never},
+		"those who may hold it cannot be heard": {[]advert{waits, waits}, true, never},
 	} {
 		var c census
 		for i := range test.adverts {
 			c.count(&test.adverts[i], 1, test.audible, height)
 		}
 		var d doubt
-		atOnce, later := d.forgotten(height, c, validators, unit.Second), d.forgotten(height, c, validators, unit.Second+doubtFor)
-		if atOnce != test.atOnce || later != test.later {
-			t.Errorf("%s: forgotten at once: %v, and later: %v", name, atOnce, later)
+		for _, waited := range []unit.Time{0, shortDoubt - 1, shortDoubt, longDoubt - 1, longDoubt} {
+			want := test.after != never && waited >= test.after
+			if got := d.forgotten(height, c, validators, unit.Second+waited); got != want {
+				t.Errorf("%s: forgotten after %v: %v", name, waited.Duration(), got)
+			}
 		}
 	}
 }

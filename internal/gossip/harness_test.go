@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/budget"
+	"github.com/halyard-exchange/halyard/internal/cutlog/cutlogtest"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
@@ -80,6 +81,7 @@ func (net *network) start(i int) {
 	cfg := Config{
 		Genesis: net.genesis, Self: unit.Validator(i), Key: net.orders.Keys[i],
 		Orders: net.orders.Listen(i), Control: net.control.Listen(i), SealInterval: 10 * time.Millisecond,
+		Cuts: cutlogtest.Empty(),
 	}
 	if net.configure != nil {
 		net.configure(&cfg)

@@ -13,18 +13,29 @@ const maxWants = 256
 
 // An advert is what a validator says that it holds. It may be a lie.
 type advert struct {
-	oldest unit.Height // the first block whose batches it keeps
-	book   unit.Height
-	heads  []place // by lane
+	oldest   unit.Height // the first block whose batches it keeps
+	book     unit.Height
+	restored unit.Height // the last block whose batches it may have read back from its disk, or 0
+	heads    []place     // by lane
 }
 
 func (a *advert) Append(b []byte) []byte {
-	return wire.AppendList(wire.AppendUint(wire.AppendUint(b, a.oldest), a.book), a.heads)
+	b = wire.AppendUint(b, a.oldest)
+	b = wire.AppendUint(b, a.book)
+	b = wire.AppendUint(b, a.restored)
+	return wire.AppendList(b, a.heads)
 }
 
 func (a *advert) Read(r *wire.Reader) {
-	a.oldest, a.book = wire.Uint[unit.Height](r), wire.Uint[unit.Height](r)
+	a.oldest = wire.Uint[unit.Height](r)
+	a.book = wire.Uint[unit.Height](r)
+	a.restored = wire.Uint[unit.Height](r)
 	a.heads = wire.List[place](r, genesis.MaxValidators)
+}
+
+// hasBlock reports whether the advert claims the batches of the block at height.
+func (a *advert) hasBlock(height unit.Height) bool {
+	return (a.oldest <= height && height <= a.book) || height <= a.restored
 }
 
 // reaches reports whether the advert claims origin's lane as far as tip.

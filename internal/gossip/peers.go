@@ -53,7 +53,7 @@ func newPeers(n int) []peer {
 }
 
 func (g *Gossip) ownAdvert() advert {
-	a := advert{heads: make([]place, len(g.peers))}
+	a := advert{restored: g.cfg.Cuts.Restored(), heads: make([]place, len(g.peers))}
 	a.oldest, a.book, _ = g.store.Heights()
 	for i := range a.heads {
 		head, _ := g.store.Head(unit.Validator(i))

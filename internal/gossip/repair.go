@@ -216,7 +216,7 @@ func (r *round) bestSource(gap lane.Gap) (best unit.Validator, ok bool) {
 		id := unit.Validator((first + i) % n)
 		p := &r.peers[id]
 		rank := advertisedPlace*one(p.reaches(gap.Origin, gap.To)) +
-			advertisedBlock*one(p.oldest <= gap.Height && gap.Height <= p.book && gap.Height > 0) +
+			advertisedBlock*one(gap.Height > 0 && p.hasBlock(gap.Height)) +
 			notShunned*one(r.now >= p.emptyUntil)
 		if rank > bestRank && r.audible(id) {
 			best, bestRank = id, rank

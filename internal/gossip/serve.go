@@ -47,7 +47,7 @@ func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.B
 	now, allowance := time.Now(), g.peers[to].allowance
 	room, size := min(maxAnswerBytes, int(allowance.TokensAt(now))), 0
 	for _, want := range wants {
-		for b := range g.store.Find(want) {
+		for b := range g.find(want) {
 			if size >= room {
 				break
 			}
@@ -110,8 +110,8 @@ func (g *Gossip) honestHolders(b *lane.Batch) int {
 }
 
 // Spread passes on the batches between two cuts that few others have. A witness
-// calls it before it signs, since it may be their only honest holder. It sends
-// nothing for batches that came straight from their origins in good time.
+// calls it before it signs, since it may be their only honest holder, and books would
+// have to wait if it went down. It sends nothing for batches that came straight from their origins in good time.
 func (g *Gossip) Spread(from, to block.Cut) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

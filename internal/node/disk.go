@@ -16,6 +16,7 @@ import (
 const (
 	archiveDir    = "archive"
 	engineDir     = "engine"
+	cutsDir       = "cuts"
 	historyDir    = "history"
 	damagedPrefix = "damaged-" // and a time; it holds the first two as they were
 )

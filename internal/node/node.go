@@ -77,7 +77,7 @@ type node struct {
 	certificate        *api.Certificate // nil without TLS
 	control, orders    mesh.Network
 	annex              mesh.Network // of control
-	disk               vfs.FS       // the archive's; nil is the real one
+	disk               vfs.FS       // that of the archive and the saved cuts; nil is the real one
 
 	archive  *archive.Archive
 	history  *history.Index

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/conduct"
+	"github.com/halyard-exchange/halyard/internal/cutlog/cutlogtest"
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
@@ -62,7 +63,9 @@ func newNetwork(t *testing.T) *network {
 	for i := range size {
 		self, key, state, quiet := unit.Validator(i), control.Keys[i], ledger.New(n.genesis), slog.New(slog.DiscardHandler)
 		c, o := control.Listen(i), n.orders.Listen(i)
-		g := gossip.New(gossip.Config{Genesis: n.genesis, Self: self, Key: key, Orders: o, Control: c})
+		g := gossip.New(gossip.Config{
+			Genesis: n.genesis, Self: self, Key: key, Orders: o, Control: c, Cuts: cutlogtest.Empty(),
+		})
 		g.Committed(0, state, nil)
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)

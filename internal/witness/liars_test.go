@@ -55,6 +55,10 @@ func (p privateTail) Read(ctx context.Context, from, to block.Cut, source unit.V
 	return p.Lanes.Read(ctx, from, p.public(from, to), source)
 }
 
+func (p privateTail) Save(height unit.Height, from, to block.Cut) func() error {
+	return p.Lanes.Save(height, from, p.public(from, to))
+}
+
 func (p privateTail) Judge(from, to block.Cut, credits lane.Credits) error {
 	return p.Lanes.Judge(from, p.public(from, to), nil)
 }

@@ -49,6 +49,7 @@ type Lanes interface {
 	Behind() bool
 	Judge(from, to block.Cut, credits lane.Credits) error
 	Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits)
+	Save(height unit.Height, from, to block.Cut) (wait func() error)
 	Spread(from, to block.Cut)
 }
 

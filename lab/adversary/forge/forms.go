@@ -17,8 +17,8 @@ import (
 type (
 	served struct{ Sent unit.Time }
 	advert struct {
-		Oldest, Book unit.Height
-		Heads        []place
+		Oldest, Book, Restored unit.Height
+		Heads                  []place
 	}
 	forks struct{ Proofs []lane.Fork }
 	place struct{ Incarnation, Number uint64 }

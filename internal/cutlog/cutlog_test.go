@@ -1,0 +1,120 @@
+package cutlog
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A witness saves cuts of one lane, on a disk that can lose power.
+type witness struct {
+	*Log
+	t      *testing.T
+	disk   *vfs.MemFS
+	origin lanetest.Origin
+}
+
+func newWitness(t *testing.T) *witness {
+	w := &witness{t: t, disk: vfs.NewCrashableMem(), origin: lanetest.Origin{Key: lanetest.Key("validator", 0)}}
+	w.losePower()
+	return w
+}
+
+func (w *witness) losePower() {
+	w.disk = w.disk.CrashClone(vfs.CrashCloneCfg{})
+	var err error
+	w.Log, err = Open(w.disk, "/cuts")
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// save saves a cut that reads the lane's next two batches, and returns a request for them.
+func (w *witness) save(height unit.Height) lane.Want {
+	from := w.origin.Tip
+	batches := []*lane.Batch{w.origin.Next(1, lanetest.Orders(1, 3)), w.origin.Next(2)}
+	if err := w.Save(height, block.Cut{w.origin.Tip}, batches); err != nil {
+		w.t.Fatal(err)
+	}
+	return lane.Want{From: from, To: w.origin.Tip}
+}
+
+func (w *witness) serves(want lane.Want) bool { return len(slices.Collect(w.Find(want))) == 2 }
+
+func TestACutSurvivesLossesOfPowerUntilAQuorumHasFollowedIt(t *testing.T) {
+	w := newWitness(t)
+	first := w.save(1)
+	w.Committed(1, block.Cut{first.To}, 0)
+	for range 2 {
+		w.losePower()
+		w.save(2)
+		if !w.serves(first) {
+			t.Fatal("the cut was lost")
+		}
+	}
+	w.Committed(2, block.Cut{first.To}, 1)
+	if w.serves(first) || w.Restored() != 0 {
+		t.Error("the cut is still held in memory")
+	}
+}
+
+func TestFilesAreUsedAgain(t *testing.T) {
+	w := newWitness(t)
+	var winner lane.Want
+	for height := unit.Height(1); height <= 50; height++ {
+		w.save(height)
+		winner = w.save(height)
+		w.Committed(height, block.Cut{winner.To}, height-1)
+	}
+	if names, _ := w.disk.List("/cuts"); len(names) > 3 {
+		t.Errorf("100 cuts left %d files", len(names))
+	}
+	w.losePower()
+	if !w.serves(winner) {
+		t.Error("a cut that was written over an older one was lost")
+	}
+}
+
+func TestALyingProposerCannotPushOutACommittedCut(t *testing.T) {
+	w := newWitness(t)
+	w.limit = 3 * minFileBytes
+	committed := w.save(1)
+	w.Committed(1, block.Cut{committed.To}, 0)
+	for range 3 {
+		w.save(2)
+	}
+	junk := w.origin.Next(1)
+	if err := w.Save(2, block.Cut{junk.Tip()}, []*lane.Batch{junk}); !errors.Is(err, ErrFull) {
+		t.Errorf("a fourth cut for an open height: %v", err)
+	}
+	w.Committed(2, block.Cut{committed.To}, 0) // The block was empty.
+	w.save(3)
+	w.losePower()
+	if !w.serves(committed) {
+		t.Error("the committed cut was lost")
+	}
+}
+
+func TestADamagedFileIsPassedOver(t *testing.T) {
+	w := newWitness(t)
+	w.save(1)
+	f, err := w.disk.OpenReadWrite("/cuts/1", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = f.WriteAt([]byte{99}, 0)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		t.Fatal(err)
+	}
+	w.losePower()
+	if height := w.Restored(); height != 0 {
+		t.Errorf("restored height %d", height)
+	}
+}

@@ -1,0 +1,50 @@
+package gossip
+
+import (
+	"errors"
+	"iter"
+	"sync"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Save, after a Read of the same cuts, begins to write the batches between them to disk. A witness
+// must not sign until the function that Save returns has returned nil; see package cutlog.
+func (g *Gossip) Save(height unit.Height, from, to block.Cut) (wait func() error) {
+	batches, err := g.between(from, to)
+	var saving sync.WaitGroup
+	if err == nil {
+		saving.Go(func() { err = g.cfg.Cuts.Save(height, to, batches) })
+	}
+	return func() error {
+		saving.Wait()
+		return err
+	}
+}
+
+// between lists the batches between two cuts, and fails unless they are all here.
+func (g *Gossip) between(from, to block.Cut) ([]*lane.Batch, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	walk := g.store.Walk(from, to, g.now())
+	defer g.store.Close(walk)
+	if !walk.Done() {
+		return nil, errors.New("the cut's batches are no longer held")
+	}
+	found, err := walk.Batches()
+	batches := make([]*lane.Batch, len(found))
+	for i := range found {
+		batches[i] = found[i].Batch
+	}
+	return batches, err
+}
+
+// find yields what the store has of want, or failing that what was saved before the last start.
+func (g *Gossip) find(want lane.Want) iter.Seq[*lane.Batch] {
+	for range g.store.Find(want) {
+		return g.store.Find(want)
+	}
+	return g.cfg.Cuts.Find(want)
+}

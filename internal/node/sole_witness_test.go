@@ -1,0 +1,80 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A partialMesh sends nothing to some peers.
+type partialMesh struct {
+	mesh.Network
+	validators int
+	leftOut    []int
+}
+
+func (m partialMesh) Send(to int, kind mesh.Kind, msg []byte) bool {
+	return slices.Contains(m.leftOut, to) || m.Network.Send(to, kind, msg)
+}
+
+func (m partialMesh) Broadcast(kind mesh.Kind, msg []byte) {
+	for to := range m.validators {
+		m.Send(to, kind, msg)
+	}
+}
+
+// A liar gives a batch to one honest validator, and the two certify a cut that reads it. The honest
+// one crashes before it has passed the batch on, and the liar leaves. This once reset the book.
+func TestTheBookSurvivesACrashOfItsOnlyHonestWitness(t *testing.T) {
+	t.Parallel()
+	const validators, soleWitness, liar = 4, 2, 3
+	configs := localNetwork(t, validators)
+	apis := make([]halyardv1connect.ExchangeClient, validators)
+	stops := make([]func(), validators)
+	for v, cfg := range configs {
+		if v == soleWitness || v == liar {
+			cfg.Taps.Orders = func(m mesh.Network) mesh.Network { return partialMesh{m, validators, []int{0, 1}} }
+		} else {
+			cfg.Taps.App = func(app engine.App, parts Parts) engine.App {
+				go reportPrice(t.Context(), parts, 100_000)
+				return app
+			}
+		}
+		apis[v], stops[v] = launch(t, cfg)
+	}
+	quoteThrough := func(v int) {
+		quote := testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 100, Expiry: 10_000})
+		e := testkit.Sign(testkit.Key("ana"), unit.ID(unit.TimeOf(time.Now())), quote)
+		request := &pb.SubmitRequest{Envelopes: [][]byte{e.Raw}}
+		await(t, "a receipt", apis[v].Submit, request, func(r *pb.SubmitResponse) bool { return r.Receipts[0].Received })
+	}
+	awaitOrders := func(v int, orders uint64) {
+		await(t, "the book", apis[v].GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool {
+			if orders == 2 && s.HasBook && s.BookOrders == 0 {
+				t.Fatal("the book was reset")
+			}
+			return s.HasBook && uint64(s.BookOrders) == orders
+		})
+	}
+	quoteThrough(0)
+	for v := range validators {
+		awaitOrders(v, 1)
+	}
+
+	quoteThrough(liar)
+	awaitOrders(soleWitness, 2)
+	stops[soleWitness]()
+	stops[liar]()
+	launch(t, configs[soleWitness])
+	for v := range liar {
+		awaitOrders(v, 2)
+	}
+}
