@@ -36,8 +36,11 @@ honest, so that too could have thrown away nearly all the books. Now:
 | What the adverts say | The book is given up |
 |---|---|
 | A quorum have followed the block and dropped it | At once: f+1 honest books can give a checkpoint |
-| Every validator is heard, and none claims the batches | After 10 s |
-| Some validator is silent, or up to f claim them | After 10 minutes |
+| Every validator is heard, and the batches still do not come | After 20 s |
+| Some validator is silent | After 10 minutes |
+
+I first made books wait the 10 minutes also while any validator claimed to have saved cuts. The simulator's seed 144 failed at once: two wiped
+validators waited for block 1, and two restarted ones claimed later blocks. A claim now only says whom to ask first.
 
 A book that waits still takes a checkpoint after 20 s, if f+1 offer one. The price is that trading stops for 10 minutes before a
 reset, if the only honest witness has lost its disk and some validator stays away. That takes more than f faults at once.
@@ -47,3 +50,10 @@ reset, if the only honest witness has lost its disk and some validator stays awa
 `TestTheBookSurvivesACrashOfItsOnlyHonestWitness` plays the seed's story on four whole validators. Before the change it ended with
 "the book was reset" after 17 s. Now it passes in 2 s. The tests of `internal/cutlog` cut the power. One of them caught a mistake of mine: a lying
 proposer's cuts counted against the bound for a moment after they had lost, and pushed out a cut that had committed.
+
+## The outcomes of the last block
+
+If every validator is killed at once, the last block's outcomes may be on no disk, since a book writes them just after the commit. A witness
+could save them with the batches. But they exist only once the match has ended, so that write and its sync would be in series with every block.
+I did not build it. No answer is wrong as things stand: the API says `not_kept`, both clients end a ticket with `no_outcome` once they have passed
+such a block, and the fills are in the block itself. [recovery.md](../docs/recovery.md#outcomes-without-a-book) says so.

@@ -10,10 +10,10 @@ import (
 // A book that is given up may be one of the last, and then every resting order goes with it. One honest
 // witness has each committed block's batches on its disk, so they are lost only if that disk is.
 const (
-	// shortDoubt is how long the batches are sought when every validator says that it does not have them.
-	shortDoubt = 10 * unit.Second
-	// longDoubt is how long they are sought while a validator that may have them is down, or
-	// while so few claim them that all may be lying. It is time enough to restart a machine.
+	// shortDoubt is how long the batches are sought when every validator can be asked. It is
+	// time enough to find one that has them among f that claim to.
+	shortDoubt = 20 * unit.Second
+	// longDoubt is how long they are sought while some validator is down. It is time enough to restart a machine.
 	longDoubt = 600 * unit.Second
 )
 
@@ -37,19 +37,15 @@ func (g *Gossip) Forgotten(height unit.Height) bool {
 
 // A census is the voting power behind each thing that adverts say of one block.
 type census struct {
-	audible  int64 // could send its batches, if they had them
-	holding  int64 // have followed it, and keep them
-	past     int64 // have followed it, and do not
-	waiting  int64 // have yet to follow it
-	restored int64 // may have saved them as witnesses before a restart
+	audible int64 // could send its batches, if they had them
+	holding int64 // have followed it, and keep them
+	past    int64 // have followed it, and do not
+	waiting int64 // have yet to follow it
 }
 
 func (c *census) count(a *advert, power int64, audible bool, height unit.Height) {
 	if audible {
 		c.audible += power
-	}
-	if height <= a.restored {
-		c.restored += power
 	}
 	switch {
 	case a.oldest <= height && height <= a.book:
@@ -65,7 +61,7 @@ func (c *census) count(a *advert, power int64, audible bool, height unit.Height)
 type doubt struct {
 	height   unit.Height
 	since    unit.Time
-	lastHope unit.Time // when somebody might last have had them
+	allHeard unit.Time // since when every validator has been audible
 }
 
 func (d *doubt) forgotten(height unit.Height, c census, validators genesis.Validators, now unit.Time) bool {
@@ -81,11 +77,10 @@ func (d *doubt) forgotten(height unit.Height, c census, validators genesis.Valid
 		return false
 	}
 	if d.height != height {
-		*d = doubt{height: height, since: now, lastHope: now}
+		*d = doubt{height: height, since: now, allHeard: now}
 	}
-	someoneIsSilent := c.audible < validators.Power()
-	if someoneIsSilent || c.holding+c.restored > 0 {
-		d.lastHope = now
+	if c.audible < validators.Power() {
+		d.allHeard = now
 	}
-	return now-d.lastHope >= shortDoubt || now-d.since >= longDoubt
+	return now-d.allHeard >= shortDoubt || now-d.since >= longDoubt
 }

@@ -15,7 +15,6 @@ func TestWhenABlockIsForgotten(t *testing.T) {
 		dropped   = advert{oldest: 7, book: 9}
 		waits     = advert{oldest: 1, book: 4}
 		restarted = advert{oldest: 7}
-		restored  = advert{oldest: 7, restored: 6}
 	)
 	for name, test := range map[string]struct {
 		adverts []advert
@@ -25,10 +24,9 @@ func TestWhenABlockIsForgotten(t *testing.T) {
 		"f+1 hold it":                           {[]advert{waits, holds, holds, dropped}, true, never},
 		"a quorum dropped it":                   {[]advert{waits, dropped, dropped, dropped}, true, 0},
 		"f+1 dropped it, and two books wait":    {[]advert{waits, waits, dropped, dropped}, true, shortDoubt},
-		"its witnesses lost their disks":        {[]advert{waits, waits, restarted, restarted}, true, shortDoubt},
-		"a witness has restarted":               {[]advert{waits, waits, restored, restarted}, true, longDoubt},
+		"its witnesses crashed":                 {[]advert{waits, waits, restarted, restarted}, true, shortDoubt},
 		"a witness is down":                     {[]advert{waits, waits, restarted}, true, longDoubt},
-		"a liar claims it":                      {[]advert{waits, waits, waits, holds}, true, longDoubt},
+		"a liar claims it":                      {[]advert{waits, waits, waits, holds}, true, shortDoubt},
 		"no batches are getting through":        {[]advert{waits, waits, waits, holds}, false, never},
 		"those who may hold it cannot be heard": {[]advert{waits, waits}, true, never},
 	} {

@@ -28,5 +28,5 @@ var plants = map[string][]edit{
 
 	// Gossip.
 	"gaps-are-not-pulled":               {{"internal/gossip/repair.go", "\t\tr.ask(key, gap.Want, peer)\n", "\t\t_ = peer\n"}},
-	"lost-batches-are-awaited-for-ever": {{"internal/gossip/forgotten.go", "return now-d.lastHope >= shortDoubt || now-d.since >= longDoubt", "return false"}},
+	"lost-batches-are-awaited-for-ever": {{"internal/gossip/forgotten.go", "return now-d.allHeard >= shortDoubt || now-d.since >= longDoubt", "return false"}},
 }
