@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 )
 
@@ -40,4 +41,11 @@ func (p *Port) Query(ctx context.Context, read func() error) error {
 // bounded share of the cores. The envelope that open returns must be verified.
 func (p *Port) Admit(ctx context.Context, open func() (*envelope.Envelope, error)) error {
 	return p.exchange.gate.AdmitRecovered(ctx, open)
+}
+
+// AdmitForwarded passes through the gate the envelopes that an observer forwards.
+func (p *Port) AdmitForwarded(ctx context.Context, envelopes []gate.Forwarded) []error {
+	p.exchange.awaitCurrent(ctx) // if it is not, the gate says so
+	verdicts, _ := p.exchange.gate.AdmitForwarded(ctx, envelopes)
+	return verdicts
 }

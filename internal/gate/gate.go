@@ -57,6 +57,7 @@ type Gate struct {
 	doubt    *rate.Limiter // of signatures that no caller's credit covers
 
 	recoveries recoveryCores
+	forwarder  Forwarder // nil on a validator
 
 	// mu makes remembering and publishing one step. Otherwise a resend could be
 	// called a replay of an envelope that the lane then refused.
@@ -68,7 +69,10 @@ type Gate struct {
 // New returns a Gate to node's lane. node.Ledger must already work.
 func New(node Node) *Gate {
 	state, _ := node.Ledger()
+	forwarder, _ := node.(Forwarder)
 	return &Gate{
+		forwarder: forwarder,
+
 		node: node, verifier: newVerifier(state.Genesis()), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}
@@ -111,13 +115,22 @@ func (c candidate) hasDeposit() bool {
 // each envelope it returns nil or the reason why not, and it gives the height of
 // the ledger that it judged by.
 func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) {
+	whole := make([]Forwarded, len(raws))
+	for i, raw := range raws {
+		whole[i].Raw = raw
+	}
+	return g.AdmitForwarded(ctx, whole)
+}
+
+// AdmitForwarded is Admit for what an observer passes on. It takes the observer's word for nothing.
+func (g *Gate) AdmitForwarded(ctx context.Context, raws []Forwarded) ([]error, unit.Height) {
 	state, height := g.node.Ledger()
 	if g.node.CatchingUp() {
 		return slices.Repeat([]error{ErrCatchingUp}, len(raws)), height
 	}
-	from, verdicts := callerOf(ctx), make([]error, 0, len(raws))
+	verdicts := make([]error, 0, len(raws))
 	for turn := range slices.Chunk(raws, g.verifier.turnSize()) {
-		verdicts = append(verdicts, g.admit(from, turn, state, height)...)
+		verdicts = append(verdicts, g.admit(ctx, turn, state, height)...)
 	}
 	countVerdicts(verdicts...)
 	return verdicts, height
@@ -128,11 +141,12 @@ func TookCancels(verdict error) bool {
 	return verdict == nil || refusal.CodeOf(verdict) == refusal.PlacementsShed
 }
 
-func (g *Gate) admit(from *caller, raws [][]byte, state *ledger.State, height unit.Height) []error {
+func (g *Gate) admit(ctx context.Context, raws []Forwarded, state *ledger.State, height unit.Height) []error {
+	from := callerOf(ctx)
 	now := unit.TimeOf(time.Now())
 	verdicts, candidates := make([]error, len(raws)), make([]candidate, 0, len(raws))
 	for i, raw := range raws {
-		if e, err := envelope.Decode(raw); err != nil {
+		if e, err := raw.decode(); err != nil {
 			verdicts[i] = err
 		} else {
 			candidates = append(candidates, newCandidate(e, state, now, &verdicts[i]))
@@ -164,6 +178,7 @@ func (g *Gate) admit(from *caller, raws [][]byte, state *ledger.State, height un
 	for _, c := range staked {
 		from.settle(c)
 	}
+	g.forward(ctx, staked)
 	return verdicts
 }
 
@@ -236,7 +251,9 @@ func (g *Gate) publish(c candidate, state *ledger.State) error {
 	}
 	milestone.Admitted.Passed(c.Nonce.Time())
 	allowance.spend(c, now)
-	g.recent.add(c.fingerprint)
+	if g.forwarder == nil {
+		g.recent.add(c.fingerprint)
+	}
 	return nil
 }
 

@@ -60,5 +60,6 @@ func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelo
 	if TookCancels(err) {
 		from.settle(c)
 	}
+	g.forward(ctx, []candidate{c})
 	return err
 }
