@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/engine/comet"
@@ -257,28 +256,8 @@ func (f *fetcher) choose(height int64) (int, p2p.Peer) {
 	return v, peer(v)
 }
 
-// checkCommit verifies that a quorum precommitted a block. Since the validators
-// never change, it needs no other block.
-func (e *Engine) checkCommit(encoded *cmtproto.Commit) (commit *types.Commit, err error) {
-	err = catch(func() error {
-		if commit, err = types.CommitFromProto(encoded); err != nil {
-			return err
-		}
-		if err := e.validators.VerifyCommit(e.cfg.ChainID, commit.BlockID, commit.Height, commit); err != nil {
-			return err
-		}
-		for i, sig := range commit.Signatures { // the signatures do not cover these
-			if sig.BlockIDFlag != types.BlockIDFlagAbsent && !slices.Equal(sig.ValidatorAddress, e.validators.Validators[i].Address) {
-				return errors.New("a signature names the wrong validator")
-			}
-		}
-		return nil
-	})
-	return commit, err
-}
-
 func (e *Engine) prove(sent *sentBlock) (*proved, error) {
-	commit, err := e.checkCommit(sent.Commit)
+	commit, err := e.commits.checkCommit(sent.Commit)
 	if err != nil {
 		return nil, err
 	}

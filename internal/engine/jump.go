@@ -2,12 +2,9 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -74,26 +71,7 @@ func (e *Engine) land(first sm.State, app App) error {
 	return e.stores.db.DeleteSync(jumpKey)
 }
 
-// Verify checks the Commit of a Decided that a peer supplied. It returns the
-// block without its txs, and their Merkle root.
+// Verify is Commits.Verify, for this engine's validators.
 func (e *Engine) Verify(commit []byte) (d Decided, txsRoot []byte, err error) {
-	if int64(len(commit)) > types.MaxHeaderBytes+types.MaxCommitBytes(len(e.cfg.Validators)) {
-		return d, nil, errors.New("an oversized signed header") // Decoding it could take forty times its size.
-	}
-	var encoded cmtproto.SignedHeader
-	if err := encoded.Unmarshal(commit); err != nil || encoded.Header == nil {
-		return d, nil, errors.New("a malformed signed header")
-	}
-	signed := types.SignedHeader{Header: new(types.Header)}
-	if *signed.Header, err = types.HeaderFromProto(encoded.Header); err != nil {
-		return d, nil, err
-	}
-	if signed.Commit, err = e.checkCommit(encoded.Commit); err != nil {
-		return d, nil, err
-	}
-	if err := signed.ValidateBasic(e.cfg.ChainID); err != nil {
-		return d, nil, err
-	}
-	d, err = e.decidedBy(signed, nil)
-	return d, signed.DataHash, err
+	return e.commits.Verify(commit)
 }

@@ -32,7 +32,7 @@ func (e *Engine) pollNeeds() pollNeeds {
 	return pollNeeds{
 		blocks:      e.stores.blocks,
 		seen:        e.seen,
-		checkCommit: e.checkCommit,
+		checkCommit: e.commits.checkCommit,
 		replayed:    e.running.Load,
 		reachable:   e.reachable,
 		cast:        e.cast,

@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
+)
+
+// Commits checks that the validators decided a block. It needs no running engine, so an observer uses it too.
+// It is safe for concurrent use, and on hostile bytes.
+type Commits struct {
+	chainID    string
+	validators *types.ValidatorSet
+	roster     roster
+}
+
+// NewCommits trusts the validators of a genesis.
+func NewCommits(chainID string, validators []Validator) *Commits {
+	members := make([]*types.Validator, len(validators))
+	for i, v := range validators {
+		members[i] = types.NewValidator(cmted25519.PubKey(v.PubKey), v.Power)
+	}
+	set := comet.SharedSet(types.NewValidatorSet(members))
+	return &Commits{chainID: chainID, validators: set, roster: newRoster(validators)}
+}
+
+// Verify checks the Commit of a Decided that a peer supplied. It returns the
+// block without its txs, and their Merkle root.
+func (c *Commits) Verify(commit []byte) (d Decided, txsRoot []byte, err error) {
+	signed, err := c.checkHeader(commit)
+	if err != nil {
+		return d, nil, err
+	}
+	d, err = c.decidedBy(signed, nil)
+	return d, signed.DataHash, err
+}
+
+// Proven is a decided block, with what else its commit proves.
+type Proven struct {
+	Decided
+	// Voted is the median time of the votes that decided it.
+	Voted time.Time
+	// RootBefore is the app's root after the block before.
+	RootBefore []byte
+}
+
+// Prove checks the Commit and the Txs of a Decided that a peer supplied.
+func (c *Commits) Prove(commit []byte, txs [][]byte) (Proven, error) {
+	signed, err := c.checkHeader(commit)
+	if err != nil {
+		return Proven{}, err
+	}
+	if !bytes.Equal(types.ToTxs(txs).Hash(), signed.DataHash) {
+		return Proven{}, errors.New("its commit is for other transactions")
+	}
+	voted, err := sm.MedianTime(signed.Commit, c.validators)
+	if err != nil {
+		return Proven{}, err
+	}
+	d, err := c.decidedBy(signed, txs)
+	return Proven{Decided: d, Voted: voted, RootBefore: signed.AppHash}, err
+}
+
+func (c *Commits) checkHeader(commit []byte) (signed types.SignedHeader, err error) {
+	if int64(len(commit)) > types.MaxHeaderBytes+types.MaxCommitBytes(c.validators.Size()) {
+		return signed, errors.New("an oversized signed header") // Decoding it could take forty times its size.
+	}
+	var encoded cmtproto.SignedHeader
+	if err := encoded.Unmarshal(commit); err != nil || encoded.Header == nil {
+		return signed, errors.New("a malformed signed header")
+	}
+	header, err := types.HeaderFromProto(encoded.Header)
+	if err != nil {
+		return signed, err
+	}
+	signed.Header = &header
+	if signed.Commit, err = c.checkCommit(encoded.Commit); err != nil {
+		return signed, err
+	}
+	return signed, signed.ValidateBasic(c.chainID)
+}
+
+// checkCommit verifies that a quorum precommitted a block. Since the validators
+// never change, it needs no other block.
+func (c *Commits) checkCommit(encoded *cmtproto.Commit) (commit *types.Commit, err error) {
+	err = catch(func() error {
+		if commit, err = types.CommitFromProto(encoded); err != nil {
+			return err
+		}
+		if err := c.validators.VerifyCommit(c.chainID, commit.BlockID, commit.Height, commit); err != nil {
+			return err
+		}
+		for i, sig := range commit.Signatures { // the signatures do not cover these
+			if sig.BlockIDFlag != types.BlockIDFlagAbsent && !slices.Equal(sig.ValidatorAddress, c.validators.Validators[i].Address) {
+				return errors.New("a signature names the wrong validator")
+			}
+		}
+		return nil
+	})
+	return commit, err
+}
+
+func (c *Commits) decidedBy(header types.SignedHeader, txs [][]byte) (Decided, error) {
+	signed, err := header.ToProto().Marshal()
+	return Decided{
+		Height:   uint64(header.Height),
+		Round:    header.Commit.Round,
+		Proposer: c.roster.index(header.ProposerAddress),
+		Time:     header.Time,
+		Txs:      txs,
+		Commit:   signed,
+	}, err
+}
