@@ -29,17 +29,19 @@ const (
 	KindPresence // control: a proposer's notice that it is there for its turn
 
 	// Package recovery fetches a book, a ledger, and the records of past blocks.
-	KindWant        // control: a request for checkpoints of the book
-	KindOffer       // control: the answer to a want
-	KindGet         // control: a request for one chunk of a checkpoint
-	KindChunk       // orders: the answer to a get
-	KindBookless    // control: the sender's signed consent to reset the book
-	KindLedgerWant  // control: as KindWant, for the ledger
-	KindLedgerOffer // control: as KindOffer, for the ledger
-	KindLedgerGet   // control: as KindGet, for the ledger
-	KindLedgerChunk // orders: as KindChunk, for the ledger
-	KindGetPage     // control: a request for the records of past blocks
-	KindPage        // orders: the answer to that request
+	KindWant         // control: a request for checkpoints of the book
+	KindOffer        // control: the answer to a want
+	KindGet          // control: a request for one chunk of a checkpoint
+	KindChunk        // orders: the answer to a get
+	KindBookless     // control: the sender's signed consent to reset the book
+	KindLedgerWant   // control: as KindWant, for the ledger
+	KindLedgerOffer  // control: as KindOffer, for the ledger
+	KindLedgerGet    // control: as KindGet, for the ledger
+	KindLedgerChunk  // orders: as KindChunk, for the ledger
+	KindGetPage      // control: a request for the records of past blocks
+	KindPage         // orders: the answer to that request
+	KindObserverWant // control: as KindWant, on behalf of the sender's observers
+	KindAttestation  // control: the answer to that, which is signed
 
 	// Packages conduct and census report on validators.
 	KindSuspects // control: the proposers that the sender would skip
@@ -79,6 +81,8 @@ var kindNames = [kindsEnd]string{
 	KindLedgerChunk:   "ledger-chunk",
 	KindGetPage:       "get-page",
 	KindPage:          "page",
+	KindObserverWant:  "observer-want",
+	KindAttestation:   "attestation",
 	KindSuspects:      "suspects",
 	KindBulletin:      "bulletin",
 	KindAskStatements: "ask-statements",

@@ -57,15 +57,19 @@ func (b *Backfill) onGetPage(from unit.Validator, g *getPage) {
 		return
 	}
 	b.served[from] = time.Now()
+	b.Orders.Send(int(from), mesh.KindPage, pageOf(b.archive, g))
+}
+
+func pageOf(a *archive.Archive, g *getPage) []byte {
 	p, size := page{Top: g.To}, 0
 	for height := g.To; height >= max(g.From, 1) && len(p.Records) < pageRecords && size < pageBytes; height-- {
-		record, err := b.archive.Encoded(height)
+		record, err := a.Encoded(height)
 		if err != nil || record == nil {
 			break
 		}
 		p.Records, size = append(p.Records, record), size+len(record)
 	}
-	b.Orders.Send(int(from), mesh.KindPage, p.Append(nil))
+	return p.Append(nil)
 }
 
 func (b *Backfill) onPage(from unit.Validator, p *page) {

@@ -16,11 +16,11 @@ type donor struct {
 	*shelf
 
 	mu     sync.Mutex
-	ration *ration
+	ration *ration // has each validator twice: for itself, and for its observers
 }
 
 func newDonor(cfg Config) *donor {
-	return &donor{shelf: newShelf(cfg, mesh.KindChunk), ration: newRation(len(cfg.Genesis.Validators))}
+	return &donor{shelf: newShelf(cfg, mesh.KindChunk), ration: newRation(2 * len(cfg.Genesis.Validators))}
 }
 
 func (d *donor) onWant(from unit.Validator, w *want) {
@@ -90,6 +90,9 @@ func (d *donor) donate(ctx context.Context, height unit.Height, askers []unit.Va
 	for v := range unit.Validator(len(d.Genesis.Validators)) {
 		if d.askedSince(v, began.Add(-askLife)) {
 			d.offer(v)
+		}
+		if d.askedSince(d.observersOf(v), began.Add(-askLife)) {
+			d.attest(v)
 		}
 	}
 }

@@ -13,18 +13,18 @@ func FuzzLedger(f *testing.F) {
 	g := testkit.Genesis(2, 2, "ana", "ben")
 	written := func(tb testing.TB, state *ledger.State) []byte {
 		var out bytes.Buffer
-		if err := writeLedger(&out, state); err != nil {
+		if err := WriteLedger(&out, state); err != nil {
 			tb.Fatal(err)
 		}
 		return out.Bytes()
 	}
 	f.Add(written(f, ledger.New(g)))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		state, err := readLedger(bytes.NewReader(b), g)
+		state, err := ReadLedger(bytes.NewReader(b), g)
 		if err != nil {
 			return
 		}
-		if again, err := readLedger(bytes.NewReader(written(t, state)), g); err != nil || again.Root() != state.Root() {
+		if again, err := ReadLedger(bytes.NewReader(written(t, state)), g); err != nil || again.Root() != state.Root() {
 			t.Errorf("%x does not survive being written out: %v", b, err)
 		}
 	})

@@ -102,7 +102,7 @@ func (l *Ledgers) prepare(s Snapshot, halted bool) *shelved {
 	if s.State == nil || len(due) == 0 || l.shelf.has(s.Height) {
 		return nil
 	}
-	item, err := l.shelf.write(s.Height, func(w io.Writer) error { return writeLedger(w, s.State) })
+	item, err := l.shelf.write(s.Height, func(w io.Writer) error { return WriteLedger(w, s.State) })
 	if err != nil {
 		l.Logger.Warn("could not write out the ledger", "height", s.Height, "err", err)
 		return nil
@@ -144,7 +144,7 @@ func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snap
 
 func (l *Ledgers) fetch(ctx context.Context, chain Chain, c checkpoint, donors []unit.Validator) (state *ledger.State, err error) {
 	err = l.finder.fetch(ctx, c, donors, func(r io.Reader) (err error) {
-		state, err = readLedger(r, l.Genesis)
+		state, err = ReadLedger(r, l.Genesis)
 		return err
 	})
 	if err != nil {
@@ -155,8 +155,8 @@ func (l *Ledgers) fetch(ctx context.Context, chain Chain, c checkpoint, donors [
 	return state, chain.PrepareJump(ctx, uint64(c.Height))
 }
 
-// writeLedger writes the same bytes on every validator: its records, in key order.
-func writeLedger(w io.Writer, state *ledger.State) (err error) {
+// WriteLedger writes the same bytes on every validator: its records, in key order.
+func WriteLedger(w io.Writer, state *ledger.State) (err error) {
 	var record []byte
 	state.Changes(nil, func(key, value []byte) {
 		if err == nil {
@@ -167,7 +167,8 @@ func writeLedger(w io.Writer, state *ledger.State) (err error) {
 	return err
 }
 
-func readLedger(from io.Reader, g *genesis.Genesis) (*ledger.State, error) {
+// ReadLedger reads what WriteLedger wrote. The caller must compare its root with one that it trusts.
+func ReadLedger(from io.Reader, g *genesis.Genesis) (*ledger.State, error) {
 	encoded, err := io.ReadAll(from)
 	if err != nil {
 		return nil, err

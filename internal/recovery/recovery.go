@@ -46,12 +46,16 @@ type Service struct {
 	*resets
 	donor  *donor
 	seeker *seeker
+	agent  *agent
 }
 
 // New registers recovery's messages with the meshes, which must not have started.
 func New(cfg Config) *Service {
 	resets := newResets(cfg)
-	s := &Service{resets, newDonor(cfg), newSeeker(cfg, resets)}
+	s := &Service{resets: resets, donor: newDonor(cfg), seeker: newSeeker(cfg, resets)}
+	s.agent = newAgent(s.donor)
+	cfg.Control.Handle(mesh.KindObserverWant, mesh.Decoded(s.donor.onObserverWant))
+	cfg.Control.Handle(mesh.KindAttestation, mesh.Decoded(s.agent.onAttestations))
 	cfg.Control.Handle(mesh.KindWant, mesh.Decoded(s.donor.onWant))
 	cfg.Control.Handle(mesh.KindOffer, mesh.Decoded(s.seeker.onOffer))
 	cfg.Control.Handle(mesh.KindGet, mesh.Decoded(s.donor.onGet))

@@ -13,6 +13,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -54,6 +55,9 @@ type shelved struct {
 	file   *os.File
 	tree   merkle.Tree
 	bytes  uint64
+
+	signing   sync.Once
+	signature signature.Signature // made when an observer first needs it
 }
 
 // checkpoints lists those that are on offer.
@@ -73,6 +77,13 @@ func (s *shelf) onGet(from unit.Validator, g *get) {
 	if s.Orders.Queued(int(from)) > maxQueued || !s.gets[from].Allow() {
 		return
 	}
+	if encoded := s.chunk(g); encoded != nil {
+		s.Orders.Send(int(from), s.chunkKind, encoded)
+	}
+}
+
+// chunk is the answer to a get, or nil if that chunk is not here.
+func (s *shelf) chunk(g *get) []byte {
 	for _, item := range s.use() {
 		if item.height != g.Height || int(g.Index) >= item.tree.Len() {
 			continue
@@ -81,9 +92,10 @@ func (s *shelf) onGet(from unit.Validator, g *get) {
 		n, err := item.file.ReadAt(data, int64(g.Index)*chunkBytes)
 		if err == nil || err == io.EOF { // else it was just discarded; the peer will ask another
 			c := chunk{*g, data[:n], item.tree.AppendPath(nil, int(g.Index))}
-			s.Orders.Send(int(from), s.chunkKind, c.Append(nil))
+			return c.Append(nil)
 		}
 	}
+	return nil
 }
 
 func (s *shelf) use() []*shelved {

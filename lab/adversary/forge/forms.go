@@ -75,6 +75,11 @@ type (
 		Ledger    unit.Hash
 		Signature signature.Signature
 	}
+	attestations struct{ All []attestation }
+	attestation  struct {
+		Checkpoint checkpoint
+		Signature  signature.Signature
+	}
 	getPage struct{ From, To unit.Height }
 	page    struct {
 		Top     unit.Height

@@ -125,6 +125,8 @@ var RecoveryKinds = []*Kind{
 	meshKind[chunk](Orders, mesh.KindLedgerChunk, 1),
 	meshKind[getPage](Control, mesh.KindGetPage, 1),
 	meshKind[page](Orders, mesh.KindPage, 1),
+	meshKind[height](Control, mesh.KindObserverWant, 1),
+	meshKind[attestations](Control, mesh.KindAttestation, 1),
 	meshKind[bulletin](Control, mesh.KindBulletin, 1),
 	meshKind[height](Control, mesh.KindAskStatements, 1),
 	meshKind[height](Control, mesh.KindNoStatements, 1),

@@ -20,6 +20,7 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // Depth is how far in Seal makes a message's hashes and signatures agree with its contents again. A lie that
@@ -103,6 +104,13 @@ func (d *Draft) sign(depth Depth) {
 		m.Signature = signature.Sign(key, block.WitnessMessage(chainID, m.Header))
 	case *bookless:
 		m.Signature = signature.Sign(key, block.ResetMessage(chainID, m.Ledger))
+	case *attestations:
+		for i := range m.All {
+			a := &m.All[i]
+			content := append(wire.AppendUint(nil, a.Checkpoint.Height), a.Checkpoint.Chunks.Root[:]...)
+			content = wire.AppendUint(content, a.Checkpoint.Chunks.Count)
+			a.Signature = signature.Sign(key, signature.Message("halyard/checkpoint", chainID, content))
+		}
 	case *result:
 		if depth >= Header {
 			m.Header.Body = unit.Sum(m.Body)
