@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -147,21 +148,12 @@ func (b *Book) Use(a *Account, id unit.ID) {
 	}
 	a.ids.set(entry{id: id})
 	b.remember(a, mix(a.hash, uint64(id)))
-	uses := &b.journal.uses
-	if b.apart {
-		uses = &b.sectionOf(a.slot).uses
-	}
-	*uses = append(*uses, use{id, a.slot})
+	s := b.sectionOf(a.slot)
+	s.uses = grow.Append(s.uses, use{id, a.slot})
 }
 
 // remember adds a fact about an account to the digest.
-func (b *Book) remember(a *Account, hash uint64) {
-	if b.apart {
-		b.sectionOf(a.slot).history += hash
-	} else {
-		b.history += hash
-	}
-}
+func (b *Book) remember(a *Account, hash uint64) { b.sumsOf(a).history += hash }
 
 // accounts is the table of a shard's accounts that have orders or recent IDs.
 type accounts struct {

@@ -25,11 +25,17 @@ const (
 	testAccounts = 5
 )
 
+var (
+	inOneShard    = [testAccounts]unit.Address{{0}, {1}, {2}, {3}, {4}}
+	inThreeShards = [testAccounts]unit.Address{{0}, {1}, {16}, {17}, {255}}
+)
+
 // A driver makes the same random changes to some books and to a list.
 type driver struct {
 	*rand.Rand
-	clock unit.ID
-	list  []listed
+	clock    unit.ID
+	accounts [testAccounts]unit.Address
+	list     []listed
 }
 
 func (d *driver) change(books ...*Book) {
@@ -55,7 +61,7 @@ func (d *driver) change(books ...*Book) {
 
 func (d *driver) add(books []*Book) {
 	size := 1 + unit.Lots(d.IntN(9))
-	o := listed{account: unit.Address{byte(d.IntN(testAccounts))}}
+	o := listed{account: d.accounts[d.IntN(testAccounts)]}
 	o.Order = Order{
 		ID: d.clock - unit.ID(d.IntN(300)), Market: unit.Market(d.IntN(testMarkets)), Ladder: Ladder(d.IntN(int(ladderKinds))),
 		Price: unit.Ticks(1 + d.IntN(20)), Size: size, Left: size, Expiry: unit.Height(d.IntN(30)),
@@ -118,12 +124,18 @@ func checkLive(t *testing.T, b *Book, list []listed) {
 		}
 		same(t, "ladder", got, inPriority(list, market, kind))
 	}
-	if len(list) > 0 {
-		want := slices.MinFunc(list, func(x, y listed) int { return cmp.Compare(x.Expiry, y.Expiry) })
-		if got, _ := b.Order(b.NextExpiry(want.Expiry + 1)); got != want.Order || b.NextExpiry(want.Expiry) != 0 {
-			t.Fatalf("next to expire is %v, want %v", got, want.Order)
+	var got, want []Order
+	for h := range b.Expiring(3, 27) {
+		o, _ := b.Order(h)
+		got = append(got, o)
+	}
+	for _, o := range list {
+		if 3 <= o.Expiry && o.Expiry < 27 {
+			want = append(want, o.Order)
 		}
 	}
+	slices.SortStableFunc(want, func(x, y Order) int { return cmp.Compare(x.Expiry, y.Expiry) })
+	same(t, "expiries", got, want)
 }
 
 // checkCommitted compares what queries see.
@@ -135,16 +147,16 @@ func checkCommitted(t *testing.T, b *Book, list []listed) {
 		same(t, "depth", b.Depth(market, side, 100), want)
 		same(t, "top of depth", b.Depth(market, side, 3), want[:min(3, len(want))])
 	}
-	for i := range byte(testAccounts) {
+	for _, account := range inThreeShards {
 		var want []OpenOrder
 		for _, o := range list {
-			if o.account == (unit.Address{i}) {
+			if o.account == account {
 				want = append(want, o.OpenOrder)
 			}
 		}
 		slices.SortFunc(want, func(x, y OpenOrder) int { return cmp.Compare(x.ID, y.ID) })
 		var got []OpenOrder
-		for _, o := range b.OpenOrders(unit.Address{i}) {
+		for _, o := range b.OpenOrders(account) {
 			got = append(got, OpenOrder{o.Order, b.ClientID(o.Handle), b.Bracket(o.Handle), b.AppendEvidence(nil, o.Handle)})
 		}
 		same(t, "open orders", got, want)
@@ -165,7 +177,7 @@ func encode(t testing.TB, c *Checkpoint) []byte {
 // One book is undone and restored, the other never is. They must stay alike,
 // and like the list.
 func TestUndoAndRestoreLeaveNoTrace(t *testing.T) {
-	d := &driver{Rand: rand.New(rand.NewPCG(1, 1)), clock: 1000}
+	d := &driver{Rand: rand.New(rand.NewPCG(1, 1)), clock: 1000, accounts: inThreeShards}
 	b, plain := New(), New()
 	for round := range 60 {
 		before := slices.Clone(d.list)
@@ -218,7 +230,7 @@ func TestUndoAndRestoreLeaveNoTrace(t *testing.T) {
 }
 
 func filledBook(seed uint64, changes int) (*Book, *driver) {
-	b, d := New(), &driver{Rand: rand.New(rand.NewPCG(seed, 1)), clock: 1000}
+	b, d := New(), &driver{Rand: rand.New(rand.NewPCG(seed, 1)), clock: 1000, accounts: inOneShard}
 	for range changes {
 		d.change(b)
 	}
@@ -266,7 +278,7 @@ func TestMemoryIsReused(t *testing.T) {
 		}
 		b.Stack()
 		for range 20 {
-			(&driver{Rand: d.Rand, clock: d.clock}).add([]*Book{b})
+			(&driver{Rand: d.Rand, clock: d.clock, accounts: d.accounts}).add([]*Book{b})
 			b.Stack()
 		}
 		b.Commit()
@@ -336,7 +348,7 @@ func FuzzRestore(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for h := b.NextExpiry(1 << 62); h != 0; h = b.NextExpiry(1 << 62) {
+		for _, h := range slices.Collect(b.Expiring(0, 1<<62)) {
 			b.Remove(h)
 		}
 		b.Forget(unit.MaxID)

@@ -23,11 +23,14 @@ func mixAddress(a unit.Address) uint64 {
 	return mix(le.Uint64(a[:]), le.Uint64(a[8:]), uint64(le.Uint32(a[16:])))
 }
 
-// mix covers the order's place in its queues through its arrival number.
+// mix covers all of an order but its arrival.
 func (r *record) mix(owner *Account) uint64 {
 	return mix(owner.hash, uint64(r.ID), uint64(r.Price), uint64(r.Size), uint64(r.Left),
-		uint64(r.Expiry), uint64(r.TiedTo)<<24|uint64(r.Market)<<8|uint64(r.Ladder), r.arrival)
+		uint64(r.Expiry), uint64(r.TiedTo)<<24|uint64(r.Market)<<8|uint64(r.Ladder))
 }
+
+// identity is a hash of which order this is. With its arrival number, it covers the order's place in its queues.
+func (r *record) identity(owner *Account) uint64 { return mix(owner.hash, uint64(r.ID)) }
 
 func (n note) mix() uint64 {
 	le := binary.LittleEndian

@@ -71,19 +71,19 @@ func (b *Book) newSpan(s *section, length int) span {
 }
 
 func (b *Book) takeRooms(s *section, rooms []ref, length uint16) []ref {
-	b.arenaMu.Lock()
-	for len(rooms) == 0 || len(rooms) < reuseAhead && length <= fineBytes {
+	b.storageMu.Lock()
+	for len(rooms) == 0 || len(rooms) < sparesAtOnce && length <= fineBytes {
 		rooms = append(rooms, b.evidence.alloc(length))
 	}
 	s.view = b.evidence.view()
-	b.arenaMu.Unlock()
+	b.storageMu.Unlock()
 	s.prefetchRooms(rooms, length)
 	return rooms
 }
 
-// Keep stores the client ID and the evidence of an order that the account may be
+// Keep stores the client ID and the evidence of an order that the account is
 // about to add. The evidence is opaque, but costs less if it starts with the
-// signer's key. The caller must pass the result to Add or to Discard.
+// signer's key. The caller must pass the result to Add or to Stage.
 func (b *Book) Keep(a *Account, name unit.ClientID, evidence []byte, ends Ends) Evidence {
 	return b.KeepInBracket(a, name, 0, evidence, ends)
 }
@@ -140,20 +140,26 @@ func (b *Book) share(s *section, front, back []byte) span {
 	return s.common
 }
 
-// Discard frees evidence that no order has.
-func (b *Book) Discard(s Evidence) {
-	b.evidence.free(s.own.at(), s.own.length)
-	if s.common.length == 0 {
+// release counts one user fewer of e's common string. If others still use it, e lets go of it,
+// so that freeing e leaves it alone.
+func (l *locker) release(e *Evidence) {
+	if e.common.length == 0 {
 		return
 	}
-	users := &s.common.in(&b.evidence)[0]
-	if *users--; *users == 0 {
-		b.evidence.free(s.common.at(), s.common.length)
-		for i := range b.sections {
-			if latest := &b.sections[i].common; *latest == s.common {
-				*latest = span{}
-			}
-		}
+	users := &e.common.in(&l.view)[0]
+	*users--
+	if *users > 0 {
+		e.common = span{}
+	} else if l.common == e.common {
+		l.common = span{}
+	}
+}
+
+// free gives back the rooms of evidence that has been released.
+func (s Evidence) free(to *arena) {
+	to.free(s.own.at(), s.own.length)
+	if s.common.length > 0 {
+		to.free(s.common.at(), s.common.length)
 	}
 }
 

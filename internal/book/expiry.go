@@ -1,107 +1,164 @@
 package book
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/grow"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// NextExpiry returns the oldest of the orders with the lowest expiry height,
-// if that height is below limit.
-func (b *Book) NextExpiry(limit unit.Height) Handle {
-	b.FileExpiries()
-	if height, q, ok := b.expiries.Min(); ok && height < limit {
-		return Handle(q.head)
-	}
-	return 0
-}
-
-// NextExpiryFrom is NextExpiry among the orders whose expiry is at least first.
-func (b *Book) NextExpiryFrom(first, limit unit.Height) (h Handle) {
-	b.FileExpiries()
-	b.expiries.Ascend(first, func(expiry unit.Height, q *queue) bool {
-		if expiry < limit {
-			h = Handle(q.head)
-		}
-		return false
-	})
-	return h
-}
-
-// Expiring yields the orders whose expiry is at least first and below limit, soonest first.
-// The book must not change meanwhile.
+// Expiring yields the orders whose expiry is at least first and below limit: soonest first, and
+// then in order of arrival. The book must not change meanwhile.
 func (b *Book) Expiring(first, limit unit.Height) iter.Seq[Handle] {
 	return func(yield func(Handle) bool) {
 		b.FileExpiries()
-		b.expiries.Ascend(first, func(expiry unit.Height, q *queue) bool {
-			if expiry >= limit {
-				return false
+		var heads [shard.Count]ref // the next order of each section, or zero
+		for i := range heads {
+			heads[i] = b.sections[i].firstExpiring(first, limit)
+		}
+		for {
+			i := b.soonest(&heads)
+			if heads[i] == 0 || !yield(Handle(heads[i])) {
+				return
 			}
-			for r := q.head; r != 0; r = b.orders.at(r).links[byExpiry].next {
-				if !yield(Handle(r)) {
-					return false
-				}
+			rec := b.orders.at(heads[i])
+			heads[i] = rec.links[byExpiry].next
+			if heads[i] == 0 {
+				heads[i] = b.sections[i].firstExpiring(rec.Expiry+1, limit)
 			}
-			return true
-		})
+		}
 	}
 }
 
-// FileExpiries brings the queues by expiry up to date with the journal. A block
+// firstExpiring is the first of the section's orders that Expiring would yield, or zero.
+func (s *section) firstExpiring(first, limit unit.Height) (r ref) {
+	s.expiries.Ascend(first, func(expiry unit.Height, q *queue) bool {
+		if expiry < limit {
+			r = q.head
+		}
+		return false
+	})
+	return r
+}
+
+// soonest is the index of the order that comes first, if there is any.
+func (b *Book) soonest(orders *[shard.Count]ref) (index int) {
+	var best *record
+	for i, r := range orders {
+		if r == 0 {
+			continue
+		}
+		rec := b.orders.at(r)
+		if best == nil || rec.Expiry < best.Expiry || rec.Expiry == best.Expiry && rec.arrival < best.arrival {
+			best = rec
+			index = i
+		}
+	}
+	return index
+}
+
+// A filing is a change to a section's queues by expiry.
+type filing struct {
+	order   ref
+	removed bool
+}
+
+// FileExpiries brings the queues by expiry up to date with the journals. A block
 // reads them only at its start, so adding or removing an order leaves them alone,
 // and whatever needs them calls this first. Calling it sooner changes nothing
 // but who waits: it may run beside any call that reads something else.
+//
+// Every staged order must have arrived, or been removed.
 func (b *Book) FileExpiries() {
-	j := &b.journal
-	for changes := range slices.Chunk(j.changes[j.filed:], leaversAhead) {
-		b.prefetchExpiries(changes)
-		for i := range changes {
-			switch c := &changes[i]; c.kind {
-			case added:
-				b.pushExpiry(c.order)
-			case removed:
-				b.unlinkExpiry(c.order)
-			}
+	var behind []*section
+	for i := range b.sections {
+		if s := &b.sections[i]; s.filed < len(s.changes) {
+			behind = append(behind, s)
 		}
 	}
-	j.filed = len(j.changes)
+	b.Crew.Each(len(behind), func(i int) { b.fileExpiries(behind[i]) })
 }
 
-// unfileExpiries takes the queues by expiry back to the first n changes.
-func (b *Book) unfileExpiries(n int) {
-	for j := &b.journal; j.filed > n; j.filed-- {
-		switch c := &j.changes[j.filed-1]; c.kind {
-		case added:
-			b.unlinkExpiry(c.order)
-		case removed:
-			b.link(b.expiring(b.orders.at(c.order).Expiry), byExpiry, c.order)
+// fileExpiries files the additions first, and by arrival, which is not the order in which they were staged.
+func (b *Book) fileExpiries(s *section) {
+	changes := s.changes[s.filed:]
+	s.filed = len(s.changes)
+	for i := range changes {
+		if c := &changes[i]; c.kind == added {
+			s.additions = grow.Append(s.additions, arrival{number: b.orders.at(c.order).arrival, order: c.order})
+		}
+	}
+	sortByArrival(s.additions)
+	for _, a := range s.additions {
+		b.pushExpiry(s, a.order)
+		s.filings = grow.Append(s.filings, filing{order: a.order})
+	}
+	s.additions = grow.Reuse(s.additions)
+
+	firstRemoval := len(s.filings)
+	for i := range changes {
+		if c := &changes[i]; c.kind == removed {
+			s.filings = grow.Append(s.filings, filing{order: c.order, removed: true})
+		}
+	}
+	for removals := range slices.Chunk(s.filings[firstRemoval:], ordersAhead) {
+		b.prefetchExpiries(s, removals)
+		for _, f := range removals {
+			b.unlinkExpiry(s, f.order)
 		}
 	}
 }
 
-func (b *Book) pushExpiry(r ref) { b.push(b.expiring(b.orders.at(r).Expiry), byExpiry, r) }
+// An arrival is an order and its number.
+type arrival struct {
+	number uint64
+	order  ref
+	market unit.Market
+	shard  uint8
+}
+
+func sortByArrival(orders []arrival) {
+	slices.SortFunc(orders, func(x, y arrival) int { return cmp.Compare(x.number, y.number) })
+}
+
+// unfileExpiries takes a section's queues by expiry back to a boundary.
+func (b *Book) unfileExpiries(s *section, to sectionLengths) {
+	for _, f := range slices.Backward(s.filings[to.filings:]) {
+		if f.removed {
+			b.link(s.expiring(b.orders.at(f.order).Expiry), byExpiry, f.order)
+		} else {
+			b.unlinkExpiry(s, f.order)
+		}
+	}
+	s.filings = s.filings[:to.filings]
+	s.filed = to.changes
+}
+
+func (b *Book) pushExpiry(s *section, r ref) { b.push(s.expiring(b.orders.at(r).Expiry), byExpiry, r) }
 
 // expiring returns the queue for an expiry height, which the caller must leave
 // with an order in it.
-func (b *Book) expiring(height unit.Height) *queue {
-	q, ok := b.expiries.Get(height)
+func (s *section) expiring(height unit.Height) *queue {
+	q, ok := s.expiries.Get(height)
 	if !ok {
 		q = new(queue)
-		b.expiries.Set(height, q)
+		s.expiries.Set(height, q)
 	}
 	return q
 }
 
-func (b *Book) unlinkExpiry(r ref) {
+func (b *Book) unlinkExpiry(s *section, r ref) {
 	rec := b.orders.at(r)
 	if at := rec.links[byExpiry]; at.prev != 0 && at.next != 0 {
 		b.unlink(nil, byExpiry, r) // the usual case, which needs no search
 		return
 	}
-	q := b.expiring(rec.Expiry)
+	q := s.expiring(rec.Expiry)
 	b.unlink(q, byExpiry, r)
 	if q.head == 0 {
-		b.expiries.Delete(rec.Expiry)
+		s.expiries.Delete(rec.Expiry)
 	}
 }

@@ -9,51 +9,37 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// The journal records what has changed since the last commit. A removed order
+// A journal records what has changed in a section since the last commit. A removed order
 // keeps its record until then, and an emptied level too, so an undo has only to
 // link them in again.
 type journal struct {
-	epoch   uint64 // numbers the newest speculation
-	base    uint64 // changes[i] has the number base+i+1, among all changes not undone
+	base    uint64 // changes[i] has the number base+i+1, among the section's changes that were not undone
 	changes []change
 	uses    []use
-	filed   int       // how many of the changes the expiries have followed
-	lower   *boundary // where the first speculation ends, if there is a second
+	filed   int // how many of the changes the queues by expiry have followed
+	filings []filing
+
+	// These are only room to work in.
+	additions []arrival
+	garbage   []garbage
 }
 
-// A boundary is a place between two speculations.
-type boundary struct {
-	head          head
-	changes, uses int
-	touches       []int // by ladder; missing means none
-}
-
-func (e *boundary) touchesOn(ladder int) int {
-	if e == nil || ladder >= len(e.touches) {
-		return 0
-	}
-	return e.touches[ladder]
-}
-
-// boundary is the place after all changes so far.
-func (b *Book) boundary() *boundary {
-	e := &boundary{head: b.clone(), changes: len(b.journal.changes), uses: len(b.journal.uses), touches: make([]int, len(b.ladders))}
-	for i, d := range b.ladders {
-		e.touches[i] = len(d.touched)
-	}
-	return e
-}
-
+// A change is what an account has to undo.
 type change struct {
 	left     unit.Lots // before the change; of an addition, after it
 	by       unit.Lots // what a reduction or a cut took off
 	previous uint64    // the number of the account's last change before this
 	evidence Evidence
 	order    ref
-	emptied  ref // the level that a removal left empty, or the undoing of an addition
-	market   unit.Market
-	shard    uint8
 	kind     changeKind
+}
+
+// A ladderChange is what a ladder has to undo.
+type ladderChange struct {
+	by      unit.Lots
+	order   ref
+	emptied ref // the level that a removal left empty
+	kind    changeKind
 }
 
 type changeKind uint8
@@ -77,76 +63,137 @@ type garbage struct {
 }
 
 func (j *journal) log(a *Account, c change) {
-	c.previous, c.shard = a.lastChange, uint8(a.slot%shard.Count)
+	c.previous = a.lastChange
 	j.changes = grow.Append(j.changes, c)
 	a.lastChange = j.base + uint64(len(j.changes))
+}
+
+// A boundary is a place between two speculations. It has the length of every journal there.
+type boundary struct {
+	head     head
+	sections [shard.Count]sectionLengths
+	ladders  []ladderLengths // missing means empty
+}
+
+type sectionLengths struct{ changes, uses, filings int }
+
+type ladderLengths struct{ changes, touches int }
+
+// on gives a ladder's lengths. A nil boundary stands for the last commit.
+func (e *boundary) on(d *ladder) ladderLengths {
+	if i := ladderIndex(d.market, d.kind); e != nil && i < len(e.ladders) {
+		return e.ladders[i]
+	}
+	return ladderLengths{}
+}
+
+// boundary is the place after all changes so far.
+func (b *Book) boundary() *boundary {
+	b.linkAllPostponed()
+	b.FileExpiries()
+	e := &boundary{head: b.clone(), sections: b.sectionLengths(), ladders: make([]ladderLengths, len(b.ladders))}
+	for i, d := range b.ladders {
+		e.ladders[i] = ladderLengths{changes: len(d.changes), touches: len(d.touched)}
+	}
+	return e
+}
+
+func (b *Book) sectionLengths() (lengths [shard.Count]sectionLengths) {
+	for i := range b.sections {
+		s := &b.sections[i]
+		lengths[i] = sectionLengths{changes: len(s.changes), uses: len(s.uses), filings: len(s.filings)}
+	}
+	return lengths
 }
 
 // Stack starts a second speculation on top of the outstanding changes. If there
 // is a second already, it takes that one back first.
 func (b *Book) Stack() {
-	if b.journal.lower == nil {
-		b.journal.lower = b.boundary()
-		b.journal.epoch++
+	if b.lower == nil {
+		b.lower = b.boundary()
+		b.epoch++
 	} else {
-		b.undoTo(b.journal.lower)
+		b.undoTo(b.lower)
 	}
 }
 
 // Commit makes the first speculation final. A second, if any, becomes the first.
 func (b *Book) Commit() {
-	j := &b.journal
-	end := j.lower
+	end := b.lower
 	if end == nil {
 		end = b.boundary()
-		j.epoch++
+		b.epoch++
 	}
-	b.FileExpiries()
-	b.collect(j.changes[:end.changes])
-	for i, d := range b.ladders {
-		d.touched = dropFront(d.touched, end.touchesOn(i))
-	}
-	j.changes, j.uses = dropFront(j.changes, end.changes), dropFront(j.uses, end.uses)
-	j.base, j.filed, j.lower = j.base+uint64(end.changes), len(j.changes), nil
+	b.lower = nil
 	b.committed = end.head
-	for i := range b.sections {
-		b.sections[i].tidy(b.committed.horizon, j.base)
-	}
+	b.captures = slices.DeleteFunc(b.captures, (*Checkpoint).isReleased)
+	b.Crew.Each(shard.Count, func(i int) { b.commitSection(&b.sections[i], end.sections[i]) })
+	b.byLadder(
+		func(d *ladder) int { return end.on(d).changes },
+		func(d *ladder) { b.commitLadder(d, end.on(d)) },
+	)
 }
 
-// dropFront keeps the slice's memory for reuse.
-func dropFront[T any](s []T, n int) []T { return s[:copy(s, s[n:])] }
-
-// collect frees what committed changes have removed.
-func (b *Book) collect(changes []change) {
-	if b.captures = slices.DeleteFunc(b.captures, (*Checkpoint).isReleased); len(b.captures) == 0 {
-		for _, g := range b.held {
-			b.free(g)
+// commitSection frees what committed changes have removed, unless a checkpoint may be reading it.
+func (b *Book) commitSection(s *section, end sectionLengths) {
+	for i := range s.changes[:end.changes] {
+		if c := &s.changes[i]; c.kind == removed {
+			s.held = grow.Append(s.held, garbage{c.order, c.evidence})
 		}
-		b.held = b.held[:0]
 	}
-	for _, c := range changes {
-		if c.kind == removed {
-			b.retire(garbage{c.order, c.evidence})
-		}
+	if len(b.captures) == 0 {
+		s.garbage, s.held = s.held, s.garbage // which is empty
+		b.freeGarbage(s)
+	}
+	s.changes = dropFront(s.changes, end.changes)
+	s.uses = dropFront(s.uses, end.uses)
+	s.filings = dropFront(s.filings, end.filings)
+	s.filed -= end.changes
+	s.base += uint64(end.changes)
+	s.tidy(b.committed.horizon, s.base)
+}
+
+func (b *Book) commitLadder(d *ladder, end ladderLengths) {
+	var emptied []ref
+	for _, c := range d.changes[:end.changes] {
 		if c.emptied != 0 {
-			b.levels.free(c.emptied)
+			emptied = append(emptied, c.emptied)
 		}
 	}
+	b.freeLevels(emptied)
+	d.changes = dropFront(d.changes, end.changes)
+	d.touched = dropFront(d.touched, end.touches)
 }
 
-// retire frees storage, or holds it if a checkpoint may be reading it.
-func (b *Book) retire(g garbage) {
-	if len(b.captures) > 0 {
-		b.held = append(b.held, g)
-	} else {
-		b.free(g)
+// dropFront keeps the slice's memory for reuse, unless it is long and now empty.
+func dropFront[T any](s []T, n int) []T {
+	if n == len(s) {
+		return grow.Reuse(s)
 	}
+	return s[:copy(s, s[n:])]
 }
 
-func (b *Book) free(g garbage) {
-	b.orders.free(g.order)
-	b.Discard(g.evidence)
+// freeGarbage gives a section's garbage back to the storage that all sections share.
+func (b *Book) freeGarbage(s *section) {
+	s.prefetchCommon(s.garbage)
+	for i := range s.garbage {
+		s.release(&s.garbage[i].evidence)
+	}
+	b.storageMu.Lock()
+	for _, g := range s.garbage {
+		b.orders.free(g.order)
+		g.evidence.free(&b.evidence)
+	}
+	b.storageMu.Unlock()
+	s.garbage = grow.Reuse(s.garbage)
+}
+
+func (b *Book) freeLevels(levels []ref) {
+	b.storageMu.Lock()
+	defer b.storageMu.Unlock()
+	for _, l := range levels {
+		b.levels.free(l)
+	}
 }
 
 // A Committed is an order as the last commit left it. Its Handle is good for
@@ -192,8 +239,9 @@ func (r *record) sizes() sizes { return sizes{r.Size, r.Left} }
 // orders that has changed since.
 func (b *Book) committedSizes(a *Account) map[ref]sizes {
 	committed := map[ref]sizes{}
-	for n := a.lastChange; n > b.journal.base; {
-		c := b.journal.changes[n-b.journal.base-1]
+	s := b.sectionOf(a.slot)
+	for n := a.lastChange; n > s.base; {
+		c := s.changes[n-s.base-1]
 		was, seen := committed[c.order]
 		if !seen {
 			was = b.orders.at(c.order).sizes()

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/shard"
@@ -34,19 +35,23 @@ func (l Ladder) Waits() bool { return l >= Falling }
 type level struct {
 	queue
 	size    unit.Lots
-	touched uint64 // the journal's epoch when it last changed
+	touched uint64 // the book's epoch when it last changed
 }
 
 // A ladder holds levels that have orders. An emptied level leaves it at once,
 // so finding the best price never skips anything, but is freed only when that
 // is committed.
 type ladder struct {
-	market  unit.Market
-	kind    Ladder
-	orders  int
-	levels  shelves
-	touched []touch  // since the last commit, oldest first
-	leaving []leaver // within ByShard
+	market unit.Market
+	kind   Ladder
+	orders int // in its levels
+	levels shelves
+	backlog
+
+	changes     []ladderChange // since the last commit, oldest first
+	touched     []touch        // likewise
+	leaving     []ref          // removed within ByShard
+	spareLevels []ref
 
 	prefetched uint64 // see prefetch.go
 	_          shard.Padding
@@ -81,72 +86,121 @@ func (b *Book) ladder(market unit.Market, kind Ladder) *ladder {
 	return b.ladders[ladderIndex(market, kind)]
 }
 
-// levelAt returns the level at a price, which the caller must leave with an order in it.
-func (b *Book) levelAt(market unit.Market, kind Ladder, price unit.Ticks) ref {
-	d := b.ladder(market, kind)
-	slot := d.levels.make(d.rank(price))
+// enqueue puts an order at the back of its level. If that is new, room for it must have been reserved.
+func (b *Book) enqueue(d *ladder, n newcomer) {
+	slot := d.levels.make(n.rank)
 	if *slot == 0 {
-		var l *level
-		*slot, l = b.levels.alloc()
-		*l = level{touched: b.journal.epoch - 1}
+		*slot = b.newLevel(d)
 	}
-	return *slot
+	b.orders.at(n.order).level = *slot
+	b.push(&b.resize(d, n.rank, *slot, n.left).queue, byPrice, n.order)
+	d.orders++
+	d.changes = grow.Append(d.changes, ladderChange{kind: added, order: n.order})
 }
 
-// resize adds to the size of an order's level, and returns the level.
-func (b *Book) resize(rec *record, by unit.Lots) *level {
-	l := b.levels.at(rec.level)
-	if l.touched != b.journal.epoch {
-		l.touched = b.journal.epoch
-		d := b.ladder(rec.Market, rec.Ladder)
-		d.touched = grow.Append(d.touched, touch{rank: d.rank(rec.Price), before: l.size, level: rec.level})
+func (b *Book) newLevel(d *ladder) ref {
+	if len(d.spareLevels) == 0 {
+		b.storageMu.Lock()
+		d.spareLevels = b.levels.takeSpares(d.spareLevels)
+		b.storageMu.Unlock()
+		b.prefetchSpareLevels(d)
+	}
+	r := pop(&d.spareLevels)
+	*b.levels.at(r) = level{touched: b.epoch - 1}
+	return r
+}
+
+// leave is dequeue, with a note for the undo.
+func (b *Book) leave(d *ladder, r ref) {
+	emptied := b.dequeue(d, r)
+	d.changes = grow.Append(d.changes, ladderChange{kind: removed, order: r, emptied: emptied})
+}
+
+// dequeue takes an order out of its level, and returns its level if that is now empty.
+func (b *Book) dequeue(d *ladder, r ref) (emptied ref) {
+	rec := b.orders.at(r)
+	l := b.resize(d, d.rank(rec.Price), rec.level, -rec.Left)
+	b.unlink(&l.queue, byPrice, r)
+	d.orders--
+	if l.head != 0 {
+		return 0
+	}
+	d.levels.delete(d.rank(rec.Price))
+	return rec.level
+}
+
+// requeue reverses the latest dequeue not yet reversed.
+func (b *Book) requeue(d *ladder, r ref) {
+	rec := b.orders.at(r)
+	l := b.resize(d, d.rank(rec.Price), rec.level, rec.Left)
+	d.orders++
+	if l.head == 0 {
+		*d.levels.make(d.rank(rec.Price)) = rec.level
+	}
+	b.link(&l.queue, byPrice, r)
+}
+
+// resize adds to the size of a level, and returns the level.
+func (b *Book) resize(d *ladder, rank unit.Ticks, r ref, by unit.Lots) *level {
+	l := b.levels.at(r)
+	if l.touched != b.epoch {
+		l.touched = b.epoch
+		d.touched = grow.Append(d.touched, touch{rank: rank, before: l.size, level: r})
 	}
 	l.size += by
 	return l
 }
 
 // Count is the number of orders on a ladder.
-func (b *Book) Count(market unit.Market, kind Ladder) int { return b.ladder(market, kind).orders }
-
-// Best returns the first order on a ladder, or zero if there is none.
-func (b *Book) Best(market unit.Market, kind Ladder) Handle {
-	if _, r := b.ladder(market, kind).levels.first(); r != 0 {
-		return Handle(b.levels.at(r).head)
-	}
-	return 0
+func (b *Book) Count(market unit.Market, kind Ladder) int {
+	d := b.ladder(market, kind)
+	return d.orders + len(d.postponed)
 }
 
 // BestPrice returns the price of the first order on a ladder, if there is one.
 func (b *Book) BestPrice(market unit.Market, kind Ladder) (unit.Ticks, bool) {
-	d := b.ladder(market, kind)
-	rank, r := d.levels.first()
-	return d.rank(rank), r != 0
+	index := ladderIndex(market, kind)
+	if index >= len(b.ladders) {
+		return 0, false
+	}
+	d := b.ladders[index]
+	rank, found := d.bestRank()
+	return d.rank(rank), found
 }
 
 // Orders yields a ladder's orders in priority. The book must not change meanwhile.
 func (b *Book) Orders(market unit.Market, kind Ladder) iter.Seq[Handle] {
 	return func(yield func(Handle) bool) {
-		for _, l := range b.ladder(market, kind).levels.all() {
-			for r := b.levels.at(l).head; r != 0; r = b.orders.at(r).links[byPrice].next {
-				if !yield(Handle(r)) {
-					return
-				}
+		d := b.ladder(market, kind)
+		for rank, l := range d.levels.all() {
+			if d.hides(rank) {
+				break
+			}
+			if !b.yieldLevel(l, yield) {
+				return
+			}
+		}
+		if len(d.postponed) == 0 {
+			return
+		}
+		resumeAt := d.bestPostponed
+		b.linkPostponed(d)
+		for rank, l := range d.levels.all() {
+			if rank >= resumeAt && !b.yieldLevel(l, yield) {
+				return
 			}
 		}
 	}
 }
 
-// Levels yields the prices and sizes on one side, best first, with the
-// outstanding changes. The book must not change meanwhile.
-func (b *Book) Levels(market unit.Market, side unit.Side) iter.Seq[block.Level] {
-	return func(yield func(block.Level) bool) {
-		d := b.ladder(market, LadderOf(side))
-		for rank, r := range d.levels.all() {
-			if !yield(d.level(rank, b.levels.at(r).size)) {
-				return
-			}
+// yieldLevel reports false if yield does.
+func (b *Book) yieldLevel(l ref, yield func(Handle) bool) bool {
+	for r := b.levels.at(l).head; r != 0; r = b.orders.at(r).links[byPrice].next {
+		if !yield(Handle(r)) {
+			return false
 		}
 	}
+	return true
 }
 
 // Depth returns the best levels on one side of the committed book, at most limit.
@@ -208,7 +262,8 @@ func (s *sorter) byRank(touched []touch) []touch {
 	for _, t := range touched {
 		lowest, highest = min(lowest, t.rank), max(highest, t.rank)
 	}
-	s.from, s.to = append(s.from[:0], touched...), slices.Grow(s.to[:0], len(touched))
+	s.from = append(s.from[:0], touched...)
+	s.to = slices.Grow(s.to[:0], len(touched))
 	from, to := s.from, s.to[:len(touched)]
 	for shift := 0; len(from) > 1 && uint64(highest-lowest)>>shift != 0; shift += 8 {
 		var next [256]int // where the next touch with each digit goes
@@ -232,25 +287,48 @@ func (s *sorter) byRank(touched []touch) []touch {
 // Changes lists the bids and asks whose size the newest speculation has changed,
 // by market, side and rising price. A size of zero means that the level is gone.
 func (b *Book) Changes() []block.Level {
-	touches := 0
-	for _, d := range b.ladders {
-		touches += len(d.touched)
-	}
-	var room sorter
-	changes := slices.Grow([]block.Level(nil), touches)
-	for i, d := range b.ladders {
+	b.linkAllPostponed()
+	touches := func(d *ladder) int {
 		if d.kind.Waits() {
-			continue
+			return 0
 		}
-		first := len(changes)
-		for _, m := range room.movesOf(d.touched[b.journal.lower.touchesOn(i):]) {
-			if size := b.levels.at(m.level).size; size != m.before {
-				changes = append(changes, d.level(m.rank, size))
-			}
+		return len(d.touched) - b.lower.on(d).touches
+	}
+	total := 0
+	for _, d := range b.ladders {
+		total += touches(d)
+	}
+	// Each ladder fills its own stretch of one list, and the gaps are closed afterwards.
+	room := slices.Grow([]block.Level(nil), total)
+	stretches := make([][]block.Level, len(b.ladders))
+	start := 0
+	for i, d := range b.ladders {
+		stretches[i] = room[start:start]
+		start += touches(d)
+	}
+	b.byLadder(touches, func(d *ladder) {
+		i := ladderIndex(d.market, d.kind)
+		stretches[i] = b.changesOn(d, stretches[i])
+	})
+	for _, stretch := range stretches {
+		room = append(room, stretch...)
+	}
+	return room
+}
+
+var sorters = sync.Pool{New: func() any { return new(sorter) }}
+
+// changesOn is Changes for one ladder. It appends them to an empty list.
+func (b *Book) changesOn(d *ladder, changes []block.Level) []block.Level {
+	s := sorters.Get().(*sorter)
+	defer sorters.Put(s)
+	for _, m := range s.movesOf(d.touched[b.lower.on(d).touches:]) {
+		if size := b.levels.at(m.level).size; size != m.before {
+			changes = append(changes, d.level(m.rank, size))
 		}
-		if d.kind == Bids {
-			slices.Reverse(changes[first:])
-		}
+	}
+	if d.kind == Bids {
+		slices.Reverse(changes)
 	}
 	return changes
 }

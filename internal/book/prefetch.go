@@ -15,15 +15,10 @@ import "github.com/halyard-exchange/halyard/protocol/unit"
 type Hint struct {
 	Account *Account
 	ID      unit.ID
+	Market  unit.Market // of an order to add
 
-	// For an order to add.
-	Market unit.Market
-	Ladder Ladder
-	Price  unit.Ticks
-
-	run   []entry
-	shelf *shelf
-	ref   ref
+	run []entry
+	ref ref
 }
 
 // PrefetchCancels prepares for finding and removing orders. It uses hints as
@@ -74,22 +69,22 @@ func prefetchEntries(hints []Hint) (sum uint64) {
 	return sum
 }
 
-// leaversAhead is how many orders are fetched together, before they leave their queues.
-const leaversAhead = 64
+// ordersAhead is how many orders are fetched together, before they join or leave their queues.
+const ordersAhead = 64
 
 // prefetchLeavers prepares for taking orders off a ladder.
-func (b *Book) prefetchLeavers(d *ladder, leavers []leaver) {
+func (b *Book) prefetchLeavers(d *ladder, leavers []ref) {
 	var sum uint64
-	for _, l := range leavers {
-		sum += b.orders.at(l.order).touch()
+	for _, r := range leavers {
+		sum += b.orders.at(r).touch()
 	}
-	for _, l := range leavers {
-		rec := b.orders.at(l.order)
+	for _, r := range leavers {
+		rec := b.orders.at(r)
 		sum += b.levels.at(rec.level).touched + b.touchNeighbours(rec, byPrice)
 	}
-	var emptied [leaversAhead]*shelf
-	for i, l := range leavers {
-		if rec := b.orders.at(l.order); rec.links[byPrice] == (links{}) {
+	var emptied [ordersAhead]*shelf
+	for i, r := range leavers {
+		if rec := b.orders.at(r); rec.links[byPrice] == (links{}) {
 			emptied[i] = d.levels.byKey[d.rank(rec.Price)>>shelfBits]
 		}
 	}
@@ -101,19 +96,40 @@ func (b *Book) prefetchLeavers(d *ladder, leavers []leaver) {
 	d.prefetched += sum
 }
 
-// prefetchExpiries prepares for filing changes.
-func (b *Book) prefetchExpiries(changes []change) {
-	var sum uint64
-	for i := range changes {
-		rec := b.orders.at(changes[i].order)
-		sum += uint64(rec.Expiry) + uint64(rec.links[byExpiry].next)
+// prefetchLevels prepares for putting orders on a ladder.
+func (b *Book) prefetchLevels(d *ladder, newcomers []newcomer) {
+	var slots [ordersAhead]*ref
+	var refs [ordersAhead]ref
+	for i, n := range newcomers {
+		slots[i] = d.levels.slot(n.rank)
 	}
-	for i := range changes {
-		if changes[i].kind == removed {
-			sum += b.touchNeighbours(b.orders.at(changes[i].order), byExpiry)
+	for i, slot := range slots[:len(newcomers)] {
+		if slot != nil {
+			refs[i] = *slot
 		}
 	}
-	b.prefetched += sum
+	for i, level := range refs[:len(newcomers)] {
+		if level != 0 {
+			refs[i] = b.levels.at(level).tail
+		}
+	}
+	var sum uint64
+	for i, tail := range refs[:len(newcomers)] {
+		sum += uint64(b.orders.at(tail).links[byPrice].next + b.orders.at(newcomers[i].order).level)
+	}
+	d.prefetched += sum
+}
+
+// prefetchExpiries prepares for taking orders out of their queues by expiry.
+func (b *Book) prefetchExpiries(s *section, removals []filing) {
+	var sum uint64
+	for _, f := range removals {
+		sum += uint64(b.orders.at(f.order).links[byExpiry].next)
+	}
+	for _, f := range removals {
+		sum += b.touchNeighbours(b.orders.at(f.order), byExpiry)
+	}
+	s.prefetched += sum
 }
 
 func (b *Book) touchNeighbours(rec *record, kind int) uint64 {
@@ -121,43 +137,17 @@ func (b *Book) touchNeighbours(rec *record, kind int) uint64 {
 	return uint64(b.orders.at(at.prev).links[kind].next + b.orders.at(at.next).links[kind].prev)
 }
 
-// PrefetchAdds prepares for using IDs and adding orders. It uses hints as scratch space.
-func (b *Book) PrefetchAdds(hints []Hint) {
+// PrefetchStaging prepares for using IDs and staging orders. It uses hints as scratch space.
+// Within ByShard they must all be of the caller's shard.
+func (b *Book) PrefetchStaging(hints []Hint) {
+	if len(hints) == 0 {
+		return
+	}
 	sum := prefetchAccounts(hints)
-	// An ID needs a search if it is not the account's highest. That is common, since the
-	// cancels that were sent after it have used theirs already.
-	searches := 0
 	for i := range hints {
-		if hints[i].ID <= hints[i].Account.ids.last {
-			hints[searches], hints[i] = hints[i], hints[searches]
-			searches++
-		}
+		sum += uint64(hints[i].Account.Resting(hints[i].Market, unit.Buy).Untied) // the other side is beside it
 	}
-	sum += prefetchEntries(hints[:searches])
-	found := hints[:0]
-	for i := range hints {
-		h := &hints[i]
-		sum += uint64(h.Account.Resting(h.Market, unit.Side(h.Ladder)).Untied)
-	}
-	for i := range hints {
-		if h := &hints[i]; ladderIndex(h.Market, h.Ladder) < len(b.ladders) {
-			d := b.ladders[ladderIndex(h.Market, h.Ladder)]
-			rank := d.rank(h.Price)
-			if sh, ok := d.levels.byKey[rank>>shelfBits]; ok {
-				found = append(found, Hint{shelf: sh, ref: ref(rank & (shelfWidth - 1))})
-			}
-		}
-	}
-	for i := range found {
-		found[i].ref = found[i].shelf[found[i].ref]
-	}
-	for i := range found {
-		found[i].ref = b.levels.at(found[i].ref).tail
-	}
-	for i := range found {
-		sum += uint64(b.orders.at(found[i].ref).links[byPrice].next)
-	}
-	b.prefetched += sum
+	b.sectionOf(hints[0].Account.slot).prefetched += sum
 }
 
 func prefetchAccounts(hints []Hint) (sum uint64) {
@@ -175,26 +165,33 @@ func prefetchAccounts(hints []Hint) (sum uint64) {
 
 func (r *record) touch() uint64 { return uint64(r.ID) + r.arrival + uint64(r.evidence.front) }
 
-// reuseAhead is how many freed records or strings are fetched together, before
-// they are reused.
-const reuseAhead = 16
-
-// dueAhead returns the freed refs to fetch before the next is taken: usually none.
-func dueAhead(freed []ref) []ref {
-	if n := len(freed); n > 0 && n%reuseAhead == 0 {
-		return freed[n-reuseAhead:]
+// prefetchSpareRecords prepares for storing orders.
+func (b *Book) prefetchSpareRecords(s *section) {
+	var sum uint64
+	for _, r := range s.spareRecords {
+		sum += b.orders.at(r).touch()
 	}
-	return nil
+	s.prefetched += sum
 }
 
-// prefetchRecords prepares for storing orders.
-func (b *Book) prefetchRecords() {
-	for _, r := range dueAhead(b.levels.freed) {
-		b.prefetched += b.levels.at(r).touched
+// prefetchSpareLevels prepares for making levels.
+func (b *Book) prefetchSpareLevels(d *ladder) {
+	var sum uint64
+	for _, r := range d.spareLevels {
+		sum += b.levels.at(r).touched
 	}
-	for _, r := range dueAhead(b.orders.freed) {
-		b.prefetched += b.orders.at(r).touch()
+	d.prefetched += sum
+}
+
+// prefetchCommon prepares for releasing evidence.
+func (s *section) prefetchCommon(freed []garbage) {
+	var sum uint64
+	for i := range freed {
+		if common := freed[i].evidence.common; common.length > 0 {
+			sum += uint64(common.in(&s.view)[0])
+		}
 	}
+	s.prefetched += sum
 }
 
 // prefetchRooms prepares for storing strings of about that length.

@@ -3,13 +3,13 @@ package book
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
+	"math"
 	"sync"
 
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -36,9 +36,6 @@ func Restore(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) (*B
 	}
 	s.queueOrders()
 	b.Commit()
-	for _, d := range b.ladders {
-		d.touched = nil // it has listed every level
-	}
 	return b, nil
 }
 
@@ -52,17 +49,12 @@ type restorer struct {
 	evidence splicer
 }
 
-type arrival struct {
-	number uint64
-	order  ref
-	market unit.Market
-}
-
 // queueOrders puts every order in its two queues, in order of arrival. No order can be queued until
 // the last has been read, so the validator waits for all of this. The queues by price are filled one
 // market at a time, so that its levels stay in the cache, and those by expiry are filled meanwhile.
 func (s *restorer) queueOrders() {
-	slices.SortFunc(s.arrivals, func(x, y arrival) int { return cmp.Compare(x.number, y.number) })
+	b := s.book
+	sortByArrival(s.arrivals)
 	var byMarket [][]ref
 	for _, a := range s.arrivals {
 		for int(a.market) >= len(byMarket) {
@@ -73,12 +65,17 @@ func (s *restorer) queueOrders() {
 	var expiries sync.WaitGroup
 	expiries.Go(func() {
 		for _, a := range s.arrivals {
-			s.book.pushExpiry(a.order)
+			b.pushExpiry(&b.sections[a.shard], a.order)
 		}
 	})
 	for _, orders := range byMarket {
 		for _, order := range orders {
-			s.book.enqueue(order)
+			rec := b.orders.at(order)
+			d := b.ladder(rec.Market, rec.Ladder)
+			b.levels.reserve(sparesAtOnce)
+			b.enqueue(d, newcomer{rank: d.rank(rec.Price), left: rec.Left, order: order})
+			d.changes = d.changes[:0] // there is nothing to undo
+			d.touched = d.touched[:0]
 		}
 	}
 	expiries.Wait()
@@ -131,7 +128,8 @@ func (s *restorer) readFrame(kind byte, r *wire.Reader) {
 		if v := wire.Uint[uint8](r); v != checkpointVersion {
 			r.Fail("version %d", v)
 		}
-		b.arrivals, b.begun = wire.Uint[uint64](r), wire.Uint[uint64](r)
+		b.arrivals = wire.UpTo(r, uint64(math.MaxInt64)) // far below notArrived
+		b.begun = wire.Uint[uint64](r)
 		b.horizon = wire.Uint[unit.ID](r)
 		s.digest, b.history = wire.Uint[uint64](r), wire.Uint[uint64](r)
 	case accountFrame:
@@ -201,7 +199,9 @@ func (s *restorer) readOrder(id unit.ID, r *wire.Reader) {
 		return
 	}
 	kept := s.book.KeepInBracket(s.account, name, bracket, evidence, ends)
-	s.arrivals = append(s.arrivals, arrival{number, s.book.store(s.account, o, number, kept), o.Market})
+	stored := s.book.store(s.account, o, kept)
+	s.book.number(stored, s.book.orders.at(stored).identity(s.account), number)
+	s.arrivals = append(s.arrivals, arrival{number, stored, o.Market, uint8(shard.Of(s.account.address))})
 }
 
 func readNote(r *wire.Reader) (n note) {

@@ -1,30 +1,38 @@
 package book
 
 import (
+	"github.com/tidwall/btree"
+
 	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/shard"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+// Every order is in two structures: the section of its account's shard, and a ladder. Each section and
+// each ladder keeps its own journal. So the sections can be changed, committed and undone side by side,
+// and so can the ladders.
 
 // A section is what the book holds for the accounts of one shard.
 type section struct {
 	accounts
 	locker
+	journal
+	expiries     btree.Map[unit.Height, *queue] // see FileExpiries
+	spareRecords []ref
+	held         []garbage // kept from reuse while a checkpoint may read it
 
 	// What the shard has done within ByShard, until that merges it.
-	uses     []use
-	removals []removal
-	history  uint64
+	sums    sums
+	leavers []leaver
 
 	prefetched uint64 // see prefetch.go
 	_          shard.Padding
 }
 
-// A removal is an order that its account has let go, on its way into the journal.
-type removal struct {
-	change
-	owner  *Account
-	ladder *ladder
-	mix    uint64
+// A leaver is an order that its account has let go, and that its ladder still holds.
+type leaver struct {
+	order  ref
+	ladder uint32 // see ladderIndex
 }
 
 // sectionOf is the section of the account in that slot.
@@ -32,61 +40,67 @@ func (b *Book) sectionOf(slot uint32) *section { return &b.sections[slot%shard.C
 
 func (b *Book) owner(slot uint32) *Account { return b.sectionOf(slot).slots[slot/shard.Count] }
 
+// sumsOf is where a change to an account is counted.
+func (b *Book) sumsOf(a *Account) *sums {
+	if b.sharded {
+		return &b.sectionOf(a.slot).sums
+	}
+	return &b.sums
+}
+
+// Reserve lets the next ByShard stage that many orders. The storage of records cannot grow while
+// several goroutines read it.
+func (b *Book) Reserve(orders int) { b.orders.reserve(orders + shard.Count*sparesAtOnce) }
+
 // ByShard calls work for each shard, side by side. The book ends up as if they
 // had been called in turn.
 //
-// Each call may find the accounts of its shard, read their orders and remove
-// them, use their IDs, read and set their marks and deadlines, and Keep evidence
-// for them. It may do nothing else: the ladders and the expiries, which shards
-// have in common, still hold the removed orders until ByShard returns.
+// Each call may find the accounts of its shard, read their orders and remove them, use their
+// IDs, read and set their marks and deadlines, and Keep evidence and Stage orders for them. It may
+// also call BestPrice. It may do nothing else: the ladders, which shards have in common, still hold
+// the removed orders until ByShard returns.
 func (b *Book) ByShard(work func(shard int)) {
-	b.apart = true
+	b.linkAllPostponed()
+	b.sharded = true
 	b.Crew.Each(shard.Count, work)
-	b.apart = false
+	b.sharded = false
 	for i := range b.sections {
 		b.merge(&b.sections[i])
 	}
+	b.byLadder(func(d *ladder) int { return len(d.leaving) }, b.dequeueLeaving)
+}
+
+// merge adds a shard's sums to the book's, and tells the ladders which orders it has removed.
+func (b *Book) merge(s *section) {
+	b.count += s.sums.count
+	b.digest += s.sums.digest
+	b.history += s.sums.history
+	s.sums = sums{}
+	for _, l := range s.leavers {
+		d := b.ladders[l.ladder]
+		d.leaving = grow.Append(d.leaving, l.order)
+	}
+	s.leavers = grow.Reuse(s.leavers)
+}
+
+// byLadder does work, side by side, on each ladder that has a load. The work may write only
+// that ladder, its levels, and its orders' sizes and links by price.
+func (b *Book) byLadder(load func(*ladder) int, work func(*ladder)) {
 	var busy []*ladder
 	for _, d := range b.ladders {
-		if len(d.leaving) > 0 {
+		if load(d) > 0 {
 			busy = append(busy, d)
 		}
 	}
-	b.Crew.Each(len(busy), func(i int) { b.dequeueLeaving(busy[i]) })
-	for _, d := range busy {
-		for _, l := range d.leaving {
-			b.journal.changes[l.change].emptied = l.emptied
-		}
-		d.leaving = grow.Reuse(d.leaving)
-	}
+	b.Crew.Each(len(busy), func(i int) { work(busy[i]) })
 }
 
-// A leaver is an order that the journal has as removed, and its ladder still holds.
-type leaver struct {
-	change         uint32 // its index in the journal
-	order, emptied ref
-}
-
-// merge enters what a shard has done in the journal.
-func (b *Book) merge(s *section) {
-	b.journal.uses = append(b.journal.uses, s.uses...)
-	b.history += s.history
-	for i := range s.removals {
-		r := &s.removals[i]
-		r.ladder.leaving = grow.Append(r.ladder.leaving, leaver{change: uint32(len(b.journal.changes)), order: r.order})
-		b.logRemoval(r)
-	}
-	clear(s.removals)
-	s.uses, s.removals, s.history = grow.Reuse(s.uses), grow.Reuse(s.removals), 0
-}
-
-// dequeueLeaving writes only the ladder, its levels and its orders' links by
-// price. It goes in the journal's order, which an undo depends on.
 func (b *Book) dequeueLeaving(d *ladder) {
-	for i := range d.leaving {
-		if i%leaversAhead == 0 {
-			b.prefetchLeavers(d, d.leaving[i:min(i+leaversAhead, len(d.leaving))])
+	for i, r := range d.leaving {
+		if i%ordersAhead == 0 {
+			b.prefetchLeavers(d, d.leaving[i:min(i+ordersAhead, len(d.leaving))])
 		}
-		d.leaving[i].emptied = b.dequeue(d.leaving[i].order)
+		b.leave(d, r)
 	}
+	d.leaving = grow.Reuse(d.leaving)
 }

@@ -20,10 +20,9 @@ type shelf [shelfWidth]ref
 // so most levels come and go without changing which shelves there are, and the
 // shelves that are busy are few enough to stay in the cache.
 type shelves struct {
-	tree      btree.Map[unit.Ticks, *shelf] // by rank>>shelfBits; none is empty
-	byKey     map[unit.Ticks]*shelf         // the same, and quicker to search
-	lowest    *shelf                        // the same as the tree's first, or nil
-	lowestKey unit.Ticks
+	tree   btree.Map[unit.Ticks, *shelf] // by rank>>shelfBits; none is empty
+	byKey  map[unit.Ticks]*shelf         // the same, and quicker to search
+	lowest unit.Ticks                    // the lowest rank, unless there is no shelf
 }
 
 // slot is where the level of that rank is kept, or nil if it has no shelf.
@@ -36,6 +35,9 @@ func (s *shelves) slot(rank unit.Ticks) *ref {
 
 // make is slot for a caller that will leave a level there.
 func (s *shelves) make(rank unit.Ticks) *ref {
+	if len(s.byKey) == 0 || rank < s.lowest {
+		s.lowest = rank
+	}
 	if slot := s.slot(rank); slot != nil {
 		return slot
 	}
@@ -45,31 +47,27 @@ func (s *shelves) make(rank unit.Ticks) *ref {
 	}
 	s.byKey[rank>>shelfBits] = sh
 	s.tree.Set(rank>>shelfBits, sh)
-	s.lowestKey, s.lowest, _ = s.tree.Min()
 	return &sh[rank&(shelfWidth-1)]
 }
 
 // delete removes a level that is there.
 func (s *shelves) delete(rank unit.Ticks) {
 	sh := s.byKey[rank>>shelfBits]
-	if sh[rank&(shelfWidth-1)] = 0; *sh == (shelf{}) {
+	sh[rank&(shelfWidth-1)] = 0
+	if *sh == (shelf{}) {
 		delete(s.byKey, rank>>shelfBits)
 		s.tree.Delete(rank >> shelfBits)
-		s.lowestKey, s.lowest, _ = s.tree.Min()
+	}
+	if rank == s.lowest {
+		for next := range s.all() {
+			s.lowest = next
+			break
+		}
 	}
 }
 
 // first returns the lowest rank, if there is one.
-func (s *shelves) first() (unit.Ticks, ref) {
-	if s.lowest != nil {
-		for i, r := range s.lowest {
-			if r != 0 {
-				return s.lowestKey<<shelfBits + unit.Ticks(i), r
-			}
-		}
-	}
-	return 0, 0
-}
+func (s *shelves) first() (unit.Ticks, bool) { return s.lowest, len(s.byKey) > 0 }
 
 func (s *shelves) all() iter.Seq2[unit.Ticks, ref] {
 	return func(yield func(unit.Ticks, ref) bool) {

@@ -27,21 +27,39 @@ func (s *slab[T]) at(r ref) *T { return &s.pages[r/pageSize][r%pageSize] }
 
 func (s *slab[T]) view() slab[T] { return slab[T]{pages: s.pages, pool: s.pool} }
 
-// alloc returns a record that still holds whatever it held when it was freed.
-func (s *slab[T]) alloc() (ref, *T) {
-	if n := len(s.freed); n > 0 {
-		r := s.freed[n-1]
-		s.freed = s.freed[:n-1]
-		return r, s.at(r)
-	}
-	s.last++
-	if s.last == 0 {
-		panic("book: slab is full")
-	}
-	if int(s.last/pageSize) == len(s.pages) {
+// sparesAtOnce is how many records or strings a section or a ladder takes from the shared storage
+// at a time. So they seldom meet at its lock, and their cache misses overlap.
+const sparesAtOnce = 16
+
+// reserve grows the slab until it can hand out n more records.
+func (s *slab[T]) reserve(n int) {
+	for highest := int(s.last) + n - len(s.freed); highest >= len(s.pages)*pageSize; {
+		if highest > int(^ref(0)) {
+			panic("book: slab is full")
+		}
 		s.pages = append(s.pages, offheap.Make[T](&s.pool, pageSize))
 	}
-	return s.last, s.at(s.last)
+}
+
+// takeSpares appends sparesAtOnce records, which must have been reserved. They still hold
+// whatever they held when they were freed.
+func (s *slab[T]) takeSpares(spares []ref) []ref {
+	reused := min(len(s.freed), sparesAtOnce)
+	spares = append(spares, s.freed[len(s.freed)-reused:]...)
+	s.freed = s.freed[:len(s.freed)-reused]
+	for fresh := ref(sparesAtOnce - reused); fresh > 0; fresh-- {
+		spares = append(spares, s.last+fresh) // the lowest last, since that is used first
+	}
+	s.last += ref(sparesAtOnce - reused)
+	return spares
+}
+
+// pop takes the last of some refs.
+func pop(refs *[]ref) ref {
+	last := len(*refs) - 1
+	r := (*refs)[last]
+	*refs = (*refs)[:last]
+	return r
 }
 
 func (s *slab[T]) free(r ref) { s.freed = grow.Append(s.freed, r) }

@@ -9,64 +9,51 @@ import (
 // Undo takes back all outstanding changes, if there are any.
 func (b *Book) Undo() {
 	b.undoTo(&boundary{head: b.committed})
-	b.journal.lower = nil
+	b.lower = nil
 }
 
-// undoGroups is how many groups of markets, and of shards, are undone side by
-// side. Each group reads the whole journal, so they are few.
-const undoGroups = 4
-
-// undoTo goes back to a boundary. The expiries, the ladders and the accounts have
-// nothing in common that changes, and storage is freed only when all are done.
+// undoTo goes back to a boundary. The ladders go first, since the sections free the records.
 func (b *Book) undoTo(e *boundary) {
-	j := &b.journal
-	changes, uses := j.changes[e.changes:], j.uses[e.uses:]
-	if len(changes)+len(uses) > 0 {
-		tasks := []func(){func() { b.unfileExpiries(e.changes) }}
-		for group := range undoGroups {
-			tasks = append(tasks, func() { b.undoAccounts(group, changes, uses) }, func() { b.undoLadders(group, changes) })
-		}
-		b.Crew.Do(tasks...)
+	for _, d := range b.ladders {
+		d.postponed = d.postponed[:0]
 	}
-	for i := len(changes) - 1; i >= 0; i-- {
-		if c := &changes[i]; c.kind == added {
-			b.free(garbage{c.order, c.evidence})
-			if c.emptied != 0 {
-				b.levels.free(c.emptied)
-			}
-		}
+	b.byLadder(
+		func(d *ladder) int { return len(d.changes) - e.on(d).changes },
+		func(d *ladder) { b.undoLadder(d, e.on(d)) },
+	)
+	if e.sections != b.sectionLengths() {
+		b.Crew.Each(shard.Count, func(i int) { b.undoSection(&b.sections[i], e.sections[i]) })
 	}
-	for i, d := range b.ladders {
-		d.touched = d.touched[:e.touchesOn(i)]
-	}
-	j.changes, j.uses = j.changes[:e.changes], j.uses[:e.uses]
-	j.epoch++
+	b.epoch++
 	b.head = e.head.clone()
 }
 
-func (b *Book) undoLadders(group int, changes []change) {
-	for i := len(changes) - 1; i >= 0; i-- {
-		switch c := &changes[i]; {
-		case int(c.market)%undoGroups != group:
-		case c.kind == added:
-			c.emptied = b.dequeue(c.order)
-		case c.kind == reduced, c.kind == cut:
-			b.setLeft(c.order, c.left)
-			if c.kind == cut {
-				b.orders.at(c.order).Size += c.by
+func (b *Book) undoLadder(d *ladder, to ladderLengths) {
+	var emptied []ref
+	for _, c := range slices.Backward(d.changes[to.changes:]) {
+		switch c.kind {
+		case added:
+			if level := b.dequeue(d, c.order); level != 0 {
+				emptied = append(emptied, level)
 			}
-		case c.kind == removed:
-			b.requeue(c.order)
+		case reduced, cut:
+			rec := b.orders.at(c.order)
+			b.setLeft(d, c.order, rec.Left+c.by)
+			if c.kind == cut {
+				rec.Size += c.by
+			}
+		case removed:
+			b.requeue(d, c.order)
 		}
 	}
+	d.changes = d.changes[:to.changes]
+	d.touched = d.touched[:to.touches]
+	b.freeLevels(emptied)
 }
 
-func (b *Book) undoAccounts(group int, changes []change, uses []use) {
-	for i := len(changes) - 1; i >= 0; i-- {
-		c := &changes[i]
-		if int(c.shard)%undoGroups != group {
-			continue
-		}
+func (b *Book) undoSection(s *section, to sectionLengths) {
+	b.unfileExpiries(s, to)
+	for _, c := range slices.Backward(s.changes[to.changes:]) {
 		rec := b.orders.at(c.order)
 		a := b.owner(rec.account)
 		a.lastChange = c.previous
@@ -74,6 +61,7 @@ func (b *Book) undoAccounts(group int, changes []change, uses []use) {
 		case added:
 			b.detach(c.order)
 			a.tally(rec, -c.left)
+			s.garbage = append(s.garbage, garbage{c.order, c.evidence})
 		case removed:
 			b.attach(c.order)
 			a.tally(rec, c.left)
@@ -81,9 +69,10 @@ func (b *Book) undoAccounts(group int, changes []change, uses []use) {
 			a.tally(rec, c.by)
 		}
 	}
-	for _, u := range slices.Backward(uses) {
-		if int(u.account%shard.Count)%undoGroups == group {
-			b.owner(u.account).ids.delete(u.id)
-		}
+	for _, u := range slices.Backward(s.uses[to.uses:]) {
+		b.owner(u.account).ids.delete(u.id)
 	}
+	s.changes = s.changes[:to.changes]
+	s.uses = s.uses[:to.uses]
+	b.freeGarbage(s)
 }

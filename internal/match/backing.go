@@ -73,23 +73,10 @@ type lastChance struct {
 	id     unit.ID
 }
 
-// isLastBlock reports whether no later block could fill an order with that expiry.
-func (r *run) isLastBlock(expiry unit.Height) bool {
-	return envelope.Expired(expiry, r.height+1, r.time+r.genesis.Rules.BlockInterval)
-}
-
-// listLastChances notes up to limit of the orders in the book for which this block is the last.
-func (r *run) listLastChances(limit int) {
-	nextTime := unit.Height(r.time + r.genesis.Rules.BlockInterval)
-	for _, span := range [][2]unit.Height{{0, r.height + 1}, {envelope.FirstDeadline, nextTime}} {
-		for h := range r.book.Expiring(span[0], span[1]) {
-			if limit == 0 {
-				return
-			}
-			limit--
-			o, owner := r.book.Order(h)
-			r.trader(owner.Address()).noteLastChance(o.ID)
-		}
+// noteIfLastBlock is for an order that joins the book. No later block may be able to fill it.
+func (r *run) noteIfLastBlock(p *placement) {
+	if envelope.Expired(p.order.Expiry, r.height+1, r.time+r.genesis.Rules.BlockInterval) {
+		p.trader.noteLastChance(p.id)
 	}
 }
 
@@ -107,8 +94,8 @@ func (r *run) expireLastChances(d *desk) {
 	}
 }
 
-// dropUnfillable restores those rules for the accounts that this block has touched.
-func (r *run) dropUnfillable() {
+// tidyAccounts restores those rules, and the limits on open orders, for the accounts that this block has touched.
+func (r *run) tidyAccounts() {
 	for _, f := range r.draft.Fills() {
 		if f.Kind == block.Deleverage {
 			r.trader(f.Maker.Account).positionsChanged = true
@@ -116,23 +103,29 @@ func (r *run) dropUnfillable() {
 		}
 	}
 	r.byShard(func(d *desk) {
-		for _, t := range d.roster {
-			if t.keysChanged {
-				r.dropUnsigned(t)
-			}
-			if t.mayBePoorer || t.positionsChanged || t.nearItsMargin {
-				r.dropUnbacked(t)
-			}
-			if t.mayBePoorer || t.positionsChanged || t.restedReduceOnly {
-				r.fitReduceOnly(t)
-			}
-			r.watchKeys(t)
-		}
+		r.expireLastChances(d)
+		r.trim(d)
+		r.dropUnfillable(d)
 	})
 	for i := range r.desks { // a cut changes a ladder, which the shards have in common
 		for _, c := range r.desks[i].cuts {
 			r.book.Cut(c.order, c.lots)
 		}
+	}
+}
+
+func (r *run) dropUnfillable(d *desk) {
+	for _, t := range d.roster {
+		if t.keysChanged {
+			r.dropUnsigned(t)
+		}
+		if t.mayBePoorer || t.positionsChanged || t.nearItsMargin {
+			r.dropUnbacked(t)
+		}
+		if t.mayBePoorer || t.positionsChanged || t.restedReduceOnly {
+			r.fitReduceOnly(t)
+		}
+		r.watchKeys(t)
 	}
 }
 

@@ -105,8 +105,7 @@ func (r *run) placeReplacedExits() {
 	slices.SortStableFunc(exits, func(x, y *placement) int { return cmp.Compare(x.position, y.position) })
 	for _, p := range exits {
 		if !p.concluded {
-			r.placeOne(p)
-			p.concluded = true
+			r.settle(p, r.enter(p))
 		}
 	}
 }

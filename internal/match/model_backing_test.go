@@ -68,7 +68,7 @@ func (m *model) noteLeaving(o *modelOrder) {
 	if o.armed || o.ReduceOnly || t == nil || o.Side.Signed(t.Position(o.Market)) >= 0 {
 		return
 	}
-	others := lotsLeft(beside(o, m.orders)) - (o.Size - o.filled)
+	others := lotsLeft(beside(o, m.open())) - (o.Size - o.filled)
 	if others > 0 && !m.surelyBacks(o, others, m.draft.BandEdge(o.Market, o.Side)) {
 		m.adjusted = append(m.adjusted, o.x.Account)
 	}
@@ -84,7 +84,7 @@ func (m *model) mayRest(o *modelOrder) bool {
 			best = p.Price
 		}
 	}
-	lots := lotsLeft(beside(o, m.orders))
+	lots := lotsLeft(beside(o, m.open()))
 	if m.surelyBacks(o, lots, best) {
 		return true
 	}

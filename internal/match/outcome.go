@@ -16,13 +16,30 @@ type report struct {
 	block.Outcome
 	terms  Terms
 	trader uint32
+	after  uint32 // how many of the desk's turns came before it
 }
 
 func (r *run) report(t *trader, o block.Outcome, terms Terms) {
-	if t.outcomes++; t.outcomes == 1 {
+	t.countOutcome()
+	d := t.desk
+	d.reports = grow.Append(d.reports, report{Outcome: o, terms: terms, trader: t.number, after: uint32(d.turnsTaken)})
+}
+
+func (t *trader) countOutcome() {
+	if t.outcomes == 0 {
 		t.desk.reported++
 	}
-	t.desk.reports = grow.Append(t.desk.reports, report{o, terms, t.number})
+	t.outcomes++
+	t.desk.outcomes++
+}
+
+// discountOutcome reverses countOutcome.
+func (t *trader) discountOutcome() {
+	t.outcomes--
+	t.desk.outcomes--
+	if t.outcomes == 0 {
+		t.desk.reported--
+	}
 }
 
 // answer reports on an action of e that is not an order.
@@ -54,19 +71,19 @@ func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.
 	r.noteLeaving(t, &o)
 }
 
-// A drop is a resting order that is about to be dropped.
+// A drop is a resting order that is about to be dropped, or to expire.
 type drop struct {
 	trader *trader
 	order  book.Handle
 	id     unit.ID
 }
 
-// dropAll ends a desk's orders in turn. After a gap they are many, so it reads ahead.
-func (r *run) dropAll(at *desk, drops []drop, reason refusal.Code) {
+// endAll ends a desk's orders in turn. After a gap they are many, so it reads ahead.
+func (r *run) endAll(at *desk, drops []drop, status block.Status, reason refusal.Code) {
 	for drops := range slices.Chunk(drops, dropsAhead) {
 		r.prefetchDrops(at, drops)
 		for _, d := range drops {
-			r.end(d.trader, d.order, block.Dropped, reason)
+			r.end(d.trader, d.order, status, reason)
 		}
 	}
 }

@@ -59,46 +59,24 @@ func (r *run) prefetchDrops(d *desk, drops []drop) {
 	r.book.PrefetchCancels(d.hints)
 }
 
-// prefetchProofs looks over orders that are about to be prepared.
-func (d *desk) prefetchProofs(placements []placement) {
+// prefetchPlacements looks over orders that are about to be admitted.
+func (r *run) prefetchPlacements(d *desk, placements []placement) {
 	var sum uint32
 	for i := range placements {
 		p := &placements[i]
 		sum += uint32(p.Key[0]+p.Account[0]+p.Count+p.Signature[63]) + uint32(p.Tree.Len())
+		sum += uint32(p.trader.funds.Markets())
 	}
 	for i := range placements {
 		p := &placements[i]
 		d.path = p.Tree.AppendPath(d.path[:0], p.index)
 	}
+	d.hints = d.hints[:0]
 	for i := range placements {
 		p := &placements[i]
 		sum += uint32(p.trader.funds.Position(p.order.Market))
+		d.hints = append(d.hints, book.Hint{Account: p.trader.Account, ID: p.id, Market: p.order.Market})
 	}
+	r.book.PrefetchStaging(d.hints)
 	d.prefetched += sum
-}
-
-// prefetchPlacements looks over orders that are about to be placed.
-func (r *run) prefetchPlacements(placements []*placement) {
-	var sum uint32
-	for _, p := range placements {
-		sum += p.trader.number + uint32(p.verdict)
-	}
-	for _, p := range placements {
-		sum += uint32(p.trader.funds.Equity())
-	}
-	for _, p := range placements {
-		sum += uint32(p.trader.funds.Markets())
-	}
-	for _, p := range placements {
-		sum += uint32(p.trader.funds.Position(p.order.Market))
-	}
-	r.hints = r.hints[:0]
-	for _, p := range placements {
-		o := &p.order
-		r.hints = append(r.hints, book.Hint{
-			Account: p.trader.Account, ID: p.id, Market: o.Market, Ladder: book.LadderOf(o.Side), Price: o.Price,
-		})
-	}
-	r.book.PrefetchAdds(r.hints)
-	r.prefetched += sum
 }

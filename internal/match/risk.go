@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/shard"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -44,7 +45,7 @@ func (r *run) dropStranded() {
 		}
 	}
 	if len(sides) > 0 {
-		r.book.ByShard(func(i int) { r.dropAll(&r.desks[i], drops[i], refusal.OutsideBand) })
+		r.book.ByShard(func(i int) { r.endAll(&r.desks[i], drops[i], block.Dropped, refusal.OutsideBand) })
 	}
 }
 
@@ -110,9 +111,9 @@ func (r *run) trim(d *desk) {
 			}
 		}
 		if len(drops) >= dropsAhead { // most accounts have too few to read ahead in
-			r.dropAll(d, drops, refusal.TooManyOrders)
+			r.endAll(d, drops, block.Dropped, refusal.TooManyOrders)
 			drops = drops[:0]
 		}
 	}
-	r.dropAll(d, drops, refusal.TooManyOrders)
+	r.endAll(d, drops, block.Dropped, refusal.TooManyOrders)
 }

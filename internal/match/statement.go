@@ -19,7 +19,7 @@ func (r *run) statements() ([]block.Statement, []Terms, block.List) {
 	var accountsBefore, outcomesBefore [shard.Count + 1]int
 	for i := range r.desks {
 		d := &r.desks[i]
-		accountsBefore[i+1], outcomesBefore[i+1] = accountsBefore[i]+d.reported, outcomesBefore[i]+len(d.reports)
+		accountsBefore[i+1], outcomesBefore[i+1] = accountsBefore[i]+d.reported, outcomesBefore[i]+d.outcomes
 	}
 	accounts, reports := accountsBefore[shard.Count], outcomesBefore[shard.Count]
 	statements, hashes := slices.Grow([]block.Statement(nil), accounts)[:accounts], make([]unit.Hash, merkle.Size(accounts))
@@ -46,11 +46,28 @@ func (d *desk) state(statements []block.Statement, outcomes []block.Outcome, ter
 		statements[i] = block.Statement{Account: l.account, First: first, Outcomes: outcomes[first:end:end]}
 		next[l.number], first = first, end
 	}
+	write := func(trader uint32, outcome *block.Outcome, its *Terms) {
+		outcomes[next[trader]] = *outcome
+		terms[next[trader]] = *its
+		next[trader]++
+	}
+	// A cleared order that came to rest made no report, to spare the goroutine that took the turns.
+	written := uint32(0)
+	writeTurns := func(end uint32) {
+		for ; written < end; written++ {
+			if t := &d.turns[written]; t.cleared() {
+				p := &d.placements[t.placement]
+				rested := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: block.Resting}
+				write(p.trader.number, &rested, new(TermsOf(&p.order)))
+			}
+		}
+	}
 	for i := range d.reports {
 		p := &d.reports[i]
-		outcomes[next[p.trader]], terms[next[p.trader]] = p.Outcome, p.terms
-		next[p.trader]++
+		writeTurns(p.after)
+		write(p.trader, &p.Outcome, &p.terms)
 	}
+	writeTurns(uint32(len(d.turns)))
 }
 
 // A listing is what it takes to sort a trader, in one place.
