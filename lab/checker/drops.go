@@ -40,7 +40,8 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 				return taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
 			})
 		case r.Reason == refusal.InsufficientMargin && !traded[r.account.address]: // so it stood all block as it does now
-			fair = !l.surelyCovers(l.account(r.account.address), r.account.restingWith(r.order, b.height))
+			together := append(r.account.restingWith(r.order, b.height), clearedAndCrossed(r.order, own)...)
+			fair = !l.surelyCovers(l.account(r.account.address), together)
 		default:
 			continue
 		}
@@ -64,6 +65,22 @@ func (t *trader) restingWith(o *order, h unit.Height) []*order {
 		}
 	}
 	return together
+}
+
+// clearedAndCrossed lists the orders beside o that may have held margin from their admission
+// to their turn, and were then dropped because they crossed. See "Admission" in docs/trading.md.
+func clearedAndCrossed(o *order, own []report) (orders []*order) {
+	if !o.timeInForce.Rests() {
+		return nil
+	}
+	for _, other := range own {
+		sameSide := other.market == o.market && other.side == o.side
+		neverRested := other.Status == block.Dropped && other.rested == 0
+		if sameSide && neverRested && other.timeInForce.Rests() && other.Reason != refusal.InsufficientMargin {
+			orders = append(orders, other.order)
+		}
+	}
+	return orders
 }
 
 // surelyCovers reports whether a could fill all of some orders in one market, at their limits

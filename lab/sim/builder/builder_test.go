@@ -17,6 +17,9 @@ func TestEveryEditStillApplies(t *testing.T) {
 	if err := (sources{}).apply(filepath.Join(root, "src"), libraryEdits); err != nil {
 		t.Error("Go's library:", err)
 	}
+	if err := (sources{}).apply(filepath.Join("..", "..", ".."), crewEdits); err != nil {
+		t.Error("the matcher's goroutines:", err)
+	}
 	patches, _ := filepath.Glob("../../adversary/testdata/*.patch") // fails only for a bad pattern
 	for _, patch := range patches {
 		edits, err := readPatch(patch)

@@ -5,10 +5,17 @@ var plants = map[string][]edit{
 	// The book.
 	"cancel-forgets-a-late-order":     {{"internal/match/cancel.go", "\tswitch c := r.claim(t, target); {", "\tswitch c := granted; {"}},
 	"mass-cancel-forgets-late-orders": {{"internal/match/cancel.go", "\tif id >= t.marked {", "\tif true {"}},
-	"replay-is-a-new-order":           {{"internal/match/place.go", "\tcase !c.fresh():\n", "\tcase c == early:\n"}},
+	"replay-is-a-new-order":           {{"internal/match/admit.go", "\tcase !c.fresh():\n", "\tcase c == early:\n"}},
 	"stop-outlives-its-position":      {{"internal/match/exits.go", "\t\t\tr.end(t, h, block.Dropped, refusal.PositionClosed)\n", "\t\t\t_ = h\n"}},
-	"undo-leaves-sizes":               {{"internal/book/undo.go", "\t\t\tb.setLeft(c.order, c.left)\n", ""}},
-	"reset-keeps-the-book":            {{"internal/replica/follow.go", "\tr.cfg.Logger.Warn(\"the book was reset", "\tif old := r.matcher; old != nil {\n\t\tdefer func() { r.matcher = old }()\n\t}\n\tr.cfg.Logger.Warn(\"the book was reset"}},
+	"shards-depend-on-their-order": {{"internal/match/cancel.go", "\tr.admitAt(d)\n", `
+	r.admitAt(d)
+	r.evicted++
+	for _, t := range d.roster {
+		r.book.SetDeadline(t.Account, book.KeyExpiry, r.time+unit.Time(r.evicted)*unit.Second)
+	}
+`}},
+	"undo-leaves-sizes":    {{"internal/book/undo.go", "\t\t\tb.setLeft(d, c.order, rec.Left+c.by)\n", ""}},
+	"reset-keeps-the-book": {{"internal/replica/follow.go", "\tr.cfg.Logger.Warn(\"the book was reset", "\tif old := r.matcher; old != nil {\n\t\tdefer func() { r.matcher = old }()\n\t}\n\tr.cfg.Logger.Warn(\"the book was reset"}},
 
 	// The ledger and its disk.
 	"fees-vanish":         {{"internal/ledger/trade.go", "d.treasury.Add(fees.Sub(share))", "d.treasury"}},
