@@ -9,11 +9,23 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
+	"github.com/halyard-exchange/halyard/protocol/signature/internal/edwards8"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// weightBytes makes the chance that a batch with a bad signature passes 2^-128.
-const weightBytes = 16
+const (
+	// weightBytes makes the chance that a batch with a bad signature passes 2^-128.
+	weightBytes = 16
+
+	// groupSize is how many signatures are summed at a time in the search for a bad one.
+	groupSize = 32
+
+	// fewestForVectors is the smallest batch that repays the fixed cost of a sum in package edwards8.
+	fewestForVectors = 4
+)
+
+// useVectors changes no verdict. Tests clear it, to run what other processors run.
+var useVectors = edwards8.Supported()
 
 // Batch checks many signatures at a fraction of the cost of checking each. The
 // zero Batch is empty. It belongs to one goroutine.
@@ -32,27 +44,27 @@ type Batch struct {
 type equation struct {
 	vouched     bool // it was found good: earlier, or by another scheme
 	wellFormed  bool // else the rest is not set
-	signer      int  // index in sum.signers
-	r           curve.EdwardsPoint
+	key         unit.Key
+	r           [32]byte
 	s, k        scalar.Scalar
-	weight      scalar.Scalar
 	fingerprint fingerprint // if the batch has a Memory
 }
 
+// A signer is a key, with the weight of its term in a sum.
 type signer struct {
-	point  *curve.EdwardsPoint // nil if the key is not on the curve
+	key    unit.Key
 	weight scalar.Scalar
 }
 
 // A sum is a batch's equations and the memory for adding them up.
 type sum struct {
 	equations []equation
-	signers   []signer
-	index     map[unit.Key]int // of signers
+	open      []*equation // those that have yet to be checked
 
+	signers []signer
+	index   map[unit.Key]int // of signers
+	terms   []edwards8.Term
 	bytes   []byte
-	weights []*scalar.Scalar
-	points  []*curve.EdwardsPoint
 }
 
 var spareSums = sync.Pool{New: func() any { return &sum{index: map[unit.Key]int{}} }}
@@ -66,7 +78,7 @@ func (b *Batch) Add(key unit.Key, message []byte, sig Signature) {
 		c.fingerprint = fingerprintOf(&challenge, &sig)
 		c.vouched = b.Memory.holds(&c.fingerprint)
 	}
-	c.wellFormed = !c.vouched && b.parse(c, key, &challenge, sig)
+	c.wellFormed = !c.vouched && c.parse(key, &challenge, sig)
 }
 
 // AddVerdict gives a place in the batch to a signature of a scheme that cannot be
@@ -95,31 +107,32 @@ func (b *Batch) Verify() (all bool, each []bool) {
 	if b.sum == nil {
 		return true, nil
 	}
-	together := len(b.equations) > 1 && len(b.signers) > 0 && b.isZero()
-	each = make([]bool, len(b.equations))
+	b.open = b.open[:0]
 	for i := range b.equations {
-		c := &b.equations[i]
-		each[i] = c.vouched || c.wellFormed && (together || c.holds(b.signers[c.signer].point))
-		if b.Memory != nil && c.wellFormed && each[i] {
+		if b.equations[i].wellFormed {
+			b.open = append(b.open, &b.equations[i])
+		}
+	}
+	b.vouchForTheGood(b.open)
+	for _, c := range b.open {
+		if b.Memory != nil && c.vouched {
 			b.Memory.keep(&c.fingerprint)
 		}
 	}
-	b.equations, b.signers = b.equations[:0], b.signers[:0]
-	clear(b.index)
+	each = make([]bool, len(b.equations))
+	for i := range b.equations {
+		each[i] = b.equations[i].vouched
+	}
+	b.equations = b.equations[:0]
 	spareSums.Put(b.sum)
 	b.sum = nil
 	return !slices.Contains(each, false), each
 }
 
-// parse follows ZIP-215: any encoding of a point will do, and s must be reduced.
-func (s *sum) parse(c *equation, key unit.Key, challenge *[sha512.Size]byte, sig Signature) bool {
-	if c.signer = s.enrol(key); s.signers[c.signer].point == nil {
-		return false
-	}
-	r := curve.CompressedEdwardsY(sig[:32])
-	if _, err := c.r.SetCompressedY(&r); err != nil {
-		return false
-	}
+// parse follows ZIP-215, under which s must be reduced. The two points are decoded later.
+func (c *equation) parse(key unit.Key, challenge *[sha512.Size]byte, sig Signature) bool {
+	c.key = key
+	c.r = [32]byte(sig[:32])
 	if _, err := c.s.SetCanonicalBytes(sig[32:]); err != nil {
 		return false
 	}
@@ -127,58 +140,122 @@ func (s *sum) parse(c *equation, key unit.Key, challenge *[sha512.Size]byte, sig
 	return err == nil
 }
 
-func (s *sum) enrol(key unit.Key) int {
+// vouchForTheGood marks the equations that hold.
+//
+// A sum that fails says nothing about which signature is bad. So it is split into
+// small groups, and a group that fails is checked one by one. Only that last
+// check, which is the curve library's, ever refuses a signature.
+func (s *sum) vouchForTheGood(equations []*equation) {
+	switch {
+	case len(equations) > 1 && s.isZero(equations):
+		for _, c := range equations {
+			c.vouched = true
+		}
+	case len(equations) > groupSize:
+		for group := range slices.Chunk(equations, groupSize) {
+			s.vouchForTheGood(group)
+		}
+	default:
+		for _, c := range equations {
+			c.vouched = c.holds()
+		}
+	}
+}
+
+// isZero reports whether all the equations hold.
+func (s *sum) isZero(equations []*equation) bool {
+	s.terms = s.terms[:0]
+	s.signers = s.signers[:0]
+	clear(s.index)
+
+	// The weights are drawn only now. Whoever knew them in advance could make errors cancel.
+	size := weightBytes * len(equations)
+	s.bytes = slices.Grow(s.bytes[:0], size)[:size]
+	rand.Read(s.bytes) // never fails
+
+	var baseWeight, weight, product scalar.Scalar
+	for i, c := range equations {
+		term := edwards8.Term{Point: c.r}
+		copy(term.Scalar[:weightBytes], s.bytes[i*weightBytes:])
+		s.terms = append(s.terms, term)
+
+		must(weight.SetBits(term.Scalar[:]))
+		keyWeight := s.weightOf(c.key)
+		keyWeight.Add(keyWeight, product.Mul(&weight, &c.k))
+		baseWeight.Add(&baseWeight, product.Mul(&weight, &c.s))
+	}
+	for i := range s.signers {
+		s.addTerm(s.signers[i].key, &s.signers[i].weight)
+	}
+	s.addTerm(*curve.ED25519_BASEPOINT_COMPRESSED, baseWeight.Neg(&baseWeight))
+
+	if useVectors && len(equations) >= fewestForVectors {
+		return edwards8.HasSmallOrder(s.terms)
+	}
+	return libraryFindsSmallOrder(s.terms[:len(equations)], s.terms[len(equations):])
+}
+
+// weightOf is the weight so far of a key's term, which the caller adds to.
+func (s *sum) weightOf(key unit.Key) *scalar.Scalar {
 	i, known := s.index[key]
 	if !known {
 		i = len(s.signers)
-		s.index[key], s.signers = i, append(s.signers, signer{point: pointOf(key)})
+		s.index[key] = i
+		s.signers = append(s.signers, signer{key: key})
 	}
-	return i
+	return &s.signers[i].weight
 }
 
-// isZero reports whether all the equations that are well formed hold.
-func (s *sum) isZero() bool {
-	s.drawWeights()
-	s.weights, s.points = s.weights[:0], s.points[:0]
-	var base, product scalar.Scalar
-	for i := range s.equations {
-		if c := &s.equations[i]; c.wellFormed {
-			s.term(&c.weight, &c.r)
-			key := &s.signers[c.signer].weight
-			key.Add(key, product.Mul(&c.weight, &c.k))
-			base.Add(&base, product.Mul(&c.weight, &c.s))
-		}
+func (s *sum) addTerm(point [32]byte, weight *scalar.Scalar) {
+	term := edwards8.Term{Point: point}
+	_ = weight.ToBytes(term.Scalar[:]) // fails only for a wrong length
+	s.terms = append(s.terms, term)
+}
+
+// libraryFindsSmallOrder is edwards8.HasSmallOrder for any processor. The terms in R are given apart
+// from those in keys, because a key comes again and so its point is worth keeping.
+func libraryFindsSmallOrder(inR, inKeys []edwards8.Term) bool {
+	points := make([]*curve.EdwardsPoint, 0, len(inR)+len(inKeys))
+	weights := make([]*scalar.Scalar, 0, cap(points))
+	for _, term := range inR {
+		points = append(points, decodePoint(term.Point))
+		weights = append(weights, must(scalar.NewFromBits(term.Scalar[:])))
 	}
-	for i := range s.signers {
-		if key := &s.signers[i]; key.point != nil {
-			s.term(&key.weight, key.point)
-		}
+	for _, term := range inKeys {
+		points = append(points, pointOf(term.Point))
+		weights = append(weights, must(scalar.NewFromBits(term.Scalar[:])))
 	}
-	s.term(base.Neg(&base), curve.ED25519_BASEPOINT_POINT)
+	if slices.Contains(points, nil) {
+		return false
+	}
 	var total curve.EdwardsPoint
-	return total.MultiscalarMulVartime(s.weights, s.points).IsSmallOrder()
+	return total.MultiscalarMulVartime(weights, points).IsSmallOrder()
 }
 
-func (s *sum) term(weight *scalar.Scalar, point *curve.EdwardsPoint) {
-	s.weights, s.points = append(s.weights, weight), append(s.points, point)
-}
-
-// drawWeights must follow the last Add: whoever knew the weights could make errors cancel.
-func (s *sum) drawWeights() {
-	size := weightBytes * len(s.equations)
-	s.bytes = slices.Grow(s.bytes[:0], size)[:size]
-	rand.Read(s.bytes) // never fails
-	for i := range s.equations {
-		var weight [scalar.ScalarSize]byte
-		copy(weight[:weightBytes], s.bytes[i*weightBytes:])
-		if _, err := s.equations[i].weight.SetBits(weight[:]); err != nil {
-			panic(err) // only for a wrong length
-		}
+// decodePoint follows ZIP-215, under which any encoding of a point will do. It gives nil if there is no such point.
+func decodePoint(encoding [32]byte) *curve.EdwardsPoint {
+	point, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&encoding))
+	if err != nil {
+		return nil
 	}
+	return point
+}
+
+// must is for the scalar library's functions that fail only if they are given the wrong number of bytes.
+func must(s *scalar.Scalar, err error) *scalar.Scalar {
+	if err != nil {
+		panic(err)
+	}
+	return s
 }
 
 // holds checks one equation alone.
-func (c *equation) holds(key *curve.EdwardsPoint) bool {
+func (c *equation) holds() bool {
+	key := pointOf(c.key)
+	r := decodePoint(c.r)
+	if key == nil || r == nil {
+		return false
+	}
 	var negated, difference curve.EdwardsPoint
-	return difference.TripleScalarMulBasepointVartime(&c.k, negated.Neg(key), &c.s, &c.r).IsSmallOrder()
+	return difference.TripleScalarMulBasepointVartime(&c.k, negated.Neg(key), &c.s, r).IsSmallOrder()
 }

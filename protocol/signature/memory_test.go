@@ -23,9 +23,10 @@ func TestAMemoryChangesNoVerdict(t *testing.T) {
 
 func TestARememberedSignatureIsNotCheckedAgain(t *testing.T) {
 	batch, c := Batch{Memory: new(Memory)}, honest(1)
-	for _, want := range []int{1, 0} {
-		if batch.Add(c.key, c.message, c.sig); len(batch.signers) != want {
-			t.Errorf("%d keys in the sum, want %d", len(batch.signers), want)
+	for _, want := range []bool{true, false} {
+		batch.Add(c.key, c.message, c.sig)
+		if checked := batch.equations[0].wellFormed; checked != want {
+			t.Errorf("it is to be checked: %v, want %v", checked, want)
 		}
 		if ok, _ := batch.Verify(); !ok {
 			t.Error("a good signature failed")

@@ -90,7 +90,27 @@ func invalidClaims() (claims []claim) {
 	return claims
 }
 
+// onEachProcessor runs a check with the vector instructions, if there are any, and without.
+func onEachProcessor(check func()) {
+	check()
+	if useVectors {
+		useVectors = false
+		defer func() { useVectors = true }()
+		check()
+	}
+}
+
 func checkBatch(t *testing.T, batch *Batch, claims []claim) {
+	t.Helper()
+	onEachProcessor(func() { checkBatchOnce(t, batch, claims) })
+}
+
+// amongHonest puts claims in a batch that is large enough for the vector instructions.
+func amongHonest(claims ...claim) []claim {
+	return append(slices.Repeat([]claim{honest(1)}, fewestForVectors), claims...)
+}
+
+func checkBatchOnce(t *testing.T, batch *Batch, claims []claim) {
 	t.Helper()
 	for _, c := range claims {
 		batch.Add(c.key, c.message, c.sig)
@@ -115,6 +135,7 @@ func TestABatchAndASingleCheckAgree(t *testing.T) {
 		}
 		checkBatch(t, &batch, []claim{c})
 		checkBatch(t, &batch, []claim{honest(1), c, honest(2)})
+		checkBatch(t, &batch, amongHonest(c))
 	}
 	// Large batches are summed by another algorithm.
 	checkBatch(t, &batch, zip215Claims())
@@ -156,9 +177,15 @@ func TestGoodSignaturesSumToZeroWhenKeysRepeat(t *testing.T) {
 				t.Fatalf("the library refuses %s", c.name)
 			}
 		}
-		if !batch.isZero() {
-			t.Errorf("%d good signatures fail as a batch", count)
+		var equations []*equation
+		for i := range batch.equations {
+			equations = append(equations, &batch.equations[i])
 		}
+		onEachProcessor(func() {
+			if !batch.isZero(equations) {
+				t.Errorf("%d good signatures fail as a batch; with vectors: %v", count, useVectors)
+			}
+		})
 	}
 }
 
@@ -173,6 +200,7 @@ func TestEveryFlippedBitIsCaughtAmongTheSameKeysSignatures(t *testing.T) {
 		}
 		c.name, c.valid = fmt.Sprint("bit ", bit), false
 		checkBatch(t, new(Batch), []claim{good, c, good})
+		checkBatch(t, new(Batch), amongHonest(c))
 	}
 }
 
@@ -188,6 +216,7 @@ func TestErrorsThatCancelOutAreCaught(t *testing.T) {
 	b.sig[40]--
 	a.valid, b.valid = false, false
 	checkBatch(t, new(Batch), []claim{a, b})
+	checkBatch(t, new(Batch), amongHonest(a, b))
 }
 
 func TestSigningIsThatOfRFC8032(t *testing.T) {
@@ -217,5 +246,6 @@ func FuzzABatchAndASingleCheckAgree(f *testing.F) {
 		c.valid = libraryAccepts(c)
 		checkBatch(t, new(Batch), []claim{c})
 		checkBatch(t, new(Batch), []claim{honest(1), c})
+		checkBatch(t, new(Batch), amongHonest(c))
 	})
 }

@@ -1,0 +1,193 @@
+package edwards8
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+)
+
+// librarySum adds terms up with the curve library. It is nil if a point is not on the curve.
+func librarySum(terms []Term) *curve.EdwardsPoint {
+	total := curve.NewEdwardsPoint()
+	for _, term := range terms {
+		p, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&term.Point))
+		if err != nil {
+			return nil
+		}
+		factor, _ := scalar.NewFromBits(term.Scalar[:])
+		total.Add(total, p.Mul(p, factor))
+	}
+	return total
+}
+
+func encode(p *curve.EdwardsPoint) [32]byte {
+	return *new(curve.CompressedEdwardsY).SetEdwardsPoint(p)
+}
+
+// closed appends the term that brings the sum to a point of small order.
+func closed(terms []Term, torsion int) []Term {
+	rest := new(curve.EdwardsPoint).Sub(curve.EIGHT_TORSION[torsion], librarySum(terms))
+	return append(terms, Term{Point: encode(rest), Scalar: [32]byte{1}})
+}
+
+// awkwardEncodings are those of y from 0 up, and from just below p up to 2^255, with either sign.
+// They include all that are not canonical, and many that are not on the curve.
+func awkwardEncodings() (encodings [][32]byte) {
+	for low := range byte(2 * wrap) {
+		large := [32]byte(bytes.Repeat([]byte{0xff}, 32))
+		large[0] -= low
+		for _, encoding := range [][32]byte{{low}, large} {
+			encodings = append(encodings, encoding)
+			encoding[31] ^= 0x80
+			encodings = append(encodings, encoding)
+		}
+	}
+	for _, p := range curve.EIGHT_TORSION {
+		encodings = append(encodings, encode(p))
+	}
+	return encodings
+}
+
+// drawTerm gives a point of the curve, of any order, and a scalar of any length, often with extreme digits.
+func drawTerm(source *rand.ChaCha8) (term Term) {
+	random := rand.New(source)
+	awkward := awkwardEncodings()
+	for {
+		source.Read(term.Point[:])
+		if random.IntN(4) == 0 {
+			term.Point = awkward[random.IntN(len(awkward))]
+		}
+		if librarySum([]Term{term}) != nil {
+			break
+		}
+	}
+	for i := range []int{0, 1, 16, 32, 32}[random.IntN(5)] {
+		term.Scalar[i] = []byte{0x00, 0x77, 0x88, 0xff, byte(random.Uint32())}[min(random.IntN(8), 4)]
+	}
+	term.Scalar[31] &= 0x1f
+	return term
+}
+
+func libraryVerdict(terms []Term) bool {
+	total := librarySum(terms)
+	return total != nil && total.IsSmallOrder()
+}
+
+func TestEveryAwkwardEncodingIsDecodedAsTheLibraryDoes(t *testing.T) {
+	needsTheInstructions(t)
+	for _, encoding := range awkwardEncodings() {
+		terms := []Term{{Point: encoding, Scalar: [32]byte{1}}}
+		onCurve := librarySum(terms) != nil
+		if onCurve {
+			terms = closed(terms, 0)
+		}
+		if HasSmallOrder(terms) != onCurve {
+			t.Errorf("the library says %v of %x", onCurve, encoding)
+		}
+	}
+}
+
+func TestSumsAgreeWithTheLibrary(t *testing.T) {
+	needsTheInstructions(t)
+	source := rand.NewChaCha8([32]byte{5})
+	random := rand.New(source)
+	verdicts := map[bool]int{}
+	for range 240 {
+		var terms []Term
+		for range random.IntN(3 * Width) {
+			terms = append(terms, drawTerm(source))
+		}
+		terms = closed(terms, random.IntN(8))
+		spoiled := &terms[random.IntN(len(terms))]
+		switch random.IntN(4) {
+		case 0:
+			spoiled.Point[random.IntN(32)] ^= 1 << random.IntN(8)
+		case 1:
+			spoiled.Scalar[random.IntN(31)] ^= 1 << random.IntN(8)
+		}
+		want := libraryVerdict(terms)
+		verdicts[want]++
+		if HasSmallOrder(terms) != want {
+			t.Fatalf("the library says %v of %x", want, terms)
+		}
+	}
+	if verdicts[true] < 50 || verdicts[false] < 50 {
+		t.Errorf("the verdicts were one-sided: %v", verdicts)
+	}
+}
+
+func TestPickAgreesWithItsTwin(t *testing.T) {
+	needsTheInstructions(t)
+	random := rand.New(rand.NewPCG(7, 8))
+	for range 200 {
+		var multiples [largestDigit + 1]addend
+		for i := range multiples {
+			multiples[i] = addend{drawElement(random), drawElement(random), drawElement(random), drawElement(random)}
+		}
+		var digits [Width]int8
+		for slot := range digits {
+			digits[slot] = int8(random.IntN(2*largestDigit) - largestDigit)
+		}
+		var fast, twin addend
+		pick(&fast, &multiples, &digits)
+		pickPortable(&twin, &multiples, &digits)
+		if fast != twin {
+			t.Fatalf("they differ for the digits %v", digits)
+		}
+	}
+}
+
+func TestAPointOffTheCurveFailsInEverySlot(t *testing.T) {
+	needsTheInstructions(t)
+	for place := range 2 * Width {
+		terms := slices.Repeat([]Term{nothing}, 2*Width)
+		terms[place].Point = [32]byte{2}
+		if HasSmallOrder(terms) {
+			t.Errorf("it passed in place %d", place)
+		}
+	}
+}
+
+func TestAllZeroesAreNotTheIdentity(t *testing.T) {
+	if new(point).isIdentity(0) || !identity.isIdentity(0) {
+		t.Error("the identity is mistaken")
+	}
+}
+
+func FuzzSums(f *testing.F) {
+	needsTheInstructions(f)
+	for _, encoding := range awkwardEncodings()[:8] {
+		f.Add(append(encoding[:], encoding[:]...))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var terms []Term
+		for ; len(data) >= 64; data = data[64:] {
+			term := Term{Point: [32]byte(data), Scalar: [32]byte(data[32:])}
+			term.Scalar[31] &= 0x1f
+			terms = append(terms, term)
+		}
+		if want := libraryVerdict(terms); HasSmallOrder(terms) != want {
+			t.Fatalf("the library says %v", want)
+		}
+		if librarySum(terms) != nil && !HasSmallOrder(closed(terms, len(data)%8)) {
+			t.Fatal("the sum differs from the library's")
+		}
+	})
+}
+
+func BenchmarkTerm(b *testing.B) {
+	needsTheInstructions(b)
+	source := rand.NewChaCha8([32]byte{6})
+	terms := make([]Term, 512)
+	for i := range terms {
+		terms[i] = drawTerm(source)
+		source.Read(terms[i].Scalar[:31])
+	}
+	for done := 0; done < b.N; done += len(terms) {
+		HasSmallOrder(terms)
+	}
+}
