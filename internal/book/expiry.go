@@ -71,8 +71,9 @@ type filing struct {
 // and whatever needs them calls this first. Calling it sooner changes nothing
 // but who waits: it may run beside any call that reads something else.
 //
-// Every staged order must have arrived, or been removed.
+// Every staged order must have arrived, or been unstaged.
 func (b *Book) FileExpiries() {
+	b.LinkPostponed() // which gives them their arrival numbers
 	var behind []*section
 	for i := range b.sections {
 		if s := &b.sections[i]; s.filed < len(s.changes) {
@@ -88,10 +89,20 @@ func (b *Book) fileExpiries(s *section) {
 	s.filed = len(s.changes)
 	for i := range changes {
 		if c := &changes[i]; c.kind == added {
-			s.additions = grow.Append(s.additions, arrival{number: b.orders.at(c.order).arrival, order: c.order})
+			s.additions = grow.Append(s.additions, arrival{order: c.order})
 		}
 	}
-	sortByArrival(s.additions)
+	for i := range s.additions {
+		a := &s.additions[i]
+		a.number = b.orders.at(a.order).arrival
+	}
+	// Those that were unstaged are about to be unlinked again. If they keep their places, the list is nearly in order.
+	for i := 1; i < len(s.additions); i++ {
+		if s.additions[i].number == notArrived {
+			s.additions[i].number = s.additions[i-1].number
+		}
+	}
+	slices.SortStableFunc(s.additions, byArrival)
 	for _, a := range s.additions {
 		b.pushExpiry(s, a.order)
 		s.filings = grow.Append(s.filings, filing{order: a.order})
@@ -120,9 +131,7 @@ type arrival struct {
 	shard  uint8
 }
 
-func sortByArrival(orders []arrival) {
-	slices.SortFunc(orders, func(x, y arrival) int { return cmp.Compare(x.number, y.number) })
-}
+func byArrival(x, y arrival) int { return cmp.Compare(x.number, y.number) }
 
 // unfileExpiries takes a section's queues by expiry back to a boundary.
 func (b *Book) unfileExpiries(s *section, to sectionLengths) {
@@ -142,9 +151,10 @@ func (b *Book) pushExpiry(s *section, r ref) { b.push(s.expiring(b.orders.at(r).
 // expiring returns the queue for an expiry height, which the caller must leave
 // with an order in it.
 func (s *section) expiring(height unit.Height) *queue {
-	q, ok := s.expiries.Get(height)
-	if !ok {
+	q := s.queues[height]
+	if q == nil {
 		q = new(queue)
+		s.queues[height] = q
 		s.expiries.Set(height, q)
 	}
 	return q
@@ -159,6 +169,7 @@ func (b *Book) unlinkExpiry(s *section, r ref) {
 	q := s.expiring(rec.Expiry)
 	b.unlink(q, byExpiry, r)
 	if q.head == 0 {
+		delete(s.queues, rec.Expiry)
 		s.expiries.Delete(rec.Expiry)
 	}
 }

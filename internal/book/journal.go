@@ -89,8 +89,7 @@ func (e *boundary) on(d *ladder) ladderLengths {
 
 // boundary is the place after all changes so far.
 func (b *Book) boundary() *boundary {
-	b.linkAllPostponed()
-	b.FileExpiries()
+	b.FileExpiries() // and so link the postponed orders
 	e := &boundary{head: b.clone(), sections: b.sectionLengths(), ladders: make([]ladderLengths, len(b.ladders))}
 	for i, d := range b.ladders {
 		e.ladders[i] = ladderLengths{changes: len(d.changes), touches: len(d.touched)}

@@ -92,7 +92,9 @@ func (b *Book) enqueue(d *ladder, n newcomer) {
 	if *slot == 0 {
 		*slot = b.newLevel(d)
 	}
-	b.orders.at(n.order).level = *slot
+	rec := b.orders.at(n.order)
+	rec.level = *slot
+	rec.arrival = n.arrival
 	b.push(&b.resize(d, n.rank, *slot, n.left).queue, byPrice, n.order)
 	d.orders++
 	d.changes = grow.Append(d.changes, ladderChange{kind: added, order: n.order})
@@ -287,7 +289,7 @@ func (s *sorter) byRank(touched []touch) []touch {
 // Changes lists the bids and asks whose size the newest speculation has changed,
 // by market, side and rising price. A size of zero means that the level is gone.
 func (b *Book) Changes() []block.Level {
-	b.linkAllPostponed()
+	b.LinkPostponed()
 	touches := func(d *ladder) int {
 		if d.kind.Waits() {
 			return 0

@@ -12,20 +12,26 @@ import (
 // lists such orders, and links them to their levels later, side by side with the other ladders.
 // Whatever does reach that far links them first. So postponing changes nothing but speed.
 
-// nearFraction says which orders are linked at once: those within that fraction of the best price.
-const nearFraction = 1024
-
 // A backlog is a ladder's postponed orders, in order of arrival.
 type backlog struct {
+	reach         unit.Ticks // orders up to this rank are linked at once
 	postponed     []newcomer
 	bestPostponed unit.Ticks // the lowest rank among them
 }
 
 // A newcomer is what it takes to link an order to its level, without reading its record.
 type newcomer struct {
-	rank  unit.Ticks
-	left  unit.Lots
-	order ref
+	rank    unit.Ticks
+	left    unit.Lots
+	arrival uint64
+	order   ref
+}
+
+// ExpectTakersUpTo says how far along a ladder the next takers will probably go. It may be called for
+// different ladders side by side, if they have orders.
+func (b *Book) ExpectTakersUpTo(market unit.Market, kind Ladder, price unit.Ticks) {
+	d := b.ladder(market, kind)
+	d.reach = d.rank(price)
 }
 
 // hides reports whether a postponed order may have priority over one that comes now with that rank.
@@ -36,7 +42,7 @@ func (l *backlog) hides(rank unit.Ticks) bool {
 // receive links an order to its level, or postpones that.
 func (b *Book) receive(d *ladder, n newcomer) {
 	if !d.hides(n.rank) {
-		if d.isNearBest(n.rank) {
+		if n.rank <= d.reach {
 			b.levels.reserve(sparesAtOnce)
 			b.enqueue(d, n)
 			return
@@ -44,11 +50,6 @@ func (b *Book) receive(d *ladder, n newcomer) {
 		d.bestPostponed = n.rank
 	}
 	d.postponed = grow.Append(d.postponed, n)
-}
-
-func (d *ladder) isNearBest(rank unit.Ticks) bool {
-	best, found := d.bestRank()
-	return !found || rank-best <= max(best, -best)/nearFraction
 }
 
 // bestRank is that of the ladder's first order, postponed or not, if it has any.
@@ -68,8 +69,9 @@ func (b *Book) linkPostponed(d *ladder) {
 	}
 }
 
-// linkAllPostponed empties every backlog. If all are empty, it writes nothing.
-func (b *Book) linkAllPostponed() {
+// LinkPostponed empties every backlog. Whatever needs that calls it, so calling it sooner
+// changes nothing but speed. If all are empty, it writes nothing.
+func (b *Book) LinkPostponed() {
 	levels := 0
 	for _, d := range b.ladders {
 		if len(d.postponed) > 0 {

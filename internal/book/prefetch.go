@@ -150,6 +150,38 @@ func (b *Book) PrefetchStaging(hints []Hint) {
 	b.sectionOf(hints[0].Account.slot).prefetched += sum
 }
 
+// PrefetchEvidence prepares for reading the evidence of orders. Within ByShard they must all be
+// of the caller's shard.
+func (b *Book) PrefetchEvidence(orders []Handle) {
+	if len(orders) == 0 {
+		return
+	}
+	var sum uint64
+	for _, h := range orders {
+		sum += b.orders.at(ref(h)).touch()
+	}
+	for _, h := range orders {
+		rec := b.orders.at(ref(h))
+		view := &b.sectionOf(rec.account).view
+		sum += b.owner(rec.account).hash + touchBytes(rec.evidence.own.in(view))
+		if rec.evidence.common.length > 0 {
+			sum += touchBytes(rec.evidence.common.in(view))
+		}
+	}
+	b.sections[b.ShardOf(orders[0])].prefetched += sum
+}
+
+// touchBytes reads from each cache line of a string.
+func touchBytes(s []byte) (sum uint64) {
+	for i := 0; i < len(s); i += 64 {
+		sum += uint64(s[i])
+	}
+	if len(s) > 0 {
+		sum += uint64(s[len(s)-1])
+	}
+	return sum
+}
+
 func prefetchAccounts(hints []Hint) (sum uint64) {
 	for i := range hints {
 		a := hints[i].Account
@@ -198,11 +230,7 @@ func (s *section) prefetchCommon(freed []garbage) {
 func (s *section) prefetchRooms(rooms []ref, length uint16) {
 	var sum uint64
 	for _, r := range rooms {
-		room := s.view.bytes(r, max(length, 1))
-		for i := 0; i < len(room); i += 64 {
-			sum += uint64(room[i])
-		}
-		sum += uint64(room[len(room)-1])
+		sum += touchBytes(s.view.bytes(r, length))
 	}
 	s.prefetched += sum
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/shard"
@@ -54,7 +55,7 @@ type restorer struct {
 // market at a time, so that its levels stay in the cache, and those by expiry are filled meanwhile.
 func (s *restorer) queueOrders() {
 	b := s.book
-	sortByArrival(s.arrivals)
+	slices.SortFunc(s.arrivals, byArrival)
 	var byMarket [][]ref
 	for _, a := range s.arrivals {
 		for int(a.market) >= len(byMarket) {
@@ -73,7 +74,7 @@ func (s *restorer) queueOrders() {
 			rec := b.orders.at(order)
 			d := b.ladder(rec.Market, rec.Ladder)
 			b.levels.reserve(sparesAtOnce)
-			b.enqueue(d, newcomer{rank: d.rank(rec.Price), left: rec.Left, order: order})
+			b.enqueue(d, newcomer{rank: d.rank(rec.Price), left: rec.Left, arrival: rec.arrival, order: order})
 			d.changes = d.changes[:0] // there is nothing to undo
 			d.touched = d.touched[:0]
 		}
@@ -200,7 +201,9 @@ func (s *restorer) readOrder(id unit.ID, r *wire.Reader) {
 	}
 	kept := s.book.KeepInBracket(s.account, name, bracket, evidence, ends)
 	stored := s.book.store(s.account, o, kept)
-	s.book.number(stored, s.book.orders.at(stored).identity(s.account), number)
+	rec := s.book.orders.at(stored)
+	rec.arrival = number
+	s.book.digest += mix(rec.identity(s.account), number)
 	s.arrivals = append(s.arrivals, arrival{number, stored, o.Market, uint8(shard.Of(s.account.address))})
 }
 

@@ -18,6 +18,7 @@ type section struct {
 	locker
 	journal
 	expiries     btree.Map[unit.Height, *queue] // see FileExpiries
+	queues       map[unit.Height]*queue         // the same, and quicker to search
 	spareRecords []ref
 	held         []garbage // kept from reuse while a checkpoint may read it
 
@@ -60,7 +61,7 @@ func (b *Book) Reserve(orders int) { b.orders.reserve(orders + shard.Count*spare
 // also call BestPrice. It may do nothing else: the ladders, which shards have in common, still hold
 // the removed orders until ByShard returns.
 func (b *Book) ByShard(work func(shard int)) {
-	b.linkAllPostponed()
+	b.LinkPostponed()
 	b.sharded = true
 	b.Crew.Each(shard.Count, work)
 	b.sharded = false

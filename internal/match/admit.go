@@ -62,9 +62,8 @@ func (r *run) admit(p *placement, index uint32) {
 		next.staged = r.stage(p, book.LadderOf(p.order.Side), p.order.Price, p.order.Size, &t.desk.scratch)
 		r.noteIfLastBlock(p)
 		t.countOutcome() // that it rests; see desk.state
-	} else if !p.order.TimeInForce.Rests() {
-		t.funds.ExpectFill(p.id)
 	}
+	r.noteIfTaker(p)
 	t.desk.turns = grow.Append(t.desk.turns, next)
 }
 
