@@ -41,7 +41,7 @@ The validator takes five ports from --port up: the traders' API, the admin API
 	homeFlag(cmd, &f.home)
 	flags.StringVar(&f.ChainID, "chain-id", "", "the network's name, as its operators have agreed")
 	flags.StringVar(&f.Name, "name", "", "the validator's name")
-	flags.StringVar(&f.Region, "region", "", "where it is, for people to see")
+	flags.StringVar(&f.Region, "region", "", "where it is; validators that name the same region relay batches to each other")
 	flags.StringVar(&f.host, "host", "", "the name or IP address at which the others reach it")
 	flags.IntVar(&f.port, "port", 8080, "the first of its ports")
 	flags.StringVar(&f.API, "public-url", "", "where traders reach it (default: http://HOST:PORT)")

@@ -106,6 +106,7 @@ type History struct {
 // Gossip tunes this validator's lane and what it keeps of the others.
 type Gossip struct {
 	SealInterval Duration `toml:"seal_interval" comment:"How long orders are gathered into one batch. 0s suits it to the network: 40ms for 60 validators, 100ms for 150."`
+	DirectKiB    int      `toml:"direct_kib_s" comment:"How much upload is spent on sending batches straight to every peer. The rest go through relays."`
 	RetainFor    Duration `toml:"retain_for" comment:"How long batches are kept for validators whose books trail,"`
 	RetainMiB    int      `toml:"retain_mib" comment:"and how much memory that may take."`
 }
@@ -142,7 +143,7 @@ func Default() Config {
 		StateSyncAfter: 256,
 		Listen:         Listen{API: ":8080", Admin: "127.0.0.1:8081", Consensus: ":8082", Control: ":8083", Orders: ":8084"},
 		History:        History{Keep: Duration{30 * 24 * time.Hour}, KeepUnfilled: Duration{time.Hour}},
-		Gossip:         Gossip{RetainFor: Duration{2 * time.Minute}, RetainMiB: 768},
+		Gossip:         Gossip{DirectKiB: 24 << 10, RetainFor: Duration{2 * time.Minute}, RetainMiB: 768},
 		Prices:         Prices{Interval: Duration{500 * time.Millisecond}, Settings: feed.DefaultSettings()},
 	}
 }
@@ -179,6 +180,7 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		within("history.keep_unfilled", c.History.KeepUnfilled.Duration, time.Minute, 24*time.Hour),
 		within("gossip.seal_interval", c.Gossip.SealInterval.Duration, 0, time.Second),
 		within("gossip.retain_for", c.Gossip.RetainFor.Duration, time.Second, 24*time.Hour),
+		within("gossip.direct_kib_s", c.Gossip.DirectKiB, 1, 1<<24),
 		within("gossip.retain_mib", c.Gossip.RetainMiB, 1, 1<<20),
 		within("prices.interval", c.Prices.Interval.Duration, 10*time.Millisecond, g.Rules.ReportLife.Duration()/2),
 		address("listen.api", c.Listen.API),

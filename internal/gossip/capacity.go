@@ -56,12 +56,15 @@ func (c *capacity) measure(cpu func() time.Duration, now unit.Time) lane.Work {
 	return min(least, machine)
 }
 
-// setShares says how much of what each peer sends counts in the capacity: what its lane could commit.
+// setShares says how much of what each peer sends counts in the capacity, and how much
+// of it is forwarded: what its lane could commit.
 func (g *Gossip) setShares(b budget.Budget) {
 	now := time.Now()
 	for i, l := range b.Lanes {
-		g.peers[i].share.SetLimitAt(now, rate.Limit(l.Rate))
-		g.peers[i].share.SetBurstAt(now, int(max(l.Credit, lane.MaxBatchWork)))
+		for _, limiter := range []*rate.Limiter{g.peers[i].share, g.peers[i].entrustable} {
+			limiter.SetLimitAt(now, rate.Limit(l.Rate))
+			limiter.SetBurstAt(now, int(max(l.Credit, lane.MaxBatchWork)))
+		}
 	}
 }
 

@@ -1,7 +1,10 @@
 package gossip
 
 import (
+	"slices"
+
 	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -79,3 +82,28 @@ type forks struct{ proofs []lane.Fork }
 
 func (f *forks) Append(b []byte) []byte { return wire.AppendList(b, f.proofs) }
 func (f *forks) Read(r *wire.Reader)    { f.proofs = wire.List[lane.Fork](r, genesis.MaxValidators) }
+
+// entrusted is a batch that its origin asks a relay to forward.
+type entrusted struct {
+	recipients []unit.Validator
+	batch      []byte
+}
+
+func (e *entrusted) Append(b []byte) []byte {
+	b = wire.AppendUint(b, uint64(len(e.recipients)))
+	for _, v := range e.recipients {
+		b = wire.AppendUint(b, v)
+	}
+	return wire.AppendBytes(b, e.batch)
+}
+
+func (e *entrusted) Read(r *wire.Reader) {
+	for range r.Count(maxGroup - 1) {
+		v := wire.Uint[unit.Validator](r)
+		if slices.Contains(e.recipients, v) {
+			r.Fail("validator %d is named twice", v)
+		}
+		e.recipients = append(e.recipients, v)
+	}
+	e.batch = r.Bytes(mesh.MaxMessage)
+}

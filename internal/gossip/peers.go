@@ -36,10 +36,13 @@ type peer struct {
 	mistrustedUntil unit.Time // the same, for longer
 	emptyUntil      unit.Time // it failed to fill a gap, which unlike a lead is no matter of branches
 	exposedUntil    unit.Time // a fork of its lane was passed on
+	complainedUntil unit.Time // it was told of a batch of its lane that had to be pulled
 
-	allowance  *rate.Limiter // of bytes served to it
-	forkChecks *rate.Limiter // of its proofs of forks that are verified
-	share      *rate.Limiter // of the work that it sends which counts in the capacity
+	allowance   *rate.Limiter // of bytes served to it
+	forkChecks  *rate.Limiter // of its proofs of forks that are verified
+	share       *rate.Limiter // of the work that it sends which counts in the capacity
+	relayChecks *rate.Limiter // of the batches that it entrusts or forwards
+	entrustable *rate.Limiter // of the work of its lane that this validator forwards
 }
 
 func newPeers(n int) []peer {
@@ -47,6 +50,8 @@ func newPeers(n int) []peer {
 	for i := range peers {
 		peers[i].allowance = rate.NewLimiter(maxServeRate, 2*maxAnswerBytes)
 		peers[i].forkChecks = rate.NewLimiter(rate.Limit(forkChecksPerLane*n), forkChecksPerLane*n)
+		peers[i].relayChecks = rate.NewLimiter(maxRelayChecks, maxRelayChecks)
+		peers[i].entrustable = rate.NewLimiter(rate.Limit(lane.MaxBlockWork), int(lane.MaxBlockWork))
 		peers[i].share = rate.NewLimiter(rate.Limit(lane.MaxBlockWork), int(lane.MaxBlockWork))
 	}
 	return peers

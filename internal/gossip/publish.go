@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
-	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -102,7 +101,7 @@ func (g *Gossip) seal(flush bool) {
 	g.writerMu.Unlock()
 
 	for _, b := range batches {
-		g.cfg.Orders.Broadcast(mesh.KindPush, b.Raw)
+		g.push(b.Batch)
 		g.mu.Lock()
 		g.stats.Sealed++
 		// None may be lost, so a full queue passes on its oldest. The newest would be a

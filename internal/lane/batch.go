@@ -139,6 +139,14 @@ func (b *Batch) Tip() block.Tip {
 // Work is what the batch counts for against every bound, even if it is void.
 func (b *Batch) Work() Work { return workOf(b.actions, len(b.Raw)) }
 
+// SignedByOrigin checks the origin's signature alone, and none of those inside the batch.
+func (b *Batch) SignedByOrigin(g *genesis.Genesis) bool {
+	if int(b.Origin) >= len(g.Validators) {
+		return false
+	}
+	return signature.Verify(g.Validators[b.Origin].Node(), b.message(g.ChainID), b.signature())
+}
+
 func (b *Batch) message(chainID string) []byte { return batchMessage(chainID, b.digest) }
 
 func batchMessage(chainID string, digest unit.Hash) []byte {

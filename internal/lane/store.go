@@ -11,7 +11,7 @@ type Route uint8
 // The routes.
 const (
 	Own     Route = iota // from this validator's Writer
-	Direct               // pushed by its origin
+	Direct               // pushed by its origin, or forwarded on its behalf
 	Relayed              // pulled, or passed on by a witness
 )
 

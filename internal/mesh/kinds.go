@@ -12,12 +12,15 @@ const (
 	KindNone Kind = iota
 
 	// Package gossip spreads the lanes.
-	KindPush   // orders: a batch, from its origin as it is sealed
-	KindRelay  // orders: a batch that was pulled, or that a witness passes on
-	KindServed // orders: the end of the answer to a pull
-	KindAdvert // control: how much of each lane the sender holds
-	KindPull   // control: a request for batches
-	KindForks  // control: proofs that lanes have forked
+	KindPush    // orders: a batch, from its origin as it is sealed
+	KindRelay   // orders: a batch that was pulled, or that a witness passes on
+	KindServed  // orders: the end of the answer to a pull
+	KindAdvert  // control: how much of each lane the sender holds
+	KindPull    // control: a request for batches
+	KindForks   // control: proofs that lanes have forked
+	KindEntrust // orders: a batch of a busy lane, and the peers to which its origin wants it forwarded
+	KindForward // orders: a batch, from the relay to which it was entrusted
+	KindMissed  // control: word to an origin that its batch had to be pulled
 
 	// Package witness runs the round before a proposal.
 	KindBorrow   // control: a proposer's request for a cut
@@ -63,6 +66,9 @@ var kindNames = [kindsEnd]string{
 	KindAdvert:        "advert",
 	KindPull:          "pull",
 	KindForks:         "forks",
+	KindEntrust:       "entrust",
+	KindForward:       "forward",
+	KindMissed:        "missed",
 	KindBorrow:        "borrow",
 	KindLoan:          "loan",
 	KindRequest:       "request",

@@ -173,7 +173,7 @@ func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Ti
 // sent sees a message that an honest validator sends.
 func (j *judge) sent(from *machine, m forge.Message) {
 	// A relayed batch may be a liar's, whose contents have no form.
-	if j.checked[m.Kind] < formsChecked && m.Kind != forge.Relay {
+	if j.checked[m.Kind] < formsChecked && m.Kind != forge.Relay && m.Kind != forge.Forward {
 		j.checked[m.Kind]++
 		if err := m.CheckForm(); err != nil {
 			j.fail("%v", err)

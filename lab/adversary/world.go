@@ -45,6 +45,9 @@ func newWorld() *world {
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
 	w.settings = config.Default()
 	w.settings.StateSyncAfter = oneOf(8, w.settings.StateSyncAfter)
+	if chance(0.25) {
+		w.settings.Gossip.DirectKiB = 1 // so that every lane goes through relays
+	}
 	reach := oneOf(time.Millisecond, 20*time.Millisecond, 50*time.Millisecond)
 	for v := range w.genesis.Validators {
 		m := newMachine(w, unit.Validator(v), between(0, reach))

@@ -177,7 +177,7 @@ func (o *origin) takeSibling(batch []byte) []byte {
 
 func (t ordersTap) Send(to int, kind mesh.Kind, msg []byte) bool {
 	switch kind {
-	case mesh.KindPush, mesh.KindRelay:
+	case mesh.KindPush, mesh.KindRelay, mesh.KindEntrust, mesh.KindForward:
 		if t.does(workload.WithholdBatches) && !t.confides(to) {
 			t.count(workload.WithholdBatches, 1)
 			return true

@@ -20,6 +20,10 @@ type (
 		Oldest, Book, Restored unit.Height
 		Heads                  []place
 	}
+	entrusted struct {
+		Recipients []unit.Validator
+		Batch      []byte
+	}
 	forks struct{ Proofs []lane.Fork }
 	place struct{ Incarnation, Number uint64 }
 	pull  struct {

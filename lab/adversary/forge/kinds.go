@@ -70,6 +70,7 @@ func consensusKind[Form any](name string, channel byte, weight int) *Kind {
 var (
 	Push    = meshKind[batch](Orders, mesh.KindPush, 12)
 	Relay   = meshKind[batch](Orders, mesh.KindRelay, 6)
+	Forward = meshKind[batch](Orders, mesh.KindForward, 3)
 	Pull    = meshKind[pull](Control, mesh.KindPull, 2)
 	Request = meshKind[request](Control, mesh.KindRequest, 8)
 	Vote    = consensusKind[cmtcons.Vote]("vote", consensus.VoteChannel, 20)
@@ -100,7 +101,9 @@ var ConsensusKinds = []*Kind{
 
 // LaneKinds spread the orders, and have a cut of them witnessed.
 var LaneKinds = []*Kind{
-	Push, Relay, Pull, Request,
+	Push, Relay, Forward, Pull, Request,
+	meshKind[entrusted](Orders, mesh.KindEntrust, 3),
+	meshKind[place](Control, mesh.KindMissed, 1),
 	meshKind[served](Orders, mesh.KindServed, 1),
 	meshKind[forks](Control, mesh.KindForks, 3),
 	meshKind[advert](Control, mesh.KindAdvert, 3),

@@ -1,0 +1,167 @@
+package gossip
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A routing plays validator 0's busy lane among 150 validators in five regions, of which 49 lie.
+type routing struct {
+	*router
+	liars     []bool
+	forwards  func(to unit.Validator) bool // whether a lying relay delivers
+	slanderer bool                         // the liars complain of every honest relay
+	tip       block.Tip
+}
+
+func newRouting(seed uint64) *routing {
+	validators := make(genesis.Validators, 150)
+	for i := range validators {
+		validators[i].Region = strconv.Itoa(i % 5)
+	}
+	r := &routing{router: newRouter(validators, 0), liars: make([]bool, len(validators))}
+	for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(validators) - 1)[:49] {
+		r.liars[i+1] = true
+	}
+	return r
+}
+
+// send routes one batch, and returns the origin's copies and how many honest validators went without.
+func (r *routing) send() (copies, starved int) {
+	r.tip.Number++
+	now, sent := unit.Time(r.tip.Number)*complaintInterval, place{number: r.tip.Number}
+	routes := r.route(r.tip, func(int) bool { return true }, now)
+	for _, route := range routes {
+		for _, v := range route.recipients {
+			missed := !r.liars[v] && r.liars[route.relay] && !r.forwards(v)
+			if missed {
+				starved++
+			}
+			if missed || (r.slanderer && r.liars[v] && !r.liars[route.relay]) {
+				r.complaint(v, sent, now)
+			}
+		}
+	}
+	return len(routes), starved
+}
+
+func TestEveryPeerIsServedOnceByTenCopies(t *testing.T) {
+	routes := newRouting(1).route(block.Tip{}, func(peer int) bool { return peer%3 != 0 }, 0)
+	var served []unit.Validator
+	for _, r := range routes {
+		if r.relay%3 == 0 {
+			t.Errorf("relay %d is not connected", r.relay)
+		}
+		for _, v := range r.recipients {
+			if v%5 != r.relay%5 {
+				t.Errorf("relay %d serves %d, in another region", r.relay, v)
+			}
+		}
+		served = append(append(served, r.relay), r.recipients...)
+	}
+	slices.Sort(served)
+	if len(routes) != 10 || len(served) != 149 || len(slices.Compact(served)) != 149 {
+		t.Errorf("%d copies serve %v", len(routes), served)
+	}
+}
+
+func TestLyingRelaysAreReplaced(t *testing.T) {
+	silent := func(unit.Validator) bool { return false }
+	selective := func(to unit.Validator) bool { return to%7 != 0 }
+	for name, lie := range map[string]routing{
+		"silent":                   {forwards: silent},
+		"selective":                {forwards: selective},
+		"silent and slanderous":    {forwards: silent, slanderer: true},
+		"selective and slanderous": {forwards: selective, slanderer: true},
+	} {
+		const seeds, batches, honest = 10, 300, 100 // A complaint can be made of each batch, so that is a minute.
+		var mostCopies, allStarved int
+		for seed := range uint64(seeds) {
+			r := newRouting(seed)
+			r.forwards = lie.forwards
+			r.slanderer = lie.slanderer
+			for range batches {
+				copies, starved := r.send()
+				mostCopies = max(mostCopies, copies)
+				allStarved += starved
+			}
+		}
+		share := float64(allStarved) / (seeds * batches * honest)
+		t.Logf("%s: at most %d copies, and %.2f%% of deliveries had to be pulled", name, mostCopies, 100*share)
+		if mostCopies > 30 || share == 0 || share > 0.02 {
+			t.Errorf("%s relays cost too much, or were never tried", name)
+		}
+	}
+}
+
+// A deadEnd drops the batches that it is asked to forward.
+type deadEnd struct {
+	mesh.Network
+	dropped *atomic.Int64
+}
+
+func (d deadEnd) Send(to int, kind mesh.Kind, msg []byte) bool {
+	if kind == mesh.KindForward {
+		d.dropped.Add(1)
+		return true
+	}
+	return d.Network.Send(to, kind, msg)
+}
+
+func TestABusyLaneGetsPastASilentRelay(t *testing.T) {
+	t.Parallel()
+	const firstChoice = 4
+	var dropped atomic.Int64
+	net := newNetwork(t, 7, func(cfg *Config) {
+		cfg.DirectRate = 1
+		if cfg.Self == firstChoice {
+			cfg.Orders = deadEnd{cfg.Orders, &dropped}
+		}
+	})
+	meshtest.Eventually(t, "a batch reaches everyone through an honest relay", func() bool {
+		pulled := func() (bytes uint64) {
+			for _, node := range net.nodes {
+				bytes += node.Stats().ServedBytes
+			}
+			return bytes
+		}
+		pulledBefore, droppedBefore := pulled(), dropped.Load()
+		net.block(0, 0)
+		net.follow(0, 1, 2, 3, 4, 5, 6)
+		return pulled() == pulledBefore && dropped.Load() == droppedBefore
+	})
+	if stats := net.nodes[0].Stats(); dropped.Load() == 0 || stats.Entrusted != stats.Sealed {
+		t.Errorf("the silent relay dropped %d, and the origin counts %+v", dropped.Load(), stats)
+	}
+}
+
+func TestAForgeryIsBlamedOnItsSenderAlone(t *testing.T) {
+	t.Parallel()
+	const liar = 3
+	net := newNetwork(t, 4, nil)
+	forged := func(origin unit.Validator) []byte {
+		impostor := lanetest.Origin{Self: origin, Key: lanetest.Key("nobody", 0), Tip: block.Tip{Incarnation: 1}}
+		return impostor.Next(1).Raw
+	}
+	// Validator 0 is asked to forward a forgery to 1, and validator 2 is forwarded one in the name of 0.
+	net.nodes[0].onEntrusted(liar, &entrusted{[]unit.Validator{1}, forged(liar)})
+	net.nodes[2].onForwarded(liar, forged(0))
+	net.block(1, 0)
+	net.follow(2)
+	if net.nodes[1].Stats().Forged != 0 {
+		t.Error("a relay forwarded a forgery")
+	}
+	if net.nodes[2].chargeCheck(liar) || !net.nodes[2].chargeCheck(0) {
+		t.Error("the wrong peer is ignored")
+	}
+}
