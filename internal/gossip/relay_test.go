@@ -84,7 +84,7 @@ func TestLyingRelaysAreReplaced(t *testing.T) {
 		"silent and slanderous":    {forwards: silent, slanderer: true},
 		"selective and slanderous": {forwards: selective, slanderer: true},
 	} {
-		const seeds, batches, honest = 10, 300, 100 // A complaint can be made of each batch, so that is a minute.
+		const seeds, batches, honest = 3, 1500, 100 // At one batch for each complaintInterval, that is five minutes.
 		var mostCopies, allStarved int
 		for seed := range uint64(seeds) {
 			r := newRouting(seed)

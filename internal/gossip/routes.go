@@ -18,9 +18,9 @@ const (
 	maxRelays = 3
 
 	// A complaint keeps a relay from serving the complainant for firstGrudge. Each
-	// further one doubles that, so a relay that is only now and then slow is soon tried again.
-	firstGrudge   = 15 * unit.Second
-	longestGrudge = 960 * unit.Second
+	// further one makes that four times as long, so liars are tried again less and less often.
+	firstGrudge   = 60 * unit.Second
+	longestGrudge = 3600 * unit.Second
 
 	// rememberedBatches is how many of the latest relayed batches can be complained of.
 	rememberedBatches = 256
@@ -152,7 +152,7 @@ func (r *router) complaint(from unit.Validator, missed place, now unit.Time) {
 	for _, route := range sent.routes {
 		failed := hop{route.relay, from}
 		if last := r.grudges[failed]; slices.Contains(route.recipients, from) && now >= last.until {
-			span := min(max(2*last.span, firstGrudge), longestGrudge)
+			span := min(max(4*last.span, firstGrudge), longestGrudge)
 			r.grudges[failed] = grudge{until: now + span, span: span}
 		}
 	}

@@ -57,6 +57,9 @@ func (g *Gossip) addVouched(b *lane.Batch, route lane.Route) (next block.Tip, ta
 	if rival != nil {
 		g.expose(&lane.Fork{rival.SignedHeader(), b.SignedHeader()}, g.now())
 	}
+	if route == lane.Relayed {
+		g.complain(b, g.now())
+	}
 	g.stats.Kept++
 	g.stats.KeptBytes += uint64(len(b.Raw))
 	g.stats.Vouched++
