@@ -95,16 +95,16 @@ func TestASilentProposerIsPassedOverUntilItAsksAgain(t *testing.T) {
 }
 
 func TestAProposerCannotWasteItsTurnsAndThenGiveThemUp(t *testing.T) {
-	for _, held := range []time.Duration{2900 * time.Millisecond, askWithin + 1, emptyLateAfter / 2} {
+	for _, held := range []time.Duration{2900 * time.Millisecond, askWithin + 1, wasteAllowance / 2} {
 		s, wasted := newStanding(), time.Duration(0)
 		for h := unit.Height(1); !s.Suspects(1, h, 0, now); h++ {
-			if wasted > lateAfter {
+			if wasted > wasteAllowance {
 				t.Fatalf("still waited for, after wasting %v in turns of %v", wasted, held)
 			}
 			s.Awaiting(1, h, held, now)
 			s.Awaiting(2, h, 0, now)
 			s.Asked(1, h)
-			s.Decided(h, false, now)
+			s.Decided(Decision{Height: h, Maker: 2}, now)
 			wasted += held
 		}
 	}
@@ -114,13 +114,13 @@ func TestABlockMakesUpForATurnThatWasLost(t *testing.T) {
 	s := newStanding()
 	for h := unit.Height(1); h < 20; h += 2 {
 		s.Asked(1, h)
-		s.Awaiting(1, h, askWithin, now)
+		s.Awaiting(1, h, wasteAllowance, now)
 		s.Awaiting(2, h, 0, now)
-		s.Decided(h, false, now)
+		s.Decided(Decision{Height: h, Maker: 2}, now)
 		if s.Suspects(1, h+1, 0, now) {
 			t.Fatalf("suspected at height %d", h)
 		}
-		s.Decided(h+1, false, now)
+		s.Decided(Decision{Height: h + 1, Maker: 1}, now)
 	}
 }
 
@@ -147,7 +147,7 @@ func TestPenaltiesEndAndAskingDoesNotLiftThem(t *testing.T) {
 	s.Overdue(1, now)
 	s.Lied(2, now)
 	s.Lied(2, now.Add(-time.Hour)) // met while catching up
-	for v, penalty := range map[unit.Validator]time.Duration{1: overduePenalty, 2: liePenalty} {
+	for v, penalty := range map[unit.Validator]time.Duration{1: firstPenalty, 2: liePenalty} {
 		s.Asked(v, 5)
 		if !s.Suspects(v, 5, 0, now.Add(penalty-1)) || s.Suspects(v, 5, 0, now.Add(penalty)) {
 			t.Errorf("validator %d is not passed over for exactly %v", v, penalty)
@@ -202,8 +202,8 @@ func TestAWastedTurnIsAsBadAsAMissedOne(t *testing.T) {
 		empty, passed bool
 	}{
 		"on time":                {quick, quick, false, false},
-		"empty":                  {quick, quick, true, false},
-		"empty, and not at once": {quick, 3 * quick, true, true},
+		"empty":                  {quick, wasteAllowance, true, false},
+		"empty, and not at once": {quick, quick, true, true},
 		"late":                   {quick, slow, false, true},
 		"as slow as others":      {slow, slow, false, false},
 	} {
@@ -211,10 +211,11 @@ func TestAWastedTurnIsAsBadAsAMissedOne(t *testing.T) {
 		for v := range unit.Validator(60) {
 			s.Asked(v, 9)
 			s.Suspects(v, 9, c.others, now)
+			s.Decided(Decision{Height: 9, Maker: v}, now)
 		}
 		s.Asked(1, 10)
 		s.Suspects(1, 10, c.own, now)
-		s.Decided(10, c.empty, now)
+		s.Decided(Decision{Height: 10, Maker: 1, Empty: c.empty}, now)
 		s.Asked(1, 70)
 		if got := s.Suspects(1, 70, 0, now); got != c.passed || s.Suspects(2, 71, 0, now) {
 			t.Errorf("%s: passed over is %v", name, got)

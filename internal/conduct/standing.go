@@ -7,7 +7,6 @@
 package conduct
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -16,19 +15,13 @@ import (
 )
 
 const (
-	// A proposer's first act is to ask for witnesses. One that has not, this
-	// long after its block was due, is frozen, catching up or stalling.
-	askWithin = time.Second
-	// A block is late if it was due for this long, and for lateFactor times as
-	// long as the median proposer's. So a slow network makes nobody late.
-	lateAfter  = 1500 * time.Millisecond
-	lateFactor = 3
-	// An empty block is late much sooner. A prompt one costs no more than passing over.
-	emptyLateAfter = 500 * time.Millisecond
-	// How long a validator's turns are passed over, after it wasted one, and
-	// after a proven lie.
-	overduePenalty = 2 * time.Minute
-	liePenalty     = 10 * time.Minute
+	// A proposer that has wasted a turn is passed over for firstPenalty. The penalty doubles, up to longestPenalty,
+	// if it wastes another within probation of its return.
+	firstPenalty   = 2 * time.Minute
+	longestPenalty = 32 * time.Minute
+	probation      = 10 * time.Minute
+	// liePenalty is how long a validator is passed over after a proven lie.
+	liePenalty = 10 * time.Minute
 )
 
 // Standing is this validator's own opinion of proposers. It reads no clock, and is safe for concurrent use.
@@ -37,20 +30,22 @@ type Standing struct {
 
 	mu      sync.Mutex
 	records []record
-	awaited turn // the last that Awaiting was told of
-}
+	turn    turn
 
-type turn struct {
-	proposer unit.Validator
-	height   unit.Height
+	wastedInARow        int // turns, since the last block with a cut
+	doublings           int // of the deadline
+	blocksSinceDoubling int
 }
 
 type record struct {
-	took         time.Duration // how long its last block was due before it came
-	wasted       time.Duration // on its turns that gave no block, since its last that traded
-	asked        unit.Height   // the last height for which it asked for witnesses
-	silent       bool          // it let its last turn pass without asking
-	overdueUntil time.Time
+	took   time.Duration // how long its last block was awaited, leaving out what was excused
+	tookAt unit.Height   // the height of that block
+	wasted time.Duration // on its turns that gave no block with a cut, since its last useful one
+	asked  unit.Height   // the last height for which it asked for witnesses
+	silent bool          // it let its last turn pass without asking
+
+	penalty      time.Duration // the length of its last
+	overdueUntil time.Time     // the end of that
 	liarUntil    time.Time
 }
 
@@ -83,78 +78,47 @@ func (s *Standing) IsLiar(v unit.Validator, now time.Time) bool {
 	return now.Before(s.records[v].liarUntil)
 }
 
-// Overdue notes that v's block did not come in time. When a third of the power
-// would be passed over, the trouble is the network's or ours, and all is forgiven.
+// Overdue notes that v's block did not come in time.
 func (s *Standing) Overdue(v unit.Validator, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.overdue(v, now)
+	s.penalize(v, now)
 }
 
-// Decided notes a committed block. If it was late, its proposer is treated as
-// overdue, or a liar could waste every turn by stopping just short of the timeout. That
-// proposer is the one that was awaited, since a header may name anyone.
-func (s *Standing) Decided(height unit.Height, empty bool, now time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch v := s.awaited.proposer; {
-	case s.awaited.height != height:
-	case s.late(s.records[v].took, empty):
-		s.overdue(v, now)
-	case !empty:
-		s.records[v].wasted = 0
-	}
-}
-
-func (s *Standing) late(took time.Duration, empty bool) bool {
-	if empty {
-		return took > emptyLateAfter
-	}
-	var all []time.Duration
-	for _, r := range s.records {
-		all = append(all, r.took)
-	}
-	slices.Sort(all)
-	return took > max(lateAfter, lateFactor*all[len(all)/2])
-}
-
-func (s *Standing) overdue(v unit.Validator, now time.Time) {
-	s.records[v].overdueUntil, s.records[v].wasted = now.Add(overduePenalty), 0
-	var power int64
-	for i, r := range s.records {
-		if now.Before(r.overdueUntil) {
-			power += s.validators[i].Power
-		}
-	}
-	if power >= s.validators.OneHonest() {
-		for i := range s.records {
-			s.records[i].overdueUntil = time.Time{}
-		}
-	}
-}
-
-// Awaiting notes that v's block of that height has been due for so long.
-func (s *Standing) Awaiting(v unit.Validator, height unit.Height, due time.Duration, now time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if last := s.awaited; last.height == height && last.proposer != v {
-		s.lostTurn(last.proposer, now)
-	}
+func (s *Standing) penalize(v unit.Validator, now time.Time) {
 	r := &s.records[v]
-	if this := (turn{v, height}); s.awaited != this || due > r.took {
-		s.awaited, r.took = this, due
+	switch {
+	case now.Before(r.overdueUntil): // One turn can be found wanting twice, and its penalty must not double for that.
+	case now.Before(r.overdueUntil.Add(probation)):
+		r.penalty = min(2*r.penalty, longestPenalty)
+	default:
+		r.penalty = firstPenalty
 	}
-	if r.asked < height && due > askWithin {
-		r.silent = true
-	}
+	r.overdueUntil = now.Add(r.penalty)
+	r.wasted = 0
+	s.forgiveExcess(now)
 }
 
-// lostTurn notes that v was awaited in vain. Such waits add up, or a liar could
-// hold every turn until just short of the timeout, and then give it up.
-func (s *Standing) lostTurn(v unit.Validator, now time.Time) {
-	r := &s.records[v]
-	if r.wasted += max(r.took, 0); r.wasted > lateAfter {
-		s.overdue(v, now)
+// forgiveExcess keeps the power that is under a penalty below a third, since any more must include an honest
+// validator. It forgives those whose penalties end soonest. To forgive all would give every liar another turn.
+func (s *Standing) forgiveExcess(now time.Time) {
+	for {
+		var power int64
+		var soonest *record
+		for v := range s.records {
+			r := &s.records[v]
+			if !now.Before(r.overdueUntil) {
+				continue
+			}
+			power += s.validators[v].Power
+			if soonest == nil || r.overdueUntil.Before(soonest.overdueUntil) {
+				soonest = r
+			}
+		}
+		if power < s.validators.OneHonest() {
+			return
+		}
+		soonest.overdueUntil = time.Time{}
 	}
 }
 

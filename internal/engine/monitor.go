@@ -17,13 +17,14 @@ import (
 type Monitor interface {
 	// Tally counts the opinions about a proposer, given who has left its round.
 	Tally(proposer int, left func(validator int) bool) skip.Tally
-	// Awaiting is called repeatedly while another validator's block is awaited.
-	Awaiting(proposer int, height uint64, waited time.Duration)
-	// NextUp says that the rounds before this validator's own are being skipped.
+	// Awaiting is called repeatedly while another validator's block is awaited. It returns how much longer that
+	// block is worth waiting for. The engine never waits beyond its propose timeout.
+	Awaiting(proposer int, height uint64, waited time.Duration) (left time.Duration)
+	// NextUp says that this validator has stopped waiting for the rounds before its own.
 	NextUp()
 	// OwnTurnSkipped says that this validator's own turn is skipped, though it could propose.
 	OwnTurnSkipped()
-	// Overdue says that the whole wait ran out.
+	// Overdue says that the wait ran out.
 	Overdue(proposer int)
 	// Caught delivers a proven lie.
 	Caught(conduct.Lie)
@@ -32,12 +33,12 @@ type Monitor interface {
 // trusting is the Monitor of a Config that has none.
 type trusting struct{}
 
-func (trusting) Tally(int, func(int) bool) skip.Tally { return skip.Tally{} }
-func (trusting) Awaiting(int, uint64, time.Duration)  {}
-func (trusting) OwnTurnSkipped()                      {}
-func (trusting) NextUp()                              {}
-func (trusting) Overdue(int)                          {}
-func (trusting) Caught(conduct.Lie)                   {}
+func (trusting) Tally(int, func(int) bool) skip.Tally              { return skip.Tally{} }
+func (trusting) Awaiting(int, uint64, time.Duration) time.Duration { return 24 * time.Hour }
+func (trusting) OwnTurnSkipped()                                   {}
+func (trusting) NextUp()                                           {}
+func (trusting) Overdue(int)                                       {}
+func (trusting) Caught(conduct.Lie)                                {}
 
 // reportInvalid blames the round's proposer, whose signature CometBFT has checked,
 // for a block that the app rejects, and gives up the round. An honest proposer only

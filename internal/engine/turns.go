@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"github.com/halyard-exchange/halyard/internal/skip"
+	"github.com/halyard-exchange/halyard/internal/watch"
 )
 
 // This file gathers the facts from which package skip decides whether to wait for a proposer, and acts on the
@@ -60,26 +62,29 @@ func (e *Engine) awaited(p position) position {
 }
 
 // proposalPoll is how often a validator that waits for a proposal decides whether to go on waiting.
-const proposalPoll = 50 * time.Millisecond
+const proposalPoll = 25 * time.Millisecond
 
 // awaitProposal calls timeOut as soon as there is a reason to stop waiting. To call it late is harmless, as CometBFT
 // ignores a timeout for a step that it has left.
 func (e *Engine) awaitProposal(w *wait, timeOut func()) {
-	if e.ctx.Err() != nil || e.waiting.Load() != w || e.signer.votedAt(w.at) {
+	if e.ctx.Err() != nil || e.waiting.Load() != w || w.arrived.Load() || e.signer.votedAt(w.at) {
 		return
 	}
-	waited := w.elapsed(time.Now(), e.seen.quorumReached(w.at))
+	now := time.Now()
+	waited := w.elapsed(now, e.seen.quorumReached(w.at))
 	facts := e.facts(w.at)
 	facts.TimedOut = waited >= w.timeout
 	facts.NoQuorum = waited < splitWindow && e.lacksQuorum(w.at)
-	reason := skip.Decide(facts)
 
 	proposer := e.schedule.proposer(w.at)
 	isPeer := proposer >= 0 && proposer != e.self
+	if isPeer && skip.Decide(facts) == skip.None {
+		left := e.cfg.Monitor.Awaiting(proposer, uint64(w.at.height), waited)
+		w.setDeadline(now.Add(left))
+		facts.PastDeadline = left <= 0
+	}
+	reason := skip.Decide(facts)
 	if reason == skip.None {
-		if isPeer {
-			e.cfg.Monitor.Awaiting(proposer, uint64(w.at.height), waited)
-		}
 		time.AfterFunc(min(w.timeout-waited, proposalPoll), func() { e.awaitProposal(w, timeOut) })
 		return
 	}
@@ -89,13 +94,53 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 	}
 	if reason.Skips() {
 		e.giveUp(w.at)
+	} else {
+		e.prepareIfNext(w.at)
 	}
 	timeOut()
 }
 
+// voteGrace is how long after a round's deadline its votes are still waited for.
+const voteGrace = 200 * time.Millisecond
+
+// voteTimeout is how long to wait for more votes at p, once a quorum has voted without agreeing.
+//
+// A liar can cause that by sending its block to some validators just in time, and its accomplices then never vote.
+// But every honest validator prevotes by about the deadline, so there is little use in waiting long past that.
+func (e *Engine) voteTimeout(p position, usual time.Duration) time.Duration {
+	w := e.waiting.Load()
+	if w == nil || w.at != p || p.round > skip.LastRound(len(e.cfg.Validators)) {
+		return usual
+	}
+	deadline := w.deadline.Load()
+	if deadline == nil {
+		return usual
+	}
+	return min(usual, max(time.Until(*deadline)+voteGrace, 0))
+}
+
+// untilDeserted returns a context that ends once so many have left the round at p that no block can win it.
+func (e *Engine) untilDeserted(ctx context.Context, p position) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for watch.Sleep(ctx, proposalPoll) == nil {
+			if e.isDeserted(p) {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+func (e *Engine) isDeserted(p position) bool {
+	left := func(validator int) bool { return e.seen.gaveUp(validator, p) }
+	return e.cfg.peerPowers(e.self).OverAThirdWithoutSelf(left)
+}
+
 // splitWindow is how long after a round has begun those who left it are taken to have skipped it. Those who leave
 // later have found its proposer late, and the others must find that for themselves, or it would never be suspected.
-const splitWindow = 500 * time.Millisecond
+const splitWindow = 400 * time.Millisecond
 
 // lacksQuorum reports whether a quorum can be reached, but so many have left the round at p that the rest are none.
 func (e *Engine) lacksQuorum(p position) bool {
@@ -173,6 +218,18 @@ type wait struct {
 	timeout time.Duration
 	began   time.Time
 	latest  time.Time // to begin, since the quorum's votes may have been lost
+
+	arrived  atomic.Bool               // the block has come, and is being checked
+	deadline atomic.Pointer[time.Time] // nil unless the Monitor has set one
+}
+
+func (w *wait) setDeadline(deadline time.Time) { w.deadline.Store(&deadline) }
+
+// prevoted moves the deadline up to now if it has passed, since the others may have needed as long for the block.
+func (w *wait) prevoted(now time.Time) {
+	if deadline := w.deadline.Load(); deadline != nil && deadline.Before(now) {
+		w.setDeadline(now)
+	}
 }
 
 // newWait allows the others a timeout for each round that was skipped here.
@@ -195,6 +252,11 @@ func (e *Engine) giveUp(p position) {
 	if x := e.exit.Load(); x != nil && x.at == p && e.cfg.peerPowers(e.self).Quorum(e.reachable) {
 		x.open.Store(true)
 	}
+	e.prepareIfNext(p)
+}
+
+// prepareIfNext lets the app begin on its block, if this validator's is the next awaited round after p.
+func (e *Engine) prepareIfNext(p position) {
 	if e.schedule.proposer(e.awaited(position{p.height, p.round + 1})) == e.self {
 		e.cfg.Monitor.NextUp()
 	}
@@ -207,6 +269,9 @@ func (e *Engine) reachable(validator int) bool {
 
 // voted is told that a vote of this validator's is signed and sent.
 func (e *Engine) voted(vote *cmtproto.Vote) {
+	if w := e.waiting.Load(); w != nil && w.at == roundOf(vote) && vote.Type == cmtproto.PrevoteType {
+		w.prevoted(time.Now())
+	}
 	switch x := e.exit.Load(); {
 	case x == nil || x.at != roundOf(vote) || !x.open.Load():
 	case vote.Type == cmtproto.PrevoteType:

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/internal/voter"
@@ -83,10 +85,28 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result, Parent: parent,
 	})
 	a.note(d, result)
-	a.standing.Decided(height, result == nil, time.Now())
+	a.standing.Decided(a.decision(d, parent, result), time.Now())
 	a.gossip.Committed(height, state, result.Witnessed())
 	a.replica.Committed(height, proposer, result, state)
 	return state.Root(), nil
+}
+
+// decision describes a committed block to package conduct, which judges whether its turn was well used.
+func (a *app) decision(d engine.Decided, parent *ledger.State, result *ledger.Result) conduct.Decision {
+	decision := conduct.Decision{Height: unit.Height(d.Height), Maker: unit.Validator(d.Proposer), Empty: result == nil}
+	if result == nil || result.Header.Reset {
+		return decision
+	}
+	decision.CutTime = result.Header.Time.Clock()
+	var work lane.Work
+	for _, usage := range result.Witnessed() {
+		work += usage.Work
+	}
+	hadRoom := work < min(parent.Budget().BlockWork(), lane.MaxBlockWork)/2
+	if hadRoom {
+		decision.LeftWaiting = a.gossip.LeftWaiting(result.State.Cut())
+	}
+	return decision
 }
 
 // note counts a block, and logs it if it missed the pace of one a second.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -34,6 +35,8 @@ type Parts struct {
 	Head    *watch.Value[voter.Head]
 	Replica *replica.Replica
 	Gossip  *gossip.Gossip
+	// Deadline is how long this validator would now wait for another's block.
+	Deadline func() time.Duration
 }
 
 func tapped[T any](tap func(T) T, part T) T {
@@ -47,5 +50,5 @@ func (n *node) tappedApp() engine.App {
 	if n.Taps.App == nil {
 		return n.newApp()
 	}
-	return n.Taps.App(n.newApp(), Parts{n.voter.Head, n.replica, n.gossip})
+	return n.Taps.App(n.newApp(), Parts{n.voter.Head, n.replica, n.gossip, monitor{n}.deadline})
 }

@@ -40,7 +40,7 @@ const (
 // For these reasons the round has failed. The validator prevotes nil, but it then waits for the others' votes as
 // Tendermint usually does, and the timeouts of later rounds grow.
 const (
-	// Overdue: the propose timeout has run out.
+	// Overdue: the proposer has missed its deadline, or the propose timeout has run out.
 	Overdue Reason = "overdue"
 	// Deserted: over half of the voting power either suspects the proposer or has left the round. Without this, a
 	// liar could get some validators to skip it, who then find no fault with it, and keep the rest waiting.
@@ -62,6 +62,9 @@ type Facts struct {
 	Validators int // how many there are
 
 	TimedOut bool // the propose timeout has run out
+	// PastDeadline says that the block is later than this validator thinks it need be. The deadline is usually far
+	// shorter than the timeout, and is an opinion; see package conduct.
+	PastDeadline bool
 
 	Own      bool // this validator is the proposer
 	Declined bool // this validator has let its turn in this round go
@@ -107,7 +110,7 @@ func Decide(f Facts) Reason {
 	case f.Tally.majority(f.Tally.Suspecting):
 		return Suspected
 	// A block needs witnesses with a third of the power. If fewer have current books, then all must take their turns.
-	case f.Tally.BookTrails && 3*f.Tally.BooksCurrent >= f.Tally.Total:
+	case f.Tally.BookTrails && f.Tally.enoughBooks():
 		return BookTrails
 
 	// The rest is what one validator can observe about another.
@@ -127,6 +130,9 @@ func Decide(f Facts) Reason {
 		return NoQuorum
 	case f.Tally.majority(f.Tally.SuspectingOrLeft):
 		return Deserted
+	// With too few books, an honest proposer waits for witnesses in vain before it offers an empty block.
+	case f.PastDeadline && f.Tally.enoughBooks():
+		return Overdue
 	}
 	return None
 }
@@ -143,6 +149,10 @@ func decideLateRound(f Facts) Reason {
 
 func (t Tally) majority(power int64) bool {
 	return 2*power > t.Total
+}
+
+func (t Tally) enoughBooks() bool {
+	return 3*t.BooksCurrent >= t.Total
 }
 
 // LastRound is the last round of a height that may be skipped. A network that can trade has a third of its

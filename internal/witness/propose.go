@@ -38,7 +38,7 @@ const (
 	// An early round is given up after earlyLife. Its block is used only within
 	// earlyShelfLife, after which a fresh cut serves traders better.
 	earlyLife      = 3 * time.Second
-	earlyShelfLife = 1500 * time.Millisecond
+	earlyShelfLife = 700 * time.Millisecond
 	// An earlier round's cut is taken over for so long. Witnesses allow maxBehind.
 	inheritLife = 2500 * time.Millisecond
 )
@@ -162,12 +162,7 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	s.answers.Store(a)
 	defer s.answers.Store(nil)
 
-	// If an earlier proposer had this block witnessed and then lied, the books still
-	// hold its match. A fresher cut would have them undo that and match more, and
-	// each lie would make the next round slower. After any other failure, the cut
-	// itself may be to blame.
-	if q := s.lastMatched(slotAfter(head)).Load(); q != nil && q.slot == slotAfter(head) &&
-		s.Standing.IsLiar(q.proposer, time.Now()) && time.Since(q.Time.Clock()) < inheritLife {
+	if q := s.inheritance(head); q != nil {
 		if txs, err := s.gather(ctx, head, &request{q.slot, q.Time, s.Self, q.Cut}, a); err == nil {
 			return txs, nil
 		}
@@ -196,6 +191,21 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 		failures = errors.Join(failures, fmt.Errorf("validator %d's cut: %w", source, err))
 	}
 	return nil, errors.Join(failures, ctx.Err())
+}
+
+// inheritance returns the request of an earlier proposer that had the block after head witnessed and then lied.
+//
+// The books still hold its match. A fresher cut would have them undo that and match more, and each lie would make the
+// next round slower. After any other failure, the cut itself may be to blame. A stale cut is not worth a block.
+func (s *Service) inheritance(head voter.Head) *takenUp {
+	q := s.lastMatched(slotAfter(head)).Load()
+	if q == nil || q.slot != slotAfter(head) || !s.Standing.IsLiar(q.proposer, time.Now()) {
+		return nil
+	}
+	if time.Since(q.Time.Clock()) >= inheritLife || s.Lanes.LeftWaiting(q.Cut) >= earlyShelfLife {
+		return nil
+	}
+	return q
 }
 
 // findCut picks the cut for one attempt, given the validator's own cuts that have

@@ -24,6 +24,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +48,7 @@ type Lanes interface {
 	Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	Behind() bool
+	LeftWaiting(cut block.Cut) time.Duration
 	Judge(from, to block.Cut, credits lane.Credits) error
 	Remind(proposer unit.Validator, from, to block.Cut, credits lane.Credits)
 	Save(height unit.Height, from, to block.Cut) (wait func() error)
@@ -122,6 +124,12 @@ func (s *Service) Serve(ctx context.Context, turns Turns) error {
 		group.Go(func() error { return d.serve(ctx, turns) })
 	}
 	return group.Wait()
+}
+
+// IsBusy reports whether a proposer's block may be waiting for work of this validator's own: verifying gossip,
+// following the last block, or matching the proposer's cut.
+func (s *Service) IsBusy(proposer unit.Validator) bool {
+	return s.desks[proposer].matchingFirst.Load() || s.Replica.Lag() > 0 || s.Lanes.Behind()
 }
 
 // on handles one kind of message, from a peer or from this validator itself.

@@ -12,7 +12,7 @@ import (
 // These are as in package engine.
 const (
 	proposeDelta = 250 * time.Millisecond
-	proposalPoll = 50 * time.Millisecond
+	proposalPoll = 25 * time.Millisecond
 )
 
 // An engine is one validator's part in the chain. It calls the validator's App
@@ -169,18 +169,18 @@ func (e *engine) awaitProposal(r *round, proposer *machine, timeout time.Duratio
 		waited, other := time.Since(began), proposer != e.machine
 		facts := e.facts(int(proposer.id), r.number)
 		facts.TimedOut = waited >= timeout
+		if other && skip.Decide(facts) == skip.None {
+			facts.PastDeadline = e.Monitor.Awaiting(int(proposer.id), uint64(r.height), waited) <= 0
+		}
 		reason := skip.Decide(facts)
 		if reason == skip.Overdue && other {
 			e.Monitor.Overdue(int(proposer.id))
 		}
-		if reason.Skips() && e.chain.proposer(r.height, e.awaited(r.height, r.number+1)) == e.machine {
+		if reason != skip.None && e.chain.proposer(r.height, e.awaited(r.height, r.number+1)) == e.machine {
 			e.Monitor.NextUp()
 		}
 		if reason != skip.None {
 			return false
-		}
-		if other {
-			e.Monitor.Awaiting(int(proposer.id), uint64(r.height), waited)
 		}
 		time.Sleep(proposalPoll)
 	}

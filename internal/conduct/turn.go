@@ -1,0 +1,177 @@
+package conduct
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// This file times the turn of the proposer that is awaited, and sets its deadline.
+
+const (
+	// A proposer's first act is to ask for witnesses. One that has not done so this long after its block was due
+	// is frozen, catching up or stalling.
+	askWithin = time.Second
+
+	// leastDeadline is the deadline in a healthy network. It covers a witness round and the block's journey
+	// halfway round the world. Every liar can waste about this long before it is passed over.
+	leastDeadline = 450 * time.Millisecond
+	// The deadline is at least lateFactor times the median proposer's wait, so a slow network makes nobody late.
+	lateFactor = 3
+	// maxExcused bounds how long the clock stops for this validator's own work.
+	maxExcused = time.Second
+
+	// The deadline doubles with each turn that is wasted after likelyLiars in a row, since the fault is then more
+	// likely the deadline's. In nine networks of ten, 19 liars of 60 have no more turns in a row than that.
+	likelyLiars  = 4
+	maxDoublings = 6
+	// One doubling is taken back after so many useful blocks.
+	blocksToHalve = 32
+
+	// A proposer is passed over once its turns have wasted this long in all, since its last useful block.
+	wasteAllowance = 200 * time.Millisecond
+	// A useful block is late if it was due for this long, and for lateFactor times as long as the median
+	// proposer's. That can happen only while the deadline is lengthened.
+	lateAfter = 1500 * time.Millisecond
+	// A cut is stale if it leaves out what had been waiting for this long when its turn began.
+	staleAfter = time.Second
+)
+
+// A turn is one proposer's chance at one height, as this validator saw it.
+type turn struct {
+	proposer unit.Validator
+	height   unit.Height // 0 if no turn is open
+
+	began    time.Time     // when its block fell due
+	due      time.Duration // for how long that had been so, when Awaiting was last called
+	lastStep time.Duration // by how much that call raised due
+	excused  time.Duration // the part of due for which this validator was busy itself
+}
+
+// Awaiting notes that v's block of that height has been due for so long.
+func (s *Standing) Awaiting(v unit.Validator, height unit.Height, due time.Duration, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.turn.height == height && s.turn.proposer != v {
+		s.wasteTurn(now)
+	}
+	if s.turn.height != height || s.turn.proposer != v {
+		s.turn = turn{proposer: v, height: height}
+	}
+	s.turn.began = now.Add(-due)
+	s.turn.lastStep = max(due-s.turn.due, 0)
+	s.turn.due += s.turn.lastStep
+
+	r := &s.records[v]
+	r.took = s.turn.due - s.turn.excused
+	r.tookAt = height
+	if r.asked < height && due > askWithin {
+		r.silent = true
+	}
+}
+
+// Excuse says that this validator is busy with work of its own that the awaited block needs, so the time between
+// the last two calls of Awaiting does not count against the proposer. Large blocks and slow machines thus get the
+// time that they need, and an idle liar does not.
+func (s *Standing) Excuse() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.turn.excused = min(s.turn.excused+s.turn.lastStep, maxExcused)
+	s.turn.lastStep = 0
+}
+
+// Deadline is how long the awaited block may be due, given the voting power that is down.
+//
+// It grows to twice as long when a third is down. Few can then be lying, and a block needs nearly every vote, so one
+// validator that stopped waiting too soon would fail the round for all.
+func (s *Standing) Deadline(down int64) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	deadline := max(leastDeadline<<s.doublings, lateFactor*s.medianWait())
+	shareDown := min(float64(down)/float64(s.validators.OneHonest()), 1)
+	return deadline + time.Duration(shareDown*float64(deadline)) + s.turn.excused
+}
+
+// medianWait is the median of how long each proposer's last block was awaited. It leaves out proposers that have not
+// been awaited lately, and it is zero while the rest are so few that all of them could be liars.
+func (s *Standing) medianWait() time.Duration {
+	lately := 2 * unit.Height(len(s.records))
+	var waits []time.Duration
+	var power int64
+	for v, r := range s.records {
+		if r.tookAt > 0 && r.tookAt+lately > s.turn.height {
+			waits = append(waits, r.took)
+			power += s.validators[v].Power
+		}
+	}
+	if power < s.validators.OneHonest() {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[(len(waits)-1)/2]
+}
+
+// A Decision is what a committed block says about the turns that led to it.
+type Decision struct {
+	Height unit.Height
+	Maker  unit.Validator
+	Empty  bool
+	// CutTime is the time in the block's header.
+	CutTime time.Time
+	// LeftWaiting is how long the batches that the cut left out, though it had room, have been waiting here.
+	LeftWaiting time.Duration
+}
+
+// Decided ends the open turn. The turn was useful only if it brought its own proposer's block, and that block let
+// trading go on. Otherwise a liar could waste every turn by stopping just short of the deadline.
+func (s *Standing) Decided(d Decision, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.turn.height == d.Height {
+		s.judgeTurn(d, now)
+	}
+	s.turn = turn{}
+	if !d.Empty {
+		s.noteTrading()
+	}
+}
+
+func (s *Standing) judgeTurn(d Decision, now time.Time) {
+	v := s.turn.proposer
+	stale := d.LeftWaiting > now.Sub(s.turn.began)+staleAfter
+	postdated := d.CutTime.After(now) // The next cut would have to wait for that time.
+	switch {
+	case d.Maker != v, d.Empty:
+		s.wasteTurn(now)
+	case stale, postdated, s.records[v].took > max(lateAfter, lateFactor*s.medianWait()):
+		s.penalize(v, now)
+	default:
+		s.records[v].wasted = 0
+	}
+}
+
+// wasteTurn ends a turn that gave no block with a cut.
+func (s *Standing) wasteTurn(now time.Time) {
+	r := &s.records[s.turn.proposer]
+	r.wasted += max(now.Sub(s.turn.began), s.turn.due)
+	if r.wasted <= wasteAllowance {
+		return
+	}
+	s.penalize(s.turn.proposer, now)
+	s.wastedInARow++
+	mostLiars := (len(s.records) - 1) / 3
+	if s.wastedInARow > min(likelyLiars, mostLiars) {
+		s.doublings = min(s.doublings+1, maxDoublings)
+		s.blocksSinceDoubling = 0
+	}
+}
+
+func (s *Standing) noteTrading() {
+	s.wastedInARow = 0
+	s.blocksSinceDoubling++
+	if s.blocksSinceDoubling == blocksToHalve {
+		s.doublings = max(s.doublings-1, 0)
+		s.blocksSinceDoubling = 0
+	}
+}

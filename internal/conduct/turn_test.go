@@ -1,0 +1,117 @@
+package conduct
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// giveBlocks has the validators in turn give useful blocks at the heights from first to last.
+func giveBlocks(s *Standing, first, last unit.Height, wait func(unit.Validator) time.Duration) {
+	for height := first; height <= last; height++ {
+		v := unit.Validator(height % 60)
+		s.Asked(v, height)
+		s.Awaiting(v, height, wait(v), now)
+		s.Decided(Decision{Height: height, Maker: v}, now)
+	}
+}
+
+func atOnce(unit.Validator) time.Duration { return 0 }
+
+func TestTheDeadlineFollowsTheMedianProposerAndNotTheLiars(t *testing.T) {
+	s := newStanding()
+	giveBlocks(s, 1, 60, func(v unit.Validator) time.Duration {
+		if v < 19 {
+			return leastDeadline
+		}
+		return 50 * time.Millisecond
+	})
+	if got := s.Deadline(0); got != leastDeadline {
+		t.Errorf("19 slow proposers moved the deadline to %v", got)
+	}
+	if got := s.Deadline(20); got != 2*leastDeadline {
+		t.Errorf("with a third down the deadline is %v", got)
+	}
+	giveBlocks(s, 61, 120, func(unit.Validator) time.Duration { return 400 * time.Millisecond })
+	if got := s.Deadline(0); got != 1200*time.Millisecond {
+		t.Errorf("in a slow network the deadline is %v", got)
+	}
+}
+
+func TestTheDeadlineGrowsWhileTurnsFailAndShrinksAgain(t *testing.T) {
+	s := newStanding()
+	for failed, doublings := range []int{0, 0, 0, 0, 0, 1, 2, 3} {
+		s.Awaiting(unit.Validator(failed), 1, 0, now)
+		if got := s.Deadline(0); got != leastDeadline<<doublings {
+			t.Fatalf("after %d failed turns the deadline is %v", failed, got)
+		}
+		s.Awaiting(unit.Validator(failed), 1, leastDeadline, now)
+	}
+	s.Decided(Decision{Height: 1, Maker: 7}, now)
+	giveBlocks(s, 2, 10, atOnce)
+	if got := s.Deadline(0); got != 8*leastDeadline {
+		t.Errorf("a few blocks took the deadline back to %v", got)
+	}
+	giveBlocks(s, 11, 3*blocksToHalve, atOnce)
+	if got := s.Deadline(0); got != leastDeadline {
+		t.Errorf("after many blocks the deadline is still %v", got)
+	}
+}
+
+func TestAValidatorsOwnWorkDoesNotCountAgainstTheProposer(t *testing.T) {
+	s := newStanding()
+	s.Awaiting(1, 1, 100*time.Millisecond, now)
+	s.Awaiting(1, 1, 400*time.Millisecond, now)
+	s.Excuse()
+	if got := s.Deadline(0); got != leastDeadline+300*time.Millisecond {
+		t.Errorf("after 300 ms of work the deadline is %v", got)
+	}
+	s.Awaiting(1, 1, time.Minute, now)
+	s.Excuse()
+	if got := s.Deadline(0); got != leastDeadline+maxExcused {
+		t.Errorf("after a minute of work the deadline is %v", got)
+	}
+}
+
+func TestAPromptBlockCanStillWasteItsTurn(t *testing.T) {
+	const wait = 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		decision  Decision
+		suspected bool
+	}{
+		"a fresh cut":     {Decision{LeftWaiting: wait + staleAfter, CutTime: now}, false},
+		"a stale cut":     {Decision{LeftWaiting: wait + staleAfter + 1}, true},
+		"a postdated cut": {Decision{CutTime: now.Add(1)}, true},
+	} {
+		s := newStanding()
+		s.Awaiting(0, 1, wait, now)
+		c.decision.Height = 1
+		s.Decided(c.decision, now)
+		if got := s.Suspects(0, 61, 0, now); got != c.suspected {
+			t.Errorf("%s: suspected is %v", name, got)
+		}
+	}
+}
+
+func TestPenaltiesDoubleAndTheShortestIsForgivenFirst(t *testing.T) {
+	s := newStanding()
+	later := now.Add(firstPenalty)
+	for _, when := range []time.Time{now, later} {
+		for liar := range unit.Validator(19) {
+			s.Overdue(liar, when)
+			s.Overdue(liar, when) // for the same turn
+		}
+	}
+	s.Overdue(30, later)
+	if s.Suspects(30, 1, 0, later) {
+		t.Error("a twentieth validator is passed over")
+	}
+	end := later.Add(2 * firstPenalty)
+	for liar := range unit.Validator(19) {
+		height := 2 + unit.Height(liar)
+		if !s.Suspects(liar, height, 0, end.Add(-1)) || s.Suspects(liar, height, 0, end) {
+			t.Errorf("validator %d is not passed over for exactly twice the first penalty", liar)
+		}
+	}
+}
