@@ -209,9 +209,9 @@ func TestAWastedTurnIsAsBadAsAMissedOne(t *testing.T) {
 	} {
 		s := newStanding()
 		for v := range unit.Validator(60) {
-			s.Asked(v, 9)
-			s.Suspects(v, 9, c.others, now)
-			s.Decided(Decision{Height: 9, Maker: v}, now)
+			height := 1 + unit.Height(v)
+			s.Asked(v, height)
+			s.Suspects(v, height, c.others, now)
 		}
 		s.Asked(1, 10)
 		s.Suspects(1, 10, c.own, now)

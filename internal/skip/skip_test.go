@@ -32,6 +32,10 @@ func TestDecide(t *testing.T) {
 		"the last round to skip":         {Facts{Round: last, Silent: true}, Silent, true},
 		"too many rounds have been lost": {Facts{Round: last + 1, Silent: true, Tally: everything}, None, false},
 
+		"past its deadline":          {Facts{PastDeadline: true, Tally: Tally{BooksCurrent: 20}}, Overdue, false},
+		"no deadline without books":  {Facts{PastDeadline: true, Tally: Tally{BooksCurrent: 19}}, None, false},
+		"no deadline in late rounds": {Facts{Round: last + 1, PastDeadline: true, Tally: Tally{BooksCurrent: 60}}, None, false},
+
 		"gone, in a late round":    {Facts{Round: last + 1, Silent: true, Disconnected: true}, Hopeless, false},
 		"gave up a late round":     {Facts{Round: last + 1, GaveUp: true}, Hopeless, false},
 		"spoiled a late round":     {Facts{Round: last + 1, Spoiled: true}, Hopeless, false},
