@@ -51,8 +51,12 @@ func (r *run) noteIfTaker(p *placement) {
 	t.desk.demands[demandIndex(o.Market, o.Side)].add(o.Side, wanted)
 }
 
-// A forecast has the orders on one ladder that takers are expected to meet, by their owners' shards.
-type forecast [shard.Count][]book.Handle
+// A forecast is what takers are expected to meet on one ladder.
+type forecast struct {
+	resting [shard.Count][]book.Handle // orders from earlier blocks, by their owners' shards
+	count   int                        // of those
+	reach   unit.Ticks                 // the furthest price; 0 if there are no takers
+}
 
 // fetchMakers makes the forecasts, and fetches their orders.
 func (r *run) fetchMakers() {
@@ -69,39 +73,50 @@ func (r *run) fetchMakers() {
 	r.crew.Each(len(demands), func(i int) {
 		r.foresee(&r.forecasts[i], unit.Market(i/2), unit.Side(i%2), demands[i], demands[i].takers*ordersPerTaker)
 	})
-	if takers > 0 {
-		r.byShard(r.fetchMakersAt)
+	if takers == 0 {
+		return
 	}
+	trades := 0
+	for i := range r.forecasts {
+		trades += r.forecasts[i].count
+	}
+	r.draft.ExpectTrades(trades, takers)
+	r.byShard(r.fetchMakersAt)
 }
 
 // foresee lists up to limit orders that would meet a demand if no new order came before them.
 func (r *run) foresee(f *forecast, market unit.Market, takerSide unit.Side, wanted demand, limit int) {
-	for i := range f {
-		f[i] = f[i][:0]
+	for i := range f.resting {
+		f.resting[i] = f.resting[i][:0]
 	}
+	f.count = 0
+	f.reach = wanted.limit
 	ladder := book.LadderOf(takerSide.Opposite())
 	if _, exists := r.book.BestPrice(market, ladder); !exists {
 		return
 	}
-	var reach unit.Ticks
+	var last unit.Ticks // a taker looks at one order more than it takes
 	for h := range r.book.Orders(market, ladder) {
 		o, _ := r.book.Order(h)
-		reach = o.Price
-		if limit == 0 || wanted.lots <= 0 || !takerSide.Accepts(wanted.limit, o.Price) {
+		last = o.Price
+		if f.count == limit || wanted.lots <= 0 || !takerSide.Accepts(wanted.limit, o.Price) {
 			break
 		}
-		limit--
 		wanted.lots -= o.Left
 		i := r.book.ShardOf(h)
-		f[i] = append(f[i], h)
+		f.resting[i] = append(f.resting[i], h)
+		f.count++
+		if f.count == limit || wanted.lots <= 0 {
+			f.reach = o.Price
+		}
 	}
-	r.book.ExpectTakersUpTo(market, ladder, reach)
+	r.book.ExpectTakersUpTo(market, ladder, last)
 }
 
 func (r *run) fetchMakersAt(d *desk) {
 	var makers []book.Handle
 	for i := range r.forecasts {
-		makers = append(makers, r.forecasts[i][d.shard]...)
+		makers = append(makers, r.forecasts[i].resting[d.shard]...)
 	}
 	for makers := range slices.Chunk(makers, dropsAhead) {
 		r.book.PrefetchEvidence(makers)
@@ -109,6 +124,26 @@ func (r *run) fetchMakersAt(d *desk) {
 			r.fetchMaker(d, h)
 		}
 	}
+	for i := range d.turns {
+		if t := &d.turns[i]; t.cleared() && r.isWithinReach(&t.staged) {
+			fetchNewMaker(d, t)
+		}
+	}
+}
+
+func (r *run) isWithinReach(o *book.Staged) bool {
+	takerSide := unit.Side(o.Ladder).Opposite()
+	reach := r.forecasts[demandIndex(o.Market, takerSide)].reach
+	return reach != 0 && takerSide.Accepts(reach, o.Price)
+}
+
+// fetchNewMaker needs no decoding, since the order's envelope is at hand.
+func fetchNewMaker(d *desk, t *turn) {
+	p := &d.placements[t.placement]
+	p.trader.funds.ExpectFill(p.id)
+	x := p.excerpt(&d.scratch)
+	x.Path = slices.Clone(x.Path)
+	d.makers[t.staged.Handle] = maker{trader: p.trader, excerpt: &x}
 }
 
 func (r *run) fetchMaker(d *desk, h book.Handle) {
