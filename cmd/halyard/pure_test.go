@@ -17,7 +17,9 @@ var harmless = strings.Fields(`
 	github.com/oasisprotocol/curve25519-voi/curve github.com/oasisprotocol/curve25519-voi/curve/scalar
 	github.com/oasisprotocol/curve25519-voi/primitives/ed25519 github.com/tidwall/btree golang.org/x/sync/errgroup
 	github.com/decred/dcrd/dcrec/secp256k1/v4 github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa
-	github.com/ethereum/go-ethereum/crypto/secp256k1 golang.org/x/crypto/sha3`)
+	github.com/consensys/gnark-crypto/ecc github.com/consensys/gnark-crypto/ecc/secp256k1
+	github.com/consensys/gnark-crypto/ecc/secp256k1/fp github.com/consensys/gnark-crypto/ecc/secp256k1/fr
+	golang.org/x/crypto/sha3`)
 
 // harmlessNames are the parts of other libraries that only compute.
 var harmlessNames = map[string][]string{
@@ -28,6 +30,7 @@ var harmlessNames = map[string][]string{
 
 // excused are the imports of one package that could reach a result, but do not.
 var excused = map[string][]string{
+	"protocol/ecrecover": {"crypto/rand", "hash/maphash"}, // a sum's weights; the key cache's slots
 	"internal/offheap":   {"syscall"},                     // maps anonymous memory
 	"protocol/signature": {"crypto/rand", "hash/maphash"}, // a batch's coefficients; the key cache's slots
 }

@@ -16,8 +16,7 @@ import (
 )
 
 // BenchmarkWorstBlockOfRequests decodes and checks a block with all the requests
-// that trades and account actions may have. Use -benchtime 1x: the signatures
-// are new only the first time. Run it with and without cgo.
+// that trades and account actions may have.
 func BenchmarkWorstBlockOfRequests(b *testing.B) {
 	for name, orders := range map[string]int{"many": 16, "large": eip712.MaxOrders} {
 		b.Run(name, func(b *testing.B) {
@@ -45,8 +44,7 @@ func BenchmarkWorstBlockOfRequests(b *testing.B) {
 	}
 }
 
-// The two libraries that recover a signer must agree on every block, so this
-// has one right answer with cgo and without.
+// Validators must agree on every block, so this has one right answer on every kind of processor.
 func TestVotersRefuseEverySpoiledSignatureOfARequest(t *testing.T) {
 	order := must(hex.DecodeString("fffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141"))
 	ones := slices.Repeat([]byte{0xff}, 32)

@@ -174,7 +174,7 @@ func (e *Envelope) DepositsAttested(g *genesis.Genesis) bool {
 // Enlist adds the envelope's one signature to a batch.
 func (e *Envelope) Enlist(batch *signature.Batch, g *genesis.Genesis) {
 	if e.Request != nil {
-		batch.AddVerdict(e.Request.signed(&e.Seal, g))
+		e.enlistRequest(batch, g)
 		return
 	}
 	var stack [messageBytes]byte
@@ -210,7 +210,7 @@ func (x *Excerpt) IsRevocation() bool {
 // root that nobody signed, and so fails as a bad signature.
 func (x *Excerpt) Enlist(batch *signature.Batch, g *genesis.Genesis) {
 	if x.Request != nil {
-		batch.AddVerdict(x.Request.signed(&x.Seal, g))
+		x.enlistRequest(batch, g)
 		return
 	}
 	var stack [128]byte

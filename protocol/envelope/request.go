@@ -148,18 +148,24 @@ func (s *Seal) readRequest(r *wire.Reader, whole []byte) {
 	s.Request, s.Nonce, s.Count = q, unit.ID(q.Nonce*idsPerNonce+offset), uint8(len(q.actions))
 }
 
-// signed reports whether the request of s is all that its signer signed, on g's terms.
-func (q *Request) signed(s *Seal, g *genesis.Genesis) bool {
+// RequestDigest is what the signer of s's request must have signed. It reports false if the
+// request is not on g's terms, or has other IDs than its digest gives: no signature makes that good.
+func (s *Seal) RequestDigest(g *genesis.Genesis) (digest [32]byte, valid bool) {
+	q := s.Request
 	t, err := termsOf(g, &q.Message)
 	if err != nil || t.lifetime != q.terms.lifetime || !slices.Equal(t.steps, q.terms.steps) {
-		return false
+		return digest, false
 	}
-	digest := q.Digest()
-	if uint64(s.Nonce)%idsPerNonce != offset(q.Type, len(q.actions), digest, s.Signer) {
-		return false
+	digest = q.Digest()
+	return digest, uint64(s.Nonce)%idsPerNonce == offset(q.Type, len(q.actions), digest, s.Signer)
+}
+
+func (s *Seal) enlistRequest(batch *signature.Batch, g *genesis.Genesis) {
+	if digest, valid := s.RequestDigest(g); valid {
+		batch.AddWallet(s.Signer, digest, s.Request.signature)
+	} else {
+		batch.AddVerdict(false)
 	}
-	signer, ok := signature.Recover(digest, q.signature)
-	return ok && signer == s.Signer
 }
 
 // IDs gives the first and the last of the IDs that a request with q's nonce can have.

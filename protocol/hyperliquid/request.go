@@ -82,15 +82,13 @@ func (r *Request) Envelope(g *genesis.Genesis, accountOf func(signer unit.Addres
 var errChanged = refusal.Errorf(refusal.Malformed, "the request cannot be carried as it was signed")
 
 // wrap checks the envelope as a peer will, since one that failed there would void
-// a whole batch. That costs little, because the recovery is remembered.
+// a whole batch. The signer was recovered from m's digest, so the envelope must have that digest.
 func (r *Request) wrap(g *genesis.Genesis, m *eip712.Message, signer, account unit.Address) (*envelope.Envelope, error) {
 	e, err := envelope.Wrap(g, m, r.Signature, signer, account)
 	if err != nil {
 		return nil, err
 	}
-	var batch signature.Batch
-	e.Enlist(&batch, g)
-	if good, _ := batch.Verify(); !good {
+	if digest, valid := e.RequestDigest(g); !valid || digest != m.Digest() {
 		return nil, errChanged
 	}
 	return e, nil

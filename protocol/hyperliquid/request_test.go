@@ -284,7 +284,7 @@ func FuzzEnvelope(f *testing.F) {
 	})
 }
 
-// BenchmarkRequest times each step for a request whose signature is remembered.
+// BenchmarkRequest times each step for a request that comes alone.
 func BenchmarkRequest(b *testing.B) {
 	for _, orders := range []int{1, 10, eip712.MaxOrders} {
 		body, e, _ := Sign(network, key, own, now, slices.Repeat([]envelope.Action{bid}, orders)...)

@@ -60,6 +60,7 @@ type signer struct {
 type sum struct {
 	equations []equation
 	open      []*equation // those that have yet to be checked
+	wallets   walletClaims
 
 	signers []signer
 	index   map[unit.Key]int // of signers
@@ -81,8 +82,7 @@ func (b *Batch) Add(key unit.Key, message []byte, sig Signature) {
 	c.wellFormed = !c.vouched && c.parse(key, &challenge, sig)
 }
 
-// AddVerdict gives a place in the batch to a signature of a scheme that cannot be
-// batched, which the caller has checked.
+// AddVerdict gives a place in the batch to a signature that the caller has judged already.
 func (b *Batch) AddVerdict(good bool) { b.next().vouched = good }
 
 func (b *Batch) next() *equation {
@@ -107,6 +107,7 @@ func (b *Batch) Verify() (all bool, each []bool) {
 	if b.sum == nil {
 		return true, nil
 	}
+	b.checkWallets()
 	b.open = b.open[:0]
 	for i := range b.equations {
 		if b.equations[i].wellFormed {

@@ -1,13 +1,13 @@
 package signature
 
 import (
-	"hash/maphash"
-	"sync/atomic"
+	"crypto/sha256"
 
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa"
 	"golang.org/x/crypto/sha3"
 
+	"github.com/halyard-exchange/halyard/protocol/ecrecover"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -18,7 +18,7 @@ type WalletKey [32]byte
 // parity of R, which is 0 or 1.
 type Recoverable [65]byte
 
-// compactBase is what the pure Go library adds to the parity, which it puts first.
+// compactBase is what the signing library adds to the parity, which it puts first.
 const compactBase = 27
 
 // Keccak is Ethereum's hash, Keccak-256.
@@ -31,12 +31,8 @@ func Keccak(b []byte) (hash [32]byte) {
 
 // Address is the key's Ethereum address.
 func (k *WalletKey) Address() unit.Address {
-	return addressOf(secp256k1.PrivKeyFromBytes(k[:]).PubKey().SerializeUncompressed())
-}
-
-func addressOf(uncompressed []byte) unit.Address {
-	hash := Keccak(uncompressed[1:])
-	return unit.Address(hash[len(hash)-len(unit.Address{}):])
+	uncompressed := secp256k1.PrivKeyFromBytes(k[:]).PubKey().SerializeUncompressed()
+	return ecrecover.AddressOf([64]byte(uncompressed[1:]))
 }
 
 // Sign signs a digest, as RFC 6979 does.
@@ -56,49 +52,53 @@ func (sig Recoverable) Lowered() Recoverable {
 	return sig
 }
 
-// recoverySlots bounds the recoveries remembered, at 128 bytes each. A validator
-// meets a signature again at its gate and in a block, usually within a second.
-const recoverySlots = 1 << 16
-
-type signedDigest struct {
-	digest [32]byte
-	sig    Recoverable
-}
-
-// A recovery is immutable.
-type recovery struct {
-	signedDigest
-	signer unit.Address
-}
-
-// recoveries is a cache like knownKeys, and changes no answer either.
-var recoveries [recoverySlots]atomic.Pointer[recovery]
-
 // Recover finds who signed a digest. Nearly any signature is somebody's, so the
 // caller must know whom it expects. A high s is nobody's.
 func Recover(digest [32]byte, sig Recoverable) (unit.Address, bool) {
-	asked := signedDigest{digest, sig}
-	slot := &recoveries[maphash.Comparable(slotSeed, asked)%recoverySlots]
-	if known := slot.Load(); known != nil && known.signedDigest == asked {
-		return known.signer, true
-	}
-	if sig[64] > 1 || sig != sig.Lowered() {
-		return unit.Address{}, false
-	}
-	key := recoverKey(digest, sig)
-	if key == nil {
-		return unit.Address{}, false
-	}
-	known := &recovery{asked, addressOf(key)}
-	slot.Store(known)
-	return known.signer, true
+	return ecrecover.Recover(&ecrecover.Signed{Digest: digest, Signature: sig})
 }
 
-// recoverInGo returns the signer's uncompressed key, or nil.
-func recoverInGo(digest [32]byte, sig Recoverable) []byte {
-	key, _, err := ecdsa.RecoverCompact(append([]byte{compactBase + sig[64]}, sig[:64]...), digest[:])
-	if err != nil {
-		return nil
+// walletClaims are the wallets' signatures in a batch that are still to be checked.
+type walletClaims struct {
+	claims []ecrecover.Claim
+	places []int // of each in the batch
+}
+
+// AddWallet queues a wallet's signature, which is good if Recover would give signer.
+func (b *Batch) AddWallet(signer unit.Address, digest [32]byte, sig Recoverable) {
+	claim := ecrecover.Claim{Signed: ecrecover.Signed{Digest: digest, Signature: sig}, Signer: signer}
+	c := b.next()
+	if b.Memory != nil {
+		c.fingerprint = fingerprintOfClaim(&claim)
+		c.vouched = b.Memory.holds(&c.fingerprint)
 	}
-	return key.SerializeUncompressed()
+	if !c.vouched {
+		b.wallets.claims = append(b.wallets.claims, claim)
+		b.wallets.places = append(b.wallets.places, b.Len()-1)
+	}
+}
+
+// checkWallets vouches for the wallets' signatures that are good.
+func (b *Batch) checkWallets() {
+	w := &b.wallets
+	if len(w.claims) == 0 {
+		return
+	}
+	for i, good := range ecrecover.Check(w.claims) {
+		c := &b.equations[w.places[i]]
+		c.vouched = good
+		if good && b.Memory != nil {
+			b.Memory.keep(&c.fingerprint)
+		}
+	}
+	w.claims = w.claims[:0]
+	w.places = w.places[:0]
+}
+
+// fingerprintOfClaim hashes more bytes than fingerprintOf does, so the two never agree.
+func fingerprintOfClaim(c *ecrecover.Claim) fingerprint {
+	all := make([]byte, 0, len(c.Digest)+len(c.Signature)+len(c.Signer))
+	all = append(all, c.Digest[:]...)
+	all = append(all, c.Signature[:]...)
+	return sha256.Sum256(append(all, c.Signer[:]...))
 }
