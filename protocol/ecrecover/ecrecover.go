@@ -7,6 +7,9 @@
 // A signature is nobody's if r or s is zero or not below the group's order, if s is in the
 // upper half, if the parity is not 0 or 1, if there is no such R, or if Q is at infinity.
 //
+// There are two ways to do many at once, with the same answers. A processor that has AVX-512 IFMA
+// recovers them side by side (lanes_amd64.go). Any other checks one sum of them (sums.go).
+//
 // Nothing here is secret, so nothing takes constant time.
 package ecrecover
 
@@ -36,7 +39,21 @@ type Claim struct {
 
 // Check reports for each claim whether Recover would give its signer, at a fraction of the cost.
 // It takes nothing on trust, and a false claim changes no other's verdict.
-func Check(claims []Claim) []bool { return checkBySums(claims) }
+func Check(claims []Claim) []bool {
+	if hasLanes {
+		return checkInLanes(claims)
+	}
+	return checkBySums(claims)
+}
+
+func checkInLanes(claims []Claim) []bool {
+	keys := recoverInLanes(len(claims), func(i int) *Signed { return &claims[i].Signed })
+	verdicts := make([]bool, len(claims))
+	for i := range keys {
+		verdicts[i] = claims[i].isBy(&keys[i])
+	}
+	return verdicts
+}
 
 // A scalar is a number modulo the group's order, and a coordinate one modulo the field's prime.
 type (
@@ -95,21 +112,21 @@ func (p *parsed) factors(inverseOfR *scalar) (ofG, ofR scalar) {
 // Recover finds who made one signature. Nearly any signature is somebody's, so the
 // caller must know whom it expects.
 func Recover(signed *Signed) (signer unit.Address, exists bool) {
-	key, exists := recoverKey(signed)
-	if !exists {
-		return signer, false
+	if hasLanes {
+		return signerOf(&recoverInLanes(1, func(int) *Signed { return signed })[0])
 	}
-	return addressOfKey(&key), true
+	return signerOf(new(recoverKey(signed)))
 }
 
-func recoverKey(signed *Signed) (key point, exists bool) {
+// recoverKey gives the signature's key, or the point at infinity if it is nobody's.
+func recoverKey(signed *Signed) (key point) {
 	p, inRange := parse(signed)
 	if !inRange {
-		return key, false
+		return key
 	}
 	r, exists := p.lift()
 	if !exists {
-		return key, false
+		return key
 	}
 	ofG, ofR := p.factors(new(scalar).Inverse(&p.r))
 	var sum secp256k1.G1Jac
@@ -120,7 +137,7 @@ func recoverKey(signed *Signed) (key point, exists bool) {
 		sum.AddMixed(&multiples[place][digit])
 	}
 	key.FromJacobian(&sum)
-	return key, !key.IsInfinity()
+	return key
 }
 
 // generatorMultiples has the multiple of G that each byte of a big-endian scalar
@@ -139,7 +156,17 @@ var generatorMultiples = sync.OnceValue(func() *[fr.Bytes][256]point {
 	return table
 })
 
-func addressOfKey(key *point) unit.Address { return AddressOf(key.RawBytes()) }
+func signerOf(key *point) (signer unit.Address, exists bool) {
+	if key.IsInfinity() {
+		return signer, false
+	}
+	return AddressOf(key.RawBytes()), true
+}
+
+func (c *Claim) isBy(key *point) bool {
+	signer, exists := signerOf(key)
+	return exists && signer == c.Signer
+}
 
 // AddressOf is the address of a public key, which is given as its big-endian x and y.
 func AddressOf(key [64]byte) unit.Address {

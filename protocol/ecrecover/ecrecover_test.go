@@ -131,7 +131,13 @@ func newRandom(t testing.TB) *rand.Rand {
 }
 
 // checks are the ways of checking claims that this processor has.
-var checks = map[string]func([]Claim) []bool{"sums": checkBySums}
+var checks = func() map[string]func([]Claim) []bool {
+	all := map[string]func([]Claim) []bool{"sums": checkBySums}
+	if hasLanes {
+		all["lanes"] = checkInLanes
+	}
+	return all
+}()
 
 // agree requires every way of recovering and of checking to give the reference's answers.
 func agree(t *testing.T, all []Signed) {
@@ -143,6 +149,9 @@ func agree(t *testing.T, all []Signed) {
 		want, wantExists := reference(&all[i])
 		if got, exists := Recover(&all[i]); got != want || exists != wantExists {
 			t.Fatalf("%x recovers %v, %v; want %v, %v", all[i], got, exists, want, wantExists)
+		}
+		if got, exists := signerOf(new(recoverKey(&all[i]))); got != want || exists != wantExists {
+			t.Fatalf("without lanes, %x recovers %v, %v; want %v, %v", all[i], got, exists, want, wantExists)
 		}
 		signer := want
 		if !wantExists {

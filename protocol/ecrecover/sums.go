@@ -91,8 +91,8 @@ func checkBySums(claims []Claim) []bool {
 
 // checkAlone recovers a claim's key, and remembers it if the claim is true.
 func checkAlone(claim *Claim) bool {
-	key, exists := recoverKey(&claim.Signed)
-	if !exists || addressOfKey(&key) != claim.Signer {
+	key := recoverKey(&claim.Signed)
+	if !claim.isBy(&key) {
 		return false
 	}
 	slotOf(claim.Signer).Store(&knownKey{claim.Signer, key})
