@@ -36,7 +36,7 @@ func (d *demand) add(takerSide unit.Side, more demand) {
 // demandIndex is where a desk keeps the demand of takers of that side.
 func demandIndex(market unit.Market, takerSide unit.Side) int { return 2*int(market) + int(takerSide) }
 
-// noteIfTaker is for a placement that has been admitted, and may not be valid.
+// noteIfTaker is for a placement that has used its ID, and may not be valid.
 func (r *run) noteIfTaker(p *placement) {
 	t, o := p.trader, &p.order
 	valid := int(o.Market) < len(r.genesis.Markets) && o.Size > 0
@@ -125,7 +125,7 @@ func (r *run) fetchMakersAt(d *desk) {
 		}
 	}
 	for i := range d.turns {
-		if t := &d.turns[i]; t.cleared() && r.isWithinReach(&t.staged) {
+		if t := &d.turns[i]; t.approved() && r.isWithinReach(&t.staged) {
 			fetchNewMaker(d, t)
 		}
 	}

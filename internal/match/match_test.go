@@ -56,7 +56,7 @@ func TestAgreesWithModel(t *testing.T) {
 		"dropped insufficient_margin", "dropped outside_band", "dropped key_not_allowed", "dropped order_closed",
 		"dropped too_many_orders", "dropped rate_limited", "dropped block_full", "dropped match_limit",
 		"waiting", "woken", "whole position", "dropped replayed", "refused replayed", "wallet used",
-		"cleared", "cleared, and crossed", "unbacked", "cut", "inherited entry", "inherited exit", "dropped position_closed",
+		"approved", "approved, and crossed", "unbacked", "cut", "inherited entry", "inherited exit", "dropped position_closed",
 		"dropped sibling_filled", "dropped entry_unfilled", "dropped exit_refused",
 		"request fills", "API wallet fills", "modified by name fills", "requests shared", "lapsed", "refused expired",
 	} {

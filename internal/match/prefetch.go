@@ -59,7 +59,7 @@ func (r *run) prefetchDrops(d *desk, drops []drop) {
 	r.book.PrefetchCancels(d.hints)
 }
 
-// prefetchPlacements looks over orders that are about to be admitted.
+// prefetchPlacements looks over orders that are about to have their pre-trade checks.
 func (r *run) prefetchPlacements(d *desk, placements []placement) {
 	var sum uint32
 	for i := range placements {

@@ -51,11 +51,11 @@ func (d *desk) state(statements []block.Statement, outcomes []block.Outcome, ter
 		terms[next[trader]] = *its
 		next[trader]++
 	}
-	// A cleared order that came to rest made no report, to spare the goroutine that took the turns.
+	// An approved order that came to rest made no report, to spare the goroutine that took the turns.
 	written := uint32(0)
 	writeTurns := func(end uint32) {
 		for ; written < end; written++ {
-			if t := &d.turns[written]; t.cleared() {
+			if t := &d.turns[written]; t.approved() {
 				p := &d.placements[t.placement]
 				rested := block.Outcome{ID: p.id, ClientID: p.order.ClientID, Envelope: p.source, Status: block.Resting}
 				write(p.trader.number, &rested, new(TermsOf(&p.order)))

@@ -40,7 +40,7 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 				return taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
 			})
 		case r.Reason == refusal.InsufficientMargin && !traded[r.account.address]: // so it stood all block as it does now
-			together := append(r.account.restingWith(r.order, b.height), clearedAndCrossed(r.order, own)...)
+			together := append(r.account.restingWith(r.order, b.height), approvedAndCrossed(r.order, own)...)
 			fair = !l.surelyCovers(l.account(r.account.address), together)
 		default:
 			continue
@@ -67,9 +67,9 @@ func (t *trader) restingWith(o *order, h unit.Height) []*order {
 	return together
 }
 
-// clearedAndCrossed lists the orders beside o that may have held margin from their admission
-// to their turn, and were then dropped because they crossed. See "Admission" in docs/trading.md.
-func clearedAndCrossed(o *order, own []report) (orders []*order) {
+// approvedAndCrossed lists the orders beside o that may have held margin from their pre-trade check
+// to their turn, and were then dropped because they crossed. See docs/trading.md.
+func approvedAndCrossed(o *order, own []report) (orders []*order) {
 	if !o.timeInForce.Rests() {
 		return nil
 	}

@@ -5,10 +5,10 @@ var plants = map[string][]edit{
 	// The book.
 	"cancel-forgets-a-late-order":     {{"internal/match/cancel.go", "\tswitch c := r.claim(t, target); {", "\tswitch c := granted; {"}},
 	"mass-cancel-forgets-late-orders": {{"internal/match/cancel.go", "\tif id >= t.marked {", "\tif true {"}},
-	"replay-is-a-new-order":           {{"internal/match/admit.go", "\tcase !c.fresh():\n", "\tcase c == early:\n"}},
+	"replay-is-a-new-order":           {{"internal/match/precheck.go", "\tcase !c.fresh():\n", "\tcase c == early:\n"}},
 	"stop-outlives-its-position":      {{"internal/match/exits.go", "\t\t\tr.end(t, h, block.Dropped, refusal.PositionClosed)\n", "\t\t\t_ = h\n"}},
-	"shards-depend-on-their-order": {{"internal/match/cancel.go", "\tr.admitAt(d)\n", `
-	r.admitAt(d)
+	"shards-depend-on-their-order": {{"internal/match/cancel.go", "\tr.precheckAt(d)\n", `
+	r.precheckAt(d)
 	r.evicted++
 	for _, t := range d.roster {
 		r.book.SetDeadline(t.Account, book.KeyExpiry, r.time+unit.Time(r.evicted)*unit.Second)

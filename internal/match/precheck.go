@@ -12,23 +12,23 @@ import (
 )
 
 // Orders must meet the book one at a time, in the block's order. But most of what a placement
-// costs concerns only its own account. So that part is done before the block's first trade, shard
-// by shard: every placement uses its ID, and a plain order that its account can easily afford is
-// cleared. A cleared order is stored and counted as open. All that is left for its turn is to see
+// costs concerns only its own account. So these pre-trade checks come before the block's first trade,
+// shard by shard. Every placement uses its ID, and a plain order that its account can easily afford is
+// approved. An approved order is stored and counted as open. All that is left for its turn is to see
 // that it does not cross, and to join its ladder. Any other order is tested in its turn.
 
 // A turn is a placement's place in the block's order. The goroutine that goes through
-// all turns reads nothing else of a cleared order, so a turn is small.
+// all turns reads nothing else of an approved order, so a turn is small.
 type turn struct {
-	staged    book.Staged // with no Handle unless the order is cleared
+	staged    book.Staged // with no Handle unless the order is approved
 	position  uint32      // of its envelope
 	placement uint32      // its index at the desk
 }
 
-func (t *turn) cleared() bool { return t.staged.Handle != 0 }
+func (t *turn) approved() bool { return t.staged.Handle != 0 }
 
-// admitAt admits a desk's placements, and lists the turns of those that are to meet the book.
-func (r *run) admitAt(d *desk) {
+// precheckAt checks a desk's placements, and lists the turns of those that are to meet the book.
+func (r *run) precheckAt(d *desk) {
 	for i := range d.placements {
 		if p := &d.placements[i]; !p.concluded {
 			p.trader.placing++
@@ -38,13 +38,13 @@ func (r *run) admitAt(d *desk) {
 	for placements := range slices.Chunk(d.placements, placementsAhead) {
 		r.prefetchPlacements(d, placements)
 		for i := range placements {
-			r.admit(&placements[i], index)
+			r.precheck(&placements[i], index)
 			index++
 		}
 	}
 }
 
-func (r *run) admit(p *placement, index uint32) {
+func (r *run) precheck(p *placement, index uint32) {
 	if p.concluded {
 		return
 	}
@@ -58,7 +58,7 @@ func (r *run) admit(p *placement, index uint32) {
 		return
 	}
 	next := turn{position: uint32(p.position), placement: index}
-	if r.mayClear(p) {
+	if r.mayApprove(p) {
 		next.staged = r.stage(p, book.LadderOf(p.order.Side), p.order.Price, p.order.Size, &t.desk.scratch)
 		r.noteIfLastBlock(p)
 		t.countOutcome() // that it rests; see desk.state
@@ -85,10 +85,10 @@ func (r *run) useID(p *placement) {
 	}
 }
 
-// mayClear reports whether an order is plain, and passes every test for resting with much to spare.
-// The account must have room for all its placements, so that a cleared order never takes the
+// mayApprove reports whether an order is plain, and passes every test for resting with much to spare.
+// The account must have room for all its placements, so that an approved order never takes the
 // place of one that was sent before it.
-func (r *run) mayClear(p *placement) bool {
+func (r *run) mayApprove(p *placement) bool {
 	t, o := p.trader, &p.order
 	plain := o.TimeInForce.Rests() && o.Trigger == envelope.NoTrigger && !o.ReduceOnly && p.bracket == 0
 	if !plain || !t.roomForAll {
