@@ -78,7 +78,7 @@ Three tests had become weaker, and are strict again:
 | The doctored record of cancel-only blocks (23f0d60) | It was replaced by a test of the rule alone, so nothing failed if the checker never applied the rule | `TestARecordOfOnlyCancelOnlyBlocksIsCaught` judges a whole record, and fails in that case |
 
 The stricter referee played 1,800 games, from seeds 1305000 to 1305399 and 1306000 to 1307399. It fails only the three that
-[failed before](thief.md#two-defects-that-it-still-finds). So the wider bound hid no theft in those games: no gang gained more than $16 beyond its deficits.
+[failed before](thief.md#two-defects-that-more-seeds-found). So the wider bound hid no theft in those games: no gang gained more than $16 beyond its deficits.
 
 These stand:
 
