@@ -4,7 +4,7 @@
 // The ledger and the blocks' fills are saved together, and by default all are kept.
 // Outcomes and depth changes are far more bytes, arrive later, and are
 // kept for a limited time. They have a store of their own, so that they cannot
-// delay the write on which consensus waits.
+// delay the ledger's writes.
 //
 // Readers pull: they ask for a height, and wait if it has not come. So the
 // archive holds nothing for any reader, and a slow one delays nobody.
@@ -34,7 +34,7 @@ const DefaultKeepOutcomes = time.Hour
 
 // Bounds on what is held in memory, in blocks.
 const (
-	recentBlocks   = 64
+	recentBlocks   = 32 // beside those that are not yet saved
 	recentBooks    = 8
 	rereadRecords  = 4  // of each kind, read back from disk
 	unwrittenBooks = 32 // beyond this PublishBook waits for the disk

@@ -55,7 +55,7 @@ func (a *Archive) PublishBlock(b Block) {
 		record.Fills, record.Withdrawals = b.Result.Fills, b.Result.Withdrawals
 		if result, parent := b.Result, b.Parent; parent != nil {
 			record.notes = sync.OnceValue(func() *ledger.Notes { return result.Notes(parent) })
-			go record.notes() // so that Save need not wait for them
+			go record.notes() // at once, so that the block and its parent can be freed
 		}
 	}
 	a.mu.Lock()
@@ -105,13 +105,22 @@ func DecodeRecord(h unit.Height, encoded []byte) (*Record, error) {
 	return record, nil
 }
 
-func (r *Record) put(b *batch) {
-	value := wire.AppendBytes(wire.AppendInt(wire.AppendUint(nil, r.Proposer), r.Time), r.Commit)
-	if value = wire.AppendBool(value, !r.Empty()); !r.Empty() {
-		value = append(append(value, r.RawHeader...), r.CertificateHash[:]...)
-		value = wire.AppendList(wire.AppendList(value, r.Fills), r.Withdrawals)
+// fillBytes is about the size of an encoded fill.
+const fillBytes = 80
+
+func (r *Record) encode() []byte {
+	b := make([]byte, 0, len(r.Commit)+len(r.RawHeader)+fillBytes*(1+len(r.Fills)))
+	b = wire.AppendBytes(wire.AppendInt(wire.AppendUint(b, r.Proposer), r.Time), r.Commit)
+	b = wire.AppendBool(b, !r.Empty())
+	if r.Empty() {
+		return b
 	}
-	b.put(numbered(blockSpace, r.Height), value)
+	b = append(append(b, r.RawHeader...), r.CertificateHash[:]...)
+	return wire.AppendList(wire.AppendList(b, r.Fills), r.Withdrawals)
+}
+
+func (r *Record) put(b *batch) {
+	b.put(numbered(blockSpace, r.Height), r.encode())
 	r.indexWithdrawals(b)
 	if r.notes != nil {
 		b.put(numbered(notesSpace, r.Height), r.notes().Append(nil))

@@ -80,8 +80,11 @@ func (a *Archive) Fill(gap Gap, records []*Record) error {
 	})
 }
 
-// Encoded is a saved record in the form that DecodeRecord reads, or nil.
+// Encoded is a record in the form that DecodeRecord reads, or nil.
 func (a *Archive) Encoded(h unit.Height) ([]byte, error) {
+	if record, ok := a.blocks.held(h); ok {
+		return record.encode(), nil
+	}
 	return a.ledgerStore.get(numbered(blockSpace, h))
 }
 

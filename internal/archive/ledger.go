@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -69,16 +70,20 @@ func (a *Archive) readLedger(g *genesis.Genesis) (state *ledger.State, err error
 // It also reports any failure to write outcomes, and any damage found since
 // the last call. After an error the node must stop.
 func (a *Archive) Save(prev, next *ledger.State) error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if err := errors.Join(a.failure, a.ledgerStore.damage(), a.bookStore.damage()); err != nil {
+	return a.save(prev, next, a.Height())
+}
+
+// save is Save for the ledger after the block of that height. Later blocks may be published meanwhile.
+func (a *Archive) save(prev, next *ledger.State, height unit.Height) error {
+	if err := a.fault(); err != nil {
 		return err
 	}
+	records := a.unsavedThrough(height)
 	err := a.ledgerStore.write(func(b *batch) {
 		if prev != next {
 			putLedger(b, prev, next)
 		}
-		for _, record := range a.unsaved {
+		for _, record := range records {
 			record.put(b)
 			if a.keepBlocks > 0 && record.Height%pruneEvery == 0 {
 				b.deleteRange([]byte{blockSpace}, numbered(blockSpace, a.keptFrom(record.Height)))
@@ -89,11 +94,29 @@ func (a *Archive) Save(prev, next *ledger.State) error {
 	if err != nil {
 		return fmt.Errorf("archive: save the ledger: %w", err)
 	}
-	if n := len(a.unsaved); n > 0 {
-		a.blocks.stored(a.unsaved[n-1].Height)
-	}
-	a.unsaved = nil
+	a.blocks.stored(height)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.unsaved = slices.Clone(a.unsaved[len(records):]) // a copy, so that the saved records can be freed
 	return nil
+}
+
+// fault is any failure to write outcomes, and any damage that has been found.
+func (a *Archive) fault() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return errors.Join(a.failure, a.ledgerStore.damage(), a.bookStore.damage())
+}
+
+// unsavedThrough lists the records up to that height that are not yet on disk.
+func (a *Archive) unsavedThrough(height unit.Height) []*Record {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	end := len(a.unsaved)
+	for end > 0 && a.unsaved[end-1].Height > height {
+		end--
+	}
+	return a.unsaved[:end]
 }
 
 func putLedger(b *batch, prev, next *ledger.State) {

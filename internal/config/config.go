@@ -166,7 +166,8 @@ func Parse(text []byte) (Config, error) {
 // DevnetPrefix begins the chain id of a devnet, whose money is worth nothing.
 const DevnetPrefix = "devnet"
 
-// minKeepBlocks leaves a peer the blocks that follow any ledger on offer.
+// minKeepBlocks leaves a peer the blocks that follow any ledger on offer. It is also
+// more than archive.MaxUnsaved, the blocks that a restart may have to replay.
 const minKeepBlocks = 64
 
 // Validate reports all that is wrong with c on the network of g.

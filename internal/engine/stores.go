@@ -13,6 +13,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	leveldberrors "github.com/syndtr/goleveldb/leveldb/errors"
+	"github.com/syndtr/goleveldb/leveldb/opt"
 	"github.com/syndtr/goleveldb/leveldb/storage"
 )
 
@@ -37,7 +38,7 @@ func openStores(dir string, onDamage func(error)) (s *stores, err error) {
 	if err := createDatabase(dir); err != nil {
 		return nil, fmt.Errorf("creating the database in %s: %w", dir, err)
 	}
-	opened, err := dbm.NewGoLevelDB(databaseName, dir)
+	opened, err := dbm.NewGoLevelDBWithOpts(databaseName, dir, databaseOptions)
 	if err = nameDamage(err); errors.Is(err, ErrDamaged) {
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	} else if err != nil {
@@ -57,6 +58,10 @@ func openStores(dir string, onDamage func(error)) (s *stores, err error) {
 
 // The database is a folder with this name and suffix, the latter being CometBFT's choice.
 const databaseName, databaseSuffix = "chain", ".db"
+
+// databaseOptions suit a database that is nearly all blocks. Those are signatures and hashes, which do not
+// compress. LevelDB's own write buffer of 4 MiB would be flushed, and compacted, every few blocks.
+var databaseOptions = &opt.Options{Compression: opt.NoCompression, WriteBuffer: 16 << 20}
 
 // createDatabase makes an empty database if there is none. LevelDB does that in several steps, and reports one that
 // a crash left half made as corrupted. So it is made under another name, and then moved into place.

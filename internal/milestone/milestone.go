@@ -30,7 +30,6 @@ var (
 	Received  = define("received")  // a voter has the block
 	Checked   = define("checked")   // and its verdict
 	Committed = define("committed") // and the 2/3+ signatures: fills are served from now on
-	Saved     = define("saved")     // and the ledger is on disk
 )
 
 // All is every milestone, in order.

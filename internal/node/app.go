@@ -21,12 +21,9 @@ import (
 )
 
 // app is the validator as the consensus engine sees it.
-type app struct {
-	*node
-	saved *ledger.State // what the archive holds durably
-}
+type app struct{ *node }
 
-func (n *node) newApp() *app { return &app{node: n, saved: n.voter.Head.Load().State} }
+func (n *node) newApp() *app { return &app{n} }
 
 func (a *app) Last() (uint64, [32]byte) {
 	head := a.voter.Head.Load()
@@ -71,7 +68,7 @@ func (a *app) Check(height uint64, txs [][]byte) error {
 }
 
 // Apply tells traders of a block at once. The engine has already stored it
-// durably, and will replay it should Commit never be reached.
+// durably, and will replay it if a crash comes before the archive has saved it.
 func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	height, proposer := unit.Height(d.Height), unit.Validator(d.Proposer)
 	result, err := a.voter.Check(height, d.Txs)
@@ -129,15 +126,8 @@ func (a *app) note(d engine.Decided, result *ledger.Result) {
 }
 
 func (a *app) Commit() error {
-	state := a.voter.Head.Load().State
-	if err := a.archive.Save(a.saved, state); err != nil {
-		return err
-	}
-	if state != a.saved {
-		milestone.Saved.Passed(state.Time())
-	}
-	a.saved = state
-	return nil
+	head := a.voter.Head.Load()
+	return a.saver.Applied(head.Height, head.State)
 }
 
 // headerOf is the header that a block claims. For an empty or malformed one it

@@ -26,6 +26,7 @@ type Hosted struct {
 	Absent  func(validator int) bool
 
 	Archive *archive.Archive
+	Saver   *archive.Saver
 	Gossip  *gossip.Gossip
 	Replica *replica.Replica
 	Voter   *voter.Voter
@@ -42,7 +43,7 @@ func Host(cfg Config, self unit.Validator, control, annex, orders mesh.Network, 
 	}
 	return &Hosted{
 		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent,
-		Archive: n.archive, Gossip: n.gossip, Replica: n.replica, Voter: n.voter, node: n,
+		Archive: n.archive, Saver: n.saver, Gossip: n.gossip, Replica: n.replica, Voter: n.voter, node: n,
 	}, nil
 }
 

@@ -80,6 +80,7 @@ type node struct {
 	disk               vfs.FS       // that of the archive and the saved cuts; nil is the real one
 
 	archive  *archive.Archive
+	saver    *archive.Saver
 	history  *history.Index
 	voter    *voter.Voter
 	gossip   *gossip.Gossip
@@ -148,6 +149,9 @@ func (n *node) live(ctx context.Context) error {
 	}
 	err := n.run(ctx)
 	if errors.Is(err, errJump) && n.jump.Height > n.archive.Height() { // or else the blocks came first
+		if flushErr := n.saver.Flush(); flushErr != nil { // or a later write would undo the jump
+			return flushErr
+		}
 		return cmp.Or(n.archive.Jump(n.jump.State, n.jump.Height), err)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/archive"
 	consensus "github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/skip"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -27,7 +28,7 @@ type engine struct {
 func newEngine(p *process) *engine {
 	height, root := p.App.Last()
 	e := &engine{process: p, applied: int(height)}
-	if e.applied < p.saved || e.applied > p.stored {
+	if e.applied < p.saved || e.applied < p.stored-archive.MaxUnsaved-1 || e.applied > p.stored {
 		p.fail("%v restarted at height %d, but had saved %d and stored %d", p, height, p.saved, p.stored)
 	}
 	p.judge.ledgerAt(p, unit.Height(height), root)
@@ -115,7 +116,9 @@ func (e *engine) apply() {
 	if e.yield(); err != nil {
 		e.fail("%v cannot apply block %d: %v", e.process, height, err)
 	}
-	e.saved, e.applied, e.round = height, height, 0
+	e.saved = int(e.Saver.Saved())
+	e.applied = height
+	e.round = 0
 	e.change()
 }
 
