@@ -56,7 +56,8 @@ func newSketch(proposal *cmtproto.Proposal, txs types.Txs, set *types.PartSet) *
 	if len(largest) < minOmitted || set.ByteSize()-int64(len(largest)) > maxSketchBytes/2 {
 		return nil
 	}
-	encoded, _ := io.ReadAll(set.GetReader()) // from memory
+	encoded := make([]byte, set.ByteSize())
+	_, _ = io.ReadFull(set.GetReader(), encoded) // from memory
 	before, after, _ := bytes.Cut(encoded, largest)
 	return &sketch{proposal, before, after, sha256.Sum256(largest)}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -18,7 +19,7 @@ import (
 
 const (
 	// ledgerPeriod is the distance between the heights at which the ledger is offered.
-	ledgerPeriod = 16
+	ledgerPeriod = replica.LedgerPeriod
 	// haltedAfter is how long a head must stand for the chain to count as halted.
 	// The head itself is then offered: those who restarted have no earlier ledger.
 	haltedAfter = 3 * time.Second

@@ -16,6 +16,8 @@ const (
 	// keptStates is how far back a book can be adopted. States share all that
 	// did not change between them.
 	keptStates = 64
+	// LedgerPeriod is the distance between the heights whose ledgers are offered to peers.
+	LedgerPeriod = 16
 )
 
 // step is what the book needs of one committed block.
@@ -24,7 +26,7 @@ type step struct {
 	proposer  unit.Validator
 	header    *block.Header // nil for an empty block
 	cut       block.Cut
-	after     *ledger.State // nil once older than keptStates
+	after     *ledger.State // nil once older than keptStates, or than the book
 }
 
 // backlog is the most recent committed blocks. It has its own lock so that
@@ -33,8 +35,9 @@ type backlog struct {
 	first  unit.Height
 	newest *watch.Value[unit.Height]
 
-	mu    sync.Mutex
-	steps map[unit.Height]step
+	mu     sync.Mutex
+	steps  map[unit.Height]step
+	passed unit.Height // by the book, so that the ledgers before it are not kept
 }
 
 // newBacklog begins after the block of that height, of which it knows only the ledger.
@@ -54,9 +57,26 @@ func (b *backlog) add(height unit.Height, s step) {
 	b.newest.Store(height)
 }
 
-// oldestState is the first height whose ledger is still kept.
+// pass forgets the ledgers before the book's height, other than the one that peers may be offered.
+// No older book can be adopted while this one lasts, and each ledger pins all that its block changed.
+func (b *backlog) pass(height unit.Height) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.passed = height
+	offered := height - height%LedgerPeriod
+	for old := height - min(height, keptStates); old < height; old++ {
+		if s := b.steps[old]; s.after != nil && old != offered {
+			s.after = nil
+			b.steps[old] = s
+		}
+	}
+}
+
+// oldestState is the first height from which all ledgers are still kept.
 func (b *backlog) oldestState() unit.Height {
-	return max(b.newest.Load()+1, b.first+keptStates) - keptStates
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(max(b.newest.Load()+1, b.first+keptStates)-keptStates, b.passed)
 }
 
 func (b *backlog) get(height unit.Height) (step, bool) {

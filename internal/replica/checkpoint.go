@@ -75,7 +75,8 @@ func (r *Replica) serveCaptures(height unit.Height) {
 	})
 }
 
-// LedgerAt is the ledger after one of the last few blocks, and nil for any other.
+// LedgerAt is the ledger after a recent block that the book has not passed, or after the
+// newest whose height is a multiple of LedgerPeriod. It may be nil for any other.
 func (r *Replica) LedgerAt(height unit.Height) *ledger.State {
 	s, _ := r.backlog.get(height)
 	return s.after

@@ -157,6 +157,7 @@ func (r *Replica) commit(s step) {
 // arrive records that the matcher now holds the committed book of that height.
 func (r *Replica) arrive(height unit.Height, state *ledger.State) {
 	r.state = state
+	r.backlog.pass(height)
 	r.serveCaptures(height)
 	r.cfg.Lanes.Followed(height, state.Cut())
 	r.announce(height)

@@ -1,52 +1,57 @@
 package voter
 
 import (
+	"bytes"
 	"context"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A rehearsal is the check of a block's contents, begun before it was proposed.
+// keptRehearsals covers the open height, the next, and a second attempt at one of them.
+const keptRehearsals = 3
+
+// A rehearsal is the check of a block that this validator has matched, begun before it was proposed.
 type rehearsal struct {
-	block  *ledger.Result
-	done   chan struct{}
-	failed error // set before done is closed
+	block   *ledger.Result
+	header  []byte       // encoded
+	verdict func() error // runs the check once, and waits for it
 }
 
-// Rehearse checks a block that this validator has witnessed on top of parent,
-// while the others' signatures and then the proposal are still on their way.
-// It is the same check, only earlier. It returns at once, and any goroutine may
-// call it. While one rehearsal runs, further ones are declined.
-func (v *Voter) Rehearse(parent *ledger.State, witnessed *ledger.Result) {
-	v.bodies.Store([2]body{{witnessed.Header.Body, &witnessed.Body}, v.bodies.Load()[0]})
+// rehearsals are the newest, newest first. Unused places are nil.
+type rehearsals [keptRehearsals]*rehearsal
+
+// Rehearse checks a block that this validator has matched on top of parent, while the
+// proposal is still on its way. It returns at once, and any goroutine may call it.
+// While one rehearsal runs, a further one waits until its block is proposed.
+func (v *Voter) Rehearse(parent *ledger.State, matched *ledger.Result) {
+	r := &rehearsal{
+		block:   matched,
+		header:  matched.Header.Append(nil),
+		verdict: sync.OnceValue(func() error { return parent.CheckOwn(matched, v.Known) }),
+	}
+	newest := rehearsals{r}
+	before := v.rehearsals.Load()
+	copy(newest[1:], before[:])
+	v.rehearsals.Store(newest)
 	if !v.rehearsing.TryLock() {
 		return
 	}
-	r := &rehearsal{block: witnessed, done: make(chan struct{})}
-	v.rehearsals[witnessed.Header.Height%2].Store(r)
 	go func() {
 		defer v.rehearsing.Unlock()
-		defer close(r.done)
-		_, r.failed = parent.CheckContents(witnessed.Header.Height, &block.Block{Header: witnessed.Header, Body: witnessed.Body}, v.Known)
+		_ = r.verdict() // check will ask for it again
 	}()
 }
 
-type body struct {
-	hash unit.Hash
-	*block.Body
-}
-
-// Recall waits until this validator has witnessed the block whose body has that
+// Recall waits until this validator has matched the block whose body has that
 // hash, and returns the body, which so need not be downloaded. It returns nil
-// if ctx ends first.
+// if ctx ends first. The caller must not change the body.
 func (v *Voter) Recall(ctx context.Context, hash [32]byte) (encoded []byte) {
-	_, _ = v.bodies.Await(ctx, func(bodies [2]body) bool {
-		for _, b := range bodies {
-			if b.Body != nil && b.hash == hash {
-				encoded = b.Append(nil)
-				break
+	_, _ = v.rehearsals.Await(ctx, func(all rehearsals) bool {
+		for _, r := range all {
+			if r != nil && r.block.Header.Body == hash {
+				encoded = r.block.EncodedBody
 			}
 		}
 		return encoded != nil
@@ -54,19 +59,50 @@ func (v *Voter) Recall(ctx context.Context, hash [32]byte) (encoded []byte) {
 	return encoded
 }
 
-// check is the ledger's verdict on b. The header names the parent and the body
-// by hash, so a rehearsal of the same header was one of the same block.
-func (v *Voter) check(head Head, b *block.Block) (*ledger.Result, error) {
+// rehearsalOf finds the rehearsal of exactly that block on top of head, or returns nil.
+func (v *Voter) rehearsalOf(head Head, txs [][]byte) *rehearsal {
+	if len(txs) != block.TxCount {
+		return nil
+	}
+	for _, r := range v.rehearsals.Load() {
+		if r != nil && r.follows(head) && bytes.Equal(txs[0], r.header) && bytes.Equal(txs[1], r.block.EncodedBody) {
+			return r
+		}
+	}
+	return nil
+}
+
+func (r *rehearsal) follows(head Head) bool {
+	return r.block.Header.Height == head.Height+1 && r.block.Header.Parent == head.State.Root()
+}
+
+// check is the ledger's verdict on the block after head. A rehearsal only makes it faster.
+func (v *Voter) check(head Head, txs [][]byte) (*ledger.Result, error) {
+	r := v.rehearsalOf(head, txs)
+	if r == nil {
+		return v.checkFromBlock(head, txs)
+	}
+	certificate, err := block.DecodeCertificate(txs[2])
+	if err != nil {
+		return nil, err
+	}
+	if err := certificate.Verify(head.State.Genesis(), &r.block.Header); err != nil {
+		return nil, err
+	}
+	if err := r.verdict(); err != nil {
+		return nil, err
+	}
+	return r.block, nil
+}
+
+// checkFromBlock needs nothing but the block and the ledger.
+func (v *Voter) checkFromBlock(head Head, txs [][]byte) (*ledger.Result, error) {
+	b, err := block.Decode(txs)
+	if b == nil {
+		return nil, err
+	}
 	if err := b.Certificate.Verify(head.State.Genesis(), &b.Header); err != nil {
 		return nil, err
 	}
-	height := head.Height + 1
-	r := v.rehearsals[height%2].Load()
-	if r == nil || r.block.Header != b.Header || b.Header.Height != height || b.Header.Parent != head.State.Root() {
-		return head.State.CheckContents(height, b, v.Known)
-	}
-	if <-r.done; r.failed != nil {
-		return nil, r.failed
-	}
-	return r.block, nil
+	return head.State.CheckContents(head.Height+1, b, v.Known)
 }

@@ -9,11 +9,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/watch"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -41,14 +39,13 @@ type Voter struct {
 	passedTxs [][]byte
 	passed    *ledger.Result
 
-	rehearsing sync.Mutex                   // held while a rehearsal runs
-	rehearsals [2]atomic.Pointer[rehearsal] // for even and odd heights
-	bodies     *watch.Value[[2]body]        // of the last two blocks witnessed
+	rehearsing sync.Mutex // held while a rehearsal runs
+	rehearsals *watch.Value[rehearsals]
 }
 
 // New continues from the ledger at that height.
 func New(height unit.Height, state *ledger.State) *Voter {
-	return &Voter{Head: watch.New(Head{Height: height, State: state}), bodies: watch.New([2]body{})}
+	return &Voter{Head: watch.New(Head{Height: height, State: state}), rehearsals: watch.New(rehearsals{})}
 }
 
 // Check returns what a block would do, which is nil for an empty one, or why
@@ -61,12 +58,8 @@ func (v *Voter) Check(height unit.Height, txs [][]byte) (*ledger.Result, error) 
 	if v.passed != nil && slices.EqualFunc(txs, v.passedTxs, slices.Equal) {
 		return v.passed, nil
 	}
-	b, err := block.Decode(txs)
-	if b == nil {
-		return nil, err
-	}
-	result, err := v.check(head, b)
-	if err != nil {
+	result, err := v.check(head, txs)
+	if result == nil {
 		return nil, err
 	}
 	v.passedTxs, v.passed = txs, result

@@ -146,10 +146,19 @@ func Decode(txs [][]byte) (*Block, error) {
 	if err != nil {
 		return nil, fmt.Errorf("body: %w", err)
 	}
-	r := wire.NewReader(txs[2])
+	certificate, err := DecodeCertificate(txs[2])
+	if err != nil {
+		return nil, err
+	}
+	return &Block{*header, *body, certificate}, nil
+}
+
+// DecodeCertificate reads a block's last transaction.
+func DecodeCertificate(tx []byte) (Certificate, error) {
+	r := wire.NewReader(tx)
 	certificate := wire.List[Endorsement](r, genesis.MaxValidators)
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("certificate: %w", err)
 	}
-	return &Block{*header, *body, certificate}, nil
+	return certificate, nil
 }
