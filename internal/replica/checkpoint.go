@@ -99,6 +99,9 @@ func (r *Replica) CanAdopt(height unit.Height) bool {
 // book. It leaves alone a book that has got as far. The old book stands still
 // meanwhile: to replay what it missed would cost it and its peers as much again.
 func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
+	if at := r.Position.Load(); at.HasBook && at.Height >= height {
+		return nil
+	}
 	s, _ := r.backlog.get(height)
 	if s.after == nil {
 		return fmt.Errorf("the ledger of height %d is not at hand", height)
