@@ -21,6 +21,7 @@ const (
 	DefaultPatience   = 2 * time.Second
 	DefaultLifetime   = time.Hour
 	DefaultStaleAfter = 5 * time.Second
+	DefaultQuiet      = time.Second
 )
 
 var (
@@ -44,8 +45,11 @@ type Config struct {
 	Lifetime time.Duration
 	// StaleAfter is how long after Send an order may still be offered to a validator.
 	StaleAfter time.Duration
-	Logger     *slog.Logger // hears of each failover
-	Trace      Trace
+	// Quiet is how long the validator may hold back blocks that do not concern the account, so as to
+	// prove them together. Those that do are never held back. It is at most half of Patience.
+	Quiet  time.Duration
+	Logger *slog.Logger // hears of each failover
+	Trace  Trace
 	// Verifier, if set, must be of the same genesis. Clients that share one check each commit only once.
 	Verifier *Verifier
 }
@@ -60,6 +64,10 @@ type Client struct {
 
 	outbox        *outbox
 	outboxChanged chan struct{}
+
+	session        atomic.Pointer[session] // the newest, which may have ended
+	recentFills    recent[*Fills]
+	recentOutcomes recent[*Outcomes]
 
 	preferred atomic.Int64  // index in conns
 	head      atomic.Uint64 // the greatest height proved so far
@@ -88,6 +96,7 @@ func New(config Config) (*Client, error) {
 	config.Patience = cmp.Or(config.Patience, DefaultPatience)
 	config.Lifetime = cmp.Or(config.Lifetime, DefaultLifetime)
 	config.StaleAfter = cmp.Or(config.StaleAfter, DefaultStaleAfter)
+	config.Quiet = min(cmp.Or(config.Quiet, DefaultQuiet), config.Patience/2, config.Lifetime/briefLife)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Trace = config.Trace.withDefaults()
 
@@ -163,6 +172,10 @@ func (c *Client) saw(height unit.Height) {
 	}
 }
 
+// The height that a Client knows may be as old as its Quiet time, which shortens an order's life by as much.
+// That is accepted only for a life of at least briefLife times that.
+const briefLife = 10
+
 // Expiry is the height at which an order signed now has lived for lifetime, if
 // blocks come as fast as genesis allows. Slower blocks make it live longer:
 // for a deadline by the clock, use CancelAfter.
@@ -174,6 +187,11 @@ func (c *Client) Expiry(ctx context.Context, lifetime time.Duration) (unit.Heigh
 	}
 	if err := c.Connect(ctx); err != nil {
 		return 0, err
+	}
+	if lifetime < briefLife*c.config.Quiet {
+		if _, err := c.Head(ctx); err != nil {
+			return 0, err
+		}
 	}
 	return c.expiry(lifetime), nil
 }

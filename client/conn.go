@@ -24,6 +24,7 @@ import (
 const (
 	maxMessageBytes = 64 << 20         // from a validator
 	pingAfter       = 10 * time.Second // of silence, to find a connection that died unannounced
+	idleTimeout     = 8 * time.Second  // after which a connection without calls is closed, to free its place at the validator
 )
 
 // Conn talks to one validator over one HTTP/2 connection, which it makes when
@@ -44,7 +45,10 @@ func NewConn(endpoint string, verifier *Verifier) (*Conn, error) {
 	if u, err := url.Parse(endpoint); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return nil, refusal.Errorf(refusal.BadRequest, "endpoint %q is not a URL such as http://127.0.0.1:8080", endpoint)
 	}
-	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter}}
+	transport := &http.Transport{
+		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: idleTimeout,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter},
+	}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	api := sync.OnceValue(func() halyardv1connect.ExchangeClient {
@@ -77,17 +81,26 @@ func (c *Conn) Block(ctx context.Context, height unit.Height) (Block, error) {
 
 // verify checks a block that must be at the given height, unless that is 0.
 func (c *Conn) verify(claimed *halyardv1.Block, height unit.Height) (Block, error) {
-	b, err := c.verifier.check(claimed.GetProof())
-	if err == nil || errors.Is(err, ErrFork) {
-		c.proved([]Block{b}, []*halyardv1.BlockProof{claimed.GetProof()})
-	}
+	blocks, err := c.verifyRun([]*halyardv1.BlockProof{claimed.GetProof()}, height)
 	if err != nil {
 		return Block{}, err
 	}
-	if height != 0 && b.Height != height {
-		return Block{}, badProof("block %d came in place of block %d", b.Height, height)
+	return blocks[0], nil
+}
+
+// verifyRun checks consecutive blocks, of which the first must be at the given height, unless that is 0.
+func (c *Conn) verifyRun(proofs []*halyardv1.BlockProof, first unit.Height) ([]Block, error) {
+	blocks, err := c.verifier.checkRun(proofs)
+	if len(blocks) > 0 {
+		c.proved(blocks, proofs)
 	}
-	return b, nil
+	if err != nil {
+		return nil, err
+	}
+	if first != 0 && blocks[0].Height != first {
+		return nil, badProof("block %d came in place of block %d", blocks[0].Height, first)
+	}
+	return blocks, nil
 }
 
 // Receipts is a validator's answer to some envelopes. It proves nothing.
@@ -102,10 +115,14 @@ func (c *Conn) Submit(ctx context.Context, envelopes ...*envelope.Envelope) (Rec
 	if err != nil {
 		return Receipts{}, refusalIn(err)
 	}
-	if len(response.Msg.Receipts) != len(envelopes) {
-		return Receipts{}, badProof("%d receipts for %d envelopes", len(response.Msg.Receipts), len(envelopes))
+	return receiptsFor(envelopes, response.Msg)
+}
+
+func receiptsFor(envelopes []*envelope.Envelope, response *halyardv1.SubmitResponse) (Receipts, error) {
+	if len(response.Receipts) != len(envelopes) {
+		return Receipts{}, badProof("%d receipts for %d envelopes", len(response.Receipts), len(envelopes))
 	}
-	return receiptsIn(response.Msg), nil
+	return receiptsIn(response), nil
 }
 
 // SubmitStream submits without waiting for receipts. One goroutine may send

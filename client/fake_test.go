@@ -3,19 +3,24 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/coder/websocket"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtversion "github.com/cometbft/cometbft/proto/tendermint/version"
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -119,6 +124,9 @@ func (c *chain) build(height unit.Height, in contents) *committed {
 		Version: cmtversion.Consensus{Block: version.BlockProtocol}, ChainID: c.genesis.ChainID, Height: int64(height), Time: now,
 		DataHash: txs.Hash(), ValidatorsHash: c.set.Hash(), ProposerAddress: c.set.Validators[0].Address,
 	}
+	if parent := int(height) - 2; parent >= 0 && parent < len(c.blocks) {
+		header.LastBlockID = c.blocks[parent].signed.Commit.BlockID
+	}
 	b.signed = &cmt.SignedHeader{Header: header, Commit: c.sign(header, c.genesis.ChainID)}
 	b.proof.SignedHeader = encode(b.signed)
 	return b
@@ -187,6 +195,13 @@ type validator struct {
 	tamper func(context.Context, *showing) error // before each height of a stream, block or list
 	judge  func(*envelope.Envelope) refusal.Code
 
+	// A session sends blocks in runs of this many, or else singly. It shows each update to tamperUpdate.
+	run          int
+	tamperUpdate func(*pb.SessionUpdate)
+
+	calls    atomic.Int64 // sessions are not counted
+	sessions atomic.Int64
+	sockets  sync.Map // of sessions, as keys
 	received chan *envelope.Envelope
 	server   *httptest.Server
 }
@@ -194,15 +209,98 @@ type validator struct {
 func (v *validator) start(t *testing.T) *validator {
 	v.received = make(chan *envelope.Envelope, 1024)
 	_, handler := halyardv1connect.NewExchangeHandler(v)
-	v.server = httptest.NewUnstartedServer(handler)
+	routes := http.NewServeMux()
+	routes.HandleFunc("/session", v.session)
+	routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		v.calls.Add(1)
+		handler.ServeHTTP(w, r)
+	})
+	v.server = httptest.NewUnstartedServer(routes)
 	v.server.Config.Protocols = new(http.Protocols)
 	v.server.Config.Protocols.SetUnencryptedHTTP2(true)
+	v.server.Config.Protocols.SetHTTP1(true)
 	v.server.Start()
 	t.Cleanup(v.stop)
 	return v
 }
 
-func (v *validator) stop() { _ = v.server.Config.Close() }
+func (v *validator) stop() {
+	_ = v.server.Config.Close()
+	for socket := range v.sockets.Range {
+		_ = socket.(*websocket.Conn).CloseNow()
+	}
+}
+
+func (v *validator) session(w http.ResponseWriter, r *http.Request) {
+	socket, err := websocket.Accept(w, r, nil)
+	if err != nil {
+		return
+	}
+	defer socket.CloseNow()
+	socket.SetReadLimit(-1)
+	v.sockets.Store(socket, true)
+	v.sessions.Add(1)
+	ctx, end := context.WithCancel(r.Context())
+	defer end()
+	send := func(update *pb.SessionUpdate) {
+		data, _ := proto.Marshal(update)
+		_ = socket.Write(ctx, websocket.MessageBinary, data)
+	}
+	go func() {
+		defer end()
+		for {
+			request := new(pb.SubmitRequest)
+			_, data, err := socket.Read(ctx)
+			if err != nil || proto.Unmarshal(data, request) != nil {
+				return
+			}
+			response, _ := v.Submit(ctx, connect.NewRequest(request))
+			send(&pb.SessionUpdate{Receipts: []*pb.SubmitResponse{response.Msg}})
+		}
+	}()
+
+	height, _ := strconv.ParseUint(r.FormValue("from"), 10, 64)
+	for {
+		update, err := v.update(ctx, height, r.FormValue("account"))
+		if gap, ok := errors.AsType[*NotKeptError](refusalIn(err)); ok {
+			send(&pb.SessionUpdate{End: &pb.Refusal{Code: "not_kept", KeptFrom: uint64(gap.KeptFrom)}})
+		}
+		if err != nil {
+			return
+		}
+		height += uint64(len(update.Blocks))
+		if v.tamperUpdate != nil {
+			v.tamperUpdate(update)
+		}
+		send(update)
+	}
+}
+
+// update waits for a session's next run of blocks.
+func (v *validator) update(ctx context.Context, from uint64, account string) (*pb.SessionUpdate, error) {
+	update := new(pb.SessionUpdate)
+	last := from + uint64(max(v.run, 1)) - 1
+	for height := from; height <= last; height++ {
+		s, err := v.show(ctx, height, allStatements)
+		if err != nil {
+			return nil, err
+		}
+		b, _ := v.chain.await(ctx, height)
+		if height < last {
+			s.proof.SignedHeader = encode(&cmt.SignedHeader{Header: b.signed.Header})
+		}
+		update.Blocks = append(update.Blocks, &pb.SessionBlock{Proof: s.proof, Fills: fillsOf([]string{account})(b)})
+		update.Statements = append(update.Statements, &pb.SessionStatement{Leaves: s.leaves})
+	}
+	return update, nil
+}
+
+func allStatements(b *committed) (leaves []*pb.Leaf) {
+	for i := range b.statements {
+		leaves = append(leaves, leafOf(b.statements, i))
+	}
+	return leaves
+}
 
 func (v *validator) show(ctx context.Context, height uint64, leaves func(*committed) []*pb.Leaf) (*showing, error) {
 	b, err := v.chain.await(ctx, height)
@@ -256,13 +354,7 @@ func (v *validator) StreamFills(ctx context.Context, r *connect.Request[pb.Fills
 
 // StreamOutcomes shows every statement, which is more than a client needs.
 func (v *validator) StreamOutcomes(ctx context.Context, r *connect.Request[pb.OutcomesRequest], stream *connect.ServerStream[pb.OutcomesPage]) error {
-	all := func(b *committed) (leaves []*pb.Leaf) {
-		for i := range b.statements {
-			leaves = append(leaves, leafOf(b.statements, i))
-		}
-		return leaves
-	}
-	return v.stream(ctx, r.Msg.From, all, func(b *pb.Block, leaves []*pb.Leaf, next *pb.Cursor) error {
+	return v.stream(ctx, r.Msg.From, allStatements, func(b *pb.Block, leaves []*pb.Leaf, next *pb.Cursor) error {
 		return stream.Send(&pb.OutcomesPage{Block: b, Leaves: leaves, Next: next})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,23 +15,47 @@ import (
 const (
 	roundsBeforeLost = 2   // of asking every validator for a block's outcomes
 	maxLostAtOnce    = 256 // blocks passed over before asking again
+
+	// spansPerOpinion is how many spans of patience go by between second opinions on a stream that looks well.
+	spansPerOpinion = 30
 )
 
 // ErrStalled is why a Client leaves a validator that has stopped proving new blocks to it.
 var ErrStalled = errors.New("it is silent, or behind the others")
 
+// These end the reading of a validator that has done nothing wrong.
+var (
+	errPassedOver = errors.New("another validator is now preferred")
+	errCaughtUp   = errors.New("the session has the next block")
+)
+
 // Fills yields every block from sub.From on with its verified fills, with no
 // gap or repeat, changing validators as needed. It yields an error, and stops,
 // only if ctx ends, the Client is closed, the chain forks, or sub.From is zero
 // and no validator can say where the chain is.
+//
+// A subscription to the Client's own account alone is served by its session, unless it is
+// Complete. Blocks in which nothing happened to the account then come up to Config.Quiet late.
 func (c *Client) Fills(ctx context.Context, sub Subscription) iter.Seq2[*Fills, error] {
-	return follower[*Fills]{client: c, sub: sub, stream: (*Conn).Fills}.all(ctx)
+	f := follower[*Fills]{client: c, sub: sub, stream: (*Conn).Fills}
+	if c.isOwn(sub) && !sub.Complete {
+		f.recent = &c.recentFills
+	}
+	return f.all(ctx)
 }
 
-// Outcomes is to outcomes what Fills is to fills. Validators keep outcomes for
-// a limited time, so a block may come marked Lost.
+// Outcomes is to outcomes what Fills is to fills, except that the session's outcomes are always complete.
+// Validators keep outcomes for a limited time, so a block may come marked Lost.
 func (c *Client) Outcomes(ctx context.Context, sub Subscription) iter.Seq2[*Outcomes, error] {
-	return c.outcomeFollower(sub).all(ctx)
+	f := c.outcomeFollower(sub)
+	if c.isOwn(sub) {
+		f.recent = &c.recentOutcomes
+	}
+	return f.all(ctx)
+}
+
+func (c *Client) isOwn(sub Subscription) bool {
+	return len(sub.Accounts) == 1 && sub.Accounts[0] == c.Account()
 }
 
 func (c *Client) outcomeFollower(sub Subscription) follower[*Outcomes] {
@@ -40,12 +65,13 @@ func (c *Client) outcomeFollower(sub Subscription) follower[*Outcomes] {
 }
 
 // follower makes one unbroken stream of blocks out of many validators'.
-type follower[B any] struct {
+type follower[B delivery[B]] struct {
 	client *Client
 	sub    Subscription // From is the next block to yield
 	stream func(*Conn, context.Context, Subscription) iter.Seq2[B, error]
+	recent *recent[B]    // if set, stream is needed only for older blocks than these
 	lost   func(Block) B // stands in for a block that nobody has kept; nil if all are kept
-	leads  bool          // a validator that fails it is no longer preferred for anything
+	leads  bool          // it stays with the preferred validator, and one that fails it is no longer preferred
 }
 
 func (f follower[B]) all(ctx context.Context) iter.Seq2[B, error] {
@@ -62,6 +88,9 @@ func (f follower[B]) all(ctx context.Context) iter.Seq2[B, error] {
 
 // run returns nil when yield wants no more.
 func (f *follower[B]) run(ctx context.Context, yield func(B) bool) error {
+	if f.recent != nil && f.client.Connect(ctx) != nil {
+		f.recent = nil // a stream of its own keeps trying
+	}
 	if f.sub.From.Height == 0 {
 		head, err := f.client.Head(ctx)
 		if err != nil {
@@ -69,18 +98,50 @@ func (f *follower[B]) run(ctx context.Context, yield func(B) bool) error {
 		}
 		f.sub.From = Cursor{Height: head.Height + 1}
 	}
+	for {
+		if f.recent != nil && !f.readRecent(ctx, yield) {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		err := f.readValidators(ctx, yield)
+		if !errors.Is(err, errCaughtUp) && !errors.Is(err, errPassedOver) {
+			return err
+		}
+	}
+}
+
+// readRecent yields what the session brings, until it has fallen too far behind that or ctx ends.
+// It reports whether yield wants more.
+func (f *follower[B]) readRecent(ctx context.Context, yield func(B) bool) bool {
+	for {
+		b, found := f.recent.await(ctx, f.sub.From)
+		if !found {
+			return true
+		}
+		f.sub.From = Cursor{Height: f.sub.From.Height + 1}
+		if !yield(b) {
+			return false
+		}
+	}
+}
+
+// readValidators reads from the preferred validator, and from the next whenever one fails.
+func (f *follower[B]) readValidators(ctx context.Context, yield func(B) bool) error {
 	var keptFrom unit.Height // the least that any validator offers in place of the next block
 	for r := f.client.newRota(); ; {
 		before := f.sub.From
 		err := f.readFrom(ctx, r, yield)
-		if err == nil || errors.Is(err, ErrFork) {
+		if err == nil || errors.Is(err, ErrFork) || errors.Is(err, errCaughtUp) || errors.Is(err, errPassedOver) {
 			return err
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		if f.sub.From != before {
-			r.failures, keptFrom = 0, 0
+			r.failures = 0
+			keptFrom = 0
 		}
 		if e, ok := errors.AsType[*NotKeptError](err); ok && e.KeptFrom > f.sub.From.Height && (keptFrom == 0 || e.KeptFrom < keptFrom) {
 			keptFrom = e.KeptFrom
@@ -93,7 +154,8 @@ func (f *follower[B]) run(ctx context.Context, yield func(B) bool) error {
 			if !f.passOver(ctx, min(keptFrom, f.sub.From.Height+maxLostAtOnce), yield) {
 				return nil
 			}
-			r.failures, keptFrom = 0, 0
+			r.failures = 0
+			keptFrom = 0
 		} else if err := r.pace(ctx); err != nil {
 			return err
 		}
@@ -104,45 +166,95 @@ func (f *follower[B]) run(ctx context.Context, yield func(B) bool) error {
 func (f *follower[B]) readFrom(ctx context.Context, r *rota, yield func(B) bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watching sync.WaitGroup
-	defer func() { cancel(nil); watching.Wait() }()
-	var next atomic.Uint64
-	next.Store(uint64(f.sub.From.Height))
-	watching.Go(func() { cancel(f.client.watch(ctx, r.index, r.patience(), &next)) })
+	defer watching.Wait()
+	defer cancel(nil)
+	w := &watchdog{client: f.client, serving: r.index, patience: r.patience(), leads: f.leads}
+	w.next.Store(uint64(f.sub.From.Height))
+	w.suspect.Store(r.rounds() > 0)
+	watching.Go(func() { cancel(w.watch(ctx)) })
 
 	for b, err := range f.stream(r.conn(), ctx, f.sub) {
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
 		f.client.saw(f.sub.From.Height)
-		f.sub.From = Cursor{Height: unit.Height(next.Add(1))}
+		f.sub.From = Cursor{Height: unit.Height(w.next.Add(1))}
+		w.suspect.Store(time.Since(b.block().Time.Clock()) > f.client.config.Patience)
 		if !yield(b) {
 			break
+		}
+		if f.recent != nil && f.recent.reaches(f.sub.From.Height) {
+			return errCaughtUp
 		}
 	}
 	return nil
 }
 
-// watch returns when a stream stalls. In each span of patience the stream must
-// give a block, and reach the height that was proved when the span began. We
-// ask the other validators in turn for theirs, so a slow drip is caught too.
-func (c *Client) watch(ctx context.Context, serving int, patience time.Duration, next *atomic.Uint64) error {
-	for other := serving; ctx.Err() == nil; {
-		due := max(next.Load(), c.head.Load())
-		span, cancel := context.WithTimeout(ctx, patience)
-		if other = (other + 1) % len(c.conns); other != serving {
-			b, err := c.conns[other].Block(span, 0)
-			if errors.Is(err, ErrFork) {
-				cancel()
-				return err
-			}
-			c.saw(b.Height)
+// A watchdog decides when to leave the validator that serves a stream.
+type watchdog struct {
+	client   *Client
+	serving  int
+	patience time.Duration
+	leads    bool
+
+	next atomic.Uint64 // the height that the stream is to give next
+	// suspect is set if the stream's last block was old when it came, or if every validator has just failed.
+	suspect atomic.Bool
+}
+
+// watch returns when a stream stalls. In each span of patience the stream must give a block, and reach the
+// height that was proved when the span began.
+//
+// A validator could also send true blocks ever later. A block's age shows that, but it proves nothing, since the
+// chain may be slow or our clock wrong. So an old block makes us ask another validator for its newest, which the
+// stream must then reach. We also ask now and then for no reason, in case a slow clock makes old blocks look new.
+func (w *watchdog) watch(ctx context.Context) error {
+	c := w.client
+	other := w.serving
+	for spans := rand.N(spansPerOpinion); ctx.Err() == nil; spans++ {
+		due := max(w.next.Load(), c.head.Load())
+		span, cancel := context.WithTimeout(ctx, w.patience)
+		var err error
+		if w.suspect.Load() || spans == spansPerOpinion {
+			spans = 0
+			other = w.nextAfter(other)
+			err = w.askOpinion(span, other)
 		}
-		<-span.Done()
+		if err == nil {
+			<-span.Done()
+		}
 		cancel()
-		if next.Load() <= due {
+		switch {
+		case err != nil:
+			return err
+		case w.next.Load() <= due:
 			return ErrStalled
+		case w.leads && c.preferred.Load() != int64(w.serving):
+			return errPassedOver
 		}
 	}
+	return nil
+}
+
+// nextAfter goes round the validators other than the one that serves, if there are any.
+func (w *watchdog) nextAfter(index int) int {
+	index = (index + 1) % len(w.client.conns)
+	if index == w.serving {
+		index = (index + 1) % len(w.client.conns)
+	}
+	return index
+}
+
+// askOpinion raises the Client's head to another validator's. It fails only if that shows a fork.
+func (w *watchdog) askOpinion(ctx context.Context, other int) error {
+	if other == w.serving {
+		return nil
+	}
+	b, err := w.client.conns[other].Block(ctx, 0)
+	if errors.Is(err, ErrFork) {
+		return err
+	}
+	w.client.saw(b.Height)
 	return nil
 }
 

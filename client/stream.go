@@ -94,32 +94,52 @@ func (c *Conn) Fills(ctx context.Context, sub Subscription) iter.Seq2[*Fills, er
 func (c *Conn) Outcomes(ctx context.Context, sub Subscription) iter.Seq2[*Outcomes, error] {
 	wanted := newAccountSet(sub.Accounts)
 	request := &halyardv1.OutcomesRequest{From: sub.start(), Accounts: wanted.names(), Format: halyardv1.Format_FORMAT_PROVED, Complete: sub.Complete}
-	complete := sub.Complete || len(wanted) == 0
 	open := func(ctx context.Context) (*connect.ServerStreamForClient[halyardv1.OutcomesPage], error) {
 		return c.API().StreamOutcomes(ctx, connect.NewRequest(request))
 	}
 	return readBlocks(ctx, c, sub.From.Height, open, func(b Block, leaves iter.Seq[*halyardv1.Leaf]) (*Outcomes, error) {
-		// Statements are sorted by account, so those not shown belong to
-		// accounts between the ones shown on either side.
-		result, next, previous := &Outcomes{Block: b}, uint32(0), (*unit.Address)(nil)
-		for leaf := range leaves {
-			statement, err := b.Statement(leaf)
-			if err != nil {
-				return nil, err
-			}
-			if complete && leaf.Index > next && wanted.hasBetween(previous, &statement.Account) {
-				return nil, badProof("block %d: statement %d was left out", b.Height, next)
-			}
-			next, previous = leaf.Index+1, &statement.Account
-			if wanted.has(statement.Account) {
-				result.add(&statement, sub.From)
-			}
+		return sub.readOutcomes(b, wanted, leaves)
+	})
+}
+
+// readOutcomes checks the statements that a validator shows of a block, which must come in rising order.
+func (s Subscription) readOutcomes(b Block, wanted accountSet, leaves iter.Seq[*halyardv1.Leaf]) (*Outcomes, error) {
+	// Statements are sorted by account, so those not shown belong to
+	// accounts between the ones shown on either side.
+	complete := s.Complete || len(wanted) == 0
+	result := &Outcomes{Block: b}
+	var next uint32            // the index after the last statement shown
+	var previous *unit.Address // that statement's account
+	for leaf := range leaves {
+		statement, err := b.Statement(leaf)
+		if err != nil {
+			return nil, err
 		}
-		if complete && b.Header.Statements.Count > next && wanted.hasBetween(previous, nil) {
+		if complete && leaf.Index > next && wanted.hasBetween(previous, &statement.Account) {
 			return nil, badProof("block %d: statement %d was left out", b.Height, next)
 		}
-		return result, nil
-	})
+		next = leaf.Index + 1
+		previous = &statement.Account
+		if wanted.has(statement.Account) {
+			result.add(&statement, s.From)
+		}
+	}
+	if complete && b.Header.Statements.Count > next && wanted.hasBetween(previous, nil) {
+		return nil, badProof("block %d: statement %d was left out", b.Height, next)
+	}
+	return result, nil
+}
+
+func (b *Block) block() *Block { return b }
+
+func (f *Fills) from(at Cursor) *Fills {
+	kept := slices.DeleteFunc(slices.Clone(f.Fills), func(fill Fill) bool { return fill.Before(at) })
+	return &Fills{Block: f.Block, Fills: kept}
+}
+
+func (o *Outcomes) from(at Cursor) *Outcomes {
+	kept := slices.DeleteFunc(slices.Clone(o.Outcomes), func(outcome Outcome) bool { return outcome.Before(at) })
+	return &Outcomes{Block: o.Block, Outcomes: kept, Lost: o.Lost}
 }
 
 func (o *Outcomes) add(s *block.Statement, from Cursor) {

@@ -124,14 +124,7 @@ type verdict struct {
 	err    error
 }
 
-func (v *verdict) given() bool {
-	select {
-	case <-v.ready:
-		return true
-	default:
-		return false
-	}
-}
+func (v *verdict) given() bool { return isClosed(v.ready) }
 
 func (v *verdict) give(result Result, err error) {
 	if !v.given() {

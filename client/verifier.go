@@ -45,7 +45,7 @@ type Verifier struct {
 
 type checkedCommit struct {
 	sync.Mutex
-	height int64
+	height unit.Height
 	hash   []byte
 }
 
@@ -69,24 +69,45 @@ type Block struct {
 
 // Block checks a block's commit, and that its header is the one committed.
 func (v *Verifier) Block(proof *halyardv1.BlockProof) (Block, error) {
-	b, err := v.check(proof)
+	blocks, err := v.checkRun([]*halyardv1.BlockProof{proof})
 	if err != nil {
 		return Block{}, err
 	}
-	return b, nil
+	return blocks[0], nil
 }
 
-// check is Block, except that it also returns the block that shows a fork.
-func (v *Verifier) check(proof *halyardv1.BlockProof) (Block, error) {
-	signed, err := v.parse(proof.GetSignedHeader())
-	if err != nil {
-		return Block{}, badProof("signed header: %v", err)
+// checkRun checks one or more consecutive blocks. Only the last needs a commit: a header holds
+// the hash of the one before, so the commit of a block is that of its ancestors too.
+// It returns blocks with no other error than ErrFork, of which they are the evidence.
+func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
+	blocks := make([]Block, len(proofs))
+	hashes := make([][]byte, len(proofs))
+	var last *cmtproto.SignedHeader
+	for i, proof := range proofs {
+		message, header, err := v.parse(proof.GetSignedHeader())
+		if err != nil {
+			return nil, badProof("signed header: %v", err)
+		}
+		blocks[i], err = blockOf(&header, proof)
+		if err != nil {
+			return nil, err
+		}
+		hashes[i] = header.Hash()
+		if i > 0 && (blocks[i].Height != blocks[i-1].Height+1 || !bytes.Equal(header.LastBlockID.Hash, hashes[i-1])) {
+			return nil, badProof("block %d does not follow the block that came before it", blocks[i].Height)
+		}
+		last = message
 	}
-	b, err := blockOf(signed.Header, proof)
-	if err != nil {
-		return Block{}, err
+
+	newest := len(proofs) - 1
+	err := v.admit(blocks[newest].Height, hashes[newest], func() error { return v.checkCommit(last, hashes[newest]) })
+	for i := 0; i < newest && err == nil; i++ {
+		err = v.admit(blocks[i].Height, hashes[i], func() error { return nil })
 	}
-	return b, v.checkCommit(signed)
+	if err != nil && !errors.Is(err, ErrFork) {
+		return nil, err
+	}
+	return blocks, err
 }
 
 // blockOf checks that a proof's Halyard header is the one inside CometBFT's header.
@@ -109,42 +130,57 @@ func blockOf(signed *cmt.Header, proof *halyardv1.BlockProof) (Block, error) {
 	return b, nil
 }
 
-func (v *Verifier) parse(encoded []byte) (*cmt.SignedHeader, error) {
+// parse decodes a SignedHeader, and checks the form of its header. It does not look at the commit.
+func (v *Verifier) parse(encoded []byte) (message *cmtproto.SignedHeader, header cmt.Header, err error) {
 	// Decoding can take forty times the size, so the size is checked first.
 	if int64(len(encoded)) > cmt.MaxHeaderBytes+cmt.MaxCommitBytes(v.validators.Size()) {
-		return nil, errors.New("it is too large for these validators")
+		return nil, header, errors.New("it is too large for these validators")
 	}
-	var message cmtproto.SignedHeader
+	message = new(cmtproto.SignedHeader)
 	if err := message.Unmarshal(encoded); err != nil {
-		return nil, err
+		return nil, header, err
 	}
-	signed, err := cmt.SignedHeaderFromProto(&message)
-	if err != nil {
-		return nil, err
+	header, err = cmt.HeaderFromProto(message.Header)
+	switch {
+	case err != nil:
+		return nil, header, err
+	case header.ChainID != v.chainID:
+		return nil, header, fmt.Errorf("it is of the chain %q", header.ChainID)
+	case !bytes.Equal(header.ValidatorsHash, v.validatorsHash):
+		return nil, header, errors.New("its validators are not those of this genesis")
 	}
-	if err := signed.ValidateBasic(v.chainID); err != nil {
-		return nil, err
-	}
-	if !bytes.Equal(signed.ValidatorsHash, v.validatorsHash) {
-		return nil, errors.New("its validators are not those of this genesis")
-	}
-	return signed, nil
+	return message, header, nil
 }
 
-func (v *Verifier) checkCommit(signed *cmt.SignedHeader) error {
-	id, known := signed.Commit.BlockID, &v.recent[signed.Height%rememberedHeights]
+// checkCommit checks that over two thirds have signed the header with that hash.
+func (v *Verifier) checkCommit(signed *cmtproto.SignedHeader, hash []byte) error {
+	commit, err := cmt.CommitFromProto(signed.Commit)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(commit.BlockID.Hash, hash) {
+		return errors.New("its commit is for another block")
+	}
+	return v.validators.VerifyCommitLight(v.chainID, commit.BlockID, signed.Header.Height, commit)
+}
+
+// admit remembers that the header with that hash was committed, if prove finds it so.
+// A header that is already known needs no proof, and a second one for a height is a fork.
+func (v *Verifier) admit(height unit.Height, hash []byte, prove func() error) error {
+	known := &v.recent[height%rememberedHeights]
 	known.Lock()
 	defer known.Unlock()
-	if known.height == signed.Height && bytes.Equal(known.hash, id.Hash) {
+	if known.height == height && bytes.Equal(known.hash, hash) {
 		return nil
 	}
-	if err := v.validators.VerifyCommitLight(v.chainID, id, signed.Height, signed.Commit); err != nil {
-		return badProof("block %d: %v", signed.Height, err)
+	if err := prove(); err != nil {
+		return badProof("block %d: %v", height, err)
 	}
-	if known.height == signed.Height {
-		return fmt.Errorf("%w: both %X and %X were committed at height %d", ErrFork, known.hash, []byte(id.Hash), signed.Height)
+	if known.height == height {
+		return fmt.Errorf("%w: both %X and %X were committed at height %d", ErrFork, known.hash, hash, height)
 	}
-	known.height, known.hash = signed.Height, id.Hash
+	known.height = height
+	known.hash = hash
 	return nil
 }
 

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/coder/websocket"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -36,12 +38,54 @@ func swallower(t *testing.T, validator string, swallowed *atomic.Int64) string {
 	routes := http.NewServeMux()
 	routes.Handle("/", httputil.NewSingleHostReverseProxy(target))
 	routes.Handle(halyardv1connect.ExchangeSubmitProcedure, connect.NewUnaryHandler(halyardv1connect.ExchangeSubmitProcedure, submit))
+	routes.HandleFunc("/session", func(w http.ResponseWriter, r *http.Request) {
+		swallowSession(w, r, validator, func(request *halyardv1.SubmitRequest) *halyardv1.SubmitResponse {
+			response, _ := submit(r.Context(), connect.NewRequest(request))
+			return response.Msg
+		})
+	})
 	server := httptest.NewUnstartedServer(routes)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Config.Protocols.SetHTTP1(true)
 	server.Start()
 	t.Cleanup(func() { _ = server.Config.Close() })
 	return server.URL
+}
+
+// swallowSession passes on all that the validator says in a session, and gives the client's requests to answer instead.
+func swallowSession(
+	w http.ResponseWriter, r *http.Request, validator string, answer func(*halyardv1.SubmitRequest) *halyardv1.SubmitResponse,
+) {
+	ctx := r.Context()
+	behind, _, err := websocket.Dial(ctx, validator+r.URL.RequestURI(), nil)
+	if err != nil {
+		return
+	}
+	defer behind.CloseNow()
+	behind.SetReadLimit(-1)
+	front, err := websocket.Accept(w, r, nil)
+	if err != nil {
+		return
+	}
+	go func() {
+		defer front.CloseNow()
+		for {
+			kind, update, err := behind.Read(ctx)
+			if err != nil || front.Write(ctx, kind, update) != nil {
+				return
+			}
+		}
+	}()
+	for {
+		request := new(halyardv1.SubmitRequest)
+		kind, data, err := front.Read(ctx)
+		if err != nil || proto.Unmarshal(data, request) != nil {
+			return
+		}
+		data, _ = proto.Marshal(&halyardv1.SessionUpdate{Receipts: []*halyardv1.SubmitResponse{answer(request)}})
+		_ = front.Write(ctx, kind, data) // the next read reports a failure
+	}
 }
 
 func signalAll(t *testing.T, signal syscall.Signal, nodes []*exec.Cmd) {

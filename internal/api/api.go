@@ -89,6 +89,7 @@ type exchange struct {
 	archive *archive.Archive
 	genesis *genesis.Genesis
 	gate    *gate.Gate
+	waker   *waker
 	// genesisResponse is built once: with its accounts, a genesis is megabytes.
 	genesisResponse func() (*pb.GetGenesisResponse, error)
 
@@ -103,7 +104,7 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 	state, _ := node.Ledger()
 	g := state.Genesis()
 	return &exchange{
-		node: node, archive: archive, genesis: g, gate: gate.New(node),
+		node: node, archive: archive, genesis: g, gate: gate.New(node), waker: newWaker(archive),
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
 		followed:        semaphore.NewWeighted(maxFollowed), queries: semaphore.NewWeighted(maxQueries),
 		stallTimeout: stallTimeout, maxPause: maxPause,
@@ -118,6 +119,7 @@ func Handler(node Node, archive *archive.Archive, logger *slog.Logger, intercept
 func (x *exchange) handler(logger *slog.Logger, interceptors ...connect.Interceptor) *Port {
 	mux := http.NewServeMux()
 	mux.Handle(halyardv1connect.NewExchangeHandler(x, handlerOptions(logger), connect.WithInterceptors(interceptors...)))
+	mux.Handle("GET "+sessionPath, x.sessionHandler(logger, interceptors))
 	port := &Port{exchange: x, calls: mux, all: http.NewServeMux()}
 	port.all.Handle("/", allowBrowsers(metered(maxCalls, maxHeldBytes, mux)))
 	return port

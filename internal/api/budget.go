@@ -45,10 +45,16 @@ func connectionLimit() int64 {
 	return int64(min(files.Cur/2, maxConnections))
 }
 
-// limitConnections closes new connections beyond a limit. It is a server's ConnState.
-func limitConnections(limit int64) func(net.Conn, http.ConnState) {
-	var open atomic.Int64
-	return func(conn net.Conn, state http.ConnState) {
+// connectionCountKey gives a call the *atomic.Int64 that counts its server's open connections.
+type connectionCountKey struct{}
+
+// limitConnections makes a server close new connections beyond a limit.
+func limitConnections(server *http.Server, limit int64) {
+	open := new(atomic.Int64)
+	server.BaseContext = func(net.Listener) context.Context {
+		return context.WithValue(context.Background(), connectionCountKey{}, open)
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:
 			if open.Add(1) > limit {
@@ -58,6 +64,13 @@ func limitConnections(limit int64) func(net.Conn, http.ConnState) {
 			open.Add(-1)
 		}
 	}
+}
+
+// keepCounting counts the connection of a call that is about to take it over, until done is called.
+func keepCounting(ctx context.Context) (done func()) {
+	open := ctx.Value(connectionCountKey{}).(*atomic.Int64)
+	open.Add(1)
+	return func() { open.Add(-1) }
 }
 
 // metered runs each call on a meter of its own, within the given bounds.

@@ -22,9 +22,8 @@ func NewServer(handler http.Handler) *http.Server {
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return &http.Server{
+	server := &http.Server{
 		Handler:           handler,
-		ConnState:         limitConnections(connectionLimit()),
 		ConnContext:       gate.WithCaller,
 		Protocols:         protocols,
 		MaxHeaderBytes:    64 << 10,
@@ -41,6 +40,8 @@ func NewServer(handler http.Handler) *http.Server {
 			WriteByteTimeout:              30 * time.Second,
 		},
 	}
+	limitConnections(server, connectionLimit())
+	return server
 }
 
 // allowBrowsers lets a page from any origin call the API. That is safe since

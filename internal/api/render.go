@@ -43,18 +43,25 @@ func (r renderer) block(record *archive.Record) *pb.Block {
 		Fills: header.Fills.Count, Withdrawals: header.Withdrawals.Count, Statements: header.Statements.Count,
 		BookOrders: header.Book.Orders, BookDigest: header.Book.Digest,
 	}
-	proof := new(pb.BlockProof)
 	if !record.Empty() {
 		b.LedgerRoot = header.Ledger.String()
-		proof.Header, proof.CertificateHash = record.RawHeader, record.CertificateHash[:]
+	}
+	if r.leaves {
+		b.Proof = r.proof(record)
+	}
+	return b
+}
+
+func (r renderer) proof(record *archive.Record) *pb.BlockProof {
+	proof := new(pb.BlockProof)
+	if !record.Empty() {
+		proof.Header = record.RawHeader
+		proof.CertificateHash = record.CertificateHash[:]
 	}
 	if r.proofs {
 		proof.SignedHeader = record.Commit
 	}
-	if r.leaves {
-		b.Proof = proof
-	}
-	return b
+	return proof
 }
 
 // leaf asks for the tree only if the client wants paths, as it may have to be built.

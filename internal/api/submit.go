@@ -43,36 +43,63 @@ func (x *exchange) Submit(ctx context.Context, request *connect.Request[pb.Submi
 	return connect.NewResponse(x.answer(ctx, s)[0].response()), nil
 }
 
-// SubmitStream reads on one goroutine and answers on another. Whatever arrives
-// while one lot of signatures is being checked makes the next lot, so small
-// messages batch as well as large ones, and reach the lane in the order sent.
 func (x *exchange) SubmitStream(ctx context.Context, stream *connect.BidiStream[pb.SubmitRequest, pb.SubmitResponse]) error {
 	call := prolong(ctx, x.stallTimeout)
-	queue, room := make(chan submission, readAheadMessages), semaphore.NewWeighted(readAheadBytes)
+	return x.admitAll(ctx, submitter{
+		meter: call.meter, readAhead: readAheadMessages, receive: stream.Receive, stopReading: call.stopReading,
+		reply: func(responses []*pb.SubmitResponse) error {
+			for _, response := range responses {
+				if err := send(call, stream, response); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	})
+}
+
+// A submitter is a client that sends requests without waiting for their receipts, over a stream or a session.
+type submitter struct {
+	*meter
+	readAhead   int // messages
+	receive     func() (*pb.SubmitRequest, error)
+	reply       func([]*pb.SubmitResponse) error
+	stopReading func() // makes receive fail
+}
+
+// admitAll reads on one goroutine and answers on another. Whatever arrives
+// while one lot of signatures is being checked makes the next lot, so small
+// messages batch as well as large ones, and reach the lane in the order sent.
+func (x *exchange) admitAll(ctx context.Context, from submitter) error {
+	queue, room := make(chan submission, from.readAhead), semaphore.NewWeighted(readAheadBytes)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(queue)
-		return readSubmissions(ctx, call, stream, queue, room)
+		return readSubmissions(ctx, from, queue, room)
 	})
 	group.Go(func() error {
 		var refused streak
 		for first := range queue {
 			if !x.awaitCurrent(ctx) {
 				// The client should move, and send all that is unanswered again.
-				call.stopReading()
+				from.stopReading()
 				return gate.ErrCatchingUp
 			}
 			lot := []submission{first}
 			for more := len(queue); more > 0 && refused.pause() == 0; more-- {
 				lot = append(lot, <-queue)
 			}
+			responses := make([]*pb.SubmitResponse, len(lot))
 			for i, a := range x.answer(ctx, lot...) {
-				if err := send(call, stream, a.response()); err != nil {
-					return err
-				}
-				room.Release(lot[i].weight)
-				call.release(lot[i].metered)
+				responses[i] = a.response()
 				refused.count(a.verdicts)
+			}
+			if err := from.reply(responses); err != nil {
+				return err
+			}
+			for _, answered := range lot {
+				room.Release(answered.weight)
+				from.release(answered.metered)
 			}
 			if pause := min(refused.pause(), x.maxPause); pause > 0 {
 				_ = watch.Sleep(ctx, pause) // if the reader has failed, what it read is still answered
@@ -154,12 +181,9 @@ func (s streak) pause() time.Duration {
 	return time.Duration(s.last) * refusalPause
 }
 
-func readSubmissions(
-	ctx context.Context, call longCall, stream *connect.BidiStream[pb.SubmitRequest, pb.SubmitResponse],
-	queue chan<- submission, room *semaphore.Weighted,
-) error {
+func readSubmissions(ctx context.Context, from submitter, queue chan<- submission, room *semaphore.Weighted) error {
 	for {
-		request, err := stream.Receive()
+		request, err := from.receive()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -169,7 +193,7 @@ func readSubmissions(
 		if err != nil {
 			return err
 		}
-		s.metered = call.claim()
+		s.metered = from.claim()
 		if err := room.Acquire(ctx, s.weight); err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -45,7 +46,7 @@ type socket struct {
 	*Server
 	early  bool
 	conn   *websocket.Conn
-	cork   *cork
+	cork   *api.Cork
 	outbox *outbox
 	end    context.CancelCauseFunc
 	chat   *rate.Limiter
@@ -66,7 +67,7 @@ func (s *Server) upgrade(early bool) http.Handler {
 		}
 		defer s.sockets.Release(1)
 		k := &socket{
-			Server: s, early: early, cork: &cork{ResponseWriter: w, stall: s.times.stall}, outbox: newOutbox(s.queued),
+			Server: s, early: early, cork: api.NewCork(w, s.times.stall), outbox: newOutbox(s.queued),
 			chat: rate.NewLimiter(chatRate, chatBurst), shed: rate.NewLimiter(shedRate, shedRate),
 			posts: semaphore.NewWeighted(maxPosts), topics: map[topic]struct{}{},
 		}
@@ -134,8 +135,8 @@ func (k *socket) write(ctx context.Context) error {
 			return ctx.Err()
 		}
 		letters := k.outbox.take()
-		k.cork.gather()
-		if err := cmp.Or(k.writeAll(ctx, letters), k.cork.flush()); err != nil {
+		k.cork.Gather()
+		if err := cmp.Or(k.writeAll(ctx, letters), k.cork.Release()); err != nil {
 			return err
 		}
 		k.outbox.release(letters)

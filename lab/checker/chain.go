@@ -10,6 +10,7 @@ import (
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmt "github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -126,14 +127,62 @@ func (c *chain) add(proof claim, source string) (*committed, error) {
 	if proof.wrongHeader != nil {
 		return nil, proof.wrongHeader
 	}
-	h, b := proof.height, proof.block
+	return c.file(proof.block, source), nil
+}
+
+// addRun verifies the encoded proofs of consecutive blocks, and returns the first block.
+// The last proof has a commit, and each of the others must be the parent of the next.
+func (c *chain) addRun(first unit.Height, encoded [][]byte, source string) (b *committed, err error) {
+	for i, bytes := range slices.Backward(encoded) {
+		proof := new(halyardv1.BlockProof)
+		if err := proto.Unmarshal(bytes, proof); err != nil {
+			return nil, err
+		}
+		if b == nil {
+			b, err = c.add(c.parse(first+unit.Height(i), proof), source)
+		} else {
+			b, err = c.addParent(b, proof, source)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return b, nil
+}
+
+// addParent verifies a proof without a commit, by the hash that a committed block gives for its parent.
+func (c *chain) addParent(child *committed, proof *halyardv1.BlockProof, source string) (*committed, error) {
+	var message cmtproto.SignedHeader
+	if err := message.Unmarshal(proof.GetSignedHeader()); err != nil {
+		return nil, err
+	}
+	header, err := cmt.HeaderFromProto(message.Header)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Equal(header.Hash(), child.parent[:]) {
+		return nil, fmt.Errorf("it is not the parent of block %d", child.height)
+	}
+	b := &committed{height: child.height - 1, hash: child.parent}
+	copy(b.parent[:], header.LastBlockID.Hash)
+	copy(b.data[:], header.DataHash)
+	b.header, err = provedHeader(proof, b)
+	if err != nil {
+		return nil, err
+	}
+	return c.file(b, source), nil
+}
+
+// file keeps a block that has been verified, and returns the chain's own copy of it.
+func (c *chain) file(b *committed, source string) *committed {
+	h := b.height
 	for _, known := range c.blocks[h] {
 		if known.hash == b.hash {
-			return known, nil
+			return known
 		}
 	}
 	b.source, c.blocks[h], c.height = source, append(c.blocks[h], b), max(c.height, h)
-	return b, nil
+	return b
 }
 
 // provedHeader is the proof's Halyard header, if it is the one in b.

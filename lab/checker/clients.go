@@ -7,10 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/halyard-exchange/halyard/lab/record"
-	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 )
 
 // told holds what clients learn of one height against the block. They may learn of it at
@@ -55,12 +52,7 @@ func (c *checker) addEntry(entry record.Entry) error {
 }
 
 func (c *checker) addCommit(e *record.Commit) {
-	var b *committed
-	proof := new(halyardv1.BlockProof)
-	err := proto.Unmarshal(e.Proof, proof)
-	if err == nil {
-		b, err = c.chain.add(c.chain.parse(e.Height, proof), fmt.Sprintf("a client of validator %d", e.Validator))
-	}
+	b, err := c.chain.addRun(e.Height, append([][]byte{e.Proof}, e.Later...), fmt.Sprintf("a client of validator %d", e.Validator))
 	if c.expect(Committed, err == nil, e.Height, "a client believed a bad proof from validator %d: %v", e.Validator, err) {
 		b.seen = cmp.Or(b.seen, e.At)
 	}

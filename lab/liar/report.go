@@ -25,7 +25,10 @@ func (reporter) WrapStreamingClient(next connect.StreamingClientFunc) connect.St
 
 func (r reporter) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return next(ctx, &falseStream{StreamingHandlerConn: conn, liar: r.liar})
+		stream := &falseStream{StreamingHandlerConn: conn, liar: r.liar}
+		// A session names its account in its URL, and a stream in its request.
+		stream.victim, _ = unit.ParseAddress(conn.Peer().Query.Get("account"))
+		return next(ctx, stream)
 	}
 }
 
@@ -47,7 +50,29 @@ func (s *falseStream) Send(message any) error {
 	if page, ok := message.(*pb.FillsPage); ok && page.GetBlock().GetFills() > 0 && s.tries(workload.FalseReport) {
 		message = s.falsify(proto.CloneOf(page))
 	}
+	if update, ok := message.(*pb.SessionUpdate); ok && len(update.Blocks) > 0 {
+		message = s.falsifyUpdate(update)
+	}
 	return s.StreamingHandlerConn.Send(message)
+}
+
+// falsifyUpdate tells a session the same lie, about the first of an update's blocks that has fills.
+func (s *falseStream) falsifyUpdate(update *pb.SessionUpdate) *pb.SessionUpdate {
+	for i, b := range update.Blocks {
+		header, err := wire.Decode[block.Header](b.Proof.Header)
+		if err != nil || header.Fills.Count == 0 {
+			continue
+		}
+		if !s.tries(workload.FalseReport) {
+			break
+		}
+		update = proto.CloneOf(update)
+		b = update.Blocks[i]
+		page := s.falsify(&pb.FillsPage{Height: uint64(header.Height), Block: &pb.Block{Proof: b.Proof}, Leaves: b.Fills})
+		b.Fills = page.Leaves
+		break
+	}
+	return update
 }
 
 // falsify makes a true fill larger, or else invents one. Every other time it also

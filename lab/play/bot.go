@@ -162,7 +162,7 @@ func (b *bot) answered(endpoint int, e *envelope.Envelope, refused error) {
 
 func (b *bot) proved(endpoint int, blocks []client.Block, proofs []*halyardv1.BlockProof) {
 	for i := range blocks {
-		b.player.prover.note(b.servers[endpoint], blocks[i], proofs[i])
+		b.player.prover.note(b.servers[endpoint], blocks[i], proofs[i], proofs[i+1:]...)
 	}
 }
 

@@ -55,7 +55,8 @@ func (p *prover) prove(from unit.Validator, height unit.Height, proof *halyardv1
 }
 
 // note records a proof that has been checked, if it is the first of its block.
-func (p *prover) note(from unit.Validator, b client.Block, proof *halyardv1.BlockProof) {
+// A proof with no commit comes with the later ones that lead to a commit.
+func (p *prover) note(from unit.Validator, b client.Block, proof *halyardv1.BlockProof, later ...*halyardv1.BlockProof) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.proved[b] {
@@ -69,6 +70,10 @@ func (p *prover) note(from unit.Validator, b client.Block, proof *halyardv1.Bloc
 		commit.Header = &b.Header
 	}
 	commit.Proof, _ = proto.Marshal(proof) // it has only bytes fields, which cannot fail
+	for _, next := range later {
+		encoded, _ := proto.Marshal(next)
+		commit.Later = append(commit.Later, encoded)
+	}
 	p.record.Add(commit)
 }
 

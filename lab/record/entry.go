@@ -163,6 +163,8 @@ type Commit struct {
 	Height    unit.Height
 	Header    *block.Header // nil for an empty block
 	Proof     []byte        // the API's BlockProof, in protobuf
+	// Later is empty if Proof has a commit. Otherwise it has the proofs of the next heights, up to one that does.
+	Later [][]byte
 }
 
 // Append encodes c.
@@ -171,6 +173,10 @@ func (c *Commit) Append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBytes(b, c.Proof), c.Header != nil)
 	if c.Header != nil {
 		b = c.Header.Append(b)
+	}
+	b = wire.AppendUint(b, uint64(len(c.Later)))
+	for _, proof := range c.Later {
+		b = wire.AppendBytes(b, proof)
 	}
 	return b
 }
@@ -181,6 +187,9 @@ func (c *Commit) Read(r *wire.Reader) {
 	if c.Proof = r.Bytes(anyLength); r.Bool() {
 		c.Header = new(block.Header)
 		c.Header.Read(r)
+	}
+	for range r.Count(anyLength) {
+		c.Later = append(c.Later, r.Bytes(anyLength))
 	}
 }
 

@@ -16,8 +16,8 @@ func TestTheLogGivesBackEveryEntryAndReportsATornOne(t *testing.T) {
 	want := []Entry{
 		&Sent{1, 2, 3, 4, 5, 6, true, []byte{7}, unit.Address{8}, 12, 9, []envelope.Action{{Kind: envelope.Cancel, Target: 10}, {Kind: envelope.CancelAll}}, true, 11},
 		&Receipts{1, 2, []Receipt{{3, refusal.Overloaded}}},
-		&Commit{1, 2, 3, &block.Header{Height: 3}, []byte{4}},
-		&Commit{1, 2, 4, nil, []byte{5}},
+		&Commit{1, 2, 3, &block.Header{Height: 3}, []byte{4}, [][]byte{{5}, {6}}},
+		&Commit{1, 2, 4, nil, []byte{5}, nil},
 		&Delivery{1, 2, 3, []HeldFill{{block.Fill{Size: 4}, 5, true, false}}, []block.Statement{{First: 6, Outcomes: []block.Outcome{{ID: 7}}}}},
 		&Gap{1, 2, 3, 4, 5, true},
 		&Failover{1, 2, 3, 4, NoBlocks, 5, "six"},

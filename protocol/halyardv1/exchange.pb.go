@@ -313,6 +313,182 @@ func (x *Receipt) GetRefusal() *Refusal {
 	return nil
 }
 
+// SessionUpdate is what a validator sends on a session: the WebSocket at
+// /session, over which one account sends SubmitRequests and follows its own
+// fills and outcomes. docs/api.md describes it.
+type SessionUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each SubmitRequest, in order.
+	Receipts []*SubmitResponse `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// The blocks of the next heights. Only the last has a commit: each of the
+	// others is proved by its hash in the header that follows it.
+	Blocks []*SessionBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// One for each of the next heights whose block has been sent, in this update
+	// or an earlier one. Statements come from the book, so they may trail the
+	// blocks, by 64 heights at most.
+	Statements []*SessionStatement `protobuf:"bytes,3,rep,name=statements,proto3" json:"statements,omitempty"`
+	// Why the validator ends the session. Nothing follows it.
+	End           *Refusal `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionUpdate) Reset() {
+	*x = SessionUpdate{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionUpdate) ProtoMessage() {}
+
+func (x *SessionUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionUpdate.ProtoReflect.Descriptor instead.
+func (*SessionUpdate) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SessionUpdate) GetReceipts() []*SubmitResponse {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *SessionUpdate) GetBlocks() []*SessionBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *SessionUpdate) GetStatements() []*SessionStatement {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
+func (x *SessionUpdate) GetEnd() *Refusal {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type SessionBlock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Proof *BlockProof            `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The account's fills in the block.
+	Fills         []*Leaf `protobuf:"bytes,2,rep,name=fills,proto3" json:"fills,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionBlock) Reset() {
+	*x = SessionBlock{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionBlock) ProtoMessage() {}
+
+func (x *SessionBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionBlock.ProtoReflect.Descriptor instead.
+func (*SessionBlock) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SessionBlock) GetProof() *BlockProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *SessionBlock) GetFills() []*Leaf {
+	if x != nil {
+		return x.Fills
+	}
+	return nil
+}
+
+type SessionStatement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The account's statement, or else those on either side of where it would be.
+	Leaves        []*Leaf `protobuf:"bytes,1,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionStatement) Reset() {
+	*x = SessionStatement{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionStatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionStatement) ProtoMessage() {}
+
+func (x *SessionStatement) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionStatement.ProtoReflect.Descriptor instead.
+func (*SessionStatement) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SessionStatement) GetLeaves() []*Leaf {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
 // Cursor is a place in a stream: a height, and an index among that block's
 // fills, outcomes or depth changes, counted from 0 before any filter.
 type Cursor struct {
@@ -325,7 +501,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[4]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +513,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[4]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +526,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{4}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -397,7 +573,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[5]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +585,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[5]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +598,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{5}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -524,7 +700,8 @@ func (x *Block) GetCancelOnly() bool {
 // gives it, and certificate_hash.
 type BlockProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// CometBFT's tendermint.types.SignedHeader, in protobuf.
+	// CometBFT's tendermint.types.SignedHeader, in protobuf. In a SessionUpdate
+	// it may lack its commit.
 	SignedHeader []byte `protobuf:"bytes,1,opt,name=signed_header,json=signedHeader,proto3" json:"signed_header,omitempty"`
 	// The block's first transaction: Halyard's header, in canonical bytes.
 	Header []byte `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
@@ -536,7 +713,7 @@ type BlockProof struct {
 
 func (x *BlockProof) Reset() {
 	*x = BlockProof{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[6]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +725,7 @@ func (x *BlockProof) String() string {
 func (*BlockProof) ProtoMessage() {}
 
 func (x *BlockProof) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[6]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +738,7 @@ func (x *BlockProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockProof.ProtoReflect.Descriptor instead.
 func (*BlockProof) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{6}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BlockProof) GetSignedHeader() []byte {
@@ -600,7 +777,7 @@ type Leaf struct {
 
 func (x *Leaf) Reset() {
 	*x = Leaf{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[7]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +789,7 @@ func (x *Leaf) String() string {
 func (*Leaf) ProtoMessage() {}
 
 func (x *Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[7]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +802,7 @@ func (x *Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaf.ProtoReflect.Descriptor instead.
 func (*Leaf) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{7}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Leaf) GetIndex() uint32 {
@@ -668,7 +845,7 @@ type Fill struct {
 
 func (x *Fill) Reset() {
 	*x = Fill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[8]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +857,7 @@ func (x *Fill) String() string {
 func (*Fill) ProtoMessage() {}
 
 func (x *Fill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[8]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +870,7 @@ func (x *Fill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fill.ProtoReflect.Descriptor instead.
 func (*Fill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{8}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fill) GetHeight() uint64 {
@@ -776,7 +953,7 @@ type Party struct {
 
 func (x *Party) Reset() {
 	*x = Party{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[9]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +965,7 @@ func (x *Party) String() string {
 func (*Party) ProtoMessage() {}
 
 func (x *Party) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[9]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +978,7 @@ func (x *Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Party.ProtoReflect.Descriptor instead.
 func (*Party) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{9}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Party) GetAccount() string {
@@ -858,7 +1035,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[10]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1047,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[10]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1060,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{10}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetHeight() uint64 {
@@ -964,7 +1141,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[11]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1153,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[11]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1166,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{11}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Withdrawal) GetHeight() uint64 {
@@ -1045,7 +1222,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[12]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1234,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[12]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1247,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{12}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -1103,7 +1280,7 @@ type FillsRequest struct {
 
 func (x *FillsRequest) Reset() {
 	*x = FillsRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[13]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1292,7 @@ func (x *FillsRequest) String() string {
 func (*FillsRequest) ProtoMessage() {}
 
 func (x *FillsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[13]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1305,7 @@ func (x *FillsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FillsRequest.ProtoReflect.Descriptor instead.
 func (*FillsRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{13}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FillsRequest) GetFrom() *Cursor {
@@ -1175,7 +1352,7 @@ type FillsPage struct {
 
 func (x *FillsPage) Reset() {
 	*x = FillsPage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[14]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1364,7 @@ func (x *FillsPage) String() string {
 func (*FillsPage) ProtoMessage() {}
 
 func (x *FillsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[14]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1377,7 @@ func (x *FillsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FillsPage.ProtoReflect.Descriptor instead.
 func (*FillsPage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{14}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FillsPage) GetHeight() uint64 {
@@ -1255,7 +1432,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[15]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1444,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[15]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1457,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{15}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OutcomesRequest) GetFrom() *Cursor {
@@ -1330,7 +1507,7 @@ type OutcomesPage struct {
 
 func (x *OutcomesPage) Reset() {
 	*x = OutcomesPage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[16]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1519,7 @@ func (x *OutcomesPage) String() string {
 func (*OutcomesPage) ProtoMessage() {}
 
 func (x *OutcomesPage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[16]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1532,7 @@ func (x *OutcomesPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesPage.ProtoReflect.Descriptor instead.
 func (*OutcomesPage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{16}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutcomesPage) GetHeight() uint64 {
@@ -1405,7 +1582,7 @@ type DepthRequest struct {
 
 func (x *DepthRequest) Reset() {
 	*x = DepthRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[17]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1594,7 @@ func (x *DepthRequest) String() string {
 func (*DepthRequest) ProtoMessage() {}
 
 func (x *DepthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[17]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1607,7 @@ func (x *DepthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepthRequest.ProtoReflect.Descriptor instead.
 func (*DepthRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{17}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DepthRequest) GetFrom() *Cursor {
@@ -1464,7 +1641,7 @@ type DepthPage struct {
 
 func (x *DepthPage) Reset() {
 	*x = DepthPage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[18]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1653,7 @@ func (x *DepthPage) String() string {
 func (*DepthPage) ProtoMessage() {}
 
 func (x *DepthPage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[18]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1666,7 @@ func (x *DepthPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepthPage.ProtoReflect.Descriptor instead.
 func (*DepthPage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{18}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DepthPage) GetHeight() uint64 {
@@ -1534,7 +1711,7 @@ type DepthChange struct {
 
 func (x *DepthChange) Reset() {
 	*x = DepthChange{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[19]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1723,7 @@ func (x *DepthChange) String() string {
 func (*DepthChange) ProtoMessage() {}
 
 func (x *DepthChange) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[19]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1736,7 @@ func (x *DepthChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepthChange.ProtoReflect.Descriptor instead.
 func (*DepthChange) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{19}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DepthChange) GetSequence() uint32 {
@@ -1609,7 +1786,7 @@ type ListFillsResponse struct {
 
 func (x *ListFillsResponse) Reset() {
 	*x = ListFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[20]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1798,7 @@ func (x *ListFillsResponse) String() string {
 func (*ListFillsResponse) ProtoMessage() {}
 
 func (x *ListFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[20]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1811,7 @@ func (x *ListFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{20}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListFillsResponse) GetPages() []*FillsPage {
@@ -1670,7 +1847,7 @@ type ListOutcomesResponse struct {
 
 func (x *ListOutcomesResponse) Reset() {
 	*x = ListOutcomesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[21]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1859,7 @@ func (x *ListOutcomesResponse) String() string {
 func (*ListOutcomesResponse) ProtoMessage() {}
 
 func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[21]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1872,7 @@ func (x *ListOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{21}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListOutcomesResponse) GetPages() []*OutcomesPage {
@@ -1727,7 +1904,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[22]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1916,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[22]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1929,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{22}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{25}
 }
 
 type GetGenesisResponse struct {
@@ -1769,7 +1946,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[23]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1958,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[23]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1971,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{23}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetGenesisResponse) GetChainId() string {
@@ -1826,7 +2003,7 @@ type ListLiesRequest struct {
 
 func (x *ListLiesRequest) Reset() {
 	*x = ListLiesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2015,7 @@ func (x *ListLiesRequest) String() string {
 func (*ListLiesRequest) ProtoMessage() {}
 
 func (x *ListLiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[24]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2028,7 @@ func (x *ListLiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiesRequest.ProtoReflect.Descriptor instead.
 func (*ListLiesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{24}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{27}
 }
 
 type ListLiesResponse struct {
@@ -1863,7 +2040,7 @@ type ListLiesResponse struct {
 
 func (x *ListLiesResponse) Reset() {
 	*x = ListLiesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2052,7 @@ func (x *ListLiesResponse) String() string {
 func (*ListLiesResponse) ProtoMessage() {}
 
 func (x *ListLiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[25]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2065,7 @@ func (x *ListLiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiesResponse.ProtoReflect.Descriptor instead.
 func (*ListLiesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{25}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListLiesResponse) GetLies() []*Lie {
@@ -1915,7 +2092,7 @@ type Lie struct {
 
 func (x *Lie) Reset() {
 	*x = Lie{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2104,7 @@ func (x *Lie) String() string {
 func (*Lie) ProtoMessage() {}
 
 func (x *Lie) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[26]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2117,7 @@ func (x *Lie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lie.ProtoReflect.Descriptor instead.
 func (*Lie) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{26}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Lie) GetValidator() uint32 {
@@ -1988,7 +2165,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2177,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[27]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2190,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{27}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetEvidenceRequest) GetValidator() uint32 {
@@ -2043,7 +2220,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2232,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[28]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2245,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{28}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetEvidenceResponse) GetProof() [][]byte {
@@ -2086,7 +2263,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2275,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[29]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2288,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{29}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
 }
 
 type GetStatusResponse struct {
@@ -2155,7 +2332,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2344,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[30]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2357,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{30}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetStatusResponse) GetChainId() string {
@@ -2345,7 +2522,7 @@ type GossipTotals struct {
 
 func (x *GossipTotals) Reset() {
 	*x = GossipTotals{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2534,7 @@ func (x *GossipTotals) String() string {
 func (*GossipTotals) ProtoMessage() {}
 
 func (x *GossipTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[31]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2547,7 @@ func (x *GossipTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipTotals.ProtoReflect.Descriptor instead.
 func (*GossipTotals) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{31}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GossipTotals) GetBatches() uint64 {
@@ -2414,7 +2591,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2603,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[32]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2616,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{32}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Milestone) GetName() string {
@@ -2471,7 +2648,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2660,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[33]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2673,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{33}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
 }
 
 // GetNetworkResponse is one validator's opinion. None of it is proven.
@@ -2526,7 +2703,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2715,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[34]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2728,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{34}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetNetworkResponse) GetValidator() uint32 {
@@ -2664,7 +2841,7 @@ type NetworkValidator struct {
 
 func (x *NetworkValidator) Reset() {
 	*x = NetworkValidator{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2853,7 @@ func (x *NetworkValidator) String() string {
 func (*NetworkValidator) ProtoMessage() {}
 
 func (x *NetworkValidator) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[35]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2866,7 @@ func (x *NetworkValidator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkValidator.ProtoReflect.Descriptor instead.
 func (*NetworkValidator) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{35}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NetworkValidator) GetIndex() uint32 {
@@ -2805,7 +2982,7 @@ type GetMarketsRequest struct {
 
 func (x *GetMarketsRequest) Reset() {
 	*x = GetMarketsRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2994,7 @@ func (x *GetMarketsRequest) String() string {
 func (*GetMarketsRequest) ProtoMessage() {}
 
 func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[36]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +3007,7 @@ func (x *GetMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsRequest.ProtoReflect.Descriptor instead.
 func (*GetMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{36}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
 }
 
 type GetMarketsResponse struct {
@@ -2857,7 +3034,7 @@ type GetMarketsResponse struct {
 
 func (x *GetMarketsResponse) Reset() {
 	*x = GetMarketsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3046,7 @@ func (x *GetMarketsResponse) String() string {
 func (*GetMarketsResponse) ProtoMessage() {}
 
 func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[37]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3059,7 @@ func (x *GetMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarketsResponse.ProtoReflect.Descriptor instead.
 func (*GetMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{37}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetMarketsResponse) GetHeight() uint64 {
@@ -2986,7 +3163,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3175,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[38]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3188,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{38}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Market) GetIndex() uint32 {
@@ -3187,7 +3364,7 @@ type MarginTier struct {
 
 func (x *MarginTier) Reset() {
 	*x = MarginTier{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3376,7 @@ func (x *MarginTier) String() string {
 func (*MarginTier) ProtoMessage() {}
 
 func (x *MarginTier) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[39]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3389,7 @@ func (x *MarginTier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarginTier.ProtoReflect.Descriptor instead.
 func (*MarginTier) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{39}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MarginTier) GetAbove() string {
@@ -3247,7 +3424,7 @@ type GetDepthRequest struct {
 
 func (x *GetDepthRequest) Reset() {
 	*x = GetDepthRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3436,7 @@ func (x *GetDepthRequest) String() string {
 func (*GetDepthRequest) ProtoMessage() {}
 
 func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[40]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3449,7 @@ func (x *GetDepthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthRequest.ProtoReflect.Descriptor instead.
 func (*GetDepthRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{40}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetDepthRequest) GetMarket() string {
@@ -3302,7 +3479,7 @@ type GetDepthResponse struct {
 
 func (x *GetDepthResponse) Reset() {
 	*x = GetDepthResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3491,7 @@ func (x *GetDepthResponse) String() string {
 func (*GetDepthResponse) ProtoMessage() {}
 
 func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[41]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3504,7 @@ func (x *GetDepthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepthResponse.ProtoReflect.Descriptor instead.
 func (*GetDepthResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{41}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetDepthResponse) GetHeight() uint64 {
@@ -3361,7 +3538,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3550,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[42]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3563,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{42}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Level) GetPrice() string {
@@ -3412,7 +3589,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3601,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[43]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3614,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{43}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetAccountRequest) GetAccount() string {
@@ -3487,7 +3664,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3676,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[44]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3689,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{44}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetAccountResponse) GetHeight() uint64 {
@@ -3660,7 +3837,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3849,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[45]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3862,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{45}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Position) GetMarket() string {
@@ -3783,7 +3960,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3972,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[46]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3985,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{46}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Key) GetAddress() string {
@@ -3840,7 +4017,7 @@ type GetOpenOrdersRequest struct {
 
 func (x *GetOpenOrdersRequest) Reset() {
 	*x = GetOpenOrdersRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +4029,7 @@ func (x *GetOpenOrdersRequest) String() string {
 func (*GetOpenOrdersRequest) ProtoMessage() {}
 
 func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[47]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +4042,7 @@ func (x *GetOpenOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersRequest.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{47}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetOpenOrdersRequest) GetAccount() string {
@@ -3910,7 +4087,7 @@ type GetOpenOrdersResponse struct {
 
 func (x *GetOpenOrdersResponse) Reset() {
 	*x = GetOpenOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3922,7 +4099,7 @@ func (x *GetOpenOrdersResponse) String() string {
 func (*GetOpenOrdersResponse) ProtoMessage() {}
 
 func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[48]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3935,7 +4112,7 @@ func (x *GetOpenOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrdersResponse.ProtoReflect.Descriptor instead.
 func (*GetOpenOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{48}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetOpenOrdersResponse) GetHeight() uint64 {
@@ -3995,7 +4172,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4184,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[49]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4197,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{49}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OpenOrder) GetId() uint64 {
@@ -4157,7 +4334,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4346,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[50]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4359,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{50}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -4228,7 +4405,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4417,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[51]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4430,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{51}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -4308,7 +4485,7 @@ type GetFillRequest struct {
 
 func (x *GetFillRequest) Reset() {
 	*x = GetFillRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4497,7 @@ func (x *GetFillRequest) String() string {
 func (*GetFillRequest) ProtoMessage() {}
 
 func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[52]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4510,7 @@ func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillRequest.ProtoReflect.Descriptor instead.
 func (*GetFillRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{52}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetFillRequest) GetHeight() uint64 {
@@ -4362,7 +4539,7 @@ type GetFillResponse struct {
 
 func (x *GetFillResponse) Reset() {
 	*x = GetFillResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4551,7 @@ func (x *GetFillResponse) String() string {
 func (*GetFillResponse) ProtoMessage() {}
 
 func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4564,7 @@ func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillResponse.ProtoReflect.Descriptor instead.
 func (*GetFillResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetFillResponse) GetFill() *Fill {
@@ -4424,7 +4601,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4436,7 +4613,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4449,7 +4626,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -4485,7 +4662,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4674,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4687,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -4551,7 +4728,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +4740,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4576,7 +4753,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -4630,7 +4807,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4642,7 +4819,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4655,7 +4832,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -4694,7 +4871,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4706,7 +4883,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4719,7 +4896,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -4753,7 +4930,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4942,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4955,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -4805,7 +4982,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4817,7 +4994,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4830,7 +5007,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -4857,7 +5034,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4869,7 +5046,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4882,7 +5059,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -4932,7 +5109,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4944,7 +5121,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4957,7 +5134,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -5082,7 +5259,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5094,7 +5271,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5107,7 +5284,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -5142,7 +5319,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5154,7 +5331,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5167,7 +5344,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -5243,7 +5420,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5255,7 +5432,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5268,7 +5445,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -5317,7 +5494,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +5506,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +5519,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Order) GetId() uint64 {
@@ -5483,7 +5660,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5495,7 +5672,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5508,7 +5685,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -5542,7 +5719,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5554,7 +5731,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5567,7 +5744,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -5589,7 +5766,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5601,7 +5778,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5614,7 +5791,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -5649,7 +5826,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5661,7 +5838,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5674,7 +5851,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -5710,7 +5887,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5722,7 +5899,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5735,7 +5912,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -5802,7 +5979,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5814,7 +5991,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5827,7 +6004,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 type GetDayResponse struct {
@@ -5841,7 +6018,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5853,7 +6030,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5866,7 +6043,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -5895,7 +6072,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5907,7 +6084,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5920,7 +6097,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -5954,7 +6131,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5966,7 +6143,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5979,7 +6156,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -6015,7 +6192,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6027,7 +6204,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6040,7 +6217,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -6109,7 +6286,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6121,7 +6298,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6134,7 +6311,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -6172,7 +6349,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6184,7 +6361,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6197,7 +6374,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -6273,7 +6450,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6285,7 +6462,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6298,7 +6475,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -6319,7 +6496,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6331,7 +6508,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6344,7 +6521,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -6379,7 +6556,19 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"T\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\bR\breceived\x12-\n" +
-	"\arefusal\x18\x02 \x01(\v2\x13.halyard.v1.RefusalR\arefusal\"<\n" +
+	"\arefusal\x18\x02 \x01(\v2\x13.halyard.v1.RefusalR\arefusal\"\xde\x01\n" +
+	"\rSessionUpdate\x126\n" +
+	"\breceipts\x18\x01 \x03(\v2\x1a.halyard.v1.SubmitResponseR\breceipts\x120\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x18.halyard.v1.SessionBlockR\x06blocks\x12<\n" +
+	"\n" +
+	"statements\x18\x03 \x03(\v2\x1c.halyard.v1.SessionStatementR\n" +
+	"statements\x12%\n" +
+	"\x03end\x18\x04 \x01(\v2\x13.halyard.v1.RefusalR\x03end\"d\n" +
+	"\fSessionBlock\x12,\n" +
+	"\x05proof\x18\x01 \x01(\v2\x16.halyard.v1.BlockProofR\x05proof\x12&\n" +
+	"\x05fills\x18\x02 \x03(\v2\x10.halyard.v1.LeafR\x05fills\"<\n" +
+	"\x10SessionStatement\x12(\n" +
+	"\x06leaves\x18\x01 \x03(\v2\x10.halyard.v1.LeafR\x06leaves\"<\n" +
 	"\x06Cursor\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\"\x8e\x03\n" +
@@ -6948,225 +7137,235 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
 	(*SubmitRequest)(nil),            // 2: halyard.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 3: halyard.v1.SubmitResponse
 	(*Receipt)(nil),                  // 4: halyard.v1.Receipt
-	(*Cursor)(nil),                   // 5: halyard.v1.Cursor
-	(*Block)(nil),                    // 6: halyard.v1.Block
-	(*BlockProof)(nil),               // 7: halyard.v1.BlockProof
-	(*Leaf)(nil),                     // 8: halyard.v1.Leaf
-	(*Fill)(nil),                     // 9: halyard.v1.Fill
-	(*Party)(nil),                    // 10: halyard.v1.Party
-	(*Outcome)(nil),                  // 11: halyard.v1.Outcome
-	(*Withdrawal)(nil),               // 12: halyard.v1.Withdrawal
-	(*StreamBlocksRequest)(nil),      // 13: halyard.v1.StreamBlocksRequest
-	(*FillsRequest)(nil),             // 14: halyard.v1.FillsRequest
-	(*FillsPage)(nil),                // 15: halyard.v1.FillsPage
-	(*OutcomesRequest)(nil),          // 16: halyard.v1.OutcomesRequest
-	(*OutcomesPage)(nil),             // 17: halyard.v1.OutcomesPage
-	(*DepthRequest)(nil),             // 18: halyard.v1.DepthRequest
-	(*DepthPage)(nil),                // 19: halyard.v1.DepthPage
-	(*DepthChange)(nil),              // 20: halyard.v1.DepthChange
-	(*ListFillsResponse)(nil),        // 21: halyard.v1.ListFillsResponse
-	(*ListOutcomesResponse)(nil),     // 22: halyard.v1.ListOutcomesResponse
-	(*GetGenesisRequest)(nil),        // 23: halyard.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil),       // 24: halyard.v1.GetGenesisResponse
-	(*ListLiesRequest)(nil),          // 25: halyard.v1.ListLiesRequest
-	(*ListLiesResponse)(nil),         // 26: halyard.v1.ListLiesResponse
-	(*Lie)(nil),                      // 27: halyard.v1.Lie
-	(*GetEvidenceRequest)(nil),       // 28: halyard.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),      // 29: halyard.v1.GetEvidenceResponse
-	(*GetStatusRequest)(nil),         // 30: halyard.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 31: halyard.v1.GetStatusResponse
-	(*GossipTotals)(nil),             // 32: halyard.v1.GossipTotals
-	(*Milestone)(nil),                // 33: halyard.v1.Milestone
-	(*GetNetworkRequest)(nil),        // 34: halyard.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 35: halyard.v1.GetNetworkResponse
-	(*NetworkValidator)(nil),         // 36: halyard.v1.NetworkValidator
-	(*GetMarketsRequest)(nil),        // 37: halyard.v1.GetMarketsRequest
-	(*GetMarketsResponse)(nil),       // 38: halyard.v1.GetMarketsResponse
-	(*Market)(nil),                   // 39: halyard.v1.Market
-	(*MarginTier)(nil),               // 40: halyard.v1.MarginTier
-	(*GetDepthRequest)(nil),          // 41: halyard.v1.GetDepthRequest
-	(*GetDepthResponse)(nil),         // 42: halyard.v1.GetDepthResponse
-	(*Level)(nil),                    // 43: halyard.v1.Level
-	(*GetAccountRequest)(nil),        // 44: halyard.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 45: halyard.v1.GetAccountResponse
-	(*Position)(nil),                 // 46: halyard.v1.Position
-	(*Key)(nil),                      // 47: halyard.v1.Key
-	(*GetOpenOrdersRequest)(nil),     // 48: halyard.v1.GetOpenOrdersRequest
-	(*GetOpenOrdersResponse)(nil),    // 49: halyard.v1.GetOpenOrdersResponse
-	(*OpenOrder)(nil),                // 50: halyard.v1.OpenOrder
-	(*GetBlockRequest)(nil),          // 51: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),         // 52: halyard.v1.GetBlockResponse
-	(*GetFillRequest)(nil),           // 53: halyard.v1.GetFillRequest
-	(*GetFillResponse)(nil),          // 54: halyard.v1.GetFillResponse
-	(*GetWithdrawalRequest)(nil),     // 55: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 56: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 57: halyard.v1.Range
-	(*Coverage)(nil),                 // 58: halyard.v1.Coverage
-	(*Gap)(nil),                      // 59: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 60: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 61: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 62: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 63: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 64: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 65: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 66: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 67: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 68: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 69: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 70: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 71: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 72: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 73: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 74: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 75: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 76: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 77: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 78: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 79: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 80: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 81: halyard.v1.AuditBookResponse
+	(*SessionUpdate)(nil),            // 5: halyard.v1.SessionUpdate
+	(*SessionBlock)(nil),             // 6: halyard.v1.SessionBlock
+	(*SessionStatement)(nil),         // 7: halyard.v1.SessionStatement
+	(*Cursor)(nil),                   // 8: halyard.v1.Cursor
+	(*Block)(nil),                    // 9: halyard.v1.Block
+	(*BlockProof)(nil),               // 10: halyard.v1.BlockProof
+	(*Leaf)(nil),                     // 11: halyard.v1.Leaf
+	(*Fill)(nil),                     // 12: halyard.v1.Fill
+	(*Party)(nil),                    // 13: halyard.v1.Party
+	(*Outcome)(nil),                  // 14: halyard.v1.Outcome
+	(*Withdrawal)(nil),               // 15: halyard.v1.Withdrawal
+	(*StreamBlocksRequest)(nil),      // 16: halyard.v1.StreamBlocksRequest
+	(*FillsRequest)(nil),             // 17: halyard.v1.FillsRequest
+	(*FillsPage)(nil),                // 18: halyard.v1.FillsPage
+	(*OutcomesRequest)(nil),          // 19: halyard.v1.OutcomesRequest
+	(*OutcomesPage)(nil),             // 20: halyard.v1.OutcomesPage
+	(*DepthRequest)(nil),             // 21: halyard.v1.DepthRequest
+	(*DepthPage)(nil),                // 22: halyard.v1.DepthPage
+	(*DepthChange)(nil),              // 23: halyard.v1.DepthChange
+	(*ListFillsResponse)(nil),        // 24: halyard.v1.ListFillsResponse
+	(*ListOutcomesResponse)(nil),     // 25: halyard.v1.ListOutcomesResponse
+	(*GetGenesisRequest)(nil),        // 26: halyard.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),       // 27: halyard.v1.GetGenesisResponse
+	(*ListLiesRequest)(nil),          // 28: halyard.v1.ListLiesRequest
+	(*ListLiesResponse)(nil),         // 29: halyard.v1.ListLiesResponse
+	(*Lie)(nil),                      // 30: halyard.v1.Lie
+	(*GetEvidenceRequest)(nil),       // 31: halyard.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),      // 32: halyard.v1.GetEvidenceResponse
+	(*GetStatusRequest)(nil),         // 33: halyard.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 34: halyard.v1.GetStatusResponse
+	(*GossipTotals)(nil),             // 35: halyard.v1.GossipTotals
+	(*Milestone)(nil),                // 36: halyard.v1.Milestone
+	(*GetNetworkRequest)(nil),        // 37: halyard.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 38: halyard.v1.GetNetworkResponse
+	(*NetworkValidator)(nil),         // 39: halyard.v1.NetworkValidator
+	(*GetMarketsRequest)(nil),        // 40: halyard.v1.GetMarketsRequest
+	(*GetMarketsResponse)(nil),       // 41: halyard.v1.GetMarketsResponse
+	(*Market)(nil),                   // 42: halyard.v1.Market
+	(*MarginTier)(nil),               // 43: halyard.v1.MarginTier
+	(*GetDepthRequest)(nil),          // 44: halyard.v1.GetDepthRequest
+	(*GetDepthResponse)(nil),         // 45: halyard.v1.GetDepthResponse
+	(*Level)(nil),                    // 46: halyard.v1.Level
+	(*GetAccountRequest)(nil),        // 47: halyard.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 48: halyard.v1.GetAccountResponse
+	(*Position)(nil),                 // 49: halyard.v1.Position
+	(*Key)(nil),                      // 50: halyard.v1.Key
+	(*GetOpenOrdersRequest)(nil),     // 51: halyard.v1.GetOpenOrdersRequest
+	(*GetOpenOrdersResponse)(nil),    // 52: halyard.v1.GetOpenOrdersResponse
+	(*OpenOrder)(nil),                // 53: halyard.v1.OpenOrder
+	(*GetBlockRequest)(nil),          // 54: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),         // 55: halyard.v1.GetBlockResponse
+	(*GetFillRequest)(nil),           // 56: halyard.v1.GetFillRequest
+	(*GetFillResponse)(nil),          // 57: halyard.v1.GetFillResponse
+	(*GetWithdrawalRequest)(nil),     // 58: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 59: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 60: halyard.v1.Range
+	(*Coverage)(nil),                 // 61: halyard.v1.Coverage
+	(*Gap)(nil),                      // 62: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 63: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 64: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 65: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 66: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 67: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 68: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 69: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 70: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 71: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 72: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 73: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 74: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 75: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 76: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 77: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 78: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 79: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 80: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 81: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 82: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 83: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 84: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
-	4,  // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
-	1,  // 1: halyard.v1.Receipt.refusal:type_name -> halyard.v1.Refusal
-	7,  // 2: halyard.v1.Block.proof:type_name -> halyard.v1.BlockProof
-	10, // 3: halyard.v1.Fill.maker:type_name -> halyard.v1.Party
-	10, // 4: halyard.v1.Fill.taker:type_name -> halyard.v1.Party
-	0,  // 5: halyard.v1.StreamBlocksRequest.format:type_name -> halyard.v1.Format
-	5,  // 6: halyard.v1.FillsRequest.from:type_name -> halyard.v1.Cursor
-	0,  // 7: halyard.v1.FillsRequest.format:type_name -> halyard.v1.Format
-	5,  // 8: halyard.v1.FillsPage.next:type_name -> halyard.v1.Cursor
-	6,  // 9: halyard.v1.FillsPage.block:type_name -> halyard.v1.Block
-	9,  // 10: halyard.v1.FillsPage.fills:type_name -> halyard.v1.Fill
-	8,  // 11: halyard.v1.FillsPage.leaves:type_name -> halyard.v1.Leaf
-	5,  // 12: halyard.v1.OutcomesRequest.from:type_name -> halyard.v1.Cursor
-	0,  // 13: halyard.v1.OutcomesRequest.format:type_name -> halyard.v1.Format
-	5,  // 14: halyard.v1.OutcomesPage.next:type_name -> halyard.v1.Cursor
-	6,  // 15: halyard.v1.OutcomesPage.block:type_name -> halyard.v1.Block
-	11, // 16: halyard.v1.OutcomesPage.outcomes:type_name -> halyard.v1.Outcome
-	8,  // 17: halyard.v1.OutcomesPage.leaves:type_name -> halyard.v1.Leaf
-	5,  // 18: halyard.v1.DepthRequest.from:type_name -> halyard.v1.Cursor
-	5,  // 19: halyard.v1.DepthPage.next:type_name -> halyard.v1.Cursor
-	6,  // 20: halyard.v1.DepthPage.block:type_name -> halyard.v1.Block
-	20, // 21: halyard.v1.DepthPage.changes:type_name -> halyard.v1.DepthChange
-	15, // 22: halyard.v1.ListFillsResponse.pages:type_name -> halyard.v1.FillsPage
-	5,  // 23: halyard.v1.ListFillsResponse.next:type_name -> halyard.v1.Cursor
-	17, // 24: halyard.v1.ListOutcomesResponse.pages:type_name -> halyard.v1.OutcomesPage
-	5,  // 25: halyard.v1.ListOutcomesResponse.next:type_name -> halyard.v1.Cursor
-	27, // 26: halyard.v1.ListLiesResponse.lies:type_name -> halyard.v1.Lie
-	33, // 27: halyard.v1.GetStatusResponse.milestones:type_name -> halyard.v1.Milestone
-	32, // 28: halyard.v1.GetStatusResponse.gossip:type_name -> halyard.v1.GossipTotals
-	36, // 29: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
-	6,  // 30: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
-	39, // 31: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
-	40, // 32: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
-	43, // 33: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
-	43, // 34: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
-	46, // 35: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
-	47, // 36: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
-	50, // 37: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	0,  // 38: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	6,  // 39: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	9,  // 40: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	8,  // 41: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	12, // 42: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	8,  // 43: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	9,  // 44: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
-	8,  // 45: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
-	6,  // 46: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
-	12, // 47: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	8,  // 48: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	6,  // 49: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	59, // 50: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	57, // 51: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	57, // 52: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	63, // 53: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	58, // 54: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	65, // 55: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	58, // 56: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	67, // 57: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	58, // 58: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	67, // 59: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	57, // 60: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	72, // 61: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	58, // 62: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	72, // 63: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	58, // 64: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	57, // 65: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	77, // 66: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	58, // 67: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	79, // 68: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	58, // 69: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,  // 70: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,  // 71: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	23, // 72: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	30, // 73: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	34, // 74: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	37, // 75: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	41, // 76: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	44, // 77: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	48, // 78: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	51, // 79: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	53, // 80: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	55, // 81: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	25, // 82: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	28, // 83: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	13, // 84: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	14, // 85: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	16, // 86: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	18, // 87: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	14, // 88: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	16, // 89: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	60, // 90: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	61, // 91: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	60, // 92: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	68, // 93: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	70, // 94: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	73, // 95: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	75, // 96: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	60, // 97: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	80, // 98: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,  // 99: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,  // 100: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	24, // 101: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	31, // 102: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	35, // 103: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	38, // 104: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	42, // 105: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	45, // 106: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	49, // 107: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	52, // 108: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	54, // 109: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	56, // 110: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	26, // 111: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	29, // 112: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	6,  // 113: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	15, // 114: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	17, // 115: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	19, // 116: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	21, // 117: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	22, // 118: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	62, // 119: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	64, // 120: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	66, // 121: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	69, // 122: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	71, // 123: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	74, // 124: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	76, // 125: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	78, // 126: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	81, // 127: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	99, // [99:128] is the sub-list for method output_type
-	70, // [70:99] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
+	1,   // 1: halyard.v1.Receipt.refusal:type_name -> halyard.v1.Refusal
+	3,   // 2: halyard.v1.SessionUpdate.receipts:type_name -> halyard.v1.SubmitResponse
+	6,   // 3: halyard.v1.SessionUpdate.blocks:type_name -> halyard.v1.SessionBlock
+	7,   // 4: halyard.v1.SessionUpdate.statements:type_name -> halyard.v1.SessionStatement
+	1,   // 5: halyard.v1.SessionUpdate.end:type_name -> halyard.v1.Refusal
+	10,  // 6: halyard.v1.SessionBlock.proof:type_name -> halyard.v1.BlockProof
+	11,  // 7: halyard.v1.SessionBlock.fills:type_name -> halyard.v1.Leaf
+	11,  // 8: halyard.v1.SessionStatement.leaves:type_name -> halyard.v1.Leaf
+	10,  // 9: halyard.v1.Block.proof:type_name -> halyard.v1.BlockProof
+	13,  // 10: halyard.v1.Fill.maker:type_name -> halyard.v1.Party
+	13,  // 11: halyard.v1.Fill.taker:type_name -> halyard.v1.Party
+	0,   // 12: halyard.v1.StreamBlocksRequest.format:type_name -> halyard.v1.Format
+	8,   // 13: halyard.v1.FillsRequest.from:type_name -> halyard.v1.Cursor
+	0,   // 14: halyard.v1.FillsRequest.format:type_name -> halyard.v1.Format
+	8,   // 15: halyard.v1.FillsPage.next:type_name -> halyard.v1.Cursor
+	9,   // 16: halyard.v1.FillsPage.block:type_name -> halyard.v1.Block
+	12,  // 17: halyard.v1.FillsPage.fills:type_name -> halyard.v1.Fill
+	11,  // 18: halyard.v1.FillsPage.leaves:type_name -> halyard.v1.Leaf
+	8,   // 19: halyard.v1.OutcomesRequest.from:type_name -> halyard.v1.Cursor
+	0,   // 20: halyard.v1.OutcomesRequest.format:type_name -> halyard.v1.Format
+	8,   // 21: halyard.v1.OutcomesPage.next:type_name -> halyard.v1.Cursor
+	9,   // 22: halyard.v1.OutcomesPage.block:type_name -> halyard.v1.Block
+	14,  // 23: halyard.v1.OutcomesPage.outcomes:type_name -> halyard.v1.Outcome
+	11,  // 24: halyard.v1.OutcomesPage.leaves:type_name -> halyard.v1.Leaf
+	8,   // 25: halyard.v1.DepthRequest.from:type_name -> halyard.v1.Cursor
+	8,   // 26: halyard.v1.DepthPage.next:type_name -> halyard.v1.Cursor
+	9,   // 27: halyard.v1.DepthPage.block:type_name -> halyard.v1.Block
+	23,  // 28: halyard.v1.DepthPage.changes:type_name -> halyard.v1.DepthChange
+	18,  // 29: halyard.v1.ListFillsResponse.pages:type_name -> halyard.v1.FillsPage
+	8,   // 30: halyard.v1.ListFillsResponse.next:type_name -> halyard.v1.Cursor
+	20,  // 31: halyard.v1.ListOutcomesResponse.pages:type_name -> halyard.v1.OutcomesPage
+	8,   // 32: halyard.v1.ListOutcomesResponse.next:type_name -> halyard.v1.Cursor
+	30,  // 33: halyard.v1.ListLiesResponse.lies:type_name -> halyard.v1.Lie
+	36,  // 34: halyard.v1.GetStatusResponse.milestones:type_name -> halyard.v1.Milestone
+	35,  // 35: halyard.v1.GetStatusResponse.gossip:type_name -> halyard.v1.GossipTotals
+	39,  // 36: halyard.v1.GetNetworkResponse.validators:type_name -> halyard.v1.NetworkValidator
+	9,   // 37: halyard.v1.GetNetworkResponse.blocks:type_name -> halyard.v1.Block
+	42,  // 38: halyard.v1.GetMarketsResponse.markets:type_name -> halyard.v1.Market
+	43,  // 39: halyard.v1.Market.tiers:type_name -> halyard.v1.MarginTier
+	46,  // 40: halyard.v1.GetDepthResponse.bids:type_name -> halyard.v1.Level
+	46,  // 41: halyard.v1.GetDepthResponse.asks:type_name -> halyard.v1.Level
+	49,  // 42: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
+	50,  // 43: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
+	53,  // 44: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
+	0,   // 45: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	9,   // 46: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	12,  // 47: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	11,  // 48: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	15,  // 49: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	11,  // 50: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12,  // 51: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
+	11,  // 52: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 53: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
+	15,  // 54: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	11,  // 55: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 56: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	62,  // 57: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	60,  // 58: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	60,  // 59: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	66,  // 60: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	61,  // 61: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	68,  // 62: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	61,  // 63: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	70,  // 64: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	61,  // 65: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	70,  // 66: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	60,  // 67: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	75,  // 68: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	61,  // 69: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	75,  // 70: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	61,  // 71: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	60,  // 72: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	80,  // 73: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	61,  // 74: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	82,  // 75: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	61,  // 76: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,   // 77: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,   // 78: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	26,  // 79: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	33,  // 80: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	37,  // 81: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	40,  // 82: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	44,  // 83: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	47,  // 84: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	51,  // 85: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	54,  // 86: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	56,  // 87: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	58,  // 88: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	28,  // 89: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	31,  // 90: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 91: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 92: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	19,  // 93: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 94: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	17,  // 95: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 96: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	63,  // 97: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	64,  // 98: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	63,  // 99: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	71,  // 100: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	73,  // 101: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	76,  // 102: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	78,  // 103: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	63,  // 104: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	83,  // 105: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 106: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 107: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	27,  // 108: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	34,  // 109: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	38,  // 110: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	41,  // 111: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	45,  // 112: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	48,  // 113: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	52,  // 114: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	55,  // 115: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	57,  // 116: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	59,  // 117: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	29,  // 118: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	32,  // 119: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 120: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 121: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	20,  // 122: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 123: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	24,  // 124: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	25,  // 125: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	65,  // 126: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	67,  // 127: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	69,  // 128: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	72,  // 129: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	74,  // 130: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	77,  // 131: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	79,  // 132: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	81,  // 133: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	84,  // 134: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	106, // [106:135] is the sub-list for method output_type
+	77,  // [77:106] is the sub-list for method input_type
+	77,  // [77:77] is the sub-list for extension type_name
+	77,  // [77:77] is the sub-list for extension extendee
+	0,   // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -7180,7 +7379,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   81,
+			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

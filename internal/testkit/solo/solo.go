@@ -54,6 +54,8 @@ type Chain struct {
 	txs     map[unit.Height][][]byte
 	skew    unit.Time // of the blocks' clock
 	prices  []unit.Ticks
+
+	lastBlock cmt.BlockID // only Apply uses it
 }
 
 // New starts a chain that lasts until the test ends.
@@ -234,7 +236,9 @@ func (c *Chain) signedHeader(height unit.Height, txs [][]byte) []byte {
 		ValidatorsHash: cmt.NewValidatorSet([]*cmt.Validator{cmt.NewValidator(key.PubKey(), 1)}).Hash(),
 	}
 	header.Version.Block = version.BlockProtocol
+	header.LastBlockID = c.lastBlock
 	id := cmt.BlockID{Hash: header.Hash(), PartSetHeader: cmt.PartSetHeader{Total: 1, Hash: header.Hash()}}
+	c.lastBlock = id
 	vote := &cmt.Vote{Type: cmtproto.PrecommitType, Height: header.Height, BlockID: id, Timestamp: testkit.Start, ValidatorAddress: address}
 	vote.Signature = ed25519.Sign(ed25519.PrivateKey(key), cmt.VoteSignBytes(testkit.ChainID, vote.ToProto()))
 	commit := &cmt.Commit{Height: header.Height, BlockID: id, Signatures: []cmt.CommitSig{vote.CommitSig()}}

@@ -1,4 +1,4 @@
-package hlapi
+package api
 
 import (
 	"bufio"
@@ -13,10 +13,10 @@ const corkBytes = 32 << 10
 
 var corkBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, corkBytes) }}
 
-// cork lies between the WebSocket library, which flushes every message, and the
+// A Cork lies between the WebSocket library, which flushes every message, and the
 // connection. It makes one system call of the messages that a block brings, and
 // gives each write a deadline.
-type cork struct {
+type Cork struct {
 	http.ResponseWriter
 	stall time.Duration
 	conn  net.Conn
@@ -25,8 +25,13 @@ type cork struct {
 	buffer *bufio.Writer // nil unless corked
 }
 
+// NewCork wraps the writer of a request that is about to be upgraded. A write fails if it takes longer than stall.
+func NewCork(w http.ResponseWriter, stall time.Duration) *Cork {
+	return &Cork{ResponseWriter: w, stall: stall}
+}
+
 // Hijack takes over the connection, and routes its writes through c.
-func (c *cork) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+func (c *Cork) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	conn, stream, err := http.NewResponseController(c.ResponseWriter).Hijack()
 	if err == nil {
 		c.conn = conn
@@ -35,7 +40,7 @@ func (c *cork) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	return conn, stream, err
 }
 
-func (c *cork) write(p []byte) (int, error) {
+func (c *Cork) write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.buffer != nil {
@@ -44,20 +49,21 @@ func (c *cork) write(p []byte) (int, error) {
 	return c.send(p)
 }
 
-func (c *cork) send(p []byte) (int, error) {
+func (c *Cork) send(p []byte) (int, error) {
 	_ = c.conn.SetWriteDeadline(time.Now().Add(c.stall)) // the write reports a dead connection
 	return c.conn.Write(p)
 }
 
-// gather holds back writes until flush.
-func (c *cork) gather() {
+// Gather holds back writes until Release.
+func (c *Cork) Gather() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.buffer = corkBuffers.Get().(*bufio.Writer)
 	c.buffer.Reset(writerFunc(c.send))
 }
 
-func (c *cork) flush() error {
+// Release writes what has been gathered.
+func (c *Cork) Release() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	err := c.buffer.Flush()

@@ -1,0 +1,275 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/coder/websocket"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxBlocksAhead is how many blocks a session may prove before it gives their statements.
+const maxBlocksAhead = 64
+
+// errNoSession means that a request was not sent, because the session never opened or had already ended.
+var errNoSession = errors.New("the session is not open")
+
+// socketClient speaks HTTP/1.1 alone, as a WebSocket's handshake must. It keeps no connection of its own.
+var socketClient = &http.Client{Transport: &http.Transport{DisableCompression: true}}
+
+// A session is a Client's one connection: a WebSocket to one validator, which takes the account's
+// envelopes and gives back their receipts, and the account's proved fills and outcomes.
+type session struct {
+	conn   *Conn
+	opened chan struct{} // is closed once socket is set, or will never be
+	ended  chan struct{}
+	socket *websocket.Conn
+
+	sending sync.Mutex // keeps the requests in the order of awaited
+
+	mu      sync.Mutex
+	awaited []chan *halyardv1.SubmitResponse // one for each request without a receipt, oldest first
+}
+
+// followSession opens a session with a validator, and yields the account's outcomes from sub.From on,
+// until it yields an error. Meanwhile the session carries the Client's envelopes, and brings its fills.
+func (c *Client) followSession(conn *Conn, ctx context.Context, sub Subscription) iter.Seq2[*Outcomes, error] {
+	return func(yield func(*Outcomes, error) bool) {
+		s := &session{conn: conn, opened: make(chan struct{}), ended: make(chan struct{})}
+		defer close(s.ended)
+		c.session.Store(s)
+		url := fmt.Sprintf("%s/session?account=%v&from=%d&quiet_ms=%d",
+			strings.TrimRight(conn.endpoint, "/"), c.Account(), sub.From.Height, c.config.Quiet.Milliseconds())
+		if err := s.open(ctx, url); err != nil {
+			yield(nil, err)
+			return
+		}
+		defer s.close()
+		defer context.AfterFunc(ctx, s.close)()
+
+		proofs := sessionProofs{conn: conn, account: c.Account(), nextBlock: sub.From.Height}
+		for {
+			settled, err := c.readUpdate(s, &proofs)
+			for _, outcomes := range settled {
+				if !yield(outcomes, nil) {
+					return
+				}
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+	}
+}
+
+// readUpdate takes the session's next message. It passes on the receipts and fills, and returns the outcomes.
+func (c *Client) readUpdate(s *session, proofs *sessionProofs) ([]*Outcomes, error) {
+	update, err := s.receive()
+	if err != nil {
+		return nil, err
+	}
+	if err := s.deliver(update.Receipts); err != nil {
+		return nil, err
+	}
+	blocks, err := proofs.checkBlocks(update.Blocks)
+	if err != nil {
+		return nil, err
+	}
+	for _, fills := range blocks {
+		c.saw(fills.Height)
+		c.recentFills.add(fills)
+	}
+	settled, err := proofs.checkStatements(update.Statements)
+	if err == nil && update.End != nil {
+		err = asError(update.End)
+	}
+	return settled, err
+}
+
+func (s *session) open(ctx context.Context, url string) error {
+	defer close(s.opened)
+	socket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: socketClient})
+	if err != nil {
+		return err
+	}
+	socket.SetReadLimit(maxMessageBytes)
+	s.socket = socket
+	return nil
+}
+
+func (s *session) close() { _ = s.socket.CloseNow() }
+
+func (s *session) receive() (*halyardv1.SessionUpdate, error) {
+	_, data, err := s.socket.Read(context.Background()) // closing the socket ends it
+	if err != nil {
+		return nil, err
+	}
+	update := new(halyardv1.SessionUpdate)
+	if err := proto.Unmarshal(data, update); err != nil {
+		return nil, badProof("a session's update: %v", err)
+	}
+	return update, nil
+}
+
+// deliver hands receipts to the oldest requests that await them.
+func (s *session) deliver(responses []*halyardv1.SubmitResponse) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(responses) > len(s.awaited) {
+		return badProof("%d answers to %d requests", len(responses), len(s.awaited))
+	}
+	for i, response := range responses {
+		s.awaited[i] <- response
+	}
+	s.awaited = slices.Delete(s.awaited, 0, len(responses))
+	return nil
+}
+
+// submit is Conn.Submit over the session. It waits for the session to open.
+func (s *session) submit(ctx context.Context, envelopes []*envelope.Envelope) (Receipts, error) {
+	select {
+	case <-s.opened:
+	case <-ctx.Done():
+		return Receipts{}, ctx.Err()
+	}
+	if s.socket == nil || isClosed(s.ended) {
+		return Receipts{}, errNoSession
+	}
+	answer, err := s.send(ctx, submitRequest(envelopes))
+	if err != nil {
+		return Receipts{}, err
+	}
+	select {
+	case response := <-answer:
+		return receiptsFor(envelopes, response)
+	case <-ctx.Done():
+		return Receipts{}, ctx.Err()
+	case <-s.ended:
+	}
+	if len(answer) > 0 { // it came just before the end
+		return receiptsFor(envelopes, <-answer)
+	}
+	return Receipts{}, errStreamEnded
+}
+
+func (s *session) send(ctx context.Context, request *halyardv1.SubmitRequest) (<-chan *halyardv1.SubmitResponse, error) {
+	data, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	answer := make(chan *halyardv1.SubmitResponse, 1)
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	s.mu.Lock()
+	s.awaited = append(s.awaited, answer)
+	s.mu.Unlock()
+	if err := s.socket.Write(ctx, websocket.MessageBinary, data); err != nil {
+		s.close() // or later receipts would go to the wrong requests
+		return nil, err
+	}
+	return answer, nil
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// sessionProofs checks what one session says of the chain. It does no I/O.
+type sessionProofs struct {
+	conn      *Conn
+	account   unit.Address
+	nextBlock unit.Height
+	unsettled []Block // proved, and awaiting their statements
+}
+
+// checkBlocks checks that blocks are the next ones committed, and that their fills are in them.
+func (p *sessionProofs) checkBlocks(claimed []*halyardv1.SessionBlock) ([]*Fills, error) {
+	if len(claimed) == 0 {
+		return nil, nil
+	}
+	if len(p.unsettled)+len(claimed) > maxBlocksAhead {
+		return nil, badProof("over %d blocks came without their statements", maxBlocksAhead)
+	}
+	proofs := make([]*halyardv1.BlockProof, len(claimed))
+	for i, b := range claimed {
+		proofs[i] = b.GetProof()
+	}
+	blocks, err := p.conn.verifyRun(proofs, p.nextBlock)
+	if err != nil {
+		return nil, err
+	}
+	checked := make([]*Fills, len(blocks))
+	for i, b := range blocks {
+		checked[i], err = p.checkFills(b, claimed[i].Fills)
+		if err != nil {
+			return nil, err
+		}
+	}
+	p.unsettled = append(p.unsettled, blocks...)
+	p.nextBlock += unit.Height(len(blocks))
+	return checked, nil
+}
+
+func (p *sessionProofs) checkFills(b Block, leaves []*halyardv1.Leaf) (*Fills, error) {
+	if err := checkRising(b.Height, leaves); err != nil {
+		return nil, err
+	}
+	fills := &Fills{Block: b}
+	for _, leaf := range leaves {
+		fill, err := b.Fill(leaf)
+		if err != nil {
+			return nil, err
+		}
+		if fill.Maker.Account == p.account || fill.Taker.Account == p.account {
+			fills.Fills = append(fills.Fills, fill)
+		}
+	}
+	return fills, nil
+}
+
+// checkStatements checks the account's statement, or the proof that it has none, in each of
+// the oldest unsettled blocks. With an error it returns those that came before.
+func (p *sessionProofs) checkStatements(claimed []*halyardv1.SessionStatement) (settled []*Outcomes, err error) {
+	if len(claimed) > len(p.unsettled) {
+		return nil, badProof("statements came for a block that had not")
+	}
+	own := Subscription{Accounts: []unit.Address{p.account}, Complete: true}
+	for i, statement := range claimed {
+		b := p.unsettled[i]
+		if err := checkRising(b.Height, statement.GetLeaves()); err != nil {
+			return settled, err
+		}
+		outcomes, err := own.readOutcomes(b, own.Accounts, slices.Values(statement.GetLeaves()))
+		if err != nil {
+			return settled, err
+		}
+		settled = append(settled, outcomes)
+	}
+	p.unsettled = slices.Delete(p.unsettled, 0, len(claimed))
+	return settled, nil
+}
+
+func checkRising(height unit.Height, leaves []*halyardv1.Leaf) error {
+	for i := 1; i < len(leaves); i++ {
+		if leaves[i].GetIndex() <= leaves[i-1].GetIndex() {
+			return badProof("block %d: item %d came after item %d", height, leaves[i].GetIndex(), leaves[i-1].GetIndex())
+		}
+	}
+	return nil
+}
