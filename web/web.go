@@ -83,12 +83,15 @@ func (s Site) page(app fs.FS) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		validators, header := strings.Join(s.origins(), " "), w.Header()
 		header.Set("Content-Type", "text/html; charset=utf-8")
-		header.Set("Content-Security-Policy", policy+validators)
+		header.Set("Content-Security-Policy", policy+validators+" "+socketOrigins.Replace(validators))
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-cache")
 		w.Write(settings.ReplaceAllLiteral(html, fmt.Appendf(nil, `<meta name="site" data-validators="%s" data-faucet="%t" />`, validators, s.Faucet != "")))
 	}
 }
+
+// socketOrigins turns validators' origins into those of their sessions, which the policy must name apart.
+var socketOrigins = strings.NewReplacer("http://", "ws://", "https://", "wss://")
 
 // origin admits nothing that has a meaning in HTML or in the policy: each
 // validator chooses its own URL, and may be a liar.

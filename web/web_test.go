@@ -58,7 +58,8 @@ func TestABinaryWithoutTheAppSaysHowToBuildIt(t *testing.T) {
 
 func TestThePageMayTalkOnlyToValidators(t *testing.T) {
 	response, _ := ask(t, Site{}, built, "GET", "/")
-	const first, last = "default-src 'none'; script-src 'self';", "; connect-src 'self' https://one.example http://127.0.0.1:8081"
+	const first, last = "default-src 'none'; script-src 'self';", "; connect-src 'self' https://one.example http://127.0.0.1:8081" +
+		" wss://one.example ws://127.0.0.1:8081"
 	if got := response.Header.Get("Content-Security-Policy"); !strings.HasPrefix(got, first) || !strings.HasSuffix(got, last) {
 		t.Errorf("the policy is %q", got)
 	}

@@ -11,6 +11,7 @@ import { type Genesis, type Market, marketNamed } from "./genesis.js";
 import { type Failover, Pool } from "./pool.js";
 import { outcomeSource, Sender } from "./sender.js";
 import { type Key, Signer } from "./signer.js";
+import { type OpenSocket, openWebSocket } from "./socket.js";
 import { type Fills, Filter, listFills, type Outcomes, readBlocks, readFills } from "./stream.js";
 import type { Result, Ticket } from "./ticket.js";
 import { type Address, type ID, parseAddress } from "./unit.js";
@@ -19,6 +20,12 @@ import { Verifier, type WithdrawalReceipt } from "./verifier.js";
 const DEFAULT_PATIENCE_MS = 2000;
 const DEFAULT_LIFETIME_MS = 3_600_000;
 const DEFAULT_STALE_AFTER_MS = 5000;
+const DEFAULT_QUIET_MS = 1000;
+/**
+ * The height that a client knows may be as old as its quiet time, which shortens an order's life by as much. That is
+ * accepted only for a life of at least so many times that.
+ */
+const BRIEF_LIFE = 10;
 const DEFAULT_LEVELS = 50;
 
 export interface Config {
@@ -35,12 +42,19 @@ export interface Config {
   lifetimeMs?: number;
   /** How long after `send` an order may still be offered to a validator. 5 s by default. */
   staleAfterMs?: number;
+  /**
+   * How long the validator may hold back blocks that do not concern the account, so as to prove them together. Those that
+   * do are never held back. 1 s by default, and at most half of the patience.
+   */
+  quietMs?: number;
   /** Hears of each validator that fails a call or a stream. It must not throw. */
   onFailover?: (failover: Failover) => void;
   /** In place of `Date.now`, for a machine whose clock is seconds out. */
   clock?: () => number;
   /** In place of `fetch`: say, HTTP/2 from @connectrpc/connect-node. */
   transport?: (endpoint: string) => Transport;
+  /** In place of `WebSocket`, for the session. */
+  openSocket?: OpenSocket;
 }
 
 export interface Abortable {
@@ -93,6 +107,8 @@ export class Client {
       patienceMs = DEFAULT_PATIENCE_MS,
       lifetimeMs = DEFAULT_LIFETIME_MS,
       staleAfterMs = DEFAULT_STALE_AFTER_MS,
+      quietMs = DEFAULT_QUIET_MS,
+      openSocket = openWebSocket,
       clock = Date.now,
       onFailover,
     } = config;
@@ -105,7 +121,13 @@ export class Client {
     if (key) {
       const signer = new Signer(genesis.chainId, key, config.account);
       this.account = signer.account;
-      this.#sender = new Sender(this.#pool, signer, genesis.rules, lifetimeMs, staleAfterMs);
+      this.#sender = new Sender(this.#pool, signer, {
+        rules: genesis.rules,
+        lifetimeMs,
+        staleAfterMs,
+        quietMs: Math.min(quietMs, patienceMs / 2, lifetimeMs / BRIEF_LIFE),
+        openSocket,
+      });
     }
   }
 
@@ -151,15 +173,24 @@ export class Client {
     if (!(lifetimeMs > 0 && lifetimeMs <= longest))
       throw new HalyardError("expiry_too_far", `a lifetime must be above zero and at most ${longest} ms`);
     await this.#acting().track();
+    if (lifetimeMs < BRIEF_LIFE * this.#acting().options.quietMs) await this.head();
     return this.#acting().expiry(lifetimeMs);
   }
 
   /**
-   * Hears every new block with the account's outcomes, complete, until the function returned is called. This is the
-   * stream that settles tickets, so it takes no connection of its own.
+   * Hears every new block with the account's outcomes, complete, until the function returned is called. They come over
+   * the session that carries its orders, so this takes no connection of its own. Prefer it to `outcomes`.
    */
   onOutcomes(listener: (block: Outcomes) => void): () => void {
-    return this.#acting().listen(listener);
+    return this.#acting().onOutcomes(listener);
+  }
+
+  /**
+   * Is to the account's fills what `onOutcomes` is to its outcomes, except that a validator can leave fills out. Blocks
+   * whose outcomes are marked `lost` may be passed over; `pastFills` has their fills.
+   */
+  onFills(listener: (block: Fills) => void): () => void {
+    return this.#acting().onFills(listener);
   }
 
   blocks({ from, signal }: Pick<Subscription, "from" | "signal"> = {}): AsyncGenerator<Block> {

@@ -84,10 +84,12 @@ function isWellFormed(vote: Fields): boolean {
   return (flag === FOR_THE_BLOCK || flag === FOR_NIL) && address === 20 && signature > 0 && signature <= 64 && timely;
 }
 
-/** A header of the right chain, with the commit that names it. Nothing in it is true until its votes are checked. */
+/** A header of the right chain, with its commit if it came with one. Nothing in it is true until its votes are checked. */
 export interface SignedHeader {
   height: number;
   hash: string;
+  /** The hash of the header before it. */
+  parent: string;
   time: Time;
   dataHash: Uint8Array;
   commit: Fields;
@@ -115,7 +117,7 @@ export class ValidatorSet {
     );
   }
 
-  /** Checks all but the votes. */
+  /** Checks the form of the header, and does not look at the commit. */
   parse(encoded: Uint8Array): SignedHeader {
     const signed = new Fields(encoded);
     const [header, commit] = [signed.message(SIGNED.header), signed.message(SIGNED.commit)];
@@ -124,12 +126,10 @@ export class ValidatorSet {
     if (!equalBytes(header.bytes(HEADER.validatorsHash), this.#hash))
       throw badProof("the block's validators are not those of this genesis");
     if (height < 1 || height > Number.MAX_SAFE_INTEGER) throw badProof(`a block of height ${height}`);
-    if (commit.integer(COMMIT.height) !== height || !equalBytes(commit.message(COMMIT.blockId).bytes(1), hash)) {
-      throw badProof(`block ${height}: the commit is another block's`);
-    }
     return {
       height: Number(height),
       hash: bytesToHex(hash),
+      parent: bytesToHex(header.message(HEADER.lastBlockId).bytes(1)),
       time: Number(time.integer(1) * 1_000_000n + time.integer(2) / 1000n),
       dataHash: header.bytes(HEADER.dataHash),
       commit,
@@ -137,7 +137,9 @@ export class ValidatorSet {
   }
 
   /** Checks that over two thirds of the power voted for the block. Like CometBFT, it checks no signature beyond that. */
-  async checkVotes({ height, commit }: SignedHeader): Promise<void> {
+  async checkVotes({ height, hash, commit }: SignedHeader): Promise<void> {
+    if (commit.integer(COMMIT.height) !== BigInt(height) || bytesToHex(commit.message(COMMIT.blockId).bytes(1)) !== hash)
+      throw badProof(`block ${height}: the commit is another block's`);
     const entries = commit.list(COMMIT.votes);
     if (entries.length !== this.#members.length)
       throw badProof(`block ${height}: the commit is not of ${this.#members.length} validators`);

@@ -2,10 +2,16 @@ import { type Client, ConnectError, createClient, type Transport } from "@connec
 import { createConnectTransport } from "@connectrpc/connect-web";
 import type { Block, Cursor, Fill } from "./block.js";
 import { badProof, HalyardError, Refusal } from "./errors.js";
-import { type Block as ClaimedBlock, Exchange, Format, RefusalSchema } from "./gen/halyard/v1/exchange_pb.js";
+import {
+  type Block as ClaimedBlock,
+  Exchange,
+  Format,
+  RefusalSchema,
+  type SubmitResponse,
+} from "./gen/halyard/v1/exchange_pb.js";
 import { type Genesis, parseGenesis } from "./genesis.js";
 import type { Envelope } from "./signer.js";
-import { provedFill, type Verifier } from "./verifier.js";
+import { type BlockProof, provedFill, type Verifier } from "./verifier.js";
 
 /** Reaches a validator by `fetch`, in protobuf. */
 export function fetchTransport(endpoint: string): Transport {
@@ -52,9 +58,16 @@ export class Conn {
 
   /** Checks a block that must be at the given height, unless that is 0. */
   async verify(claimed: ClaimedBlock | undefined, height: number): Promise<Block> {
-    const block = await this.#verifier.block(claimed?.proof);
-    if (height !== 0 && block.height !== height) throw badProof(`block ${block.height} came in place of block ${height}`);
-    return block;
+    const [block] = await this.verifyRun([claimed?.proof], height);
+    return block!;
+  }
+
+  /** Checks consecutive blocks, of which the first must be at the given height, unless that is 0. */
+  async verifyRun(proofs: (BlockProof | undefined)[], first: number): Promise<Block[]> {
+    const blocks = await this.#verifier.run(proofs);
+    const { height } = blocks[0]!;
+    if (first !== 0 && height !== first) throw badProof(`block ${height} came in place of block ${first}`);
+    return blocks;
   }
 
   async fill({ height, sequence }: Cursor, signal: AbortSignal): Promise<Fill> {
@@ -67,10 +80,13 @@ export class Conn {
 
   /** Gives, for each envelope, its refusal, or undefined if the validator says that it has received it. */
   async submit(envelopes: Envelope[], signal: AbortSignal): Promise<(Refusal | undefined)[]> {
-    const { receipts } = await this.api.submit({ envelopes: envelopes.map((e) => e.bytes) }, { signal });
-    if (receipts.length !== envelopes.length) throw badProof(`${receipts.length} receipts for ${envelopes.length} envelopes`);
-    return receipts.map((receipt) => (receipt.received ? undefined : new Refusal(receipt.refusal)));
+    return refusalsIn(await this.api.submit({ envelopes: envelopes.map((e) => e.bytes) }, { signal }), envelopes);
   }
+}
+
+export function refusalsIn({ receipts }: SubmitResponse, envelopes: Envelope[]): (Refusal | undefined)[] {
+  if (receipts.length !== envelopes.length) throw badProof(`${receipts.length} receipts for ${envelopes.length} envelopes`);
+  return receipts.map((receipt) => (receipt.received ? undefined : new Refusal(receipt.refusal)));
 }
 
 /** Why a call failed: the reason that it was cut short, or the refusal that it carries, or else error itself. */

@@ -14,6 +14,7 @@ export { pages } from "./history.js";
 export type { Failover } from "./pool.js";
 export { MAX_SEND } from "./sender.js";
 export { attest, type Envelope, Key, Signer } from "./signer.js";
+export { type OpenSocket, openWebSocket, type SessionSocket } from "./socket.js";
 export type { Fills, Outcomes } from "./stream.js";
 export type { Result, Ticket } from "./ticket.js";
 export type { Address, ID, Lots, Micros, Side, Ticks, Time } from "./unit.js";

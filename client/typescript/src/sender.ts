@@ -1,6 +1,7 @@
 // Getting one account's actions into blocks, and hearing what became of them.
 
 import { type Action, mayWait, type Order } from "./action.js";
+import type { Block } from "./block.js";
 import type { Conn } from "./conn.js";
 import { blamesRequest, HalyardError } from "./errors.js";
 import { splitIntoEnvelopes } from "./exits.js";
@@ -8,8 +9,10 @@ import { follow, type Source } from "./follow.js";
 import type { Rules } from "./genesis.js";
 import { Outbox, type Parcel } from "./outbox.js";
 import type { Pool } from "./pool.js";
+import { Session } from "./session.js";
 import { MAX_ACTIONS, type Signer } from "./signer.js";
-import { Filter, type Outcomes, readOutcomes } from "./stream.js";
+import type { OpenSocket } from "./socket.js";
+import { type Fills, type Filter, type Outcomes, readOutcomes } from "./stream.js";
 import { type Ticket, Tracker } from "./ticket.js";
 import { sleep } from "./wait.js";
 
@@ -18,29 +21,43 @@ const MAX_ENVELOPES = 128; // in one request
 export const MAX_SEND = MAX_ENVELOPES * MAX_ACTIONS;
 /** Of an IOC or FOK order sent with no expiry. It is short so that one held up on the way cannot trade on stale news. */
 const IMMEDIATE_LIFETIME_MS = 10_000;
-/** After this many blocks with nothing to wait for, the stream of outcomes gives its connection back. */
+/** After this many blocks with nothing to wait for, the session is closed. */
 const IDLE_BLOCKS = 120;
+
+const lost = (block: Block): Outcomes => ({ ...block, outcomes: [], lost: (block.header?.statements.count ?? 0) > 0 });
 
 export const outcomeSource = (filter: Filter): Source<Outcomes> => ({
   read: (conn, from, signal) => readOutcomes(conn, from, filter, signal),
-  lost: (block) => ({ ...block, outcomes: [], lost: (block.header?.statements.count ?? 0) > 0 }),
+  lost,
 });
 
+export interface SenderOptions {
+  rules: Rules;
+  lifetimeMs: number;
+  staleAfterMs: number;
+  quietMs: number;
+  openSocket: OpenSocket;
+}
+
 export class Sender {
-  readonly #listeners = new Set<(block: Outcomes) => void>();
+  readonly #outcomeListeners = new Set<(block: Outcomes) => void>();
+  readonly #fillListeners = new Set<(block: Fills) => void>();
   readonly #tickets: Tracker;
   readonly #outbox: Outbox;
   #timer?: ReturnType<typeof setTimeout>;
   #tracking?: Promise<void>;
   #idleBlocks = 0;
+  /** The newest, which may have ended. */
+  #session?: Session;
+  /** The last height whose fills were heard. A new session may start before it. */
+  #fillsHeard = 0;
 
   constructor(
     private readonly pool: Pool,
     private readonly signer: Signer,
-    private readonly rules: Rules,
-    private readonly lifetimeMs: number,
-    staleAfterMs: number,
+    readonly options: SenderOptions,
   ) {
+    const { rules, staleAfterMs } = options;
     this.#tickets = new Tracker(rules);
     this.#outbox = new Outbox(signer, this.#tickets, {
       rules,
@@ -63,11 +80,19 @@ export class Sender {
     return tickets;
   }
 
-  listen(listener: (block: Outcomes) => void): () => void {
+  onOutcomes(listener: (block: Outcomes) => void): () => void {
+    return this.#listen(this.#outcomeListeners, listener);
+  }
+
+  onFills(listener: (block: Fills) => void): () => void {
+    return this.#listen(this.#fillListeners, listener);
+  }
+
+  #listen<B>(listeners: Set<(block: B) => void>, listener: (block: B) => void): () => void {
     const listening = this.pool.scope();
-    const own = (block: Outcomes) => listener(block);
-    this.#listeners.add(own);
-    void listening.ended().then(() => this.#listeners.delete(own));
+    const own = (block: B) => listener(block);
+    listeners.add(own);
+    void listening.ended().then(() => listeners.delete(own));
     void this.#trackWhenReachable(listening.signal);
     return () => listening.end();
   }
@@ -84,7 +109,10 @@ export class Sender {
 
   /** The height at which an order signed now has lived so long. Call `track` first. */
   expiry(lifetimeMs: number): number {
-    return this.pool.height + Math.min(Math.ceil((lifetimeMs * 1000) / this.rules.blockInterval), this.rules.maxLifetime);
+    return (
+      this.pool.height +
+      Math.min(Math.ceil((lifetimeMs * 1000) / this.options.rules.blockInterval), this.options.rules.maxLifetime)
+    );
   }
 
   #withExpiry(action: Action): Action {
@@ -96,10 +124,10 @@ export class Sender {
     const isExit = order.reduceOnly && order.trigger;
     if (isExit && (order.link || order.replaces)) {
       // An exit ends with its position, and must not expire before that. The margin is for a validator that trails.
-      const longestMs = (this.rules.maxLifetime * this.rules.blockInterval) / 1000;
-      return Math.max(this.lifetimeMs, longestMs * 0.99);
+      const longestMs = (this.options.rules.maxLifetime * this.options.rules.blockInterval) / 1000;
+      return Math.max(this.options.lifetimeMs, longestMs * 0.99);
     }
-    return mayWait(order) ? this.lifetimeMs : IMMEDIATE_LIFETIME_MS;
+    return mayWait(order) ? this.options.lifetimeMs : IMMEDIATE_LIFETIME_MS;
   }
 
   /** Sends what the outbox says is due. Requests do not wait for each other, so one that hangs holds up no later cancel. */
@@ -127,8 +155,10 @@ export class Sender {
     const { pool } = this;
     const envelopes = parcels.map((p) => p.envelope);
     const { failures } = parcels[0]!;
+    // Any validator but the session's, such as one that is asked for a second opinion, gets a call of its own.
+    const way = this.#session?.conn === conn ? this.#session : conn;
     const answers: unknown[] = await pool
-      .attempt((signal) => conn.submit(envelopes, signal), pool.patienceMsAfter(failures))
+      .attempt((signal) => way.submit(envelopes, signal), pool.patienceMsAfter(failures))
       .catch((error) => parcels.map(() => error));
     if (pool.ended) return;
     for (const [i, parcel] of parcels.entries()) this.#outbox.answered(parcel, answers[i], pool.now());
@@ -152,16 +182,35 @@ export class Sender {
     ));
   }
 
+  #readSession(conn: Conn, from: number, signal: AbortSignal): AsyncGenerator<Outcomes> {
+    const { quietMs, openSocket } = this.options;
+    this.#session = new Session(conn, {
+      account: this.signer.account,
+      quietMs,
+      openSocket,
+      onFills: (block) => this.#hearFills(block),
+    });
+    return this.#session.read(from, signal);
+  }
+
+  #hearFills(block: Fills): void {
+    if (block.height <= this.#fillsHeard) return;
+    this.#fillsHeard = block.height;
+    this.pool.saw(block.height);
+    for (const listener of this.#fillListeners) queueMicrotask(() => listener(block));
+  }
+
   async #settle(from: number): Promise<void> {
-    const source = { ...outcomeSource(new Filter([this.signer.account], [], true)), leads: true };
+    const source: Source<Outcomes> = { read: (conn, from, signal) => this.#readSession(conn, from, signal), lost, leads: true };
     try {
       for await (const block of follow(this.pool, source, from)) {
         this.#tickets.apply(block);
         if (block.header) this.#outbox.noteBlock(block.header.time, this.pool.now());
         this.#dispatch();
         // A listener that throws must not end the tickets.
-        for (const listener of this.#listeners) queueMicrotask(() => listener(block));
-        this.#idleBlocks = this.#tickets.idle && this.#listeners.size === 0 ? this.#idleBlocks + 1 : 0;
+        for (const listener of this.#outcomeListeners) queueMicrotask(() => listener(block));
+        const listeners = this.#outcomeListeners.size + this.#fillListeners.size;
+        this.#idleBlocks = this.#tickets.idle && listeners === 0 ? this.#idleBlocks + 1 : 0;
         if (this.#idleBlocks >= IDLE_BLOCKS) return (this.#tracking = undefined);
       }
     } catch (error) {

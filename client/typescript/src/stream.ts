@@ -68,54 +68,77 @@ export async function* readBlocks(conn: Conn, height: number, signal: AbortSigna
 export function readFills(conn: Conn, from: number, filter: Filter, signal: AbortSignal): AsyncGenerator<Fills> {
   // Fills are not sorted, so the only proof that none is hidden is to count them all.
   const request = { from: { height: BigInt(from) }, format: Format.PROVED, ...(filter.complete ? {} : filter.names) };
-  return readPages(conn, from, conn.api.streamFills(request, { signal }), (block) => {
-    const [fills, due]: [Fill[], number] = [[], block.header?.fills.count ?? 0];
-    let count = 0;
-    return {
-      add(leaf) {
-        const fill = provedFill(block, leaf);
-        if (filter.hasFill(fill)) fills.push(fill);
-        count++;
-      },
-      finish() {
-        if (filter.complete && count !== due) throw badProof(`block ${block.height} has ${due} fills, and ${count} came`);
-        return { ...block, fills };
-      },
-    };
-  });
+  return readPages(conn, from, conn.api.streamFills(request, { signal }), (block) => gatherFills(block, filter));
 }
 
 export function readOutcomes(conn: Conn, from: number, filter: Filter, signal: AbortSignal): AsyncGenerator<Outcomes> {
   const request = { from: { height: BigInt(from) }, format: Format.PROVED, accounts: filter.accounts, complete: filter.complete };
-  return readPages(conn, from, conn.api.streamOutcomes(request, { signal }), (block) => {
-    const wanted: Outcome[][] = [];
-    let next = 0;
-    let previous: Address | undefined;
-    // Statements are sorted by account, so those not shown belong to accounts between the ones shown on either side.
-    const skipTo = (index: number, account?: Address) => {
-      if (filter.complete && index > next && filter.hasBetween(previous, account)) {
-        throw badProof(`block ${block.height}: statement ${next} was left out`);
-      }
-      [next, previous] = [index + 1, account];
-    };
-    return {
-      add(leaf) {
-        const { account, outcomes } = provedStatement(block, leaf);
-        skipTo(leaf.index, account);
-        if (filter.hasAccount(account)) wanted.push(outcomes);
-      },
-      finish() {
-        skipTo(block.header?.statements.count ?? 0);
-        return { ...block, outcomes: wanted.flat(), lost: false };
-      },
-    };
-  });
+  return readPages(conn, from, conn.api.streamOutcomes(request, { signal }), (block) => gatherOutcomes(block, filter));
+}
+
+export function gatherFills(block: Block, filter: Filter): Gatherer<Fills> {
+  const fills: Fill[] = [];
+  const due = block.header?.fills.count ?? 0;
+  let count = 0;
+  return {
+    add(leaf) {
+      const fill = provedFill(block, leaf);
+      if (filter.hasFill(fill)) fills.push(fill);
+      count++;
+    },
+    finish() {
+      if (filter.complete && count !== due) throw badProof(`block ${block.height} has ${due} fills, and ${count} came`);
+      return { ...block, fills };
+    },
+  };
+}
+
+export function gatherOutcomes(block: Block, filter: Filter): Gatherer<Outcomes> {
+  const wanted: Outcome[][] = [];
+  let next = 0;
+  let previous: Address | undefined;
+  // Statements are sorted by account, so those not shown belong to accounts between the ones shown on either side.
+  const skipTo = (index: number, account?: Address) => {
+    if (filter.complete && index > next && filter.hasBetween(previous, account)) {
+      throw badProof(`block ${block.height}: statement ${next} was left out`);
+    }
+    next = index + 1;
+    previous = account;
+  };
+  return {
+    add(leaf) {
+      const { account, outcomes } = provedStatement(block, leaf);
+      skipTo(leaf.index, account);
+      if (filter.hasAccount(account)) wanted.push(outcomes);
+    },
+    finish() {
+      skipTo(block.header?.statements.count ?? 0);
+      return { ...block, outcomes: wanted.flat(), lost: false };
+    },
+  };
 }
 
 /** Gathers one block's leaves. It must check each as it comes, which bounds what a liar can send. */
 interface Gatherer<B> {
   add(leaf: Leaf): void;
   finish(): B;
+}
+
+/** Gives a gatherer some leaves, which must follow the one at index last. It returns the index of the last that it gave. */
+async function addLeaves(height: number, leaves: Leaf[], gatherer: Gatherer<unknown>, last = -1): Promise<number> {
+  for (const leaf of leaves) {
+    if (leaf.index <= last) throw badProof(`block ${height}: item ${leaf.index} came after item ${last}`);
+    last = leaf.index;
+    gatherer.add(leaf);
+    await breathe();
+  }
+  return last;
+}
+
+/** Gathers a block whose leaves have all come at once. */
+export async function gatherAll<B>(block: Block, leaves: Leaf[], gatherer: Gatherer<B>): Promise<B> {
+  await addLeaves(block.height, leaves, gatherer);
+  return gatherer.finish();
 }
 
 /** Yields each block whole or not at all, so a stream from the height after the last one yielded has no gap or repeat. */
@@ -129,12 +152,7 @@ async function* readPages<B>(
   let last = -1;
   for await (const page of pages) {
     gatherer ??= gather(await conn.verify(page.block, height));
-    for (const leaf of page.leaves) {
-      if (leaf.index <= last) throw badProof(`block ${height}: item ${leaf.index} came after item ${last}`);
-      last = leaf.index;
-      gatherer.add(leaf);
-      await breathe();
-    }
+    last = await addLeaves(height, page.leaves, gatherer, last);
     if ((page.next?.height ?? 0) > height) {
       yield gatherer.finish();
       [gatherer, last, height] = [undefined, -1, height + 1];

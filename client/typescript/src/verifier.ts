@@ -62,11 +62,31 @@ export class Verifier {
 
   /** Checks a block's commit, and that its header is the one committed. */
   async block(proof: BlockProof | undefined): Promise<Block> {
+    const [block] = await this.run([proof]);
+    return block!;
+  }
+
+  /**
+   * Checks one or more consecutive blocks. Only the last needs a commit: a header holds the hash of the one before, so
+   * the commit of a block is that of its ancestors too.
+   */
+  async run(proofs: (BlockProof | undefined)[]): Promise<Block[]> {
     try {
-      if (!proof) throw badProof("the block came with no proof");
-      const signed = this.#validators.parse(proof.signedHeader);
-      await this.#checkCommit(signed);
-      return committedBlock(signed, proof);
+      const headers: SignedHeader[] = [];
+      const blocks: Block[] = [];
+      for (const proof of proofs) {
+        if (!proof) throw badProof("the block came with no proof");
+        const signed = this.#validators.parse(proof.signedHeader);
+        const previous = headers.at(-1);
+        if (previous && (signed.height !== previous.height + 1 || signed.parent !== previous.hash))
+          throw badProof(`block ${signed.height} does not follow the block that came before it`);
+        headers.push(signed);
+        blocks.push(committedBlock(signed, proof));
+      }
+      const newest = headers.pop()!;
+      await this.#admit(newest, () => this.#validators.checkVotes(newest));
+      for (const ancestor of headers) await this.#admit(ancestor, async () => {});
+      return blocks;
     } catch (error) {
       throw asBadProof(error);
     }
@@ -90,15 +110,17 @@ export class Verifier {
     }
   }
 
-  // Checks take turns, since several streams bring the same commit at the same moment.
-  async #checkCommit(signed: SignedHeader): Promise<void> {
-    const { height, hash } = signed;
+  /**
+   * Remembers that a header was committed, if prove finds it so. A header that is already known needs no proof, and a
+   * second one for a height is a fork. Checks take turns, since several streams bring the same commit at the same moment.
+   */
+  async #admit({ height, hash }: SignedHeader, prove: () => Promise<void>): Promise<void> {
     const slot = height % REMEMBERED_HEIGHTS;
     if (this.#recent[slot]?.hash === hash) return;
     const check = this.#turn.then(async () => {
       const known = this.#recent[slot];
       if (known?.hash === hash) return;
-      await this.#validators.checkVotes(signed);
+      await prove();
       if (known?.height === height)
         throw new HalyardError("fork", `both ${known.hash} and ${hash} were committed at height ${height}`);
       this.#recent[slot] = { height, hash };

@@ -55,6 +55,16 @@ export class Scope {
 /** Waits, but no longer than signal lasts. */
 export const sleep = (ms: number, signal: AbortSignal) => new Scope([signal], ms).ended();
 
+/** Settles as promise does, unless signal ends first. */
+export async function unlessAborted<T>(promise: Promise<T>, signal: AbortSignal): Promise<T> {
+  const scope = new Scope([signal]);
+  try {
+    return await Promise.race([promise, scope.ended().then(() => Promise.reject(scope.signal.reason))]);
+  } finally {
+    scope.end();
+  }
+}
+
 /** A promise that is settled from outside, and that nobody need await. */
 export class Verdict<T> {
   given = false;

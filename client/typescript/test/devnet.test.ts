@@ -22,9 +22,9 @@ import {
   subaccount,
   Verifier,
 } from "../src/index.js";
-import { type Devnet, relay, startDevnet, tampering, through } from "./devnet.js";
+import { type Devnet, relay, startDevnet, tampering, tamperingSessions, through } from "./devnet.js";
 
-const keys = Array.from({ length: 19 }, () => Key.generate());
+const keys = Array.from({ length: 23 }, () => Key.generate());
 let net: Devnet;
 
 /** A client with a funded account of its own, unless config says otherwise, and what it says of failovers. */
@@ -73,15 +73,19 @@ async function eventually<T>(ask: () => Promise<T>, wanted: (answer: T) => boole
   }
 }
 
-/** Answers Submit without passing it on. */
-const answering =
-  (receipt: { received?: boolean; refusal?: { code: string } }): Interceptor =>
-  (next) =>
-  async (request) => {
+/** Has the first validator answer each request, in a call or a session, without passing it on. */
+function answering(receipt: { received?: boolean; refusal?: { code: string } }): Partial<Config> {
+  const liar = net.endpoints[0]!;
+  const message = create(api.SubmitResponseSchema, { receipts: [receipt] });
+  const interceptor: Interceptor = (next) => async (request) => {
     if (request.method.name !== "Submit") return next(request);
-    const message = create(api.SubmitResponseSchema, { receipts: [receipt] });
     return { ...request, stream: false, message, trailer: new Headers() } as Awaited<ReturnType<typeof next>>;
   };
+  return {
+    transport: through(interceptor, liar),
+    openSocket: tamperingSessions(liar, (update) => update.receipts.fill(message), true),
+  };
+}
 
 describe("on a devnet of four validators", { concurrency: true, timeout: 180_000 }, () => {
   before(async () => (net = await startDevnet(keys.map((key) => key.address))));
@@ -101,6 +105,8 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     const { name } = net.genesis.markets[0]!;
     const heard: string[] = [];
     maker.onOutcomes((block) => heard.push(...block.outcomes.map((o) => o.status)));
+    const filled: Fill[] = [];
+    maker.onFills((block) => filled.push(...block.fills));
     const book = maker.book(name);
     assert.deepEqual((await book.next()).value.asks, []);
     const untilAsks = async (size?: bigint) => {
@@ -140,6 +146,7 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     assert.equal((await maker.do({ kind: "cancel", order: quote.id })).reason, "order_closed");
     await untilAsks(undefined);
     assert.deepEqual(heard, ["resting", "cancelled", "refused"]);
+    assert.deepEqual(filled, [fill]);
   });
 
   test("money moves to a subaccount and off the exchange, with a receipt", async (t) => {
@@ -217,7 +224,7 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
   test("a refusal has its code, and stands only when two validators give it", async (t) => {
     const client = connect(t, {
       patienceMs: 30_000,
-      transport: through(answering({ refusal: { code: "rate_limited" } }), net.endpoints[0]!),
+      ...answering({ refusal: { code: "rate_limited" } }),
     });
     const bid = await lowBid(client);
     assert.equal((await client.do(bid)).status, "resting");
@@ -229,14 +236,14 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
   });
 
   test("an order that a validator swallows goes to another", async (t) => {
-    const client = connect(t, { transport: through(answering({ received: true }), net.endpoints[0]!) });
+    const client = connect(t, { ...answering({ received: true }) });
     assert.equal((await client.do(await lowBid(client))).status, "resting");
   });
 
   test("a cancel that a validator swallows goes to another", async (t) => {
     const key = keys.pop()!;
     const { id } = await connect(t, { key }).do(await lowBid(connect(t, { key })));
-    const client = connect(t, { key, transport: through(answering({ received: true }), net.endpoints[0]!) });
+    const client = connect(t, { key, ...answering({ received: true }) });
     assert.equal((await client.do({ kind: "cancel", order: id })).status, "cancelled");
   });
 
@@ -268,13 +275,40 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     const liar = net.endpoints[0]!;
     const client = connect(t, {
       patienceMs: 30_000,
-      transport: through(
-        tampering(/StreamOutcomes/, (page) => (page.leaves = [])),
-        liar,
-      ),
+      openSocket: tamperingSessions(liar, (update) => update.statements.forEach((statement) => (statement.leaves = []))),
     });
     assert.equal((await client.do(await lowBid(client))).status, "resting");
     assert.match(reasons(client.failovers, liar), /left out/);
+  });
+
+  test("a quiet session's blocks are proved together, and one that is changed is noticed", async (t) => {
+    const liar = net.endpoints[0]!;
+    let longestRun = 0;
+    const client = connect(t, {
+      patienceMs: 30_000,
+      openSocket: tamperingSessions(liar, ({ blocks }) => {
+        // The last byte of a header without a commit is in its proposer's address, which only its hash covers.
+        const header = blocks[0]?.proof!.signedHeader;
+        if (longestRun > 1 && header && blocks.length > 1) header[header.length - 1]! ^= 1;
+        longestRun = Math.max(longestRun, blocks.length);
+      }),
+    });
+    const heights: number[] = [];
+    client.onOutcomes(({ height }) => heights.push(height));
+    await eventually(
+      async () => client.failovers.length,
+      (count) => count > 0,
+    );
+    assert.match(reasons(client.failovers, liar), /does not follow/);
+    const before = heights.length;
+    await eventually(
+      async () => heights.length,
+      (count) => count > before,
+    );
+    assert.deepEqual(
+      heights.map((height) => height - heights[0]!),
+      [...heights.keys()],
+    );
   });
 
   test("streams and orders go on across a crash, with no gap or repeat", async (t) => {

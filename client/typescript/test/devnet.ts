@@ -5,7 +5,7 @@ import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import type { Interceptor, Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import * as devnet from "@halyard-exchange/client/devnet";
-import { type Address, type Genesis, parseGenesis } from "../src/index.js";
+import { type Address, type api, type Genesis, type OpenSocket, openWebSocket, parseGenesis } from "../src/index.js";
 import { inRepository } from "./support.js";
 
 export interface Devnet {
@@ -46,6 +46,21 @@ export const through =
   (interceptor: Interceptor, ...endpoints: string[]) =>
   (baseUrl: string): Transport =>
     createConnectTransport({ baseUrl, useBinaryFormat: true, interceptors: endpoints.includes(baseUrl) ? [interceptor] : [] });
+
+/** Has each update of one endpoint's sessions changed in place. If `swallow` is set, the validator gets empty requests. */
+export const tamperingSessions =
+  (endpoint: string, tamper: (update: api.SessionUpdate) => unknown, swallow = false): OpenSocket =>
+  async (url, signal) => {
+    const socket = await openWebSocket(url, signal);
+    if (new URL(url).host !== new URL(endpoint).host) return socket;
+    async function* tampered() {
+      for await (const update of socket.updates) {
+        tamper(update);
+        yield update;
+      }
+    }
+    return { send: (envelopes) => socket.send(swallow ? [] : envelopes), updates: tampered() };
+  };
 
 /** Has each answer or page of the named calls changed in place, or held up, on its way to the client. */
 export const tampering =

@@ -1,0 +1,94 @@
+// A client's one connection: it takes the account's envelopes, and gives back their receipts and its proved fills and outcomes.
+
+import type { Block } from "./block.js";
+import { type Conn, refusalsIn } from "./conn.js";
+import { badProof, Refusal } from "./errors.js";
+import type { SessionBlock, SubmitResponse } from "./gen/halyard/v1/exchange_pb.js";
+import type { Envelope } from "./signer.js";
+import type { OpenSocket, SessionSocket } from "./socket.js";
+import { Filter, type Fills, gatherAll, gatherFills, gatherOutcomes, type Outcomes } from "./stream.js";
+import type { Address } from "./unit.js";
+import { unlessAborted, Verdict } from "./wait.js";
+
+/** How many blocks a session may prove before it gives their statements. */
+const MAX_BLOCKS_AHEAD = 64;
+
+export interface SessionOptions {
+  account: Address;
+  /** How long the validator may hold back blocks that do not concern the account. */
+  quietMs: number;
+  openSocket: OpenSocket;
+  /** Hears each block as soon as it is proved, which may be before its outcomes. */
+  onFills(block: Fills): void;
+}
+
+export class Session {
+  /** Gives undefined if the session could not be opened. */
+  readonly #socket = new Verdict<SessionSocket | undefined>();
+  /** One for each request without a receipt, oldest first. */
+  readonly #awaited: Verdict<SubmitResponse>[] = [];
+  /** Blocks that are proved, and await their statements. */
+  readonly #unsettled: Block[] = [];
+  #ended = false;
+
+  constructor(
+    readonly conn: Conn,
+    private readonly options: SessionOptions,
+  ) {}
+
+  /** Opens the session, and yields the account's outcomes from a height on. Call it once. */
+  async *read(from: number, signal: AbortSignal): AsyncGenerator<Outcomes> {
+    const { account, quietMs, openSocket } = this.options;
+    const host = this.conn.endpoint.replace(/^http/, "ws").replace(/\/+$/, "");
+    const ownStatement = new Filter([account], [], true);
+    try {
+      const socket = await openSocket(`${host}/session?account=${account}&from=${from}&quiet_ms=${Math.ceil(quietMs)}`, signal);
+      this.#socket.give(socket);
+      let nextBlock = from;
+      for await (const { receipts, blocks, statements, end } of socket.updates) {
+        this.#deliver(receipts);
+        await this.#checkBlocks(blocks, nextBlock);
+        nextBlock += blocks.length;
+        for (const { leaves } of statements) {
+          const block = this.#unsettled.shift();
+          if (!block) throw badProof("statements came for a block that had not");
+          yield await gatherAll(block, leaves, gatherOutcomes(block, ownStatement));
+        }
+        if (end) throw new Refusal(end);
+      }
+    } finally {
+      this.#ended = true;
+      this.#socket.give(undefined);
+      for (const answer of this.#awaited) answer.fail(new Error("the session ended before its answer"));
+    }
+  }
+
+  /** Is `Conn.submit` over the session. If the session does not open, or has ended, it makes that call instead. */
+  async submit(envelopes: Envelope[], signal: AbortSignal): Promise<(Refusal | undefined)[]> {
+    const socket = await unlessAborted(this.#socket.promise, signal);
+    if (!socket || this.#ended) return this.conn.submit(envelopes, signal);
+    const answer = new Verdict<SubmitResponse>();
+    socket.send(envelopes.map((e) => e.bytes));
+    this.#awaited.push(answer);
+    return refusalsIn(await unlessAborted(answer.promise, signal), envelopes);
+  }
+
+  #deliver(responses: SubmitResponse[]): void {
+    if (responses.length > this.#awaited.length)
+      throw badProof(`${responses.length} answers to ${this.#awaited.length} requests`);
+    for (const response of responses) this.#awaited.shift()!.give(response);
+  }
+
+  /** Checks that blocks are the next ones committed, and that their fills are in them. */
+  async #checkBlocks(claimed: SessionBlock[], first: number): Promise<void> {
+    if (claimed.length === 0) return;
+    if (this.#unsettled.length + claimed.length > MAX_BLOCKS_AHEAD)
+      throw badProof(`over ${MAX_BLOCKS_AHEAD} blocks came without their statements`);
+    const proofs = claimed.map((b) => b.proof);
+    const ownFills = new Filter([this.options.account]);
+    for (const [i, block] of (await this.conn.verifyRun(proofs, first)).entries()) {
+      this.options.onFills(await gatherAll(block, claimed[i]!.fills, gatherFills(block, ownFills)));
+      this.#unsettled.push(block);
+    }
+  }
+}
