@@ -58,7 +58,8 @@ type Node interface {
 
 // Status is how a validator is doing.
 type Status struct {
-	Validator          unit.Validator
+	Validator          unit.Validator // out of range for an observer
+	Observer           bool
 	Height, BookHeight unit.Height
 	Time               unit.Time
 	LedgerRoot         unit.Hash

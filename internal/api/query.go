@@ -56,7 +56,7 @@ func (x *exchange) GetStatus(context.Context, *connect.Request[pb.GetStatusReque
 	s := x.node.Status()
 	state, _ := x.node.Ledger()
 	return connect.NewResponse(&pb.GetStatusResponse{
-		ChainId: x.genesis.ChainID, Validator: uint32(s.Validator),
+		ChainId: x.genesis.ChainID, Validator: uint32(s.Validator), Observer: s.Observer,
 		Height: uint64(s.Height), Time: int64(s.Time), LedgerRoot: s.LedgerRoot.String(), Clock: time.Now().UnixMicro(),
 		CatchingUp: x.node.CatchingUp(), Voting: s.Voting, Witnessing: s.Witnessing,
 		HasBook: s.HasBook, BookHeight: uint64(s.BookHeight), BookOrders: s.Book.Orders, BookDigest: s.Book.Digest,

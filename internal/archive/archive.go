@@ -64,6 +64,7 @@ func (e *NotKeptError) Error() string {
 type Options struct {
 	KeepOutcomes time.Duration // and depth changes; 0 means DefaultKeepOutcomes
 	KeepBlocks   uint64        // how many of the newest to keep; 0 means all
+	KeepTxs      bool          // and those blocks' transactions too; see Txs
 	Logger       *slog.Logger
 	FS           vfs.FS // nil means the real disk
 }
@@ -72,6 +73,7 @@ type Options struct {
 type Archive struct {
 	keepOutcomes time.Duration
 	keepBlocks   unit.Height
+	keepTxs      bool
 	logger       *slog.Logger
 
 	ledgerStore, bookStore *store
@@ -95,6 +97,7 @@ func Open(dir string, options Options) (*Archive, error) {
 	a := &Archive{
 		keepOutcomes: cmp.Or(options.KeepOutcomes, DefaultKeepOutcomes),
 		keepBlocks:   unit.Height(options.KeepBlocks),
+		keepTxs:      options.KeepTxs,
 		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		unwritten:    make(chan unwritten, unwrittenBooks),
 		sought:       watch.New(func(unit.Height) bool { return false }),
@@ -139,6 +142,7 @@ const (
 	stateSpace        = 's' // + the ledger's own key
 	blockSpace        = 'b' // + height
 	notesSpace        = 'n' // + height
+	txsSpace          = 't' // + height
 	gapSpace          = 'g' // + first height: the last
 	withdrawalSpace   = 'w' // + number: a height
 	withdrawalIDSpace = 'i' // + account + ID: a number

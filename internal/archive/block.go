@@ -39,6 +39,7 @@ type Record struct {
 	Withdrawals     []block.Withdrawal
 
 	notes func() *ledger.Notes // nil if the record was read back
+	txs   [][]byte             // nil likewise, and unless they are kept
 
 	fillTree, withdrawalTree lazy[merkle.Tree]
 	fillsByAccount           lazy[map[unit.Address][]uint32]
@@ -48,6 +49,9 @@ type Record struct {
 // but it is final already: after a crash the engine replays it.
 func (a *Archive) PublishBlock(b Block) {
 	record := &Record{Height: b.Height, Proposer: b.Proposer, Time: b.Time, Commit: b.Commit}
+	if a.keepTxs {
+		record.txs = b.Txs
+	}
 	if b.Result != nil {
 		// The header is encoded afresh, since a slice of Txs would pin the whole block.
 		record.Header, record.RawHeader = b.Result.Header, b.Result.Header.Append(nil)
@@ -122,6 +126,7 @@ func (r *Record) encode() []byte {
 func (r *Record) put(b *batch) {
 	b.put(numbered(blockSpace, r.Height), r.encode())
 	r.indexWithdrawals(b)
+	r.putTxs(b)
 	if r.notes != nil {
 		b.put(numbered(notesSpace, r.Height), r.notes().Append(nil))
 	}

@@ -87,6 +87,7 @@ func (a *Archive) save(prev, next *ledger.State, height unit.Height) error {
 			record.put(b)
 			if a.keepBlocks > 0 && record.Height%pruneEvery == 0 {
 				b.deleteRange([]byte{blockSpace}, numbered(blockSpace, a.keptFrom(record.Height)))
+				b.deleteRange([]byte{txsSpace}, numbered(txsSpace, a.keptFrom(record.Height)))
 				b.deleteRange([]byte{notesSpace}, numbered(notesSpace, a.keptFrom(record.Height)))
 			}
 		}

@@ -17,13 +17,17 @@ import (
 func nodeCommand() *cobra.Command {
 	var dir string
 	var tethered bool
+	var observer observerFlags
 	cmd := &cobra.Command{
 		Use:   "node --home DIR",
-		Short: "Run a validator",
-		Long:  "Run the validator of a home folder made by `halyard init` or `halyard join`, until SIGINT or SIGTERM.\nThe log goes to standard error.",
-		Args:  usage.Arguments(0, 0),
+		Short: "Run a validator or an observer",
+		Long: "Run the validator of a home folder made by `halyard init` or `halyard join`, until SIGINT or SIGTERM.\nThe log goes to standard error.\n\n" +
+			"With --genesis and --upstream, run an observer: a node that checks every block and serves traders, but does\n" +
+			"not vote. Its home folder is made if need be. It logs its key, which its upstreams must admit.",
+		Example: "  halyard node --home observer --genesis genesis.json --upstream a.example:8085",
+		Args:    usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			home, err := config.Load(dir)
+			home, err := observer.load(dir)
 			if err != nil {
 				return err
 			}
@@ -40,6 +44,7 @@ func nodeCommand() *cobra.Command {
 		},
 	}
 	homeFlag(cmd, &dir)
+	observer.add(cmd)
 	cmd.Flags().BoolVar(&tethered, "until-stdin-closes", false, "also stop when standard input closes, so as not to outlive a parent process")
 	return cmd
 }
@@ -50,7 +55,7 @@ func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error 
 	err := node.Run(ctx, node.Config{
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey,
 		Settings: home.Settings(), Dir: home.DataDir(), Version: version(), Logger: logger, CPU: cputime.Used,
-		ReloadPrices: home.ReloadPrices,
+		ReloadPrices: home.ReloadPrices, ReloadFollow: home.ReloadFollow,
 	})
 	if err == nil {
 		logger.Info("stopped")

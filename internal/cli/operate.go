@@ -70,6 +70,11 @@ func checkCommand() *cobra.Command {
 
 func describeHome(out io.Writer, h *config.Home) {
 	g := h.Genesis
+	if h.Config.IsObserver() {
+		fmt.Fprintf(out, "%s is in order. It is an observer with the key %v, on %s (genesis %v).\n",
+			h.Dir, signature.KeyOf(h.Key), g.ChainID, g.Hash())
+		return
+	}
 	fmt.Fprintf(out, "%s is in order. It is %s, with a power of %d in %d, on %s (genesis %v).\n",
 		h.Dir, g.Validators[h.Self].Name, g.Validators[h.Self].Power, g.Validators.Power(), g.ChainID, g.Hash())
 	if h.Config.Signer.Listen != "" {
@@ -181,8 +186,8 @@ func (s ownStatus) shortfall(r *health.Report) error {
 	switch {
 	case s.wait == "spare" && !r.CanBeSpared():
 		return fmt.Errorf("%w: the network cannot spare this validator", errNotReady)
-	case s.wait != "spare" && !r.Witnessing():
-		return fmt.Errorf("%w: %s", errNotReady, cmp.Or(r.WhyNotVoting(), r.WhyNotWitnessing()))
+	case s.wait != "spare" && r.WhyNotReady() != "":
+		return fmt.Errorf("%w: %s", errNotReady, r.WhyNotReady())
 	}
 	return nil
 }

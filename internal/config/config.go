@@ -3,7 +3,7 @@
 //	config.toml    this validator's own settings
 //	genesis.json   the same on every validator
 //	validator.key  its secret consensus key, unless a remote signer has it
-//	node.key       its secret node key, if genesis gives it one
+//	node.key       its secret node key, if genesis gives it one; an observer has only this key
 //	card.json      what it published in order to be in genesis, if it enrolled
 //	data/          all that it stores while it runs
 package config
@@ -46,6 +46,7 @@ type Config struct {
 	Listen         Listen     `toml:"listen" comment:"Where this validator listens, each as host:port."`
 	API            API        `toml:"api"`
 	Signer         Signer     `toml:"signer" comment:"A remote signer keeps the consensus key off this machine."`
+	Follow         Follow     `toml:"follow" comment:"Observers follow the chain without a vote, and serve traders."`
 	History        History    `toml:"history"`
 	Gossip         Gossip     `toml:"gossip"`
 	Prices         Prices     `toml:"prices"`
@@ -59,12 +60,14 @@ type Listen struct {
 	Consensus string `toml:"consensus" comment:"For other validators: votes and blocks,"`
 	Control   string `toml:"control" comment:"the witness round and repairs,"`
 	Orders    string `toml:"orders" comment:"and order gossip."`
+	Follow    string `toml:"follow" comment:"For the observers that follow this node. Empty lets none."`
 }
 
 // API is how this validator serves traders.
 type API struct {
-	PublicURL string `toml:"public_url" comment:"Where traders reach this validator, as in 'https://a.example:8080'. Every validator's network page lists it.\nEmpty keeps it unlisted."`
-	Faucet    string `toml:"faucet,omitempty" comment:"Set by a devnet, and refused on any other network: where the trading screen's requests for test money go."`
+	PublicURL string   `toml:"public_url" comment:"Where traders reach this validator, as in 'https://a.example:8080'. Every validator's network page lists it.\nEmpty keeps it unlisted."`
+	Fallbacks []string `toml:"fallbacks" comment:"Other observers' public URLs, to which the trading screen served here may fail over."`
+	Faucet    string   `toml:"faucet,omitempty" comment:"Set by a devnet, and refused on any other network: where the trading screen's requests for test money go."`
 
 	TLSCertificate string `toml:"tls_certificate" comment:"With a PEM certificate chain and its key, the port speaks only TLS. Both are read again when they change.\nA relative path is in the home folder."`
 	TLSKey         string `toml:"tls_key"`
@@ -186,7 +189,7 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 		within("prices.interval", c.Prices.Interval.Duration, 10*time.Millisecond, g.Rules.ReportLife.Duration()/2),
 		address("listen.api", c.Listen.API),
 		address("listen.admin", c.Listen.Admin),
-		Peer{c.Listen.Consensus, c.Listen.Control, c.Listen.Orders}.validate("listen"),
+		c.validateFollow(),
 		c.API.validate(),
 		c.Signer.Validate(),
 	}
@@ -196,6 +199,10 @@ func (c *Config) Validate(g *genesis.Genesis) error {
 	if c.LogFormat != "text" && c.LogFormat != "json" {
 		problems = append(problems, fmt.Errorf("log_format is %q; it must be text or json", c.LogFormat))
 	}
+	if c.IsObserver() { // it has no peers, and reports no prices
+		return errors.Join(problems...)
+	}
+	problems = append(problems, Peer{c.Listen.Consensus, c.Listen.Control, c.Listen.Orders}.validate("listen"))
 	if err := c.Prices.Validate(g); err != nil {
 		problems = append(problems, fmt.Errorf("prices: %w", err))
 	}
@@ -216,6 +223,11 @@ func (a API) validate() error {
 	}
 	if a.PublicURL != "" && !census.ValidAPI(a.PublicURL) {
 		problems = append(problems, fmt.Errorf("api.public_url is %q; it must be an http or https URL", a.PublicURL))
+	}
+	for _, url := range a.Fallbacks {
+		if !census.ValidAPI(url) {
+			problems = append(problems, fmt.Errorf("api.fallbacks has %q; each must be an http or https URL", url))
+		}
 	}
 	if (a.TLSCertificate == "") != (a.TLSKey == "") {
 		problems = append(problems, errors.New("api.tls_certificate and api.tls_key go together"))

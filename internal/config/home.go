@@ -33,7 +33,7 @@ type Home struct {
 	Dir     string
 	Config  Config
 	Genesis *genesis.Genesis
-	Self    unit.Validator // its index in genesis
+	Self    unit.Validator // its index in genesis, unless it is an observer
 	// Key is the node key. ConsensusKey is the same if genesis gives the validator
 	// only one, and nil if a remote signer has it.
 	Key, ConsensusKey ed25519.PrivateKey
@@ -100,6 +100,16 @@ func (h *Home) complete() (err error) {
 		return fmt.Errorf("%w: %s: %w", ErrInvalid, filepath.Join(h.Dir, ConfigFile), err)
 	}
 	path := filepath.Join(h.Dir, NodeKeyFile)
+	if h.Config.IsObserver() {
+		h.Key, err = ReadKey(path)
+		if err != nil {
+			return err
+		}
+		if _, found := h.Genesis.Validators.Find(signature.KeyOf(h.Key)); found {
+			return fmt.Errorf("%w: follow.upstreams makes this node an observer, but %s is a validator's", ErrInvalid, path)
+		}
+		return nil
+	}
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		path = filepath.Join(h.Dir, KeyFile)
 	}

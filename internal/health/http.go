@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -29,15 +28,16 @@ func Handler(report func() Report, next http.Handler) http.Handler {
 // Probes serves /healthz and /readyz, and leaves other paths to next.
 //
 // A validator is healthy whenever it answers: it stops by itself if a part of it
-// fails, and a restart would only lose its book. It is ready if it is witnessing.
+// fails, and a restart would only lose its book. It is ready if it is witnessing,
+// and an observer is ready if its ledger and its book are current.
 func Probes(report func() Report, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/healthz":
 			fmt.Fprintln(w, "alive")
 		case "/readyz":
-			if now := report(); !now.Witnessing() {
-				http.Error(w, "not ready: "+cmp.Or(now.WhyNotVoting(), now.WhyNotWitnessing()), http.StatusServiceUnavailable)
+			if now := report(); now.WhyNotReady() != "" {
+				http.Error(w, "not ready: "+now.WhyNotReady(), http.StatusServiceUnavailable)
 				return
 			}
 			fmt.Fprintln(w, "ready")

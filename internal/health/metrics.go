@@ -44,8 +44,14 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	r, out := c(), exporter(metrics)
 	out.gauge("info", "Always 1.", 1, "name", r.Name, "chain_id", r.ChainID, "version", r.Version)
-	out.gauge("voting", "1 if this validator signs votes.", oneIf(r.Ledger.Voting))
-	out.gauge("witnessing", "1 if it votes and its order book keeps up.", oneIf(r.Witnessing()))
+	if r.Observer != nil {
+		out.gauge("observer_serving", "1 if this observer's ledger and order book are current.", oneIf(r.WhyNotReady() == ""))
+		out.observer(r.Observer)
+	} else {
+		out.gauge("voting", "1 if this validator signs votes.", oneIf(r.Ledger.Voting))
+		out.gauge("witnessing", "1 if it votes and its order book keeps up.", oneIf(r.Witnessing()))
+	}
+	out.gauge("downstreams", "Observers that follow this node.", float64(r.Downstreams))
 	out.machine(r.Machine)
 	if r.Started {
 		out.chain(r.Ledger, r.Book)

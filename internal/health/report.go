@@ -4,6 +4,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -19,6 +20,10 @@ type Report struct {
 	Version string `json:"version"`
 	// Started is false while it reads its disk. Only Machine is then filled in below.
 	Started bool `json:"started"`
+
+	// Observer is nil for a validator. Downstreams is how many observers follow this node.
+	Observer    *Observer `json:"observer,omitempty"`
+	Downstreams int       `json:"downstreams"`
 
 	Ledger  Ledger  `json:"ledger"`
 	Book    Book    `json:"book"`
@@ -114,9 +119,21 @@ func (r *Report) Witnessing() bool {
 	return census.Witnessing(r.Ledger.Voting, r.Book.Held, r.Book.Height, r.Ledger.Height)
 }
 
+// WhyNotReady is empty if a validator is witnessing, or an observer is serving.
+func (r *Report) WhyNotReady() string {
+	if r.Observer != nil {
+		return r.whyNotServing()
+	}
+	return cmp.Or(r.WhyNotVoting(), r.WhyNotWitnessing())
+}
+
+func (r *Report) bookKeepsUp() bool {
+	return r.Book.Held && !census.Trails(r.Book.Height, r.Ledger.Height)
+}
+
 // CanBeSpared reports whether the others could decide and witness blocks without it.
 func (r *Report) CanBeSpared() bool {
-	return r.Started && r.Network.OthersPower >= r.Network.QuorumPower
+	return r.Observer != nil || r.Started && r.Network.OthersPower >= r.Network.QuorumPower
 }
 
 // WhyNotVoting is empty if it is.
@@ -143,14 +160,20 @@ func (r *Report) WhyNotVoting() string {
 
 // WhyNotWitnessing is empty if it is.
 func (r *Report) WhyNotWitnessing() string {
-	b := r.Book
 	switch {
 	case r.Witnessing():
 		return ""
+	case !r.Ledger.Voting && r.Book.Fetched.Total == 0:
+		return "it must vote first"
+	}
+	return r.whyBookTrails()
+}
+
+func (r *Report) whyBookTrails() string {
+	b := r.Book
+	switch {
 	case b.Fetched.Total > 0:
 		return fmt.Sprintf("it is fetching the order book, and has %d of %d chunks", b.Fetched.Done, b.Fetched.Total)
-	case !r.Ledger.Voting:
-		return "it must vote first"
 	case !b.Held:
 		return "it has no order book, and is waiting for a third of the network to offer the same one"
 	}
@@ -164,8 +187,12 @@ func (r *Report) String() string {
 		fmt.Fprintf(&out, "%-12s%s\n", label, fmt.Sprintf(format, args...))
 	}
 	fmt.Fprintf(&out, "%s on %s, version %s\n\n", r.Name, r.ChainID, r.Version)
-	line("Voting:", "%s", yesOr(r.WhyNotVoting()))
-	line("Witnessing:", "%s", yesOr(r.WhyNotWitnessing()))
+	if r.Observer != nil {
+		r.describeObserver(line)
+	} else {
+		line("Voting:", "%s", yesOr(r.WhyNotVoting()))
+		line("Witnessing:", "%s", yesOr(r.WhyNotWitnessing()))
+	}
 	if !r.Started {
 		return out.String()
 	}
@@ -177,7 +204,12 @@ func (r *Report) String() string {
 	if r.CanBeSpared() {
 		verdict = "yes"
 	}
-	line("May stop:", "%s: the others that are up have a power of %d, and a block needs %d", verdict, n.OthersPower, n.QuorumPower)
+	if r.Observer == nil {
+		line("May stop:", "%s: the others that are up have a power of %d, and a block needs %d", verdict, n.OthersPower, n.QuorumPower)
+	}
+	if r.Downstreams > 0 {
+		line("Observers:", "%d follow this node", r.Downstreams)
+	}
 	for _, warning := range r.warnings() {
 		line("Warning:", "%s", warning)
 	}

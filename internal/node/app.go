@@ -107,20 +107,20 @@ func (a *app) decision(d engine.Decided, parent *ledger.State, result *ledger.Re
 }
 
 // note counts a block, and logs it if it missed the pace of one a second.
-func (a *app) note(d engine.Decided, result *ledger.Result) {
+func (n *node) note(d engine.Decided, result *ledger.Result) {
 	var header block.Header
 	if result != nil {
 		header = result.Header
 	}
 	milestone.Committed.Passed(header.Time)
-	now := time.Since(a.started)
+	now := time.Since(n.started)
 	var after time.Duration
-	if last := a.lastApplied.Swap(int64(now)); last != 0 {
+	if last := n.lastApplied.Swap(int64(now)); last != 0 {
 		after = now - time.Duration(last)
 	}
 	health.CountBlock(&header, d.Round, after)
 	if after > time.Second {
-		a.Logger.Info("a slow block", "height", d.Height, "after", after.Round(time.Millisecond), "round", d.Round,
+		n.Logger.Info("a slow block", "height", d.Height, "after", after.Round(time.Millisecond), "round", d.Round,
 			"proposer", d.Proposer, "empty", len(d.Txs) == 0, "fills", header.Fills.Count, "cut", header.Time.Clock())
 	}
 }

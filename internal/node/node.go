@@ -31,6 +31,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/feed"
+	"github.com/halyard-exchange/halyard/internal/follow"
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/hlapi"
@@ -61,6 +62,8 @@ type Config struct {
 	CPU func() time.Duration
 	// ReloadPrices, if set, gives the price settings as the operator has last saved them.
 	ReloadPrices func() (feed.Settings, error)
+	// ReloadFollow, if set, does the same for who may follow this node.
+	ReloadFollow func() (config.Follow, error)
 }
 
 type node struct {
@@ -72,7 +75,11 @@ type node struct {
 	running     *watch.Value[*served] // nil unless every part has started
 	lastApplied atomic.Int64          // when the last block was, as a time.Duration since started
 
+	observer     *observer // nil in a validator
+	followServer atomic.Pointer[follow.Server]
+
 	apiPort, adminPort net.Listener
+	followPort         net.Listener // nil if nobody may follow
 	door               *api.Door
 	certificate        *api.Certificate // nil without TLS
 	control, orders    mesh.Network
@@ -99,9 +106,12 @@ type node struct {
 	opened []func() error // how to close each, in the order opened
 }
 
-// Run runs a validator until ctx ends, which is no error, or a part of it fails.
+// Run runs a validator or an observer until ctx ends, which is no error, or a part of it fails.
 // It does not end for a damaged disk that its peers can replace.
 func Run(ctx context.Context, cfg Config) error {
+	if cfg.Settings.IsObserver() {
+		return runObserver(ctx, cfg)
+	}
 	self, ok := cfg.Genesis.Validators.Find(signature.KeyOf(cfg.Key))
 	if !ok {
 		return fmt.Errorf("%w: this key is not a validator in genesis", config.ErrInvalid)
@@ -124,13 +134,21 @@ func Run(ctx context.Context, cfg Config) error {
 		case cfg.Genesis.Validators[self].Power >= cfg.Genesis.Validators.Quorum():
 			return fmt.Errorf("damaged_data: no other validator need hold this chain, so restore %s from a backup: %w", cfg.Dir, err)
 		default:
-			aside, moveErr := dataFolder(cfg.Dir).setAside(time.Now())
-			if moveErr != nil {
-				return fmt.Errorf("damaged_data: %w: %w", moveErr, err)
+			if err := cfg.startEmpty(err); err != nil {
+				return err
 			}
-			cfg.Logger.Error("the data is damaged: starting empty, to fetch the chain from peers", "kept_in", aside, "err", err)
 		}
 	}
+	return nil
+}
+
+// startEmpty sets aside a disk that shows that damage.
+func (c *Config) startEmpty(damage error) error {
+	aside, err := dataFolder(c.Dir).setAside(time.Now())
+	if err != nil {
+		return fmt.Errorf("damaged_data: %w: %w", err, damage)
+	}
+	c.Logger.Error("the data is damaged: starting empty, to fetch the chain from peers", "kept_in", aside, "err", damage)
 	return nil
 }
 
@@ -147,7 +165,11 @@ func (n *node) live(ctx context.Context) error {
 	if err := n.openHistory(); err != nil {
 		return err
 	}
-	err := n.run(ctx)
+	return n.land(n.run(ctx))
+}
+
+// land saves the ledger to jump to, if a run ended with errJump. It returns why that run ended.
+func (n *node) land(err error) error {
 	if errors.Is(err, errJump) && n.jump.Height > n.archive.Height() { // or else the blocks came first
 		if flushErr := n.saver.Flush(); flushErr != nil { // or a later write would undo the jump
 			return flushErr
@@ -211,6 +233,7 @@ func (n *node) run(ctx context.Context) error {
 	hyperliquid := hlapi.New(hlapi.Config{Node: running, Port: public, Archive: n.archive, History: n.history, Logger: n.Logger})
 	group.Go(func() error { return hyperliquid.Run(ctx) })
 	n.servePublic(ctx, group, n.withScreen(public))
+	n.leadObservers(ctx, group, running, public)
 	group.Go(func() error {
 		select {
 		case err := <-consensus.Failed():

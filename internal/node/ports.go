@@ -28,13 +28,7 @@ func (n *node) listen() (err error) {
 		return err
 	}
 	defer trial.Close()
-	if n.apiPort, err = n.bind("api", at.API); err != nil {
-		return err
-	}
-	if err := n.guardAPI(); err != nil {
-		return err
-	}
-	if n.adminPort, err = n.bind("admin", at.Admin); err != nil {
+	if err := n.listenForClients(); err != nil {
 		return err
 	}
 	control, err := n.newMesh("control", at.Control, func(p config.Peer) string { return p.Control })
@@ -47,6 +41,21 @@ func (n *node) listen() (err error) {
 	}
 	n.control, n.orders = tapped(n.Taps.Control, n.control), tapped(n.Taps.Orders, n.orders)
 	return nil
+}
+
+// listenForClients binds the ports that an observer has too.
+func (n *node) listenForClients() (err error) {
+	at := n.Settings.Listen
+	if n.apiPort, err = n.bind("api", at.API); err != nil {
+		return err
+	}
+	if err := n.guardAPI(); err != nil {
+		return err
+	}
+	if n.adminPort, err = n.bind("admin", at.Admin); err != nil {
+		return err
+	}
+	return n.listenForObservers()
 }
 
 func (n *node) bind(name, address string) (net.Listener, error) {

@@ -6,11 +6,15 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // readiness is the part of a report that is cheap enough to give to strangers.
 func (n *node) readiness() health.Report {
+	if n.observer != nil {
+		return n.observer.readiness()
+	}
 	r := health.Report{Name: n.Genesis.Validators[n.self].Name, ChainID: n.Genesis.ChainID, Version: n.Version}
 	s := n.running.Load()
 	if s == nil {
@@ -44,24 +48,32 @@ func (n *node) report() health.Report {
 	if !r.Started {
 		return r
 	}
-	view, stats, state := n.census.View(time.Now()), n.gossip.Stats(), n.voter.Head.Load().State
+	view, state := n.census.View(time.Now()), n.voter.Head.Load().State
 	n.tally(&r.Network, view)
 	r.Machine.ClockAhead = view.ClockAhead
 	r.Traffic.Outcomes, r.Traffic.APIConnections = n.census.Outcomes(), n.door.Open()
-	r.Traffic.Vouched = stats.Vouched
-	r.Traffic.Pulls, r.Traffic.Backlog, r.Traffic.RetainedBytes = stats.Pulls, int(stats.Backlog), stats.RetainedBytes
 	r.Traffic.Budget = int(state.Budget().Total)
-	r.Traffic.LaneRate = int(state.Budget().Lanes[n.self].Rate)
-	r.Traffic.Demand = int(stats.Load.Demand)
-	r.Traffic.Capacity = int(stats.Load.Capacity)
-	r.Traffic.CancelsBackedUp = stats.Load.BackedUp
+	r.Downstreams = n.downstreams()
 	r.Traffic.CancelOnly = state.CancelOnly()
 	for m := range n.Genesis.Markets {
 		if state.Market(unit.Market(m)).Stale {
 			r.Ledger.StaleMarkets++
 		}
 	}
+	if n.observer == nil {
+		n.reportOwnLane(&r, state)
+	}
 	return r
+}
+
+func (n *node) reportOwnLane(r *health.Report, state *ledger.State) {
+	stats := n.gossip.Stats()
+	r.Traffic.Vouched = stats.Vouched
+	r.Traffic.Pulls, r.Traffic.Backlog, r.Traffic.RetainedBytes = stats.Pulls, int(stats.Backlog), stats.RetainedBytes
+	r.Traffic.LaneRate = int(state.Budget().Lanes[n.self].Rate)
+	r.Traffic.Demand = int(stats.Load.Demand)
+	r.Traffic.Capacity = int(stats.Load.Capacity)
+	r.Traffic.CancelsBackedUp = stats.Load.BackedUp
 }
 
 func (n *node) tally(network *health.Network, view census.View) {
@@ -86,7 +98,7 @@ func (n *node) tally(network *health.Network, view census.View) {
 			network.BooksDiffer++
 		}
 		// A closed connection shows a validator that has just stopped before its silence does.
-		if m.State == census.Up && v != int(n.self) && n.control.Connected(v) {
+		if n.observer == nil && m.State == census.Up && v != int(n.self) && n.control.Connected(v) {
 			network.OthersPower += validators[v].Power
 		}
 	}

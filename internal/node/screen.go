@@ -16,5 +16,5 @@ func (n *node) publicURLs() (urls []string) {
 	for _, member := range n.census.View(time.Now()).Members {
 		urls = append(urls, member.API)
 	}
-	return urls
+	return append(urls, n.Settings.API.Fallbacks...)
 }

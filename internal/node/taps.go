@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/follow"
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -26,6 +27,7 @@ type Taps struct {
 	Seal            lane.Sealer
 	Lanes           func(witness.Lanes) witness.Lanes // as the witness round sees them
 	App             func(engine.App, Parts) engine.App
+	Follow          func(follow.Source) follow.Source // as its observers see it
 	API             []connect.Interceptor
 	Admin           func(http.Handler) http.Handler
 }

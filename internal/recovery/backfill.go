@@ -45,8 +45,8 @@ type sentPage struct {
 }
 
 // NewBackfill registers its messages with the meshes, which must not have started.
-func NewBackfill(cfg Config, a *archive.Archive) *Backfill {
-	b := &Backfill{cfg, a, make(chan sentPage, 1), watch.New(cfg.Self), make([]time.Time, len(cfg.Genesis.Validators))}
+func NewBackfill(cfg Config, a *archive.Archive, peers int) *Backfill {
+	b := &Backfill{cfg, a, make(chan sentPage, 1), watch.New(cfg.Self), make([]time.Time, peers)}
 	cfg.Control.Handle(mesh.KindGetPage, mesh.Decoded(b.onGetPage))
 	cfg.Orders.Handle(mesh.KindPage, mesh.Decoded(b.onPage))
 	return b
@@ -83,7 +83,7 @@ func (b *Backfill) onPage(from unit.Validator, p *page) {
 
 // Fill returns once the archive has no gap. It asks the peers in turn.
 func (b *Backfill) Fill(ctx context.Context, verify Verify) error {
-	count := len(b.Genesis.Validators)
+	count := len(b.served)
 	for turn, filled := rand.IntN(count), 0; ; turn++ {
 		gap, found, err := b.archive.Gap()
 		if err != nil || !found {

@@ -2294,8 +2294,10 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 type GetStatusResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ChainId string                 `protobuf:"bytes,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
-	// Index in genesis.
+	// Index in genesis, or 65535 for an observer.
 	Validator uint32 `protobuf:"varint,2,opt,name=validator,proto3" json:"validator,omitempty"`
+	// It follows the chain without a vote. Its peers are then its upstreams.
+	Observer bool `protobuf:"varint,40,opt,name=observer,proto3" json:"observer,omitempty"`
 	// The ledger's height, the time of its last cut, and its root.
 	Height     uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	Time       int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
@@ -2372,6 +2374,13 @@ func (x *GetStatusResponse) GetValidator() uint32 {
 		return x.Validator
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetObserver() bool {
+	if x != nil {
+		return x.Observer
+	}
+	return false
 }
 
 func (x *GetStatusResponse) GetHeight() uint64 {
@@ -6705,10 +6714,11 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\"+\n" +
 	"\x13GetEvidenceResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x03(\fR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\xc1\x05\n" +
+	"\x10GetStatusRequest\"\xdd\x05\n" +
 	"\x11GetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
-	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x16\n" +
+	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
+	"\bobserver\x18( \x01(\bR\bobserver\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vledger_root\x18\x05 \x01(\tR\n" +

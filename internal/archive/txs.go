@@ -1,0 +1,47 @@
+package archive
+
+// This file keeps whole blocks for an observer. A validator's consensus engine keeps its own.
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// ErrNoTxs says that the record of a block is here, but not the block itself.
+var ErrNoTxs = errors.New("archive: the block's transactions are not kept")
+
+// Txs returns the transactions of the block of record r. It needs Options.KeepTxs.
+func (a *Archive) Txs(r *Record) ([][]byte, error) {
+	if r.Empty() || r.txs != nil {
+		return r.txs, nil
+	}
+	value, err := a.ledgerStore.get(numbered(txsSpace, r.Height))
+	if err != nil {
+		return nil, err
+	}
+	if value == nil {
+		return nil, ErrNoTxs
+	}
+	txs := make([][]byte, block.TxCount)
+	reader := wire.NewReader(value)
+	for i := range txs {
+		txs[i] = reader.Bytes(block.MaxBytes)
+	}
+	if err := reader.Close(); err != nil {
+		return nil, fmt.Errorf("archive: the transactions of block %d: %w", r.Height, err)
+	}
+	return txs, nil
+}
+
+func (r *Record) putTxs(b *batch) {
+	var value []byte
+	for _, tx := range r.txs {
+		value = wire.AppendBytes(value, tx)
+	}
+	if value != nil {
+		b.put(numbered(txsSpace, r.Height), value)
+	}
+}

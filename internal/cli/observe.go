@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/config"
+)
+
+// observerFlags are those with which halyard node makes, or changes, the home folder of an observer.
+type observerFlags struct {
+	genesis            string
+	upstreams          []string
+	api, admin, follow string
+}
+
+func (f *observerFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.genesis, "genesis", "", "be an observer of the network with this genesis `FILE`")
+	flags.StringSliceVar(&f.upstreams, "upstream", nil, "with --genesis, a follow port as `[KEY@]HOST:PORT`; may be repeated")
+	flags.StringVar(&f.api, "api", "", "with --genesis, set listen.api (at first :8080)")
+	flags.StringVar(&f.admin, "admin", "", "with --genesis, set listen.admin (at first 127.0.0.1:8081)")
+	flags.StringVar(&f.follow, "follow", "", "with --genesis, set listen.follow, for observers of this observer")
+}
+
+// load reads the home folder dir, which it first makes if the flags describe an observer.
+func (f *observerFlags) load(dir string) (*config.Home, error) {
+	if f.genesis == "" && len(f.upstreams) == 0 && f.api+f.admin+f.follow == "" {
+		return config.Load(dir)
+	}
+	if f.genesis == "" || len(f.upstreams) == 0 {
+		return nil, fmt.Errorf("%w: an observer's flags need both --genesis and --upstream", usage.Err)
+	}
+	g, err := config.ReadGenesis(f.genesis)
+	if err != nil {
+		return nil, err
+	}
+	return config.EnsureObserver(dir, g, func(c *config.Config) {
+		c.Follow.Upstreams = f.upstreams
+		c.Listen.API = cmp.Or(f.api, c.Listen.API)
+		c.Listen.Admin = cmp.Or(f.admin, c.Listen.Admin)
+		c.Listen.Follow = cmp.Or(f.follow, c.Listen.Follow)
+	})
+}

@@ -1,0 +1,123 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/follow"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Follow says whom this node follows, and who may follow it.
+type Follow struct {
+	Upstreams []string   `toml:"upstreams" comment:"With any of these the node is an observer. Each is the listen.follow of a validator or an observer,\nas HOST:PORT, or as KEY@HOST:PORT to insist on its node key."`
+	Admit     []unit.Key `toml:"admit" comment:"The node keys of the observers that may follow this node, on listen.follow."`
+	Strangers int        `toml:"strangers" comment:"How many others may follow it at a time. This and the list above are read again when the file changes."`
+}
+
+// Bounds on the links of one node.
+const (
+	maxUpstreams = 32
+	maxStrangers = 256
+)
+
+// IsObserver reports whether the node follows the chain without a vote.
+func (c *Config) IsObserver() bool { return len(c.Follow.Upstreams) > 0 }
+
+// Admission is who may follow.
+func (f Follow) Admission() follow.Admission {
+	return follow.Admission{Keys: f.Admit, Strangers: f.Strangers}
+}
+
+// Addresses parses the upstreams.
+func (f Follow) Addresses() (addresses []follow.Address, err error) {
+	for _, text := range f.Upstreams {
+		address, err := follow.ParseAddress(text)
+		if err != nil {
+			return nil, fmt.Errorf("follow.upstreams: %w", err)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}
+
+func (c *Config) validateFollow() error {
+	_, malformed := c.Follow.Addresses()
+	problems := []error{
+		malformed,
+		within("the number of follow.upstreams", len(c.Follow.Upstreams), 0, maxUpstreams),
+		within("follow.strangers", c.Follow.Strangers, 0, maxStrangers),
+	}
+	if c.Listen.Follow != "" {
+		problems = append(problems, address("listen.follow", c.Listen.Follow))
+	} else if len(c.Follow.Admit) > 0 || c.Follow.Strangers > 0 {
+		problems = append(problems, errors.New("follow.admit and follow.strangers need listen.follow"))
+	}
+	return errors.Join(problems...)
+}
+
+// DefaultObserver is every setting of an observer with those upstreams. Nobody may follow it.
+func DefaultObserver(upstreams []string) Config {
+	c := Default()
+	c.Listen = Listen{API: c.Listen.API, Admin: c.Listen.Admin}
+	c.Follow.Upstreams = upstreams
+	c.Gossip.RetainMiB = 256 // half a minute at the design peak, which is enough for a downstream to load a book
+	return c
+}
+
+// WriteObserver makes the home folder of an observer, with a new node key. It never replaces a key.
+func WriteObserver(dir string, c Config, g *genesis.Genesis) error {
+	if err := c.Validate(g); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if err := WriteKey(filepath.Join(dir, NodeKeyFile), NewKey()); err != nil {
+		return err
+	}
+	return errors.Join(WriteGenesis(filepath.Join(dir, GenesisFile), g), WriteConfig(dir, c))
+}
+
+// EnsureObserver makes the home folder of an observer unless dir is one already, and then has edit change its
+// config. So the command that first starts an observer can also start it again.
+func EnsureObserver(dir string, g *genesis.Genesis, edit func(*Config)) (*Home, error) {
+	if _, err := os.Lstat(filepath.Join(dir, ConfigFile)); errors.Is(err, fs.ErrNotExist) {
+		c := DefaultObserver(nil)
+		edit(&c)
+		if err := WriteObserver(dir, c, g); err != nil {
+			return nil, err
+		}
+		return Load(dir)
+	}
+	h, err := Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	if !h.Config.IsObserver() || h.Genesis.Hash() != g.Hash() {
+		return nil, fmt.Errorf("%w: %s holds a validator, or another genesis: use another folder", ErrInvalid, dir)
+	}
+	before := h.Config
+	edit(&h.Config)
+	if before.Listen == h.Config.Listen && slices.Equal(before.Follow.Upstreams, h.Config.Follow.Upstreams) {
+		return h, nil // so that the operator's own comments stay in the file
+	}
+	if err := h.complete(); err != nil {
+		return nil, err
+	}
+	return h, WriteConfig(dir, h.Config)
+}
+
+// ReloadFollow reads who may follow, as the config file has it now. The whole file must be valid.
+func (h *Home) ReloadFollow() (Follow, error) {
+	c, err := ReadConfig(h.Dir)
+	if err != nil {
+		return Follow{}, err
+	}
+	return c.Follow, c.Validate(h.Genesis)
+}

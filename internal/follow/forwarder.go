@@ -1,0 +1,263 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/gate"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// An upstream has ordersWait for its verdicts. The envelopes then go to another.
+	ordersWait = time.Second
+	// Calls to one upstream begin at least ordersGap apart, so that each carries many envelopes under load.
+	ordersGap = 4 * time.Millisecond
+	// maxWaitingBytes bounds the envelopes with a cancel that wait for one upstream, and again all the others.
+	maxWaitingBytes = 8 << 20
+	// maxTries is how many upstreams an envelope is offered to.
+	maxTries = 3
+)
+
+var (
+	errQueueFull   = refusal.Errorf(refusal.Overloaded, "too much waits to be forwarded by this observer; try another")
+	errUnreachable = refusal.Errorf(refusal.Overloaded,
+		"this observer's upstreams did not answer, so it may or may not have been received; send it again elsewhere")
+)
+
+// A Forwarder passes traders' envelopes to the upstreams, and brings their verdicts back.
+//
+// It spreads the accounts over all upstreams that are up, so that no lane carries a whole observer's load. An account
+// keeps to one upstream for as long as that is up, so its envelopes stay in order. It is safe for concurrent use.
+type Forwarder struct {
+	ups     *Upstreams
+	seed    maphash.Seed
+	queues  []*queue // by upstream
+	tracker *tracker
+}
+
+// A parcel is an envelope on its way.
+type parcel struct {
+	*envelope.Envelope
+	tried   []*upstream
+	verdict error
+	done    *sync.WaitGroup
+}
+
+func (p *parcel) settle(verdict error) {
+	p.verdict = verdict
+	p.done.Done()
+}
+
+// NewForwarder sends nothing until Run.
+func NewForwarder(ups *Upstreams) *Forwarder {
+	f := &Forwarder{ups: ups, seed: maphash.MakeSeed(), tracker: newTracker(ups)}
+	for range ups.all {
+		f.queues = append(f.queues, &queue{wake: make(chan struct{}, 1)})
+	}
+	return f
+}
+
+// Forward returns an upstream's verdict on each envelope. It takes a few seconds at the most.
+func (f *Forwarder) Forward(_ context.Context, envelopes []*envelope.Envelope) []error {
+	var done sync.WaitGroup
+	done.Add(len(envelopes))
+	parcels := make([]*parcel, len(envelopes))
+	for i, e := range envelopes {
+		parcels[i] = &parcel{Envelope: e, done: &done}
+	}
+	f.route(parcels)
+	done.Wait()
+	verdicts := make([]error, len(parcels))
+	for i, p := range parcels {
+		verdicts[i] = p.verdict
+	}
+	return verdicts
+}
+
+// route queues each parcel for its account's upstream, or else refuses it.
+func (f *Forwarder) route(parcels []*parcel) {
+	standings := make([]standing, len(f.ups.all))
+	for i, u := range f.ups.all {
+		standings[i] = u.standing()
+	}
+	for _, p := range parcels {
+		u := f.choose(p, standings)
+		if u == nil {
+			p.settle(errUnreachable)
+		} else if err := f.queues[u.index].put(p); err != nil {
+			p.settle(err)
+		}
+	}
+}
+
+// choose uses rendezvous hashing among the untried upstreams with the best standing.
+// So when one of them comes or goes, only its own accounts move.
+func (f *Forwarder) choose(p *parcel, standings []standing) (best *upstream) {
+	if len(p.tried) >= maxTries {
+		return nil
+	}
+	type pair struct {
+		account  unit.Address
+		upstream int
+	}
+	var bestScore uint64
+	for i, u := range f.ups.all {
+		if slices.Contains(p.tried, u) {
+			continue
+		}
+		score := uint64(standings[i])<<62 | maphash.Comparable(f.seed, pair{p.Account, i})>>2
+		if best == nil || score > bestScore {
+			best = u
+			bestScore = score
+		}
+	}
+	return best
+}
+
+// Run sends until ctx ends. After that every envelope is refused.
+func (f *Forwarder) Run(ctx context.Context) error {
+	var sending sync.WaitGroup
+	for _, u := range f.ups.all {
+		sending.Go(func() { f.sendTo(ctx, u) })
+	}
+	sending.Wait()
+	return ctx.Err()
+}
+
+// sendTo has one call to an upstream in progress at a time. Whatever arrives meanwhile makes the next.
+func (f *Forwarder) sendTo(ctx context.Context, u *upstream) {
+	q := f.queues[u.index]
+	defer q.close()
+	for ctx.Err() == nil {
+		lot := q.take(gate.MaxEnvelopes, maxOrderBytes)
+		if len(lot) == 0 {
+			select {
+			case <-q.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		began := time.Now()
+		if err := f.send(ctx, u, lot); err != nil {
+			if ctx.Err() == nil {
+				f.ups.note(u, fmt.Errorf("given orders: %w", err))
+			}
+			stranded := append(lot, q.takeAll()...)
+			for _, p := range stranded {
+				p.tried = append(p.tried, u)
+			}
+			f.route(stranded)
+		}
+		_ = watch.Sleep(ctx, ordersGap-time.Since(began)) // the loop looks at ctx
+	}
+}
+
+// send settles every parcel of a lot, or else none.
+func (f *Forwarder) send(ctx context.Context, u *upstream, lot []*parcel) error {
+	request := make(orders, len(lot))
+	for i, p := range lot {
+		request[i] = gate.Forwarded{Raw: p.Raw, CancelsOnly: p.CancelsOnly}
+	}
+	answer, err := u.call(ctx, ordersWait, "/orders", request.Append(nil), len(lot)*(maxDetailBytes+16))
+	if err != nil {
+		return err
+	}
+	all, err := wire.Decode[verdicts](answer)
+	if err != nil {
+		return err
+	}
+	if len(*all) != len(lot) {
+		return errors.New("it gave the wrong number of verdicts")
+	}
+	if refusal.CodeOf((*all)[0]) == refusal.CatchingUp {
+		return errBehind
+	}
+	f.tracker.sent(u, lot, time.Now())
+	for i, p := range lot {
+		p.settle((*all)[i])
+	}
+	return nil
+}
+
+// Took says that the book has followed a block with that time, which took those envelopes.
+func (f *Forwarder) Took(cutTime unit.Time, envelopes []*envelope.Envelope) {
+	f.tracker.took(cutTime, envelopes)
+}
+
+// Skipped says that the book has skipped blocks, whose envelopes will not be seen.
+func (f *Forwarder) Skipped() { f.tracker.forget() }
+
+// A queue is the parcels that wait for one upstream. Those with a cancel go first, and have room of their own.
+type queue struct {
+	wake chan struct{}
+
+	mu              sync.Mutex
+	cancels, others line
+	closed          bool
+}
+
+type line struct {
+	parcels []*parcel
+	bytes   int
+}
+
+func (q *queue) put(p *parcel) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l := &q.others
+	if p.HasCancel() {
+		l = &q.cancels
+	}
+	switch {
+	case q.closed:
+		return gate.ErrCatchingUp
+	case l.bytes >= maxWaitingBytes:
+		return errQueueFull
+	}
+	l.parcels = append(l.parcels, p)
+	l.bytes += len(p.Raw)
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// take removes as many parcels as fit within both bounds.
+func (q *queue) take(count, bytes int) (lot []*parcel) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, l := range []*line{&q.cancels, &q.others} {
+		for len(l.parcels) > 0 && len(lot) < count && len(l.parcels[0].Raw) <= bytes {
+			p := l.parcels[0]
+			l.parcels[0] = nil
+			l.parcels = l.parcels[1:]
+			l.bytes -= len(p.Raw)
+			bytes -= len(p.Raw)
+			lot = append(lot, p)
+		}
+	}
+	return lot
+}
+
+func (q *queue) takeAll() []*parcel { return q.take(math.MaxInt, math.MaxInt) }
+
+func (q *queue) close() {
+	q.mu.Lock()
+	q.closed = true
+	q.mu.Unlock()
+	for _, p := range q.takeAll() {
+		p.settle(gate.ErrCatchingUp)
+	}
+}

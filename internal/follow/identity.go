@@ -1,0 +1,74 @@
+package follow
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// An Address says where an upstream's follow port is. It is written HOST:PORT, or KEY@HOST:PORT.
+type Address struct {
+	HostPort string
+	// Key is the upstream's node key. If it is zero, any will do: no answer of the observer's depends on who its
+	// upstream is, but whoever sits between them could then see orders early, or drop them.
+	Key unit.Key
+}
+
+// ParseAddress reads an Address.
+func ParseAddress(text string) (a Address, err error) {
+	a.HostPort = text
+	if key, hostPort, pinned := strings.Cut(text, "@"); pinned {
+		a.HostPort = hostPort
+		if err := a.Key.UnmarshalText([]byte(key)); err != nil {
+			return a, fmt.Errorf("the key in %q: %w", text, err)
+		}
+	}
+	host, port, _ := net.SplitHostPort(a.HostPort) // both are empty on error
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil || host == "" {
+		return a, fmt.Errorf("%q is not HOST:PORT or KEY@HOST:PORT", text)
+	}
+	return a, nil
+}
+
+// tlsConfig serves both ends. As in package mesh, a certificate is only a wrapper for a node key:
+// TLS proves that the other end holds that key, and accept says whether it will do.
+func tlsConfig(key ed25519.PrivateKey, accept func(unit.Key) error) (*tls.Config, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("make certificate: %w", err)
+	}
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // there is no certificate authority
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			peer, err := keyOf(&state)
+			if err != nil {
+				return err
+			}
+			return accept(peer)
+		},
+	}, nil
+}
+
+func keyOf(state *tls.ConnectionState) (unit.Key, error) {
+	if state != nil && len(state.PeerCertificates) > 0 {
+		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
+			return unit.Key(key), nil
+		}
+	}
+	return unit.Key{}, errors.New("the other end showed no node key")
+}

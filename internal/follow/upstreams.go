@@ -1,0 +1,286 @@
+package follow
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// Each upstream is asked how it is every statusEvery, and has statusWait to answer.
+	statusEvery = 500 * time.Millisecond
+	statusWait  = 2 * time.Second
+	// For liarShunned, an upstream that has sent something false is used only if no other is up.
+	liarShunned = time.Minute
+	// maxComplaintBytes is how much of an upstream's reason for a failure is logged.
+	maxComplaintBytes = 200
+)
+
+// errFalse is wrapped by an error that shows an upstream to be lying or broken.
+var errFalse = errors.New("it sent something false")
+
+func lie(err error) error { return fmt.Errorf("%w: %w", errFalse, err) }
+
+// An upstream is one node that the observer may follow.
+type upstream struct {
+	Address
+	index       int
+	genesisHash string
+	client      *http.Client
+	received    *atomic.Uint64
+
+	mu           sync.Mutex
+	trouble      error // why it is taken to be down; nil while it is up
+	shunnedUntil time.Time
+}
+
+// open makes a call, and returns the answer for the caller to read and close.
+func (u *upstream) open(ctx context.Context, path string, request []byte) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+u.HostPort+path, bytes.NewReader(request))
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set(genesisHeader, u.genesisHash)
+	r.Header["Idempotency-Key"] = nil // lets net/http repeat a call that met a connection which had just been closed
+	response, err := u.client.Do(r)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		response.Body = countedBody{response.Body, u.received}
+		return response, nil
+	}
+	defer response.Body.Close()
+	complaint, _ := io.ReadAll(io.LimitReader(response.Body, maxComplaintBytes)) // the status alone will do
+	if response.StatusCode == http.StatusGone {
+		return nil, errNotKept
+	}
+	return nil, fmt.Errorf("it answers %d: %q", response.StatusCode, strings.TrimSpace(string(complaint)))
+}
+
+// call makes a call whose answer is one message, of at most limit bytes.
+func (u *upstream) call(ctx context.Context, wait time.Duration, path string, request []byte, limit int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	response, err := u.open(ctx, path, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return readExactly(response.Body, response.ContentLength, limit)
+}
+
+type countedBody struct {
+	io.ReadCloser
+	total *atomic.Uint64
+}
+
+func (b countedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.total.Add(uint64(n))
+	return n, err
+}
+
+// setTrouble says why the upstream is down, or with nil that it is up. It reports whether that is news.
+func (u *upstream) setTrouble(err error) (changed bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	changed = (err == nil) != (u.trouble == nil) || u.trouble == errUntried
+	u.trouble = err
+	return changed
+}
+
+func (u *upstream) shun(d time.Duration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if until := time.Now().Add(d); until.After(u.shunnedUntil) {
+		u.shunnedUntil = until
+	}
+}
+
+// A standing is how readily an upstream is used. A higher one is better.
+type standing int
+
+const (
+	down standing = iota
+	shunned
+	good
+)
+
+func (u *upstream) standing() standing {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch {
+	case u.trouble != nil:
+		return down
+	case time.Now().Before(u.shunnedUntil):
+		return shunned
+	}
+	return good
+}
+
+var (
+	errUntried = errors.New("it has not answered yet")
+	errBehind  = errors.New("it is catching up")
+)
+
+// Upstreams is all the nodes that an observer may follow. It takes blocks from one of them at a time,
+// and forwards orders to all that are up. It is safe for concurrent use.
+type Upstreams struct {
+	all      []*upstream
+	logger   *slog.Logger
+	received atomic.Uint64
+	source   *watch.Value[*upstream] // the one that blocks come from
+	leaving  sync.Mutex
+}
+
+// NewUpstreams dials nothing yet. Blocks are first sought from the first address.
+func NewUpstreams(g *genesis.Genesis, key ed25519.PrivateKey, addresses []Address, logger *slog.Logger) (*Upstreams, error) {
+	ups := &Upstreams{logger: logger}
+	genesisHash := g.Hash().String()
+	for i, address := range addresses {
+		config, err := tlsConfig(key, func(shown unit.Key) error {
+			if address.Key != (unit.Key{}) && address.Key != shown {
+				return fmt.Errorf("its key is %v, not %v", shown, address.Key)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		// HTTP/1 gives each call in progress a connection of its own, so that a download cannot hold up a cancel.
+		transport := &http.Transport{
+			DialContext:            (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			TLSClientConfig:        config,
+			TLSHandshakeTimeout:    dialTimeout,
+			DisableCompression:     true,
+			MaxIdleConnsPerHost:    16,
+			IdleConnTimeout:        30 * time.Second,
+			MaxResponseHeaderBytes: 4 << 10,
+		}
+		stayHere := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+		ups.all = append(ups.all, &upstream{
+			Address: address, index: i, genesisHash: genesisHash, received: &ups.received, trouble: errUntried,
+			client: &http.Client{Transport: transport, CheckRedirect: stayHere},
+		})
+	}
+	ups.source = watch.New(ups.all[0])
+	return ups, nil
+}
+
+// Watch keeps asking every upstream how it is, until ctx ends. It gives hear what the source of blocks says.
+func (ups *Upstreams) Watch(ctx context.Context, hear func(*Status)) error {
+	var watching sync.WaitGroup
+	for _, u := range ups.all {
+		watching.Go(func() {
+			defer u.client.CloseIdleConnections()
+			for ctx.Err() == nil {
+				if status := ups.poll(ctx, u); status != nil && u == ups.source.Load() {
+					hear(status)
+				}
+				_ = watch.Sleep(ctx, statusEvery) // the loop looks at ctx
+			}
+		})
+	}
+	watching.Wait()
+	return ctx.Err()
+}
+
+func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
+	var status *Status
+	answer, err := u.call(ctx, statusWait, "/status", nil, maxStatusBytes)
+	if err == nil {
+		status, err = wire.Decode[Status](answer)
+	}
+	if err == nil && !status.Current {
+		err = errBehind
+	}
+	if ctx.Err() == nil {
+		ups.note(u, err)
+	}
+	return status
+}
+
+// note records whether an upstream is up.
+func (ups *Upstreams) note(u *upstream, trouble error) {
+	changed := u.setTrouble(trouble)
+	if changed && trouble == nil {
+		ups.logger.Info("an upstream is up", "upstream", u.HostPort)
+	} else if changed {
+		ups.logger.Warn("an upstream is of no use for now", "upstream", u.HostPort, "why", trouble)
+	}
+}
+
+// after is the upstream to try after u: the next in the list, of those with the best standing.
+// It is u itself only if there is no other.
+func (ups *Upstreams) after(u *upstream) *upstream {
+	best := ups.all[(u.index+1)%len(ups.all)]
+	for step := 2; step < len(ups.all); step++ {
+		other := ups.all[(u.index+step)%len(ups.all)]
+		if other.standing() > best.standing() {
+			best = other
+		}
+	}
+	return best
+}
+
+// leave takes blocks from another upstream, if they now come from u.
+func (ups *Upstreams) leave(u *upstream, why error) {
+	if errors.Is(why, errFalse) {
+		ups.logger.Warn("an upstream is lying or broken", "upstream", u.HostPort, "why", why)
+		u.shun(liarShunned)
+	}
+	ups.leaving.Lock()
+	defer ups.leaving.Unlock()
+	next := ups.after(u)
+	if ups.source.Load() != u || next == u {
+		return
+	}
+	if u.standing() != down {
+		ups.logger.Info("leaving an upstream", "upstream", u.HostPort, "for", next.HostPort, "why", why)
+	}
+	ups.source.Store(next)
+}
+
+// UpstreamState is how one upstream is doing, for the operator.
+type UpstreamState struct {
+	Address string
+	Source  bool   // blocks come from it
+	Trouble string // empty if there is none
+}
+
+// States describes every upstream.
+func (ups *Upstreams) States() (states []UpstreamState) {
+	for _, u := range ups.all {
+		state := UpstreamState{Address: u.HostPort, Source: u == ups.source.Load()}
+		if u.standing() == shunned {
+			state.Trouble = "it has lately lied, or lost orders"
+		}
+		u.mu.Lock()
+		if u.trouble != nil {
+			state.Trouble = u.trouble.Error()
+		}
+		u.mu.Unlock()
+		states = append(states, state)
+	}
+	return states
+}
+
+// ReceivedBytes counts all that the upstreams have sent.
+func (ups *Upstreams) ReceivedBytes() uint64 { return ups.received.Load() }

@@ -1,0 +1,289 @@
+package node
+
+// This file wires an observer: a validator's ledger, book, archive, history and APIs, fed by package follow.
+//
+//	api, hlapi -> gate -> forwarder -> upstreams -> follower -> voter -> archive -> api, hlapi
+//	                                       |                      |         |
+//	                                       +-> lanes -> replica <-+      history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/census"
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/follow"
+	"github.com/halyard-exchange/halyard/internal/gate"
+	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/internal/hlapi"
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/outcomes"
+	"github.com/halyard-exchange/halyard/internal/recovery"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// observer is a node with no vote, and is that node as the API sees it. It has none of the
+// node's parts that are a validator's alone, so it overrides the methods of served that use them.
+type observer struct {
+	served
+
+	upstreams *follow.Upstreams
+	peers     mesh.Network // the upstreams, as recovery and outcomes see them
+	commits   *engine.Commits
+	follower  *follow.Follower
+	lanes     *follow.Lanes
+	forwarder *follow.Forwarder
+	previews  *watch.Value[*follow.Preview]
+	seeker    *recovery.ObserverSeeker
+}
+
+// runObserver is Run for an observer. Its upstreams can replace all that its disk holds.
+func runObserver(ctx context.Context, cfg Config) error {
+	for ctx.Err() == nil {
+		n := &node{Config: cfg, started: time.Now(), running: watch.New[*served](nil)}
+		n.observer = &observer{served: served{node: n}}
+		err := n.observer.live(ctx)
+		stopped := ctx.Err() != nil && errors.Is(err, ctx.Err())
+		if stopped || errors.Is(err, errJump) {
+			continue
+		}
+		if !damaged(err) {
+			return err
+		}
+		if err := cfg.startEmpty(err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// live runs the observer on what its disk holds now, and closes all that it opened.
+func (o *observer) live(ctx context.Context) error {
+	defer o.close()
+	if err := o.listenForClients(); err != nil {
+		return err
+	}
+	o.serveAdmin()
+	if err := o.assemble(); err != nil {
+		return err
+	}
+	if err := o.openHistory(); err != nil {
+		return err
+	}
+	return o.land(o.run(ctx))
+}
+
+func (o *observer) assemble() error {
+	state, height, err := o.openDisk()
+	if err != nil {
+		return err
+	}
+	addresses, err := o.Settings.Follow.Addresses()
+	if err != nil {
+		return err
+	}
+	if o.upstreams, err = follow.NewUpstreams(o.Genesis, o.Key, addresses, o.Logger); err != nil {
+		return err
+	}
+	o.peers = o.upstreams.Mesh()
+	o.opened = append(o.opened, o.peers.Close)
+	o.commits = engine.NewCommits(o.Genesis.ChainID, o.engineValidators())
+	o.previews = watch.New[*follow.Preview](nil)
+	o.voter = voter.New(height, state)
+	o.forwarder = follow.NewForwarder(o.upstreams)
+
+	lanes := follow.LanesConfig{
+		Genesis: o.Genesis, Upstreams: o.upstreams, Took: o.forwarder.Took, Skipped: o.forwarder.Skipped,
+	}
+	if o.followPort != nil { // or else nobody can ask for them
+		lanes.RetainBytes = o.Settings.Gossip.RetainMiB << 20
+		lanes.RetainFor = o.Settings.Gossip.RetainFor.Duration
+	}
+	o.lanes = follow.NewLanes(lanes)
+	o.census = census.New(census.Config{
+		Validators: len(o.Genesis.Validators), Control: o.peers, Blocks: o.archive,
+		Judge: func(unit.Validator) (lied, passedOver bool) { return false, false }, // it sees none of their messages
+	})
+	o.replica = replica.New(replica.Config{Lanes: o.lanes, Publish: o.publishBook, Dir: o.Dir, Logger: o.Logger}, height, state)
+	o.follower = follow.NewFollower(follow.FollowerConfig{
+		Genesis: o.Genesis, Upstreams: o.upstreams, Commits: o.commits, Head: o.voter.Head, Replica: o.replica,
+		Lanes: o.lanes, Apply: o.apply, JumpAfter: o.Settings.StateSyncAfter, Previews: o.previews, Logger: o.Logger,
+	})
+
+	nobody := unit.Validator(len(addresses)) // a number that no upstream has
+	recovering := recovery.Config{
+		Genesis: o.Genesis, Self: nobody, Control: o.peers, Orders: o.peers,
+		Head: o.voter.Head, Replica: o.replica, Dir: o.Dir, Logger: o.Logger,
+	}
+	o.seeker = recovery.NewObserverSeeker(recovering, len(addresses))
+	o.backfill = recovery.NewBackfill(recovering, o.archive, len(addresses))
+	o.outcomes = outcomes.New(outcomes.Config{
+		Self: nobody, Validators: len(addresses), Control: o.peers, Annex: o.peers, Archive: o.archive,
+		BookLag: o.replica.Lag, PeerBook: func(unit.Validator) unit.Height { return o.archive.Height() }, Logger: o.Logger,
+	})
+	return nil
+}
+
+func (o *observer) run(ctx context.Context) error {
+	o.Logger.Info("observer started", "key", signature.KeyOf(o.Key), "version", o.Version,
+		"height", o.voter.Head.Load().Height, "api", o.apiPort.Addr())
+	o.admin = tapped(o.Taps.Admin, api.AdminHandler(o))
+	o.running.Store(&o.served)
+	defer o.running.Store(nil)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return o.upstreams.Watch(ctx, func(s *follow.Status) { o.census.HearRelayed(s.Bulletins, time.Now()) })
+	})
+	group.Go(func() error {
+		snapshot, err := o.follower.Run(ctx)
+		o.jump = &snapshot
+		return cmp.Or(err, errJump)
+	})
+	group.Go(func() error { return o.lanes.Run(ctx) })
+	group.Go(func() error { return o.replica.Follow(ctx) })
+	group.Go(func() error { return o.forwarder.Run(ctx) })
+	group.Go(func() error { return o.seeker.Run(ctx, o.CatchingUp) })
+	group.Go(func() error { return o.outcomes.Run(ctx, o.CatchingUp) })
+	group.Go(func() error { return o.backfill.Fill(ctx, o.commits.Verify) })
+	group.Go(func() error { return o.census.Observe(ctx) })
+	group.Go(func() error { return o.history.Run(ctx) })
+
+	public := api.Handler(o, o.archive, o.Logger, o.Taps.API...)
+	hyperliquid := hlapi.New(hlapi.Config{Node: o, Port: public, Archive: o.archive, History: o.history, Logger: o.Logger})
+	group.Go(func() error { return hyperliquid.Run(ctx) })
+	o.servePublic(ctx, group, o.withScreen(public))
+	o.serveObservers(ctx, group, tapped[follow.Source](o.Taps.Follow, observerSource{o, public}), o.previews)
+	return group.Wait()
+}
+
+// apply is the follower's Apply.
+func (o *observer) apply(d engine.Decided, result *ledger.Result) (err error) {
+	height, proposer := unit.Height(d.Height), unit.Validator(d.Proposer)
+	if result == nil {
+		if result, err = o.voter.Check(height, d.Txs); err != nil {
+			return fmt.Errorf("over a third of the validators voted for an invalid block %d: %w", height, err)
+		}
+	}
+	parent := o.voter.Head.Load().State
+	o.voter.Advance(result) // first, so that whoever sees a fill can read its balance
+	state := o.voter.Head.Load().State
+	o.archive.PublishBlock(archive.Block{
+		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs,
+		Result: result, Parent: parent,
+	})
+	o.note(d, result)
+	o.lanes.Committed(height, parent.Cut(), state.Cut(), result.Witnessed())
+	o.replica.Committed(height, proposer, result, state)
+	return o.saver.Applied(height, state)
+}
+
+func (o *observer) CatchingUp() bool { return o.follower.Behind() }
+
+// Admits and Publish refuse nothing: it is for an upstream to say whether its lane has room.
+func (o *observer) Admits(*envelope.Envelope) error  { return nil }
+func (o *observer) Publish(*envelope.Envelope) error { return nil }
+
+func (o *observer) Forward(ctx context.Context, envelopes []*envelope.Envelope) []error {
+	return o.forwarder.Forward(ctx, envelopes)
+}
+
+func (o *observer) Txs(height unit.Height) ([][]byte, error) {
+	record, err := o.archive.Block(height)
+	if err != nil {
+		return nil, err
+	}
+	txs, err := o.archive.Txs(record)
+	if errors.Is(err, archive.ErrNoTxs) {
+		return nil, refusal.Errorf(refusal.NotKept,
+			"this observer has the fills of block %d, but not the block itself; ask another", height)
+	}
+	return txs, err
+}
+
+// observerNumber stands for an observer where a status has a validator's number.
+const observerNumber = unit.Validator(math.MaxUint16)
+
+func (o *observer) Status() api.Status {
+	head, book := o.voter.Head.Load(), o.replica.Position.Load()
+	return api.Status{
+		Validator:     observerNumber,
+		Observer:      true,
+		Height:        head.Height,
+		Time:          head.State.Time(),
+		LedgerRoot:    head.State.Root(),
+		HasBook:       book.HasBook,
+		BookHeight:    book.Height,
+		Book:          book.Book,
+		Peers:         o.describe().Up(),
+		ReceivedBytes: o.upstreams.ReceivedBytes(),
+	}
+}
+
+func (o *observer) describe() *health.Observer {
+	described := &health.Observer{Delay: o.follower.Delay()}
+	for _, u := range o.upstreams.States() {
+		described.Upstreams = append(described.Upstreams, health.Upstream(u))
+	}
+	return described
+}
+
+// readiness is node.readiness for an observer.
+func (o *observer) readiness() health.Report {
+	r := health.Report{Name: "observer", ChainID: o.Genesis.ChainID, Version: o.Version, Observer: new(health.Observer)}
+	if o.running.Load() == nil {
+		return r
+	}
+	status := o.Status()
+	r.Started = true
+	r.Observer = o.describe()
+	r.Ledger = health.Ledger{
+		Height: status.Height, Proven: status.Height, Current: !o.CatchingUp(),
+		Age: time.Since(o.started) - time.Duration(o.lastApplied.Load()),
+	}
+	r.Book = health.Book{Held: status.HasBook, Height: status.BookHeight, Orders: status.Book.Orders}
+	r.Book.Fetched.Done, r.Book.Fetched.Total = o.seeker.Fetched()
+	r.Network.Validators = len(o.Genesis.Validators)
+	r.Traffic.ReceivedBytes = status.ReceivedBytes
+	r.Traffic.RetainedBytes = o.lanes.RetainedBytes()
+	return r
+}
+
+// observerSource is an observer as its own observers see it.
+type observerSource struct {
+	*observer
+	port *api.Port
+}
+
+func (s observerSource) Batches(height unit.Height) ([]lane.Checked, error) {
+	return s.lanes.Batches(height)
+}
+
+// AnswerBook passes the request on, since only validators can sign a checkpoint.
+func (s observerSource) AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte {
+	return s.upstreams.Relay(ctx, kind, request)
+}
+
+func (s observerSource) Admit(ctx context.Context, envelopes []gate.Forwarded) []error {
+	return s.port.AdmitForwarded(ctx, envelopes)
+}
+
+func (s observerSource) Status() follow.Status {
+	return follow.Status{Current: !s.CatchingUp(), Bulletins: s.census.Relay(time.Now())}
+}
