@@ -1,4 +1,5 @@
 // Importing this starts a devnet of bin/halyard, which `make build` makes: four validators, with empty books.
+// With OBSERVERS=4 in the environment, the clients are told only of so many observers.
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
@@ -27,7 +28,7 @@ export const devnet = await start();
 
 async function start() {
   const funds = funded.flatMap(({ address }) => ["--fund", `${address}=100000`]);
-  const flags = ["--no-bots", "--funding-interval", "2s", ...funds];
+  const flags = ["--no-bots", "--funding-interval", "2s", "--observers", process.env.OBSERVERS ?? "0", ...funds];
   const { home, genesis, endpoints, pinIndex, stop } = await startDevnet(join(repository, "bin/halyard"), flags);
   const native = new Client({ genesis: parseGenesis(genesis), endpoints });
   return { home, endpoints, native, pinIndex, stop: () => (native.close(), stop()) };

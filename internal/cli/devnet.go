@@ -53,8 +53,10 @@ price to let it go again.`,
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&o.Validators, "validators", 0, fmt.Sprintf("how many, from 1 to %d (default %d, or as many as the folder holds)", devnet.MaxValidators, devnet.DefaultValidators))
+	flags.IntVar(&o.Observers, "observers", 0, "how many observers serve the traders, in place of the validators")
 	flags.StringVar(&o.Dir, "dir", "", "the devnet's folder (default $HALYARD_HOME/devnet, or ~/.halyard/devnet)")
-	flags.IntVar(&o.APIPort, "api-port", 8080, "validator i serves its API on this port plus i; 0 for any free ports, which network.json lists")
+	flags.IntVar(&o.APIPort, "api-port", 8080, "validator i, or observer i if there are any, serves its API on this port plus i;\n"+
+		"0 for any free ports, which network.json lists")
 	flags.DurationVar(&o.FundingInterval, "funding-interval", 0, "how often a new devnet pays funding, from 1s to 8h (default 1h)")
 	flags.BoolVar(&noBots, "no-bots", false, "leave the books empty")
 	flags.StringArrayVar(&funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
@@ -72,7 +74,11 @@ signatures do not name the venue: an order, transfer or withdrawal signed for on
 
 func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d config.Directory, elsewhere bool) {
 	last := len(d.Endpoints) - 1
-	fmt.Fprintf(out, "\nThe devnet is ready. Validators: %d. Markets: %d.\n\n", len(g.Validators), len(g.Markets))
+	fmt.Fprintf(out, "\nThe devnet is ready. Validators: %d. ", len(g.Validators))
+	if o.Observers > 0 {
+		fmt.Fprintf(out, "Observers: %d. ", o.Observers)
+	}
+	fmt.Fprintf(out, "Markets: %d.\n\n", len(g.Markets))
 	if web.Built() {
 		fmt.Fprintf(out, "  Trade   %s   (open it in a browser)\n", d.Endpoints[0])
 	} else {
@@ -82,7 +88,7 @@ func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d config.Direc
 	if last > 0 {
 		fmt.Fprintf(out, " to %s", d.Endpoints[last])
 	}
-	fmt.Fprintf(out, "\n  Faucet  %s/fund\n  Logs    %s\n", d.Faucet, filepath.Join(o.Dir, "validator-*", "node.log"))
+	fmt.Fprintf(out, "\n  Faucet  %s/fund\n  Logs    %s\n", d.Faucet, filepath.Join(o.Dir, "*", "node.log"))
 
 	fmt.Fprint(out, "\nTry, in another terminal:\n\n")
 	if elsewhere {

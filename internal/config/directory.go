@@ -11,8 +11,9 @@ const DirectoryFile = "network.json"
 
 // A Directory tells the trader commands where a network is.
 type Directory struct {
-	Genesis   string   `json:"genesis"`   // relative to this file
-	Endpoints []string `json:"endpoints"` // by validator
+	Genesis   string   `json:"genesis"`          // relative to this file
+	Endpoints []string `json:"endpoints"`        // by validator, or else those of observers
+	Follow    []string `json:"follow,omitempty"` // the follow ports of the same nodes
 	Faucet    string   `json:"faucet,omitempty"`
 }
 

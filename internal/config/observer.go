@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"reflect"
 
 	"github.com/halyard-exchange/halyard/internal/follow"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -104,7 +104,7 @@ func EnsureObserver(dir string, g *genesis.Genesis, edit func(*Config)) (*Home, 
 	}
 	before := h.Config
 	edit(&h.Config)
-	if before.Listen == h.Config.Listen && slices.Equal(before.Follow.Upstreams, h.Config.Follow.Upstreams) {
+	if reflect.DeepEqual(before, h.Config) {
 		return h, nil // so that the operator's own comments stay in the file
 	}
 	if err := h.complete(); err != nil {

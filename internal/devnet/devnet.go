@@ -31,6 +31,7 @@ import (
 const (
 	DefaultValidators = 4
 	MaxValidators     = 150
+	MaxObservers      = 32
 )
 
 const (
@@ -47,7 +48,8 @@ type Options struct {
 	Dir        string            // resumed if it holds a devnet
 	Binary     string            // the halyard executable
 	Validators int               // 0 for as many as Dir holds, or else DefaultValidators
-	APIPort    int               // validator i serves traders on APIPort+i; 0 for any free ports
+	Observers  int               // with any, traders are told only of these
+	APIPort    int               // observer i, or else validator i, serves traders on APIPort+i; 0 for any free ports
 	Funds      []genesis.Account // in the genesis of a new devnet
 	Bots       bool
 	Out        io.Writer // for progress, and news of validators that stop
@@ -64,6 +66,9 @@ func Run(ctx context.Context, o Options) error {
 	if o.Validators < 0 || o.Validators > MaxValidators {
 		return fmt.Errorf("%w: --validators must be from 1 to %d", ErrOptions, MaxValidators)
 	}
+	if o.Observers < 0 || o.Observers > MaxObservers {
+		return fmt.Errorf("%w: --observers must be from 0 to %d", ErrOptions, MaxObservers)
+	}
 	claim, err := lock(o.Dir)
 	if err != nil {
 		return err
@@ -77,21 +82,24 @@ func Run(ctx context.Context, o Options) error {
 	if g != nil {
 		n, verb = len(g.Validators), "Resuming"
 	}
-	s, err := findSites(n, o.APIPort)
+	s, err := findSites(n, o.Observers, o.APIPort)
 	if err != nil {
 		return err
 	}
 	defer s.release()
 	if g == nil {
-		g, err = o.found(s)
-	} else {
-		err = o.move(s)
+		if g, err = o.found(s); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	if err := o.placeObservers(s, g); err != nil {
+		return err
+	}
+	if err := o.move(s); err != nil {
 		return err
 	}
 	fmt.Fprintf(o.Out, "%s %s in %s ...\n", verb, g.ChainID, o.Dir)
-	d := &devnet{Options: o, genesis: g, sites: s, directory: s.directory(), exited: make(chan *process, n)}
+	d := &devnet{Options: o, genesis: g, sites: s, directory: s.directory(), exited: make(chan *process, n+o.Observers)}
 	if err := d.run(ctx); ctx.Err() == nil {
 		return err
 	}
@@ -124,12 +132,8 @@ func (d *devnet) run(ctx context.Context) error {
 	}
 	defer faucet.client.Close()
 	services.Go(func() { d.serve(ctx, faucet) })
-	for i := range d.genesis.Validators {
-		p, err := startProcess(d.Binary, config.HomeOf(d.Dir, i), i, len(d.genesis.Validators), d.exited)
-		if err != nil {
-			return err
-		}
-		d.processes = append(d.processes, p)
+	if err := d.startNodes(); err != nil {
+		return err
 	}
 	if err := d.awaitTrading(ctx); err != nil {
 		return err
@@ -140,6 +144,23 @@ func (d *devnet) run(ctx context.Context) error {
 	}
 	d.Ready(d.genesis, d.directory)
 	return d.watch(ctx, botsFailed)
+}
+
+// startNodes starts the validators, and then the observers.
+func (d *devnet) startNodes() error {
+	validators := len(d.genesis.Validators)
+	for i := range validators + d.Observers {
+		name, home := fmt.Sprint("validator ", i), config.HomeOf(d.Dir, i)
+		if i >= validators {
+			name, home = fmt.Sprint("observer ", i-validators), observerHome(d.Dir, i-validators)
+		}
+		p, err := startProcess(d.Binary, home, name, validators+d.Observers, d.exited)
+		if err != nil {
+			return err
+		}
+		d.processes = append(d.processes, p)
+	}
+	return nil
 }
 
 // serve runs the price feed and the faucet.
@@ -162,19 +183,20 @@ func (d *devnet) serve(ctx context.Context, faucet http.Handler) {
 	}
 }
 
-// awaitTrading waits until each validator's book has followed a block made in
+// awaitTrading waits until each node's book has followed a block made in
 // this run, so that the first order sent finds everything working.
 func (d *devnet) awaitTrading(ctx context.Context) error {
 	began, deadline := time.Now(), time.After(readyPatience)
-	for i, endpoint := range d.directory.Endpoints {
-		for !trading(ctx, endpoint, began) {
+	for i, node := range slices.Concat(d.sites.listens, d.sites.observers) {
+		for !trading(ctx, "http://"+node.API, began) {
 			select {
 			case <-ctx.Done():
 				return ctx.Err()
 			case p := <-d.exited:
 				return errors.New(p.obituary())
 			case <-deadline:
-				return fmt.Errorf("validator %d is not trading after %v: see %s", i, readyPatience, d.processes[i].logPath())
+				late := d.processes[i]
+				return fmt.Errorf("%s is not trading after %v: see %s", late.name, readyPatience, late.logPath())
 			case <-time.After(readyPoll):
 			}
 		}
@@ -193,7 +215,8 @@ func trading(ctx context.Context, endpoint string, since time.Time) bool {
 	s := response.Msg
 	// A network that resumes resets its book, and then refuses IDs up to a floor.
 	current := s.Time > max(since.UnixMicro(), int64(s.IdFloor))
-	return s.Witnessing && !s.CatchingUp && current && knowsAll(ctx, exchange) && priced(ctx, exchange)
+	atWork := s.Witnessing || s.Observer && s.HasBook
+	return atWork && !s.CatchingUp && current && knowsAll(ctx, exchange) && priced(ctx, exchange)
 }
 
 // priced reports whether every index is fresh. Until then no money can move.
@@ -206,7 +229,8 @@ func priced(ctx context.Context, exchange halyardv1connect.ExchangeClient) bool 
 // trading screen that it served sooner could not fail over to them.
 func knowsAll(ctx context.Context, exchange halyardv1connect.ExchangeClient) bool {
 	response, err := exchange.GetNetwork(ctx, connect.NewRequest(&halyardv1.GetNetworkRequest{}))
-	return err == nil && !slices.ContainsFunc(response.Msg.Validators, func(v *halyardv1.NetworkValidator) bool { return v.Api == "" })
+	unheard := func(v *halyardv1.NetworkValidator) bool { return v.LastHeard == 0 }
+	return err == nil && !slices.ContainsFunc(response.Msg.Validators, unheard)
 }
 
 // watch carries on when a validator stops: killing one is a thing to try.

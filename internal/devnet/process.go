@@ -19,22 +19,22 @@ const (
 	tailLines = 8
 )
 
-// A process is one running validator.
+// A process is one running validator or observer.
 //
 // It runs until its standard input closes, which the kernel sees to however
 // this process dies. It has a process group of its own, so that Ctrl-C reaches
 // only the devnet, which can then tell an orderly stop from a crash.
 type process struct {
-	validator int
-	home      string
-	cmd       *exec.Cmd
-	lifeline  io.Closer
-	done      chan struct{}
+	name     string // such as "validator 2"
+	home     string
+	cmd      *exec.Cmd
+	lifeline io.Closer
+	done     chan struct{}
 }
 
 // startProcess sends the process to exited when it ends.
-func startProcess(binary, home string, validator, validators int, exited chan<- *process) (*process, error) {
-	p := &process{validator: validator, home: home, done: make(chan struct{})}
+func startProcess(binary, home, name string, nodes int, exited chan<- *process) (*process, error) {
+	p := &process{name: name, home: home, done: make(chan struct{})}
 	log, err := os.OpenFile(p.logPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func startProcess(binary, home string, validator, validators int, exited chan<- 
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	// The environment comes last, so the user's own GOMAXPROCS wins.
-	p.cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(2, 2*runtime.GOMAXPROCS(0)/max(2, validators)))}, os.Environ()...)
+	p.cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(2, 2*runtime.GOMAXPROCS(0)/max(2, nodes)))}, os.Environ()...)
 	if p.lifeline, err = p.cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (p *process) obituary() string {
 	text, _ := os.ReadFile(p.logPath()) // with no log, the exit status must do
 	lines := bytes.Split(bytes.TrimSpace(text), []byte("\n"))
 	tail := bytes.Join(lines[max(0, len(lines)-tailLines):], []byte("\n  "))
-	return fmt.Sprintf("validator %d stopped (%v). The end of %s:\n  %s", p.validator, p.cmd.ProcessState, p.logPath(), tail)
+	return fmt.Sprintf("%s stopped (%v). The end of %s:\n  %s", p.name, p.cmd.ProcessState, p.logPath(), tail)
 }
 
 // stopAll returns when all the processes have ended.
