@@ -138,9 +138,10 @@ func Default() Config {
 		LogLevel:  slog.LevelInfo,
 		LogFormat: "text",
 		API: API{
-			ConnectionsPerAddress: 512, CallsPerAddress: 4096, RequestsPerSecond: 5000,
+			ConnectionsPerAddress: 512, CallsPerAddress: 4096, RequestsPerSecond: 5000, Fallbacks: []string{},
 			Exempt: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")},
 		},
+		Follow:         Follow{Upstreams: []string{}, Admit: []unit.Key{}},
 		ProposeTimeout: Duration{3 * time.Second},
 		KeepOutcomes:   Duration{time.Hour},
 		StateSyncAfter: 256,

@@ -22,12 +22,13 @@ func TestACommitOfEmptySignaturesIsRefusedBeforeItIsDecoded(t *testing.T) {
 		status = wire.AppendInt(status, int64(0))
 	}
 	status = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(status, commit), ""), uint64(0))
-	e := &Engine{cfg: testConfig("", 0, make([]string, 60))}
+	cfg := testConfig("", 0, make([]string, 60))
+	commits := NewCommits(cfg.ChainID, cfg.Validators)
 
 	for name, decode := range map[string]func(){
 		"a block":         func() { _, _ = wire.Decode[sentBlock](block) },
 		"an answer":       func() { _, _ = wire.Decode[answer](status) },
-		"a signed header": func() { _, _, _ = e.Verify(header) },
+		"a signed header": func() { _, _, _ = commits.Verify(header) },
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
