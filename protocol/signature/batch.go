@@ -9,23 +9,17 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
-	"github.com/halyard-exchange/halyard/protocol/signature/internal/edwards8"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
-	// weightBytes makes the chance that a batch with a bad signature passes 2^-128.
+	// A weight is weightBytes long, less its top bit, which leaves room for a carry when it is written in
+	// signed digits. So the chance that a batch with a bad signature passes is 2^-127.
 	weightBytes = 16
 
 	// groupSize is how many signatures are summed at a time in the search for a bad one.
-	groupSize = 32
-
-	// fewestForVectors is the smallest batch that repays the fixed cost of a sum in package edwards8.
-	fewestForVectors = 4
+	groupSize = 64
 )
-
-// useVectors changes no verdict. Tests clear it, to run what other processors run.
-var useVectors = edwards8.Supported()
 
 // Batch checks many signatures at a fraction of the cost of checking each. The
 // zero Batch is empty. It belongs to one goroutine.
@@ -50,22 +44,15 @@ type equation struct {
 	fingerprint fingerprint // if the batch has a Memory
 }
 
-// A signer is a key, with the weight of its term in a sum.
-type signer struct {
-	key    unit.Key
-	weight scalar.Scalar
-}
-
 // A sum is a batch's equations and the memory for adding them up.
 type sum struct {
 	equations []equation
 	open      []*equation // those that have yet to be checked
 	wallets   walletClaims
 
-	signers []signer
-	index   map[unit.Key]int // of signers
-	terms   []edwards8.Term
-	bytes   []byte
+	terms terms
+	index map[unit.Key]int // of terms.inKeys
+	bytes []byte
 }
 
 var spareSums = sync.Pool{New: func() any { return &sum{index: map[unit.Key]int{}} }}
@@ -165,8 +152,8 @@ func (s *sum) vouchForTheGood(equations []*equation) {
 
 // isZero reports whether all the equations hold.
 func (s *sum) isZero(equations []*equation) bool {
-	s.terms = s.terms[:0]
-	s.signers = s.signers[:0]
+	s.terms.inR = s.terms.inR[:0]
+	s.terms.inKeys = s.terms.inKeys[:0]
 	clear(s.index)
 
 	// The weights are drawn only now. Whoever knew them in advance could make errors cancel.
@@ -174,80 +161,39 @@ func (s *sum) isZero(equations []*equation) bool {
 	s.bytes = slices.Grow(s.bytes[:0], size)[:size]
 	rand.Read(s.bytes) // never fails
 
-	var baseWeight, weight, product scalar.Scalar
+	base := term{point: *curve.ED25519_BASEPOINT_COMPRESSED}
+	var product scalar.Scalar
 	for i, c := range equations {
-		term := edwards8.Term{Point: c.r}
-		copy(term.Scalar[:weightBytes], s.bytes[i*weightBytes:])
-		s.terms = append(s.terms, term)
-
-		must(weight.SetBits(term.Scalar[:]))
-		keyWeight := s.weightOf(c.key)
-		keyWeight.Add(keyWeight, product.Mul(&weight, &c.k))
-		baseWeight.Add(&baseWeight, product.Mul(&weight, &c.s))
+		weight := weightFrom(s.bytes[i*weightBytes:])
+		s.terms.inR = append(s.terms.inR, term{point: c.r, weight: weight})
+		key := s.termOf(c.key)
+		key.weight.Add(&key.weight, product.Mul(&weight, &c.k))
+		base.weight.Add(&base.weight, product.Mul(&weight, &c.s))
 	}
-	for i := range s.signers {
-		s.addTerm(s.signers[i].key, &s.signers[i].weight)
-	}
-	s.addTerm(*curve.ED25519_BASEPOINT_COMPRESSED, baseWeight.Neg(&baseWeight))
-
-	if useVectors && len(equations) >= fewestForVectors {
-		return edwards8.HasSmallOrder(s.terms)
-	}
-	return libraryFindsSmallOrder(s.terms[:len(equations)], s.terms[len(equations):])
+	base.weight.Neg(&base.weight)
+	s.terms.inKeys = append(s.terms.inKeys, base)
+	return s.terms.haveSmallOrder()
 }
 
-// weightOf is the weight so far of a key's term, which the caller adds to.
-func (s *sum) weightOf(key unit.Key) *scalar.Scalar {
+func weightFrom(random []byte) (weight scalar.Scalar) {
+	var bits [scalar.ScalarSize]byte
+	copy(bits[:weightBytes], random)
+	bits[weightBytes-1] &= 0x7f
+	if _, err := weight.SetBits(bits[:]); err != nil {
+		panic(err) // only for a wrong length
+	}
+	return weight
+}
+
+// termOf finds or starts a key's one term.
+func (s *sum) termOf(key unit.Key) *term {
 	i, known := s.index[key]
 	if !known {
-		i = len(s.signers)
+		i = len(s.terms.inKeys)
 		s.index[key] = i
-		s.signers = append(s.signers, signer{key: key})
+		s.terms.inKeys = append(s.terms.inKeys, term{point: key})
 	}
-	return &s.signers[i].weight
-}
-
-func (s *sum) addTerm(point [32]byte, weight *scalar.Scalar) {
-	term := edwards8.Term{Point: point}
-	_ = weight.ToBytes(term.Scalar[:]) // fails only for a wrong length
-	s.terms = append(s.terms, term)
-}
-
-// libraryFindsSmallOrder is edwards8.HasSmallOrder for any processor. The terms in R are given apart
-// from those in keys, because a key comes again and so its point is worth keeping.
-func libraryFindsSmallOrder(inR, inKeys []edwards8.Term) bool {
-	points := make([]*curve.EdwardsPoint, 0, len(inR)+len(inKeys))
-	weights := make([]*scalar.Scalar, 0, cap(points))
-	for _, term := range inR {
-		points = append(points, decodePoint(term.Point))
-		weights = append(weights, must(scalar.NewFromBits(term.Scalar[:])))
-	}
-	for _, term := range inKeys {
-		points = append(points, pointOf(term.Point))
-		weights = append(weights, must(scalar.NewFromBits(term.Scalar[:])))
-	}
-	if slices.Contains(points, nil) {
-		return false
-	}
-	var total curve.EdwardsPoint
-	return total.MultiscalarMulVartime(weights, points).IsSmallOrder()
-}
-
-// decodePoint follows ZIP-215, under which any encoding of a point will do. It gives nil if there is no such point.
-func decodePoint(encoding [32]byte) *curve.EdwardsPoint {
-	point, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&encoding))
-	if err != nil {
-		return nil
-	}
-	return point
-}
-
-// must is for the scalar library's functions that fail only if they are given the wrong number of bytes.
-func must(s *scalar.Scalar, err error) *scalar.Scalar {
-	if err != nil {
-		panic(err)
-	}
-	return s
+	return &s.terms.inKeys[i]
 }
 
 // holds checks one equation alone.

@@ -23,9 +23,14 @@ func BenchmarkBatch(b *testing.B) {
 		seed := unit.Sum(fmt.Append(nil, trader.Uint64()))
 		key, message := ed25519.NewKeyFromSeed(seed[:]), fmt.Appendf(nil, "%90d", i)
 		all[i] = signed{KeyOf(key), message, Sign(key, message)}
-		Verify(all[i].key, message, all[i].sig) // so that the key is known
 	}
-	for _, size := range []int{1, 8, 64, 128, 512, 1024, 2048, 4096} {
+	var first Batch // so that the keys are known
+	for _, s := range all {
+		first.Add(s.key, s.message, s.sig)
+		Verify(s.key, s.message, s.sig)
+	}
+	first.Verify()
+	for _, size := range []int{1, 8, 24, 64, 128, 256, 512, 1024, 2048, 4096} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			b.ReportAllocs()
 			for i := 0; i < b.N; {

@@ -6,41 +6,64 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
+	"github.com/halyard-exchange/halyard/protocol/signature/internal/edwards8"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// keySlots bounds the keys kept as points, at 200 bytes each. Finding a key's
-// point costs a third as much as checking a signature in a batch.
+// keySlots bounds the keys that a cache keeps, at 200 bytes each.
 const keySlots = 1 << 17
 
-// A knownKey is immutable.
-type knownKey struct {
+// A keyCache keeps the points that keys encode, since finding one takes a square root.
+//
+// Each key has one slot, which it takes from whichever key was there. So the cache
+// needs no lock, and changes no answer. Its points must not be changed.
+type keyCache[Point any] [keySlots]atomic.Pointer[knownKey[Point]]
+
+type knownKey[Point any] struct {
 	key   unit.Key
-	point curve.EdwardsPoint
+	point Point
 }
 
-// Each key has one slot, which it takes from whichever key was there. So the
-// cache needs no lock, and changes no answer. The seed keeps anyone from aiming
-// at another's slot.
 var (
-	knownKeys [keySlots]atomic.Pointer[knownKey]
-	slotSeed  = maphash.MakeSeed()
+	libraryKeys keyCache[curve.EdwardsPoint]
+	vectorKeys  keyCache[edwards8.Point]
+
+	// slotSeed keeps anyone from aiming at another's slot.
+	slotSeed = maphash.MakeSeed()
 )
 
-func slotOf(key unit.Key) *atomic.Pointer[knownKey] {
-	return &knownKeys[maphash.Bytes(slotSeed, key[:])%keySlots]
+func (c *keyCache[Point]) slotOf(key unit.Key) *atomic.Pointer[knownKey[Point]] {
+	return &c[maphash.Bytes(slotSeed, key[:])%keySlots]
 }
 
-// pointOf is the point that a key encodes, or nil. It must not be changed.
-func pointOf(key unit.Key) *curve.EdwardsPoint {
-	slot := slotOf(key)
-	if known := slot.Load(); known != nil && known.key == key {
-		return &known.point
-	}
-	known := &knownKey{key: key}
-	if _, err := known.point.SetCompressedY((*curve.CompressedEdwardsY)(&known.key)); err != nil {
+// find gives nil if the key's point is not kept.
+func (c *keyCache[Point]) find(key unit.Key) *Point {
+	known := c.slotOf(key).Load()
+	if known == nil || known.key != key {
 		return nil
 	}
-	slot.Store(known)
 	return &known.point
+}
+
+func (c *keyCache[Point]) keep(known *knownKey[Point]) { c.slotOf(known.key).Store(known) }
+
+// pointOf is the point that a key encodes, in the curve library's form. It is nil if there is no such point.
+func pointOf(key unit.Key) *curve.EdwardsPoint {
+	if point := libraryKeys.find(key); point != nil {
+		return point
+	}
+	point := decodePoint(key)
+	if point != nil {
+		libraryKeys.keep(&knownKey[curve.EdwardsPoint]{key: key, point: *point})
+	}
+	return point
+}
+
+// decodePoint follows ZIP-215, under which any encoding of a point will do. It gives nil if there is no such point.
+func decodePoint(encoding [32]byte) *curve.EdwardsPoint {
+	point, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&encoding))
+	if err != nil {
+		return nil
+	}
+	return point
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"github.com/halyard-exchange/halyard/protocol/signature/internal/edwards8"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -107,7 +108,7 @@ func checkBatch(t *testing.T, batch *Batch, claims []claim) {
 
 // amongHonest puts claims in a batch that is large enough for the vector instructions.
 func amongHonest(claims ...claim) []claim {
-	return append(slices.Repeat([]claim{honest(1)}, fewestForVectors), claims...)
+	return append(slices.Repeat([]claim{honest(1)}, edwards8.FewestWorthwhile()), claims...)
 }
 
 func checkBatchOnce(t *testing.T, batch *Batch, claims []claim) {
@@ -206,7 +207,12 @@ func TestEveryFlippedBitIsCaughtAmongTheSameKeysSignatures(t *testing.T) {
 
 func TestAKeyNeverGetsThePointOfAnotherInItsSlot(t *testing.T) {
 	owner, intruder := honest(1), honest(2)
-	slotOf(owner.key).Store(&knownKey{intruder.key, *pointOf(intruder.key)})
+	checkBatch(t, new(Batch), amongHonest(intruder))
+	libraryKeys.slotOf(owner.key).Store(libraryKeys.slotOf(intruder.key).Load())
+	vectorKeys.slotOf(owner.key).Store(vectorKeys.slotOf(intruder.key).Load())
+	if libraryKeys.find(owner.key) != nil || vectorKeys.find(owner.key) != nil {
+		t.Error("the owner was given the intruder's point")
+	}
 	checkBatch(t, new(Batch), []claim{owner, intruder})
 }
 

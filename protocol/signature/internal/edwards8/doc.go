@@ -1,20 +1,20 @@
 // Package edwards8 adds up multiples of points of the curve edwards25519, eight
 // at a time. Checking ed25519 signatures is almost nothing else.
 //
-// A processor with AVX-512 IFMA multiplies eight pairs of 52-bit numbers in one
-// instruction. So every value here is really eight values side by side, each in
-// its own slot of a vector register, and every step does the same to all eight.
-// That is several times as fast as the curve library, which works on one point
-// at a time.
+// A processor's vector instructions do the same thing to several numbers at once.
+// So nearly every value here is really eight values side by side, each in its own
+// slot, and every step does the same to all eight. That is two to three times as
+// fast as the curve library, which works on one point at a time.
 //
 // The package has three layers:
 //
-//   - An element is eight numbers modulo p = 2^255 - 19.
-//   - A point is eight points of the curve, with the textbook formulas.
-//   - The type sums is eight running totals of points times scalars.
+//   - An element is eight numbers modulo p = 2^255 - 19 (field.go).
+//   - The type points is eight points of the curve, with the textbook formulas (point.go).
+//   - Decode and HasSmallOrder are built on those, and are what a caller uses.
 //
-// Four functions are written in assembly: add, subtract, multiply and pick. Each
-// has a twin in plain Go, to which the tests hold it bit for bit.
+// Only three functions are written in assembly: add, subtract and multiply. Each
+// comes in two versions, for AVX-512 IFMA and for AVX2, and has a twin in plain Go
+// that is easier to read. The tests hold all of them to big integers.
 //
 // Nothing here takes constant time, so it must never be given a secret.
 package edwards8

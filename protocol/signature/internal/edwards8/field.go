@@ -38,16 +38,28 @@ func (e *element) get(slot int) number {
 	return number{e[0][slot], e[1][slot], e[2][slot], e[3][slot], e[4][slot]}
 }
 
-func (e *element) set(slot int, n number) {
-	for limb := range n {
-		e[limb][slot] = n[limb]
-	}
+// set and copyOut are written out limb by limb, because they take a fifth of the time of a sum.
+
+func (e *element) set(slot int, n *number) {
+	e[0][slot] = n[0]
+	e[1][slot] = n[1]
+	e[2][slot] = n[2]
+	e[3][slot] = n[3]
+	e[4][slot] = n[4]
+}
+
+func (e *element) copyOut(slot int, n *number) {
+	n[0] = e[0][slot]
+	n[1] = e[1][slot]
+	n[2] = e[2][slot]
+	n[3] = e[3][slot]
+	n[4] = e[4][slot]
 }
 
 // everywhere is the element with n in every slot.
 func everywhere(n number) (e element) {
 	for slot := range Width {
-		e.set(slot, n)
+		e.set(slot, &n)
 	}
 	return e
 }
@@ -95,6 +107,13 @@ func (n number) canonical() number {
 	return n
 }
 
+func (n number) negated() number {
+	for limb := range n {
+		n[limb] = fourP[limb] - n[limb]
+	}
+	return n.carried()
+}
+
 func (n number) isZero() bool { return n.canonical() == number{} }
 
 func (n number) isOdd() bool { return n.canonical()[0]&1 == 1 }
@@ -106,7 +125,8 @@ func addPortable(out, a, b *element) {
 		for limb := range sum {
 			sum[limb] = a[limb][slot] + b[limb][slot]
 		}
-		out.set(slot, sum.carried())
+		sum = sum.carried()
+		out.set(slot, &sum)
 	}
 }
 
@@ -117,7 +137,8 @@ func subtractPortable(out, a, b *element) {
 		for limb := range difference {
 			difference[limb] = a[limb][slot] + fourP[limb] - b[limb][slot]
 		}
-		out.set(slot, difference.carried())
+		difference = difference.carried()
+		out.set(slot, &difference)
 	}
 }
 
@@ -138,7 +159,8 @@ func multiplyPortable(out, a, b *element) {
 		for limb := range product {
 			product[limb] = columns[limb] + wrap*columns[limb+limbCount]
 		}
-		out.set(slot, product.carried())
+		product = product.carried()
+		out.set(slot, &product)
 	}
 }
 

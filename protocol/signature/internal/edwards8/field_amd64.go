@@ -4,13 +4,15 @@ package edwards8
 
 import "golang.org/x/sys/cpu"
 
+// useIFMA chooses between the two sets of assembly. Tests clear it, to run the other.
+var useIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
+
 // Supported reports whether this processor has the instructions that the package
 // needs. If it has not, nothing else in the package may be called.
-func Supported() bool {
-	return cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
-}
+func Supported() bool { return cpu.X86.HasAVX2 }
 
-// In these three operations, out may be the same element as a or b.
+// Each of these three jumps to one of the two functions with its name below.
+// Out may be the same element as a or b.
 
 //go:noescape
 func add(out, a, b *element)
@@ -21,7 +23,20 @@ func subtract(out, a, b *element)
 //go:noescape
 func multiply(out, a, b *element)
 
-// pick does what pickPortable describes.
-//
 //go:noescape
-func pick(out *addend, multiples *[largestDigit + 1]addend, digits *[Width]int8)
+func addIFMA(out, a, b *element)
+
+//go:noescape
+func subtractIFMA(out, a, b *element)
+
+//go:noescape
+func multiplyIFMA(out, a, b *element)
+
+//go:noescape
+func addAVX2(out, a, b *element)
+
+//go:noescape
+func subtractAVX2(out, a, b *element)
+
+//go:noescape
+func multiplyAVX2(out, a, b *element)

@@ -10,10 +10,16 @@ import (
 
 var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(wrap))
 
-// needsTheInstructions skips a test where the assembly is built but cannot run.
-func needsTheInstructions(t testing.TB) {
+// withEachAssembly runs a check with each set of instructions that this processor has.
+func withEachAssembly(t *testing.T, check func()) {
 	if runtime.GOARCH == "amd64" && !Supported() {
-		t.Skip("this processor or build has no AVX-512 IFMA")
+		t.Skip("this processor or build has no AVX2")
+	}
+	check()
+	if useIFMA {
+		useIFMA = false
+		defer func() { useIFMA = true }()
+		check()
 	}
 }
 
@@ -49,7 +55,7 @@ func drawElement(random *rand.Rand) (e element) {
 	return e
 }
 
-// checkArithmetic holds each operation to its twin, and both to big integers.
+// checkArithmetic holds each operation and its twin to big integers.
 func checkArithmetic(t *testing.T, a, b *element) {
 	for _, operation := range []struct {
 		name       string
@@ -62,36 +68,34 @@ func checkArithmetic(t *testing.T, a, b *element) {
 	} {
 		var twin element
 		operation.twin(&twin, a, b)
-		overA, overB := *a, *b
+		overA := *a
 		operation.fast(&overA, &overA, b)
+		overB := *b
 		operation.fast(&overB, a, &overB)
-		if overA != twin || overB != twin {
-			t.Fatalf("%s of %x and %x differs from its twin", operation.name, a, b)
-		}
 		for slot := range Width {
-			got := twin.get(slot)
 			want := operation.exact(new(big.Int), a.get(slot).integer(), b.get(slot).integer())
-			if got.canonical().integer().Cmp(want.Mod(want, prime)) != 0 {
-				t.Fatalf("%s of %x and %x is %x", operation.name, a.get(slot), b.get(slot), got)
-			}
-			if max(got[0], got[1], got[2], got[3], got[4]) >= 1<<productBits {
-				t.Fatalf("%s of %x and %x leaves too large a limb", operation.name, a.get(slot), b.get(slot))
+			want.Mod(want, prime)
+			for _, got := range []number{twin.get(slot), overA.get(slot), overB.get(slot)} {
+				if got.canonical().integer().Cmp(want) != 0 {
+					t.Fatalf("%s of %x and %x is %x", operation.name, a.get(slot), b.get(slot), got)
+				}
+				if max(got[0], got[1], got[2], got[3], got[4]) >= 1<<productBits {
+					t.Fatalf("%s of %x and %x leaves too large a limb", operation.name, a.get(slot), b.get(slot))
+				}
 			}
 		}
 	}
 }
 
 func TestArithmeticAgreesWithBigIntegers(t *testing.T) {
-	needsTheInstructions(t)
 	random := rand.New(rand.NewPCG(1, 2))
-	for range 3000 {
+	for range 1500 {
 		a, b := drawElement(random), drawElement(random)
-		checkArithmetic(t, &a, &b)
+		withEachAssembly(t, func() { checkArithmetic(t, &a, &b) })
 	}
 }
 
 func FuzzArithmetic(f *testing.F) {
-	needsTheInstructions(f)
 	f.Add(make([]byte, 2*limbCount*8))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var limbs [2 * limbCount]uint64
@@ -103,7 +107,7 @@ func FuzzArithmetic(f *testing.F) {
 		}
 		a := everywhere(number(limbs[:limbCount]))
 		b := everywhere(number(limbs[limbCount:]))
-		checkArithmetic(t, &a, &b)
+		withEachAssembly(t, func() { checkArithmetic(t, &a, &b) })
 	})
 }
 

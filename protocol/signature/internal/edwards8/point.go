@@ -12,35 +12,79 @@ var (
 	rootOfMinusOne = everywhere(number{0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d})
 )
 
-// A point is eight points in extended coordinates. Each stands for (x/z, y/z), and has t = xy/z.
-type point struct{ x, y, z, t element }
+// points is eight points in extended coordinates. Each stands for (x/z, y/z), and has t = xy/z.
+type points struct{ x, y, z, t element }
 
-var identity = point{x: zero, y: one, z: one, t: zero}
+var identity = points{x: zero, y: one, z: one, t: zero}
 
-// An addend is a point in the form that is cheapest to add to another.
-type addend struct{ yPlusX, yMinusX, twoZ, twoDT element }
+// isIdentity reports whether one slot holds the neutral point, (0, 1).
+func (p *points) isIdentity(slot int) bool {
+	// No real point has z = 0. But a fault that zeroed everything must not pass for a good signature.
+	z := p.z.get(slot).canonical()
+	return z != number{} && p.x.get(slot).isZero() && p.y.get(slot).canonical() == z
+}
+
+// A Point is one point of the curve, in the form that is cheapest to add to another. Only Decode makes one.
+type Point struct {
+	yPlusX, yMinusX     number
+	twoDXY, minusTwoDXY number
+}
+
+// An addend is a Point or its negative.
+type addend struct{ yPlusX, yMinusX, twoDXY *number }
+
+// signed gives p the sign of a digit. The negative of (x, y) is (-x, y).
+func (p *Point) signed(digit int8) addend {
+	// The signs are random, so a branch would be guessed wrongly half of the time.
+	negative := uint8(digit) >> 7
+	sums := [2]*number{&p.yPlusX, &p.yMinusX}
+	products := [2]*number{&p.twoDXY, &p.minusTwoDXY}
+	return addend{yPlusX: sums[negative], yMinusX: sums[1-negative], twoDXY: products[negative]}
+}
+
+// addends is eight of them.
+type addends struct{ yPlusX, yMinusX, twoDXY element }
+
+func (a *addends) load(slot int, from addend) {
+	a.yPlusX.set(slot, from.yPlusX)
+	a.yMinusX.set(slot, from.yMinusX)
+	a.twoDXY.set(slot, from.twoDXY)
+}
 
 // A calculator is room for the intermediate values of the formulas. They could be
 // local variables, but the stack is not aligned for vectors, which makes it slow.
+//
+// The formulas and their letters are those of section 5.1.4 of RFC 8032. They
+// have no exceptions: they are right for equal points, and for those of small order.
 type calculator struct{ a, b, c, d, e, f, g, h element }
 
-func (out *addend) setPoint(p *point) {
-	add(&out.yPlusX, &p.y, &p.x)
-	subtract(&out.yMinusX, &p.y, &p.x)
-	add(&out.twoZ, &p.z, &p.z)
-	multiply(&out.twoDT, &p.t, &twiceD)
-}
-
-// addTo adds q to p. The formula is from section 5.1.4 of RFC 8032, with its letters.
-// It is right for any two points of the curve, even equal ones, so it also serves for doubling.
-func (v *calculator) addTo(p *point, q *addend) {
+// add adds q to p.
+func (v *calculator) add(p, q *points) {
 	subtract(&v.a, &p.y, &p.x)
 	add(&v.b, &p.y, &p.x)
-	multiply(&v.c, &p.t, &q.twoDT)
-	multiply(&v.d, &p.z, &q.twoZ)
+	subtract(&v.e, &q.y, &q.x)
+	add(&v.h, &q.y, &q.x)
+	multiply(&v.c, &p.t, &q.t)
+	multiply(&v.d, &p.z, &q.z)
+	multiply(&v.a, &v.a, &v.e)
+	multiply(&v.b, &v.b, &v.h)
+	multiply(&v.c, &v.c, &twiceD)
+	add(&v.d, &v.d, &v.d)
+	v.finishAdding(p)
+}
+
+// addAffine adds q to p. It is cheaper than add, since q has z = 1 and some of the work is done.
+func (v *calculator) addAffine(p *points, q *addends) {
+	subtract(&v.a, &p.y, &p.x)
+	add(&v.b, &p.y, &p.x)
+	add(&v.d, &p.z, &p.z)
+	multiply(&v.c, &p.t, &q.twoDXY)
 	multiply(&v.a, &v.a, &q.yMinusX)
 	multiply(&v.b, &v.b, &q.yPlusX)
+	v.finishAdding(p)
+}
 
+func (v *calculator) finishAdding(p *points) {
 	subtract(&v.f, &v.d, &v.c)
 	add(&v.g, &v.d, &v.c)
 	subtract(&v.e, &v.b, &v.a)
@@ -52,93 +96,25 @@ func (v *calculator) addTo(p *point, q *addend) {
 	multiply(&p.t, &v.e, &v.h)
 }
 
-// isIdentity reports whether one slot holds the neutral point, (0, 1).
-func (p *point) isIdentity(slot int) bool {
-	// No real point has z = 0. But a fault that zeroed everything must not pass for a good signature.
-	z := p.z.get(slot).canonical()
-	return z != number{} && p.x.get(slot).isZero() && p.y.get(slot).canonical() == z
-}
+// double doubles p a number of times.
+func (v *calculator) double(p *points, times int) {
+	for range times {
+		add(&v.e, &p.x, &p.y)
+		multiply(&v.a, &p.x, &p.x)
+		multiply(&v.b, &p.y, &p.y)
+		multiply(&v.c, &p.z, &p.z)
+		multiply(&v.e, &v.e, &v.e)
 
-// A decoder is room for finding points from their encodings.
-type decoder struct{ u, v, uv3, uv7, vxx, withRoot, negated, power, t0, t1, t2 element }
+		add(&v.h, &v.a, &v.b)
+		subtract(&v.g, &v.a, &v.b)
+		add(&v.c, &v.c, &v.c)
+		subtract(&v.e, &v.h, &v.e)
+		add(&v.f, &v.c, &v.g)
 
-// decode sets each slot of p from its encoding, which is y and the lowest bit of x.
-// It reports whether all eight encodings are of points on the curve.
-//
-// The steps are those of section 5.1.3 of RFC 8032, but as ZIP-215 requires, y may
-// be p or more, and the bit may be set when x is zero.
-func (d *decoder) decode(p *point, encodings *[Width]*[32]byte) bool {
-	for slot, encoding := range encodings {
-		p.y.set(slot, numberOf(encoding))
+		multiply(&p.y, &v.g, &v.h)
+		multiply(&p.x, &v.e, &v.f)
+		multiply(&p.z, &v.f, &v.g)
 	}
-	p.z = one
-
-	// The curve's equation gives x² = u/v.
-	multiply(&d.t0, &p.y, &p.y)
-	subtract(&d.u, &d.t0, &one)
-	multiply(&d.v, &d.t0, &curveD)
-	add(&d.v, &d.v, &one)
-
-	// The candidate for x is u v³ (u v⁷)^((p-5)/8).
-	multiply(&d.t0, &d.v, &d.v)
-	multiply(&d.uv3, &d.u, &d.v)
-	multiply(&d.uv3, &d.uv3, &d.t0)
-	multiply(&d.t0, &d.t0, &d.t0)
-	multiply(&d.uv7, &d.uv3, &d.t0)
-	d.raise(&d.power, &d.uv7)
-	multiply(&p.x, &d.uv3, &d.power)
-
-	// If there is a root at all, it is the candidate or the candidate times the root of -1.
-	multiply(&d.vxx, &p.x, &p.x)
-	multiply(&d.vxx, &d.vxx, &d.v)
-	multiply(&d.withRoot, &p.x, &rootOfMinusOne)
-	subtract(&d.t0, &d.vxx, &d.u)
-	add(&d.t1, &d.vxx, &d.u)
-	for slot := range Width {
-		if d.t0.get(slot).isZero() {
-			continue
-		}
-		if !d.t1.get(slot).isZero() {
-			return false
-		}
-		p.x.set(slot, d.withRoot.get(slot))
-	}
-
-	// The encoding's top bit chooses between the two roots.
-	subtract(&d.negated, &zero, &p.x)
-	for slot, encoding := range encodings {
-		wantsOdd := encoding[31]>>7 == 1
-		if p.x.get(slot).isOdd() != wantsOdd {
-			p.x.set(slot, d.negated.get(slot))
-		}
-	}
-	multiply(&p.t, &p.x, &p.y)
-	return true
-}
-
-// raise sets out to base^((p-5)/8). That exponent is 2^252 - 3: in binary, 250 ones, a zero and a one.
-// Each comment gives the number of ones in the exponent that the line has reached.
-func (d *decoder) raise(out, base *element) {
-	appendBits(&d.t0, base, 1, base)    // 2
-	appendBits(&d.t1, &d.t0, 2, &d.t0)  // 4
-	appendBits(&d.t0, &d.t1, 1, base)   // 5
-	appendBits(&d.t1, &d.t0, 5, &d.t0)  // 10
-	appendBits(&d.t2, &d.t1, 10, &d.t1) // 20
-	appendBits(&d.t1, &d.t2, 5, &d.t0)  // 25
-	appendBits(&d.t0, &d.t1, 25, &d.t1) // 50
-	appendBits(&d.t1, &d.t0, 50, &d.t0) // 100
-
-	appendBits(&d.t2, &d.t1, 100, &d.t1) // 200
-	appendBits(&d.t1, &d.t2, 50, &d.t0)  // 250
-	appendBits(out, &d.t1, 2, base)
-}
-
-// appendBits sets out to head^(2^count) × tail, which writes tail's exponent after head's, in count bits.
-// Out must not be tail.
-func appendBits(out, head *element, count int, tail *element) {
-	multiply(out, head, head)
-	for range count - 1 {
-		multiply(out, out, out)
-	}
-	multiply(out, out, tail)
+	// Doubling does not read t, so only the last needs to work it out.
+	multiply(&p.t, &v.e, &v.h)
 }

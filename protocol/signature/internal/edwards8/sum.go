@@ -2,184 +2,194 @@ package edwards8
 
 import (
 	"encoding/binary"
-	"math/bits"
+	"slices"
 	"sync"
 )
 
 // A Term is a point times a scalar.
 type Term struct {
-	// Point is encoded as in a public key.
-	Point [32]byte
+	Point *Point
 	// Scalar is little-endian, and below 2^253.
 	Scalar [32]byte
 }
 
-// A scalar is written in base 16, with digits from -8 to 7. Negating a point is
-// free, so that needs only the multiples of a point up to the eighth.
 const (
-	digitBits    = 4
-	digitCount   = 256 / digitBits
-	largestDigit = 1 << (digitBits - 1)
+	// scalarBits leaves room for what a scalar's last signed digit may carry.
+	scalarBits = 255
 
 	// cofactorBits doublings send every point of small order to the identity.
 	cofactorBits = 3
+
+	widestDigit = 8
+	mostBuckets = 1<<(widestDigit-1) + 1
 )
 
-// nothing fills the slots for which there is no term. Its point is the identity.
-var nothing = Term{Point: [32]byte{1}}
-
-// HasSmallOrder reports whether every term's point is on the curve, and eight times their sum is the identity.
-// It is quickest if terms with scalars of the same length lie together.
+// HasSmallOrder reports whether eight times the sum of the terms is the identity.
+//
+// It uses Pippenger's method. Each scalar is written in digits of a few bits. For one
+// digit position, every point is added to the bucket that its digit there names. The
+// sum for that position is then 1 × bucket 1 + 2 × bucket 2, and so on. So a term costs one
+// addition for each digit. Eight neighbouring positions, called a row, go side by side.
 func HasSmallOrder(terms []Term) bool {
-	s := takeSums()
+	s := spareSums.Get().(*sum)
 	defer spareSums.Put(s)
-	for start := 0; start < len(terms); start += Width {
-		var row [Width]*Term
-		for slot := range row {
-			row[slot] = &nothing
-			if start+slot < len(terms) {
-				row[slot] = &terms[start+slot]
-			}
+	s.writeDigits(terms, digitBitsFor(len(terms)))
+
+	// As in Horner's rule, the rows are taken from the highest, and each shifts those before it up.
+	s.total = identity
+	for row := s.rows - 1; row >= 0; row-- {
+		if row < s.rows-1 {
+			s.double(&s.total, Width*s.digitBits)
 		}
-		s.addRow(&row)
+		s.fillBuckets(terms, row)
+		s.addBucketsToTotal()
 	}
-	s.finish()
 	s.addSlotsTogether()
-	return !s.offCurve && s.total.isIdentity(0)
+	s.double(&s.total, cofactorBits)
+	return s.total.isIdentity(0)
 }
 
-// sums is eight running totals, one in each slot.
-//
-// It works like adding up a list of numbers by columns. Column i is the sum of
-// every point times its scalar's digit i. Only at the end are the columns
-// weighted by 16^i, so the doublings are paid once, however many terms there are.
-//
+// FewestWorthwhile is the number of signatures from which a sum here, with its fixed cost, beats the curve library's.
+func FewestWorthwhile() int {
+	if useIFMA {
+		return 6
+	}
+	return 24
+}
+
+// digitBitsFor trades the additions for each term, which wide digits save, against those for each bucket.
+// With these widths, 255 bits and 127 bits both come close to filling their last row.
+func digitBitsFor(terms int) int {
+	switch {
+	case terms < 120:
+		return 4
+	case terms < 440:
+		return 6
+	default:
+		return widestDigit
+	}
+}
+
+// A sum is the memory for one call of HasSmallOrder.
 // Its vectors come first, so that they are aligned as the whole allocation is.
-type sums struct {
-	columns [digitCount]point
-	total   point
-
-	// The rest is about the row of terms that is being added.
-	point     point
-	multiples [largestDigit + 1]addend // the point times 0 to 8
-	addend    addend
-
+type sum struct {
+	total   points
+	bucket  points // the eight buckets that are being worked on
+	running points
+	addends addends
 	calculator
-	decoder
 
-	// offCurve says that some term's point was not on the curve.
-	offCurve bool
+	// buckets has each slot's buckets, by the size of the digit. What goes into bucket 0 is never counted.
+	buckets [Width][mostBuckets]bucket
+
+	digitBits int
+	rows      int
+	digits    [][Width]int8 // term by term, and in each, row by row
 }
 
-var spareSums = sync.Pool{New: func() any { return new(sums) }}
+// A bucket is one point in extended coordinates. It lies in one piece, as each slot picks a different one.
+type bucket struct{ x, y, z, t number }
 
-func takeSums() *sums {
-	s := spareSums.Get().(*sums)
-	for i := range s.columns {
-		s.columns[i] = identity
-	}
-	s.multiples[0].setPoint(&identity)
-	s.offCurve = false
-	return s
-}
+var emptyBucket = bucket{y: number{1}, z: number{1}}
 
-// addRow adds one term to each slot's total.
-func (s *sums) addRow(row *[Width]*Term) {
-	var encodings [Width]*[32]byte
-	var digits [digitCount][Width]int8
-	for slot, term := range row {
-		encodings[slot] = &term.Point
-		writeDigits(&digits, slot, &term.Scalar)
-	}
-	if !s.decode(&s.point, &encodings) {
-		s.offCurve = true
-		return
-	}
+var spareSums = sync.Pool{New: func() any { return new(sum) }}
 
-	s.multiples[1].setPoint(&s.point)
-	for i := 2; i <= largestDigit; i++ {
-		s.addTo(&s.point, &s.multiples[1])
-		s.multiples[i].setPoint(&s.point)
-	}
+// largestDigit is the size of the most negative digit.
+func (s *sum) largestDigit() int { return 1 << (s.digitBits - 1) }
 
-	for i := range s.columns {
-		if digits[i] != [Width]int8{} {
-			pick(&s.addend, &s.multiples, &digits[i])
-			s.addTo(&s.columns[i], &s.addend)
-		}
-	}
-}
+// writeDigits writes the scalars with signed digits. Negating a point is free, so that halves the number of buckets.
+func (s *sum) writeDigits(terms []Term, digitBits int) {
+	s.digitBits = digitBits
+	rowBits := Width * digitBits
+	s.rows = (scalarBits + rowBits - 1) / rowBits
+	s.digits = slices.Grow(s.digits[:0], len(terms)*s.rows)
 
-// writeDigits puts a scalar's digits in one slot, lowest first.
-func writeDigits(digits *[digitCount][Width]int8, slot int, scalar *[32]byte) {
-	// Adding 8 to every ordinary digit, with carries, and then taking 8 off each, gives digits from -8 to 7.
-	const eights = 0x8888_8888_8888_8888
-	const digitsInWord = 64 / digitBits
-	var word, carry uint64
-	for i := range digitCount / digitsInWord {
-		word, carry = bits.Add64(binary.LittleEndian.Uint64(scalar[8*i:]), eights, carry)
-		for j := range digitsInWord {
-			digits[i*digitsInWord+j][slot] = int8(word&0xf) - largestDigit
-			word >>= digitBits
-		}
-	}
-	if carry != 0 {
-		panic("edwards8: a scalar is too large")
-	}
-}
-
-// pickPortable is the twin of pick. It sets each slot of out to that slot's point times that slot's digit.
-func pickPortable(out *addend, multiples *[largestDigit + 1]addend, digits *[Width]int8) {
-	for slot, digit := range digits {
-		m := &multiples[max(digit, -digit)]
-		yPlusX := m.yPlusX.get(slot)
-		yMinusX := m.yMinusX.get(slot)
-		twoDT := m.twoDT.get(slot)
-		if digit < 0 {
-			// The negative of (x, y) is (-x, y).
-			yPlusX, yMinusX = yMinusX, yPlusX
-			for limb := range twoDT {
-				twoDT[limb] = fourP[limb] - twoDT[limb]
+	// A row has as many bytes as a digit has bits. The padding lets the last row be read as a whole word.
+	var padded [48]byte
+	for i := range terms {
+		copy(padded[:], terms[i].Scalar[:])
+		carry := 0
+		for row := range s.rows {
+			word := binary.LittleEndian.Uint64(padded[row*digitBits:])
+			var digits [Width]int8
+			for slot := range digits {
+				// A digit in the upper half of its range is written as a negative one, and 1 is carried.
+				digit := int(word&(1<<digitBits-1)) + carry
+				carry = (digit + s.largestDigit()) >> digitBits
+				digits[slot] = int8(digit - carry<<digitBits)
+				word >>= digitBits
 			}
+			s.digits = append(s.digits, digits)
 		}
-		out.yPlusX.set(slot, yPlusX)
-		out.yMinusX.set(slot, yMinusX)
-		out.twoZ.set(slot, m.twoZ.get(slot))
-		out.twoDT.set(slot, twoDT.carried())
+		if carry != 0 {
+			panic("edwards8: a scalar is too large")
+		}
 	}
 }
 
-// finish sets the total to eight times the weighted sum of the columns.
-func (s *sums) finish() {
-	s.total = s.columns[digitCount-1]
-	for i := digitCount - 2; i >= 0; i-- {
-		s.doubleTotal(digitBits)
-		s.addToTotal(&s.columns[i])
+// fillBuckets adds each term's point, in every slot, to the bucket that its digit names.
+func (s *sum) fillBuckets(terms []Term, row int) {
+	for slot := range s.buckets {
+		for size := range s.largestDigit() + 1 {
+			s.buckets[slot][size] = emptyBucket
+		}
 	}
-	s.doubleTotal(cofactorBits)
-}
-
-func (s *sums) doubleTotal(times int) {
-	for range times {
-		s.addToTotal(&s.total)
+	for i := range terms {
+		digits := &s.digits[i*s.rows+row]
+		if *digits == [Width]int8{} {
+			continue
+		}
+		var chosen [Width]*bucket
+		for slot, digit := range digits {
+			size := max(int(digit), -int(digit))
+			chosen[slot] = &s.buckets[slot][size]
+			s.bucket.load(slot, chosen[slot])
+			s.addends.load(slot, terms[i].Point.signed(digit))
+		}
+		s.addAffine(&s.bucket, &s.addends)
+		for slot, b := range chosen {
+			s.bucket.store(slot, b)
+		}
 	}
 }
 
-func (s *sums) addToTotal(p *point) {
-	s.addend.setPoint(p)
-	s.addTo(&s.total, &s.addend)
+// addBucketsToTotal adds each bucket as many times as its digit says. It goes down from the largest,
+// and at each step adds the sum of all buckets so far, so that bucket n is added n times.
+func (s *sum) addBucketsToTotal() {
+	s.running = identity
+	for size := s.largestDigit(); size > 0; size-- {
+		for slot := range s.buckets {
+			s.bucket.load(slot, &s.buckets[slot][size])
+		}
+		s.add(&s.running, &s.bucket)
+		s.add(&s.total, &s.running)
+	}
 }
 
-// addSlotsTogether leaves the sum of all eight totals in every slot.
-func (s *sums) addSlotsTogether() {
+// addSlotsTogether leaves the whole sum in slot 0. Each slot is one digit position above the one before.
+// So slots are joined in pairs, then those in pairs, and so on, with the upper of each pair shifted up.
+func (s *sum) addSlotsTogether() {
 	for distance := 1; distance < Width; distance *= 2 {
 		for slot := range Width {
-			partner := slot ^ distance
-			s.point.x.set(slot, s.total.x.get(partner))
-			s.point.y.set(slot, s.total.y.get(partner))
-			s.point.z.set(slot, s.total.z.get(partner))
-			s.point.t.set(slot, s.total.t.get(partner))
+			var upper bucket
+			s.total.store(slot^distance, &upper)
+			s.running.load(slot, &upper)
 		}
-		s.addToTotal(&s.point)
+		s.double(&s.running, distance*s.digitBits)
+		s.add(&s.total, &s.running)
 	}
+}
+
+func (p *points) load(slot int, b *bucket) {
+	p.x.set(slot, &b.x)
+	p.y.set(slot, &b.y)
+	p.z.set(slot, &b.z)
+	p.t.set(slot, &b.t)
+}
+
+func (p *points) store(slot int, b *bucket) {
+	p.x.copyOut(slot, &b.x)
+	p.y.copyOut(slot, &b.y)
+	p.z.copyOut(slot, &b.z)
+	p.t.copyOut(slot, &b.t)
 }

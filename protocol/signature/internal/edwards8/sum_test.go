@@ -10,8 +10,24 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
+type encodedTerm struct{ Point, Scalar [32]byte }
+
+// verdict reports whether every point is on the curve, and the sum has small order.
+func verdict(encoded []encodedTerm) bool {
+	var terms []Term
+	var points []*Point
+	var encodings [][32]byte
+	for _, term := range encoded {
+		p := new(Point)
+		terms = append(terms, Term{Point: p, Scalar: term.Scalar})
+		points = append(points, p)
+		encodings = append(encodings, term.Point)
+	}
+	return Decode(points, encodings) && HasSmallOrder(terms)
+}
+
 // librarySum adds terms up with the curve library. It is nil if a point is not on the curve.
-func librarySum(terms []Term) *curve.EdwardsPoint {
+func librarySum(terms []encodedTerm) *curve.EdwardsPoint {
 	total := curve.NewEdwardsPoint()
 	for _, term := range terms {
 		p, err := new(curve.EdwardsPoint).SetCompressedY((*curve.CompressedEdwardsY)(&term.Point))
@@ -29,9 +45,9 @@ func encode(p *curve.EdwardsPoint) [32]byte {
 }
 
 // closed appends the term that brings the sum to a point of small order.
-func closed(terms []Term, torsion int) []Term {
+func closed(terms []encodedTerm, torsion int) []encodedTerm {
 	rest := new(curve.EdwardsPoint).Sub(curve.EIGHT_TORSION[torsion], librarySum(terms))
-	return append(terms, Term{Point: encode(rest), Scalar: [32]byte{1}})
+	return append(terms, encodedTerm{Point: encode(rest), Scalar: [32]byte{1}})
 }
 
 // awkwardEncodings are those of y from 0 up, and from just below p up to 2^255, with either sign.
@@ -53,7 +69,7 @@ func awkwardEncodings() (encodings [][32]byte) {
 }
 
 // drawTerm gives a point of the curve, of any order, and a scalar of any length, often with extreme digits.
-func drawTerm(source *rand.ChaCha8) (term Term) {
+func drawTerm(source *rand.ChaCha8) (term encodedTerm) {
 	random := rand.New(source)
 	awkward := awkwardEncodings()
 	for {
@@ -61,133 +77,107 @@ func drawTerm(source *rand.ChaCha8) (term Term) {
 		if random.IntN(4) == 0 {
 			term.Point = awkward[random.IntN(len(awkward))]
 		}
-		if librarySum([]Term{term}) != nil {
+		if librarySum([]encodedTerm{term}) != nil {
 			break
 		}
 	}
 	for i := range []int{0, 1, 16, 32, 32}[random.IntN(5)] {
-		term.Scalar[i] = []byte{0x00, 0x77, 0x88, 0xff, byte(random.Uint32())}[min(random.IntN(8), 4)]
+		term.Scalar[i] = []byte{0x00, 0x77, 0x7f, 0x80, 0x88, 0xff, byte(random.Uint32())}[min(random.IntN(12), 6)]
 	}
 	term.Scalar[31] &= 0x1f
 	return term
 }
 
-func libraryVerdict(terms []Term) bool {
+func libraryVerdict(terms []encodedTerm) bool {
 	total := librarySum(terms)
 	return total != nil && total.IsSmallOrder()
 }
 
 func TestEveryAwkwardEncodingIsDecodedAsTheLibraryDoes(t *testing.T) {
-	needsTheInstructions(t)
-	for _, encoding := range awkwardEncodings() {
-		terms := []Term{{Point: encoding, Scalar: [32]byte{1}}}
-		onCurve := librarySum(terms) != nil
-		if onCurve {
-			terms = closed(terms, 0)
+	withEachAssembly(t, func() {
+		for _, encoding := range awkwardEncodings() {
+			terms := []encodedTerm{{Point: encoding, Scalar: [32]byte{1}}}
+			onCurve := librarySum(terms) != nil
+			if onCurve {
+				terms = closed(terms, 0)
+			}
+			if verdict(terms) != onCurve {
+				t.Errorf("the library says %v of %x", onCurve, encoding)
+			}
 		}
-		if HasSmallOrder(terms) != onCurve {
-			t.Errorf("the library says %v of %x", onCurve, encoding)
-		}
-	}
+	})
 }
 
 func TestSumsAgreeWithTheLibrary(t *testing.T) {
-	needsTheInstructions(t)
-	source := rand.NewChaCha8([32]byte{5})
-	random := rand.New(source)
-	verdicts := map[bool]int{}
-	for range 240 {
-		var terms []Term
-		for range random.IntN(3 * Width) {
-			terms = append(terms, drawTerm(source))
+	withEachAssembly(t, func() {
+		source := rand.NewChaCha8([32]byte{5})
+		random := rand.New(source)
+		verdicts := map[bool]int{}
+		for round := range 200 {
+			count := random.IntN(3 * Width)
+			if round%20 == 0 {
+				count = []int{130, 450}[round/20%2] // enough for each width of digit
+			}
+			var terms []encodedTerm
+			for range count {
+				terms = append(terms, drawTerm(source))
+			}
+			terms = closed(terms, random.IntN(8))
+			spoiled := &terms[random.IntN(len(terms))]
+			switch random.IntN(4) {
+			case 0:
+				spoiled.Point[random.IntN(32)] ^= 1 << random.IntN(8)
+			case 1:
+				spoiled.Scalar[random.IntN(31)] ^= 1 << random.IntN(8)
+			}
+			want := libraryVerdict(terms)
+			verdicts[want]++
+			if verdict(terms) != want {
+				t.Fatalf("the library says %v of %x", want, terms)
+			}
 		}
-		terms = closed(terms, random.IntN(8))
-		spoiled := &terms[random.IntN(len(terms))]
-		switch random.IntN(4) {
-		case 0:
-			spoiled.Point[random.IntN(32)] ^= 1 << random.IntN(8)
-		case 1:
-			spoiled.Scalar[random.IntN(31)] ^= 1 << random.IntN(8)
+		if verdicts[true] < 50 || verdicts[false] < 50 {
+			t.Errorf("the verdicts were one-sided: %v", verdicts)
 		}
-		want := libraryVerdict(terms)
-		verdicts[want]++
-		if HasSmallOrder(terms) != want {
-			t.Fatalf("the library says %v of %x", want, terms)
-		}
-	}
-	if verdicts[true] < 50 || verdicts[false] < 50 {
-		t.Errorf("the verdicts were one-sided: %v", verdicts)
-	}
-}
-
-func TestPickAgreesWithItsTwin(t *testing.T) {
-	needsTheInstructions(t)
-	random := rand.New(rand.NewPCG(7, 8))
-	for range 200 {
-		var multiples [largestDigit + 1]addend
-		for i := range multiples {
-			multiples[i] = addend{drawElement(random), drawElement(random), drawElement(random), drawElement(random)}
-		}
-		var digits [Width]int8
-		for slot := range digits {
-			digits[slot] = int8(random.IntN(2*largestDigit) - largestDigit)
-		}
-		var fast, twin addend
-		pick(&fast, &multiples, &digits)
-		pickPortable(&twin, &multiples, &digits)
-		if fast != twin {
-			t.Fatalf("they differ for the digits %v", digits)
-		}
-	}
+	})
 }
 
 func TestAPointOffTheCurveFailsInEverySlot(t *testing.T) {
-	needsTheInstructions(t)
-	for place := range 2 * Width {
-		terms := slices.Repeat([]Term{nothing}, 2*Width)
-		terms[place].Point = [32]byte{2}
-		if HasSmallOrder(terms) {
-			t.Errorf("it passed in place %d", place)
+	withEachAssembly(t, func() {
+		for place := range 2 * Width {
+			terms := slices.Repeat([]encodedTerm{{Point: [32]byte{1}}}, 2*Width)
+			terms[place].Point = [32]byte{2}
+			if verdict(terms) {
+				t.Errorf("it passed in place %d", place)
+			}
 		}
-	}
+	})
 }
 
 func TestAllZeroesAreNotTheIdentity(t *testing.T) {
-	if new(point).isIdentity(0) || !identity.isIdentity(0) {
+	if new(points).isIdentity(0) || !identity.isIdentity(0) {
 		t.Error("the identity is mistaken")
 	}
 }
 
 func FuzzSums(f *testing.F) {
-	needsTheInstructions(f)
 	for _, encoding := range awkwardEncodings()[:8] {
 		f.Add(append(encoding[:], encoding[:]...))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var terms []Term
+		var terms []encodedTerm
 		for ; len(data) >= 64; data = data[64:] {
-			term := Term{Point: [32]byte(data), Scalar: [32]byte(data[32:])}
+			term := encodedTerm{Point: [32]byte(data), Scalar: [32]byte(data[32:])}
 			term.Scalar[31] &= 0x1f
 			terms = append(terms, term)
 		}
-		if want := libraryVerdict(terms); HasSmallOrder(terms) != want {
-			t.Fatalf("the library says %v", want)
-		}
-		if librarySum(terms) != nil && !HasSmallOrder(closed(terms, len(data)%8)) {
-			t.Fatal("the sum differs from the library's")
-		}
+		withEachAssembly(t, func() {
+			if want := libraryVerdict(terms); verdict(terms) != want {
+				t.Fatalf("the library says %v", want)
+			}
+			if librarySum(terms) != nil && !verdict(closed(terms, len(data)%8)) {
+				t.Fatal("the sum differs from the library's")
+			}
+		})
 	})
-}
-
-func BenchmarkTerm(b *testing.B) {
-	needsTheInstructions(b)
-	source := rand.NewChaCha8([32]byte{6})
-	terms := make([]Term, 512)
-	for i := range terms {
-		terms[i] = drawTerm(source)
-		source.Read(terms[i].Scalar[:31])
-	}
-	for done := 0; done < b.N; done += len(terms) {
-		HasSmallOrder(terms)
-	}
 }

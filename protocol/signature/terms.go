@@ -1,0 +1,100 @@
+package signature
+
+import (
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/halyard-exchange/halyard/protocol/signature/internal/edwards8"
+)
+
+// useVectors changes no verdict. Tests clear it, to run what other processors run.
+var useVectors = edwards8.Supported()
+
+// A term is an encoded point, and the weight by which it is to be multiplied.
+type term struct {
+	point  [32]byte
+	weight scalar.Scalar
+}
+
+// terms is a sum of points, with the memory for adding it up.
+type terms struct {
+	// The two kinds are kept apart, because a key comes again and so its point is worth keeping.
+	inR    []term
+	inKeys []term
+
+	vectorTerms []edwards8.Term
+	pointsOfR   []edwards8.Point
+	undecoded   []*edwards8.Point
+	encodings   [][32]byte
+}
+
+// haveSmallOrder reports whether all the points are on the curve, and eight times their weighted sum is zero.
+func (t *terms) haveSmallOrder() bool {
+	if useVectors && len(t.inR) >= edwards8.FewestWorthwhile() {
+		return t.askVectors()
+	}
+	return t.askLibrary()
+}
+
+func (t *terms) askLibrary() bool {
+	points := make([]*curve.EdwardsPoint, 0, len(t.inR)+len(t.inKeys))
+	weights := make([]*scalar.Scalar, 0, cap(points))
+	for i := range t.inR {
+		points = append(points, decodePoint(t.inR[i].point))
+		weights = append(weights, &t.inR[i].weight)
+	}
+	for i := range t.inKeys {
+		points = append(points, pointOf(t.inKeys[i].point))
+		weights = append(weights, &t.inKeys[i].weight)
+	}
+	if slices.Contains(points, nil) {
+		return false
+	}
+	var total curve.EdwardsPoint
+	return total.MultiscalarMulVartime(weights, points).IsSmallOrder()
+}
+
+func (t *terms) askVectors() bool {
+	t.vectorTerms = t.vectorTerms[:0]
+	t.undecoded = t.undecoded[:0]
+	t.encodings = t.encodings[:0]
+
+	t.pointsOfR = slices.Grow(t.pointsOfR[:0], len(t.inR))[:len(t.inR)]
+	for i := range t.inR {
+		t.addVectorTerm(&t.pointsOfR[i], &t.inR[i].weight)
+		t.decodeLater(&t.pointsOfR[i], t.inR[i].point)
+	}
+	var newKeys []*knownKey[edwards8.Point]
+	for i := range t.inKeys {
+		key := t.inKeys[i].point
+		point := vectorKeys.find(key)
+		if point == nil {
+			newKey := &knownKey[edwards8.Point]{key: key}
+			newKeys = append(newKeys, newKey)
+			point = &newKey.point
+			t.decodeLater(point, key)
+		}
+		t.addVectorTerm(point, &t.inKeys[i].weight)
+	}
+
+	if !edwards8.Decode(t.undecoded, t.encodings) {
+		return false
+	}
+	for _, newKey := range newKeys {
+		vectorKeys.keep(newKey)
+	}
+	return edwards8.HasSmallOrder(t.vectorTerms)
+}
+
+func (t *terms) addVectorTerm(point *edwards8.Point, weight *scalar.Scalar) {
+	term := edwards8.Term{Point: point}
+	_ = weight.ToBytes(term.Scalar[:]) // fails only for a wrong length
+	t.vectorTerms = append(t.vectorTerms, term)
+}
+
+func (t *terms) decodeLater(point *edwards8.Point, encoding [32]byte) {
+	t.undecoded = append(t.undecoded, point)
+	t.encodings = append(t.encodings, encoding)
+}
