@@ -12,7 +12,8 @@ func TestGarbageGrowsOnlyWithWhatIsScanned(t *testing.T) {
 		{"before the first collection", 0, 0, 100},
 		{"a small heap keeps the default", 100 * mib, 10 * mib, 100},
 		{"a large book earns no more room", 3200 * mib, 100 * mib, 10},
-		{"pointers do", 3200 * mib, 1600 * mib, 50},
+		{"pointers do", 1200 * mib, 600 * mib, 50},
+		{"but half as much when memory is short", 3200 * mib, 1600 * mib, 25},
 		{"never more than the default", 1000 * mib, 2000 * mib, 100},
 		{"never zero, which would collect without pause", 1 << 40, 0, 1},
 	} {
@@ -29,7 +30,7 @@ func TestHeavyLoadEarnsMoreGarbageWithinABound(t *testing.T) {
 			t.Errorf("at %d MiB a second: GOGC is %d, want %d", rate/mib, got, want)
 		}
 	}
-	if got := percent(2048*mib, 100*mib, 5000*mib); got != 25 {
-		t.Errorf("with a large heap, GOGC is %d, want 25", got)
+	if got := percent(1920*mib, 100*mib, 5000*mib); got != 20 {
+		t.Errorf("with a large heap, GOGC is %d, want 20", got)
 	}
 }

@@ -135,6 +135,8 @@ type Retention struct {
 func (s *Store) Prune(keep Retention, quorumPast unit.Height, now unit.Time) {
 	if s.followed != nil {
 		quorumPast = min(quorumPast, s.book)
+	} else {
+		quorumPast = 0 // The book that is being fetched will need the blocks since its checkpoint.
 	}
 	for len(s.blocks) > 0 {
 		oldest := s.blocks[0]
