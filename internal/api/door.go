@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -41,6 +42,13 @@ var (
 	}, []string{"kind"})
 	connectionsTurnedAway, requestsTurnedAway = turnedAway.WithLabelValues("connection"), turnedAway.WithLabelValues("request")
 )
+
+// servedBytes is all that this process has written to its public port.
+var servedBytes atomic.Uint64
+
+var _ = promauto.NewCounterFunc(prometheus.CounterOpts{
+	Name: "halyard_api_sent_bytes_total", Help: "Bytes sent through the public port.",
+}, func() float64 { return float64(servedBytes.Load()) })
 
 // Limits is what one address may take of the server's own bounds. The messages
 // of a stream, and the envelopes in a request, are not counted: those are
@@ -174,6 +182,12 @@ func (d *Door) connect(who netip.Addr) (release func(), ok bool) {
 type countedConn struct {
 	net.Conn
 	release func()
+}
+
+func (c *countedConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	servedBytes.Add(uint64(n))
+	return n, err
 }
 
 func (c *countedConn) Close() error {

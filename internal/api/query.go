@@ -60,7 +60,8 @@ func (x *exchange) GetStatus(context.Context, *connect.Request[pb.GetStatusReque
 		Height: uint64(s.Height), Time: int64(s.Time), LedgerRoot: s.LedgerRoot.String(), Clock: time.Now().UnixMicro(),
 		CatchingUp: x.node.CatchingUp(), Voting: s.Voting, Witnessing: s.Witnessing,
 		HasBook: s.HasBook, BookHeight: uint64(s.BookHeight), BookOrders: s.Book.Orders, BookDigest: s.Book.Digest,
-		Peers: uint32(s.Peers), ReceivedBytes: s.ReceivedBytes, SentBytes: s.SentBytes, IdFloor: uint64(state.Floor()),
+		ServedBytes: servedBytes.Load(),
+		Peers:       uint32(s.Peers), ReceivedBytes: s.ReceivedBytes, SentBytes: s.SentBytes, IdFloor: uint64(state.Floor()),
 		KeepOutcomesSeconds: uint64(x.archive.KeepOutcomes() / time.Second), Milestones: milestones(),
 		LedgerRecords: uint64(state.Records()), Gossip: s.Gossip,
 	}), nil

@@ -43,6 +43,7 @@ type validator struct {
 	pastCPU      time.Duration // of its earlier lives
 	pastReceived uint64
 	pastSent     uint64
+	pastServed   uint64
 	latest       record.Sample
 	samples      []record.Sample
 }
@@ -82,6 +83,7 @@ func (v *validator) kill() {
 		v.pastCPU += v.process.kill()
 		v.pastReceived = v.latest.Received
 		v.pastSent = v.latest.Sent
+		v.pastServed = v.latest.Served
 		v.process, v.paused, v.latest.Up = nil, false, false
 	}
 }
@@ -146,6 +148,7 @@ func (v *validator) note(asked *process, status *halyardv1.GetStatusResponse) {
 	if s.Up = status != nil && asked == v.process; s.Up {
 		s.Received = v.pastReceived + status.ReceivedBytes
 		s.Sent = v.pastSent + status.SentBytes
+		s.Served = v.pastServed + status.ServedBytes
 		s.Height, s.BookHeight = unit.Height(status.Height), unit.Height(status.BookHeight)
 		s.Resting, s.BookDigest = status.BookOrders, status.BookDigest
 		s.HasBook, s.Voting = status.HasBook, status.Voting

@@ -85,6 +85,7 @@ type Sample struct {
 
 	Received   uint64      `json:"received"` // bytes from other validators so far, over all its restarts
 	Sent       uint64      `json:"sent"`     // bytes to them, likewise
+	Served     uint64      `json:"served"`   // bytes to clients, likewise
 	Height     unit.Height `json:"height"`
 	BookHeight unit.Height `json:"book_height"`
 	Resting    uint64      `json:"resting"`

@@ -62,8 +62,8 @@ func (p *Phase) summarise(b *strings.Builder) {
 		line("", "%d cancel-only blocks, for %v s", p.CancelOnly.Blocks, p.CancelOnly.Seconds)
 	}
 	line("stages ms", "%v", p.Stages)
-	line("validator", "%.2f cores, %d MiB, %.2f MB/s received, %.2f MB/s sent",
-		p.Validator.Cores, p.Validator.RSSMiB, p.Validator.ReceivedMB, p.Validator.SentMB)
+	line("validator", "%.2f cores, %d MiB, %.2f MB/s received, %.2f MB/s sent, %.2f MB/s served to clients",
+		p.Validator.Cores, p.Validator.RSSMiB, p.Validator.ReceivedMB, p.Validator.SentMB, p.Validator.ServedMB)
 	line("gossip", "%v", p.Gossip)
 	line("refusals", "%s", counts(p.Refusals))
 	line("failovers", "%s; %d forgeries caught", counts(p.Failovers), p.Forgeries)

@@ -15,7 +15,8 @@ type Resources struct {
 	Cores      float64 `json:"cores"`         // the mean
 	RSSMiB     int     `json:"rss_mib"`       // the peak
 	ReceivedMB float64 `json:"received_mb_s"` // the mean, in millions of bytes a second
-	SentMB     float64 `json:"sent_mb_s"`     // likewise
+	SentMB     float64 `json:"sent_mb_s"`     // likewise, to other validators
+	ServedMB   float64 `json:"served_mb_s"`   // likewise, to clients
 }
 
 // addValidators fills in the figures that come from the validators that no fault touched.
@@ -75,6 +76,7 @@ func resourcesOf(samples []record.Sample) (r Resources) {
 		r.Cores = round((last.CPU-first.CPU).Seconds()/seconds, 3)
 		r.ReceivedMB = round(float64(last.Received-first.Received)/1e6/seconds, 3)
 		r.SentMB = round(float64(last.Sent-first.Sent)/1e6/seconds, 3)
+		r.ServedMB = round(float64(last.Served-first.Served)/1e6/seconds, 3)
 	}
 	return r
 }
@@ -85,6 +87,7 @@ func (r *Resources) takeWorse(other Resources) {
 	r.RSSMiB = max(r.RSSMiB, other.RSSMiB)
 	r.ReceivedMB = max(r.ReceivedMB, other.ReceivedMB)
 	r.SentMB = max(r.SentMB, other.SentMB)
+	r.ServedMB = max(r.ServedMB, other.ServedMB)
 }
 
 // A dustCount follows the resting orders of floods, which must not count in a book's size.

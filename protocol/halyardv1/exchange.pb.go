@@ -2317,6 +2317,8 @@ type GetStatusResponse struct {
 	ReceivedBytes uint64 `protobuf:"varint,15,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// To other validators, since this one started.
 	SentBytes uint64 `protobuf:"varint,18,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	// Through the public port, since this validator started.
+	ServedBytes uint64 `protobuf:"varint,25,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
 	// No ID at or below this is admitted, since the book was reset.
 	IdFloor uint64 `protobuf:"varint,16,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`
 	// For how many seconds this validator keeps outcomes and depth changes.
@@ -2477,6 +2479,13 @@ func (x *GetStatusResponse) GetReceivedBytes() uint64 {
 func (x *GetStatusResponse) GetSentBytes() uint64 {
 	if x != nil {
 		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetServedBytes() uint64 {
+	if x != nil {
+		return x.ServedBytes
 	}
 	return 0
 }
@@ -6714,7 +6723,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\"+\n" +
 	"\x13GetEvidenceResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x03(\fR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\xdd\x05\n" +
+	"\x10GetStatusRequest\"\x80\x06\n" +
 	"\x11GetStatusResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x12\x1a\n" +
@@ -6741,7 +6750,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05peers\x18\x0e \x01(\rR\x05peers\x12%\n" +
 	"\x0ereceived_bytes\x18\x0f \x01(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x12 \x01(\x04R\tsentBytes\x12\x19\n" +
+	"sent_bytes\x18\x12 \x01(\x04R\tsentBytes\x12!\n" +
+	"\fserved_bytes\x18\x19 \x01(\x04R\vservedBytes\x12\x19\n" +
 	"\bid_floor\x18\x10 \x01(\x04R\aidFloor\x122\n" +
 	"\x15keep_outcomes_seconds\x18\x11 \x01(\x04R\x13keepOutcomesSeconds\x125\n" +
 	"\n" +

@@ -21,10 +21,18 @@ async function webSocketClass(): Promise<typeof WebSocket> {
   return globalThis.WebSocket ?? (await import("ws")).default;
 }
 
+function close(socket: WebSocket & { terminate?(): void }): void {
+  // A polite close waits for the validator's answer, and would keep a Node process alive meanwhile.
+  if (socket.terminate) socket.terminate();
+  // A browser logs an error if a socket is closed before it has opened, as one to a frozen validator would be.
+  else if (socket.readyState === socket.CONNECTING && "document" in globalThis) socket.onopen = () => socket.close();
+  else socket.close();
+}
+
 export const openWebSocket: OpenSocket = async (url, signal) => {
   const Socket = await webSocketClass();
   signal.throwIfAborted();
-  const socket: WebSocket & { terminate?(): void } = new Socket(url);
+  const socket = new Socket(url);
   socket.binaryType = "arraybuffer";
 
   const unread: Uint8Array[] = [];
@@ -36,9 +44,7 @@ export const openWebSocket: OpenSocket = async (url, signal) => {
     if (failure !== undefined) return;
     failure = reason;
     signal.removeEventListener("abort", abort);
-    // A polite close waits for the validator's answer, and would keep a Node process alive meanwhile.
-    if (socket.terminate) socket.terminate();
-    else socket.close();
+    close(socket);
     wake();
   };
   const abort = () => fail(signal.reason);
