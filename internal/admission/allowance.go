@@ -2,7 +2,6 @@ package admission
 
 import (
 	"github.com/halyard-exchange/halyard/internal/lane"
-	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -20,16 +19,20 @@ const (
 	// A lane saves up burstTime of its rate and a batch besides, to be spent at once.
 	burstTime = 250 * unit.Millisecond
 
-	// Urgent envelopes may run ahead of the rate by overdraftTime, and by a mass cancel besides.
-	overdraftTime = 250 * unit.Millisecond
-	massCancel    = 3 * lane.MaxBatchWork
+	// Urgent envelopes do not wait for the allowance, but placements must then wait for it to earn
+	// what they cost. Beyond maxUrgentDebt that is forgiven, so that trading resumes soon after a mass cancel.
+	maxUrgentDebt = unit.Second
+
+	// Urgent envelopes go at up to cancelBoost times the lane's share, while its credit lasts.
+	// A second of the share and a mass cancel may go at once.
+	cancelBoost = 2
+	massCancel  = 3 * lane.MaxBatchWork
 
 	// shareHalvings is how often an account's share of the debt is halved as that goes from none to its limit.
 	shareHalvings = 8
 )
 
 // An allowance is a token bucket that may go into debt, and that knows whose debt it is.
-// Its three counters only ever grow.
 type allowance struct {
 	rate     unit.Work
 	earnedAt unit.Time
@@ -60,7 +63,7 @@ func (a *allowance) earn(rate unit.Work, now unit.Time) {
 	elapsed := min(max(now-a.earnedAt, 0), 60*unit.Second)
 	a.earnedAt = now
 	mostSaved := a.during(burstTime) + costOfWork(lane.MaxBatchWork)
-	a.earned = max(a.earned, min(a.earned+a.during(elapsed), a.taken+mostSaved))
+	a.earned = min(a.earned+a.during(elapsed), a.taken+mostSaved)
 	for !a.debts.empty() && a.debts.front().paidAt <= a.earned {
 		paid := a.debts.pop()
 		a.byAccount[paid.account] -= paid.amount
@@ -93,6 +96,15 @@ func (a *allowance) take(e *envelope.Envelope) {
 	}
 }
 
+// takeUrgent charges for an envelope that does not wait for the allowance.
+func (a *allowance) takeUrgent(e *envelope.Envelope) {
+	a.take(e)
+	a.release(e)
+	if a.debt() > a.during(maxUrgentDebt) {
+		a.earned += costOf(e)
+	}
+}
+
 // release notes that an envelope has entered the lane.
 func (a *allowance) release(e *envelope.Envelope) { a.released += costOf(e) }
 
@@ -108,63 +120,19 @@ func (a *allowance) chargeOverhead(amount cost) {
 	a.released += amount
 }
 
-func (a *allowance) coversOrdinary() bool { return a.released <= a.earned }
+// isSolvent reports whether all that has entered the lane is paid for, so that a placement may follow it.
+func (a *allowance) isSolvent() bool { return a.released <= a.earned }
 
-func (a *allowance) coversUrgent() bool {
-	return a.released <= a.earned+a.during(overdraftTime)+costOfWork(massCancel)
+// A cancelBucket paces urgent envelopes, so that one funded account cannot put the whole of the
+// lane's credit ahead of other accounts' cancels.
+type cancelBucket struct {
+	tokens   cost
+	earnedAt unit.Time
 }
 
-// demand measures what traders offer the lane, whether or not it is admitted.
-type demand struct {
-	since        unit.Time
-	all, cancels cost
-	last         block.Load
-	// overloadedFor is how long the demand has been a quarter or more above the lane's rate.
-	overloadedFor unit.Time
-}
-
-func (d *demand) note(e *envelope.Envelope, carriesCancels bool) {
-	d.all += costOf(e)
-	if carriesCancels {
-		d.cancels += costOf(e)
-	}
-}
-
-// measure gives the rates since it was last called. They rise at once and fall gradually,
-// so that a lane is not left short by one quiet moment.
-func (d *demand) measure(laneRate unit.Work, now unit.Time) block.Load {
-	elapsed := max(now-d.since, 100*unit.Millisecond)
-	all := d.all.work().PerSecond(elapsed)
-	cancels := d.cancels.work().PerSecond(elapsed)
-	smooth := func(before, latest unit.Work) unit.Work { return max(latest, (2*before+latest)/3) }
-	next := demand{since: now}
-	next.last = block.Load{Demand: smooth(d.last.Demand, all), CancelDemand: smooth(d.last.CancelDemand, cancels)}
-	if 4*all > 5*laneRate {
-		next.overloadedFor = d.overloadedFor + elapsed
-	}
-	*d = next
-	return d.last
-}
-
-// trafficMemory is the time over which the traffic of all lanes is averaged.
-const trafficMemory = 200 * unit.Millisecond
-
-// traffic measures what all lanes together carry, as this validator hears it.
-type traffic struct {
-	rate unit.Work // a second
-
-	since unit.Time
-	heard cost
-}
-
-func (t *traffic) note(envelopes []*envelope.Envelope) {
-	for _, e := range envelopes {
-		t.heard += costOf(e)
-	}
-}
-
-func (t *traffic) measure(now unit.Time) {
-	elapsed := min(max(now-t.since, 0), 60*unit.Second)
-	lately := t.rate.During(trafficMemory) + t.heard.work()
-	*t = traffic{rate: lately.PerSecond(trafficMemory + elapsed), since: now}
+func (b *cancelBucket) earn(share unit.Work, now unit.Time) {
+	elapsed := min(max(now-b.earnedAt, 0), 60*unit.Second)
+	b.earnedAt = now
+	earned := cancelBoost * costOfWork(share) * cost(elapsed) / cost(unit.Second)
+	b.tokens = min(b.tokens+earned, costOfWork(share+massCancel))
 }

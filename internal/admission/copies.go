@@ -13,77 +13,94 @@ const (
 	copyWays    = 8 // one cache line
 )
 
-// A copyState is what is known of an envelope from other lanes.
-type copyState uint64
+// marks is what this validator knows of an envelope.
+type marks uint64
 
+// A lane may carry an envelope's cancels without the rest. So each of the first three marks speaks
+// of the cancels, and the bit above it says the same of the whole envelope. See marks.of.
 const (
-	unseen    copyState = iota
-	heard               // another lane carries it
-	committed           // a committed block has taken it
+	heard     marks = 1 << 0 // another lane carries it
+	committed marks = 1 << 2 // a committed block has taken it
+	carried   marks = 1 << 4 // this lane carries it
 
-	stateBits = 3
+	onStandby marks = 1 << 6 // it is held, because another lane is relied on to carry it
+	onTrial   marks = 1 << 7 // it is held, to learn whether another lane gets the account's envelopes
+	keptEarly marks = 1 << 8 // its cancels are kept until their orders appear
+
+	// An entry keeps its marks in the bits of the fingerprint that its bucket already implies.
+	markBits = copyBuckets - 1
 )
 
-// copies remembers the latest envelopes in the lanes.
+// of turns any of heard, committed and carried into the marks that say so of all that a lane would carry of e.
+func (m marks) of(e *envelope.Envelope) marks {
+	if e.CancelsOnly {
+		return m
+	}
+	return m << 1
+}
+
+// any reports whether m has any of the wanted marks.
+func (m marks) any(wanted marks) bool { return m&wanted != 0 }
+
+// copies remembers the latest envelopes that this validator has seen, by their fingerprints.
 type copies struct {
-	// Each entry is an identity whose lowest bits hold a copyState. A bucket has its newest first.
-	buckets [][copyWays]uint64
-	fetched uint64 // see keySet.fetch
+	buckets [][copyWays]uint64 // each has its newest entry first
+	fetched uint64             // see keySet.fetch
 }
 
 func newCopies() *copies { return &copies{buckets: make([][copyWays]uint64, copyBuckets)} }
 
-// identityOf tells an envelope from others, and from itself when only its cancels are carried.
-func identityOf(e *envelope.Envelope, cancelsOnly bool) uint64 {
-	identity := binary.LittleEndian.Uint64(e.Fingerprint[:]) &^ stateBits
-	if cancelsOnly {
-		identity ^= stateBits + 1
-	}
-	return identity
+// locate returns the bucket of an envelope, and what tells its entry from the others there.
+func (c *copies) locate(e *envelope.Envelope) (bucket *[copyWays]uint64, identity uint64) {
+	fingerprint := binary.LittleEndian.Uint64(e.Fingerprint[:])
+	return &c.buckets[fingerprint&markBits], fingerprint &^ markBits
 }
 
-func (c *copies) bucketOf(identity uint64) *[copyWays]uint64 {
-	return &c.buckets[identity>>32%copyBuckets]
-}
-
-// stateOf says how far other lanes have got with all that this lane would carry of e.
-func (c *copies) stateOf(e *envelope.Envelope) copyState {
-	state := c.find(identityOf(e, false))
-	if e.CancelsOnly {
-		state = max(state, c.find(identityOf(e, true)))
-	}
-	return state
-}
-
-func (c *copies) find(identity uint64) copyState {
-	for _, entry := range c.bucketOf(identity) {
-		if entry&^stateBits == identity {
-			return copyState(entry & stateBits)
+// marksOf returns no marks for an envelope that has not been seen, or has been forgotten.
+func (c *copies) marksOf(e *envelope.Envelope) marks {
+	bucket, identity := c.locate(e)
+	for _, entry := range bucket {
+		if entry&^markBits == identity {
+			return marks(entry & markBits)
 		}
 	}
-	return unseen
+	return 0
 }
 
-// raise records that envelopes have got at least as far as state.
-func (c *copies) raise(envelopes []*envelope.Envelope, state copyState) {
-	var sum uint64
-	for _, e := range envelopes { // This loop waits for all their memory at once.
-		sum += c.bucketOf(identityOf(e, e.CancelsOnly))[0]
-	}
-	c.fetched = sum
-	for _, e := range envelopes {
-		c.raiseOne(identityOf(e, e.CancelsOnly), state)
-	}
-}
-
-func (c *copies) raiseOne(identity uint64, state copyState) {
-	bucket := c.bucketOf(identity)
+// mark adds marks to an envelope, and returns those that it had before.
+func (c *copies) mark(e *envelope.Envelope, m marks) (before marks) {
+	bucket, identity := c.locate(e)
 	for i, entry := range bucket {
-		if entry&^stateBits == identity {
-			bucket[i] = max(entry, identity|uint64(state))
-			return
+		if entry&^markBits == identity {
+			bucket[i] |= uint64(m)
+			return marks(entry & markBits)
 		}
 	}
 	copy(bucket[1:], bucket[:])
-	bucket[0] = identity | uint64(state)
+	bucket[0] = identity | uint64(m)
+	return 0
+}
+
+// advance records that e has been heard, committed or carried, and returns the marks that it had before.
+func (c *copies) advance(e *envelope.Envelope, step marks) (before marks) {
+	return c.mark(e, step|step.of(e))
+}
+
+func (c *copies) unmark(e *envelope.Envelope, m marks) {
+	bucket, identity := c.locate(e)
+	for i, entry := range bucket {
+		if entry&^markBits == identity {
+			bucket[i] &^= uint64(m)
+		}
+	}
+}
+
+// fetch has the memory of many envelopes' entries fetched side by side, instead of one after another.
+func (c *copies) fetch(envelopes []*envelope.Envelope) {
+	var sum uint64
+	for _, e := range envelopes {
+		bucket, _ := c.locate(e)
+		sum += bucket[0]
+	}
+	c.fetched = sum
 }

@@ -19,10 +19,10 @@ func TestNewEnvelopesAreNotTakenForCopies(t *testing.T) {
 		return e
 	}
 	for range 300_000 {
-		known.raise([]*envelope.Envelope{fresh()}, heard)
+		known.advance(fresh(), heard)
 	}
 	for i := range 100_000 {
-		if known.stateOf(fresh()) != unseen {
+		if known.marksOf(fresh()) != 0 {
 			t.Fatalf("new envelope %d is taken for a copy", i)
 		}
 	}
@@ -36,9 +36,9 @@ func TestARequestIsACopyOnlyOfItself(t *testing.T) {
 		return testkit.Request(g, wallet, wallet.Address(), 1000*(1_800_000_000_000+number), nil, cancel(1))
 	}
 	known := newCopies()
-	known.raise([]*envelope.Envelope{request(0)}, heard)
+	known.advance(request(0), heard)
 	for number := range unit.ID(1000) {
-		if isCopy := known.stateOf(request(number)) != unseen; isCopy != (number == 0) {
+		if isCopy := known.marksOf(request(number)) != 0; isCopy != (number == 0) {
 			t.Fatalf("request %d is taken for a copy: %t", number, isCopy)
 		}
 	}

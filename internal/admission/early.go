@@ -1,20 +1,23 @@
 package admission
 
 import (
-	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"slices"
+	"sort"
+
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
-	// An early cancel is kept until the book has followed a cut that is earlyTime later.
-	// That is longer than its order can wait in another validator's queue, on standby included.
-	earlyTime = maxOverloadAge + hearWait + maxVerifyWait + maxPlacementWait + unit.Second
+	// An early cancel is kept until the book has followed a cut that is earlyTime later. That is longer
+	// than its order can take to enter a lane and be heard here, even after it has waited out cancel-only blocks.
+	earlyTime = maxCancelOnlyAge + 2*unit.Second
 
-	// lookInterval is how often the order of an early cancel is looked for.
-	lookInterval = 300 * unit.Millisecond
-
-	// maxEarlyBytes bounds the early cancels that are kept. Beyond it they are refused.
-	maxEarlyBytes = 16 << 20
+	// lookInterval is how often the orders of early cancels are looked for, if there is any news of orders.
+	// Most orders that come at all come soon. So those of cancels that are older than youngTime are looked for
+	// only every fullLookInterval, unless cancel-only blocks suggest that orders have been held up.
+	lookInterval     = 100 * unit.Millisecond
+	youngTime        = 1500 * unit.Millisecond
+	fullLookInterval = 800 * unit.Millisecond
 )
 
 // earlyCancels keeps the cancels for which the lane has no room, and whose orders are nowhere to be seen.
@@ -22,51 +25,103 @@ const (
 // Most of them name orders that were shed, and come to nothing. But an order may still be waiting
 // at another validator, or be in a batch that this one has not read yet.
 type earlyCancels struct {
-	fifo[earlyCancel] // in the order of their next looks
-	bytes             int
+	shelf
+	// cancels has an entry for each cancel, oldest first. They lie side by side in
+	// memory, so that looking for their orders does not have to read the envelopes.
+	cancels                []earlyCancel
+	lastLook, lastFullLook look
+}
+
+// A look is one search for the orders of early cancels.
+type look struct {
+	at   unit.Time
+	news uint64 // see openOrders.news
+}
+
+func (l look) isDue(next look, interval unit.Time) bool {
+	return next.news != l.news && next.at-l.at >= interval
+}
+
+// toLookAt returns the cancels whose orders should be looked for in that look.
+func (c *earlyCancels) toLookAt(next look, cancelOnly bool) []earlyCancel {
+	switch {
+	case c.lastFullLook.isDue(next, fullLookInterval), cancelOnly && c.lastFullLook.isDue(next, 3*lookInterval):
+		c.lastFullLook = next
+		c.lastLook = next
+		return c.cancels
+	case c.lastLook.isDue(next, lookInterval):
+		c.lastLook = next
+		firstYoung := sort.Search(len(c.cancels), func(i int) bool { return next.at-c.cancels[i].in.since < youngTime })
+		return c.cancels[firstYoung:]
+	}
+	return nil
 }
 
 type earlyCancel struct {
-	waiting
-	lookAt unit.Time
+	target
+	in *waiting // shared by the cancels of one envelope; its Envelope is nil once it has left
 }
 
-func (c *earlyCancels) hasRoom() bool { return c.bytes < maxEarlyBytes }
-
-func (c *earlyCancels) keep(w waiting, now unit.Time) {
-	c.push(earlyCancel{waiting: w, lookAt: now + lookInterval})
-	c.bytes += len(w.Raw)
-}
-
-// nextDue removes a cancel whose order should be looked for now. It returns false if there is none.
-func (c *earlyCancels) nextDue(now unit.Time) (waiting, bool) {
-	if c.empty() || c.front().lookAt > now {
-		return waiting{}, false
+// keepEarly keeps the cancels of an envelope that the lane will not carry, if it has any and there is room.
+func (q *Queue) keepEarly(w waiting, now unit.Time) {
+	if !w.HasCancel() || !q.early.hasRoom(w) {
+		return
 	}
-	w := c.pop().waiting
-	c.bytes -= len(w.Raw)
-	return w, true
-}
-
-// keepIfEarly keeps the cancels of an envelope that the lane will not carry, if it has any and there is room.
-func (q *Queue) keepIfEarly(e *envelope.Envelope, now unit.Time) {
-	if e.HasCancel() && q.early.hasRoom() {
-		q.early.keep(waiting{e.WithoutPlacements(), now}, now)
+	before := q.copies.mark(w.Envelope, keptEarly)
+	if before.any(keptEarly) {
+		return
+	}
+	kept := &waiting{Envelope: w.WithoutPlacements(), since: now, unchecked: w.unchecked}
+	q.early.add(*kept)
+	for t := range q.orders.targetsOf(kept.Envelope) {
+		q.early.cancels = append(q.early.cancels, earlyCancel{t, kept})
 	}
 }
 
-// reviewEarly makes urgent the early cancels whose orders have appeared, and forgets those that have waited long enough.
+// release takes an envelope out of the early cancels.
+func (q *Queue) release(kept *waiting) waiting {
+	w := *kept
+	kept.Envelope = nil
+	q.early.remove(w)
+	q.copies.unmark(w.Envelope, keptEarly)
+	return w
+}
+
+// reviewEarly takes up the early cancels whose orders have appeared, and forgets those that have waited long enough.
 func (q *Queue) reviewEarly(now unit.Time) {
-	for {
-		w, due := q.early.nextDue(now)
-		if !due {
-			return
+	c := &q.early
+	var appeared []waiting
+	for _, cancel := range c.toLookAt(look{now, q.orders.news}, q.terms.CancelOnly) {
+		if q.orders.isUrgent(cancel.target) && cancel.in.Envelope != nil {
+			appeared = append(appeared, q.release(cancel.in))
 		}
-		switch {
-		case q.isUrgent(w.Envelope):
-			q.enter(w.Envelope, urgent, now)
-		case w.since+earlyTime > q.orders.knownUntil(q.terms.CutTime):
-			q.early.keep(w, now)
+	}
+	for _, w := range appeared {
+		q.takeUp(w, now)
+	}
+
+	forgetBefore := q.orders.knownUntil(q.terms.CutTime) - earlyTime
+	for len(c.cancels) > 0 && c.cancels[0].in.since < forgetBefore {
+		if kept := c.cancels[0].in; kept.Envelope != nil {
+			q.release(kept)
+		}
+		c.cancels[0] = earlyCancel{}
+		c.cancels = c.cancels[1:]
+	}
+}
+
+// retarget names the orders again for a new summary, which has keys of its own.
+func (c *earlyCancels) retarget(orders *openOrders) {
+	sameEnvelope := func(a, b earlyCancel) bool { return a.in == b.in }
+	envelopes := slices.CompactFunc(c.cancels, sameEnvelope)
+	c.cancels = nil
+	c.lastFullLook = look{news: orders.news - 1} // so that one is due
+	for _, first := range envelopes {
+		if first.in.Envelope == nil {
+			continue
+		}
+		for t := range orders.targetsOf(first.in.Envelope) {
+			c.cancels = append(c.cancels, earlyCancel{t, first.in})
 		}
 	}
 }

@@ -41,8 +41,8 @@ type openOrders struct {
 	bookTime unit.Time
 	// Until the book has reached forgottenUntil, some orders are neither in it nor remembered.
 	forgottenUntil unit.Time
-	// lastHeard is when an order was last heard of in any lane.
-	lastHeard unit.Time
+	// news counts the changes that may have made an early cancel urgent.
+	news uint64
 
 	// onTrust is how many wide cancels of each account were given priority, less those given back.
 	onTrust    map[key]int32
@@ -137,6 +137,9 @@ func (o *openOrders) mayClaim(t target) bool {
 	return !o.keys.has(t.claim)
 }
 
+// isUrgent reports whether a cancel would end an open order that no earlier urgent one has.
+func (o *openOrders) isUrgent(t target) bool { return o.mayBeOpen(t) && o.mayClaim(t) }
+
 // giveBack lowers the count of an account's wide cancels that were taken on trust.
 func (o *openOrders) giveBack(account key, cancels int32) {
 	if left := o.onTrust[account] - cancels; left > 0 {
@@ -152,6 +155,7 @@ func (o *openOrders) forgive(now unit.Time) {
 		return
 	}
 	o.forgivenAt = now
+	o.news++
 	for account := range o.onTrust {
 		o.giveBack(account, 1)
 	}
@@ -184,7 +188,7 @@ func (o *openOrders) hear(now unit.Time, envelopes ...*envelope.Envelope) {
 		}
 	}
 	if len(o.pending) > 0 {
-		o.lastHeard = now
+		o.news++
 	}
 	o.fetchPending()
 	until := leaseUntil(now + inFlightTime)
@@ -277,6 +281,7 @@ func (q *Queue) Followed(statements []block.Statement) {
 	if o.counts == nil {
 		return
 	}
+	o.news++
 	o.pending = o.pending[:0]
 	for _, statement := range statements {
 		account := o.accountKey(statement.Account)
@@ -328,6 +333,8 @@ func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID) {
 func (q *Queue) Adopt(b *Book, cutTime, now unit.Time) {
 	q.orders = b.orders
 	q.orders.bookTime = cutTime
+	q.forgetSkipped(cutTime)
 	q.orders.forgottenUntil = now + inFlightTime
 	q.orders.expire(q.terms.CutTime)
+	q.early.retarget(q.orders)
 }

@@ -10,43 +10,22 @@ import (
 )
 
 const (
-	// A placement is admitted if the lane can pay for it within placementDebt. One that comes
-	// with an urgent cancel is allowed mixedDebt, since its signature must be checked anyway.
-	placementDebt = 1250 * unit.Millisecond
-	mixedDebt     = 2 * unit.Second
-	// Cancels that seem to end nothing give way to placements.
+	// A placement is admitted if the lane can pay for it within placementDebt. That is short, because in
+	// a lasting overload a queue only makes every order late. Bursts pass by the lane's boost instead.
+	placementDebt = 300 * unit.Millisecond
+	// A placement that comes with an urgent cancel is allowed more, since its signature must be checked anyway.
+	mixedDebt = 500 * unit.Millisecond
+	// Cancels that seem to end nothing give way to placements. In an overload most name orders that were shed.
 	idleCancelDebt = placementDebt / 2
 	// An envelope that protects an account is still admitted when all placements are refused.
-	protectiveDebt = 6 * unit.Second
+	protectiveDebt = 3 * unit.Second
 
-	// A queue helps a burst through, but in a lasting overload it only makes every order late.
-	// So once demand has been well above the rate for overloadTime, those limits are divided by
-	// overloadDivisor. Orders are being shed anyway by then, so the lane also spends only
-	// overloadPercent of its rate: blocks are then shorter, and cancels commit sooner.
-	overloadTime    = 900 * unit.Millisecond
-	overloadDivisor = 6
-	overloadPercent = 60
-
-	// While blocks leave batches behind that are older than maxLeftBehind, the lane goes at half its
-	// rate. That drains the backlog even if the budget is too high, as it is until reports correct it.
-	maxLeftBehind = unit.Second
-
-	// While all lanes together carry less than roomyPercent of the budget, a lane may go at borrowFactor
-	// times its share, as when it has just been given a failed validator's traders. Its credit bounds that.
-	// After borrowTime the ledger has seen the lane's demand, and would have met it if it could.
-	roomyPercent = 70
-	borrowFactor = 2
-	borrowTime   = 3500 * unit.Millisecond
-
-	// A placement that has waited for maxPlacementWait is dropped. Its owner may have
+	// A placement that has waited here for maxPlacementWait is dropped. Its owner may have
 	// sent the cancel to another validator, which knows of no such order.
 	maxPlacementWait = 3 * unit.Second
 
 	// maxCancelWait is how long urgent envelopes may wait before the lane reports that they are backed up.
 	maxCancelWait = 400 * unit.Millisecond
-
-	// stallAge is how long the lane's oldest batch may wait for a block before placements are refused.
-	stallAge = 5 * unit.Second
 
 	// maxUrgentBytes bounds the urgent envelopes that wait. It is about a million of them.
 	maxUrgentBytes = 256 << 20
@@ -60,7 +39,7 @@ var (
 
 	ErrPlacementsShed = refusal.Errorf(refusal.PlacementsShed,
 		"the cancels were received, but there is no room for the rest of the envelope: "+
-			"wait a second and send it again, or send it to another validator")
+			"wait a second and sign the rest again, or send it to another validator")
 
 	errStalled = refusal.Errorf(refusal.Overloaded,
 		"blocks are not taking what this validator has passed on, so it takes only cancels of open orders until one does")
@@ -72,26 +51,44 @@ var (
 		"the order was held up by a halt or an overload, and may have been cancelled since: sign it again, and check your clock")
 
 	errCommitted = refusal.Errorf(refusal.Replayed, "a committed block has already taken that very envelope")
+
+	errHasIt = refusal.Errorf(refusal.Replayed, "this validator has already received that very envelope")
 )
 
 // Terms is what the newest committed block means for this lane.
 type Terms struct {
 	// Rate is this lane's share of the Total. Both are work a second.
 	Rate, Total unit.Work
-	CancelOnly  bool
-	CutTime     unit.Time
+	// Affordable is the work a second of all lanes that would make blocks short again.
+	// It is 0 while they are short.
+	Affordable unit.Work
+	// Room is the part of the lane's credit that it has not spent.
+	Room       unit.Work
+	CancelOnly bool
+	CutTime    unit.Time
 	// Pending is the stamp of the lane's oldest batch that has not committed, or 0 if there is none.
 	Pending unit.Time
 }
 
+// leftBehind is how old the lane's oldest batch was that the block did not take.
+func (t Terms) leftBehind() unit.Time {
+	if t.Pending == 0 {
+		return 0
+	}
+	return max(t.CutTime-t.Pending, 0)
+}
+
 // A Queue holds envelopes on their way into the lane.
 type Queue struct {
+	self    unit.Validator
+	haltGap unit.Time
 	terms   Terms
 	trouble trouble
 
+	pace      pace
 	allowance allowance
+	cancels   cancelBucket
 	demand    demand
-	traffic   traffic
 	orders    *openOrders
 	copies    *copies
 
@@ -99,20 +96,25 @@ type Queue struct {
 	ordinary fifo[waiting]
 	early    earlyCancels
 	standby  standby
-
-	// reviewedAt is when the early cancels and those on standby were last gone through.
-	reviewedAt unit.Time
+	due      []Due
 }
 
-// waiting is an envelope and when it came.
+// waiting is an envelope in the Queue.
 type waiting struct {
 	*envelope.Envelope
-	since unit.Time
+	since     unit.Time // when it came
+	unchecked bool      // Its signature has not been checked, so it may only be kept.
+	isTrial   bool      // It was held to learn whether another lane gets the account's envelopes.
+	letDown   bool      // It was held, and the other lane failed, so it is not held again.
 }
 
-// New returns an empty Queue, which admits nothing until it has Terms.
-func New() *Queue {
+// New returns an empty Queue for a validator's lane. It admits nothing until it has Terms.
+// HaltGap is that of the genesis.
+func New(self unit.Validator, haltGap unit.Time) *Queue {
 	return &Queue{
+		self:      self,
+		haltGap:   haltGap,
+		trouble:   trouble{cameLate: map[unit.Address]bool{}},
 		allowance: newAllowance(),
 		orders:    newOpenOrders(),
 		copies:    newCopies(),
@@ -125,7 +127,8 @@ func New() *Queue {
 type route uint8
 
 const (
-	refused route = iota
+	refused   route = iota
+	redundant       // it is refused because the validator has it already, or all that it has room for
 	ordinary
 	urgent
 	urgentCancelsOnly
@@ -133,71 +136,108 @@ const (
 	held
 )
 
-// Check returns the refusal that Offer would now give e, or nil if Offer would take some
+func (r route) isUrgent() bool { return r == urgent || r == urgentCancelsOnly }
+
+func (r route) entersTheLane() bool { return r == ordinary || r.isUrgent() }
+
+// Check returns the verdict that Offer would now give e, or nil if Offer would take some
 // of it. It spares the caller the check of a signature.
 func (q *Queue) Check(e *envelope.Envelope, now unit.Time) error {
-	way, err := q.route(e, now)
-	if way != refused {
-		return nil
+	way, verdict := q.route(waiting{Envelope: e, since: now}, now)
+	if way == refused {
+		q.noteOffered(e)
 	}
-	if err != errCommitted {
-		q.demand.note(e, false)
+	if way == refused || way == redundant {
+		return verdict
 	}
-	return err
+	return nil
 }
 
 // Offer takes a verified envelope, or refuses it. With ErrPlacementsShed it has taken the cancels.
 func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
-	way, err := q.route(e, now)
-	q.enter(e, way, now)
-	return err
+	w := waiting{Envelope: e, since: now}
+	way, verdict := q.route(w, now)
+	if way.entersTheLane() && q.isUseful(e) {
+		q.trouble.noteUsefulCancel(e, now)
+	}
+	if !q.isFitForTrial(w, way, now) {
+		q.enter(w, way, now)
+		return verdict
+	}
+	if way == urgentCancelsOnly {
+		w.Envelope = e.WithoutPlacements()
+	}
+	q.beginTrial(w)
+	return verdict
 }
 
-func (q *Queue) route(e *envelope.Envelope, now unit.Time) (route, error) {
-	switch state := q.copies.stateOf(e); {
-	case state == committed:
-		return refused, errCommitted
-	case q.standby.hasRoom() && (state == heard || q.standby.covers(e.Account)):
+// route decides on an envelope that has just come, and gives the answer for its sender.
+func (q *Queue) route(w waiting, now unit.Time) (route, error) {
+	known := q.copies.marksOf(w.Envelope)
+	switch {
+	case known.any(committed.of(w.Envelope)):
+		return redundant, errCommitted
+	case known.any(onStandby):
+		return redundant, errHasIt
+	case known.any(carried.of(w.Envelope)):
+		return redundant, errHasIt
+	}
+	othersCarryIt := known.any(heard.of(w.Envelope)) || q.standby.standsBy(w.Account)
+	if othersCarryIt && q.standby.hasRoom(w) {
 		return held, nil
 	}
-	return q.routeOwn(e, now)
+	return q.routeOwn(w, now)
 }
 
 // routeOwn decides on an envelope that no other lane is relied on to carry.
-func (q *Queue) routeOwn(e *envelope.Envelope, now unit.Time) (route, error) {
-	q.allowance.earn(q.rate(), now)
-	q.noteTrouble(now)
-	closed := q.closed(now)
-	if closed == nil && q.trouble.heldUpOrders(e, now) {
-		closed = errHeldUp
-	}
-	nothingWaits := q.urgent.empty() && q.ordinary.empty()
-	if closed == nil && nothingWaits && q.allowance.debt() <= 0 {
+func (q *Queue) routeOwn(w waiting, now unit.Time) (route, error) {
+	q.earn(now)
+	noOrders := q.whyNoOrders(w, now)
+	laneIsIdle := q.urgent.empty() && q.ordinary.empty() && q.allowance.debt() <= 0
+	if noOrders == nil && laneIsIdle && !q.Overloaded() {
 		return ordinary, nil
 	}
-	if q.isUrgent(e) && q.urgent.bytes < maxUrgentBytes {
-		if e.OnlyCancels() || closed == nil && q.hasRoom(e.Account, mixedDebt) {
-			return urgent, nil
-		}
+
+	isUrgent := q.isUrgent(w.Envelope) && q.urgent.bytes < maxUrgentBytes
+	fits := func(debtLimit unit.Time) bool { return noOrders == nil && q.allowance.admits(w.Account, debtLimit) }
+	switch {
+	case isUrgent && (w.OnlyCancels() || fits(mixedDebt)):
+		return urgent, nil
+	case isUrgent:
 		return urgentCancelsOnly, ErrPlacementsShed
-	}
-	if protectsAccount(e) && q.hasRoom(e.Account, protectiveDebt) {
+	case protectsAccount(w.Envelope) && q.allowance.admits(w.Account, protectiveDebt):
+		return ordinary, nil
+	case !w.OnlyCancels() && fits(placementDebt):
+		return ordinary, nil
+	case w.OnlyCancels() && fits(idleCancelDebt) && !q.Overloaded():
 		return ordinary, nil
 	}
-	debtLimit := placementDebt
-	if e.OnlyCancels() {
-		debtLimit = idleCancelDebt
+	return q.routeShed(w, cmp.Or(noOrders, error(ErrNoRoom)))
+}
+
+// routeShed decides on the cancels of an envelope for which the lane has no room, for that reason.
+func (q *Queue) routeShed(w waiting, reason error) (route, error) {
+	if !w.HasCancel() {
+		return refused, reason
 	}
-	if closed == nil && q.hasRoom(e.Account, debtLimit) {
-		return ordinary, nil
+	hasTheCancels := q.copies.marksOf(w.Envelope).any(carried | committed | keptEarly)
+	switch {
+	case hasTheCancels && w.OnlyCancels():
+		return redundant, errHasIt
+	case hasTheCancels:
+		return redundant, ErrPlacementsShed
+	case !q.early.hasRoom(w):
+		return refused, reason
+	case w.OnlyCancels():
+		return early, nil
 	}
-	if e.HasCancel() && q.early.hasRoom() {
-		if e.OnlyCancels() {
-			return early, nil
-		}
-		return early, ErrPlacementsShed
-	}
-	return refused, cmp.Or(closed, error(ErrNoRoom))
+	return early, ErrPlacementsShed
+}
+
+// earn brings the lane's rates up to date.
+func (q *Queue) earn(now unit.Time) {
+	q.allowance.earn(q.pace.rate(q.terms), now)
+	q.cancels.earn(q.terms.Rate, now)
 }
 
 // protectsAccount reports whether e is one deposit, top-up of margin or revocation of a key.
@@ -216,42 +256,16 @@ func protectsAccount(e *envelope.Envelope) bool {
 	return false
 }
 
-// rate is how fast the lane goes for now. Its share in the ledger rests on reports that are
-// a second or two old, so it is corrected by what this validator sees at first hand.
-func (q *Queue) rate() unit.Work {
-	switch share := q.terms.Rate; {
-	case q.terms.Pending != 0 && q.terms.CutTime-q.terms.Pending > maxLeftBehind:
-		return share / 2
-	case q.overloaded() && q.cancelsNeedTheRate():
-		return share
-	case q.overloaded():
-		return share * overloadPercent / 100
-	case q.networkHasRoom():
-		return share * borrowFactor
-	default:
-		return share
+// whyNoOrders says why the lane would not take the orders of w even if it had room, or returns nil.
+func (q *Queue) whyNoOrders(w waiting, now unit.Time) error {
+	q.noteTrouble(now)
+	if closed := q.closed(now); closed != nil {
+		return closed
 	}
-}
-
-// networkHasRoom reports whether all lanes together have lately carried well under the budget.
-func (q *Queue) networkHasRoom() bool { return 100*q.traffic.rate < roomyPercent*q.terms.Total }
-
-// cancelsNeedTheRate reports whether more urgent envelopes wait than the lane carries in a moment.
-func (q *Queue) cancelsNeedTheRate() bool { return q.urgent.cost > q.allowance.during(maxCancelWait/4) }
-
-// overloaded reports whether demand is lastingly above what the lane can get.
-func (q *Queue) overloaded() bool {
-	if q.networkHasRoom() {
-		return q.demand.overloadedFor > borrowTime
+	if !w.CancelsOnly && q.trouble.heldUpOrders(w, now) {
+		return errHeldUp
 	}
-	return q.demand.overloadedFor > overloadTime
-}
-
-func (q *Queue) hasRoom(account unit.Address, debtLimit unit.Time) bool {
-	if q.overloaded() {
-		debtLimit /= overloadDivisor
-	}
-	return q.allowance.admits(account, debtLimit)
+	return nil
 }
 
 // closed says why the lane takes no placements at all, or returns nil if it takes some.
@@ -265,22 +279,18 @@ func (q *Queue) closed(now unit.Time) error {
 	return nil
 }
 
-func (q *Queue) stalled(now unit.Time) bool {
-	return q.terms.Pending != 0 && now-q.terms.Pending > stallAge
-}
-
 // isUrgent reports whether e cancels an open order that no earlier urgent envelope has.
 func (q *Queue) isUrgent(e *envelope.Envelope) bool {
 	for t := range q.orders.targetsOf(e) {
-		if q.orders.mayBeOpen(t) && q.orders.mayClaim(t) {
+		if q.orders.isUrgent(t) {
 			return true
 		}
 	}
 	return false
 }
 
-// isStillUseful reports whether e cancels an open order.
-func (q *Queue) isStillUseful(e *envelope.Envelope) bool {
+// isUseful reports whether e cancels an open order.
+func (q *Queue) isUseful(e *envelope.Envelope) bool {
 	for t := range q.orders.targetsOf(e) {
 		if q.orders.mayBeOpen(t) {
 			return true
@@ -289,81 +299,97 @@ func (q *Queue) isStillUseful(e *envelope.Envelope) bool {
 	return false
 }
 
-func (q *Queue) enter(e *envelope.Envelope, way route, now unit.Time) {
+// enter sends an envelope on its way.
+func (q *Queue) enter(w waiting, way route, now unit.Time) {
+	switch way {
+	case redundant:
+		return
+	case held:
+		q.hold(w)
+		return
+	}
+	q.noteOffered(w.Envelope)
 	switch way {
 	case refused:
 		return
-	case held:
-		q.standby.hold(e, now)
-		return
 	case early:
-		q.demand.note(e, false)
-		q.keepIfEarly(e, now)
+		q.keepEarly(w, now)
 		return
 	case urgentCancelsOnly:
-		e = e.WithoutPlacements()
+		w.Envelope = w.WithoutPlacements()
 	}
-	q.demand.note(e, e.HasCancel())
-	q.allowance.take(e)
-	q.orders.hear(now, e)
+	if w.HasCancel() {
+		q.demand.cancels += costOf(w.Envelope)
+	}
+	q.orders.hear(now, w.Envelope)
 	if way == ordinary {
-		q.ordinary.push(waiting{e, now})
+		q.allowance.take(w.Envelope)
+		q.ordinary.push(w)
 		return
 	}
-	q.trouble.noteUrgent(e, now)
-	q.orders.claim(e, now)
-	q.urgent.push(waiting{e, now})
+	q.allowance.takeUrgent(w.Envelope)
+	q.orders.claim(w.Envelope, now)
+	q.urgent.push(w, now)
 }
 
 // Next removes the envelope that should enter the lane now. It returns nil if there is
 // none, if the lane's rate does not cover it yet, or if it is larger than room.
 func (q *Queue) Next(room unit.Work, now unit.Time) *envelope.Envelope {
-	q.allowance.earn(q.rate(), now)
-	for {
-		w, ok := q.pop(costOfWork(room), now)
-		if !ok {
+	q.earn(now)
+	fits := func(w waiting) bool { return costOf(w.Envelope) <= costOfWork(room) }
+	for !q.urgent.empty() {
+		if !fits(q.urgent.front()) || q.cancels.tokens <= 0 {
 			return nil
 		}
+		if e := q.review(q.urgent.pop(now), now); e != nil {
+			q.cancels.tokens -= costOf(e)
+			return e
+		}
+	}
+	for !q.ordinary.empty() && fits(q.ordinary.front()) && q.allowance.isSolvent() {
+		w := q.ordinary.pop()
 		if e := q.review(w, now); e != nil {
 			q.allowance.release(e)
 			return e
 		}
 		q.allowance.refund(w.Envelope)
 	}
-}
-
-func (q *Queue) pop(room cost, now unit.Time) (waiting, bool) {
-	if !q.urgent.empty() {
-		if costOf(q.urgent.front().Envelope) > room || !q.allowance.coversUrgent() {
-			return waiting{}, false
-		}
-		return q.urgent.pop(now), true
-	}
-	if q.ordinary.empty() || costOf(q.ordinary.front().Envelope) > room || !q.allowance.coversOrdinary() {
-		return waiting{}, false
-	}
-	return q.ordinary.pop(), true
-}
-
-// review returns as much of an envelope as is still worth carrying after its wait, or nil.
-func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
-	switch state := q.copies.stateOf(w.Envelope); {
-	case state == committed:
-		return nil
-	case state == heard && q.standby.hasRoom() && !q.standby.gaveUpOn(w.Envelope):
-		q.orders.unclaim(w.Envelope)
-		q.standby.hold(w.Envelope, now)
-		return nil
-	}
-	isFresh := now-w.since <= maxPlacementWait && q.closed(now) == nil
-	if isFresh || protectsAccount(w.Envelope) {
-		return w.Envelope
-	}
-	if q.isStillUseful(w.Envelope) {
-		return w.WithoutPlacements()
-	}
-	q.keepIfEarly(w.Envelope, now)
 	return nil
+}
+
+// review returns as much of an envelope as is still worth carrying after its wait, and marks that as carried.
+// It returns nil if that is nothing.
+func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
+	isStale := now-w.since > maxPlacementWait || q.closed(now) != nil
+	if isStale && !protectsAccount(w.Envelope) {
+		w.Envelope = w.WithoutPlacements()
+		if !q.isUseful(w.Envelope) {
+			q.keepEarly(w, now)
+			return nil
+		}
+	}
+	known := q.copies.marksOf(w.Envelope)
+	if known.any((committed | carried).of(w.Envelope)) {
+		return nil
+	}
+	if known.any(heard.of(w.Envelope)) && !w.letDown && q.standby.hasRoom(w) {
+		q.orders.unclaim(w.Envelope)
+		q.hold(w)
+		return nil
+	}
+	q.copies.advance(w.Envelope, carried)
+	return w.Envelope
+}
+
+// Tick does what depends on the passing of time. Call it several times a second.
+func (q *Queue) Tick(now unit.Time) {
+	q.orders.expire(q.terms.CutTime)
+	q.orders.forgive(now)
+	q.pace.update(q.terms, now)
+	q.noteTrouble(now)
+	q.standby.sweep(now)
+	q.reviewHeld(now)
+	q.reviewEarly(now)
 }
 
 // SetTerms follows every committed block, and every batch that the lane seals.
@@ -371,21 +397,22 @@ func (q *Queue) SetTerms(terms Terms) { q.terms = terms }
 
 // Load describes the lane for the validator's next report. It leaves the capacity to the caller.
 func (q *Queue) Load(now unit.Time) block.Load {
-	load := q.demand.measure(q.terms.Rate, now)
+	load := q.demand.measure(now)
 	// What waits is wanted within a second too.
 	load.CancelDemand = min(load.CancelDemand+q.urgent.cost.work(), unit.MaxWork)
 	load.Demand = min(load.Demand+max(q.allowance.debt(), 0).work(), unit.MaxWork)
 	load.BackedUp = q.backedUp(now)
+	clear(q.trouble.cameLate)
 	return load
 }
 
 // backedUp reports whether makers need the protection of cancel-only blocks.
 //
 // One account's pile of cancels delays only that account, so it does not count. What counts
-// is that every account waits long for its turn. But once blocks are cancel-only, they stay
-// so until the largest makers' cancels are through as well, and those that a halt left in the sockets.
+// is that most accounts wait long, for their turn here or on their way. But once blocks are cancel-only,
+// they stay so until the largest makers' cancels are through as well, and those that a halt left in the sockets.
 func (q *Queue) backedUp(now unit.Time) bool {
-	if q.terms.CancelOnly && q.trouble.cancelsStillCome(now) {
+	if q.trouble.cancelsComeLate() || (q.terms.CancelOnly && q.trouble.cancelsStillCome(now)) {
 		return true
 	}
 	if q.urgent.empty() {

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	rate unit.Work = 4_000
-	tick           = 50 * unit.Millisecond
+	rate    unit.Work = 4_000
+	tick              = 50 * unit.Millisecond
+	haltGap           = 5 * unit.Second
 )
 
 // A rig is a Queue with an empty book, a clock, and a lane whose blocks keep up unless it is halted.
@@ -25,12 +26,13 @@ type rig struct {
 	now     unit.Time
 	lastID  unit.ID
 	total   unit.Work // of the budget; with 0, the network never has room
+	room    unit.Work // of the lane's credit
 	halted  bool
 	carried []*envelope.Envelope
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{T: t, Queue: New(), now: 1_000_000 * unit.Second}
+	r := &rig{T: t, Queue: New(0, haltGap), now: 1_000_000 * unit.Second}
 	r.Adopt(NewBook(), r.now, r.now)
 	r.SetTerms(Terms{Rate: rate, CutTime: r.now})
 	r.wait(10 * unit.Second)
@@ -41,13 +43,19 @@ func (r *rig) wait(d unit.Time) {
 	for end := r.now + d; r.now < end; {
 		r.now += tick
 		if !r.halted {
-			r.SetTerms(Terms{Rate: rate, Total: r.total, CutTime: r.now, CancelOnly: r.terms.CancelOnly})
+			r.SetTerms(Terms{
+				Rate: rate, Total: r.total, Affordable: r.terms.Affordable, Room: r.room,
+				CutTime: r.now, CancelOnly: r.terms.CancelOnly,
+			})
 			r.Reached(r.now)
 		}
 		r.Tick(r.now)
 		r.drain()
 	}
 }
+
+// hear has another lane carry an envelope.
+func (r *rig) hear(e *envelope.Envelope) { r.Heard(1, r.now, []*envelope.Envelope{e}, r.now) }
 
 func (r *rig) halt() {
 	r.halted = true
@@ -81,7 +89,7 @@ func (r *rig) envelope(from int, actions ...envelope.Action) *envelope.Envelope 
 func (r *rig) offer(e *envelope.Envelope) error {
 	early := r.Check(e, r.now)
 	err := r.Offer(e, r.now)
-	if taken := err == nil || errors.Is(err, ErrPlacementsShed); taken != (early == nil) {
+	if taken := err == nil || errors.Is(err, ErrPlacementsShed); early != nil && early != err || !taken && early == nil {
 		r.Fatalf("Check said %v, and Offer %v", early, err)
 	}
 	r.drain()
@@ -110,7 +118,7 @@ func (r *rig) hasCarried(e *envelope.Envelope) bool {
 	return slices.ContainsFunc(r.carried, func(c *envelope.Envelope) bool { return c.Fingerprint == e.Fingerprint })
 }
 
-func TestALaneUnderOverloadCarriesItsRate(t *testing.T) {
+func TestALaneUnderOverloadCarriesFourFifthsOfItsRate(t *testing.T) {
 	r := newRig(t)
 	const seconds = 30
 	for range seconds * unit.Second / tick {
@@ -123,7 +131,7 @@ func TestALaneUnderOverloadCarriesItsRate(t *testing.T) {
 	for _, e := range r.carried {
 		carried += costOf(e)
 	}
-	if got := carried.work() / seconds; got < rate*99/100 || got > rate*105/100 {
+	if got := carried.work() / seconds; got < rate*79/100 || got > rate*85/100 {
 		t.Errorf("it carried %d a second, at a rate of %d", got, rate)
 	}
 	r.wait(placementDebt)
@@ -132,25 +140,66 @@ func TestALaneUnderOverloadCarriesItsRate(t *testing.T) {
 	}
 }
 
-func TestALaneGoesFasterThanItsShareOnlyWhileTheNetworkHasRoom(t *testing.T) {
-	for _, c := range []struct{ othersCarry, wantPercent unit.Work }{{20 * rate, 200}, {50 * rate, 100}} {
+// carriesOf offers the lane placements at some rate for a time, while other lanes carry
+// so much. It returns the work a second that the lane carried in the second half of the time.
+func (r *rig) carriesOf(offered unit.Work, duration unit.Time, othersCarry unit.Work) unit.Work {
+	var before int
+	for step := range duration / tick {
+		if step == duration/tick/2 {
+			before = len(r.carried)
+		}
+		r.pace.newlyCarried += costOfWork(othersCarry.During(tick))
+		for from := range int(offered.During(tick) / 2) {
+			_ = r.offer(r.envelope(from, place))
+		}
+		r.wait(tick)
+	}
+	var carried cost
+	for _, e := range r.carried[before:] {
+		carried += costOf(e)
+	}
+	return carried.work().PerSecond(duration / 2)
+}
+
+func TestALanesRateFollowsWhatTheNetworkCanTake(t *testing.T) {
+	const total, ample = 60 * rate, 6 * rate
+	for _, c := range []struct {
+		when                                   string
+		offered, othersCarry, affordable, room unit.Work
+		wantPercent                            unit.Work
+	}{
+		{"the network has room", 3 * rate, total / 3, 0, ample, 300},
+		{"the network is full", rate * 5 / 4, total * 11 / 10, 0, ample, 100},
+		{"the rest of its credit is kept for cancels", rate * 5 / 4, total / 3, 0, rate, 100},
+		{"blocks are slow", rate, total * 2 / 3, total / 2, ample, 50},
+	} {
 		r := newRig(t)
-		r.total = 60 * rate
-		var before int
-		for step := range 10 * unit.Second / tick {
-			if step == 5*unit.Second/tick {
-				before = len(r.carried)
-			}
-			r.traffic.heard += costOfWork(c.othersCarry.During(tick))
-			for from := range 500 {
-				_ = r.offer(r.envelope(from, place))
-			}
-			r.wait(tick)
+		r.total = total
+		r.room = c.room
+		r.terms.Affordable = c.affordable
+		percent := 100 * r.carriesOf(c.offered, 20*unit.Second, c.othersCarry) / rate
+		if percent < c.wantPercent-2 || percent > c.wantPercent+2 {
+			t.Errorf("when %s, the lane goes at %d%% of its share", c.when, percent)
 		}
-		carried := unit.Work(len(r.carried)-before) * costOf(r.carried[0]).work()
-		if percent := 100 * carried / (5 * rate); percent < c.wantPercent-2 || percent > c.wantPercent+2 {
-			t.Errorf("while others carry %d, the lane goes at %d%% of its share", c.othersCarry, percent)
+	}
+}
+
+// Fills make placements dear and leave cancels cheap, so what slows the one must not slow the other.
+func TestCancelsKeepTheirPaceWhenSlowBlocksHoldBackPlacements(t *testing.T) {
+	r := newRig(t)
+	r.total = 60 * rate
+	r.terms.Affordable = r.total / 10
+	var id unit.ID
+	for range 5 * unit.Second / tick {
+		for from := range int(rate.During(tick) / 2) {
+			id++
+			r.rest(from, id)
+			_ = r.offer(r.envelope(from, cancel(id)))
 		}
+		if len(r.carried) != int(id) {
+			t.Fatalf("%d of %d cancels were carried at once", len(r.carried), id)
+		}
+		r.wait(tick)
 	}
 }
 
@@ -160,7 +209,7 @@ func TestOnlyCancelsOfOpenOrdersPassAFullQueue(t *testing.T) {
 	r.rest(1, 8)
 	r.Followed([]block.Statement{{Account: account(1), Outcomes: []block.Outcome{{ID: 8, Status: block.Filled}}}})
 	inOtherLane, inThisLane := r.envelope(2, place), r.envelope(3, place)
-	r.Heard([]*envelope.Envelope{inOtherLane}, r.now, r.now)
+	r.hear(inOtherLane)
 	_ = r.offer(inThisLane)
 	r.fill()
 
@@ -207,8 +256,8 @@ func TestACancelThatComesBeforeItsOrderIsCarriedWhenTheOrderAppears(t *testing.T
 		if !errors.Is(err, ErrPlacementsShed) || r.hasCarried(e) {
 			t.Fatalf("the cancel got %v; carried with no order: %t", err, r.hasCarried(e))
 		}
-		r.Heard([]*envelope.Envelope{order}, r.now, r.now)
-		r.wait(lookInterval + tick)
+		r.hear(order)
+		r.wait(fullLookInterval + tick)
 		if r.hasCarried(e) != c.carried {
 			t.Errorf("the cancel of an order %s was carried: %t", c.what, !c.carried)
 		}
@@ -231,9 +280,7 @@ func TestACancelInTheSameLotAsItsOrderIsNotRefused(t *testing.T) {
 func TestAnOverloadedLaneTakesNoOldOrder(t *testing.T) {
 	r := newRig(t)
 	old := r.envelope(1, place)
-	r.demand.overloadedFor = 2 * unit.Second
-	r.wait(3 * unit.Second)
-	r.fill()
+	r.carriesOf(10*rate, 3*unit.Second, 0)
 	r.wait(2 * tick)
 	oldErr := r.offer(old)
 	freshErr := r.offer(r.envelope(1, place))
@@ -307,33 +354,98 @@ func TestCancelsThatStillComeFromTheHaltCountAsBackedUp(t *testing.T) {
 	}
 }
 
-// Nothing expires in a halt, so the early cancels pile up. Going through them several times a second
-// would take the processor from the match that is to end the halt.
-func TestEarlyCancelsAreLookedAtSeldomInAHaltAndAtOnceAfterIt(t *testing.T) {
+func TestCancelsThatWaitedOnTheirWayCountAsBackedUp(t *testing.T) {
+	for _, c := range []struct {
+		late, prompt int
+		backedUp     bool
+	}{{30, 10, true}, {10, 30, false}, {leastLateAccounts - 1, 0, false}} {
+		r := newRig(t)
+		var cancels []*envelope.Envelope
+		for from := range c.late + c.prompt {
+			if from == c.late {
+				r.wait(2 * unit.Second)
+			}
+			r.rest(from, 7)
+			cancels = append(cancels, r.envelope(from, cancel(7)))
+		}
+		if c.prompt == 0 {
+			r.wait(2 * unit.Second)
+		}
+		for _, e := range cancels {
+			_ = r.offer(e)
+		}
+		if r.Load(r.now).BackedUp != c.backedUp || r.Load(r.now).BackedUp {
+			t.Errorf("%d accounts' cancels came late and %d promptly; backed up should be %t, once", c.late, c.prompt, c.backedUp)
+		}
+	}
+}
+
+func TestAnUncheckedCancelIsCarriedOnlyAfterItsSignatureHasBeenChecked(t *testing.T) {
 	r := newRig(t)
-	r.halt()
-	r.wait(stallAge + unit.Second)
-	cancels := make([]*envelope.Envelope, 2)
-	for i := range cancels {
-		cancels[i] = r.envelope(1, cancel(unit.ID(7+i)))
-		_ = r.offer(cancels[i])
+	order := r.envelope(1, place)
+	e := r.envelope(1, cancel(order.Nonce))
+	if kept, _ := r.Keep(e, r.now); kept {
+		t.Fatal("a lane with room kept a cancel that it would have carried")
+	}
+	r.fill()
+	if kept, verdict := r.Keep(e, r.now); !kept || verdict != nil {
+		t.Fatalf("an early cancel got %v; kept: %t", verdict, kept)
+	}
+	r.wait(unit.Second)
+	if r.HasDue() {
+		t.Error("a signature is to be checked although the order is nowhere")
+	}
+	r.hear(order)
+	r.wait(lookInterval + tick)
+	due := r.TakeDue()
+	if len(due) != 1 || r.hasCarried(e) {
+		t.Fatalf("%d envelopes are due; carried unchecked: %t", len(due), r.hasCarried(e))
+	}
+	r.Resume(due[0], r.now)
+	r.drain()
+	if !r.hasCarried(e) {
+		t.Error("the cancel was not carried once its signature had proved good")
+	}
+}
+
+func TestForgeriesCannotCrowdOutEarlyCancels(t *testing.T) {
+	r := newRig(t)
+	r.fill()
+	keep := func(e *envelope.Envelope) bool {
+		kept, _ := r.Keep(e, r.now)
+		return kept
+	}
+	unchecked := r.envelope(1, cancel(7))
+	keep(unchecked)
+	for sent := 0; keep(r.envelope(2, cancel(7))); sent++ {
+		if sent > maxShelfBytes/100 {
+			t.Fatal("unchecked envelopes have no bound")
+		}
+	}
+	checked := r.envelope(1, cancel(8))
+	if err := r.offer(checked); err != nil {
+		t.Fatal(err)
 	}
 	r.rest(1, 7)
-	for waited := unit.Time(0); !r.hasCarried(cancels[0]); waited += tick {
-		if waited > 2*haltReviewInterval {
-			t.Fatal("an early cancel is never carried in a halt")
-		}
-		r.wait(tick)
-	}
 	r.rest(1, 8)
-	r.wait(haltReviewInterval / 2)
-	if r.hasCarried(cancels[1]) {
-		t.Error("the early cancels were looked at again so soon")
+	r.wait(lookInterval + tick)
+	if due := r.TakeDue(); len(due) != 1 || due[0].Fingerprint != unchecked.Fingerprint || !r.hasCarried(checked) {
+		t.Errorf("%d envelopes are due; the checked cancel was carried: %t", len(due), r.hasCarried(checked))
 	}
-	r.halted = false
-	r.wait(tick)
-	if !r.hasCarried(cancels[1]) {
-		t.Error("an early cancel was not carried as soon as the halt had ended")
+}
+
+func TestAnEarlyCancelOutlastsAChangeOfBook(t *testing.T) {
+	r := newRig(t)
+	r.fill()
+	e := r.envelope(1, cancel(7))
+	_ = r.offer(e)
+	book := NewBook()
+	book.Add(account(1), 7, unit.ClientID{})
+	r.Adopt(book, r.now, r.now)
+	r.orders.forgottenUntil = 0 // so that only the book's own keys say that the order is open
+	r.wait(lookInterval + tick)
+	if !r.hasCarried(e) {
+		t.Error("the cancel was not carried")
 	}
 }
 
@@ -341,7 +453,7 @@ func TestEarlyCancelsAreBounded(t *testing.T) {
 	r := newRig(t)
 	r.fill()
 	for sent := 0; r.offer(r.envelope(1, cancel(7))) == nil; sent++ {
-		if sent > maxEarlyBytes/100 {
+		if sent > maxShelfBytes/100 {
 			t.Fatal("they have no bound")
 		}
 	}
@@ -371,7 +483,7 @@ func TestARevocationPassesAFullQueueAndAHalt(t *testing.T) {
 
 func TestWithNoBookEveryCancelPasses(t *testing.T) {
 	r := newRig(t)
-	r.Queue = New()
+	r.Queue = New(0, haltGap)
 	r.wait(unit.Second)
 	r.fill()
 	if err := r.offer(r.envelope(1, cancel(7))); err != nil {
@@ -460,61 +572,6 @@ func TestAPlacementThatHasWaitedThroughAHaltIsNotCarried(t *testing.T) {
 	r.now += 20 * unit.Second
 	if r.drain(); r.hasCarried(e) {
 		t.Error("its owner has long given it up, and may have sent the cancel elsewhere")
-	}
-}
-
-// seal has this lane seal an envelope now.
-func (r *rig) seal(e *envelope.Envelope) {
-	r.Sealed(lane.Checked{Batch: new(lane.Batch), Contents: &lane.Contents{Envelopes: []*envelope.Envelope{e}}}, r.now)
-}
-
-// standBy shows the Queue that another lane carries account 1's envelopes sooner.
-func (r *rig) standBy() {
-	e := r.envelope(1, place)
-	_ = r.offer(e)
-	r.seal(e)
-	r.Heard([]*envelope.Envelope{e}, r.now-10*unit.Millisecond, r.now)
-}
-
-func TestAStandbyCarriesOnlyWhatTheOtherLaneFails(t *testing.T) {
-	for _, c := range []struct {
-		other              string
-		carries, committed bool
-	}{
-		{"carries it, and it commits", true, true},
-		{"shows it to this validator, and it never commits", true, false},
-		{"drops it", false, false},
-	} {
-		r := newRig(t)
-		r.standBy()
-		e := r.envelope(1, cancel(7))
-		if err := r.offer(e); err != nil || r.hasCarried(e) {
-			t.Fatalf("a copy got %v, and was carried: %t", err, r.hasCarried(e))
-		}
-		if r.wait(100 * unit.Millisecond); c.carries {
-			r.Heard([]*envelope.Envelope{e}, r.now, r.now)
-		}
-		if r.wait(500 * unit.Millisecond); c.committed {
-			r.Committed([]*envelope.Envelope{e})
-		}
-		if r.wait(300 * unit.Millisecond); r.hasCarried(e) == c.committed {
-			t.Errorf("the other lane %s; this one carried it: %t", c.other, r.hasCarried(e))
-		}
-		next := r.envelope(1, place)
-		if _ = r.offer(next); r.hasCarried(next) == c.committed {
-			t.Errorf("the other lane %s; this one carried the next at once: %t", c.other, r.hasCarried(next))
-		}
-	}
-}
-
-func TestALiarCannotMakeAValidatorStandByByEchoingIt(t *testing.T) {
-	r := newRig(t)
-	e := r.envelope(1, place)
-	_ = r.offer(e)
-	r.seal(e)
-	r.Heard([]*envelope.Envelope{e}, r.now+1, r.now+1)
-	if next := r.envelope(1, cancel(7)); r.offer(next) != nil || !r.hasCarried(next) {
-		t.Error("the account's next cancel was held back")
 	}
 }
 

@@ -1,6 +1,18 @@
 package admission
 
+// This file has each envelope carried once, although its trader sends it to several validators.
+//
+// For each account the lanes have a rank, on which all validators agree. A validator that finds that
+// it and a higher lane have carried the same envelope holds back one more of the account's, on trial.
+// If another lane carries that one too, the trader evidently sends there, and this validator becomes
+// the account's standby. A liar who only echoes this lane cannot pass the trial.
+//
+// None of that depends on who was first, or on how fast the network is. And a standby waits for as
+// long as the other lane's batches are taking to get here. So a slow network does not make more copies.
+
 import (
+	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
@@ -9,163 +21,312 @@ import (
 )
 
 const (
-	// hearWait is how long a held envelope waits to be heard in another lane. It waits longer
-	// by the time that batches now take to be verified here, up to maxVerifyWait.
-	hearWait      = 500 * unit.Millisecond
-	maxVerifyWait = 750 * unit.Millisecond
+	// hearWait is how long a held envelope waits to be heard in another lane, beyond the time that
+	// the batches of that lane now take to get here. It covers the trader's longer way to that validator,
+	// a short queue there, and the sealing of the batch.
+	hearWait = 450 * unit.Millisecond
 
-	// commitWait is how much later than a held envelope the batches must be that blocks have
-	// taken, before this validator gives up on the other lane. Blocks take the oldest first.
+	// commitWait is how much later than a held envelope the batches must be that the book has followed,
+	// before this validator gives up on the other lane. Blocks take the oldest first, so this bounds
+	// every hold, whatever the other lane does.
 	commitWait = 750 * unit.Millisecond
 
-	// ownMemory is how long the lane remembers when it sealed an envelope, at least.
-	ownMemory = 2 * unit.Second
+	// An honest lane sheds placements too. So a standby gives an account up at the first useful cancel that
+	// the other lane misses, but for a placement only if that lane has carried nothing for patience.
+	patience = 5 * unit.Second
 
-	// Beyond these bounds, envelopes are carried instead of held.
-	maxHeldBytes       = 64 << 20
-	maxCoveredAccounts = 1 << 17
+	// After an account has been given up, its next trial waits for a pause that doubles each time, within
+	// these bounds. So a liar who echoes this lane can delay few envelopes by having them put on trial.
+	leastTrialPause = 500 * unit.Millisecond
+	mostTrialPause  = 64 * unit.Second
+
+	// An account is forgotten after accountMemory with no news. Beyond maxSharedAccounts, copies are carried.
+	accountMemory     = 300 * unit.Second
+	maxSharedAccounts = 1 << 17
 )
 
 // standby holds the envelopes that another lane is relied on to carry.
 type standby struct {
-	held      []waiting
-	heldBytes int
+	shelf
+	unheard     []hold
+	uncommitted fifo[waiting] // those that have been heard in another lane
 
-	// covered is the accounts whose envelopes another lane has been seen to carry sooner.
-	covered map[unit.Address]struct{}
-	// verifyWait is how long batches have lately waited here to be verified.
-	verifyWait unit.Time
+	accounts map[unit.Address]*sharedAccount
+	sweptAt  unit.Time
 
-	// newer and older are two generations of what this lane has lately done with envelopes.
-	newer, older map[unit.Fingerprint]history
-	agedAt       unit.Time
+	// lags is how long after its sealing each lane's last batch was heard here.
+	lags      map[unit.Validator]unit.Time
+	lastHeard unit.Time // of any lane
 }
 
-// history is what this lane did with one envelope.
-type history struct {
-	sealedAt unit.Time // or 0 if it has not been sealed
-	gaveUp   bool      // it was held, and the other lane failed
+// A hold is an envelope that some lane is expected to carry.
+type hold struct {
+	waiting
+	by unit.Validator
 }
+
+// A sharedAccount is one whose envelopes another lane seems to get too.
+type sharedAccount struct {
+	role role
+	// primary is the lane that was last seen to carry one of the account's envelopes, at seenAt.
+	primary unit.Validator
+	seenAt  unit.Time
+
+	trialPause unit.Time
+	nextTrial  unit.Time
+}
+
+// A role is what this validator does with an account's envelopes.
+type role uint8
+
+const (
+	carrying      role = iota
+	awaitingTrial      // it carries them, but will hold the next that is fit for a trial
+	inTrial            // it carries them, but holds one
+	standingBy
+)
 
 func newStandby() standby {
-	return standby{
-		covered: map[unit.Address]struct{}{},
-		newer:   map[unit.Fingerprint]history{},
-		older:   map[unit.Fingerprint]history{},
+	return standby{accounts: map[unit.Address]*sharedAccount{}, lags: map[unit.Validator]unit.Time{}}
+}
+
+// outranks reports whether one lane rather than another should carry an account's envelopes.
+// Each account ranks the lanes in its own order, which spreads the work.
+func outranks(one, other unit.Validator, account unit.Address) bool {
+	seed := key(binary.LittleEndian.Uint64(account[:]) ^ binary.BigEndian.Uint64(account[len(account)-8:]))
+	rank := func(v unit.Validator) key { return orderKey(seed|1<<63, unit.ID(v)) }
+	return rank(one) > rank(other)
+}
+
+func (s *standby) standsBy(account unit.Address) bool {
+	a := s.accounts[account]
+	return a != nil && a.role == standingBy
+}
+
+// noteDuplicate follows the news that a higher lane carries an envelope which this one carries too.
+func (s *standby) noteDuplicate(account unit.Address, by unit.Validator, now unit.Time) {
+	a := s.accounts[account]
+	if a == nil && len(s.accounts) < maxSharedAccounts {
+		a = new(sharedAccount)
+		s.accounts[account] = a
+	}
+	if a != nil && a.role == carrying {
+		a.role = awaitingTrial
+		a.primary = by
+		a.seenAt = now
 	}
 }
 
-func (s *standby) hasRoom() bool { return s.heldBytes < maxHeldBytes }
-
-func (s *standby) covers(account unit.Address) bool {
-	_, covered := s.covered[account]
-	return covered
-}
-
-func (s *standby) hold(e *envelope.Envelope, now unit.Time) {
-	s.held = append(s.held, waiting{e, now})
-	s.heldBytes += len(e.Raw)
-}
-
-func (s *standby) historyOf(e *envelope.Envelope) history {
-	if h, ok := s.newer[e.Fingerprint]; ok {
-		return h
+// noteProof follows the news that another lane carries an envelope which this one has only held.
+func (s *standby) noteProof(account unit.Address, by unit.Validator, wasOnTrial bool, now unit.Time) {
+	a := s.accounts[account]
+	if a == nil {
+		return
 	}
-	return s.older[e.Fingerprint]
+	if wasOnTrial {
+		a.role = standingBy
+		a.trialPause /= 2
+	}
+	if a.role == standingBy {
+		a.primary = by
+		a.seenAt = now
+	}
 }
 
-func (s *standby) gaveUpOn(e *envelope.Envelope) bool { return s.historyOf(e).gaveUp }
+// giveUp has this lane carry an account's envelopes again.
+func (s *standby) giveUp(account unit.Address, now unit.Time) {
+	a := s.accounts[account]
+	if a == nil || (a.role != standingBy && a.role != inTrial) {
+		return
+	}
+	a.role = carrying
+	a.trialPause = min(max(2*a.trialPause, leastTrialPause), mostTrialPause)
+	a.nextTrial = now + a.trialPause
+}
+
+// isFitForTrial reports whether to hold an envelope that would otherwise go that way.
+//
+// A trial that fails delays its envelope, so it is made with one that has no cancel. But when the network
+// is full, a useful cancel is the only thing that an honest lane is sure to carry.
+func (q *Queue) isFitForTrial(w waiting, way route, now unit.Time) bool {
+	a := q.standby.accounts[w.Account]
+	if a == nil || a.role != awaitingTrial || now < a.nextTrial || !q.standby.hasRoom(w) {
+		return false
+	}
+	if q.copies.marksOf(w.Envelope).any(heard) {
+		return false
+	}
+	if q.pace.networkIsFull(q.terms) || q.closed(now) != nil {
+		return way.isUrgent()
+	}
+	return way == ordinary && !w.HasCancel()
+}
+
+func (q *Queue) beginTrial(w waiting) {
+	q.standby.accounts[w.Account].role = inTrial
+	w.isTrial = true
+	q.copies.mark(w.Envelope, onTrial)
+	q.hold(w)
+}
+
+func (q *Queue) hold(w waiting) {
+	s := &q.standby
+	s.add(w)
+	before := q.copies.mark(w.Envelope, onStandby)
+	if before.any(heard.of(w.Envelope)) {
+		s.uncommitted.push(w)
+		return
+	}
+	h := hold{waiting: w}
+	if a := s.accounts[w.Account]; a != nil {
+		h.by = a.primary
+	}
+	s.unheard = append(s.unheard, h)
+}
 
 // Sealed tells the Queue of a batch of this lane.
-func (q *Queue) Sealed(batch lane.Checked, now unit.Time) {
+func (q *Queue) Sealed(batch lane.Checked) {
 	if batch.Contents == nil {
 		return
 	}
 	overhead := costOfWork(batch.Work())
 	for _, e := range batch.Contents.Envelopes {
 		overhead -= costOf(e)
-		q.standby.newer[e.Fingerprint] = history{sealedAt: now}
 	}
 	overhead = max(overhead, 0)
 	q.allowance.chargeOverhead(overhead)
-	q.traffic.note(batch.Contents.Envelopes)
+	q.pace.noteCarried(batch.Contents.Envelopes)
 	q.demand.all += overhead
 }
 
-// Heard tells the Queue of the envelopes in another lane's sound batch, which reached this validator at received.
-//
-// If the batch was here before this lane had sealed its own copy, then the other validator had the
-// envelope from the trader, and sooner. This one then stands by for that account. A liar cannot
-// bring that about by repeating this lane's envelopes, since it gets them only after they are sealed.
-func (q *Queue) Heard(envelopes []*envelope.Envelope, received, now unit.Time) {
+// Heard tells the Queue of the envelopes in a batch that another validator sealed at stamp.
+// The batch need not have been verified, since the Queue drops nothing until it has committed.
+func (q *Queue) Heard(origin unit.Validator, stamp unit.Time, envelopes []*envelope.Envelope, now unit.Time) {
 	s := &q.standby
-	s.verifyWait += (min(now-received, maxVerifyWait) - s.verifyWait) / 16
-	q.traffic.note(envelopes)
-	q.copies.raise(envelopes, heard)
+	s.lags[origin] = max(now-max(stamp, 0), 0)
+	s.lastHeard = now
+	q.pace.noteCarried(envelopes)
 	q.orders.hear(now, envelopes...)
+	q.copies.fetch(envelopes)
 	for _, e := range envelopes {
-		if s.historyOf(e).sealedAt > received && len(s.covered) < maxCoveredAccounts {
-			s.covered[e.Account] = struct{}{}
+		switch before := q.copies.advance(e, heard); {
+		case before.any(carried) && outranks(origin, q.self, e.Account):
+			s.noteDuplicate(e.Account, origin, now)
+		case before.any(onStandby) && !before.any(carried):
+			s.noteProof(e.Account, origin, before.any(onTrial), now)
 		}
 	}
 }
 
-// Committed tells the Queue of the envelopes that a committed block took.
+// Committed tells the Queue of the envelopes that a block took, once the book has followed it.
 func (q *Queue) Committed(envelopes []*envelope.Envelope) {
-	q.copies.raise(envelopes, committed)
-}
-
-// Tick does what depends on the passing of time. Call it several times a second.
-func (q *Queue) Tick(now unit.Time) {
-	q.orders.expire(q.terms.CutTime)
-	q.orders.forgive(now)
-	q.traffic.measure(now)
-	q.noteTrouble(now)
-	s := &q.standby
-	if now-s.agedAt > ownMemory {
-		s.agedAt = now
-		clear(s.older)
-		s.newer, s.older = s.older, s.newer
+	q.copies.fetch(envelopes)
+	for _, e := range envelopes {
+		q.copies.advance(e, committed)
 	}
-	// In a halt both lists only grow, and the processor is needed for the large match that will end it.
-	// Few orders are heard of then, and the first blocks after it are cancel-only, so it is safe to wait.
-	nothingNew := q.chainIsHalted(now) && now-q.orders.lastHeard > 2*lookInterval
-	if nothingNew && now-q.reviewedAt < haltReviewInterval {
-		return
-	}
-	q.reviewedAt = now
-	q.reviewHeld(now)
-	q.reviewEarly(now)
 }
 
 // reviewHeld drops the held envelopes that have committed, and takes over those that the other lane has failed.
 func (q *Queue) reviewHeld(now unit.Time) {
 	s := &q.standby
-	// Blocks have taken what reached the validators before this time.
-	takenUntil := q.terms.CutTime
-	if q.terms.Pending != 0 {
-		takenUntil = min(takenUntil, q.terms.Pending)
-	}
-	var failed []*envelope.Envelope
-	s.held = slices.DeleteFunc(s.held, func(w waiting) bool {
-		if now-w.since < hearWait {
-			return false
+	// What came before this should be in a block that the book has followed, and so be marked as committed.
+	overdueBefore := q.orders.knownUntil(q.terms.CutTime) - q.terms.leftBehind() - commitWait
+	// If no lane at all is heard, the fault is more likely this validator's.
+	silence := now - s.lastHeard
+
+	var due []waiting
+	s.unheard = slices.DeleteFunc(s.unheard, func(h hold) bool {
+		waited := now - h.since
+		isDue := h.since < overdueBefore || (waited > hearWait && waited > hearWait+max(s.lags[h.by], silence))
+		if isDue {
+			due = append(due, h.waiting)
 		}
-		state := q.copies.stateOf(w.Envelope)
-		unheard := state == unseen && now-w.since > hearWait+s.verifyWait
-		uncommitted := state == heard && takenUntil-w.since > commitWait
-		if unheard || uncommitted {
-			failed = append(failed, w.Envelope)
-		} else if state != committed {
-			return false
-		}
-		s.heldBytes -= len(w.Raw)
-		return true
+		return isDue
 	})
-	for _, e := range failed {
-		delete(s.covered, e.Account)
-		s.newer[e.Fingerprint] = history{gaveUp: true}
-		way, _ := q.routeOwn(e, now) // the sender has had its answer already
-		q.enter(e, way, now)
+	for _, w := range due {
+		q.reviewUnheard(w, now)
 	}
+
+	for !s.uncommitted.empty() {
+		w := s.uncommitted.front()
+		hasCommitted := q.copies.marksOf(w.Envelope).any(committed.of(w.Envelope))
+		if !hasCommitted && w.since >= overdueBefore {
+			break
+		}
+		q.endHold(s.uncommitted.pop())
+		if !hasCommitted {
+			s.giveUp(w.Account, now)
+			q.takeOver(w, now)
+		}
+	}
+}
+
+// reviewUnheard decides on a held envelope that the other lane should have carried by now.
+func (q *Queue) reviewUnheard(w waiting, now unit.Time) {
+	s := &q.standby
+	known := q.copies.marksOf(w.Envelope)
+	if known.any((heard | committed).of(w.Envelope)) {
+		q.awaitCommit(w, now)
+		return
+	}
+	// When the network is full, the other lane has most likely shed the placements, as this one would.
+	if q.pace.networkIsFull(q.terms) && !protectsAccount(w.Envelope) {
+		w.Envelope = w.WithoutPlacements()
+		if known.any(heard | committed) {
+			q.awaitCommit(w, now)
+			return
+		}
+	}
+	q.endHold(w)
+	a := s.accounts[w.Account]
+	if a != nil && (w.isTrial || (a.role == standingBy && now-a.seenAt > patience)) {
+		s.giveUp(w.Account, now)
+	}
+	if known.any(heard) {
+		q.takeUp(w, now) // Only the placements are missing, so the other lane has let nobody down.
+	} else if w.HasCancel() || !w.CancelsOnly {
+		q.takeOver(w, now)
+	}
+}
+
+func (q *Queue) awaitCommit(w waiting, now unit.Time) {
+	s := &q.standby
+	s.uncommitted.push(w)
+	// A trial is passed too if this validator learned of the envelope only from a block.
+	if a := s.accounts[w.Account]; w.isTrial && a != nil && a.role == inTrial {
+		s.noteProof(w.Account, a.primary, true, now)
+	}
+}
+
+func (q *Queue) endHold(w waiting) {
+	q.standby.remove(w)
+	q.copies.unmark(w.Envelope, onStandby|onTrial)
+}
+
+// takeOver has this lane decide on an envelope that another has failed to carry.
+func (q *Queue) takeOver(w waiting, now unit.Time) {
+	w.letDown = true
+	q.takeUp(w, now)
+}
+
+// forgetSkipped follows the adoption of a book with that time. The Queue will not hear which envelopes the blocks
+// before that took. So of those that other lanes carried, it goes on holding only the cancels that are still useful.
+func (q *Queue) forgetSkipped(cutTime unit.Time) {
+	s := &q.standby
+	s.uncommitted.items = slices.DeleteFunc(s.uncommitted.items, func(w waiting) bool {
+		isDone := w.since < cutTime && !q.isUseful(w.Envelope)
+		if isDone {
+			q.endHold(w)
+		}
+		return isDone
+	})
+}
+
+// sweep forgets the accounts of which there has long been no news, if it is time to.
+func (s *standby) sweep(now unit.Time) {
+	if now-s.sweptAt < accountMemory/4 {
+		return
+	}
+	s.sweptAt = now
+	maps.DeleteFunc(s.accounts, func(_ unit.Address, a *sharedAccount) bool { return now-a.seenAt > accountMemory })
 }

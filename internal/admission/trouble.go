@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// maxOverloadAge is the age, by its nonce, beyond which an order from a halt or an overload is not taken.
-	maxOverloadAge = 1500 * unit.Millisecond
+	// maxTroubleAge is the age beyond which an order from a halt or an overload does not enter the lane.
+	// Traders send shed orders again, often after they have sent the cancel, which is then that much later.
+	maxTroubleAge = 750 * unit.Millisecond
 
 	// maxCancelOnlyAge is the same for an order from while blocks were cancel-only. That often
 	// lasts only a second or two, and the shipped clients go on offering an order for this long.
@@ -18,9 +19,11 @@ const (
 	// drainedAfter is how long no cancel from a halt must have come, before the sockets are taken to hold no more.
 	drainedAfter = 500 * unit.Millisecond
 
-	// haltReviewInterval is how often the held envelopes and the early cancels are gone through in a halt,
-	// unless an order is heard of.
-	haltReviewInterval = 2 * unit.Second
+	// Useful cancels that are lateCancelAge old when they come have waited somewhere. They count as backed up if
+	// that is so for most accounts and for leastLateAccounts, since a few may just have slow clocks, or be lying.
+	lateCancelAge     = 1500 * unit.Millisecond
+	leastLateAccounts = 8
+	maxTimedAccounts  = 1 << 12
 )
 
 // trouble remembers the lane's last halt or overload. What traders sent meanwhile may wait in the
@@ -32,21 +35,28 @@ type trouble struct {
 	cancelOnlyUntil unit.Time
 	// haltedUntil is the last moment at which the chain was halted.
 	haltedUntil unit.Time
-	// lastHaltCancel is when an urgent cancel last came that had been signed by then.
+	// lastHaltCancel is when a useful cancel last came that had been signed by then.
 	lastHaltCancel unit.Time
+
+	// cameLate says, of each account that has sent a useful cancel since the last report, whether its last was late.
+	cameLate map[unit.Address]bool
 }
 
-// chainIsHalted reports whether no cut has committed for long.
-func (q *Queue) chainIsHalted(now unit.Time) bool {
-	return q.terms.CutTime != 0 && now-q.terms.CutTime > stallAge
-}
+// isLongAgo reports whether a time is further back than the gap between two cuts that counts as a halt.
+func (q *Queue) isLongAgo(t, now unit.Time) bool { return q.haltGap > 0 && t != 0 && now-t > q.haltGap }
+
+// stalled reports whether blocks have long taken nothing of what this lane has sealed.
+func (q *Queue) stalled(now unit.Time) bool { return q.isLongAgo(q.terms.Pending, now) }
+
+// Overloaded reports whether the lane is offered far more than its share, and the network has no room for that.
+func (q *Queue) Overloaded() bool { return q.pace.overloaded(q.terms) && q.pace.networkIsFull(q.terms) }
 
 func (q *Queue) noteTrouble(now unit.Time) {
-	halted := q.chainIsHalted(now)
+	halted := q.isLongAgo(q.terms.CutTime, now)
 	if halted {
 		q.trouble.haltedUntil = now
 	}
-	if halted || q.stalled(now) || q.overloaded() {
+	if halted || q.Overloaded() || q.stalled(now) {
 		q.trouble.until = now
 	}
 	if q.terms.CancelOnly {
@@ -54,25 +64,42 @@ func (q *Queue) noteTrouble(now unit.Time) {
 	}
 }
 
-// heldUpOrders reports whether e has orders that were signed long ago, before the trouble had ended.
-// Their owners have often cancelled them since, at validators that no longer wait for them.
-// Age alone would not do as the test, since it would always refuse a trader whose clock is slow.
-func (t *trouble) heldUpOrders(e *envelope.Envelope, now unit.Time) bool {
-	signed := e.Nonce.Time()
-	age := now - signed
-	fromOverload := signed <= t.until && age > maxOverloadAge
-	fromCancelOnly := signed <= t.cancelOnlyUntil && age > maxCancelOnlyAge
-	if !fromOverload && !fromCancelOnly {
+// heldUpOrders reports whether w has orders that are too old to carry. Their owners have often
+// cancelled them since, at validators that no longer wait for them.
+//
+// The time that they have waited here always counts. The time since they were signed counts only if
+// that was before the trouble had ended, since otherwise a trader whose clock is slow could never trade.
+func (t *trouble) heldUpOrders(w waiting, now unit.Time) bool {
+	signed := w.Nonce.Time()
+	fromTrouble := signed <= t.until && now-signed > maxTroubleAge
+	fromCancelOnly := signed <= t.cancelOnlyUntil && now-signed > maxCancelOnlyAge
+	if !fromTrouble && !fromCancelOnly && now-w.since <= maxPlacementWait {
 		return false
 	}
-	return slices.ContainsFunc(e.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Place })
+	return slices.ContainsFunc(w.Actions, func(a envelope.Action) bool { return a.Kind == envelope.Place })
 }
 
-func (t *trouble) noteUrgent(e *envelope.Envelope, now unit.Time) {
-	if e.Nonce.Time() <= t.haltedUntil {
+// noteUsefulCancel follows the coming of an envelope that cancels an open order.
+func (t *trouble) noteUsefulCancel(e *envelope.Envelope, now unit.Time) {
+	signed := e.Nonce.Time()
+	if signed <= t.haltedUntil {
 		t.lastHaltCancel = now
+	}
+	if len(t.cameLate) < maxTimedAccounts {
+		t.cameLate[e.Account] = now-signed > lateCancelAge
 	}
 }
 
 // cancelsStillCome reports whether the sockets seem to hold more useful cancels from the last halt.
 func (t *trouble) cancelsStillCome(now unit.Time) bool { return now-t.lastHaltCancel < drainedAfter }
+
+// cancelsComeLate reports whether useful cancels have been waiting on their way here since the last report.
+func (t *trouble) cancelsComeLate() bool {
+	var late int
+	for _, isLate := range t.cameLate {
+		if isLate {
+			late++
+		}
+	}
+	return late >= leastLateAccounts && 2*late > len(t.cameLate)
+}

@@ -26,7 +26,9 @@ func newTurns() turns { return turns{byAccount: map[unit.Address]*line{}} }
 
 func (t *turns) empty() bool { return t.order.empty() }
 
-func (t *turns) push(w waiting) {
+// push queues an envelope. It has waited for its turn from now, however long it was kept before.
+func (t *turns) push(w waiting, now unit.Time) {
+	w.since = now
 	l := t.byAccount[w.Account]
 	if l == nil {
 		l = &line{wantsTurnSince: w.since}

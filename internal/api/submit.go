@@ -141,11 +141,14 @@ func (x *exchange) awaitCurrent(ctx context.Context) bool {
 // A client that fails over resends all its recent requests, and most are refused
 // because another lane has them. So that its new ones do not wait behind a pause,
 // a stream is excused maxResent refusals that are no fault of its own. Each
-// envelope received earns back two, which a mere replayer cannot live on. Having
-// used up its accounts' share of the lane is no excuse: that is what a flood does.
+// envelope received earns back resentEach, which a mere replayer cannot live on.
+// That is many, because a gateway whose accounts keep failing over sends each
+// request dozens of times, and its cancels are among them.
+// Having used up its accounts' share of the lane is no excuse: that is what a flood does.
 const (
 	maxStreak    = 64
 	maxResent    = 1 << 16 // 2 s of a gateway that carries half of the peak
+	resentEach   = 128
 	refusalPause = 5 * time.Millisecond
 	maxPause     = time.Second
 )
@@ -159,7 +162,7 @@ func (s *streak) count(verdicts []error) {
 	for _, verdict := range verdicts {
 		switch {
 		case gate.TookCancels(verdict):
-			*s = streak{excused: max(s.excused-2, 0)}
+			*s = streak{excused: max(s.excused-resentEach, 0)}
 		case s.excused < maxResent && excusable(verdict):
 			s.excused++
 		default:

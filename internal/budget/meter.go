@@ -8,6 +8,8 @@ const (
 	// A stage that is busy for less than one part in lightShare of the time mostly pays
 	// fixed costs, which say little of what it could do.
 	lightShare = 5
+	// A sample counts as at most maxRise times the capacity, so that one freak is soon forgotten.
+	maxRise = 4
 )
 
 // A Meter measures the capacity of one stage of a validator, such as matching: the work that
@@ -19,26 +21,30 @@ type Meter struct {
 	work  unit.Work
 	busy  unit.Time
 
-	capacity unit.Work
+	capacity  unit.Work
+	hasWorked bool
 }
 
 // Observe notes that the stage was busy with some work.
 func (m *Meter) Observe(work unit.Work, busy unit.Time) {
 	m.work += work
 	m.busy += busy
+	m.hasWorked = m.hasWorked || work > 0
 }
 
 // Capacity is the work that the stage could do in a second.
 func (m *Meter) Capacity(now unit.Time) unit.Work {
 	if m.capacity == 0 {
 		m.capacity = DesignCapacity
+	}
+	if m.began == 0 {
 		m.began = now
 	}
 	elapsed := now - m.began
 	if elapsed < meterWindow {
 		return m.capacity
 	}
-	sample := min(m.work.PerSecond(m.busy), 8*DesignCapacity)
+	sample := min(m.work.PerSecond(m.busy), maxRise*m.capacity)
 	lightlyLoaded := m.busy*lightShare < elapsed
 	switch {
 	case m.work == 0: // there was no block, as in a halt
@@ -48,6 +54,6 @@ func (m *Meter) Capacity(now unit.Time) unit.Work {
 		// Under a light load there is no telling whether what slowed the stage has passed.
 		m.capacity += m.capacity/32 + 1
 	}
-	*m = Meter{began: now, capacity: m.capacity}
+	*m = Meter{began: now, capacity: m.capacity, hasWorked: m.hasWorked}
 	return m.capacity
 }

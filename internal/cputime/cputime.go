@@ -1,4 +1,4 @@
-// Package cputime reads how much processor time this process has used.
+// Package cputime reads how much processor time this process has used, and how much more it could have had.
 package cputime
 
 import (
@@ -11,4 +11,17 @@ func Used() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// A Reading holds counters that only grow.
+type Reading struct {
+	// Used is the processor time of the whole process.
+	Used time.Duration
+	// Spare is the time that its cores had left over, or 0 if that is not known.
+	Spare time.Duration
+}
+
+// Read takes a Reading.
+func Read() Reading {
+	return Reading{Used: Used(), Spare: spare()}
 }

@@ -27,7 +27,13 @@ var errDoubted = refusal.Errorf(refusal.Overloaded,
 // A flood of forgeries therefore shuts out only those who send it.
 type caller struct {
 	earned atomic.Int64 // its credit, less the one that it starts with
+
+	good      atomic.Int64 // how many of its envelopes have been checked and received
+	hasForged atomic.Bool
 }
+
+// isTrusted reports whether the connection's envelopes may be kept before their signatures are checked.
+func (c *caller) isTrusted() bool { return c.good.Load() >= trustedAfter && !c.hasForged.Load() }
 
 type (
 	callerKey    struct{}
@@ -67,7 +73,14 @@ func (c *caller) stake() bool {
 func (c *caller) settle(candidate candidate) {
 	var credit int64
 	code := refusal.CodeOf(*candidate.verdict)
-	if !candidate.doubted && code != refusal.BadSignature && code != refusal.BadDeposit {
+	isForged := code == refusal.BadSignature || code == refusal.BadDeposit
+	if isForged {
+		c.hasForged.Store(true)
+	}
+	if TookCancels(*candidate.verdict) {
+		c.good.Add(1)
+	}
+	if !candidate.doubted && !isForged {
 		credit++
 	}
 	if TookCancels(*candidate.verdict) && c.earned.Load() < maxCredit {

@@ -6,7 +6,8 @@
 // trader early; the book checks it all again.
 //
 // Cheap checks come first. Nothing is remembered of an envelope, or charged to
-// its account, until its signature has proved good.
+// its account, until its signature has proved good. An envelope that the lane
+// will most likely never carry may be checked later instead; see Keeper.
 package gate
 
 import (
@@ -58,6 +59,7 @@ type Gate struct {
 
 	recoveries recoveryCores
 	forwarder  Forwarder // nil on a validator
+	keeper     Keeper    // nil on an observer
 
 	// mu makes remembering and publishing one step. Otherwise a resend could be
 	// called a replay of an envelope that the lane then refused.
@@ -70,8 +72,10 @@ type Gate struct {
 func New(node Node) *Gate {
 	state, _ := node.Ledger()
 	forwarder, _ := node.(Forwarder)
+	keeper, _ := node.(Keeper)
 	return &Gate{
 		forwarder: forwarder,
+		keeper:    keeper,
 
 		node: node, verifier: newVerifier(state.Genesis()), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
 		recent: newRecent(recentEnvelopes), limiter: newLimiter(), recoveries: newRecoveryCores(),
@@ -168,6 +172,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, state *ledger.State,
 		}
 	}
 	candidates = sift(candidates, ledgerCheck(false))
+	candidates = g.keep(from, candidates)
 	candidates = g.siftLocked(candidates, g.checkRoom)
 
 	// From here on an envelope costs signature checks, and a deposit its custodians' too.

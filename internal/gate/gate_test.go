@@ -241,3 +241,46 @@ func TestALongCallWaitsForItsSignaturesInTurns(t *testing.T) {
 	equal(t, "the most that another caller would wait behind", v.most, 2*poolSize)
 	equal(t, "in the order sent", slices.IsSortedFunc(v.lane, func(a, b *envelope.Envelope) int { return cmp.Compare(a.Nonce, b.Nonce) }), true)
 }
+
+// keeper keeps whatever it is offered.
+type keeper struct {
+	*validator
+	kept int
+}
+
+func (k *keeper) Keep(*envelope.Envelope) (bool, error) {
+	k.kept++
+	return true, nil
+}
+
+func TestOnlyAConnectionThatHasNeverForgedHasEnvelopesKeptUnchecked(t *testing.T) {
+	const inSignature = 60
+	v := &keeper{validator: newValidator(traders())}
+	g := New(v)
+	from := connection(t)
+	for range trustedAfter {
+		admit(from, g, v.sign("ana", cancelAll).Raw)
+	}
+	equal(t, "kept from a new connection", v.kept, 0)
+
+	// The chance that 200 forgeries all escape the spot check is below one in 10^11.
+	caught := false
+	for sent := 0; sent < 200 && !caught; sent++ {
+		forged := slices.Clone(v.sign("ana", cancelAll).Raw)
+		forged[inSignature] ^= 1
+		caught = admit(from, g, forged) == "bad_signature"
+	}
+	equal(t, "a forgery was caught", caught, true)
+	equal(t, "envelopes in the lane", len(v.lane), trustedAfter)
+
+	keptBefore := v.kept
+	honest := connection(t)
+	for range 50 {
+		admit(from, g, v.sign("ana", cancelAll).Raw)
+	}
+	equal(t, "kept from the forger since", v.kept-keptBefore, 0)
+	for range 50 {
+		admit(honest, g, v.sign("ana", cancelAll).Raw)
+	}
+	equal(t, "some are kept from an honest connection", v.kept > keptBefore, true)
+}

@@ -58,7 +58,10 @@ func (g *Gossip) postBookNews(tell func()) {
 // Matched says that the book took that long to match a block of that work.
 func (g *Gossip) Matched(work lane.Work, took time.Duration) {
 	g.postBookNews(func() {
-		g.write(func(unit.Time) { g.capacity.matching.Observe(work, span(took)) })
+		g.write(func(now unit.Time) {
+			g.capacity.Matched(work, span(took))
+			g.updateTerms(now)
+		})
 	})
 }
 

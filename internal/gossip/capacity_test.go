@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/budget"
+	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
@@ -37,34 +38,37 @@ func TestWorkBeyondALanesShareDoesNotCountInTheCapacity(t *testing.T) {
 	}
 }
 
-func TestTimeSpentBeyondLanesSharesDoesNotLowerTheCapacity(t *testing.T) {
-	measured := func(wasted time.Duration) (result lane.Work) {
-		var c capacity
-		cpu := time.Second
-		for second := range unit.Time(60) {
-			cpu += 14*time.Second + wasted
-			c.work += 100_000
-			c.unmetered += wasted
-			c.measure(func() time.Duration { return cpu }, second*unit.Second)
-			result = c.machine.Capacity(second * unit.Second)
-		}
-		return result
+// runFor has a validator use so much of its cores for a minute, and returns its machine's capacity.
+// Its blocks are slow, so that it believes what its cores say.
+func runFor(used, unmetered, spare time.Duration) lane.Work {
+	c := capacity{Capacity: budget.NewCapacity(0)}
+	var cpu cputime.Reading
+	for second := range unit.Time(60) {
+		now := (1 + second) * unit.Second
+		c.Committed(budget.New(4), now, 100_000, false)
+		c.Matched(100_000, unit.Second/2)
+		cpu.Used += used
+		cpu.Spare += spare
+		c.work += 100_000
+		c.unmetered += unmetered
+		c.noteCPU(cpu, false, now)
+		c.Measure(now)
 	}
-	if calm, flooded := measured(0), measured(14*time.Second); flooded != calm {
+	return c.Machine.Capacity(60 * unit.Second)
+}
+
+func halfOfTheCores() time.Duration { return time.Duration(runtime.GOMAXPROCS(0)) * time.Second / 2 }
+
+func TestTimeSpentBeyondLanesSharesDoesNotLowerTheCapacity(t *testing.T) {
+	half := halfOfTheCores()
+	if calm, flooded := runFor(half, 0, 0), runFor(2*half, half, 0); flooded != calm {
 		t.Errorf("the capacity is %d, and %d while a liar floods the verifiers", calm, flooded)
 	}
 }
 
-func TestBusyCoresAloneDoNotWalkTheCapacityDownToNothing(t *testing.T) {
-	var c capacity
-	var cpu time.Duration
-	capacity := budget.DesignCapacity
-	for second := range unit.Time(120) {
-		cpu += time.Duration(runtime.GOMAXPROCS(0)) * time.Second
-		c.work += capacity * 70 / 100
-		capacity = c.measure(func() time.Duration { return cpu }, (1+second)*unit.Second)
-	}
-	if want := budget.DesignCapacity / leastMachineShare; capacity != want {
-		t.Errorf("the capacity settled at %d, want %d", capacity, want)
+func TestCoresThatOtherProgramsUseDoNotCountAsRoom(t *testing.T) {
+	half := halfOfTheCores()
+	if alone, shared := runFor(half, 0, half), runFor(half, 0, time.Millisecond); shared > alone*51/100 {
+		t.Errorf("the capacity is %d, and %d when the other cores are taken", alone, shared)
 	}
 }

@@ -27,6 +27,7 @@ type delivery struct {
 	duplicate bool      // Another sender's copy is in the store, or is being verified in this round.
 	original  *delivery // that copy, in the second case
 	vouched   bool      // It has been stored without a verdict, so it has only to leave the inbox.
+	overheard bool      // Admission heard of it when it was parked.
 }
 
 func (d *delivery) work() lane.Work {

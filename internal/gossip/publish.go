@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -24,17 +25,25 @@ func (g *Gossip) Admits(e *envelope.Envelope) error {
 
 // Report signs index prices, by market, into the next batch, together with this validator's load.
 func (g *Gossip) Report(prices []unit.Ticks) {
+	var cpu cputime.Reading
+	if g.cfg.CPU != nil {
+		cpu = g.cfg.CPU()
+	}
 	g.write(func(now unit.Time) {
-		g.load = g.queue.Load(now)
 		g.capacity.vouched += lane.Work(g.vouchedWork.Swap(0))
-		g.load.Capacity = g.capacity.measure(g.cfg.CPU, now)
+		if g.cfg.CPU != nil {
+			g.capacity.noteCPU(cpu, g.queue.Overloaded(), now)
+		}
+		g.load = g.queue.Load(now)
+		g.load.Capacity = g.capacity.Measure(now)
 		g.writer.Report(prices, g.load, now)
-		if short := g.load.Demand > g.terms.Rate; (short || g.load.BackedUp || g.terms.CancelOnly) && g.shortLog.Allow() {
+		isShort := g.load.Demand > g.terms.Rate || g.terms.Affordable > 0 || g.load.BackedUp || g.terms.CancelOnly
+		if isShort && g.shortLog.Allow() {
 			g.cfg.Logger.Info("this lane is short of room",
 				"rate", g.terms.Rate, "demand", g.load.Demand, "cancel_demand", g.load.CancelDemand,
 				"backed_up", g.load.BackedUp, "cancel_only", g.terms.CancelOnly, "backlog", g.writer.Backlog(),
-				"can_verify", g.capacity.verifying.Capacity(now), "can_match", g.capacity.matching.Capacity(now),
-				"can_compute", g.capacity.machine.Capacity(now))
+				"can_verify", g.capacity.Verifying.Capacity(now), "can_match", g.capacity.Matching.Capacity(now),
+				"can_compute", g.capacity.Machine.Capacity(now), "budget", g.terms.Total, "affordable", g.terms.Affordable)
 		}
 	})
 }
@@ -53,10 +62,15 @@ func (g *Gossip) write(change func(now unit.Time)) {
 	if some, full := g.writer.Waiting(); full || some != begun {
 		g.sealWake.raise()
 	}
+	if g.queue.HasDue() {
+		g.dueWake.raise()
+	}
 }
 
 // updateTerms must follow every change to the terms, or to the lane's uncommitted batches.
-func (g *Gossip) updateTerms() {
+func (g *Gossip) updateTerms(now unit.Time) {
+	g.terms.Affordable = g.capacity.Affordable(now)
+	g.terms.Room = g.writer.Room()
 	g.terms.Pending = g.writer.Pending()
 	g.queue.SetTerms(g.terms)
 }
@@ -93,11 +107,11 @@ func (g *Gossip) seal(flush bool) {
 	for some, full := g.writer.Waiting(); full || (some && flush); some, full = g.writer.Waiting() {
 		now := unit.TimeOf(time.Now())
 		batch := g.writer.Seal(now)
-		g.queue.Sealed(batch, now)
+		g.queue.Sealed(batch)
 		g.capacity.work += batch.Work()
 		batches = append(batches, batch)
 	}
-	g.updateTerms()
+	g.updateTerms(unit.TimeOf(time.Now()))
 	g.writerMu.Unlock()
 
 	for _, b := range batches {

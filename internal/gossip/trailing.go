@@ -17,6 +17,14 @@ const parkAfter = unit.Second
 // park reports false if the sender has too much waiting already.
 func (g *Gossip) park(d *delivery) bool { return g.inbox.park(d, g.now()) }
 
+// overhear tells admission of a parked batch. Without that, a validator that trails would take no cancel
+// of a new order for urgent, and would carry every copy of an envelope that it was holding for another lane.
+func (g *Gossip) overhear(b *lane.Batch) {
+	if envelopes, ok := b.Unverified(); ok {
+		g.write(func(now unit.Time) { g.queue.Heard(b.Origin, b.Stamp, envelopes, now) })
+	}
+}
+
 // reviewParked must follow every move of the ledger or the book. It starts and stops the parking,
 // and has those batches verified which cannot expect a block to vouch for them any longer.
 func (g *Gossip) reviewParked() {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/budget"
+	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
@@ -83,20 +85,23 @@ func TestTrailingBookStillFindsAVoidBatch(t *testing.T) {
 func TestUncheckedWorkDoesNotRaiseTheCapacity(t *testing.T) {
 	// measured is the capacity after two minutes, in the second of which the work was verified or vouched for.
 	measured := func(verified bool) (result lane.Work) {
-		const work, otherCPU, verifyCPU = 100_000, 7 * time.Second, 7 * time.Second
-		var c capacity
-		cpu := time.Second
+		const work = 100_000
+		otherCPU, verifyCPU := halfOfTheCores()/2, halfOfTheCores()/2
+		c := capacity{Capacity: budget.NewCapacity(0)}
+		var cpu cputime.Reading
 		for second := range unit.Time(120) {
-			cpu += otherCPU
+			now := (1 + second) * unit.Second
+			cpu.Used += otherCPU
 			if verified || second < 60 {
-				cpu += verifyCPU
+				cpu.Used += verifyCPU
 				c.work += work
-				c.verifying.Observe(work, span(verifyCPU)/unit.Time(verifyCores()))
+				c.Verifying.Observe(work, span(verifyCPU)/unit.Time(verifyCores()))
 			} else {
 				c.vouched += work
 			}
-			c.measure(func() time.Duration { return cpu }, second*unit.Second)
-			result = c.machine.Capacity(second * unit.Second)
+			c.noteCPU(cpu, false, now)
+			c.Measure(now)
+			result = c.Machine.Capacity(now)
 		}
 		return result
 	}

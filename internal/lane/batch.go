@@ -198,6 +198,15 @@ func (c *Contents) append(b []byte) []byte {
 	return b
 }
 
+// Unverified returns the envelopes in b, or false if it is malformed. It checks no signature.
+func (b *Batch) Unverified() ([]*envelope.Envelope, bool) {
+	contents := b.decode()
+	if contents == nil {
+		return nil, false
+	}
+	return contents.Envelopes, true
+}
+
 // decode reads b's contents, or returns nil if they are malformed. It checks no signature.
 func (b *Batch) decode() *Contents {
 	c, r := new(Contents), wire.NewReader(b.contents)

@@ -29,6 +29,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/cputime"
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/internal/follow"
@@ -59,7 +60,7 @@ type Config struct {
 	Logger            *slog.Logger
 	Taps              Taps
 	// CPU gives the processor time that the process has used. It is nil where the process is not this validator's alone.
-	CPU func() time.Duration
+	CPU func() cputime.Reading
 	// ReloadPrices, if set, gives the price settings as the operator has last saved them.
 	ReloadPrices func() (feed.Settings, error)
 	// ReloadFollow, if set, does the same for who may follow this node.

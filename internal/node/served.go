@@ -11,6 +11,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
@@ -39,6 +40,10 @@ func (s served) CatchingUp() bool { return s.engine.Syncing() }
 func (s served) BookLag() time.Duration { return s.replica.Lag() }
 
 func (s served) Admits(e *envelope.Envelope) error { return s.gossip.Admits(e) }
+
+var _ gate.Keeper = served{}
+
+func (s served) Keep(e *envelope.Envelope) (bool, error) { return s.gossip.Keep(e) }
 
 func (s served) Publish(e *envelope.Envelope) error { return s.gossip.Publish(e) }
 

@@ -1,0 +1,135 @@
+package admission
+
+// This file sets the rate at which the lane takes placements. The lane's share in the ledger rests on
+// reports that are a second or two old, and much older in a backlog, since they travel in the lanes.
+// So the share is corrected by what this validator sees at first hand.
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// A lane is overloaded while it is offered over overloadedPercent of its share. Orders are being shed
+	// anyway then, so it spends only overloadSpending percent. Blocks are shorter, and cancels commit sooner.
+	overloadedPercent = 150
+	overloadSpending  = 80
+
+	// While blocks leave batches behind that are older than maxLeftBehind, the lane spends only
+	// backlogSpending percent. That drains the backlog even if the budget is too high.
+	maxLeftBehind   = unit.Second
+	backlogSpending = 50
+
+	// leastSpending keeps some orders coming, from which to learn that blocks are short again.
+	leastSpending = 10
+
+	// While all lanes together carry less than may be spent, a lane may go at up to maxBoost times its
+	// share, as when it has just been given a failed validator's traders. The boost falls in proportion
+	// as the lanes run ahead, and has gone when they are roomTime ahead.
+	maxBoost = 4
+	roomTime = 250 * unit.Millisecond
+
+	// A lane gets no boost unless its unspent credit would last for reserveTime. That is kept for cancels.
+	reserveTime = 2 * unit.Second
+
+	// offeredMemory is the time over which the lane averages what it is offered, to tell an overload.
+	offeredMemory = 500 * unit.Millisecond
+)
+
+// pace follows what the lane is offered, and what all lanes carry.
+type pace struct {
+	// offered is the work a second that traders have lately asked this lane to carry.
+	offered unit.Work
+	// ahead is how far all lanes together have run ahead of what may be spent.
+	ahead cost
+
+	// These have been seen since the last update.
+	newlyOffered, newlyCarried cost
+	updatedAt                  unit.Time
+}
+
+// noteCarried counts envelopes that any lane carries.
+func (p *pace) noteCarried(envelopes []*envelope.Envelope) {
+	for _, e := range envelopes {
+		p.newlyCarried += costOf(e)
+	}
+}
+
+func (p *pace) update(terms Terms, now unit.Time) {
+	elapsed := min(max(now-p.updatedAt, 0), 60*unit.Second)
+	lately := p.offered.During(offeredMemory) + p.newlyOffered.work()
+	p.offered = lately.PerSecond(offeredMemory + elapsed)
+
+	spendable := p.spendable(terms)
+	ahead := p.ahead + p.newlyCarried - costOfWork(spendable.During(elapsed))
+	p.ahead = min(max(ahead, 0), costOfWork(spendable.During(2*roomTime)))
+
+	p.newlyOffered = 0
+	p.newlyCarried = 0
+	p.updatedAt = now
+}
+
+// spending is the percentage of the budget that lanes should spend for now.
+func (p *pace) spending(terms Terms) unit.Work {
+	percent := unit.Work(100)
+	if p.overloaded(terms) {
+		percent = overloadSpending
+	}
+	if terms.leftBehind() > maxLeftBehind {
+		percent = backlogSpending
+	}
+	if terms.Affordable > 0 {
+		percent = min(percent, 100*terms.Affordable/max(terms.Total, 1))
+	}
+	return max(percent, leastSpending)
+}
+
+func (p *pace) overloaded(terms Terms) bool { return 100*p.offered > overloadedPercent*terms.Rate }
+
+// spendable is the work a second that all lanes together should carry at most.
+func (p *pace) spendable(terms Terms) unit.Work { return terms.Total * p.spending(terms) / 100 }
+
+// roomPercent is 100 while the lanes are not ahead at all, and 0 once they are roomTime ahead.
+func (p *pace) roomPercent(terms Terms) unit.Work {
+	whole := p.spendable(terms).During(roomTime)
+	return 100 * max(whole-p.ahead.work(), 0) / max(whole, 1)
+}
+
+// networkIsFull reports whether the lanes together carry all that they should, so that placements are being shed.
+func (p *pace) networkIsFull(terms Terms) bool { return p.roomPercent(terms) < 50 }
+
+// rate is the work a second up to which the lane takes placements.
+func (p *pace) rate(terms Terms) unit.Work {
+	rate := terms.Rate * p.spending(terms) / 100
+	if terms.Room < terms.Rate.During(reserveTime) || terms.leftBehind() > maxLeftBehind {
+		return rate
+	}
+	return rate + (maxBoost-1)*rate*p.roomPercent(terms)/100
+}
+
+// demand measures what traders offer the lane, whether or not it is admitted, for the validator's reports.
+type demand struct {
+	since        unit.Time
+	all, cancels cost
+	last         block.Load
+}
+
+// noteOffered counts an envelope that this lane is asked to carry.
+func (q *Queue) noteOffered(e *envelope.Envelope) {
+	q.demand.all += costOf(e)
+	q.pace.newlyOffered += costOf(e)
+}
+
+// measure gives the rates since it was last called. They rise at once and fall gradually,
+// so that a lane is not left short by one quiet moment.
+func (d *demand) measure(now unit.Time) block.Load {
+	elapsed := max(now-d.since, 100*unit.Millisecond)
+	smooth := func(before unit.Work, since cost) unit.Work {
+		latest := since.work().PerSecond(elapsed)
+		return max(latest, (2*before+latest)/3)
+	}
+	load := block.Load{Demand: smooth(d.last.Demand, d.all), CancelDemand: smooth(d.last.CancelDemand, d.cancels)}
+	*d = demand{since: now, last: load}
+	return load
+}

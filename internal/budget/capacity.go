@@ -1,0 +1,155 @@
+package budget
+
+import (
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// The budget leaves much of a stage idle, because a block waits for each stage in turn. The cores
+	// together can safely be fuller than that, so their time counts for only machineWeight percent.
+	machineWeight = 85
+
+	// A validator whose blocks are short evidently has room, however busy its cores are. Much of their
+	// time goes to costs that do not grow with the work, or to a flood. So they then count as at most
+	// provenBusyPercent busy, which leaves the budget a quarter above what is being carried.
+	provenBusyPercent = utilisationPercent * 100 / 125
+
+	// committedMemory is the time over which the work that blocks take is averaged.
+	committedMemory = 8 * unit.Second
+
+	// Blocks are slow if they come over leastSlowBlock apart, and 60% later than the genesis allows.
+	// A cancel takes about four such intervals to be proven.
+	leastSlowBlock = 400 * unit.Millisecond
+
+	// However slow blocks are, matching may have leastMatchPercent of the time. Blocks
+	// that are slower than that explains are held up by something else, such as faulty proposers.
+	leastMatchPercent = 30
+
+	// recentBlocks is how many blocks are judged together, so that one slow block changes nothing.
+	recentBlocks = 3
+)
+
+// Capacity measures what one validator could carry: as much as its slowest stage. The stages
+// share the cores, so the machine as a whole is one of them. It reads no clock.
+type Capacity struct {
+	Verifying, Matching, Machine Meter
+
+	slowBlock unit.Time
+	// These describe the latest blocks, oldest first.
+	intervals [recentBlocks]unit.Time
+	matches   [recentBlocks]match
+
+	lastCut unit.Time
+	// committed is the work a second that blocks have lately taken, while they traded.
+	committed unit.Work
+}
+
+type match struct {
+	work unit.Work
+	took unit.Time
+}
+
+// NewCapacity is for a network whose blocks come at most one in each blockInterval.
+func NewCapacity(blockInterval unit.Time) *Capacity {
+	return &Capacity{slowBlock: max(leastSlowBlock, blockInterval*8/5)}
+}
+
+// Committed follows each block with a cut, and also the start, with no work.
+func (c *Capacity) Committed(b Budget, cutTime unit.Time, work unit.Work, cancelOnly bool) {
+	if c.lastCut == 0 {
+		// A validator that has measured nothing has no reason to move the budget, so it reports what that rests on.
+		for _, m := range []*Meter{&c.Verifying, &c.Matching, &c.Machine} {
+			m.capacity = b.Total * 100 / utilisationPercent
+		}
+		c.lastCut = cutTime
+	}
+	interval := cutTime - c.lastCut
+	if interval <= 0 {
+		return
+	}
+	c.lastCut = cutTime
+	c.intervals = [recentBlocks]unit.Time(append(c.intervals[1:], interval))
+	if !cancelOnly {
+		lately := c.committed.During(committedMemory) + work
+		c.committed = lately.PerSecond(committedMemory + min(interval, blockTime))
+	}
+}
+
+// Matched notes that the book took that long to match a block of that work.
+func (c *Capacity) Matched(work unit.Work, took unit.Time) {
+	c.Matching.Observe(work, took)
+	c.matches = [recentBlocks]match(append(c.matches[1:], match{work, took}))
+}
+
+// Ran notes that the validator as a whole dealt with some work in a time, and that its cores were busy for part of that.
+// Overloaded says that its lane was shedding much of what it was offered.
+func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool) {
+	// A validator that is cut off from gossip, or whose chain has halted, is busy with other things. That says
+	// nothing of what work costs. If it counted, a third of the validators being cut off would shrink the budget.
+	isStarved := 2*work < c.committed.During(elapsed)
+	if isStarved {
+		return
+	}
+	busy = busy * machineWeight / 100
+	// In an overload, filling the cores would only trade the cancels' speed for a few more orders.
+	hasProvenRoom := !c.isStrained() && (!overloaded || c.medianMatch() < c.matchTime()/5)
+	if hasProvenRoom {
+		busy = min(busy, elapsed*provenBusyPercent/100)
+	}
+	c.Machine.Observe(work, busy)
+}
+
+// Measure returns the capacity in work a second.
+func (c *Capacity) Measure(now unit.Time) unit.Work {
+	least := c.Matching.Capacity(now)
+	// The only validator of a network verifies no gossip, and not every validator is told how busy its cores are.
+	for _, m := range []*Meter{&c.Verifying, &c.Machine} {
+		if m.hasWorked {
+			least = min(least, m.Capacity(now))
+		}
+	}
+	return least
+}
+
+// matchTime is how long the match of one block should take at most.
+func (c *Capacity) matchTime() unit.Time { return c.slowBlock * 3 / 4 }
+
+// isStrained reports whether blocks are slow, and the work in them is a large part of the reason.
+func (c *Capacity) isStrained() bool {
+	return median(c.intervals) > c.slowBlock && c.medianMatch() > c.matchTime()/2
+}
+
+func (c *Capacity) medianMatch() unit.Time {
+	var took [recentBlocks]unit.Time
+	for i, m := range c.matches {
+		took[i] = m.took
+	}
+	return median(took)
+}
+
+// Affordable is the work a second of all lanes that would make blocks short again, or 0 if they are short.
+//
+// The budget bounds only the share of the time that matching takes. But a block waits for its match, and the
+// next block holds all that came meanwhile, so that share alone allows blocks of any length. This bounds the match.
+func (c *Capacity) Affordable(now unit.Time) unit.Work {
+	if !c.isStrained() {
+		return 0
+	}
+	var total match
+	for _, m := range c.matches {
+		total.work += m.work
+		total.took += m.took
+	}
+	matchPercent := max(unit.Work(100*c.matchTime()/median(c.intervals)), leastMatchPercent)
+	forShortBlocks := total.work.PerSecond(total.took) * matchPercent / 100
+	// The reports that would lower the budget may be waiting in a backlog.
+	ownBudget := c.Measure(now) * utilisationPercent / 100
+	return max(min(forShortBlocks, ownBudget), 1)
+}
+
+func median(times [recentBlocks]unit.Time) unit.Time {
+	slices.Sort(times[:])
+	return times[recentBlocks/2]
+}

@@ -1,0 +1,116 @@
+package budget
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const peak unit.Work = 170_000
+
+// A machine is a validator's Capacity, and a clock.
+type machine struct {
+	*Capacity
+	now unit.Time
+}
+
+func newMachine(b Budget) *machine {
+	m := &machine{Capacity: NewCapacity(250 * unit.Millisecond), now: unit.Second}
+	m.Committed(b, m.now, 0, false)
+	return m
+}
+
+// A round is one block as a validator saw it. The rates are work a second.
+type round struct {
+	interval, match    unit.Time
+	committed, handled unit.Work
+	busyPercent        unit.Time
+}
+
+func (m *machine) play(r round) (capacity unit.Work) {
+	m.now += r.interval
+	m.Matched(r.committed.During(r.interval), r.match)
+	m.Committed(Budget{}, m.now, r.committed.During(r.interval), false)
+	m.Ran(r.handled.During(r.interval), r.interval*r.busyPercent/100, r.interval, false)
+	return m.Measure(m.now)
+}
+
+func (m *machine) repeat(r round, blocks int) (capacity unit.Work) {
+	for range blocks {
+		capacity = m.play(r)
+	}
+	return capacity
+}
+
+func calm(rate unit.Work, busyPercent unit.Time) round {
+	return round{300 * unit.Millisecond, 60 * unit.Millisecond, rate, rate, busyPercent}
+}
+
+func TestAValidatorThatIsCutOffFromGossipKeepsItsCapacity(t *testing.T) {
+	m := newMachine(New(validators))
+	before := m.repeat(calm(peak, 60), 100)
+	cutOff := calm(peak, 40)
+	cutOff.handled = peak / 60
+	if after := m.repeat(cutOff, 300); after < before*95/100 {
+		t.Errorf("the capacity went from %d to %d", before, after)
+	}
+}
+
+func TestARestartedValidatorLeavesTheBudgetWhereItIs(t *testing.T) {
+	m := newMachine(Budget{Total: 21_000})
+	if got := bounded(m.Measure(m.now), 4); got != 21_000 {
+		t.Errorf("its report would make the budget %d", got)
+	}
+}
+
+func TestBusyCoresAloneDoNotWalkTheCapacityDownToNothing(t *testing.T) {
+	m := newMachine(New(validators))
+	capacity := DesignCapacity
+	for range 400 {
+		capacity = m.play(calm(min(capacity*utilisationPercent/100, peak), 100))
+	}
+	if total := bounded(capacity, validators); total < peak*6/5 {
+		t.Errorf("the budget settled at %d, although blocks of %d a second were short", total, peak)
+	}
+}
+
+func TestNoConstantCapsAFastMachine(t *testing.T) {
+	const rate = 100 * peak
+	if got := bounded(newMachine(New(validators)).repeat(calm(rate, 50), 100), validators); got < rate {
+		t.Errorf("the budget is %d for a machine that carries %d with half of its cores", got, rate)
+	}
+}
+
+// A block comes a fixed time after the last match has ended, and holds all that was admitted meanwhile.
+func TestDearWorkIsHeldToShortBlocks(t *testing.T) {
+	const fixed, speed = 250 * unit.Millisecond, peak * 10 / 9
+	m := newMachine(New(validators))
+	interval, rate := fixed, peak
+	var carried unit.Work
+	for block := range 60 {
+		match := unit.Time(rate.During(interval)) * unit.Second / unit.Time(speed)
+		m.play(round{interval, match, rate, rate, 50})
+		if block >= 30 {
+			carried += rate / 30
+		}
+		interval = fixed + match
+		rate = peak
+		if affordable := m.Affordable(m.now); affordable > 0 {
+			rate = min(rate, affordable)
+		}
+		if interval > unit.Second || (block >= 30 && interval > 700*unit.Millisecond) {
+			t.Fatalf("block %d took %v", block, interval.Duration())
+		}
+	}
+	if carried < speed/2 {
+		t.Errorf("only %d a second is carried, by a matcher that can do %d", carried, speed)
+	}
+}
+
+func TestBlocksThatAreSlowForOtherReasonsShedNothing(t *testing.T) {
+	m := newMachine(New(validators))
+	m.repeat(round{2 * unit.Second, 400 * unit.Millisecond, peak, peak, 50}, 30)
+	if affordable := m.Affordable(m.now); affordable != 0 && affordable < peak {
+		t.Errorf("only %d a second is affordable", affordable)
+	}
+}

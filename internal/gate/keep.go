@@ -1,0 +1,56 @@
+package gate
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+)
+
+const (
+	// A connection is trusted once trustedAfter of its signatures have proved good, unless one has ever been bad.
+	trustedAfter = 8
+
+	// One in spotCheck of a trusted connection's envelopes is checked at once whatever becomes of it, and
+	// its sender cannot tell which. So a forger gets about as many past the gate as it sent good ones first.
+	spotCheck = 8
+)
+
+// A Keeper is a Node that keeps some envelopes without expecting to carry them: copies that another validator
+// has too, and cancels of orders that are nowhere to be seen. In an overload those are most of what comes.
+type Keeper interface {
+	// Keep takes such an envelope before its signature has been checked, and gives the verdict that Publish
+	// would. It checks the signature itself if it ever carries the envelope. It leaves any other envelope alone.
+	Keep(*envelope.Envelope) (kept bool, verdict error)
+}
+
+// keep offers the node the candidates from a trusted connection, and returns those that it did not keep.
+// The kept ones are not remembered or charged to their accounts, since they may be forged.
+func (g *Gate) keep(from *caller, candidates []candidate) []candidate {
+	if g.keeper == nil || !from.isTrusted() {
+		return candidates
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	rest := candidates[:0]
+	for _, c := range candidates {
+		kept := false
+		if rand.N(spotCheck) != 0 && g.mayBeKept(c, now) {
+			kept, *c.verdict = g.keeper.Keep(c.Envelope)
+		}
+		if !kept {
+			rest = append(rest, c)
+		}
+	}
+	return rest
+}
+
+// mayBeKept reports whether nothing but the signature stands between a candidate and the lane.
+func (g *Gate) mayBeKept(c candidate, now time.Time) bool {
+	if c.late || c.hasDeposit() || c.Request != nil {
+		return false
+	}
+	allowance, known := g.limiter.accounts.Peek(c.Account)
+	return known && allowance.check(c, now) == nil
+}
