@@ -16,9 +16,6 @@ import (
 // each of which costs every voter a signature check.
 const maxLiquidationFills = 4096
 
-// LiquidateWhileCancelOnly is for an experiment, and only a test sets it.
-var LiquidateWhileCancelOnly bool
-
 // Liquidate deals with every pool that is below its maintenance margin, worst
 // first. It has sweep offer each position to the book, and then deleverages
 // what cannot wait. A second call does nothing.
@@ -33,7 +30,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	d.shutOut = d.mayHaveShutOutTakers()
 	due := d.duePools()
 	// In a cancel-only block, a liquidation would take the very quotes whose cancels are held up.
-	if d.settling() || d.CancelOnly() && !LiquidateWhileCancelOnly {
+	if d.settling() || d.CancelOnly() {
 		return
 	}
 	// Half the room is kept for deleveraging.

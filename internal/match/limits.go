@@ -38,8 +38,6 @@ type limits struct {
 	// strangers is how many deposits that cannot be credited are answered, from senders
 	// that have no account, and so no message rate. Any others leave no trace.
 	strangers int
-	// carry turns on the experiment in carry.go.
-	carry bool
 }
 
 var blockLimits = limits{
