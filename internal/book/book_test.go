@@ -59,7 +59,7 @@ func (d *driver) change(books ...*Book) {
 	}
 }
 
-func (d *driver) add(books []*Book) {
+func (d *driver) draw() listed {
 	size := 1 + unit.Lots(d.IntN(9))
 	o := listed{account: d.accounts[d.IntN(testAccounts)]}
 	o.Order = Order{
@@ -71,6 +71,11 @@ func (d *driver) add(books []*Book) {
 		o.Evidence = append(o.Evidence, byte(d.Uint32()))
 	}
 	o.ClientID[0] = byte(d.IntN(3))
+	return o
+}
+
+func (d *driver) add(books []*Book) {
+	o := d.draw()
 	for _, b := range books {
 		a := b.Account(o.account)
 		if b.Used(a, o.ID) {
@@ -117,12 +122,16 @@ func checkLive(t *testing.T, b *Book, list []listed) {
 	t.Helper()
 	for i := range testMarkets * int(ladderKinds) {
 		market, kind := unit.Market(i%testMarkets), Ladder(i/testMarkets)
+		want := inPriority(list, market, kind)
+		if best, found := b.BestPrice(market, kind); found != (len(want) > 0) || found && best != want[0].Price {
+			t.Fatalf("the best price is %d (%t), of %v", best, found, want)
+		}
 		var got []listed
 		for h := range b.Orders(market, kind) {
 			o, a := b.Order(h)
 			got = append(got, listed{OpenOrder{o, b.ClientID(h), b.Bracket(h), b.AppendEvidence(nil, h)}, a.Address()})
 		}
-		same(t, "ladder", got, inPriority(list, market, kind))
+		same(t, "ladder", got, want)
 	}
 	var got, want []Order
 	for h := range b.Expiring(3, 27) {

@@ -6,6 +6,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -36,18 +37,21 @@ func (d *demand) add(takerSide unit.Side, more demand) {
 // demandIndex is where a desk keeps the demand of takers of that side.
 func demandIndex(market unit.Market, takerSide unit.Side) int { return 2*int(market) + int(takerSide) }
 
-// noteIfTaker is for a placement that has used its ID, and may not be valid.
+// noteIfTaker adds an order to the demand if it is likely to trade. An order that its account
+// cannot afford does not count, or anybody could inflate the forecast.
 func (r *run) noteIfTaker(p *placement) {
 	t, o := p.trader, &p.order
-	valid := int(o.Market) < len(r.genesis.Markets) && o.Size > 0
-	if !valid || o.TimeInForce == envelope.PostOnly || o.Trigger != envelope.NoTrigger {
+	if o.TimeInForce == envelope.PostOnly || o.Trigger != envelope.NoTrigger {
 		return
 	}
 	if o.TimeInForce.Rests() && !r.crosses(o.Market, o.Side, o.Price) {
 		return
 	}
+	if r.draft.CheckOrder(t.funds, p.id, o) != refusal.None {
+		return
+	}
 	t.funds.ExpectFill(p.id)
-	wanted := demand{takers: 1, lots: min(r.tradable(t, o, o.Size), envelope.WholePosition), limit: o.Price}
+	wanted := demand{takers: 1, lots: r.tradable(t, o, o.Size), limit: o.Price}
 	t.desk.demands[demandIndex(o.Market, o.Side)].add(o.Side, wanted)
 }
 
