@@ -7,18 +7,12 @@
 // A signature is nobody's if r or s is zero or not below the group's order, if s is in the
 // upper half, if the parity is not 0 or 1, if there is no such R, or if Q is at infinity.
 //
-// There are two ways to do many at once, with the same answers. A processor that has AVX-512 IFMA
-// recovers them side by side (lanes_amd64.go). Any other checks one sum of them (sums.go).
-//
 // Nothing here is secret, so nothing takes constant time.
 package ecrecover
 
 import (
-	"math/big"
 	"sync"
 
-	"github.com/consensys/gnark-crypto/ecc/secp256k1"
-	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 	"golang.org/x/crypto/sha3"
 
@@ -31,44 +25,13 @@ type Signed struct {
 	Signature [65]byte
 }
 
-// A Claim says who signed.
-type Claim struct {
-	Signed
-	Signer unit.Address
-}
-
-// Check reports for each claim whether Recover would give its signer, at a fraction of the cost.
-// It takes nothing on trust, and a false claim changes no other's verdict.
-func Check(claims []Claim) []bool {
-	if hasLanes {
-		return checkInLanes(claims)
-	}
-	return checkBySums(claims)
-}
-
-func checkInLanes(claims []Claim) []bool {
-	keys := recoverInLanes(len(claims), func(i int) *Signed { return &claims[i].Signed })
-	verdicts := make([]bool, len(claims))
-	for i := range keys {
-		verdicts[i] = claims[i].isBy(&keys[i])
-	}
-	return verdicts
-}
-
-// A scalar is a number modulo the group's order, and a coordinate one modulo the field's prime.
-type (
-	scalar     = fr.Element
-	coordinate = fp.Element
-	point      = secp256k1.G1Affine
-)
-
-// curveB is the constant in the curve's equation, y² = x³ + 7.
-const curveB = 7
+// A scalar is a number modulo the group's order.
+type scalar = fr.Element
 
 // parsed is a signature whose numbers are in range. Its R may still not exist.
 type parsed struct {
 	r, s, z scalar
-	x       [32]byte // of R: r as it was written
+	x       element // of R
 	oddY    bool
 }
 
@@ -82,90 +45,105 @@ func parse(signed *Signed) (p parsed, inRange bool) {
 		return p, false
 	}
 	p.z.SetBytes(signed.Digest[:]) // which reduces it
-	p.x = [32]byte(sig[:32])
+	p.x = elementOf((*[32]byte)(sig[:32]))
 	p.oddY = sig[64] == 1
 	return p, true
-}
-
-// lift finds the point R.
-func (p *parsed) lift() (r point, exists bool) {
-	r.X.SetBytes(p.x[:])
-	square := fp.NewElement(curveB)
-	square.Add(&square, new(coordinate).Cube(&r.X))
-	if r.Y.Sqrt(&square) == nil {
-		return r, false
-	}
-	if isOdd := r.Y.Bits()[0]&1 == 1; isOdd != p.oddY {
-		r.Y.Neg(&r.Y)
-	}
-	return r, true
-}
-
-// factors gives the two numbers for which the key is ofG·G + ofR·R.
-func (p *parsed) factors(inverseOfR *scalar) (ofG, ofR scalar) {
-	ofG.Mul(&p.z, inverseOfR)
-	ofG.Neg(&ofG)
-	ofR.Mul(&p.s, inverseOfR)
-	return ofG, ofR
 }
 
 // Recover finds who made one signature. Nearly any signature is somebody's, so the
 // caller must know whom it expects.
 func Recover(signed *Signed) (signer unit.Address, exists bool) {
-	if hasLanes {
-		return signerOf(&recoverInLanes(1, func(int) *Signed { return signed })[0])
-	}
 	return signerOf(new(recoverKey(signed)))
 }
 
-// recoverKey gives the signature's key, or the point at infinity if it is nobody's.
-func recoverKey(signed *Signed) (key point) {
+// recoverKey gives the signature's key, or infinity if it is nobody's.
+func recoverKey(signed *Signed) point {
 	p, inRange := parse(signed)
 	if !inRange {
-		return key
+		return point{}
 	}
-	r, exists := p.lift()
-	if !exists {
-		return key
+	r := []point{{x: p.x}}
+	lift(r, []bool{p.oddY})
+	if r[0].isInfinity() {
+		return point{}
 	}
-	ofG, ofR := p.factors(new(scalar).Inverse(&p.r))
-	var sum secp256k1.G1Jac
-	sum.FromAffine(&r)
-	sum.ScalarMultiplication(&sum, ofR.BigInt(new(big.Int)))
-	multiples := generatorMultiples()
+	var inverse, ofG, ofR scalar
+	inverse.Inverse(&p.r)
+	ofG.Neg(ofG.Mul(&p.z, &inverse))
+	ofR.Mul(&p.s, &inverse)
+
+	key := multiple(&ofR, &r[0])
+	table := generatorMultiples()
 	for place, digit := range ofG.Bytes() {
-		sum.AddMixed(&multiples[place][digit])
+		key.add(new(table[place][digit].projective()))
 	}
-	key.FromJacobian(&sum)
-	return key
+	return key.point()
+}
+
+// multiple is k·p. It goes through the digits of both halves of k together, from the top.
+func multiple(k *scalar, p *point) projective {
+	const width = 5
+	var table [1<<(width-1) + 1]projective // of the multiples that a digit can stand for
+	table[0] = infinity
+	table[1] = p.projective()
+	for n := 2; n < len(table); n++ {
+		table[n] = table[n-1]
+		table[n].add(&table[1])
+	}
+	lookUp := func(digit int) projective {
+		term := table[max(digit, -digit)]
+		if digit < 0 {
+			negate(&term.y, &term.y)
+		}
+		return term
+	}
+
+	k1, k2 := split(k)
+	sum := infinity
+	for place := places(width) - 1; ; place-- {
+		first := lookUp(k1.digit(place, width))
+		second := lookUp(k2.digit(place, width))
+		multiply(&second.x, &second.x, &beta)
+		sum.add(&first)
+		sum.add(&second)
+		if place == 0 {
+			return sum
+		}
+		for range width {
+			sum.double()
+		}
+	}
 }
 
 // generatorMultiples has the multiple of G that each byte of a big-endian scalar
 // stands for, by the byte's place and value. It takes 512 KiB.
 var generatorMultiples = sync.OnceValue(func() *[fr.Bytes][256]point {
 	table := new([fr.Bytes][256]point)
-	step, _ := secp256k1.Generators()
+	step := generator.projective()
 	for place := fr.Bytes - 1; place >= 0; place-- {
-		row := make([]secp256k1.G1Jac, 257) // the first is at infinity, and the last is the next place's step
-		for digit := 1; digit < len(row); digit++ {
-			row[digit].Set(&row[digit-1]).AddAssign(&step)
+		table[place][1] = step.point()
+		for range 8 {
+			step.double()
 		}
-		step = row[256]
-		copy(table[place][:], secp256k1.BatchJacobianToAffineG1(row))
+	}
+	var adder adder
+	for digit := 2; digit < 256; digit++ {
+		for place := range table {
+			row := &table[place]
+			row[digit] = row[digit-1]
+			adder.queue(&row[digit], &row[1])
+		}
+		adder.finish()
 	}
 	return table
 })
 
 func signerOf(key *point) (signer unit.Address, exists bool) {
-	if key.IsInfinity() {
+	if key.isInfinity() {
 		return signer, false
 	}
-	return AddressOf(key.RawBytes()), true
-}
-
-func (c *Claim) isBy(key *point) bool {
-	signer, exists := signerOf(key)
-	return exists && signer == c.Signer
+	encoded := key.y.appendBytes(key.x.appendBytes(make([]byte, 0, 64)))
+	return AddressOf([64]byte(encoded)), true
 }
 
 // AddressOf is the address of a public key, which is given as its big-endian x and y.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/consensys/gnark-crypto/ecc/secp256k1"
 	decred "github.com/decred/dcrd/dcrec/secp256k1/v4"
 	"github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa"
 
@@ -67,7 +68,7 @@ func atTheEdges() (all []Signed) {
 
 // craft makes the signature whose R is nonce·G and whose key is ofG·G + ofR·R.
 func craft(nonce, ofG, ofR *scalar) Signed {
-	var r point
+	var r secp256k1.G1Affine
 	r.ScalarMultiplicationBase(nonce.BigInt(new(big.Int)))
 	x := r.X.Bytes()
 	parity := byte(r.Y.Bits()[0] & 1)
@@ -130,16 +131,7 @@ func newRandom(t testing.TB) *rand.Rand {
 	return rand.New(rand.NewPCG(seed, 0))
 }
 
-// checks are the ways of checking claims that this processor has.
-var checks = func() map[string]func([]Claim) []bool {
-	all := map[string]func([]Claim) []bool{"sums": checkBySums}
-	if hasLanes {
-		all["lanes"] = checkInLanes
-	}
-	return all
-}()
-
-// agree requires every way of recovering and of checking to give the reference's answers.
+// agree requires Recover and Check to give the reference's answers.
 func agree(t *testing.T, all []Signed) {
 	t.Helper()
 	var claims []Claim
@@ -149,9 +141,6 @@ func agree(t *testing.T, all []Signed) {
 		want, wantExists := reference(&all[i])
 		if got, exists := Recover(&all[i]); got != want || exists != wantExists {
 			t.Fatalf("%x recovers %v, %v; want %v, %v", all[i], got, exists, want, wantExists)
-		}
-		if got, exists := signerOf(new(recoverKey(&all[i]))); got != want || exists != wantExists {
-			t.Fatalf("without lanes, %x recovers %v, %v; want %v, %v", all[i], got, exists, want, wantExists)
 		}
 		signer := want
 		if !wantExists {
@@ -168,15 +157,13 @@ func agree(t *testing.T, all []Signed) {
 	expectVerdicts(t, slices.Repeat(claims, 1+smallestSum/len(claims)), slices.Repeat(verdicts, 1+smallestSum/len(claims)))
 }
 
-// expectVerdicts checks twice in each way, since the first time may be spent on learning keys.
+// expectVerdicts checks twice, since the first time may be spent on learning keys.
 func expectVerdicts(t *testing.T, claims []Claim, want []bool) {
 	t.Helper()
-	for name, check := range checks {
-		for range 2 {
-			for i, got := range check(claims) {
-				if got != want[i] {
-					t.Fatalf("by %s, claim %d of %d is %v: %x", name, i, len(claims), got, claims[i])
-				}
+	for range 2 {
+		for i, got := range Check(claims) {
+			if got != want[i] {
+				t.Fatalf("claim %d of %d is %v: %x", i, len(claims), got, claims[i])
 			}
 		}
 	}
@@ -211,7 +198,7 @@ func TestFalseClaimsAreFoundAmongTrueOnes(t *testing.T) {
 		func(c *Claim) { c.Signer[random.IntN(20)] ^= 1 },
 		func(c *Claim) { c.Signed = stranger.Signed },
 	}
-	for _, size := range []int{0, 1, 2, 7, 8, 15, 16, 17, 33, 100} {
+	for _, size := range []int{0, 1, 2, 3, 4, 32, 33, 100} {
 		for _, spoil := range spoilers {
 			claims := slices.Clone(honest[:size])
 			want := slices.Repeat([]bool{true}, size)
@@ -232,7 +219,7 @@ func TestErrorsThatCancelAreFound(t *testing.T) {
 	expectVerdicts(t, claims, append([]bool{false, false}, slices.Repeat([]bool{true}, smallestSum-2)...))
 }
 
-func TestEveryWayAgreesWithTheReference(t *testing.T) {
+func TestRecoverAndCheckAgreeWithTheReference(t *testing.T) {
 	for name, all := range map[string][]Signed{
 		"at the edges":      atTheEdges(),
 		"with special sums": withSpecialSums(),
@@ -246,7 +233,7 @@ func TestEveryWayAgreesWithTheReference(t *testing.T) {
 }
 
 // The fuzzer's numbers serve twice: as a signature's own, and as the factors of its key.
-func FuzzEveryWayAgreesWithTheReference(f *testing.F) {
+func FuzzRecoverAndCheckAgreeWithTheReference(f *testing.F) {
 	for _, edge := range edges {
 		f.Add(edge.Bytes(), edges[4].Bytes(), edge.Bytes(), byte(0))
 	}
@@ -281,7 +268,7 @@ func BenchmarkRecover(b *testing.B) {
 // BenchmarkCheck has the traders of workloads/peak.toml. One operation is one claim.
 func BenchmarkCheck(b *testing.B) {
 	honest := traffic(newRandom(b), 20_000, 1<<13)
-	checkBySums(honest) // so that the keys are known
+	Check(honest) // so that the keys are known
 	spoiled := func(every int) []Claim {
 		claims := slices.Clone(honest)
 		for i := 0; i < len(claims); i += every {
@@ -289,18 +276,16 @@ func BenchmarkCheck(b *testing.B) {
 		}
 		return claims
 	}
-	for name, check := range checks {
-		run := func(what string, claims []Claim, size int) {
-			b.Run(fmt.Sprintf("%s/%s/%d", name, what, size), func(b *testing.B) {
-				for done := 0; done < b.N; done += size {
-					check(claims[done%len(claims):][:size])
-				}
-			})
-		}
-		for _, size := range []int{1, 4, 16, 128, 1024} {
-			run("true", honest, size)
-		}
-		run("one false", spoiled(1024), 1024)
-		run("all false", spoiled(1), 1024)
+	run := func(what string, claims []Claim, size int) {
+		b.Run(fmt.Sprintf("%s/%d", what, size), func(b *testing.B) {
+			for done := 0; done < b.N; done += size {
+				Check(claims[done%len(claims):][:size])
+			}
+		})
 	}
+	for _, size := range []int{1, 4, 16, 128, 1024} {
+		run("true", honest, size)
+	}
+	run("one false", spoiled(1024), 1024)
+	run("all false", spoiled(1), 1024)
 }

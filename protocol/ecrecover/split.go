@@ -1,5 +1,3 @@
-//go:build !purego
-
 package ecrecover
 
 import (
@@ -10,15 +8,12 @@ import (
 // Multiplying a point's x by beta multiplies the point by lambda. So k·R is k1·R + k2·(lambda·R) for two
 // numbers of half the length, which needs half the doublings (Gallant, Lambert and Vanstone, 2001).
 var (
-	beta   = must(new(coordinate).SetString("0x7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee"))
+	beta   = element{0xc1396c28719501ee, 0x9cf0497512f58995, 0x6e64479eac3434e9, 0x7ae96a2b657c0710}
 	lambda = must(new(scalar).SetString("0x5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72"))
 
 	// For each of the short vectors (a, b) = (basisA, −basisB) and (basisA + basisB, basisA), a + b·lambda is zero.
 	basisA = must(new(scalar).SetString("0x3086d221a7d46bcde86c90e49284eb15"))
 	basisB = must(new(scalar).SetString("0xe4437ed6010e88286f547fa90abfe4c3"))
-
-	// digitBias has maxDigit in every place.
-	digitBias = must(new(scalar).SetString("0x888888888888888888888888888888888"))
 )
 
 func must[T any](value T, err error) T {
@@ -28,20 +23,37 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// A half is written in so many digits of digitBits, each from −maxDigit to maxDigit−1.
-// That reaches from below −8·2^128 to above 7·2^128.
-const (
-	digitCount = 33
-	digitBits  = 4
-	maxDigit   = 8
-)
+// halfBits is enough for a half with its sign, in digits of any width.
+const halfBits = 132
 
-// A half is one of the two parts of a scalar. It is kept with digitBias added, so that it is positive.
-type half words
+// A half is a number within 2.6·2^128 of zero, in two's complement with the lowest word first.
+type half [3]uint64
 
-func (h *half) digit(place int) int {
-	bit := place * digitBits
-	return int(h[bit/64]>>(bit%64)%(2*maxDigit)) - maxDigit
+// halfOffset, which is 2^130, makes any half positive.
+var halfOffset = must(new(scalar).SetString("0x400000000000000000000000000000000"))
+
+func halfOf(k *scalar) half {
+	words := new(scalar).Add(k, halfOffset).Bits()
+	return half{words[0], words[1], words[2] - 1<<(130-128)}
+}
+
+// places is how many digits of a width a half has.
+func places(width int) int { return (halfBits + width - 1) / width }
+
+// digit is one of h's digits of a width, from −2^(width−1) to 2^(width−1). This is Booth's recoding:
+// a digit's top bit counts as negative, and the next digit makes up for that by adding the same bit.
+func (h *half) digit(place, width int) int {
+	var window uint64 // the digit's bits, and the one below them
+	if first := place*width - 1; first < 0 {
+		window = h[0] << 1
+	} else if word, shift := first/64, uint(first%64); word < len(h)-1 {
+		window = h[word]>>shift | h[word+1]<<1<<(63-shift)
+	} else {
+		window = h[word] >> shift
+	}
+	unused := uint(63 - width)
+	signed := int64(window<<unused) >> unused
+	return int((signed + 1) >> 1)
 }
 
 // split finds k1 and k2 with k = k1 + k2·lambda, by taking whole short vectors from (k, 0). It takes fewer
@@ -53,7 +65,7 @@ func split(k *scalar) (k1, k2 half) {
 	var first, second scalar
 	second.Sub(ofFirst.Mul(&ofFirst, basisB), ofSecond.Mul(&ofSecond, basisA))
 	first.Sub(k, first.Mul(&second, lambda))
-	return first.Add(&first, digitBias).Bits(), second.Add(&second, digitBias).Bits()
+	return halfOf(&first), halfOf(&second)
 }
 
 // quotient is k·b / 2^256, rounded down, for a b below 2^128. The group's order is so near 2^256 that
