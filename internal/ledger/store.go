@@ -40,9 +40,9 @@ type number uint64
 
 func (n number) AppendTo(b []byte) []byte { return wire.AppendUint(b, n) }
 
-// Records is how many the state holds: as many as Changes gives since nil.
+// Records is how many the state holds. It counts each record of an order, though Changes gives those by the page.
 func (s *State) Records() int {
-	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.Len() + s.acted.Len() +
+	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.count + s.acted.Len() +
 		s.deposits.Len() + s.wallets.Len() + s.retired.Len() + s.waiting.Len()
 }
 
@@ -59,7 +59,7 @@ func (s *State) Changes(since *State, put func(key, value []byte)) {
 	put([]byte{headTable}, s.head.append(nil))
 	putChanges(accountsTable, s.accounts, since.accounts, put)
 	putChanges(reportsTable, s.reports, since.reports, put)
-	putChanges(filledTable, s.filled, since.filled, put)
+	putChanges(filledTable, s.filled.pages, since.filled.pages, put)
 	putChanges(actedTable, s.acted, since.acted, put)
 	putChanges(depositsTable, s.deposits, since.deposits, put)
 	putChanges(walletsTable, s.wallets, since.wallets, put)
@@ -82,7 +82,7 @@ func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key,
 // not be used until the caller has compared its Root with one that it trusts.
 func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error) {
 	s := new(State)
-	accounts, reports, filled, wallets := s.accounts.Edit(), s.reports.Edit(), s.filled.Edit(), s.wallets.Edit()
+	accounts, reports, filled, wallets := s.accounts.Edit(), s.reports.Edit(), s.filled.edit(), s.wallets.Edit()
 	waiting := s.waiting.Edit()
 	numbers := map[byte]*trie.Editor[number]{
 		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
@@ -102,7 +102,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 			p.Read(r)
 			reports.Set(rest, p)
 		case filledTable:
-			filled.Set(rest, readOrderRecord(r))
+			filled.load(rest, readPage(r))
 		case walletsTable:
 			wallets.Set(rest, readBinding(r))
 		case waitingTable:
@@ -119,7 +119,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	}
 	s.setAccounts(accounts, new(State))
 	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
-	s.filled, s.acted, s.deposits = filled.Freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
+	s.filled, s.acted, s.deposits = filled.freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
 	s.waiting = waiting.Freeze()
 	return s.seal(), nil
 }
