@@ -26,6 +26,9 @@ type Account struct {
 	keys      []Key             // in the order granted
 	since     unit.ID           // orders with lower IDs are from before it was opened, and their records may be gone
 	spent     unit.Time         // of ownAllowance
+	// unrecorded is above every ID that the table of records covers for this address.
+	// Most orders that fill are newer than that, and so need no search of the table.
+	unrecorded unit.ID
 }
 
 // Key lets a signer trade for an account, but not take money out of it.
@@ -138,6 +141,7 @@ func (a *Account) empty() bool { return a.flat() && a.balance == wide.Zero }
 // AppendTo encodes a.
 func (a *Account) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), a.overdue), a.since)
+	b = wire.AppendUint(b, a.unrecorded)
 	return wire.AppendList(wire.AppendList(wire.AppendInt(b, a.spent), a.positions), a.keys)
 }
 
@@ -145,6 +149,7 @@ func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
 	a := new(Account)
 	r.Fill(a.owner[:])
 	a.balance, a.overdue, a.since = wide.Read(r), wire.Uint[uint32](r), wire.Uint[unit.ID](r)
+	a.unrecorded = wire.Uint[unit.ID](r)
 	a.spent = wire.Int[unit.Time](r)
 	a.setPositions(wire.List[margin.Position](r, len(g.Markets)))
 	a.keys = wire.List[Key](r, MaxKeys)

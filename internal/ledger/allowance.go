@@ -46,8 +46,8 @@ func (t *Trader) topUpAllowance() {
 
 // resetAllowances empties the allowance of each account that began the block nearly
 // empty and had a fill, which can bring money in as well as a payment can.
-func (d *Draft) resetAllowances() {
-	for t := range d.parties {
+func (d *Draft) resetAllowances(parties []*Trader) {
+	for _, t := range parties {
 		if t.beganNearlyEmpty {
 			t.edit().spent = d.time
 		}

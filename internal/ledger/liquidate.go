@@ -209,7 +209,7 @@ func (l *Liquidation) Fill(maker *envelope.Excerpt, available unit.Lots) (unit.L
 	if !l.Wants() || !l.Side.Accepts(l.Limit, price) || !d.requests.fit(wholeBlock, maker.Request) {
 		return 0, refusal.None
 	}
-	if code := d.checkLive(maker, false); code != refusal.None {
+	if code := d.checkLive(d.Trader(maker.Account), maker, false); code != refusal.None {
 		return 0, code
 	}
 	taker := l.trader.stake(l.Market)

@@ -117,7 +117,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	if s.genesis == nil {
 		return nil, errors.New("the ledger's head record is missing")
 	}
-	s.setAccounts(accounts, new(State))
+	s.setAccounts(accounts)
 	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
 	s.filled, s.acted, s.deposits = filled.freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
 	s.waiting = waiting.Freeze()

@@ -161,7 +161,9 @@ func (d *Draft) receiver(address unit.Address) *Trader {
 	t := d.Trader(address)
 	if t == nil {
 		d.freeUnusedWallet(address)
-		t = d.newTrader(address, &Account{since: d.horizon()})
+		// If the address has had an account before, the table may cover any ID that has been valid so far.
+		unrecorded := unit.ID(d.time+d.rules.NonceAhead) + 1
+		t = d.newTrader(address, &Account{since: d.horizon(), unrecorded: unrecorded}, nowhere)
 	}
 	if t.nearlyEmpty() {
 		t.edit().spent = d.time
