@@ -85,7 +85,7 @@ had over 0.1% stale fills. Only the last broke a promise or used over 4 GiB.
   budget shrank and 13% of messages were shed although blocks were short. A validator that is starved of work should not measure at all.
   After the restarts, blocks stayed near 0.8 s to the end, as on the crash day. I did not find why, nor what holds the memory.
 
-Not yet built both ways: whether takers at a block's cap are dropped or carried over, and whether liquidations go on in cancel-only blocks. Today takers are dropped, and liquidations wait.
+Takers at a block's cap are dropped, and liquidations wait in cancel-only blocks. [Both were later built the other way](takers-and-liquidations-at-the-limit.md), and stay as they are.
 
 ## After the review
 
