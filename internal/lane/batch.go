@@ -216,9 +216,10 @@ func (b *Batch) decode() *Contents {
 			return nil
 		}
 	}
-	count := countEnvelopes(r.Rest(), b.actions)
+	count, requests := countEnvelopes(r.Rest(), b.actions)
 	// An action takes at least a byte, so a false count reserves no more than a true one could.
-	decoder, actions := envelope.NewDecoder(count, min(b.actions, len(b.contents))), 0
+	decoder := envelope.NewDecoder(count, requests, min(b.actions, len(b.contents)))
+	actions := 0
 	c.Envelopes = slices.Grow(c.Envelopes, count)
 	for len(r.Rest()) > 0 && actions < b.actions {
 		cancelsOnly := r.Bool()
@@ -236,12 +237,15 @@ func (b *Batch) decode() *Contents {
 	return c
 }
 
-// countEnvelopes says how many decode will find if they are well formed, up to a limit.
-func countEnvelopes(encoded []byte, limit int) (count int) {
+// countEnvelopes says how many decode will find if they are well formed, up to a limit,
+// and how many of those are wallets' requests.
+func countEnvelopes(encoded []byte, limit int) (count, requests int) {
 	limit = min(limit, len(encoded)/len(signature.Signature{}))
 	for r := wire.NewReader(encoded); len(r.Rest()) > 0 && count < limit; count++ {
 		r.Bool()
-		r.Bytes(envelope.MaxBytes)
+		if envelope.IsRequest(r.Bytes(envelope.MaxBytes)) {
+			requests++
+		}
 	}
-	return count
+	return count, requests
 }

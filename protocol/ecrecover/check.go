@@ -3,10 +3,8 @@ package ecrecover
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"hash/maphash"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 
@@ -29,27 +27,7 @@ const (
 	// A sum that fails is tried again in parts of partSize, so that one bad signature
 	// sends only its own part to recovery.
 	partSize = 32
-
-	// keySlots bounds the keys that are remembered, at about 100 bytes each.
-	keySlots = 1 << 17
 )
-
-// A knownKey is a key that this process has recovered itself. It is immutable.
-type knownKey struct {
-	address unit.Address
-	point   point
-}
-
-// Each key has one slot, which it takes from whichever key was there, so the cache needs no lock.
-// The seed keeps anyone from aiming at another's slot.
-var (
-	knownKeys [keySlots]atomic.Pointer[knownKey]
-	slotSeed  = maphash.MakeSeed()
-)
-
-func slotOf(address unit.Address) *atomic.Pointer[knownKey] {
-	return &knownKeys[maphash.Bytes(slotSeed, address[:])%keySlots]
-}
 
 // An equation says that R = ofG·G + ofKey·key.
 type equation struct {
@@ -77,8 +55,8 @@ func Check(claims []Claim) []bool {
 	w.oddY = w.oddY[:0]
 	for i := range claims {
 		claim := &claims[i]
-		key := slotOf(claim.Signer).Load()
-		if key == nil || key.address != claim.Signer || len(claims) < smallestSum {
+		key := findKey(claim.Signer)
+		if key == nil || len(claims) < smallestSum {
 			verdicts[i] = checkAlone(claim)
 		} else if p, inRange := parse(&claim.Signed); inRange {
 			w.equations = append(w.equations, equation{claim: i, key: key, ofG: p.z, ofKey: p.r})
@@ -126,7 +104,7 @@ func checkAlone(claim *Claim) bool {
 	if signer, exists := signerOf(&key); !exists || signer != claim.Signer {
 		return false
 	}
-	slotOf(claim.Signer).Store(&knownKey{claim.Signer, key})
+	keepKey(&knownKey{claim.Signer, key})
 	return true
 }
 

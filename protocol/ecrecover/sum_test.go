@@ -82,9 +82,9 @@ func TestSumsOfPointsThatMeet(t *testing.T) {
 func TestTrueClaimsNeedNoRecoveryOnceTheirKeysAreKnown(t *testing.T) {
 	claims := traffic(newRandom(t), 1, 50)
 	Check(claims)
-	known := slotOf(claims[0].Signer).Load()
+	known := findKey(claims[0].Signer)
 	Check(claims)
-	if known == nil || slotOf(claims[0].Signer).Load() != known {
+	if known == nil || findKey(claims[0].Signer) != known {
 		t.Error("the key was recovered again")
 	}
 }

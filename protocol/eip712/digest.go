@@ -2,6 +2,7 @@ package eip712
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -18,18 +19,38 @@ var (
 	agentType     = text("Agent(string source,bytes32 connectionId)")
 )
 
+// stockSources are the hashes of the sources that nearly all trading actions are signed for.
+var stockSources = map[string]word{"a": text("a"), "b": text("b")}
+
+// spareBuffers hold bytes while they are hashed. A validator hashes tens of thousands of messages a second.
+var spareBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// hashOf is the hash of what write appends.
+func hashOf(write func([]byte) []byte) word {
+	buffer := spareBuffers.Get().(*[]byte)
+	*buffer = write((*buffer)[:0])
+	hash := signature.Keccak(*buffer)
+	spareBuffers.Put(buffer)
+	return hash
+}
+
 // Digest is the hash that the trader's key signs.
 func (m *Message) Digest() [32]byte {
 	if m.Type.ByOwner() {
 		return digest(domain("HyperliquidSignTransaction", m.ChainID), m.accountStruct())
 	}
-	return digest(tradingDomain, hashWords(agentType, text(m.Domain), m.ConnectionID()))
+	source, isStock := stockSources[m.Domain]
+	if !isStock {
+		source = text(m.Domain)
+	}
+	return digest(tradingDomain, hashWords(agentType, source, m.ConnectionID()))
 }
 
 // ConnectionID is the hash of all of a trading action but its Domain.
-func (m *Message) ConnectionID() [32]byte {
-	const fixedBytes, itemBytes = 192, 96 // about; only to spare regrowing
-	b := binary.BigEndian.AppendUint64(m.AppendMsgpack(make([]byte, 0, fixedBytes+itemBytes*len(m.Items))), m.Nonce)
+func (m *Message) ConnectionID() [32]byte { return hashOf(m.appendConnection) }
+
+func (m *Message) appendConnection(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(m.AppendMsgpack(b), m.Nonce)
 	if m.Vault == nil {
 		b = append(b, 0)
 	} else {
@@ -38,7 +59,7 @@ func (m *Message) ConnectionID() [32]byte {
 	if m.ExpiresAfter != 0 {
 		b = binary.BigEndian.AppendUint64(append(b, 0), m.ExpiresAfter)
 	}
-	return signature.Keccak(b)
+	return b
 }
 
 func (m *Message) accountStruct() word {
@@ -64,15 +85,20 @@ func domain(name string, chainID uint64) word {
 }
 
 func digest(domain, message word) word {
-	return signature.Keccak(append(append([]byte{0x19, 0x01}, domain[:]...), message[:]...))
+	return hashOf(func(b []byte) []byte {
+		b = append(b, 0x19, 0x01)
+		b = append(b, domain[:]...)
+		return append(b, message[:]...)
+	})
 }
 
 func hashWords(words ...word) word {
-	b := make([]byte, 0, len(words)*len(word{}))
-	for i := range words {
-		b = append(b, words[i][:]...)
-	}
-	return signature.Keccak(b)
+	return hashOf(func(b []byte) []byte {
+		for i := range words {
+			b = append(b, words[i][:]...)
+		}
+		return b
+	})
 }
 
 func text(s string) word { return signature.Keccak([]byte(s)) }

@@ -19,11 +19,21 @@ type Decoder struct {
 	nodes     []unit.Hash
 }
 
-// NewDecoder has room for about so many envelopes, with so many actions in all.
-// More cost only what Decode would.
-func NewDecoder(envelopes, actions int) *Decoder {
-	return &Decoder{envelopes: make([]Envelope, envelopes), actions: make([]Action, actions), nodes: make([]unit.Hash, max(2*actions-envelopes/2, 0))}
+// NewDecoder has room for about so many envelopes, of which so many are requests, with so much
+// Weight in all. More cost only what Decode would.
+func NewDecoder(envelopes, requests, weight int) *Decoder {
+	// A request keeps its own actions and has no tree, so only the others' share of the actions needs room.
+	native := envelopes - requests
+	actions := max(weight-requests*RequestWeight, 0) * native / max(envelopes, 1)
+	return &Decoder{
+		envelopes: make([]Envelope, envelopes),
+		actions:   make([]Action, actions),
+		nodes:     make([]unit.Hash, max(2*actions-native/2, 0)),
+	}
 }
+
+// IsRequest reports whether an encoded envelope says that it holds a Request.
+func IsRequest(raw []byte) bool { return len(raw) > 0 && raw[0] == eip712Request }
 
 // take returns n elements of room, or new ones if it has too few.
 func take[T any](room *[]T, n int) []T {
