@@ -3,6 +3,8 @@
 // A bot wants a [Client]. It signs and batches actions, hands them to a
 // validator, moves to another when that one fails, goes silent, lags or lies,
 // and gives a [Ticket] on which to wait for each action's committed outcome.
+// It holds one connection, its session, which carries its envelopes and brings
+// its account's fills and outcomes. Other calls connect only while they are needed.
 // Its parts can be used alone, say to carry many accounts over one connection:
 // [Signer], [Verifier] and [Conn].
 //

@@ -24,6 +24,7 @@ type checker struct {
 	last       *block // the last that was replayed
 	accounts   map[wire.Address]*account
 	actions    map[name]*action
+	sessions   []*record.Call
 	answers    map[string][]*record.Call // honest validators' good ones, by method
 	lastSigned int64                     // when the guests stopped trading
 
@@ -79,6 +80,7 @@ func load(entries []record.Entry) (c *checker, err error) {
 func (c *checker) judge() {
 	c.replay(c.snapshots())
 	c.checkLinks()
+	c.checkSessions()
 	c.checkContents()
 	c.checkStatuses()
 	c.checkRecounts()
@@ -99,6 +101,8 @@ func (c *checker) addCall(call *record.Call) {
 		return
 	case call.Method == "StreamFills" || call.Method == "StreamOutcomes":
 		c.addPage(call)
+	case call.Method == "/session":
+		c.sessions = append(c.sessions, call)
 	case !c.Liar(call.Validator):
 		c.answers[call.Method] = append(c.answers[call.Method], call)
 	}

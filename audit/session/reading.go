@@ -24,6 +24,7 @@ func (s *session) read(ctx context.Context) {
 			s.visit(ctx, s.anyValidator(), method, s.first+rand.N(s.height.Load()-s.first+1), 2)
 		})
 	}
+	s.every(ctx, time.Second, s.visitSocket)
 	s.every(ctx, 50*time.Millisecond, s.askStatus)
 	s.every(ctx, 30*time.Millisecond, s.askAccount)
 	s.every(ctx, time.Second, s.askMarkets)

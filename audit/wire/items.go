@@ -154,14 +154,19 @@ func (v *Verifier) ProveFills(p Page, height int64) (got Proved, err error) {
 	if got.Block, err = v.open(p, height); err != nil {
 		return got, err
 	}
-	for _, leaf := range p.Leaves {
+	err = got.addFills(p.Leaves)
+	return got, err
+}
+
+func (got *Proved) addFills(leaves []Leaf) error {
+	for _, leaf := range leaves {
 		f, err := DecodeFill(leaf)
 		if err != nil {
-			return got, err
+			return err
 		}
 		got.Fills = append(got.Fills, f)
 	}
-	return got, got.Block.Fills.holdsInOrder(p.Leaves)
+	return got.Block.Fills.holdsInOrder(leaves)
 }
 
 // ProveOutcomes checks a page of statements in the same way, and that none of those accounts' is hidden.
@@ -169,22 +174,27 @@ func (v *Verifier) ProveOutcomes(p Page, height int64, accounts []Address) (got 
 	if got.Block, err = v.open(p, height); err != nil {
 		return got, err
 	}
-	owners, outcomes := make([]Address, len(p.Leaves)), map[Address][]Outcome{}
-	for i, leaf := range p.Leaves {
+	err = got.addOutcomes(p.Leaves, accounts)
+	return got, err
+}
+
+func (got *Proved) addOutcomes(leaves []Leaf, accounts []Address) (err error) {
+	owners, outcomes := make([]Address, len(leaves)), map[Address][]Outcome{}
+	for i, leaf := range leaves {
 		var list []Outcome
 		if owners[i], list, err = decodeStatement(leaf.Item); err != nil {
-			return got, err
+			return err
 		}
 		outcomes[owners[i]] = list
 	}
 	for _, account := range accounts {
 		list, stated := outcomes[account]
-		if !stated && !absent(account, owners, p.Leaves, got.Statements.Count) {
-			return got, errors.New("nothing shows that there is no statement for " + string(account))
+		if !stated && !absent(account, owners, leaves, got.Statements.Count) {
+			return errors.New("nothing shows that there is no statement for " + string(account))
 		}
 		got.Outcomes = append(got.Outcomes, list...)
 	}
-	return got, got.Statements.holdsInOrder(p.Leaves)
+	return got.Statements.holdsInOrder(leaves)
 }
 
 // absent reports whether the nearest statements on either side of an account are neighbours.
