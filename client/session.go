@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -110,13 +111,21 @@ func (s *session) open(ctx context.Context, url string) error {
 
 func (s *session) close() { _ = s.socket.CloseNow() }
 
+var receiveBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 func (s *session) receive() (*halyardv1.SessionUpdate, error) {
-	_, data, err := s.socket.Read(context.Background()) // closing the socket ends it
+	_, message, err := s.socket.Reader(context.Background()) // closing the socket ends it
 	if err != nil {
 		return nil, err
 	}
+	buffer := receiveBuffers.Get().(*bytes.Buffer)
+	defer receiveBuffers.Put(buffer)
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(message); err != nil {
+		return nil, err
+	}
 	update := new(halyardv1.SessionUpdate)
-	if err := proto.Unmarshal(data, update); err != nil {
+	if err := proto.Unmarshal(buffer.Bytes(), update); err != nil {
 		return nil, badProof("a session's update: %v", err)
 	}
 	return update, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -115,27 +116,51 @@ func (t *Ticket) First(ctx context.Context) (Result, error) { return t.first.wai
 func (t *Ticket) Wait(ctx context.Context) (Result, error) { return t.final.wait(ctx) }
 
 // Done is closed when Wait would return at once.
-func (t *Ticket) Done() <-chan struct{} { return t.final.ready }
+func (t *Ticket) Done() <-chan struct{} { return t.final.done() }
 
-// verdict is a result that is given once, and may be awaited by many.
+// verdict is a result that is given once, under the tracker's lock, and may be awaited by many.
+// Most of a maker's verdicts are never awaited, so the channel is made only for those that are.
 type verdict struct {
-	ready  chan struct{}
-	result Result
-	err    error
+	isGiven atomic.Bool
+	result  Result
+	err     error
+
+	mu    sync.Mutex // guards ready, and orders its making with the giving
+	ready chan struct{}
 }
 
-func (v *verdict) given() bool { return isClosed(v.ready) }
+func (v *verdict) given() bool { return v.isGiven.Load() }
 
 func (v *verdict) give(result Result, err error) {
-	if !v.given() {
-		v.result, v.err = result, err
+	if v.given() {
+		return
+	}
+	v.result = result
+	v.err = err
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.isGiven.Store(true)
+	if v.ready != nil {
 		close(v.ready)
 	}
 }
 
+// done returns a channel that is closed once the verdict is given.
+func (v *verdict) done() <-chan struct{} {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.ready == nil {
+		v.ready = make(chan struct{})
+		if v.given() {
+			close(v.ready)
+		}
+	}
+	return v.ready
+}
+
 func (v *verdict) wait(ctx context.Context) (Result, error) {
 	select {
-	case <-v.ready:
+	case <-v.done():
 	case <-ctx.Done():
 		if !v.given() {
 			return Result{}, context.Cause(ctx)
@@ -149,9 +174,12 @@ func (v *verdict) wait(ctx context.Context) (Result, error) {
 type tracker struct {
 	rules genesis.Rules
 
-	mu        sync.Mutex
-	open      map[unit.ID]*Ticket   // under each ID that they have been signed with
-	cancels   map[unit.ID][]*Ticket // open Cancel tickets, by target
+	mu      sync.Mutex
+	open    map[unit.ID]*Ticket   // under each ID that they have been signed with
+	cancels map[unit.ID][]*Ticket // open Cancel tickets, by target
+	// unsettled holds the open tickets that any block might end without a word: those with no outcome yet,
+	// and the doubtful. The rest are orders that rest, of which a maker has thousands.
+	unsettled []*Ticket
 	abandoned error
 }
 
@@ -162,11 +190,9 @@ func newTracker(rules genesis.Rules) *tracker {
 func (k *tracker) issue(e *envelope.Envelope) (tickets []*Ticket) {
 	for i, action := range e.Actions {
 		t := &Ticket{ID: e.ID(i), Action: action, envelope: e}
-		for _, v := range []*verdict{&t.first, &t.final, &t.receipt, &t.handedOver} {
-			v.ready = make(chan struct{})
-		}
 		tickets = append(tickets, t)
 		k.open[t.ID] = t
+		k.unsettled = append(k.unsettled, t)
 		if action.Kind == envelope.Cancel {
 			k.cancels[action.Target] = append(k.cancels[action.Target], t)
 		}
@@ -204,6 +230,9 @@ func reaches(cancel *envelope.Action, order *envelope.Order) bool {
 	return true
 }
 
+// heightsPerReview is how often the tickets of resting orders are held against a header.
+const heightsPerReview = 64
+
 // apply settles what one block settles.
 func (k *tracker) apply(b *Outcomes) {
 	ended := map[unit.ID]refusal.Code{} // the reason of each action that ended in this block
@@ -213,7 +242,20 @@ func (k *tracker) apply(b *Outcomes) {
 			ended[o.ID] = o.Reason
 		}
 	}
-	for _, t := range k.open {
+	// An order that rests ends with an outcome, unless that is lost or the book is reset. It is
+	// still looked at now and then, so that no ticket can wait for ever.
+	if b.Lost || b.Header.Reset || b.Height%heightsPerReview == 0 {
+		k.unsettled = k.unsettled[:0]
+		for id, t := range k.open {
+			if id == t.ID { // and not that of a copy
+				k.unsettled = append(k.unsettled, t)
+			}
+		}
+	}
+	for _, t := range k.unsettled {
+		if t.final.given() {
+			continue
+		}
 		t.doubtful = t.doubtful || b.Lost
 		reason, targetEnded := ended[t.target()]
 		if outcome, over := k.infer(t, &b.Block); over {
@@ -222,6 +264,9 @@ func (k *tracker) apply(b *Outcomes) {
 			k.conclude(t, b.Height, t.overtaken(reason))
 		}
 	}
+	k.unsettled = slices.DeleteFunc(k.unsettled, func(t *Ticket) bool {
+		return t.final.given() || (t.first.given() && !t.doubtful)
+	})
 }
 
 // overtaken is the outcome of a cancel or replacement whose order has ended without it, for the reason given.
