@@ -32,7 +32,8 @@ var socketClient = &http.Client{Transport: &http.Transport{DisableCompression: t
 // envelopes and gives back their receipts, and the account's proved fills and outcomes.
 type session struct {
 	conn   *Conn
-	opened chan struct{} // is closed once socket is set, or will never be
+	leave  context.CancelFunc // ends it, even while it opens
+	opened chan struct{}      // is closed once socket is set, or will never be
 	ended  chan struct{}
 	socket *websocket.Conn
 
@@ -46,7 +47,9 @@ type session struct {
 // until it yields an error. Meanwhile the session carries the Client's envelopes, and brings its fills.
 func (c *Client) followSession(conn *Conn, ctx context.Context, sub Subscription) iter.Seq2[*Outcomes, error] {
 	return func(yield func(*Outcomes, error) bool) {
-		s := &session{conn: conn, opened: make(chan struct{}), ended: make(chan struct{})}
+		ctx, leave := context.WithCancel(ctx)
+		defer leave()
+		s := &session{conn: conn, leave: leave, opened: make(chan struct{}), ended: make(chan struct{})}
 		defer close(s.ended)
 		c.session.Store(s)
 		url := fmt.Sprintf("%s/session?account=%v&from=%d&quiet_ms=%d",

@@ -178,6 +178,27 @@ func TestTheSessionFollowsThePreferredValidator(t *testing.T) {
 	}
 }
 
+func TestARequestThatIsNotAnsweredEndsTheSession(t *testing.T) {
+	chain := ordinaryChain()
+	frozen := &validator{chain: chain, judge: func(*envelope.Envelope) refusal.Code {
+		<-t.Context().Done()
+		return refusal.None
+	}}
+	c, _ := connected(t, patient, frozen, &validator{chain: chain})
+	first := c.session.Load()
+	e, _ := c.signer.Sign(CancelAll())
+	brief, cancel := context.WithTimeout(t.Context(), hasty)
+	defer cancel()
+	if _, err := c.submit(brief, first.conn, []*envelope.Envelope{e}); err == nil {
+		t.Error("there was a receipt")
+	}
+	select {
+	case <-first.ended:
+	case <-deadline(t).Done():
+		t.Error("the session went on")
+	}
+}
+
 func TestAReaderThatFallsBehindTheSessionMissesNothing(t *testing.T) {
 	const last = 3 * recentBlocks
 	chain := ordinaryChain()

@@ -8,7 +8,7 @@ import type { Envelope } from "./signer.js";
 import type { OpenSocket, SessionSocket } from "./socket.js";
 import { Filter, type Fills, gatherAll, gatherFills, gatherOutcomes, type Outcomes } from "./stream.js";
 import type { Address } from "./unit.js";
-import { unlessAborted, Verdict } from "./wait.js";
+import { Scope, unlessAborted, Verdict } from "./wait.js";
 
 /** How many blocks a session may prove before it gives their statements. */
 const MAX_BLOCKS_AHEAD = 64;
@@ -29,6 +29,7 @@ export class Session {
   readonly #awaited: Verdict<SubmitResponse>[] = [];
   /** Blocks that are proved, and await their statements. */
   readonly #unsettled: Block[] = [];
+  #life?: Scope;
   #ended = false;
 
   constructor(
@@ -41,8 +42,10 @@ export class Session {
     const { account, quietMs, openSocket } = this.options;
     const host = this.conn.endpoint.replace(/^http/, "ws").replace(/\/+$/, "");
     const ownStatement = new Filter([account], [], true);
+    const url = `${host}/session?account=${account}&from=${from}&quiet_ms=${Math.ceil(quietMs)}`;
+    this.#life = new Scope([signal]);
     try {
-      const socket = await openSocket(`${host}/session?account=${account}&from=${from}&quiet_ms=${Math.ceil(quietMs)}`, signal);
+      const socket = await openSocket(url, this.#life.signal);
       this.#socket.give(socket);
       let nextBlock = from;
       for await (const { receipts, blocks, statements, end } of socket.updates) {
@@ -57,6 +60,7 @@ export class Session {
         if (end) throw new Refusal(end);
       }
     } finally {
+      this.#life.end();
       this.#ended = true;
       this.#socket.give(undefined);
       for (const answer of this.#awaited) answer.fail(new Error("the session ended before its answer"));
@@ -65,6 +69,16 @@ export class Session {
 
   /** Is `Conn.submit` over the session. If the session does not open, or has ended, it makes that call instead. */
   async submit(envelopes: Envelope[], signal: AbortSignal): Promise<(Refusal | undefined)[]> {
+    try {
+      return await this.#submit(envelopes, signal);
+    } catch (error) {
+      // The envelopes go to another validator now, and their outcomes should not wait for this one.
+      if (signal.aborted) this.#life?.end(new Error("it did not answer a request"));
+      throw error;
+    }
+  }
+
+  async #submit(envelopes: Envelope[], signal: AbortSignal): Promise<(Refusal | undefined)[]> {
     const socket = await unlessAborted(this.#socket.promise, signal);
     if (!socket || this.#ended) return this.conn.submit(envelopes, signal);
     const answer = new Verdict<SubmitResponse>();
