@@ -72,6 +72,7 @@ func (r *run) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&r.dir, "out", "", "folder for the record, the validators' logs and report.json; an earlier run there is replaced")
 	flags.IntVar(&r.overrides.Validators, "validators", 0, "number of validators (default: the file's)")
+	flags.IntVar(&r.overrides.Observers, "observers", 0, "number of observers, which alone serve the clients (default: the file's)")
 	flags.Float64Var(&r.overrides.Scale, "scale", 0, "factor on the file's accounts, rates and resting orders (default: the file's)")
 	flags.Int64Var(&r.seed, "seed", 0, "seed of every draw (default: the file's)")
 	flags.IntVar(&r.overrides.VarietyTeams, "variety", 0,

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -70,15 +71,15 @@ func DefaultObserver(upstreams []string) Config {
 	return c
 }
 
-// WriteObserver makes the home folder of an observer, with a new node key. It never replaces a key.
-func WriteObserver(dir string, c Config, g *genesis.Genesis) error {
+// WriteObserver makes the home folder of an observer. It never replaces a key.
+func WriteObserver(dir string, c Config, g *genesis.Genesis, key ed25519.PrivateKey) error {
 	if err := c.Validate(g); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := WriteKey(filepath.Join(dir, NodeKeyFile), NewKey()); err != nil {
+	if err := WriteKey(filepath.Join(dir, NodeKeyFile), key); err != nil {
 		return err
 	}
 	return errors.Join(WriteGenesis(filepath.Join(dir, GenesisFile), g), WriteConfig(dir, c))
@@ -90,7 +91,7 @@ func EnsureObserver(dir string, g *genesis.Genesis, edit func(*Config)) (*Home, 
 	if _, err := os.Lstat(filepath.Join(dir, ConfigFile)); errors.Is(err, fs.ErrNotExist) {
 		c := DefaultObserver(nil)
 		edit(&c)
-		if err := WriteObserver(dir, c, g); err != nil {
+		if err := WriteObserver(dir, c, g, NewKey()); err != nil {
 			return nil, err
 		}
 		return Load(dir)

@@ -218,8 +218,11 @@ func (f *Follower) follow(ctx context.Context, u *upstream, wait time.Duration) 
 		if err != nil {
 			return err
 		}
-		if pace.tooSlow(voted, time.Now()) && f.cfg.Upstreams.after(u).standing() == good && len(f.cfg.Upstreams.all) > 1 {
+		if pace.tooSlow(voted, time.Now()) && f.cfg.Upstreams.hasOther(u) {
 			return errors.New("its blocks come late")
+		}
+		if f.cfg.Upstreams.hasBetter(u) {
+			return errors.New("another is nearer, or in better standing")
 		}
 		previews = 0
 		silence.Reset(wait)

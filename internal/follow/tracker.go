@@ -98,12 +98,12 @@ func (t *tracker) took(cutTime unit.Time, envelopes []*envelope.Envelope) {
 func (t *tracker) noteLost(x tracked) {
 	r := &t.records[x.upstream.index][x.class]
 	r.lost = r.lost<<1 | 1
-	if bits.OnesCount8(r.lost) < manyLost || x.upstream.standing() != good {
+	if bits.OnesCount8(r.lost) < manyLost || x.upstream.standing() <= shunned {
 		return
 	}
 	for _, other := range t.ups.all {
 		doesWell := bits.OnesCount8(t.records[other.index][x.class].lost) <= fewLost
-		if doesWell && other.standing() == good {
+		if doesWell && other.standing() > shunned {
 			t.ups.logger.Warn("an upstream loses the orders that it is given", "upstream", x.upstream.HostPort)
 			x.upstream.shun(loserShunned)
 			return

@@ -2,12 +2,14 @@ package follow
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -28,6 +30,10 @@ const (
 	statusWait  = 2 * time.Second
 	// For liarShunned, an upstream that has sent something false is used only if no other is up.
 	liarShunned = time.Minute
+	// An upstream is far if its round trip is over nearMargin longer than the nearest one's.
+	nearMargin = 20 * time.Millisecond
+	// The observer goes back to a better upstream for its blocks, but not within returnAfter of leaving it.
+	returnAfter = 10 * time.Second
 	// maxComplaintBytes is how much of an upstream's reason for a failure is logged.
 	maxComplaintBytes = 200
 )
@@ -48,6 +54,10 @@ type upstream struct {
 	mu           sync.Mutex
 	trouble      error // why it is taken to be down; nil while it is up
 	shunnedUntil time.Time
+	left         time.Time // when it was last left as the source of blocks
+
+	roundTrip atomic.Int64         // the shortest so far, as a time.Duration; 0 until it has answered
+	nearest   func() time.Duration // the shortest of any upstream
 }
 
 // open makes a call, and returns the answer for the caller to read and close.
@@ -120,6 +130,7 @@ type standing int
 const (
 	down standing = iota
 	shunned
+	far // it is a spare, in another region
 	good
 )
 
@@ -131,6 +142,8 @@ func (u *upstream) standing() standing {
 		return down
 	case time.Now().Before(u.shunnedUntil):
 		return shunned
+	case time.Duration(u.roundTrip.Load()) > u.nearest()+nearMargin:
+		return far
 	}
 	return good
 }
@@ -177,7 +190,8 @@ func NewUpstreams(g *genesis.Genesis, key ed25519.PrivateKey, addresses []Addres
 		stayHere := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 		ups.all = append(ups.all, &upstream{
 			Address: address, index: i, genesisHash: genesisHash, received: &ups.received, trouble: errUntried,
-			client: &http.Client{Transport: transport, CheckRedirect: stayHere},
+			nearest: ups.nearest,
+			client:  &http.Client{Transport: transport, CheckRedirect: stayHere},
 		})
 	}
 	ups.source = watch.New(ups.all[0])
@@ -204,8 +218,11 @@ func (ups *Upstreams) Watch(ctx context.Context, hear func(*Status)) error {
 
 func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 	var status *Status
+	began := time.Now()
 	answer, err := u.call(ctx, statusWait, "/status", nil, maxStatusBytes)
 	if err == nil {
+		took := int64(time.Since(began))
+		u.roundTrip.Store(min(took, cmp.Or(u.roundTrip.Load(), took)))
 		status, err = wire.Decode[Status](answer)
 	}
 	if err == nil && !status.Current {
@@ -215,6 +232,30 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 		ups.note(u, err)
 	}
 	return status
+}
+
+// nearest is the shortest round trip of any upstream that has answered.
+func (ups *Upstreams) nearest() time.Duration {
+	shortest := int64(math.MaxInt64 / 2)
+	for _, u := range ups.all {
+		shortest = min(shortest, cmp.Or(u.roundTrip.Load(), shortest))
+	}
+	return time.Duration(shortest)
+}
+
+// hasBetter reports whether the observer should leave u for an upstream with a better standing.
+func (ups *Upstreams) hasBetter(u *upstream) bool {
+	next := ups.after(u)
+	better := next.standing() > u.standing()
+	next.mu.Lock()
+	defer next.mu.Unlock()
+	return better && time.Since(next.left) > returnAfter
+}
+
+// hasOther reports whether some upstream but u is up, and is not shunned.
+func (ups *Upstreams) hasOther(u *upstream) bool {
+	next := ups.after(u)
+	return next != u && next.standing() > shunned
 }
 
 // note records whether an upstream is up.
@@ -255,6 +296,9 @@ func (ups *Upstreams) leave(u *upstream, why error) {
 	if u.standing() != down {
 		ups.logger.Info("leaving an upstream", "upstream", u.HostPort, "for", next.HostPort, "why", why)
 	}
+	u.mu.Lock()
+	u.left = time.Now()
+	u.mu.Unlock()
 	ups.source.Store(next)
 }
 

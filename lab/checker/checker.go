@@ -31,7 +31,7 @@ type checker struct {
 	samples []record.Sample
 	// sampledAccounts are the honest validators' answers while the load ran.
 	sampledAccounts []*halyardv1.GetAccountResponse
-	liar            []bool              // by validator: a lie fault had it at some time
+	liar            []bool              // by validator or observer: a lie fault had it at some time
 	joinedAt        map[int]unit.Height // see lateStarts
 
 	guests guests
@@ -69,6 +69,9 @@ func Check(ctx context.Context, dir string) (*Verdict, error) {
 	return c.Verdict, nil
 }
 
+// validators is how many there are. Observers are numbered after them.
+func (c *checker) validators() int { return len(c.Genesis.Validators) }
+
 func open(dir string) (*checker, error) {
 	run, err1 := record.Open(dir)
 	network, err2 := record.ReadNetwork(dir)
@@ -78,7 +81,7 @@ func open(dir string) (*checker, error) {
 	}
 	c := &checker{
 		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0}, network: network, samples: samples,
-		liar:     make([]bool, len(run.Genesis.Validators)),
+		liar:     make([]bool, run.Workload.Network.Nodes()),
 		joinedAt: lateStarts(samples),
 		guests:   guestsOf(run.Workload),
 		traders:  map[unit.Address]*trader{},

@@ -20,7 +20,7 @@ func (c *checker) checkProgress() {
 		return
 	}
 	blocks, cuts := c.sightings()
-	n, f := len(c.liar), (len(c.liar)-1)/3
+	n, f := c.validators(), (c.validators()-1)/3
 	c.checkStalls(Live, blocks, func(faulty, _ int) bool { return faulty <= f })
 	// A cut needs f+1 witnesses, and a validator that lags cannot be one.
 	c.checkStalls(Trading, cuts, func(faulty, lagging int) bool { return faulty <= f && n-faulty-lagging > f })
@@ -90,7 +90,7 @@ func (c *checker) longestOwed(from, to unit.Time, owed func(faulty, lagging int)
 
 // faultsAt counts the validators that are down, cut off or lying, and the others whose gossip lags.
 func (c *checker) faultsAt(t unit.Time) (faulty, lagging int) {
-	n := len(c.liar)
+	n := c.validators()
 	isFaulty, lags := make([]bool, n), make([]bool, n)
 	for _, f := range c.network.Faults {
 		if f.Began == 0 || t < f.Began || f.Ended != 0 && f.Ended <= t {

@@ -63,7 +63,7 @@ func (c *checker) checkPaceAfterLies(cuts []sighting) {
 		}
 		judged = append(judged, after)
 
-		turnsTaken := 1 - float64(absent)/float64(len(c.liar))
+		turnsTaken := 1 - float64(absent)/float64(c.validators())
 		required := usual.pace(cuts) * turnsTaken * paceTolerance
 		c.expect(Recovers, after.pace(cuts) >= required, heightAt(cuts, after.from),
 			"%v after a lie, %.1f blocks a second had a cut, against %.1f before the faults",
@@ -117,7 +117,7 @@ func (c *checker) quietAfter(lie record.Fault) (quiet period, absent int) {
 			}
 		}
 	}
-	if f := (len(c.liar) - 1) / 3; c.liarCount() > f {
+	if f := (c.validators() - 1) / 3; c.liarCount() > f {
 		quiet.to = quiet.from // nothing is promised
 	}
 	return quiet, len(down)

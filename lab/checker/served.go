@@ -151,7 +151,7 @@ func lateStarts(samples []record.Sample) map[int]unit.Height {
 func (c *checker) mayHaveJumped(v int) bool {
 	return slices.ContainsFunc(c.network.Faults, func(f record.Fault) bool {
 		onlyOrders := f.Kind == workload.GossipCut || f.Kind == workload.GossipDelay
-		return !onlyOrders && strikes(f, v, len(c.liar))
+		return !onlyOrders && strikes(f, v, c.validators())
 	})
 }
 

@@ -33,7 +33,8 @@ type Spec struct {
 	// Hosts and Clients list machines, each as NAME or REGION=NAME. Those with no region
 	// share whatever belongs to the regions that have no machine of their own.
 	Hosts, Clients []string
-	Collector      string // the first of Clients if empty
+	ObserverHosts  []string // likewise; if empty, observers share the Hosts
+	Collector      string   // the first of Clients if empty
 	FirstPort      int
 	Outside        []workload.FaultKind
 }
@@ -53,7 +54,7 @@ type Plan struct {
 type machine struct {
 	name       string
 	board      netip.AddrPort
-	validators []int
+	validators []int // and observers
 	accounts   int
 }
 
@@ -66,10 +67,21 @@ func NewPlan(ctx context.Context, s Spec) (*Plan, error) {
 	if err := cmp.Or(hostsErr, clientsErr); err != nil {
 		return nil, err
 	}
-	hostOf, err := p.deal(hosts, w.Network.RegionOf, func(i, count, machines int) int { return i * machines / count })
+	inBlocks := func(i, count, machines int) int { return i * machines / count }
+	hostOf, err := p.deal(hosts, w.Network.RegionOf[:w.Network.Validators], inBlocks)
 	if err != nil {
 		return nil, fmt.Errorf("validators: %w", err)
 	}
+	if len(s.ObserverHosts) > 0 {
+		if hosts, err = p.enlist(s.ObserverHosts); err != nil {
+			return nil, err
+		}
+	}
+	observerHostOf, err := p.deal(hosts, w.Network.RegionOf[w.Network.Validators:], inBlocks)
+	if err != nil {
+		return nil, fmt.Errorf("observers: %w", err)
+	}
+	hostOf = append(hostOf, observerHostOf...)
 	var regions []int
 	for _, a := range w.Population {
 		regions = append(regions, w.Network.RegionOf[a.Validators[0]])
@@ -95,6 +107,7 @@ func NewPlan(ctx context.Context, s Spec) (*Plan, error) {
 func (s Spec) fingerprint() string {
 	w := s.Workload
 	text := fmt.Append(nil, w.Text, w.Seed, w.Scale, w.Network.Validators, s.Hosts, s.Clients, s.Collector, s.Outside)
+	text = fmt.Append(text, w.Network.Observers, s.ObserverHosts)
 	return unit.Sum(text).String()
 }
 
@@ -192,7 +205,11 @@ func (p *Plan) String() string {
 	for _, m := range p.machines {
 		var roles []string
 		for _, v := range m.validators {
-			roles = append(roles, fmt.Sprintf("validator %d (%s)", v, net.Regions[net.RegionOf[v]]))
+			role := "validator"
+			if net.IsObserver(v) {
+				role = "observer"
+			}
+			roles = append(roles, fmt.Sprintf("%s %d (%s)", role, v, net.Regions[net.RegionOf[v]]))
 		}
 		if m.accounts > 0 {
 			roles = append(roles, fmt.Sprint(m.accounts, " accounts"))

@@ -45,7 +45,7 @@ type series struct {
 func (me *member) watch(ctx context.Context, abort func(error)) *watcher {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	w := &watcher{me: me, latest: map[*machine]status{}, series: make([]series, me.workload.Network.Validators)}
+	w := &watcher{me: me, latest: map[*machine]status{}, series: make([]series, me.workload.Network.Nodes())}
 	w.stop = func() {
 		cancel()
 		running.Wait()

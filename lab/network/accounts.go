@@ -23,7 +23,7 @@ func (n *Network) sampleAccounts(ctx context.Context, zero time.Time) error {
 	ctx, cancel := context.WithDeadline(ctx, zero.Add(n.Workload.Duration()))
 	defer cancel()
 	groups := accountsToSample(n.Workload)
-	interval := time.Second * time.Duration(len(n.Genesis.Validators)) / accountSamplesPerSecond
+	interval := time.Second * time.Duration(n.Workload.Network.Nodes()) / accountSamplesPerSecond
 	return n.each(func(v *validator) error {
 		random := rand.New(rand.NewPCG(uint64(n.Workload.Seed), uint64(v.index)))
 		for watch.Sleep(ctx, interval) == nil {

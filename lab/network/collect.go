@@ -102,7 +102,7 @@ func (n *Network) auditAt(ctx context.Context, behind []error, height unit.Heigh
 
 // tip asks the validators for the greatest height committed.
 func (n *Network) tip(ctx context.Context) unit.Height {
-	heights := make([]unit.Height, len(n.Genesis.Validators))
+	heights := make([]unit.Height, n.Workload.Network.Nodes())
 	_ = n.each(func(v *validator) error {
 		status, err := v.status(ctx)
 		heights[v.index] = unit.Height(status.GetHeight())

@@ -66,7 +66,7 @@ type ailments struct {
 }
 
 func conditionAt(w *workload.Workload, order []int, t time.Duration) condition {
-	c := condition{validators: make([]ailments, w.Network.Validators)}
+	c := condition{validators: make([]ailments, w.Network.Nodes())}
 	for _, f := range w.Faults {
 		if !inForce(w, f, t) {
 			continue
@@ -106,7 +106,7 @@ func (c condition) on(h hop) (fault link.Fault) {
 		fault = c.validators[h.to].gossip
 	}
 	for _, slice := range c.partitions {
-		fault.Cut = fault.Cut || h.port != apiPort && parts(slice, h.from, h.to)
+		fault.Cut = fault.Cut || slices.Contains(peerPorts, h.port) && parts(slice, h.from, h.to)
 	}
 	return fault
 }
@@ -156,7 +156,7 @@ func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int)
 		for i, f := range w.Faults {
 			switch applied := &n.log.Faults[i]; {
 			case f.From == f.To && f.At == t:
-				n.Say("%s is skipped: its slice of %d validators is empty", f.Kind, len(order))
+				n.Say("%s is skipped: its slice of %d validators is empty", f.Kind, w.Network.Validators)
 			case inForce(w, f, t) && applied.Began == 0:
 				applied.Began = unit.TimeOf(time.Now())
 				n.Say("%s begins on validators %v", f.Kind, applied.Validators)

@@ -26,7 +26,7 @@ func Genesis(w *workload.Workload, now time.Time) (*genesis.Genesis, error) {
 	if g.EIP712 = genesis.StockDomains(g.ChainID); w.Book.MaxLife > 0 {
 		g.Rules.MaxLifetime = unit.Height(w.Book.MaxLife / g.Rules.BlockInterval.Duration())
 	}
-	for i, region := range w.Network.RegionOf {
+	for i, region := range w.Network.RegionOf[:w.Network.Validators] {
 		g.Validators = append(g.Validators, genesis.Validator{
 			Name: validatorName(i), Key: signature.KeyOf(keyring.Validator(w.Seed, i)), Power: 1, Region: w.Network.Regions[region],
 		})
@@ -119,6 +119,11 @@ func account(seed int64, a workload.Account) genesis.Account {
 
 func decimal(share float64) unit.Decimal { return unit.Decimal(math.Round(share * unit.Million)) }
 
-const validatorPrefix = "validator-"
+const (
+	validatorPrefix = "validator-"
+	observerPrefix  = "observer-"
+)
 
-func validatorName(i int) string { return fmt.Sprintf("%s%03d", validatorPrefix, i) }
+func validatorName(i int) string { return numbered(validatorPrefix, i) }
+
+func numbered(prefix string, i int) string { return fmt.Sprintf("%s%03d", prefix, i) }

@@ -19,6 +19,9 @@ func (n *Network) writeHome(v *validator) error {
 	if err != nil {
 		return err
 	}
+	if c.IsObserver() {
+		return config.WriteObserver(v.home.Dir, c, n.Genesis, keyring.Observer(n.Workload.Seed, v.index))
+	}
 	if err := config.Write(v.home.Dir, c, n.Genesis, keyring.Validator(n.Workload.Seed, v.index)); err != nil {
 		return err
 	}
@@ -38,6 +41,18 @@ func (n *Network) writeConfig(v *validator) error {
 
 // configOf is an operator's default settings, but for where things are and for n.Settings.
 func (n *Network) configOf(v *validator) (config.Config, error) {
+	var c config.Config
+	if n.Workload.Network.IsObserver(v.index) {
+		c = n.observerConfig(v.index)
+	} else {
+		c = n.validatorConfig(v)
+	}
+	c.KeepOutcomes.Duration += n.Workload.Duration() // Collect reads them all
+	err := overrule(&c, n.Settings)
+	return c, err
+}
+
+func (n *Network) validatorConfig(v *validator) config.Config {
 	own, c := n.wiring.listen[v.index], config.Default()
 	c.Listen = config.Listen{
 		API: own[apiPort].String(), Admin: own[adminPort].String(),
@@ -51,9 +66,8 @@ func (n *Network) configOf(v *validator) (config.Config, error) {
 		})
 	}
 	c.Prices.Settings = feed.Trusting(n.index.url)
-	c.KeepOutcomes.Duration += n.Workload.Duration() // Collect reads them all
-	err := overrule(&c, n.Settings)
-	return c, err
+	n.admitObservers(&c, v.index)
+	return c
 }
 
 // SettingsForClients are the lines of config.toml that a workload's clients need. Shipped clients

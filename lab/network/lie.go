@@ -24,7 +24,7 @@ func liars(w *workload.Workload, order []int) (all []int) {
 // order is known only at time 0, so with that fault order any may be chosen.
 func mayLie(w *workload.Workload, v int) bool {
 	all := liars(w, w.FaultOrder(nil))
-	return slices.Contains(all, v) || len(all) > 0 && w.Network.OrdersFaultsLate()
+	return slices.Contains(all, v) || len(all) > 0 && w.Network.OrdersFaultsLate() && !w.Network.IsObserver(v)
 }
 
 func overrun(w *workload.Workload) bool { return len(liars(w, w.FaultOrder(nil))) > w.Network.F() }

@@ -74,7 +74,7 @@ type Network struct {
 	index      *index
 	leash      *leash
 	client     *http.Client
-	validators []*validator // those on this machine
+	validators []*validator // those on this machine, observers included
 
 	stopWatching context.CancelFunc
 	watchers     sync.WaitGroup
@@ -141,7 +141,7 @@ func (n *Network) build() (err error) {
 	if n.index, err = serveIndex(n.Workload, n.Genesis); err != nil {
 		return err
 	}
-	for i := range n.Genesis.Validators {
+	for i := range n.Workload.Network.Nodes() {
 		if n.Part == nil || slices.Contains(n.Part.Local, i) {
 			n.validators = append(n.validators, n.newValidator(i))
 		}
@@ -168,7 +168,7 @@ func ClearRecord(dir string) error {
 
 func (n *Network) newValidator(i int) *validator {
 	url := func(p port) string { return "http://" + n.wiring.local(i, p).String() }
-	home, log := filepath.Join(n.disk(), homesDir, validatorName(i)), filepath.Join(n.Dir, LogsDir, validatorName(i)+".log")
+	home, log := filepath.Join(n.disk(), homesDir, n.nameOf(i)), filepath.Join(n.Dir, LogsDir, n.nameOf(i)+".log")
 	return &validator{
 		index: i, home: config.Home{Dir: home},
 		api:   halyardv1connect.NewExchangeClient(n.client, url(apiPort)),
@@ -210,7 +210,7 @@ func (n *Network) watch(ctx context.Context) {
 func (n *Network) await(ctx context.Context, height unit.Height, patience time.Duration) []error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	behind := make([]error, len(n.Genesis.Validators))
+	behind := make([]error, n.Workload.Network.Nodes())
 	for _, v := range n.validators {
 		i := v.index
 		for behind[i] = lagging(v.sample(), height); behind[i] != nil && watch.Sleep(ctx, sampleInterval/10) == nil; {
@@ -335,7 +335,7 @@ func RemoveHomes(dir string) error { return removeOurs(filepath.Join(dir, homesD
 func removeOurs(dir string) error {
 	entries, _ := os.ReadDir(dir) // it need not exist
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), validatorPrefix) {
+		if strings.HasPrefix(entry.Name(), validatorPrefix) || strings.HasPrefix(entry.Name(), observerPrefix) {
 			if err := os.RemoveAll(filepath.Join(dir, entry.Name())); err != nil {
 				return err
 			}

@@ -85,8 +85,8 @@ func (n *Network) pathsBetweenRegions() map[Path]string {
 	net := n.Workload.Network
 	urls := map[Path]string{}
 	for _, from := range net.RegionOf {
-		for validator, to := range net.RegionOf {
-			urls[Path{net.Regions[from], net.Regions[to]}] = n.Endpoint(from, validator)
+		for _, server := range net.Servers() {
+			urls[Path{net.Regions[from], net.Regions[net.RegionOf[server]]}] = n.Endpoint(from, server)
 		}
 	}
 	return urls

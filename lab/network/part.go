@@ -66,7 +66,7 @@ func Binding(address netip.Addr) netip.Addr {
 
 // wire gives a relay only to the order port of a local validator that a gossip fault may strike.
 func (p *Part) wire(w *workload.Workload) *wiring {
-	n := w.Network.Validators
+	n := w.Network.Nodes()
 	x := &wiring{listen: make([][portCount]netip.AddrPort, n), public: make([][portCount]netip.AddrPort, n)}
 	for v, address := range p.Addresses {
 		for kind := range portCount {
@@ -76,6 +76,9 @@ func (p *Part) wire(w *workload.Workload) *wiring {
 	for _, v := range p.Local {
 		own, private := &x.listen[v], x.local(v, adminPort).Addr()
 		own[adminPort] = p.at(private, v, adminPort)
+		if w.Network.Observers > 0 && !w.Network.IsObserver(v) {
+			own[apiPort] = p.at(private, v, apiPort) // closed to all but this machine's own questions
+		}
 		if mayLag(w, v) {
 			route := link.Route{Listen: own[ordersPort], Target: p.at(private, v, portCount), Connections: n}
 			own[ordersPort] = route.Target
@@ -87,7 +90,7 @@ func (p *Part) wire(w *workload.Workload) *wiring {
 
 func mayLag(w *workload.Workload, v int) bool {
 	order := w.FaultOrder(nil)
-	return slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
+	return !w.Network.IsObserver(v) && slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
 		return (f.Kind == workload.GossipDelay || f.Kind == workload.GossipCut) &&
 			(w.Network.OrdersFaultsLate() || slices.Contains(f.Slice(order), v))
 	})

@@ -55,5 +55,5 @@ func (n *Network) saveProfile(ctx context.Context, v *validator, kind, query str
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(n.Dir, LogsDir, validatorName(v.index)+"."+kind+".pprof"), profile, 0o644)
+	return os.WriteFile(filepath.Join(n.Dir, LogsDir, n.nameOf(v.index)+"."+kind+".pprof"), profile, 0o644)
 }

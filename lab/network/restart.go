@@ -34,7 +34,7 @@ func (n *Network) Restart(ctx context.Context) error {
 	if err := n.each(func(v *validator) error { return v.suffer(ailments{down: true}) }); err != nil {
 		return err
 	}
-	restarts := make([]record.Restart, len(n.Genesis.Validators))
+	restarts := make([]record.Restart, n.Workload.Network.Nodes())
 	launched := time.Now()
 	err := n.each(func(v *validator) error {
 		if err := v.suffer(ailments{}); err != nil {
@@ -62,7 +62,7 @@ func (v *validator) awaitWork(ctx context.Context, height unit.Height, patience 
 	for {
 		status, err := v.status(ctx)
 		wrong := lagging(record.Sample{
-			Up: err == nil, Voting: status.GetVoting(), HasBook: status.GetHasBook(),
+			Up: err == nil, Voting: atWork(status), HasBook: status.GetHasBook(),
 			Height: unit.Height(status.GetHeight()), BookHeight: unit.Height(status.GetBookHeight()),
 		}, height)
 		if wrong == nil || time.Now().After(deadline) {

@@ -25,7 +25,7 @@ func diskNeeded(w *workload.Workload) float64 {
 		messages += p.Flow.Rate * p.Duration.Seconds()
 	}
 	home := homeBytes + homeBytesPerMessage*messages + homeBytesPerPeerTime*validators*w.Duration().Seconds()
-	return validators*home + recordPerMessage*messages
+	return float64(w.Network.Nodes())*home + recordPerMessage*messages
 }
 
 // CheckRoom refuses a run of w in dir that would fill the disk. Validators would

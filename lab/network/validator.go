@@ -25,7 +25,7 @@ const (
 	stopGrace      = 20 * time.Second
 )
 
-// A validator is one member of the network, through all its restarts.
+// A validator is one member of the network, through all its restarts. It may be an observer.
 type validator struct {
 	index  int
 	home   config.Home // only its Dir is set
@@ -151,7 +151,7 @@ func (v *validator) note(asked *process, status *halyardv1.GetStatusResponse) {
 		s.Served = v.pastServed + status.ServedBytes
 		s.Height, s.BookHeight = unit.Height(status.Height), unit.Height(status.BookHeight)
 		s.Resting, s.BookDigest = status.BookOrders, status.BookDigest
-		s.HasBook, s.Voting = status.HasBook, status.Voting
+		s.HasBook, s.Voting = status.HasBook, atWork(status)
 		heard := status.GetGossip()
 		s.Gossip = record.Gossip{
 			Batches: heard.GetBatches(), Bytes: heard.GetBytes(), DistinctBatches: heard.GetDistinctBatches(), DistinctBytes: heard.GetDistinctBytes(),
@@ -162,6 +162,11 @@ func (v *validator) note(asked *process, status *halyardv1.GetStatusResponse) {
 		}
 	}
 	v.latest, v.samples = s, append(v.samples, s)
+}
+
+// atWork reports whether a validator votes, or an observer answers.
+func atWork(status *halyardv1.GetStatusResponse) bool {
+	return status.GetVoting() || status.GetObserver() && !status.GetCatchingUp()
 }
 
 func (v *validator) sample() record.Sample {

@@ -18,6 +18,7 @@ const (
 	ordersPort
 	apiPort
 	adminPort
+	followPort
 	portCount
 )
 
@@ -25,7 +26,7 @@ var peerPorts = []port{consensusPort, controlPort, ordersPort}
 
 // A hop names a relay: who dials it, and where it leads.
 type hop struct {
-	from int // for apiPort a region; otherwise the validator that stands for the dialler's class
+	from int // for apiPort a region, for followPort an observer; otherwise the validator that stands for the dialler's class
 	to   int
 	port port
 }
@@ -45,12 +46,20 @@ type wiring struct {
 
 func wire(w *workload.Workload, pool *ports.Pool) (*wiring, error) {
 	n := w.Network.Validators
-	x := &wiring{listen: make([][portCount]netip.AddrPort, n), class: classify(w), routeOf: map[hop]int{}}
-	for to, region := range w.Network.RegionOf {
+	x := &wiring{listen: make([][portCount]netip.AddrPort, w.Network.Nodes()), class: classify(w), routeOf: map[hop]int{}}
+	regionOf := w.Network.RegionOf
+	for _, to := range w.Network.Servers() {
 		for from := range w.Network.Regions {
-			x.add(hop{from, to, apiPort}, path(w.Network, from, region))
+			x.add(hop{from, to, apiPort}, path(w.Network, from, regionOf[to]))
 		}
-		for from, home := range w.Network.RegionOf {
+	}
+	for observer := n; observer < w.Network.Nodes(); observer++ {
+		for _, to := range w.Network.Upstreams(observer) {
+			x.add(hop{observer, to, followPort}, path(w.Network, regionOf[observer], regionOf[to]))
+		}
+	}
+	for to, region := range regionOf[:n] {
+		for from, home := range regionOf[:n] {
 			for _, p := range peerPorts {
 				if from != to {
 					x.add(hop{x.class[from], to, p}, path(w.Network, home, region))
@@ -111,6 +120,14 @@ func (x *wiring) peer(from, to int, p port) string {
 		return x.listen[to][p].String()
 	}
 	return x.routes[x.routeOf[hop{x.class[from], to, p}]].Listen.String()
+}
+
+// upstream is the address at which an observer reaches a validator's follow port.
+func (x *wiring) upstream(observer, to int) string {
+	if x.public != nil {
+		return x.public[to][followPort].String()
+	}
+	return x.routes[x.routeOf[hop{observer, to, followPort}]].Listen.String()
 }
 
 // api is the address at which a region's clients reach a validator.

@@ -60,7 +60,8 @@ func (p *Player) newBot(a *account) *bot {
 func (p *Player) serversOf(a *account) []int {
 	first := a.Validators[0]
 	random := rand.New(rand.NewPCG(uint64(p.Workload.Seed), uint64(a.Number)))
-	others := slices.DeleteFunc(random.Perm(p.Workload.Network.Validators), func(v int) bool { return v == first })
+	others := slices.DeleteFunc(p.Workload.Network.Servers(), func(v int) bool { return v == first })
+	random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	return append([]int{first}, others...)
 }
 

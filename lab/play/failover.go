@@ -74,10 +74,11 @@ func (p *Player) failOver(a *account, cause record.Cause, due, now time.Time) {
 // drawValidators draws an account's validators uniformly, leaving out the one that it
 // is fleeing if there are enough others.
 func (p *Player) drawValidators(avoid int) (chosen []int) {
-	n, copies := p.Workload.Network.Validators, p.Workload.Clients.Copies
+	servers := p.Workload.Network.Servers()
+	n, copies := len(servers), p.Workload.Clients.Copies
 	for len(chosen) < copies {
 		mayRepeat := len(chosen) == n-1
-		if v := p.random.IntN(n); !slices.Contains(chosen, v) && (v != avoid || mayRepeat) {
+		if v := servers[p.random.IntN(n)]; !slices.Contains(chosen, v) && (v != avoid || mayRepeat) {
 			chosen = append(chosen, v)
 		}
 	}

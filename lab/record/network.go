@@ -74,7 +74,7 @@ func (r *Relays) Add(other Relays) {
 	r.LatenessMax = max(r.LatenessMax, other.LatenessMax)
 }
 
-// Sample is one look at one validator. Each is looked at about once a second.
+// Sample is one look at one validator or observer. Each is looked at about once a second.
 type Sample struct {
 	At        unit.Time `json:"at_us"`
 	Validator int       `json:"validator"`
@@ -91,7 +91,7 @@ type Sample struct {
 	Resting    uint64      `json:"resting"`
 	BookDigest uint64      `json:"book_digest"` // at BookHeight
 	HasBook    bool        `json:"has_book"`
-	Voting     bool        `json:"voting"`
+	Voting     bool        `json:"voting"` // for an observer: it is not catching up
 
 	LedgerRecords uint64 `json:"ledger_records"`
 

@@ -31,6 +31,7 @@ type manifest struct {
 	Seed         int64     `json:"seed"`
 	Scale        float64   `json:"scale"`
 	Validators   int       `json:"validators"`
+	Observers    int       `json:"observers,omitempty"`
 	VarietyTeams int       `json:"variety_teams,omitempty"`
 	Zero         unit.Time `json:"zero_us"` // 0 if the run ended in its preload
 }
@@ -49,7 +50,10 @@ func Create(dir string, w *workload.Workload, g *genesis.Genesis) (*Writer, erro
 	if err != nil {
 		return nil, err
 	}
-	m := manifest{Seed: w.Seed, Scale: w.Scale, Validators: w.Network.Validators, VarietyTeams: w.Variety.Teams}
+	m := manifest{
+		Seed: w.Seed, Scale: w.Scale, Validators: w.Network.Validators, Observers: w.Network.Observers,
+		VarietyTeams: w.Variety.Teams,
+	}
 	if err := errors.Join(
 		os.MkdirAll(dir, 0o755),
 		os.WriteFile(filepath.Join(dir, workloadFile), w.Text, 0o644),
@@ -84,8 +88,9 @@ func Open(dir string) (*Run, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", genesisFile, err)
 	}
-	w, err := workload.Load(filepath.Join(dir, workloadFile),
-		workload.Overrides{Seed: &m.Seed, Scale: m.Scale, Validators: m.Validators, VarietyTeams: m.VarietyTeams})
+	w, err := workload.Load(filepath.Join(dir, workloadFile), workload.Overrides{
+		Seed: &m.Seed, Scale: m.Scale, Validators: m.Validators, Observers: m.Observers, VarietyTeams: m.VarietyTeams,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,9 @@ const passOnTime = 2 * time.Second
 
 // A faultSchedule says what the workload's faults did to each validator, and when.
 type faultSchedule struct {
-	outages   [][]outage // by validator
-	haltingAt int        // how many validators out of service halt the chain
+	outages    [][]outage // by validator, and then by observer
+	validators int
+	haltingAt  int // how many validators out of service halt the chain
 }
 
 // An outage is a time in which a validator lied, was down, was paused or was cut off.
@@ -28,14 +29,14 @@ func (o outage) overlaps(from, to time.Duration) bool { return o.from <= to && f
 func newFaultSchedule(w *workload.Workload, order []int) faultSchedule {
 	n := w.Network.Validators
 	quorum := 2*n/3 + 1
-	s := faultSchedule{outages: make([][]outage, n), haltingAt: n - quorum + 1}
+	s := faultSchedule{outages: make([][]outage, w.Network.Nodes()), validators: n, haltingAt: n - quorum + 1}
 	for _, f := range w.Faults {
 		if f.Kind == workload.GossipDelay || f.Kind == workload.GossipCut {
 			continue // these hinder what a validator hears, and not what it passes on
 		}
 		struck := f.Slice(order)
 		if f.Kind == workload.Partition && len(struck) >= quorum {
-			struck = slices.Concat(order[:f.From], order[f.To:]) // the slice goes on trading, so the others are cut off
+			struck = slices.Concat(order[:f.From], order[f.To:n]) // the slice goes on trading, so the others are cut off
 		}
 		for _, v := range struck {
 			s.outages[v] = append(s.outages[v], outage{f.Kind, f.At, f.End()})
@@ -64,7 +65,7 @@ func (s *faultSchedule) excuses(v unit.Validator, from, to time.Duration) bool {
 
 func (s *faultSchedule) halted(at time.Duration) bool {
 	outOfService := 0
-	for _, outages := range s.outages {
+	for _, outages := range s.outages[:s.validators] {
 		if slices.ContainsFunc(outages, func(o outage) bool { return o.kind != workload.Lie && o.overlaps(at, at) }) {
 			outOfService++
 		}

@@ -209,7 +209,7 @@ func (h *history) addSent(s *record.Sent) error {
 	return nil
 }
 
-func (h *history) isValidator(v unit.Validator) bool { return int(v) < h.workload.Network.Validators }
+func (h *history) isValidator(v unit.Validator) bool { return int(v) < h.workload.Network.Nodes() }
 
 func (h *history) addReceipts(e *record.Receipts) error {
 	if !h.isValidator(e.Validator) {

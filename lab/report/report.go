@@ -24,6 +24,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ const File = "report.json"
 // Report is report.json. Fields that workloads/README.md names must stay as they are.
 type Report struct {
 	Validators int     `json:"validators"`
+	Observers  int     `json:"observers,omitempty"`
 	Scale      float64 `json:"scale"`
 	Seed       int64   `json:"seed"`
 	// Violations and FillsChecked are for the caller to set, from the safety checks.
@@ -84,6 +86,9 @@ type Phase struct {
 	RestingByValidator map[int]int `json:"resting_by_validator"`
 	// ByValidator is what each validator that no fault touched used. Validator has the worst of each figure.
 	ByValidator map[int]Resources `json:"resources_by_validator"`
+	// Observer and ByObserver are the same for observers, whose bytes are those from their upstreams alone.
+	Observer   Resources         `json:"observer,omitzero"`
+	ByObserver map[int]Resources `json:"resources_by_observer,omitempty"`
 	// BooksBehind lists those of them whose book was missing or far behind at the phase's end.
 	// Their resting orders are those of the last sample in which it was not.
 	BooksBehind []int `json:"books_behind,omitempty"`
@@ -209,9 +214,11 @@ func (c *Clients) Report(samples []record.Sample, origin record.Origin) (*Report
 	clients, w := c.history, c.history.workload
 	r := &Report{Validators: w.Network.Validators, Scale: w.Scale, Seed: w.Seed, Phases: []Phase{}}
 	r.commitAt, r.workload, r.timeline = clients.commitAt, w, clients.timeline
+	r.Observers = w.Network.Observers
 	r.Origin = origin
 	r.Workload = string(w.Text)
-	r.timeline.addSamples(samples, clients.zero)
+	ofObserver := func(s record.Sample) bool { return w.Network.IsObserver(s.Validator) }
+	r.timeline.addSamples(slices.DeleteFunc(slices.Clone(samples), ofObserver), clients.zero)
 	r.Sizes = r.timeline.sizes()
 	for i, phase := range w.Phases {
 		if phase.Measure {

@@ -64,6 +64,10 @@ func (p *Phase) summarise(b *strings.Builder) {
 	line("stages ms", "%v", p.Stages)
 	line("validator", "%.2f cores, %d MiB, %.2f MB/s received, %.2f MB/s sent, %.2f MB/s served to clients",
 		p.Validator.Cores, p.Validator.RSSMiB, p.Validator.ReceivedMB, p.Validator.SentMB, p.Validator.ServedMB)
+	if len(p.ByObserver) > 0 {
+		line("observer", "%.2f cores, %d MiB, %.2f MB/s received, %.2f MB/s served to clients",
+			p.Observer.Cores, p.Observer.RSSMiB, p.Observer.ReceivedMB, p.Observer.ServedMB)
+	}
 	line("gossip", "%v", p.Gossip)
 	line("refusals", "%s", counts(p.Refusals))
 	line("failovers", "%s; %d forgeries caught", counts(p.Failovers), p.Forgeries)

@@ -35,6 +35,15 @@ func (p *Phase) addValidators(h *history, phase workload.Phase, samples []record
 			lastCurrent[s.Validator] = &samples[i]
 		}
 	}
+	validators := h.workload.Network.Validators
+	p.ByObserver = map[int]Resources{}
+	for observer := validators; observer < len(series); observer++ {
+		if !touched[observer] && len(series[observer]) > 0 {
+			p.ByObserver[observer] = resourcesOf(series[observer])
+			p.Observer.takeWorse(p.ByObserver[observer])
+		}
+	}
+	series = series[:validators]
 	p.Stages.addMilestones(series, touched)
 	p.Gossip = gossipOf(series, touched)
 	p.RestingByValidator = map[int]int{}

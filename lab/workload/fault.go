@@ -44,30 +44,41 @@ func (f Fault) Slice(order []int) []int { return slices.Clone(order[f.From:f.To]
 
 // FaultOrder is the list of validators that faults cut their slices from. proposers
 // lists every validator in the order they are due to propose at time 0 (for "address",
-// if the genesis had no draw); it is nil if that cannot be known.
+// if the genesis had no draw); it is nil if that cannot be known. Any observers follow the validators.
 func (w *Workload) FaultOrder(proposers []int) []int {
-	order := w.random("fault order").Perm(w.Network.Validators)
+	validators := w.random("fault order").Perm(w.Network.Validators)
+	observers := w.random("fault order of observers").Perm(w.Network.Observers)
+	for i := range observers {
+		observers[i] += w.Network.Validators
+	}
+	if w.Network.OrdersFaultsLate() && len(proposers) == len(validators) {
+		validators = proposers
+	}
+	return slices.Concat(w.sortForFaults(validators), w.sortForFaults(observers))
+}
+
+func (w *Workload) sortForFaults(order []int) []int {
 	switch w.Network.FaultOrder {
-	case "proposer", "address":
-		if len(proposers) == len(order) {
-			return slices.Clone(proposers)
-		}
 	case "region":
 		region := w.Network.RegionOf
 		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(region[a], region[b]) })
 	case "busiest":
-		accounts := make([]int, len(order))
+		accounts := make([]int, w.Network.Nodes())
 		for _, a := range w.Traders() {
 			accounts[a.Validators[0]]++
+		}
+		// A validator that observers follow is as busy as all those that take their blocks from it.
+		for observer := w.Network.Validators; observer < len(accounts); observer++ {
+			accounts[w.Network.Upstreams(observer)[0]] += accounts[observer]
 		}
 		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(accounts[b], accounts[a]) })
 	}
 	return order
 }
 
-// Touched reports, for each validator, whether any fault acts on it during the phase.
+// Touched reports, for each node, whether any fault acts on it during the phase.
 func (w *Workload) Touched(p Phase, order []int) []bool {
-	touched := make([]bool, w.Network.Validators)
+	touched := make([]bool, w.Network.Nodes())
 	for _, f := range w.Faults {
 		if f.At < p.End() && p.Start < f.End() {
 			for _, v := range f.Slice(order) {
@@ -87,7 +98,11 @@ func (w *Workload) readFault(t *table) Fault {
 		At:       w.readStart(t),
 		Duration: t.duration("duration_s", 0, length),
 	}
-	f.From, f.To = w.readSlice(t)
+	if t.has("of_observers") {
+		f.From, f.To = w.readObserverSlice(t, f.Kind)
+	} else {
+		f.From, f.To = w.readSlice(t)
+	}
 	switch f.Kind {
 	case GossipDelay:
 		f.Delay = t.duration("delay_ms", 3*time.Second, nonNegative)

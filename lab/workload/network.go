@@ -8,7 +8,9 @@ import (
 
 // Network is the file's [network] table.
 type Network struct {
-	Validators  int
+	Validators int
+	// Observers extends the format. With any, clients use only those.
+	Observers   int
 	Regions     []string
 	RegionShare []float64
 	RTT         [][]time.Duration // by region
@@ -16,7 +18,7 @@ type Network struct {
 	LossPercent float64
 	FaultOrder  string // see Workload.FaultOrder
 
-	// RegionOf is each validator's index into Regions.
+	// RegionOf is each node's index into Regions.
 	RegionOf []int
 }
 
@@ -28,13 +30,17 @@ func (n Network) OrdersFaultsLate() bool {
 	return n.FaultOrder == "proposer" || n.FaultOrder == "address"
 }
 
-func readNetwork(t *table, validators int) Network {
+func readNetwork(t *table, o Overrides) Network {
 	defer t.done()
-	if validators != 0 && t.keys != nil {
-		t.keys["validators"] = int64(validators)
+	if o.Validators != 0 && t.keys != nil {
+		t.keys["validators"] = int64(o.Validators)
+	}
+	if o.Observers != 0 && t.keys != nil {
+		t.keys["observers"] = int64(o.Observers)
 	}
 	n := Network{
 		Validators:  t.integer("validators", 60, between(1, maxValidators)),
+		Observers:   t.integer("observers", 0, between(0, maxObservers)),
 		Regions:     readRegions(t),
 		RTT:         readRTT(t),
 		Jitter:      t.duration("jitter_ms", 5*time.Millisecond, nonNegative),
@@ -51,10 +57,11 @@ func readNetwork(t *table, validators int) Network {
 	if len(n.RTT) != regions || slices.ContainsFunc(n.RTT, func(row []time.Duration) bool { return len(row) != regions }) {
 		t.fail("rtt_ms", "needs a row and a column for each of the %d regions", regions)
 	}
-	if sum(n.RegionShare) > 0 {
+	if sum(n.RegionShare) > 0 && len(n.RegionShare) == regions {
 		for region, count := range apportion(n.Validators, n.RegionShare) {
 			n.RegionOf = append(n.RegionOf, slices.Repeat([]int{region}, count)...)
 		}
+		n.placeObservers()
 	}
 	return n
 }

@@ -24,6 +24,7 @@ type Overrides struct {
 	Seed         *int64
 	Scale        float64
 	Validators   int
+	Observers    int
 	VarietyTeams int
 }
 
@@ -71,10 +72,10 @@ func readFile(t *table, o Overrides) *Workload {
 		t.keys["scale"] = o.Scale
 	}
 	w.Scale = t.number("scale", 1, limits{1e-9, 1000, "above 0 and at most 1000"})
-	w.Network = readNetwork(t.sub("network"), o.Validators)
+	w.Network = readNetwork(t.sub("network"), o)
 	w.Markets = readMarkets(t.sub("markets"))
 	w.Accounts = readAccounts(t.sub("accounts"), w.Scale)
-	w.Clients = readClients(t.sub("clients"), w.Network.Validators)
+	w.Clients = readClients(t.sub("clients"), len(w.Network.Servers()))
 	w.Book = readBook(t.sub("book"), w.Scale)
 	w.Flow = readFlow(t.sub("flow"), defaultFlow(w.Scale), w.Scale)
 	if w.Phases = w.readPhases(t); len(w.Phases) == 0 {
@@ -139,12 +140,12 @@ func readAccounts(t *table, scale float64) Accounts {
 	return a
 }
 
-func readClients(t *table, validators int) Clients {
+func readClients(t *table, servers int) Clients {
 	defer t.done()
 	return Clients{
 		Shipped:       t.choice("style", "shared", "shared", "shipped") == "shipped",
 		ValidatorZipf: t.number("validator_zipf", 0.7, exponent),
-		Copies:        t.integer("copies", 1, between(1, float64(validators))),
+		Copies:        t.integer("copies", 1, between(1, float64(servers))),
 		Failover:      t.duration("failover_ms", 2*time.Second, positive),
 		SeekOutcomes:  get(t, "seek_outcomes", false, "true or false"),
 	}

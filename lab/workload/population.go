@@ -29,7 +29,7 @@ type Account struct {
 	// Positions were all entered at StartPrice, and sum to zero in each market.
 	Positions []Position
 	// Validators get its requests. It reads commits from the first and lives in
-	// that one's region.
+	// that one's region. If the network has observers, these are observers.
 	Validators []int
 
 	// Where a trader's reduce-only orders go, even if its leverage is 0.
@@ -76,6 +76,7 @@ func (w *Workload) drawPopulation() []Account {
 			accounts[i].Validators = draw()
 		}
 	}
+	w.moveToObservers(accounts)
 	return accounts
 }
 
@@ -143,7 +144,7 @@ func (w *Workload) validatorDraw() func() []int {
 	ranks := newDistribution(zipf(n, w.Clients.ValidatorZipf, 0))
 	return func() []int {
 		chosen := []int{shuffled[ranks.draw(r)]}
-		for len(chosen) < w.Clients.Copies {
+		for len(chosen) < min(w.Clients.Copies, n) {
 			if v := r.IntN(n); !slices.Contains(chosen, v) {
 				chosen = append(chosen, v)
 			}
