@@ -30,13 +30,13 @@ export default function examples() {
     return terminal;
   }
 
-  /** Waits for two bids and two asks of one size, 0.1% from the index. */
+  /** Waits for two bids and two asks of one size, 0.015% from the index. */
   const quoted = (symbol, size) =>
     eventually(async () => {
       const { bids, asks } = await taker.fetchOrderBook(symbol);
       const total = (levels) => levels.reduce((sum, [, amount]) => sum + amount, 0);
       assert.deepEqual([total(bids), total(asks)], [2 * size, 2 * size]);
-      near(asks[0][0] / bids[0][0], 1.002, 0.0002);
+      near(asks[0][0] / bids[0][0], 1.0003, 0.0001);
       return asks[0];
     });
 
