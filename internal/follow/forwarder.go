@@ -27,6 +27,8 @@ const (
 	maxWaitingBytes = 8 << 20
 	// maxTries is how many upstreams an envelope is offered to.
 	maxTries = 3
+	// sweepEvery is how soon after an upstream is found to be down its last envelopes are sent to another.
+	sweepEvery = 100 * time.Millisecond
 )
 
 var (
@@ -51,12 +53,14 @@ type parcel struct {
 	*envelope.Envelope
 	tried   []*upstream
 	verdict error
-	done    *sync.WaitGroup
+	done    *sync.WaitGroup // nil if it is being sent again, as its trader has had a verdict
 }
 
 func (p *parcel) settle(verdict error) {
 	p.verdict = verdict
-	p.done.Done()
+	if p.done != nil {
+		p.done.Done()
+	}
 }
 
 // NewForwarder sends nothing until Run.
@@ -131,6 +135,9 @@ func (f *Forwarder) Run(ctx context.Context) error {
 	for _, u := range f.ups.all {
 		sending.Go(func() { f.sendTo(ctx, u) })
 	}
+	for watch.Sleep(ctx, sweepEvery) == nil {
+		f.route(f.tracker.sweep(time.Now()))
+	}
 	sending.Wait()
 	return ctx.Err()
 }
@@ -183,7 +190,7 @@ func (f *Forwarder) send(ctx context.Context, u *upstream, lot []*parcel) error 
 	if refusal.CodeOf((*all)[0]) == refusal.CatchingUp {
 		return errBehind
 	}
-	f.tracker.sent(u, lot, time.Now())
+	f.tracker.sent(u, lot, *all, time.Now())
 	for i, p := range lot {
 		p.settle((*all)[i])
 	}
@@ -192,7 +199,7 @@ func (f *Forwarder) send(ctx context.Context, u *upstream, lot []*parcel) error 
 
 // Took says that the book has followed a block with that time, which took those envelopes.
 func (f *Forwarder) Took(cutTime unit.Time, envelopes []*envelope.Envelope) {
-	f.tracker.took(cutTime, envelopes)
+	f.route(f.tracker.took(cutTime, envelopes))
 }
 
 // Skipped says that the book has skipped blocks, whose envelopes will not be seen.

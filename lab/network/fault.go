@@ -159,14 +159,21 @@ func (n *Network) injectFaults(ctx context.Context, zero time.Time, order []int)
 				n.Say("%s is skipped: its slice of %d validators is empty", f.Kind, w.Network.Validators)
 			case inForce(w, f, t) && applied.Began == 0:
 				applied.Began = unit.TimeOf(time.Now())
-				n.Say("%s begins on validators %v", f.Kind, applied.Validators)
+				n.Say("%s begins on %s %v", f.Kind, struckBy(w, f), applied.Validators)
 			case !inForce(w, f, t) && applied.Began != 0 && applied.Ended == 0:
 				applied.Ended = before
-				n.Say("%s ends on validators %v", f.Kind, applied.Validators)
+				n.Say("%s ends on %s %v", f.Kind, struckBy(w, f), applied.Validators)
 			}
 		}
 	}
 	return nil
+}
+
+func struckBy(w *workload.Workload, f workload.Fault) string {
+	if w.Network.IsObserver(f.From) {
+		return "observers"
+	}
+	return "validators"
 }
 
 // backUp saves the disks that a fault will later restore.
