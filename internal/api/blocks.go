@@ -74,7 +74,11 @@ func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetF
 		}
 		render := renderer{genesis: x.genesis, decoded: true, leaves: true, proofs: true}
 		fills, leaves := render.fills(record, []uint32{sequence})
-		return &pb.GetFillResponse{Fill: fills[0], Leaf: leaves[0], Block: render.block(record)}, nil
+		response := &pb.GetFillResponse{Fill: fills[0], Leaf: leaves[0], Block: render.block(record)}
+		if request.Msg.WithOrders {
+			return response, x.addOrders(response, height, sequence)
+		}
+		return response, nil
 	})
 }
 

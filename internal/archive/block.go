@@ -37,6 +37,7 @@ type Record struct {
 	CertificateHash unit.Hash
 	Fills           []block.Fill
 	Withdrawals     []block.Withdrawal
+	Index           block.Index
 
 	notes func() *ledger.Notes // nil if the record was read back
 	txs   [][]byte             // nil likewise, and unless they are kept
@@ -57,6 +58,7 @@ func (a *Archive) PublishBlock(b Block) {
 		record.Header, record.RawHeader = b.Result.Header, b.Result.Header.Append(nil)
 		record.Time, record.CertificateHash = record.Header.Time, unit.Sum(b.Txs[block.TxCount-1])
 		record.Fills, record.Withdrawals = b.Result.Fills, b.Result.Withdrawals
+		record.Index = b.Result.Index
 		if result, parent := b.Result, b.Parent; parent != nil {
 			record.notes = sync.OnceValue(func() *ledger.Notes { return result.Notes(parent) })
 			go record.notes() // at once, so that the block and its parent can be freed
@@ -102,6 +104,7 @@ func DecodeRecord(h unit.Height, encoded []byte) (*Record, error) {
 		r.Fill(record.CertificateHash[:])
 		record.Fills = wire.List[block.Fill](r, block.MaxMatches)
 		record.Withdrawals = wire.List[block.Withdrawal](r, block.MaxActions)
+		record.Index.Read(r)
 	}
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("archive: the record of block %d: %w", h, err)
@@ -120,7 +123,8 @@ func (r *Record) encode() []byte {
 		return b
 	}
 	b = append(append(b, r.RawHeader...), r.CertificateHash[:]...)
-	return wire.AppendList(wire.AppendList(b, r.Fills), r.Withdrawals)
+	b = wire.AppendList(wire.AppendList(b, r.Fills), r.Withdrawals)
+	return r.Index.Append(b)
 }
 
 func (r *Record) put(b *batch) {

@@ -96,6 +96,9 @@ func (r *Record) Matches(txsRoot []byte) bool {
 		if r.Header.Height != r.Height || block.ListOf(merkle.Of(r.Fills)) != r.Header.Fills || block.ListOf(merkle.Of(r.Withdrawals)) != r.Header.Withdrawals {
 			return false
 		}
+		if r.Index.Root() != r.Header.Ledger {
+			return false
+		}
 		txs := [block.TxCount]unit.Hash{unit.Sum(r.RawHeader), r.Header.Body, r.CertificateHash}
 		root = merkle.Build(len(txs), func(i int) unit.Hash { return merkle.Leaf(txs[i][:]) }).Root()
 	}

@@ -66,6 +66,7 @@ func TestARecordMatchesOnlyItsOwnBlock(t *testing.T) {
 		"a larger fill":      func(r *Record) { r.Fills[0].Size++ },
 		"a fill left out":    func(r *Record) { r.Fills = nil },
 		"another withdrawal": func(r *Record) { r.Withdrawals[0].Destination = "thief" },
+		"another index":      func(r *Record) { r.Index.Prices[0].Price++ },
 		"another header":     func(r *Record) { r.RawHeader[1]++ },
 		"another height":     func(r *Record) { r.Height++ },
 		"no contents":        func(r *Record) { r.RawHeader = nil },

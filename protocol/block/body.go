@@ -60,6 +60,18 @@ func (y *Body) Read(r *wire.Reader) {
 	y.Usage = wire.List[Usage](r, genesis.MaxValidators)
 }
 
+// OrdersOf returns the signed orders behind the fill with that sequence, in a body that has committed.
+// Each is nil if that side traded without one.
+func (y *Body) OrdersOf(sequence int) (maker, taker *envelope.Excerpt) {
+	switch m := y.Matches[sequence]; m.Kind {
+	case Trade:
+		return &y.Orders[m.Maker], &y.Orders[m.Taker]
+	case Liquidation:
+		return &y.Orders[m.Maker], nil
+	}
+	return nil, nil
+}
+
 // Bits is a set of small numbers, eight to a byte, the lowest in the lowest bit.
 type Bits []byte
 

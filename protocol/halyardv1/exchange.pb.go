@@ -4494,9 +4494,11 @@ func (x *GetBlockResponse) GetTxs() [][]byte {
 }
 
 type GetFillRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Sequence      uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Sequence uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Also give the signed orders behind the fill, and the block's body.
+	WithOrders    bool `protobuf:"varint,3,opt,name=with_orders,json=withOrders,proto3" json:"with_orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4545,12 +4547,24 @@ func (x *GetFillRequest) GetSequence() uint32 {
 	return 0
 }
 
+func (x *GetFillRequest) GetWithOrders() bool {
+	if x != nil {
+		return x.WithOrders
+	}
+	return false
+}
+
 type GetFillResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fill  *Fill                  `protobuf:"bytes,1,opt,name=fill,proto3" json:"fill,omitempty"`
 	Leaf  *Leaf                  `protobuf:"bytes,2,opt,name=leaf,proto3" json:"leaf,omitempty"`
 	// With its proof.
-	Block         *Block `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	Block *Block `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	// Each is absent if that side traded without an order.
+	MakerOrder *SignedOrder `protobuf:"bytes,4,opt,name=maker_order,json=makerOrder,proto3" json:"maker_order,omitempty"`
+	TakerOrder *SignedOrder `protobuf:"bytes,5,opt,name=taker_order,json=takerOrder,proto3" json:"taker_order,omitempty"`
+	// The header has its hash, so it proves those orders.
+	Body          []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4606,6 +4620,260 @@ func (x *GetFillResponse) GetBlock() *Block {
 	return nil
 }
 
+func (x *GetFillResponse) GetMakerOrder() *SignedOrder {
+	if x != nil {
+		return x.MakerOrder
+	}
+	return nil
+}
+
+func (x *GetFillResponse) GetTakerOrder() *SignedOrder {
+	if x != nil {
+		return x.TakerOrder
+	}
+	return nil
+}
+
+func (x *GetFillResponse) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+// SignedOrder is an order as a block carries it.
+type SignedOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The fields that describe an order's state are left empty.
+	Terms *OpenOrder `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The address of the key that signed: the account's own, or one that it had granted.
+	Signer string `protobuf:"bytes,2,opt,name=signer,proto3" json:"signer,omitempty"`
+	// The order with its signature, in the canonical encoding.
+	Excerpt       []byte `protobuf:"bytes,3,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedOrder) Reset() {
+	*x = SignedOrder{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedOrder) ProtoMessage() {}
+
+func (x *SignedOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedOrder.ProtoReflect.Descriptor instead.
+func (*SignedOrder) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *SignedOrder) GetTerms() *OpenOrder {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *SignedOrder) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
+func (x *SignedOrder) GetExcerpt() []byte {
+	if x != nil {
+		return x.Excerpt
+	}
+	return nil
+}
+
+type GetIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetIndexRequest) Reset() {
+	*x = GetIndexRequest{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetIndexRequest) ProtoMessage() {}
+
+func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
+func (*GetIndexRequest) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *GetIndexRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// GetIndexResponse has only the block if that is empty, as it then did nothing.
+type GetIndexResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By market.
+	Prices []*IndexPrice `protobuf:"bytes,1,rep,name=prices,proto3" json:"prices,omitempty"`
+	// The same in the canonical encoding, whose hash is the ledger's root in the header.
+	Index []byte `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
+	// With its proof.
+	Block         *Block `protobuf:"bytes,3,opt,name=block,proto3" json:"block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetIndexResponse) Reset() {
+	*x = GetIndexResponse{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetIndexResponse) ProtoMessage() {}
+
+func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetIndexResponse.ProtoReflect.Descriptor instead.
+func (*GetIndexResponse) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *GetIndexResponse) GetPrices() []*IndexPrice {
+	if x != nil {
+		return x.Prices
+	}
+	return nil
+}
+
+func (x *GetIndexResponse) GetIndex() []byte {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+func (x *GetIndexResponse) GetBlock() *Block {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+type IndexPrice struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	Price  string                 `protobuf:"bytes,2,opt,name=price,proto3" json:"price,omitempty"`
+	// No quorum had reported it lately.
+	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexPrice) Reset() {
+	*x = IndexPrice{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexPrice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexPrice) ProtoMessage() {}
+
+func (x *IndexPrice) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexPrice.ProtoReflect.Descriptor instead.
+func (*IndexPrice) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *IndexPrice) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *IndexPrice) GetPrice() string {
+	if x != nil {
+		return x.Price
+	}
+	return ""
+}
+
+func (x *IndexPrice) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
 // GetWithdrawalRequest names a withdrawal by its number or, if that is 0, by
 // its account and its action's ID.
 type GetWithdrawalRequest struct {
@@ -4619,7 +4887,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4899,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4912,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -4680,7 +4948,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4960,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4973,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -4746,7 +5014,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4758,7 +5026,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +5039,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -4825,7 +5093,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +5105,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +5118,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -4889,7 +5157,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4901,7 +5169,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4914,7 +5182,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -4948,7 +5216,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4960,7 +5228,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4973,7 +5241,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -5000,7 +5268,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +5280,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5293,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -5052,7 +5320,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5064,7 +5332,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5077,7 +5345,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -5127,7 +5395,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5139,7 +5407,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5152,7 +5420,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -5277,7 +5545,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5289,7 +5557,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5302,7 +5570,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -5337,7 +5605,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5349,7 +5617,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5362,7 +5630,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -5438,7 +5706,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +5718,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +5731,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -5512,7 +5780,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5524,7 +5792,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5537,7 +5805,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Order) GetId() uint64 {
@@ -5678,7 +5946,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5690,7 +5958,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5703,7 +5971,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -5737,7 +6005,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5749,7 +6017,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5762,7 +6030,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -5784,7 +6052,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5796,7 +6064,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5809,7 +6077,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -5844,7 +6112,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5856,7 +6124,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5869,7 +6137,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -5905,7 +6173,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5917,7 +6185,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5930,7 +6198,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -5997,7 +6265,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6009,7 +6277,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6022,7 +6290,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 type GetDayResponse struct {
@@ -6036,7 +6304,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6048,7 +6316,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6061,7 +6329,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -6090,7 +6358,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6102,7 +6370,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6115,7 +6383,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -6149,7 +6417,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6161,7 +6429,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6174,7 +6442,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -6210,7 +6478,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6222,7 +6490,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6235,7 +6503,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -6304,7 +6572,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6316,7 +6584,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6329,7 +6597,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -6367,7 +6635,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6379,7 +6647,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6392,7 +6660,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -6468,7 +6736,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6480,7 +6748,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6493,7 +6761,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -6514,7 +6782,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6526,7 +6794,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6539,7 +6807,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -6942,14 +7210,36 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"fillLeaves\x128\n" +
 	"\vwithdrawals\x18\x04 \x03(\v2\x16.halyard.v1.WithdrawalR\vwithdrawals\x12=\n" +
 	"\x11withdrawal_leaves\x18\x05 \x03(\v2\x10.halyard.v1.LeafR\x10withdrawalLeaves\x12\x10\n" +
-	"\x03txs\x18\x06 \x03(\fR\x03txs\"D\n" +
+	"\x03txs\x18\x06 \x03(\fR\x03txs\"e\n" +
 	"\x0eGetFillRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\rR\bsequence\"\x86\x01\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x1f\n" +
+	"\vwith_orders\x18\x03 \x01(\bR\n" +
+	"withOrders\"\x8e\x02\n" +
 	"\x0fGetFillResponse\x12$\n" +
 	"\x04fill\x18\x01 \x01(\v2\x10.halyard.v1.FillR\x04fill\x12$\n" +
 	"\x04leaf\x18\x02 \x01(\v2\x10.halyard.v1.LeafR\x04leaf\x12'\n" +
-	"\x05block\x18\x03 \x01(\v2\x11.halyard.v1.BlockR\x05block\"X\n" +
+	"\x05block\x18\x03 \x01(\v2\x11.halyard.v1.BlockR\x05block\x128\n" +
+	"\vmaker_order\x18\x04 \x01(\v2\x17.halyard.v1.SignedOrderR\n" +
+	"makerOrder\x128\n" +
+	"\vtaker_order\x18\x05 \x01(\v2\x17.halyard.v1.SignedOrderR\n" +
+	"takerOrder\x12\x12\n" +
+	"\x04body\x18\x06 \x01(\fR\x04body\"l\n" +
+	"\vSignedOrder\x12+\n" +
+	"\x05terms\x18\x01 \x01(\v2\x15.halyard.v1.OpenOrderR\x05terms\x12\x16\n" +
+	"\x06signer\x18\x02 \x01(\tR\x06signer\x12\x18\n" +
+	"\aexcerpt\x18\x03 \x01(\fR\aexcerpt\")\n" +
+	"\x0fGetIndexRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"\x81\x01\n" +
+	"\x10GetIndexResponse\x12.\n" +
+	"\x06prices\x18\x01 \x03(\v2\x16.halyard.v1.IndexPriceR\x06prices\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\fR\x05index\x12'\n" +
+	"\x05block\x18\x03 \x01(\v2\x11.halyard.v1.BlockR\x05block\"P\n" +
+	"\n" +
+	"IndexPrice\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12\x14\n" +
+	"\x05price\x18\x02 \x01(\tR\x05price\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"X\n" +
 	"\x14GetWithdrawalRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x0e\n" +
@@ -7105,7 +7395,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0eFORMAT_DECODED\x10\x00\x12\x11\n" +
 	"\rFORMAT_PROVED\x10\x01\x12\x0f\n" +
 	"\vFORMAT_BOTH\x10\x02\x12\x14\n" +
-	"\x10FORMAT_CANONICAL\x10\x032\xbe\x11\n" +
+	"\x10FORMAT_CANONICAL\x10\x032\x8a\x12\n" +
 	"\bExchange\x12?\n" +
 	"\x06Submit\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse\x12I\n" +
 	"\fSubmitStream\x12\x19.halyard.v1.SubmitRequest\x1a\x1a.halyard.v1.SubmitResponse(\x010\x01\x12P\n" +
@@ -7121,7 +7411,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"GetAccount\x12\x1d.halyard.v1.GetAccountRequest\x1a\x1e.halyard.v1.GetAccountResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetOpenOrders\x12 .halyard.v1.GetOpenOrdersRequest\x1a!.halyard.v1.GetOpenOrdersResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bGetBlock\x12\x1b.halyard.v1.GetBlockRequest\x1a\x1c.halyard.v1.GetBlockResponse\"\x03\x90\x02\x01\x12G\n" +
-	"\aGetFill\x12\x1a.halyard.v1.GetFillRequest\x1a\x1b.halyard.v1.GetFillResponse\"\x03\x90\x02\x01\x12Y\n" +
+	"\aGetFill\x12\x1a.halyard.v1.GetFillRequest\x1a\x1b.halyard.v1.GetFillResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\bGetIndex\x12\x1b.halyard.v1.GetIndexRequest\x1a\x1c.halyard.v1.GetIndexResponse\"\x03\x90\x02\x01\x12Y\n" +
 	"\rGetWithdrawal\x12 .halyard.v1.GetWithdrawalRequest\x1a!.halyard.v1.GetWithdrawalResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\bListLies\x12\x1b.halyard.v1.ListLiesRequest\x1a\x1c.halyard.v1.ListLiesResponse\"\x03\x90\x02\x01\x12S\n" +
 	"\vGetEvidence\x12\x1e.halyard.v1.GetEvidenceRequest\x1a\x1f.halyard.v1.GetEvidenceResponse\"\x03\x90\x02\x01\x12D\n" +
@@ -7157,7 +7448,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -7217,33 +7508,37 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*GetBlockResponse)(nil),         // 55: halyard.v1.GetBlockResponse
 	(*GetFillRequest)(nil),           // 56: halyard.v1.GetFillRequest
 	(*GetFillResponse)(nil),          // 57: halyard.v1.GetFillResponse
-	(*GetWithdrawalRequest)(nil),     // 58: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 59: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 60: halyard.v1.Range
-	(*Coverage)(nil),                 // 61: halyard.v1.Coverage
-	(*Gap)(nil),                      // 62: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 63: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 64: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 65: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 66: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 67: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 68: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 69: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 70: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 71: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 72: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 73: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 74: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 75: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 76: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 77: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 78: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 79: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 80: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 81: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 82: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 83: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 84: halyard.v1.AuditBookResponse
+	(*SignedOrder)(nil),              // 58: halyard.v1.SignedOrder
+	(*GetIndexRequest)(nil),          // 59: halyard.v1.GetIndexRequest
+	(*GetIndexResponse)(nil),         // 60: halyard.v1.GetIndexResponse
+	(*IndexPrice)(nil),               // 61: halyard.v1.IndexPrice
+	(*GetWithdrawalRequest)(nil),     // 62: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 63: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 64: halyard.v1.Range
+	(*Coverage)(nil),                 // 65: halyard.v1.Coverage
+	(*Gap)(nil),                      // 66: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 67: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 68: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 69: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 70: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 71: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 72: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 73: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 74: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 75: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 76: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 77: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 78: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 79: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 80: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 81: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 82: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 83: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 84: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 85: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 86: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 87: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 88: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -7300,92 +7595,99 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	12,  // 51: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
 	11,  // 52: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
 	9,   // 53: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
-	15,  // 54: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	11,  // 55: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 56: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	62,  // 57: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	60,  // 58: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	60,  // 59: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	66,  // 60: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	61,  // 61: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	68,  // 62: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	61,  // 63: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	70,  // 64: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	61,  // 65: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	70,  // 66: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	60,  // 67: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	75,  // 68: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	61,  // 69: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	75,  // 70: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	61,  // 71: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	60,  // 72: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	80,  // 73: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	61,  // 74: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	82,  // 75: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	61,  // 76: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,   // 77: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,   // 78: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	26,  // 79: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	33,  // 80: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	37,  // 81: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	40,  // 82: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	44,  // 83: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	47,  // 84: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	51,  // 85: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	54,  // 86: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	56,  // 87: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	58,  // 88: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	28,  // 89: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	31,  // 90: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 91: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 92: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	19,  // 93: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 94: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	17,  // 95: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 96: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	63,  // 97: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	64,  // 98: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	63,  // 99: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	71,  // 100: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	73,  // 101: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	76,  // 102: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	78,  // 103: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	63,  // 104: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	83,  // 105: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 106: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 107: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	27,  // 108: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	34,  // 109: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	38,  // 110: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	41,  // 111: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	45,  // 112: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	48,  // 113: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	52,  // 114: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	55,  // 115: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	57,  // 116: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	59,  // 117: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	29,  // 118: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	32,  // 119: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 120: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 121: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	20,  // 122: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 123: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	24,  // 124: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	25,  // 125: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	65,  // 126: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	67,  // 127: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	69,  // 128: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	72,  // 129: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	74,  // 130: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	77,  // 131: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	79,  // 132: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	81,  // 133: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	84,  // 134: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	106, // [106:135] is the sub-list for method output_type
-	77,  // [77:106] is the sub-list for method input_type
-	77,  // [77:77] is the sub-list for extension type_name
-	77,  // [77:77] is the sub-list for extension extendee
-	0,   // [0:77] is the sub-list for field type_name
+	58,  // 54: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
+	58,  // 55: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
+	53,  // 56: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
+	61,  // 57: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
+	9,   // 58: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
+	15,  // 59: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	11,  // 60: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 61: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	66,  // 62: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	64,  // 63: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	64,  // 64: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	70,  // 65: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	65,  // 66: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	72,  // 67: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	65,  // 68: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	74,  // 69: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	65,  // 70: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	74,  // 71: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	64,  // 72: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	79,  // 73: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	65,  // 74: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	79,  // 75: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	65,  // 76: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	64,  // 77: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	84,  // 78: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	65,  // 79: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	86,  // 80: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	65,  // 81: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,   // 82: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,   // 83: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	26,  // 84: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	33,  // 85: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	37,  // 86: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	40,  // 87: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	44,  // 88: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	47,  // 89: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	51,  // 90: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	54,  // 91: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	56,  // 92: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	59,  // 93: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	62,  // 94: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	28,  // 95: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	31,  // 96: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 97: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 98: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	19,  // 99: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 100: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	17,  // 101: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 102: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	67,  // 103: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	68,  // 104: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	67,  // 105: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	75,  // 106: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	77,  // 107: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	80,  // 108: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	82,  // 109: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	67,  // 110: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	87,  // 111: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 112: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 113: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	27,  // 114: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	34,  // 115: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	38,  // 116: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	41,  // 117: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	45,  // 118: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	48,  // 119: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	52,  // 120: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	55,  // 121: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	57,  // 122: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	60,  // 123: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	63,  // 124: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	29,  // 125: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	32,  // 126: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 127: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 128: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	20,  // 129: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 130: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	24,  // 131: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	25,  // 132: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	69,  // 133: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	71,  // 134: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	73,  // 135: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	76,  // 136: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	78,  // 137: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	81,  // 138: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	83,  // 139: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	85,  // 140: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	88,  // 141: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	112, // [112:142] is the sub-list for method output_type
+	82,  // [82:112] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -7399,7 +7701,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   84,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

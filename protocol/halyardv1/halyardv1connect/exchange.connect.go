@@ -67,6 +67,8 @@ const (
 	ExchangeGetBlockProcedure = "/halyard.v1.Exchange/GetBlock"
 	// ExchangeGetFillProcedure is the fully-qualified name of the Exchange's GetFill RPC.
 	ExchangeGetFillProcedure = "/halyard.v1.Exchange/GetFill"
+	// ExchangeGetIndexProcedure is the fully-qualified name of the Exchange's GetIndex RPC.
+	ExchangeGetIndexProcedure = "/halyard.v1.Exchange/GetIndex"
 	// ExchangeGetWithdrawalProcedure is the fully-qualified name of the Exchange's GetWithdrawal RPC.
 	ExchangeGetWithdrawalProcedure = "/halyard.v1.Exchange/GetWithdrawal"
 	// ExchangeListLiesProcedure is the fully-qualified name of the Exchange's ListLies RPC.
@@ -123,8 +125,10 @@ type ExchangeClient interface {
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
 	GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error)
 	GetBlock(context.Context, *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error)
-	// GetFill gives one fill with its proof.
+	// GetFill gives one fill with its proof, and if asked the signed orders behind it.
 	GetFill(context.Context, *connect.Request[halyardv1.GetFillRequest]) (*connect.Response[halyardv1.GetFillResponse], error)
+	// GetIndex gives every market's index price at a height, with its proof.
+	GetIndex(context.Context, *connect.Request[halyardv1.GetIndexRequest]) (*connect.Response[halyardv1.GetIndexResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
@@ -245,6 +249,13 @@ func NewExchangeClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			httpClient,
 			baseURL+ExchangeGetFillProcedure,
 			connect.WithSchema(exchangeMethods.ByName("GetFill")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getIndex: connect.NewClient[halyardv1.GetIndexRequest, halyardv1.GetIndexResponse](
+			httpClient,
+			baseURL+ExchangeGetIndexProcedure,
+			connect.WithSchema(exchangeMethods.ByName("GetIndex")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -379,6 +390,7 @@ type exchangeClient struct {
 	getOpenOrders    *connect.Client[halyardv1.GetOpenOrdersRequest, halyardv1.GetOpenOrdersResponse]
 	getBlock         *connect.Client[halyardv1.GetBlockRequest, halyardv1.GetBlockResponse]
 	getFill          *connect.Client[halyardv1.GetFillRequest, halyardv1.GetFillResponse]
+	getIndex         *connect.Client[halyardv1.GetIndexRequest, halyardv1.GetIndexResponse]
 	getWithdrawal    *connect.Client[halyardv1.GetWithdrawalRequest, halyardv1.GetWithdrawalResponse]
 	listLies         *connect.Client[halyardv1.ListLiesRequest, halyardv1.ListLiesResponse]
 	getEvidence      *connect.Client[halyardv1.GetEvidenceRequest, halyardv1.GetEvidenceResponse]
@@ -451,6 +463,11 @@ func (c *exchangeClient) GetBlock(ctx context.Context, req *connect.Request[haly
 // GetFill calls halyard.v1.Exchange.GetFill.
 func (c *exchangeClient) GetFill(ctx context.Context, req *connect.Request[halyardv1.GetFillRequest]) (*connect.Response[halyardv1.GetFillResponse], error) {
 	return c.getFill.CallUnary(ctx, req)
+}
+
+// GetIndex calls halyard.v1.Exchange.GetIndex.
+func (c *exchangeClient) GetIndex(ctx context.Context, req *connect.Request[halyardv1.GetIndexRequest]) (*connect.Response[halyardv1.GetIndexResponse], error) {
+	return c.getIndex.CallUnary(ctx, req)
 }
 
 // GetWithdrawal calls halyard.v1.Exchange.GetWithdrawal.
@@ -555,8 +572,10 @@ type ExchangeHandler interface {
 	GetAccount(context.Context, *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error)
 	GetOpenOrders(context.Context, *connect.Request[halyardv1.GetOpenOrdersRequest]) (*connect.Response[halyardv1.GetOpenOrdersResponse], error)
 	GetBlock(context.Context, *connect.Request[halyardv1.GetBlockRequest]) (*connect.Response[halyardv1.GetBlockResponse], error)
-	// GetFill gives one fill with its proof.
+	// GetFill gives one fill with its proof, and if asked the signed orders behind it.
 	GetFill(context.Context, *connect.Request[halyardv1.GetFillRequest]) (*connect.Response[halyardv1.GetFillResponse], error)
+	// GetIndex gives every market's index price at a height, with its proof.
+	GetIndex(context.Context, *connect.Request[halyardv1.GetIndexRequest]) (*connect.Response[halyardv1.GetIndexResponse], error)
 	// GetWithdrawal gives the receipt on which a custodian pays.
 	GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error)
 	// ListLies says which validators this one has caught lying, and GetEvidence
@@ -673,6 +692,13 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 		ExchangeGetFillProcedure,
 		svc.GetFill,
 		connect.WithSchema(exchangeMethods.ByName("GetFill")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	exchangeGetIndexHandler := connect.NewUnaryHandler(
+		ExchangeGetIndexProcedure,
+		svc.GetIndex,
+		connect.WithSchema(exchangeMethods.ByName("GetIndex")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -815,6 +841,8 @@ func NewExchangeHandler(svc ExchangeHandler, opts ...connect.HandlerOption) (str
 			exchangeGetBlockHandler.ServeHTTP(w, r)
 		case ExchangeGetFillProcedure:
 			exchangeGetFillHandler.ServeHTTP(w, r)
+		case ExchangeGetIndexProcedure:
+			exchangeGetIndexHandler.ServeHTTP(w, r)
 		case ExchangeGetWithdrawalProcedure:
 			exchangeGetWithdrawalHandler.ServeHTTP(w, r)
 		case ExchangeListLiesProcedure:
@@ -900,6 +928,10 @@ func (UnimplementedExchangeHandler) GetBlock(context.Context, *connect.Request[h
 
 func (UnimplementedExchangeHandler) GetFill(context.Context, *connect.Request[halyardv1.GetFillRequest]) (*connect.Response[halyardv1.GetFillResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetFill is not implemented"))
+}
+
+func (UnimplementedExchangeHandler) GetIndex(context.Context, *connect.Request[halyardv1.GetIndexRequest]) (*connect.Response[halyardv1.GetIndexResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("halyard.v1.Exchange.GetIndex is not implemented"))
 }
 
 func (UnimplementedExchangeHandler) GetWithdrawal(context.Context, *connect.Request[halyardv1.GetWithdrawalRequest]) (*connect.Response[halyardv1.GetWithdrawalResponse], error) {
