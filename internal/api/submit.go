@@ -119,7 +119,7 @@ const catchUpPatience = 2 * time.Second
 // when a stream first found it behind. So one that is really behind soon turns streams away at once.
 func (x *exchange) awaitCurrent(ctx context.Context) bool {
 	const poll = 20 * time.Millisecond
-	for x.node.CatchingUp() {
+	for x.gate.Closed() {
 		now := time.Now()
 		x.behindSince.CompareAndSwap(nil, &now)
 		since := x.behindSince.Load()

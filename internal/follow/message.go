@@ -216,17 +216,21 @@ func (m *verdicts) Read(r *wire.Reader) {
 // Status is how an upstream says that it is doing, and what it hears of the validators. It is only ever shown,
 // or used to choose among upstreams.
 type Status struct {
-	Current   bool
+	Current   bool // it takes orders
+	Height    unit.Height
 	Bulletins []census.Relayed
 }
 
 // Append encodes m.
 func (m *Status) Append(b []byte) []byte {
-	return wire.AppendList(wire.AppendBool(b, m.Current), m.Bulletins)
+	b = wire.AppendBool(b, m.Current)
+	b = wire.AppendUint(b, m.Height)
+	return wire.AppendList(b, m.Bulletins)
 }
 
 // Read decodes m.
 func (m *Status) Read(r *wire.Reader) {
 	m.Current = r.Bool()
+	m.Height = wire.Uint[unit.Height](r)
 	m.Bulletins = wire.List[census.Relayed](r, genesis.MaxValidators)
 }

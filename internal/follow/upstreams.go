@@ -12,6 +12,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,7 @@ type upstream struct {
 	shunnedUntil time.Time
 	left         time.Time // when it was last left as the source of blocks
 
+	height    atomic.Uint64        // as it last claimed
 	roundTrip atomic.Int64         // the shortest so far, as a time.Duration; 0 until it has answered
 	nearest   func() time.Duration // the shortest of any upstream
 }
@@ -225,6 +227,9 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 		u.roundTrip.Store(min(took, cmp.Or(u.roundTrip.Load(), took)))
 		status, err = wire.Decode[Status](answer)
 	}
+	if err == nil {
+		u.height.Store(uint64(status.Height))
+	}
 	if err == nil && !status.Current {
 		err = errBehind
 	}
@@ -232,6 +237,13 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 		ups.note(u, err)
 	}
 	return status
+}
+
+// LevelWith reports whether some upstream is up, and claims no block above that height.
+func (ups *Upstreams) LevelWith(height unit.Height) bool {
+	return slices.ContainsFunc(ups.all, func(u *upstream) bool {
+		return u.standing() != down && unit.Height(u.height.Load()) <= height
+	})
 }
 
 // nearest is the shortest round trip of any upstream that has answered.

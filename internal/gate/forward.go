@@ -14,6 +14,14 @@ import (
 type Forwarder interface {
 	// Forward sends verified envelopes on, and waits for the other node's verdict on each.
 	Forward(context.Context, []*envelope.Envelope) []error
+	// KeepsUp reports whether an upstream is current and claims no later block, as in a halt. The observer
+	// cannot prove that, so it answers no query about the present. But it must go on passing cancels.
+	KeepsUp() bool
+}
+
+// Closed reports whether the gate refuses everything, with ErrCatchingUp.
+func (g *Gate) Closed() bool {
+	return g.node.CatchingUp() && (g.forwarder == nil || !g.forwarder.KeepsUp())
 }
 
 // forward replaces the verdicts of the candidates that passed this gate by those of the next one.

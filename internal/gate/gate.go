@@ -129,7 +129,7 @@ func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) 
 // AdmitForwarded is Admit for what an observer passes on. It takes the observer's word for nothing.
 func (g *Gate) AdmitForwarded(ctx context.Context, raws []Forwarded) ([]error, unit.Height) {
 	state, height := g.node.Ledger()
-	if g.node.CatchingUp() {
+	if g.Closed() {
 		return slices.Repeat([]error{ErrCatchingUp}, len(raws)), height
 	}
 	verdicts := make([]error, 0, len(raws))

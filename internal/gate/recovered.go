@@ -38,7 +38,7 @@ func (cores recoveryCores) run(ctx context.Context, open func() (*envelope.Envel
 // before it, so a replay or any other refusal loses its credit as a forgery does.
 func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelope, error)) (err error) {
 	defer func() { countVerdicts(err) }()
-	if g.node.CatchingUp() {
+	if g.Closed() {
 		return ErrCatchingUp
 	}
 	from := callerOf(ctx)

@@ -38,6 +38,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+var _ gate.Forwarder = (*observer)(nil) // the gate finds that out by a type assertion
+
 // observer is a node with no vote, and is that node as the API sees it. It has none of the
 // node's parts that are a validator's alone, so it overrides the methods of served that use them.
 type observer struct {
@@ -196,6 +198,8 @@ func (o *observer) apply(d engine.Decided, result *ledger.Result) (err error) {
 
 func (o *observer) CatchingUp() bool { return o.follower.Behind() }
 
+func (o *observer) KeepsUp() bool { return o.upstreams.LevelWith(o.voter.Head.Load().Height) }
+
 // Admits and Publish refuse nothing: it is for an upstream to say whether its lane has room.
 func (o *observer) Admits(*envelope.Envelope) error  { return nil }
 func (o *observer) Publish(*envelope.Envelope) error { return nil }
@@ -285,5 +289,5 @@ func (s observerSource) Admit(ctx context.Context, envelopes []gate.Forwarded) [
 }
 
 func (s observerSource) Status() follow.Status {
-	return follow.Status{Current: !s.CatchingUp(), Bulletins: s.census.Relay(time.Now())}
+	return s.statusForObservers(!s.CatchingUp() || s.KeepsUp())
 }

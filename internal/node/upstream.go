@@ -103,7 +103,11 @@ func (s validatorSource) Admit(ctx context.Context, envelopes []gate.Forwarded) 
 }
 
 func (s validatorSource) Status() follow.Status {
-	return follow.Status{Current: !s.CatchingUp(), Bulletins: s.census.Relay(time.Now())}
+	return s.statusForObservers(!s.CatchingUp())
+}
+
+func (n *node) statusForObservers(current bool) follow.Status {
+	return follow.Status{Current: current, Height: n.voter.Head.Load().Height, Bulletins: n.census.Relay(time.Now())}
 }
 
 // leadObservers is serveObservers for a validator.
