@@ -129,11 +129,11 @@ func (n *node) previewTrials(ctx context.Context, previews *watch.Value[*follow.
 			return err
 		}
 		last = book.Next
-		parent := n.replica.LedgerAt(book.Height)
-		if parent == nil {
-			continue
+		head := n.voter.Head.Load()
+		if head.Height != book.Height {
+			continue // that block has committed already
 		}
-		if batches, err := n.gossip.BatchesBetween(parent.Cut(), last.Cut()); err == nil {
+		if batches, err := n.gossip.BatchesBetween(head.State.Cut(), last.Cut()); err == nil {
 			previews.Store(follow.NewPreview(book.Height+1, last.Time(), last.Cut(), batches))
 		}
 	}
