@@ -17,6 +17,10 @@ func TestAnUnfairBlockIsOfferedAndRefused(t *testing.T) {
 	expectLiesToFail(t, "testdata/unfair-liar.toml")
 }
 
+func TestShippedClientsLeaveALiarAndOutliveACrash(t *testing.T) {
+	expectLiesToFail(t, "testdata/shipped.toml")
+}
+
 // expectLiesToFail runs a file, and requires that each of its lies is told and that none commits.
 func expectLiesToFail(t *testing.T, file string) {
 	dir := t.TempDir()

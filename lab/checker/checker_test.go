@@ -72,6 +72,12 @@ var corruptions = []corruption{
 	{"a client believes half", Committed, "a client believed", nil, func(r *telling) {
 		r.log = append(r.log, r.commitEntry(r.serve(3, r.at(3), 0, 2)))
 	}},
+	{"a client believes a block that is not the next one's parent", Committed, "not the parent", nil, func(r *telling) {
+		orphan := r.commitEntry(r.served[1].Blocks[0])
+		orphan.Height = 2
+		orphan.Later = [][]byte{r.commitEntry(r.served[1].Blocks[2]).Proof}
+		r.log = append(r.log, orphan)
+	}},
 	{"another block's header", Committed, "not the one that was signed", nil, func(r *telling) {
 		r.served[1].Blocks[2].Block.Proof.Header = r.served[1].Blocks[1].Block.Proof.Header
 	}},

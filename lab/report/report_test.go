@@ -186,6 +186,24 @@ func TestCancelLatencyAndAcceptance(t *testing.T) {
 	s.equal("an unanswered cancel", phases[1].CancelMS.P50, never)
 }
 
+func TestACancelThatIsSignedAgainCountsOnce(t *testing.T) {
+	s := newScript(t)
+	order := s.rest(1000)
+	cancel := envelope.Action{Kind: envelope.Cancel, Target: order.Order}
+	s.send(11_000, maker, cancel, refusal.Overloaded)
+	again := &record.Sent{
+		Request: record.ResigningNumber(maker, 0), Account: maker, Source: workload.FromResigning,
+		At: at(11_100), Nonce: unit.ID(at(11_100)), Actions: []envelope.Action{cancel},
+	}
+	s.Add(again)
+	s.Add(&record.Receipts{At: at(11_130), Validator: 1, Items: []record.Receipt{{Request: again.Request}}})
+	s.outcome(11_700, block.Party{Account: order.Account, Order: again.Nonce}, block.Refused, refusal.OrderClosed)
+
+	p := s.phases()[0]
+	s.equal("cancel_ms", p.CancelMS, Latency{P50: 700, P99: 700, Max: 700, Count: 1})
+	s.equal("offered and accepted", []float64{p.OfferedPerS, p.AcceptedPerS}, []float64{0.1, 0.1})
+}
+
 func TestAHaltCountsInEveryPhaseThatItTouches(t *testing.T) {
 	s := newScript(t)
 	for i, ms := range []int{1000, 9500, 10_500, 11_000, 11_500, 12_000, 23_000} {
