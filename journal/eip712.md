@@ -12,6 +12,8 @@ All times are from one core of a shared, busy Xeon (load 20 to 37 on 32 cores), 
 
 ## The library
 
+This section and the next describe the first version. [Batches](wallet-batches.md) have since replaced both libraries and the cache.
+
 `go test ./protocol/signature -bench Recover`, median of three:
 
 | Recovery, with the address | µs |

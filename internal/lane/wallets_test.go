@@ -71,6 +71,31 @@ func (w *walletTraffic) requests(count int) []*envelope.Envelope {
 	return all
 }
 
+func TestAFalseRequestVoidsOnlyItsOwnBatch(t *testing.T) {
+	w := newWalletTraffic(rand.Uint64())
+	honest := w.requests(40)
+	raw := slices.Clone(honest[0].Raw)
+	const lastByteOfS = 1 + 2*len(unit.Address{}) + 63
+	raw[lastByteOfS]++
+	forged, err := envelope.Decode(raw)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 2 { // the second time, the wallets' keys are known
+		pool := []*lane.Checked{
+			{Batch: w.origin.Next(1, honest...)},
+			{Batch: w.origin.Next(1, honest[1], forged, lanetest.Orders(1, 3))},
+			{Batch: w.origin.Next(1, lanetest.Orders(1, 3), honest[0])},
+		}
+		lane.Verify(w.genesis, nil, pool)
+		for i, want := range []lane.Verdict{lane.Sound, lane.Void, lane.Sound} {
+			if pool[i].Verdict != want {
+				t.Errorf("batch %d has verdict %d, want %d", i, pool[i].Verdict, want)
+			}
+		}
+	}
+}
+
 // BenchmarkVerifyWallets times all that a validator does to hear a wallet's request:
 // parsing, decoding, hashing and the signature. One operation is one request.
 func BenchmarkVerifyWallets(b *testing.B) {

@@ -15,7 +15,7 @@ import (
 //
 // If the key Q of a claim's signer is known, the claim is true when R = (z/s)·G + (r/s)·Q. One sum
 // of many such equations, each with a random weight, tests them all, and has one term for each key.
-// Only a sum that holds decides anything. Any other claim is left to a recovery of its own.
+// A claim whose key is not known, or whose sum fails, is left to a recovery of its own.
 
 const (
 	// weightBytes makes the chance that a sum with a false equation holds 2^-128.

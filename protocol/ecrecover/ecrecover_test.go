@@ -1,6 +1,7 @@
 package ecrecover
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
@@ -153,8 +154,9 @@ func agree(t *testing.T, all []Signed) {
 		verdicts = append(verdicts, wantExists)
 		lastSigner = signer
 	}
-	// Each comes several times, so that its key is known and even one claim makes a sum.
-	expectVerdicts(t, slices.Repeat(claims, 1+smallestSum/len(claims)), slices.Repeat(verdicts, 1+smallestSum/len(claims)))
+	// A few claims are repeated, so that they make a sum.
+	times := 1 + smallestSum/len(claims)
+	expectVerdicts(t, slices.Repeat(claims, times), slices.Repeat(verdicts, times))
 }
 
 // expectVerdicts checks twice, since the first time may be spent on learning keys.
@@ -169,8 +171,10 @@ func expectVerdicts(t *testing.T, claims []Claim, want []bool) {
 	}
 }
 
+func secretOf(trader uint64) unit.Hash { return unit.Sum(fmt.Append(nil, "trader ", trader)) }
+
 func sign(trader uint64, digest [32]byte) Claim {
-	secret := unit.Sum(fmt.Append(nil, "trader ", trader))
+	secret := secretOf(trader)
 	key := decred.PrivKeyFromBytes(secret[:])
 	compact := ecdsa.SignCompact(key, digest[:], false)
 	signed := Signed{digest, [65]byte(append(compact[1:], compact[0]-27))}
@@ -219,6 +223,26 @@ func TestErrorsThatCancelAreFound(t *testing.T) {
 	expectVerdicts(t, claims, append([]bool{false, false}, slices.Repeat([]bool{true}, smallestSum-2)...))
 }
 
+// A key's owner can make the right side of its equation zero. That must not pass for an R that does not exist.
+func TestASignatureWithNoRIsFalseWhateverItsEquationSays(t *testing.T) {
+	honest := sign(0, [32]byte{})
+	secret := secretOf(0)
+	r := bytesOf(number("5"))
+	var z scalar
+	z.SetBytes(r[:]).Mul(&z, new(scalar).SetBytes(secret[:])).Neg(&z)
+	crafted := Claim{signedOf(z.Bytes(), r, r, 0), honest.Signer}
+	expectVerdicts(t, []Claim{honest, honest, honest, crafted}, []bool{true, true, true, false})
+}
+
+func TestAKeyDoesNotSignForItsNeighboursInTheCache(t *testing.T) {
+	honest := sign(0, [32]byte{})
+	forged := honest
+	for n := uint64(0); forged == honest || setOf(forged.Signer) != setOf(honest.Signer); n++ {
+		binary.BigEndian.PutUint64(forged.Signer[:], n)
+	}
+	expectVerdicts(t, []Claim{honest, honest, honest, forged}, []bool{true, true, true, false})
+}
+
 func TestRecoverAndCheckAgreeWithTheReference(t *testing.T) {
 	for name, all := range map[string][]Signed{
 		"at the edges":      atTheEdges(),
@@ -256,7 +280,8 @@ func BenchmarkRecover(b *testing.B) {
 		_, exists := Recover(&s)
 		return !exists
 	})
-	for name, recoverOne := range map[string]func(*Signed) (unit.Address, bool){"ours": Recover, "reference": reference} {
+	ways := map[string]func(*Signed) (unit.Address, bool){"ours": Recover, "reference": reference}
+	for name, recoverOne := range ways {
 		b.Run(name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				recoverOne(&all[i%len(all)])

@@ -126,6 +126,7 @@ func multiplyInGo(out, a, b *element) {
 	fold(out, w0, w1, w2, w3, w4+carry)
 }
 
+//lint:ignore U1000 On amd64 only the assembly calls it.
 func squareEachInGo(all []element, times int) {
 	for range times {
 		for i := range all {

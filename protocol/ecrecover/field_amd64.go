@@ -23,4 +23,5 @@ func square(out, a *element)
 //go:noescape
 func squareEach(all []element, times int)
 
+//lint:ignore U1000 Only the assembly calls it.
 func squareInGo(out, a *element) { multiplyInGo(out, a, a) }

@@ -90,7 +90,8 @@ func (s *summer) fillBuckets(terms []term, width, first, count int) {
 			if digit != 0 {
 				p := g.next(place*perPlace + int(max(digit, -digit)) - 1)
 				p.x = terms[i].point.x
-				p.y = s.ys[i][uint16(digit)>>15] // by the sign bit, since a branch would be guessed wrongly half the time
+				// The sign bit picks the y, since a branch would be guessed wrongly half the time.
+				p.y = s.ys[i][uint16(digit)>>15]
 			}
 		}
 	}

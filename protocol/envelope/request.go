@@ -27,7 +27,8 @@ type Request struct {
 }
 
 // RequestWeight is what a request counts for against a quota, beyond its actions,
-// because its signature costs more to check. journal/eip712.md has the measurements.
+// because its signature can cost much more to check. That of a known wallet does not, but a
+// liar can use a new key for each request. journal/wallet-batches.md has the measurements.
 const RequestWeight = 4
 
 // A millisecond has a thousand IDs. Cancels take the last of them, so that they
