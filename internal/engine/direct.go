@@ -35,6 +35,10 @@ type direct struct {
 	links   []link // by validator
 	repair  *repair
 	sent    position // of our last proposal; belongs to the consensus goroutine
+
+	// See wish.go.
+	streak   streak
+	withheld withheld
 }
 
 // A link is all that concerns one peer. It outlives the connection.
@@ -44,6 +48,9 @@ type link struct {
 	session atomic.Pointer[session] // our latest spell of helping this peer
 
 	relayed, sketches ration
+
+	declinesParts atomic.Bool              // see wish
+	sketched      atomic.Pointer[position] // the last at which the peer sent the sketch of a new block
 }
 
 // connected returns the link's connection, or nil.
@@ -94,7 +101,9 @@ func (d *direct) GetChannels() []*conn.ChannelDescriptor {
 		}
 	}
 	relay.ID = relayChannel
-	return append(channels, &relay, channel(SketchChannel, relay.Priority, 4, maxSketchBytes))
+	return append(channels, &relay,
+		channel(SketchChannel, relay.Priority, 4, maxSketchBytes),
+		channel(WishChannel, relay.Priority, 4, maxWishBytes))
 }
 
 func (d *direct) SetSwitch(sw p2p.Switcher) {
@@ -102,12 +111,20 @@ func (d *direct) SetSwitch(sw p2p.Switcher) {
 }
 
 // AddPeer keeps the peer from CometBFT, which would start to flood it.
-func (d *direct) AddPeer(peer p2p.Peer) { d.links[d.indexes[peer.ID()]].peer.Store(&peer) }
+func (d *direct) AddPeer(peer p2p.Peer) {
+	l := &d.links[d.indexes[peer.ID()]]
+	l.peer.Store(&peer)
+	d.greet(l)
+}
 
 func (d *direct) Receive(e p2p.Envelope) {
 	from := d.indexes[e.Src.ID()]
 	if e.ChannelID == SketchChannel {
 		d.onSketch(from, e)
+		return
+	}
+	if e.ChannelID == WishChannel {
+		d.onWish(from, e)
 		return
 	}
 	if step, ok := e.Message.(*cmtcons.NewRoundStep); ok && e.ChannelID == consensus.StateChannel {
@@ -176,17 +193,31 @@ func (d *direct) sendBlock(proposal *types.Proposal, txs types.Txs, set *types.P
 		return
 	}
 	d.sent = at
-	if s := newSketch(proposal.ToProto(), txs, set); s != nil {
+	head, parts := messagesOf(proposal.ToProto(), set)
+	s := newSketch(proposal.ToProto(), txs, set)
+	var spared map[int]bool // the peers that get no parts
+	if s != nil {
+		if s.isOfNewBlock() {
+			spared = d.withhold(at, parts)
+		}
 		d.sendToAll(pack(SketchChannel, s))
 	}
-	head, parts := messagesOf(proposal.ToProto(), set)
-	if set.ByteSize()*int64(len(d.indexes)) > maxDirectBytes {
-		d.sendThroughRelays(head, parts)
+	throughRelays := set.ByteSize()*int64(len(d.indexes)-len(spared)) > maxDirectBytes
+	for v := range d.links {
+		if spared[v] || !throughRelays {
+			d.links[v].send(head)
+		}
+	}
+	if throughRelays {
+		d.sendThroughRelays(head, parts, spared)
 		return
 	}
-	d.sendToAll(head)
 	for _, part := range parts {
-		d.sendToAll(part)
+		for v := range d.links {
+			if !spared[v] {
+				d.links[v].send(part)
+			}
+		}
 	}
 }
 
@@ -209,20 +240,22 @@ func partMessage(at position, part *types.Part) p2p.Envelope {
 
 // group returns the range of validators that share relays with v: about √n of them.
 func (d *direct) group(v int) (first, end int) {
-	size := int(math.Ceil(math.Sqrt(float64(len(d.links)))))
+	size := d.groupSize()
 	first = v / size * size
 	return first, min(first+size, len(d.links))
 }
 
-// sendThroughRelays deals the parts out among the live members of each group,
+func (d *direct) groupSize() int { return int(math.Ceil(math.Sqrt(float64(len(d.links))))) }
+
+// sendThroughRelays deals the parts out among the live members of each group that want them,
 // so that the proposer uploads √n copies of the block and not n. Each relay gets
 // the proposal first, because a part that arrives before it is dropped.
-func (d *direct) sendThroughRelays(head p2p.Envelope, parts []p2p.Envelope) {
+func (d *direct) sendThroughRelays(head p2p.Envelope, parts []p2p.Envelope, spared map[int]bool) {
 	head.ChannelID = relayChannel
 	for v := 0; v < len(d.links); {
 		var relays []*link
 		for _, end := d.group(v); v < end; v++ {
-			if d.links[v].connected() != nil && !d.engine.cfg.Absent(v) {
+			if d.links[v].connected() != nil && !d.engine.cfg.Absent(v) && !spared[v] {
 				relays = append(relays, &d.links[v])
 			}
 		}
@@ -243,8 +276,11 @@ func (d *direct) relay(from int, m message) {
 	if m.vote || d.engine.schedule.proposer(m.at) != from || !d.wellFormed(m.Envelope) || !d.links[from].relayed.allow(m.at, d.maxParts()+1) {
 		return
 	}
+	sketched := d.links[from].sketched.Load()
+	hasSketch := sketched != nil && *sketched == m.at
 	for v, end := d.group(d.engine.self); v < end; v++ {
-		if v != from {
+		spared := hasSketch && d.links[v].declinesParts.Load()
+		if v != from && !spared {
 			d.links[v].send(m.Envelope)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -28,7 +29,7 @@ const (
 //
 // Most validators have worked that transaction out for themselves, and can
 // vote after one small message instead of megabytes through relays. The whole
-// block is sent as well, so nobody depends on a sketch.
+// block goes to those who wish for it, and nobody depends on a sketch: see wish.go.
 type sketch struct {
 	Proposal      *cmtproto.Proposal
 	Before, After []byte // the block's encoding, on either side of the transaction
@@ -62,6 +63,9 @@ func newSketch(proposal *cmtproto.Proposal, txs types.Txs, set *types.PartSet) *
 	return &sketch{proposal, before, after, sha256.Sum256(largest)}
 }
 
+// isOfNewBlock is false for a block of an earlier round, which validators may have forgotten.
+func (s *sketch) isOfNewBlock() bool { return s.Proposal.PolRound < 0 }
+
 // complete returns the block's parts, or nil if they are not the ones proposed.
 func (s *sketch) complete(omitted []byte) *types.PartSet {
 	set := types.NewPartSetFromData(slices.Concat(s.Before, omitted, s.After), types.BlockPartSizeBytes)
@@ -82,19 +86,37 @@ func (d *direct) onSketch(from int, e p2p.Envelope) {
 	if d.engine.schedule.proposer(at) != from || !d.links[from].sketches.allow(at, 1) {
 		return
 	}
+	if s.isOfNewBlock() {
+		d.links[from].sketched.Store(&at)
+	}
 	go func() {
-		ctx, cancel := context.WithTimeout(d.engine.ctx, d.engine.cfg.ProposeTimeout)
-		defer cancel()
-		omitted := d.engine.cfg.Recall(ctx, s.Omitted)
-		if omitted == nil || d.engine.signer.votedAt(at) {
+		set := d.completeSketch(from, at, s)
+		if set == nil || d.engine.signer.votedAt(at) {
 			return
 		}
-		if set := s.complete(omitted); set != nil {
-			head, parts := messagesOf(s.Proposal, set)
-			for _, m := range slices.Insert(parts, 0, head) {
-				m.Src = e.Src
-				d.Receive(m)
-			}
+		head, parts := messagesOf(s.Proposal, set)
+		for _, m := range slices.Insert(parts, 0, head) {
+			m.Src = e.Src
+			d.Receive(m)
 		}
 	}()
+}
+
+// completeSketch waits for what a sketch lacks, and returns the block's parts or nil.
+// If that takes long or fails, it also asks for them.
+func (d *direct) completeSketch(proposer int, at position, s *sketch) (set *types.PartSet) {
+	late := time.AfterFunc(sketchPatience, func() { d.sketchMissed(proposer, at) })
+	ctx, cancel := context.WithTimeout(d.engine.ctx, d.engine.cfg.ProposeTimeout)
+	defer cancel()
+	if omitted := d.engine.cfg.Recall(ctx, s.Omitted); omitted != nil {
+		set = s.complete(omitted)
+	}
+	if set == nil {
+		return nil // and the timer runs out, if it has not yet
+	}
+	inTime := late.Stop()
+	if inTime {
+		d.sketchCompleted()
+	}
+	return set
 }

@@ -77,6 +77,9 @@ func (c *consensus) AddPeer(peer p2p.Peer) {
 }
 
 func (c *consensus) Receive(e p2p.Envelope) {
+	if e.ChannelID == engine.WishChannel {
+		return // so that its engine always sends the parts, from which a schism makes its blocks
+	}
 	if m, ok := e.Message.(*cmtcons.Proposal); ok {
 		c.mu.Lock()
 		c.see(&m.Proposal)

@@ -115,6 +115,10 @@ type (
 		Commit *cmtproto.Commit
 		Block  []byte
 	}
+	wish struct {
+		Parts         bool
+		Height, Round int64
+	}
 	sketch struct {
 		Proposal      *cmtproto.Proposal
 		Before, After []byte

@@ -41,6 +41,7 @@ const (
 	answerChannel   = 0x26
 	getBlockChannel = 0x27
 	blockChannel    = 0x28
+	wishChannel     = 0x2e
 	sketchChannel   = 0x2f
 )
 
@@ -96,6 +97,7 @@ var ConsensusKinds = []*Kind{
 	consensusKind[cmtcons.BlockPart]("relayed-part", relayChannel, 4),
 	consensusKind[proposedBlock]("sketched-block", sketchChannel, 4),
 	consensusKind[sketch]("sketch", sketchChannel, 1),
+	consensusKind[wish]("wish", wishChannel, 1),
 	meshKind[suspects](Control, mesh.KindSuspects, 2),
 }
 
