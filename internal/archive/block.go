@@ -59,6 +59,9 @@ func (a *Archive) PublishBlock(b Block) {
 		record.Time, record.CertificateHash = record.Header.Time, unit.Sum(b.Txs[block.TxCount-1])
 		record.Fills, record.Withdrawals = b.Result.Fills, b.Result.Withdrawals
 		record.Index = b.Result.Index
+		if tree := b.Result.FillTree; tree.Len() > 0 {
+			record.fillTree.get(func() merkle.Tree { return tree }) // so that no reader builds it again
+		}
 		if result, parent := b.Result, b.Parent; parent != nil {
 			record.notes = sync.OnceValue(func() *ledger.Notes { return result.Notes(parent) })
 			go record.notes() // at once, so that the block and its parent can be freed
