@@ -61,9 +61,9 @@ func TestNoGangCanSteal(t *testing.T) {
 
 	for _, promise := range slices.Sorted(maps.Keys(total.breaches)) {
 		bySeed := total.breaches[promise]
-		seed := slices.Min(slices.Collect(maps.Keys(bySeed)))
-		t.Errorf("broken in %d of %d games: %s\n%s\nreplay it with: go test ./lab/thief -seed %d -blocks %d",
-			len(bySeed), games, promise, bySeed[seed], seed, BlocksPerGame)
+		seeds := slices.Sorted(maps.Keys(bySeed))
+		t.Errorf("broken in %d of %d games: %s\n%s\nreplay it with: go test ./lab/thief -seed %d -blocks %d\nall seeds: %v",
+			len(bySeed), games, promise, bySeed[seeds[0]], seeds[0], BlocksPerGame, seeds)
 	}
 	for _, what := range slices.Sorted(maps.Keys(total.seen)) {
 		t.Logf("%8d %s", total.seen[what], what)
