@@ -155,22 +155,24 @@ type probe struct {
 }
 
 // probe tries an order in the next block. Depth and impact prices describe the book that the last block
-// left, whatever its owners cancel next. So if a dead-man switch takes away an order that this one would
-// meet, the trial is held again before the switch's deadline, and there that order must fill too.
+// left, whatever its owners cancel next. An owner can also set a time for that: a dead-man switch, or the
+// expiry of the key that signed. If one of those takes away an order that this one would meet, the trial is
+// held again before that time, and there that order must fill too.
 func (r *referee) probe(order envelope.Order) probe {
 	p := r.probeAfter(order, r.genesis.Rules.BlockInterval)
-	if !r.lostToDeadMan(order, p.trial) {
+	if !r.lostToTimer(order, p.trial) {
 		return p
 	}
-	r.report.Seen["probe before a dead-man switch"]++
+	r.report.Seen["probe before a dead-man switch or a key's expiry"]++
 	return r.probeAfter(order, 1)
 }
 
-// lostToDeadMan reports whether, in a trial, a dead-man switch cancelled an order that the taker could have met.
-func (r *referee) lostToDeadMan(taker envelope.Order, trial *match.Result) bool {
+// lostToTimer reports whether, in a trial, a dead-man switch or a dead key ended an order that the taker could have met.
+func (r *referee) lostToTimer(taker envelope.Order, trial *match.Result) bool {
 	for _, statement := range trial.Statements {
 		for _, o := range r.shownTo(taker, statement.Account) {
-			if outcome, _ := lastOutcome(trial, statement.Account, o.ID); outcome.Reason == refusal.DeadMan {
+			outcome, _ := lastOutcome(trial, statement.Account, o.ID)
+			if outcome.Reason == refusal.DeadMan || outcome.Reason == refusal.KeyNotAllowed {
 				return true
 			}
 		}
