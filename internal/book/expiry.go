@@ -127,8 +127,6 @@ func (b *Book) fileExpiries(s *section) {
 type arrival struct {
 	number uint64
 	order  ref
-	market unit.Market
-	shard  uint8
 }
 
 func byArrival(x, y arrival) int { return cmp.Compare(x.number, y.number) }

@@ -148,7 +148,7 @@ func shelve(t *testing.T, book []byte) (checkpoint, merkle.Tree) {
 			t.Fatal(err)
 		}
 	}
-	if err := w.flush(); err != nil {
+	if err := w.finish(); err != nil {
 		t.Fatal(err)
 	}
 	tree := merkle.Build(len(w.leaves), func(i int) unit.Hash { return w.leaves[i] })

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -131,7 +132,7 @@ func (s *shelf) write(height unit.Height, contents func(io.Writer) error) (*shel
 	}
 	// With no name, the file goes when it is closed, even by a crash.
 	w := &chunker{file: file}
-	err = errors.Join(os.Remove(file.Name()), contents(w), w.flush())
+	err = errors.Join(os.Remove(file.Name()), contents(w), w.finish())
 	if err != nil {
 		file.Close()
 		return nil, err
@@ -140,18 +141,24 @@ func (s *shelf) write(height unit.Height, contents func(io.Writer) error) (*shel
 	return &shelved{height: height, file: file, tree: tree, bytes: w.bytes}, nil
 }
 
-// chunker writes to a file, hashing a chunk at a time.
+// chunker writes to a file. Each full chunk is hashed and written on another
+// goroutine while the next is filled, since a peer is waiting for the last.
 type chunker struct {
-	file   *os.File
-	chunk  []byte
-	leaves []unit.Hash
-	bytes  uint64 // written so far
+	file  *os.File
+	chunk []byte // being filled
+
+	// The rest may be read only after storing.Wait.
+	storing errgroup.Group
+	stored  []byte
+	leaves  []unit.Hash
+	bytes   uint64
 }
 
 func (c *chunker) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		n := min(len(p)-written, chunkBytes-len(c.chunk))
-		c.chunk, written = append(c.chunk, p[written:written+n]...), written+n
+		c.chunk = append(c.chunk, p[written:written+n]...)
+		written += n
 		if len(c.chunk) == chunkBytes {
 			err = c.flush()
 		}
@@ -159,13 +166,19 @@ func (c *chunker) Write(p []byte) (written int, err error) {
 	return written, err
 }
 
+// flush begins to store the chunk that has been filled, once the one before has been stored.
 func (c *chunker) flush() error {
-	if len(c.chunk) == 0 {
-		return nil
+	if err := c.storing.Wait(); err != nil || len(c.chunk) == 0 {
+		return err
 	}
-	c.leaves = append(c.leaves, merkle.Leaf(c.chunk))
-	c.bytes += uint64(len(c.chunk))
-	_, err := c.file.Write(c.chunk)
-	c.chunk = c.chunk[:0]
-	return err
+	c.chunk, c.stored = c.stored[:0], c.chunk
+	c.storing.Go(func() error {
+		c.leaves = append(c.leaves, merkle.Leaf(c.stored))
+		c.bytes += uint64(len(c.stored))
+		_, err := c.file.Write(c.stored)
+		return err
+	})
+	return nil
 }
+
+func (c *chunker) finish() error { return errors.Join(c.flush(), c.storing.Wait()) }

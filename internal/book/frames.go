@@ -1,0 +1,223 @@
+package book
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// Frames pass from the decoder to the restorer in groups, of which groupsInUse go round. A group is
+// passed on when it has groupFrames frames or groupBytes of evidence, and so is still in the cache.
+const (
+	groupFrames = 512
+	groupBytes  = 256 << 10
+	groupsInUse = 8
+)
+
+// A frame is one of a checkpoint's, decoded and checked. Its kind says which fields are set.
+type frame struct {
+	kind    byte
+	order   OpenOrder // of a used ID, only the ID
+	arrival uint64
+	ends    Ends
+	note    note // of an account, only the address
+}
+
+type frameGroup struct {
+	frames   []frame
+	evidence []byte // of the frames' orders
+}
+
+// A frameDecoder reads and checks a checkpoint's frames. It touches no book.
+type frameDecoder struct {
+	decoded chan *frameGroup // closed at the end or at the first error; head and err may then be read
+	spare   chan *frameGroup // for the groups to come back
+	head    head
+	err     error
+
+	in       *bufio.Reader
+	check    func(unit.Address, OpenOrder) (Ends, error)
+	group    *frameGroup   // being filled
+	account  *unit.Address // being read
+	lastID   unit.ID       // of that account
+	evidence splicer
+}
+
+func newFrameDecoder(r io.Reader, check func(unit.Address, OpenOrder) (Ends, error)) *frameDecoder {
+	d := &frameDecoder{
+		decoded: make(chan *frameGroup, groupsInUse),
+		spare:   make(chan *frameGroup, groupsInUse),
+		in:      bufio.NewReaderSize(r, 1<<16),
+		check:   check,
+		group:   new(frameGroup),
+	}
+	for range groupsInUse - 1 {
+		d.spare <- new(frameGroup)
+	}
+	return d
+}
+
+func (d *frameDecoder) run() {
+	d.err = d.readFrames()
+	close(d.decoded)
+}
+
+func (d *frameDecoder) readFrames() error {
+	buffer := make([]byte, maxFrameBytes)
+	for first := true; ; first = false {
+		length, err := binary.ReadUvarint(d.in)
+		if err == nil && (length == 0 || length > uint64(len(buffer))) {
+			err = fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, length)
+		}
+		if err == nil {
+			_, err = io.ReadFull(d.in, buffer[:length])
+		}
+		if err == io.EOF {
+			return io.ErrUnexpectedEOF
+		} else if err != nil {
+			return err
+		}
+		kind, r := buffer[0], wire.NewReader(buffer[1:length])
+		if first != (kind == headFrame) {
+			r.Fail("the head is out of place")
+		}
+		d.group.frames = append(d.group.frames, frame{kind: kind})
+		d.readFrame(&d.group.frames[len(d.group.frames)-1], r)
+		if err := r.Close(); err != nil {
+			return err
+		}
+		if kind == endFrame {
+			d.decoded <- d.group
+			return d.expectEnd()
+		}
+		if len(d.group.frames) >= groupFrames || len(d.group.evidence) >= groupBytes {
+			d.passGroupOn()
+		}
+	}
+}
+
+func (d *frameDecoder) passGroupOn() {
+	d.decoded <- d.group
+	d.group = <-d.spare
+	d.group.frames = d.group.frames[:0]
+	d.group.evidence = d.group.evidence[:0]
+}
+
+func (d *frameDecoder) expectEnd() error {
+	switch _, err := d.in.ReadByte(); err {
+	case io.EOF:
+		return nil
+	case nil:
+		return fmt.Errorf("%w: bytes after the end", wire.ErrMalformed)
+	default:
+		return err
+	}
+}
+
+func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
+	switch f.kind {
+	case headFrame:
+		d.readHead(r)
+	case accountFrame:
+		f.note.account = d.readAccount(r)
+	case usedFrame:
+		f.order.ID = d.readID(r)
+	case orderFrame:
+		f.order.ID = d.readID(r)
+		d.readOrder(f, r)
+	case markFrame:
+		f.note = readNote(r)
+	case deadlineFrame:
+		f.note = readNote(r)
+		knownScope := f.note.scope == DeadMan || f.note.scope == KeyExpiry
+		if !knownScope || f.note.id.Time() < 0 {
+			r.Fail("a bad deadline")
+		}
+	case endFrame:
+	default:
+		r.Fail("a frame of kind %d", f.kind)
+	}
+}
+
+func (d *frameDecoder) readHead(r *wire.Reader) {
+	if v := wire.Uint[uint8](r); v != checkpointVersion {
+		r.Fail("version %d", v)
+	}
+	d.head.arrivals = wire.UpTo(r, uint64(math.MaxInt64)) // far below notArrived
+	d.head.begun = wire.Uint[uint64](r)
+	d.head.horizon = wire.Uint[unit.ID](r)
+	d.head.digest = wire.Uint[uint64](r)
+	d.head.history = wire.Uint[uint64](r)
+}
+
+func (d *frameDecoder) readAccount(r *wire.Reader) unit.Address {
+	var address unit.Address
+	r.Fill(address[:])
+	if d.account != nil && bytes.Compare(address[:], d.account[:]) <= 0 {
+		r.Fail("accounts are out of order")
+	}
+	d.account = &address
+	d.lastID = 0
+	return address
+}
+
+// readID reads the account's next ID, which is written as the distance from its last.
+func (d *frameDecoder) readID(r *wire.Reader) unit.ID {
+	distance := wire.UpTo(r, unit.MaxID)
+	d.lastID += distance
+	if d.account == nil {
+		r.Fail("an ID without an account")
+	} else if distance == 0 || d.lastID > unit.MaxID {
+		r.Fail("IDs are out of order")
+	}
+	return d.lastID
+}
+
+func (d *frameDecoder) readOrder(f *frame, r *wire.Reader) {
+	o := &f.order
+	f.arrival = wire.UpTo(r, d.head.arrivals)
+	o.Market = wire.Uint[unit.Market](r)
+	o.Ladder = wire.UpTo(r, ladderKinds-1)
+	o.Tag = wire.Uint[uint16](r)
+	o.Price = wire.Int[unit.Ticks](r)
+	o.Size = wire.Int[unit.Lots](r)
+	o.Left = wire.Int[unit.Lots](r)
+	o.Expiry = wire.Uint[unit.Height](r)
+	labels := wire.UpTo(r, uint8(Short)<<tiedToShift|hasBracket|hasClientID)
+	o.TiedTo = Position(labels >> tiedToShift)
+	if labels&hasClientID != 0 {
+		r.Fill(o.ClientID[:])
+	}
+	if labels&hasBracket != 0 {
+		o.Bracket = wire.UpTo(r, unit.MaxID)
+	}
+	start := len(d.group.evidence)
+	d.group.evidence = append(d.group.evidence, d.evidence.read(r)...)
+	o.Evidence = d.group.evidence[start:]
+	if o.Price < 0 || o.Left <= 0 || o.Left > o.Size {
+		r.Fail("order %d is out of range", o.ID)
+	}
+	if r.Err() != nil {
+		return
+	}
+	var err error
+	f.ends, err = d.check(*d.account, *o)
+	if err != nil {
+		r.Fail("order %d: %v", o.ID, err)
+	}
+}
+
+func readNote(r *wire.Reader) (n note) {
+	r.Fill(n.account[:])
+	n.scope.kind = wire.Uint[uint8](r)
+	n.scope.market = wire.Uint[unit.Market](r)
+	r.Fill(n.scope.name[:])
+	n.id = wire.Uint[unit.ID](r)
+	return n
+}
