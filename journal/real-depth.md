@@ -51,6 +51,9 @@ of its orders ends, unless the account could back it at any price. Both cases ar
 A sample at a secret moment would take its secret from the block, which the proposer can choose. Sampling every block needs none. It is cheap because a side can only give a premium if its best
 price is through the index, which is one comparison. The price of ignoring young orders is that makers who requote in every block do not move the rate, which leans it toward 0.
 
+The trial first tested only the maker's side of each fill. So a bid far below the band, which may rest but which no taker may reach, could make up the last lots of
+an impact size. `lab/thief` found that with seed 3530258: 280 real lots, and 2 at 70% under the index. Such an order no longer counts.
+
 A bound on the orders tried would let 1,024 orders of $1 hide the real ones, so orders under 1/512 of the impact size are passed over untried. Hiding a premium now takes 16,384 real orders through the index.
 
 ## What it costs

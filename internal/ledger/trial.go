@@ -22,6 +22,9 @@ func (d *Draft) Trial() Trial { return Trial{d.parent.Begin(d.height, d.time, ni
 // excerpt, which can be slow to decode.
 func (t Trial) Fill(account, signer unit.Address, o *envelope.Order, lots unit.Lots) unit.Lots {
 	d := t.scratch
+	if d.BeyondBand(o.Market, o.Side.Opposite(), o.Price) {
+		return 0 // such an order may rest, but the taker would be refused
+	}
 	owner := d.Trader(account)
 	if owner == nil || !owner.MayTrade(signer) || envelope.Expired(o.Expiry, d.height, d.time) {
 		return 0

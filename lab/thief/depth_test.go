@@ -2,9 +2,10 @@ package thief
 
 import "testing"
 
-// In these games an order once rested on margin that only a later order would free.
+// In the first two games an order once rested on margin that only a later order would free.
+// In the third, an impact price counted a bid so far below the index that no taker may reach it.
 func TestGamesThatOnceShowedFalseDepth(t *testing.T) {
-	for _, seed := range []uint64{1307341, 1308105} {
+	for _, seed := range []uint64{1307341, 1308105, 3530258} {
 		report, err := Play(seed)
 		if err != nil || len(report.Breaches) > 0 {
 			t.Errorf("seed %d: %v, %v", seed, err, report.Breaches)
