@@ -117,6 +117,7 @@ func (s *Service) Prepare(expected voter.Head) {
 	s.early = e
 	go func() {
 		defer close(e.done)
+		s.awaitCutTime(ctx, expected)
 		e.txs, _ = s.round(ctx, expected) // on failure, Propose tries again and says why
 		e.ended = time.Now()
 	}()
@@ -352,6 +353,7 @@ func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answe
 		}
 		if txs := t.txs(); txs != nil {
 			milestone.Certified.Passed(t.request)
+			s.timing.roundEnded(time.Since(began))
 			return txs, nil
 		}
 		if t.lost(time.Since(began) < refusalWait) {

@@ -86,6 +86,7 @@ type Service struct {
 	serving atomic.Pointer[serving] // set by Serve
 	handle  map[mesh.Kind]func(from int, msg []byte)
 	matched [2]atomic.Pointer[takenUp] // see lastMatched
+	timing  timing
 
 	proposing sync.Mutex // held by Prepare and Propose
 	early     *early
@@ -120,6 +121,7 @@ type serving struct {
 func (s *Service) Serve(ctx context.Context, turns Turns) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s.serving.Store(&serving{ctx, turns})
+	group.Go(func() error { return s.timing.follow(ctx, s.Head) })
 	for _, d := range s.desks {
 		group.Go(func() error { return d.serve(ctx, turns) })
 	}
