@@ -35,6 +35,7 @@ type Standing struct {
 	wastedInARow        int // turns, since the last block with a cut
 	doublings           int // of the deadline
 	blocksSinceDoubling int
+	lastPenalty         time.Time
 }
 
 type record struct {
@@ -96,6 +97,7 @@ func (s *Standing) penalize(v unit.Validator, now time.Time) {
 	}
 	r.overdueUntil = now.Add(r.penalty)
 	r.wasted = 0
+	s.lastPenalty = now
 	s.forgiveExcess(now)
 }
 

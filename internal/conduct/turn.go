@@ -36,6 +36,8 @@ const (
 	lateAfter = 1500 * time.Millisecond
 	// A cut is stale if it leaves out what had been waiting for this long when its turn began.
 	staleAfter = time.Second
+	// calmAfter is how long after a wasted turn the network counts as calm again.
+	calmAfter = 10 * time.Second
 )
 
 // A turn is one proposer's chance at one height, as this validator saw it.
@@ -91,6 +93,13 @@ func (s *Standing) Deadline(down int64) time.Duration {
 	deadline := max(leastDeadline<<s.doublings, lateFactor*s.medianWait())
 	shareDown := min(float64(down)/float64(s.validators.OneHonest()), 1)
 	return deadline + time.Duration(shareDown*float64(deadline)) + s.turn.excused
+}
+
+// IsCalm reports whether turns have lately been going well.
+func (s *Standing) IsCalm(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.doublings == 0 && now.Sub(s.lastPenalty) >= calmAfter
 }
 
 // medianWait is the median of how long each proposer's last block was awaited. It leaves out proposers that have not

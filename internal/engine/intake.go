@@ -24,9 +24,7 @@ func (e *Engine) rules() intake.Rules {
 
 func (e *Engine) newBlockIntake() *intake.Blocks {
 	return intake.NewBlocks(e.rules(), intake.Outlets{
-		Proposal: func(proposal *types.Proposal) {
-			comet.QueueProposal(e.state, proposal)
-		},
+		Proposal: e.offerProposal,
 		Part: func(height int64, part *types.Part) {
 			comet.QueuePart(e.state, height, part)
 		},

@@ -67,6 +67,21 @@ func (a *app) Check(height uint64, txs [][]byte) error {
 	return err
 }
 
+// backs reports whether this validator needs no other's prevote for a block. That is so unless the block is left to
+// the voters to witness, and this validator has not done that by the time that ctx ends. Check refuses whatever is
+// malformed.
+func (n *node) backs(ctx context.Context, txs [][]byte) bool {
+	if len(txs) != block.TxCount {
+		return true
+	}
+	header := headerOf(txs)
+	certificate, err := block.DecodeCertificate(txs[block.TxCount-1])
+	if err != nil || !certificate.LeftToVoters(&header) {
+		return true
+	}
+	return n.witness.AwaitSigned(ctx, header.Hash())
+}
+
 // Apply tells traders of a block at once. The engine has already stored it
 // durably, and will replay it if a crash comes before the archive has saved it.
 func (a *app) Apply(d engine.Decided) ([32]byte, error) {

@@ -24,6 +24,7 @@ type Hosted struct {
 	App     engine.App
 	Monitor engine.Monitor
 	Absent  func(validator int) bool
+	Backs   func(ctx context.Context, txs [][]byte) bool
 
 	Archive *archive.Archive
 	Saver   *archive.Saver
@@ -42,7 +43,7 @@ func Host(cfg Config, self unit.Validator, control, annex, orders mesh.Network, 
 		return nil, err
 	}
 	return &Hosted{
-		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent,
+		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent, Backs: n.backs,
 		Archive: n.archive, Saver: n.saver, Gossip: n.gossip, Replica: n.replica, Voter: n.voter, node: n,
 	}, nil
 }

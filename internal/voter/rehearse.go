@@ -86,7 +86,7 @@ func (v *Voter) check(head Head, txs [][]byte) (*ledger.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := certificate.Verify(head.State.Genesis(), &r.block.Header); err != nil {
+	if err := certificate.VerifyIfAny(head.State.Genesis(), &r.block.Header); err != nil {
 		return nil, err
 	}
 	if err := r.verdict(); err != nil {
@@ -101,7 +101,7 @@ func (v *Voter) checkFromBlock(head Head, txs [][]byte) (*ledger.Result, error) 
 	if b == nil {
 		return nil, err
 	}
-	if err := b.Certificate.Verify(head.State.Genesis(), &b.Header); err != nil {
+	if err := b.Certificate.VerifyIfAny(head.State.Genesis(), &b.Header); err != nil {
 		return nil, err
 	}
 	return head.State.CheckContents(head.Height+1, b, v.Known)

@@ -137,7 +137,7 @@ func (s *Service) abandon() {
 }
 
 // Propose returns the transactions of the block after the head, from the round
-// that Prepare began if that will do. It fails if it has no certificate when
+// that Prepare began if that will do. It fails if it has no block when
 // ctx ends.
 func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 	s.proposing.Lock()
@@ -164,7 +164,7 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 	defer s.answers.Store(nil)
 
 	if q := s.inheritance(head); q != nil {
-		if txs, err := s.gather(ctx, head, &request{q.slot, q.Time, s.Self, q.Cut}, a); err == nil {
+		if txs, err := s.gather(ctx, head, &request{q.slot, q.Time, s.Self, q.Cut}, a, false); err == nil {
 			return txs, nil
 		}
 	}
@@ -178,7 +178,8 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 		}
 		began := time.Now()
 		s.lastRequest = max(unit.TimeOf(began), head.Earliest(), s.lastRequest+1)
-		txs, err := s.gather(ctx, head, &request{slotAfter(head), s.lastRequest, source, cut}, a)
+		alone := attempt == 0 && source == s.Self && s.Calm != nil && s.Calm()
+		txs, err := s.gather(ctx, head, &request{slotAfter(head), s.lastRequest, source, cut}, a, alone)
 		switch {
 		case source == s.Self, ctx.Err() != nil && time.Since(began) < refusalWait: // the cut had no fair trial
 		case err == nil:
@@ -300,8 +301,11 @@ func (s *Service) borrow(ctx context.Context, head voter.Head, answers <-chan an
 	}
 }
 
-// gather asks everyone to witness a cut, and collects the block.
-func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answers *answers) ([][]byte, error) {
+// gather asks everyone to witness a cut, and collects the block. If alone is set, this validator's own match is
+// enough, and the block then has no certificate.
+func (s *Service) gather(
+	ctx context.Context, head voter.Head, q *request, answers *answers, alone bool,
+) ([][]byte, error) {
 	msg := q.Append(nil)
 	s.Control.Broadcast(mesh.KindRequest, msg)
 	s.send(s.Self, mesh.KindRequest, msg)
@@ -328,6 +332,10 @@ func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answe
 				t.count(a.from, m)
 				if a.from == s.Self && m.Request == q.Time && m.Signed {
 					took := time.Since(began)
+					if own := s.desks[s.Self].signed.Load(); alone && own != nil && own.Header.Hash() == m.Header {
+						s.timing.roundEnded(took)
+						return block.Txs(&own.Header, own.EncodedBody, nil), nil
+					}
 					stalled = time.After(max(refusalWait, stallFactor*took) - took)
 				}
 			case *result:
@@ -348,7 +356,7 @@ func (s *Service) gather(ctx context.Context, head voter.Head, q *request, answe
 		case <-ctx.Done():
 			return nil, fmt.Errorf("in the time allowed, power %d signed and %d refused", t.leader.power, t.refusing)
 		}
-		if t.leader.asked == 0 {
+		if t.leader.asked == 0 && (!alone || t.certified()) {
 			askNext()
 		}
 		if txs := t.txs(); txs != nil {

@@ -1,21 +1,27 @@
 // Package witness runs the round that comes before a proposal.
 //
 // The proposer names a cut. Every validator whose book is current matches it
-// and signs the header that results, and f+1 equal signatures make the block's
-// certificate. One of those is honest, so below the cut priority held and
-// every cancel was honoured. Voters can check neither from the block alone.
+// and signs the header that results. A block needs one honest witness, so that
+// below its cut priority held and every cancel was honoured. Voters can check
+// neither from the block alone. They learn of that witness in one of two ways:
+//
+//   - While all is calm, the proposer does not wait for anyone. It proposes its own match, and each
+//     validator prevotes once its own match agrees, or f+1 others have prevoted; see package engine.
+//   - Otherwise it first gathers f+1 equal signatures, the block's certificate. That takes a
+//     round trip, but it can try another cut if one fails, and nobody's vote waits for a match.
 //
 // The proposer is simply one of its own witnesses. So one whose book trails
 // runs the same round: it borrows a cut, and fetches the block from a witness.
 //
 // The round for a block begins while the block before is still being voted on,
 // on the guess that it will commit. A header names its parent, so if the guess
-// is wrong the certificate is worthless, and the round is run again. When blocks
-// are slow to match, it begins as soon as the block before has been matched.
+// is wrong the block is worthless, and the round is run again. The cut is timed so
+// that the block is ready just as its parent commits (timing.go).
 //
 // The judgements made here (clocks, whether a cut is level, whose turn it is)
-// are local and may differ between honest validators. That can cost an empty
-// block, but no vote depends on them.
+// are local and may differ between honest validators. That can cost a round or
+// an empty block. It cannot split a vote for good, since no vote on a certified
+// block depends on them, and a failed round ends the calm.
 package witness
 
 import (
@@ -73,6 +79,8 @@ type Config struct {
 	Head     *watch.Value[voter.Head]
 	Replica  *replica.Replica
 	Standing *conduct.Standing
+	// Calm, if set, reports that this validator may propose without a certificate just now.
+	Calm func() bool
 	// Rehearse is given each block that this validator signs; see package voter.
 	Rehearse func(parent *ledger.State, witnessed *ledger.Result)
 	Logger   *slog.Logger
@@ -88,6 +96,9 @@ type Service struct {
 	matched [2]atomic.Pointer[takenUp] // see lastMatched
 	timing  timing
 
+	signing       sync.Mutex                // held to change signedHeaders
+	signedHeaders *watch.Value[[]unit.Hash] // newest first
+
 	proposing sync.Mutex // held by Prepare and Propose
 	early     *early
 
@@ -98,7 +109,7 @@ type Service struct {
 
 // New registers the round's messages with the mesh, which must not have started.
 func New(cfg Config) *Service {
-	s := &Service{Config: cfg, handle: map[mesh.Kind]func(int, []byte){}}
+	s := &Service{Config: cfg, handle: map[mesh.Kind]func(int, []byte){}, signedHeaders: watch.New[[]unit.Hash](nil)}
 	for v := range cfg.Genesis.Validators {
 		s.desks = append(s.desks, newDesk(s, unit.Validator(v)))
 	}

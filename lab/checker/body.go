@@ -15,7 +15,7 @@ import (
 
 // verify checks every signature in a block. It needs no other block.
 func (b *contents) verify(g *genesis.Genesis) {
-	err := b.Certificate.Verify(g, &b.Header)
+	err := b.Certificate.VerifyIfAny(g, &b.Header)
 	b.expect(Committed, err == nil, b.height, "%v", err)
 
 	var batch signature.Batch

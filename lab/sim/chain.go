@@ -26,6 +26,7 @@ type proposal struct {
 	txs    [][]byte
 	time   time.Time
 	honest bool
+	ayes   map[unit.Validator]bool // who has voted for it, in any round
 }
 
 type round struct {
@@ -78,6 +79,9 @@ func (c *chain) vote(r *round, voter unit.Validator, yes bool) {
 		return
 	}
 	r.votes[voter] = yes
+	if yes {
+		r.proposal.ayes[voter] = true
+	}
 	quorum := c.genesis.Validators.Quorum()
 	ayes := c.power(func(m *machine) bool { return r.votes[m.id] })
 	nays := c.power(func(m *machine) bool { yes, voted := r.votes[m.id]; return voted && !yes })

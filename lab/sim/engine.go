@@ -159,15 +159,32 @@ func (e *engine) propose(r *round, timeout time.Duration) *proposal {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	p := &proposal{author: e.id, txs: e.App.Propose(ctx, uint64(r.height), int32(r.number)), time: now(), honest: e.liar == nil}
+	p.ayes = map[unit.Validator]bool{}
 	if e.yield(); !p.honest {
 		p.txs = e.liar.propose(p.txs)
 	}
 	return p
 }
 
+// mayVoteFor is the engine's rule for a block that has no certificate: this validator has witnessed it, or over a
+// third of the power has voted for it.
+func (e *engine) mayVoteFor(p *proposal) bool {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	if e.liar != nil || e.Backs(ended, p.txs) {
+		return true
+	}
+	ayes := e.world.power(func(m *machine) bool { return p.ayes[m.id] })
+	endorsed := 3*ayes > e.genesis.Validators.Power()
+	if endorsed {
+		e.count("votes on the word of other voters")
+	}
+	return endorsed
+}
+
 // awaitProposal reports whether the round's block came while it was worth waiting for.
 func (e *engine) awaitProposal(r *round, proposer *machine, timeout time.Duration) bool {
-	arrived := func() bool { return r.proposal != nil && proposer.side == e.side }
+	arrived := func() bool { return r.proposal != nil && proposer.side == e.side && e.mayVoteFor(r.proposal) }
 	for began := time.Now(); e.chain.round == r && !arrived(); {
 		waited, other := time.Since(began), proposer != e.machine
 		facts := e.facts(int(proposer.id), r.number)

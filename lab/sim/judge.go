@@ -93,6 +93,10 @@ func (j *judge) decided(height unit.Height, p *proposal) {
 }
 
 func (j *judge) witnessed(height unit.Height, certificate block.Certificate) {
+	if len(certificate) == 0 { // If no honest book gave its header, they all drift when they follow it.
+		j.count("blocks without a certificate")
+		return
+	}
 	var power int64
 	for _, e := range certificate {
 		power += j.machines[e.Validator].power

@@ -227,7 +227,7 @@ func (l *liar) propose(txs [][]byte) [][]byte {
 	l.count("lies: false block")
 	head := l.process.Voter.Head.Load()
 	b, _ := block.Decode(txs)
-	switch roll := rand.IntN(5); {
+	switch roll := rand.IntN(6); {
 	case roll == 0 && len(l.chain.decided) > 0:
 		return oneOf(l.chain.decided...).txs
 	case roll == 1 || b == nil:
@@ -239,6 +239,9 @@ func (l *liar) propose(txs [][]byte) [][]byte {
 		b.Certificate = l.collude(block.WitnessMessage(l.genesis.ChainID, b.Header.Hash()))
 	case roll == 3:
 		return nil
+	case roll == 4: // the same, left to the voters to witness
+		b.Header.Book.Digest++
+		b.Certificate = nil
 	default:
 		i := rand.IntN(len(txs))
 		return slices.Replace(slices.Clone(txs), i, i+1, mutate(txs[i]))

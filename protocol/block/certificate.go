@@ -32,6 +32,20 @@ func ResetMessage(chainID string, ledger unit.Hash) []byte {
 	return signature.Message("halyard/reset", chainID, ledger[:])
 }
 
+// LeftToVoters reports whether a block with this certificate and header h is one that the voters witness. Such a
+// block has no certificate. A validator prevotes for it only if its own book gave h, or if f+1 others have prevoted
+// for it, so its commit shows what a certificate would.
+func (c Certificate) LeftToVoters(h *Header) bool { return len(c) == 0 && !h.Reset }
+
+// VerifyIfAny is Verify, except that it passes a block which is left to the voters. Whoever calls it must rely on a
+// commit for that block, or on the voters' own rule.
+func (c Certificate) VerifyIfAny(g *genesis.Genesis, h *Header) error {
+	if c.LeftToVoters(h) {
+		return nil
+	}
+	return c.Verify(g, h)
+}
+
 // Verify checks that c is enough for the block with header h.
 func (c Certificate) Verify(g *genesis.Genesis, h *Header) error {
 	message, need := WitnessMessage(g.ChainID, h.Hash()), g.Validators.OneHonest()

@@ -20,8 +20,8 @@ const keptRounds = 3
 
 // Outlets are where Blocks sends its results. Only Run calls them, and they may block.
 type Outlets struct {
-	// Proposal takes a proposal whose block has passed the rules.
-	Proposal func(*types.Proposal)
+	// Proposal takes a proposal whose block has passed the rules, and that block's txs.
+	Proposal func(proposal *types.Proposal, txs [][]byte)
 	// Part takes a part of a block that has passed the rules.
 	Part func(height int64, part *types.Part)
 	// Refused takes a signed proposal, the bytes that it names, and what is wrong with them.
@@ -73,6 +73,7 @@ type assembly struct {
 	// The verdict of the rules belongs to the goroutine of Run.
 	checked bool
 	hash    []byte
+	txs     [][]byte
 	err     error
 }
 
@@ -262,7 +263,7 @@ func (b *Blocks) settle(o *offer) {
 		err = CheckProposal(o.proposal, o.block.hash)
 	}
 	if err == nil {
-		b.out.Proposal(o.proposal)
+		b.out.Proposal(o.proposal, o.block.txs)
 		return
 	}
 	b.mu.Lock()
@@ -289,6 +290,9 @@ func (b *Blocks) check(height int64, block *assembly) error {
 		block.checked = true
 		block.hash = decoded.Hash()
 		block.err = err
+		if err == nil {
+			block.txs = decoded.Txs.ToSliceOfBytes()
+		}
 	}
 	return block.err
 }

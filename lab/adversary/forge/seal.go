@@ -184,13 +184,14 @@ func (f *Forger) signReport(report *block.Report) {
 	}
 }
 
-// sealPayload seals the exchange's block. If its certificate no longer holds, every liar signs it.
+// sealPayload seals the exchange's block. If its certificate no longer holds, every liar signs it. A block
+// that had none stays without, and so asks the voters to witness it.
 func (f *Forger) sealPayload(b *block.Block) {
 	for i := range b.Body.Reports {
 		f.signReport(&b.Body.Reports[i])
 	}
 	b.Header.Body = unit.Sum(b.Body.Append(nil))
-	if b.Certificate.Verify(f.genesis, &b.Header) == nil {
+	if b.Certificate.VerifyIfAny(f.genesis, &b.Header) == nil {
 		return
 	}
 	message := block.WitnessMessage(f.genesis.ChainID, b.Header.Hash())

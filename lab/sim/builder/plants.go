@@ -23,6 +23,9 @@ var plants = map[string][]edit{
 	"verdict-is-reused":   {{"internal/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "len(txs) == len(v.passedTxs)"}},
 	"f-witnesses-suffice": {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},
 
+	// The witness round.
+	"votes-need-no-witness": {{"internal/node/app.go", "n.witness.AwaitSigned(ctx, header.Hash())", "true"}},
+
 	// Recovery.
 	"chunks-are-not-checked": {{"internal/recovery/download.go", "!d.checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path)", "false"}},
 	"one-voucher-suffices":   {{"internal/recovery/seeker.go", "power[c] >= s.validators.OneHonest()", "power[c] > 0"}},

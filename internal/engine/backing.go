@@ -1,0 +1,95 @@
+package engine
+
+// A block may be valid and still lack something that only some validators can supply: Config.Backs says whether this
+// one can. A validator prevotes for such a block only if it backs the block itself, or if over a third of the power
+// has prevoted for it. One of those is honest, so by induction some honest validator backs it.
+//
+// checkBacking is that rule, and all that bears on safety. The rest of this file only keeps a proposal from CometBFT
+// until the rule is met, since CometBFT would prevote at once. A proposal that is held is like one that has not yet
+// arrived, so validators that differ over it can lose a round and nothing more.
+
+import (
+	"context"
+	"errors"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/engine/comet"
+)
+
+// errNotBacked refuses a block without blaming anyone: others may be able to back it.
+var errNotBacked = errors.New("this validator does not back it, and has seen too few votes for it")
+
+// checkBacking is only for the consensus goroutine.
+func (e *Engine) checkBacking(hash []byte, txs [][]byte) error {
+	state := comet.RoundState(e.state)
+	if e.backsNow(txs) || e.rules().Endorsed(hash, state.Votes, state.Round) {
+		return nil
+	}
+	return errNotBacked
+}
+
+func (e *Engine) backsNow(txs [][]byte) bool {
+	ended, cancel := context.WithCancel(e.ctx)
+	cancel()
+	return e.cfg.Backs(ended, txs)
+}
+
+// A heldProposal waits for backing. Only the newest round's is held.
+type heldProposal struct {
+	*types.Proposal
+	// end stops the wait. With the cause errEndorsed the proposal is passed on, and with any other it is dropped.
+	end context.CancelCauseFunc
+}
+
+var errEndorsed = errors.New("over a third of the power has prevoted for it")
+
+// offerProposal gives CometBFT a peer's proposal as soon as this validator may prevote for its block.
+func (e *Engine) offerProposal(proposal *types.Proposal, txs [][]byte) {
+	if e.backsNow(txs) {
+		comet.QueueProposal(e.state, proposal)
+		return
+	}
+	at := position{proposal.Height, proposal.Round}
+	if e.schedule.position().after(at) {
+		return // CometBFT would ignore it.
+	}
+	ctx, end := context.WithCancelCause(e.ctx)
+	held := &heldProposal{proposal, end}
+	if earlier := e.held.Swap(held); earlier != nil {
+		earlier.end(nil)
+	}
+	if votes := e.seen.counted(proposal.Height); votes != nil {
+		e.releaseIfEndorsed(held, votes)
+	}
+	go func() {
+		defer end(nil)
+		backed := e.cfg.Backs(ctx, txs)
+		e.held.CompareAndSwap(held, nil)
+		if backed || errors.Is(context.Cause(ctx), errEndorsed) {
+			comet.QueueProposal(e.state, proposal)
+		}
+	}()
+}
+
+// reviewHeld is called from the consensus goroutine after every message, since that may have been a prevote.
+func (e *Engine) reviewHeld() {
+	held := e.held.Load()
+	if held == nil {
+		return
+	}
+	state := comet.RoundState(e.state)
+	open := position{state.Height, state.Round}
+	if open.after(position{held.Height, held.Round}) {
+		held.end(nil)
+	} else if state.Height == held.Height {
+		e.releaseIfEndorsed(held, state.Votes)
+	}
+}
+
+func (e *Engine) releaseIfEndorsed(held *heldProposal, votes *cstypes.HeightVoteSet) {
+	if e.rules().Endorsed(held.BlockID.Hash, votes, held.Round) {
+		held.end(errEndorsed)
+	}
+}
