@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// A proposer that has wasted a turn is passed over for firstPenalty. The penalty doubles, up to longestPenalty,
-	// if it wastes another within probation of its return.
-	firstPenalty   = 2 * time.Minute
+	// A proposer that has wasted a turn is passed over for firstPenalty. That is short, since it may only have been
+	// restarting. The penalty grows by penaltyGrowth, up to longestPenalty, if it wastes another within probation of
+	// its return.
+	firstPenalty   = 15 * time.Second
+	penaltyGrowth  = 8
 	longestPenalty = 32 * time.Minute
 	probation      = 10 * time.Minute
 	// liePenalty is how long a validator is passed over after a proven lie.
@@ -89,9 +91,9 @@ func (s *Standing) Overdue(v unit.Validator, now time.Time) {
 func (s *Standing) penalize(v unit.Validator, now time.Time) {
 	r := &s.records[v]
 	switch {
-	case now.Before(r.overdueUntil): // One turn can be found wanting twice, and its penalty must not double for that.
+	case now.Before(r.overdueUntil): // One turn can be found wanting twice, and its penalty must not grow for that.
 	case now.Before(r.overdueUntil.Add(probation)):
-		r.penalty = min(2*r.penalty, longestPenalty)
+		r.penalty = min(penaltyGrowth*r.penalty, longestPenalty)
 	default:
 		r.penalty = firstPenalty
 	}

@@ -94,7 +94,7 @@ func TestAPromptBlockCanStillWasteItsTurn(t *testing.T) {
 	}
 }
 
-func TestPenaltiesDoubleAndTheShortestIsForgivenFirst(t *testing.T) {
+func TestPenaltiesGrowAndTheShortestIsForgivenFirst(t *testing.T) {
 	s := newStanding()
 	later := now.Add(firstPenalty)
 	for _, when := range []time.Time{now, later} {
@@ -107,11 +107,11 @@ func TestPenaltiesDoubleAndTheShortestIsForgivenFirst(t *testing.T) {
 	if s.Suspects(30, 1, 0, later) {
 		t.Error("a twentieth validator is passed over")
 	}
-	end := later.Add(2 * firstPenalty)
+	end := later.Add(2 * time.Minute)
 	for liar := range unit.Validator(19) {
 		height := 2 + unit.Height(liar)
 		if !s.Suspects(liar, height, 0, end.Add(-1)) || s.Suspects(liar, height, 0, end) {
-			t.Errorf("validator %d is not passed over for exactly twice the first penalty", liar)
+			t.Errorf("validator %d is not passed over for exactly two minutes", liar)
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 
 	proposer := e.schedule.proposer(w.at)
 	isPeer := proposer >= 0 && proposer != e.self
-	if isPeer && skip.Decide(facts) == skip.None {
+	if isPeer && skip.Decide(facts) == skip.None && e.canJudge() {
 		left := e.cfg.Monitor.Awaiting(proposer, uint64(w.at.height), waited)
 		w.setDeadline(now.Add(left))
 		facts.PastDeadline = left <= 0
@@ -89,7 +89,7 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 		return
 	}
 	e.logSkip(w.at, proposer, reason)
-	if reason == skip.Overdue && isPeer && e.Voting() {
+	if reason == skip.Overdue && isPeer && e.canJudge() {
 		e.cfg.Monitor.Overdue(proposer)
 	}
 	if reason.Skips() {
@@ -98,6 +98,12 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 		e.prepareIfNext(w.at)
 	}
 	timeOut()
+}
+
+// canJudge reports whether a late block may be held against its proposer. It may not while this validator is catching
+// up or cut off, or while the chain has halted.
+func (e *Engine) canJudge() bool {
+	return e.Voting() && e.cfg.peerPowers(e.self).Quorum(e.reachable)
 }
 
 // voteGrace is how long after a round's deadline its votes are still waited for.
