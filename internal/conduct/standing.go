@@ -33,6 +33,7 @@ type Standing struct {
 	mu      sync.Mutex
 	records []record
 	turn    turn
+	decided unit.Height
 
 	wastedInARow        int // turns, since the last block with a cut
 	doublings           int // of the deadline
@@ -41,8 +42,8 @@ type Standing struct {
 }
 
 type record struct {
-	took   time.Duration // how long its last block was awaited, leaving out what was excused
-	tookAt unit.Height   // the height of that block
+	wait   sample        // for its last block, leaving out what was excused
+	work   sample        // to read and match its last cut
 	wasted time.Duration // on its turns that gave no block with a cut, since its last useful one
 	asked  unit.Height   // the last height for which it asked for witnesses
 	silent bool          // it let its last turn pass without asking

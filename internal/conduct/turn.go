@@ -19,6 +19,10 @@ const (
 	leastDeadline = 450 * time.Millisecond
 	// The deadline is at least lateFactor times the median proposer's wait, so a slow network makes nobody late.
 	lateFactor = 3
+	// It is also at least travelTime, plus workFactor times as long as the median proposer's cut takes to read and
+	// match here. The proposer's machine may be that much slower than this one.
+	travelTime = 300 * time.Millisecond
+	workFactor = 2
 	// maxExcused bounds how long the clock stops for this validator's own work.
 	maxExcused = time.Second
 
@@ -66,8 +70,7 @@ func (s *Standing) Awaiting(v unit.Validator, height unit.Height, due time.Durat
 	s.turn.due += s.turn.lastStep
 
 	r := &s.records[v]
-	r.took = s.turn.due - s.turn.excused
-	r.tookAt = height
+	r.wait = sample{s.turn.due - s.turn.excused, height}
 	if r.asked < height && due > askWithin {
 		r.silent = true
 	}
@@ -90,7 +93,8 @@ func (s *Standing) Excuse() {
 func (s *Standing) Deadline(down int64) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	deadline := max(leastDeadline<<s.doublings, lateFactor*s.medianWait())
+	needed := max(lateFactor*s.medianWait(), travelTime+workFactor*s.medianWork())
+	deadline := max(needed, leastDeadline<<s.doublings)
 	shareDown := min(float64(down)/float64(s.validators.OneHonest()), 1)
 	return deadline + time.Duration(shareDown*float64(deadline)) + s.turn.excused
 }
@@ -102,23 +106,45 @@ func (s *Standing) IsCalm(now time.Time) bool {
 	return s.doublings == 0 && now.Sub(s.lastPenalty) >= calmAfter
 }
 
-// medianWait is the median of how long each proposer's last block was awaited. It leaves out proposers that have not
-// been awaited lately, and it is zero while the rest are so few that all of them could be liars.
+// Witnessed notes how long this validator took to read and match v's cut for that height.
+func (s *Standing) Witnessed(v unit.Validator, height unit.Height, took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.records[v].work = sample{took, height}
+}
+
+// A sample is how long something took at a proposer's last height.
+type sample struct {
+	took   time.Duration
+	height unit.Height // 0 if there has been none
+}
+
 func (s *Standing) medianWait() time.Duration {
+	return s.median(func(r *record) sample { return r.wait })
+}
+
+func (s *Standing) medianWork() time.Duration {
+	return s.median(func(r *record) sample { return r.work })
+}
+
+// median takes one sample of each proposer, so that liars count for no more than their number. It leaves out
+// proposers that have had no turn lately, and it is zero while the rest are so few that all could be liars.
+func (s *Standing) median(sampleOf func(*record) sample) time.Duration {
 	lately := 2 * unit.Height(len(s.records))
-	var waits []time.Duration
+	var times []time.Duration
 	var power int64
-	for v, r := range s.records {
-		if r.tookAt > 0 && r.tookAt+lately > s.turn.height {
-			waits = append(waits, r.took)
+	for v := range s.records {
+		last := sampleOf(&s.records[v])
+		if last.height > 0 && last.height+lately > s.decided {
+			times = append(times, last.took)
 			power += s.validators[v].Power
 		}
 	}
 	if power < s.validators.OneHonest() {
 		return 0
 	}
-	slices.Sort(waits)
-	return waits[(len(waits)-1)/2]
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
 }
 
 // A Decision is what a committed block says about the turns that led to it.
@@ -141,6 +167,7 @@ func (s *Standing) Decided(d Decision, now time.Time) {
 		s.judgeTurn(d, now)
 	}
 	s.turn = turn{}
+	s.decided = d.Height
 	if !d.Empty {
 		s.noteTrading()
 	}
@@ -153,7 +180,7 @@ func (s *Standing) judgeTurn(d Decision, now time.Time) {
 	switch {
 	case d.Maker != v, d.Empty:
 		s.wasteTurn(now)
-	case stale, postdated, s.records[v].took > max(lateAfter, lateFactor*s.medianWait()):
+	case stale, postdated, s.records[v].wait.took > max(lateAfter, lateFactor*s.medianWait()):
 		s.penalize(v, now)
 	default:
 		s.records[v].wasted = 0

@@ -39,6 +39,23 @@ func TestTheDeadlineFollowsTheMedianProposerAndNotTheLiars(t *testing.T) {
 	}
 }
 
+func TestTheDeadlineAllowsForCutsThatAreSlowToWitness(t *testing.T) {
+	s := newStanding()
+	giveBlocks(s, 1, 60, atOnce)
+	for v := range unit.Validator(60) {
+		s.Witnessed(v, 60, 0)
+	}
+	for v := range unit.Validator(31) {
+		if got := s.Deadline(0); got != leastDeadline {
+			t.Fatalf("%d slow cuts moved the deadline to %v", v, got)
+		}
+		s.Witnessed(v, 60, 250*time.Millisecond)
+	}
+	if got := s.Deadline(0); got != 800*time.Millisecond {
+		t.Errorf("when most cuts take 250 ms, the deadline is %v", got)
+	}
+}
+
 func TestTheDeadlineGrowsWhileTurnsFailAndShrinksAgain(t *testing.T) {
 	s := newStanding()
 	for failed, doublings := range []int{0, 0, 0, 0, 0, 1, 2, 3} {

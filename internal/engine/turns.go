@@ -38,12 +38,15 @@ func (e *Engine) facts(p position) skip.Facts {
 
 // factsOf is what is known about a validator if it is the proposer at p, given who has left that round.
 func (e *Engine) factsOf(proposer int, p position, left func(validator int) bool) skip.Facts {
+	silent := e.cfg.Absent(proposer)
+	link := &e.direct.links[proposer]
+	neverCameUp := silent && link.connected() == nil // since this validator started
 	return skip.Facts{
 		Round:        p.round,
 		Validators:   len(e.cfg.Validators),
 		Own:          proposer == e.self,
-		Silent:       e.cfg.Absent(proposer),
-		Disconnected: e.direct.links[proposer].broken(),
+		Silent:       silent,
+		Disconnected: link.broken() || neverCameUp,
 		SittingOut:   e.poll.sitsOut(proposer, p.height),
 		GaveUp:       left(proposer),
 		Tally:        e.cfg.Monitor.Tally(proposer, left),
