@@ -16,22 +16,24 @@ const (
 // marks is what this validator knows of an envelope.
 type marks uint64
 
-// A lane may carry an envelope's cancels without the rest. So each of the first three marks speaks
+// A lane may carry an envelope's cancels without the rest. So each of the first four marks speaks
 // of the cancels, and the bit above it says the same of the whole envelope. See marks.of.
 const (
 	heard     marks = 1 << 0 // another lane carries it
 	committed marks = 1 << 2 // a committed block has taken it
 	carried   marks = 1 << 4 // this lane carries it
-
 	onStandby marks = 1 << 6 // it is held, because another lane is relied on to carry it
-	onTrial   marks = 1 << 7 // it is held, to learn whether another lane gets the account's envelopes
-	keptEarly marks = 1 << 8 // its cancels are kept until their orders appear
+
+	onTrial   marks = 1 << 8 // it is held, to learn whether another lane gets the account's envelopes
+	keptEarly marks = 1 << 9 // its cancels are kept until their orders appear
+
+	heldMarks = onStandby | onStandby<<1 | onTrial
 
 	// An entry keeps its marks in the bits of the fingerprint that its bucket already implies.
 	markBits = copyBuckets - 1
 )
 
-// of turns any of heard, committed and carried into the marks that say so of all that a lane would carry of e.
+// of turns any of the first four marks into the marks that say so of all that a lane would carry of e.
 func (m marks) of(e *envelope.Envelope) marks {
 	if e.CancelsOnly {
 		return m
@@ -81,7 +83,7 @@ func (c *copies) mark(e *envelope.Envelope, m marks) (before marks) {
 	return 0
 }
 
-// advance records that e has been heard, committed or carried, and returns the marks that it had before.
+// advance records that e has been heard, committed, carried or held, and returns the marks that it had before.
 func (c *copies) advance(e *envelope.Envelope, step marks) (before marks) {
 	return c.mark(e, step|step.of(e))
 }

@@ -1,22 +1,25 @@
 // Package admission decides what enters this validator's lane, and in which order.
 //
-// The ledger gives the lane a rate of work (see package budget). While traders ask
-// for less than that, every envelope goes straight into the next batch. When they
-// ask for more, envelopes are sorted by what they do:
+// The ledger gives the lane a share of the work (see package budget), and pace.go makes
+// a rate of that. While traders ask for less, every envelope goes straight into the
+// next batch. When they ask for more, envelopes are sorted by what they do:
 //
 //   - One that cancels an open order is urgent. It is never refused, and it goes
 //     ahead of all others. If there is no room for the placements beside the cancel,
 //     the envelope is carried as "cancels only", and the sender is told so.
-//   - Any other waits its turn for about a second at most, or is refused.
+//   - Any other waits its turn for about half a second at most, or is refused.
 //     The accounts that send most are refused first. Its cancels are still kept for
-//     some seconds, and become urgent if their orders appear.
+//     some seconds, and become urgent if their orders appear (early.go).
 //
 // Urgent envelopes cannot grow without bound, because each needs an open order,
 // and orders are opened only as fast as placements are admitted.
 //
 // Bots often send each envelope to several validators. An envelope that another
 // lane carries, or is expected to carry, is held back: this validator stands by,
-// and carries it only if the other fails to.
+// and carries it only if the other fails to (standby.go).
+//
+// Most of what is held back or kept is never carried, so its signature may be
+// left unchecked until it is (kept.go).
 //
 // The package reads no clock and does no I/O. A Queue belongs to one goroutine at a time.
 package admission

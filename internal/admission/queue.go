@@ -177,9 +177,7 @@ func (q *Queue) route(w waiting, now unit.Time) (route, error) {
 	switch {
 	case known.any(committed.of(w.Envelope)):
 		return redundant, errCommitted
-	case known.any(onStandby):
-		return redundant, errHasIt
-	case known.any(carried.of(w.Envelope)):
+	case known.any((carried | onStandby).of(w.Envelope)):
 		return redundant, errHasIt
 	}
 	othersCarryIt := known.any(heard.of(w.Envelope)) || q.standby.standsBy(w.Account)
@@ -220,7 +218,7 @@ func (q *Queue) routeShed(w waiting, reason error) (route, error) {
 	if !w.HasCancel() {
 		return refused, reason
 	}
-	hasTheCancels := q.copies.marksOf(w.Envelope).any(carried | committed | keptEarly)
+	hasTheCancels := q.copies.marksOf(w.Envelope).any(carried | committed | onStandby | keptEarly)
 	switch {
 	case hasTheCancels && w.OnlyCancels():
 		return redundant, errHasIt

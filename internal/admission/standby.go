@@ -172,7 +172,7 @@ func (q *Queue) beginTrial(w waiting) {
 func (q *Queue) hold(w waiting) {
 	s := &q.standby
 	s.add(w)
-	before := q.copies.mark(w.Envelope, onStandby)
+	before := q.copies.advance(w.Envelope, onStandby)
 	if before.any(heard.of(w.Envelope)) {
 		s.uncommitted.push(w)
 		return
@@ -300,7 +300,7 @@ func (q *Queue) awaitCommit(w waiting, now unit.Time) {
 
 func (q *Queue) endHold(w waiting) {
 	q.standby.remove(w)
-	q.copies.unmark(w.Envelope, onStandby|onTrial)
+	q.copies.unmark(w.Envelope, heldMarks)
 }
 
 // takeOver has this lane decide on an envelope that another has failed to carry.
