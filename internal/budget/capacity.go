@@ -9,7 +9,11 @@ import (
 const (
 	// The budget leaves much of a stage idle, because a block waits for each stage in turn. The cores
 	// together can safely be fuller than that, so their time counts for only machineWeight percent.
-	machineWeight = 85
+	machineWeight = 90
+
+	// Consensus takes about fixedPercent of the cores, however little is traded. If that counted as
+	// the cost of the work, a quiet network would seem to have no capacity, and shed the next burst.
+	fixedPercent = 20
 
 	// A validator whose blocks are short evidently has room, however busy its cores are. Much of their
 	// time goes to costs that do not grow with the work, or to a flood. So they then count as at most
@@ -92,7 +96,8 @@ func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool)
 	if isStarved {
 		return
 	}
-	busy = busy * machineWeight / 100
+	beyondFixed := (100*busy - fixedPercent*elapsed) / (100 - fixedPercent)
+	busy = max(beyondFixed, busy/2) * machineWeight / 100
 	// In an overload, filling the cores would only trade the cancels' speed for a few more orders.
 	hasProvenRoom := !c.isStrained() && (!overloaded || c.medianMatch() < c.matchTime()/5)
 	if hasProvenRoom {
@@ -145,8 +150,12 @@ func (c *Capacity) Affordable(now unit.Time) unit.Work {
 	matchPercent := max(unit.Work(100*c.matchTime()/median(c.intervals)), leastMatchPercent)
 	forShortBlocks := total.work.PerSecond(total.took) * matchPercent / 100
 	// The reports that would lower the budget may be waiting in a backlog.
-	ownBudget := c.Measure(now) * utilisationPercent / 100
-	return max(min(forShortBlocks, ownBudget), 1)
+	// After a quiet time the capacity may also be far too high, and take many samples to come down.
+	capacity := c.Measure(now)
+	if c.Machine.lastSample > 0 {
+		capacity = min(capacity, c.Machine.lastSample*3/2)
+	}
+	return max(min(forShortBlocks, capacity*utilisationPercent/100), 1)
 }
 
 func median(times [recentBlocks]unit.Time) unit.Time {

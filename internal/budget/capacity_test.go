@@ -56,6 +56,13 @@ func TestAValidatorThatIsCutOffFromGossipKeepsItsCapacity(t *testing.T) {
 	}
 }
 
+func TestAQuietNetworkIsReadyForThePeak(t *testing.T) {
+	quiet := round{250 * unit.Millisecond, 5 * unit.Millisecond, 1_200, 1_200, 30}
+	if total := bounded(newMachine(New(validators)).repeat(quiet, 1_000), validators); total < 2*peak {
+		t.Errorf("the budget has fallen to %d", total)
+	}
+}
+
 func TestARestartedValidatorLeavesTheBudgetWhereItIs(t *testing.T) {
 	m := newMachine(Budget{Total: 21_000})
 	if got := bounded(m.Measure(m.now), 4); got != 21_000 {

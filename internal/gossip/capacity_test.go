@@ -68,7 +68,7 @@ func TestTimeSpentBeyondLanesSharesDoesNotLowerTheCapacity(t *testing.T) {
 
 func TestCoresThatOtherProgramsUseDoNotCountAsRoom(t *testing.T) {
 	half := halfOfTheCores()
-	if alone, shared := runFor(half, 0, half), runFor(half, 0, time.Millisecond); shared > alone*51/100 {
+	if alone, shared := runFor(half, 0, half), runFor(half, 0, time.Millisecond); shared > alone/2 {
 		t.Errorf("the capacity is %d, and %d when the other cores are taken", alone, shared)
 	}
 }
