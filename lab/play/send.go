@@ -34,7 +34,10 @@ type request struct {
 	cancels         int // among the messages
 	scheduled, sent time.Time
 	raw             []byte
-	refused         bool // guarded by Player.mu
+
+	// Guarded by Player.mu.
+	refused  bool
+	queuedOn []*line // where it waits to be sent
 }
 
 // A signer signs for a fixed share of the accounts, and so keeps each one's order.
