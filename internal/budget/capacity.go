@@ -13,12 +13,15 @@ const (
 
 	// Consensus takes about fixedPercent of the cores, however little is traded. If that counted as
 	// the cost of the work, a quiet network would seem to have no capacity, and shed the next burst.
-	fixedPercent = 20
+	fixedPercent = 15
 
 	// A validator whose blocks are short evidently has room, however busy its cores are. Much of their
 	// time goes to costs that do not grow with the work, or to a flood. So they then count as at most
 	// provenBusyPercent busy, which leaves the budget a quarter above what is being carried.
 	provenBusyPercent = utilisationPercent * 100 / 125
+
+	// The cores are full when they are fullPercent busy.
+	fullPercent = 95
 
 	// committedMemory is the time over which the work that blocks take is averaged.
 	committedMemory = 8 * unit.Second
@@ -31,8 +34,9 @@ const (
 	// that are slower than that explains are held up by something else, such as faulty proposers.
 	leastMatchPercent = 30
 
-	// recentBlocks is how many blocks are judged together, so that one slow block changes nothing.
-	recentBlocks = 3
+	// recentBlocks is how many blocks are judged together. A lost round makes one slow block, and the
+	// match of its backlog another, and those two should change nothing.
+	recentBlocks = 5
 )
 
 // Capacity measures what one validator could carry: as much as its slowest stage. The stages
@@ -46,6 +50,10 @@ type Capacity struct {
 	matches   [recentBlocks]match
 
 	lastCut unit.Time
+	// waited is about how long ago the last block came.
+	waited unit.Time
+	// isSwamped says that at the last reading the cores were full, and a block was late.
+	isSwamped bool
 	// committed is the work a second that blocks have lately taken, while they traded.
 	committed unit.Work
 }
@@ -74,6 +82,7 @@ func (c *Capacity) Committed(b Budget, cutTime unit.Time, work unit.Work, cancel
 		return
 	}
 	c.lastCut = cutTime
+	c.waited = 0
 	c.intervals = [recentBlocks]unit.Time(append(c.intervals[1:], interval))
 	if !cancelOnly {
 		lately := c.committed.During(committedMemory) + work
@@ -90,11 +99,20 @@ func (c *Capacity) Matched(work unit.Work, took unit.Time) {
 // Ran notes that the validator as a whole dealt with some work in a time, and that its cores were busy for part of that.
 // Overloaded says that its lane was shedding much of what it was offered.
 func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool) {
+	blockIsLate := max(c.waited, c.intervals[recentBlocks-1]) > c.slowBlock
+	c.waited += elapsed
+	c.isSwamped = false
+
 	// A validator that is cut off from gossip, or whose chain has halted, is busy with other things. That says
 	// nothing of what work costs. If it counted, a third of the validators being cut off would shrink the budget.
 	isStarved := 2*work < c.committed.During(elapsed)
 	if isStarved {
 		return
+	}
+	c.isSwamped = blockIsLate && 100*busy >= fullPercent*elapsed
+	if c.isSwamped {
+		// After a quiet time the capacity may be far too high, and averaging would take many seconds to bring it down.
+		c.Machine.capacity = min(c.Machine.capacity, max(work.PerSecond(busy)*3/2, 1))
 	}
 	beyondFixed := (100*busy - fixedPercent*elapsed) / (100 - fixedPercent)
 	busy = max(beyondFixed, busy/2) * machineWeight / 100
@@ -123,7 +141,7 @@ func (c *Capacity) matchTime() unit.Time { return c.slowBlock * 3 / 4 }
 
 // isStrained reports whether blocks are slow, and the work in them is a large part of the reason.
 func (c *Capacity) isStrained() bool {
-	return median(c.intervals) > c.slowBlock && c.medianMatch() > c.matchTime()/2
+	return c.isSwamped || (median(c.intervals) > c.slowBlock && c.medianMatch() > c.matchTime()/2)
 }
 
 func (c *Capacity) medianMatch() unit.Time {
@@ -147,15 +165,11 @@ func (c *Capacity) Affordable(now unit.Time) unit.Work {
 		total.work += m.work
 		total.took += m.took
 	}
-	matchPercent := max(unit.Work(100*c.matchTime()/median(c.intervals)), leastMatchPercent)
+	matchPercent := max(unit.Work(100*c.matchTime()/max(median(c.intervals), 1)), leastMatchPercent)
 	forShortBlocks := total.work.PerSecond(total.took) * matchPercent / 100
 	// The reports that would lower the budget may be waiting in a backlog.
-	// After a quiet time the capacity may also be far too high, and take many samples to come down.
-	capacity := c.Measure(now)
-	if c.Machine.lastSample > 0 {
-		capacity = min(capacity, c.Machine.lastSample*3/2)
-	}
-	return max(min(forShortBlocks, capacity*utilisationPercent/100), 1)
+	ownBudget := c.Measure(now) * utilisationPercent / 100
+	return max(min(forShortBlocks, ownBudget), 1)
 }
 
 func median(times [recentBlocks]unit.Time) unit.Time {

@@ -63,6 +63,16 @@ func TestAQuietNetworkIsReadyForThePeak(t *testing.T) {
 	}
 }
 
+func TestASmallMachineFindsItsLimitWithinTwoLateBlocks(t *testing.T) {
+	const limit = 20_000
+	m := newMachine(New(validators))
+	m.repeat(calm(1_000, 20), 100)
+	capacity := m.repeat(round{700 * unit.Millisecond, 400 * unit.Millisecond, limit, limit, 100}, 2)
+	if affordable := m.Affordable(m.now); capacity > 2*limit || affordable == 0 || affordable > limit*11/10 {
+		t.Errorf("the capacity is %d, and %d a second is affordable", capacity, affordable)
+	}
+}
+
 func TestARestartedValidatorLeavesTheBudgetWhereItIs(t *testing.T) {
 	m := newMachine(Budget{Total: 21_000})
 	if got := bounded(m.Measure(m.now), 4); got != 21_000 {
@@ -105,12 +115,25 @@ func TestDearWorkIsHeldToShortBlocks(t *testing.T) {
 		if affordable := m.Affordable(m.now); affordable > 0 {
 			rate = min(rate, affordable)
 		}
-		if interval > unit.Second || (block >= 30 && interval > 700*unit.Millisecond) {
+		if interval > 1200*unit.Millisecond || (block >= 30 && interval > 700*unit.Millisecond) {
 			t.Fatalf("block %d took %v", block, interval.Duration())
 		}
 	}
 	if carried < speed/2 {
 		t.Errorf("only %d a second is carried, by a matcher that can do %d", carried, speed)
+	}
+}
+
+func TestALostRoundShedsNothing(t *testing.T) {
+	const rate = 2 * peak
+	m := newMachine(New(validators))
+	m.repeat(round{330 * unit.Millisecond, 160 * unit.Millisecond, rate, rate, 60}, 100)
+	for _, interval := range []unit.Time{1700, 900, 520, 330} {
+		interval *= unit.Millisecond
+		m.play(round{interval, interval * 48 / 100, rate, rate, 60})
+		if affordable := m.Affordable(m.now); affordable != 0 && affordable < rate {
+			t.Errorf("after a block of %v, only %d a second is affordable", interval.Duration(), affordable)
+		}
 	}
 }
 

@@ -23,8 +23,6 @@ type Meter struct {
 
 	capacity  unit.Work
 	hasWorked bool
-	// lastSample is what the last window alone gave, or 0 if the stage was lightly loaded in it.
-	lastSample unit.Work
 }
 
 // Observe notes that the stage was busy with some work.
@@ -57,8 +55,5 @@ func (m *Meter) Capacity(now unit.Time) unit.Work {
 		m.capacity += m.capacity/32 + 1
 	}
 	*m = Meter{began: now, capacity: m.capacity, hasWorked: m.hasWorked}
-	if !lightlyLoaded {
-		m.lastSample = sample
-	}
 	return m.capacity
 }
