@@ -285,7 +285,10 @@ func (s *Server) sendBlock(c *call, height unit.Height) error {
 			return errNotKept
 		}
 	}
-	return writeFrame(c, blockFrame, b.Append(nil))
+	if err := writeFrame(c, blockFrame, b.Append(nil)); err != nil {
+		return err
+	}
+	return c.flush()
 }
 
 func (s *Server) serveBatches(c *call) error {

@@ -118,6 +118,13 @@ func (u *upstream) setTrouble(err error) (changed bool) {
 	return changed
 }
 
+// untried reports whether the first question about its health is still unanswered.
+func (u *upstream) untried() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.trouble == errUntried
+}
+
 func (u *upstream) shun(d time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -258,7 +265,7 @@ func (ups *Upstreams) nearest() time.Duration {
 // hasBetter reports whether the observer should leave u for an upstream with a better standing.
 func (ups *Upstreams) hasBetter(u *upstream) bool {
 	next := ups.after(u)
-	better := next.standing() > u.standing()
+	better := next.standing() > u.standing() && !u.untried()
 	next.mu.Lock()
 	defer next.mu.Unlock()
 	return better && time.Since(next.left) > returnAfter
@@ -305,7 +312,7 @@ func (ups *Upstreams) leave(u *upstream, why error) {
 	if ups.source.Load() != u || next == u {
 		return
 	}
-	if u.standing() != down {
+	if u.standing() != down || u.untried() {
 		ups.logger.Info("leaving an upstream", "upstream", u.HostPort, "for", next.HostPort, "why", why)
 	}
 	u.mu.Lock()

@@ -211,7 +211,7 @@ func (n *node) run(ctx context.Context) error {
 	defer consensus.Stop()
 	n.Logger.Info("validator started", "validator", n.self, "version", n.Version, "height", n.voter.Head.Load().Height, "api", n.apiPort.Addr())
 
-	running := &served{node: n, engine: consensus}
+	running := &served{shared: shared{n}, engine: consensus}
 	running.admin = tapped(n.Taps.Admin, api.AdminHandler(running))
 	n.running.Store(running)
 	defer n.running.Store(nil)

@@ -40,10 +40,9 @@ import (
 
 var _ gate.Forwarder = (*observer)(nil) // the gate finds that out by a type assertion
 
-// observer is a node with no vote, and is that node as the API sees it. It has none of the
-// node's parts that are a validator's alone, so it overrides the methods of served that use them.
+// observer is a node with no vote, and is that node as the API sees it.
 type observer struct {
-	served
+	shared
 
 	upstreams *follow.Upstreams
 	peers     mesh.Network // the upstreams, as recovery and outcomes see them
@@ -59,7 +58,7 @@ type observer struct {
 func runObserver(ctx context.Context, cfg Config) error {
 	for ctx.Err() == nil {
 		n := &node{Config: cfg, started: time.Now(), running: watch.New[*served](nil)}
-		n.observer = &observer{served: served{node: n}}
+		n.observer = &observer{shared: shared{n}}
 		err := n.observer.live(ctx)
 		stopped := ctx.Err() != nil && errors.Is(err, ctx.Err())
 		if stopped || errors.Is(err, errJump) {
@@ -145,8 +144,7 @@ func (o *observer) assemble() error {
 func (o *observer) run(ctx context.Context) error {
 	o.Logger.Info("observer started", "key", signature.KeyOf(o.Key), "version", o.Version,
 		"height", o.voter.Head.Load().Height, "api", o.apiPort.Addr())
-	o.admin = tapped(o.Taps.Admin, api.AdminHandler(o))
-	o.running.Store(&o.served)
+	o.running.Store(&served{admin: tapped(o.Taps.Admin, api.AdminHandler(o))})
 	defer o.running.Store(nil)
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -23,21 +23,24 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// shared is what a validator and an observer show the API alike. Its methods may use neither gossip nor the engine.
+type shared struct{ *node }
+
 // served is the validator as the API sees it.
 type served struct {
-	*node
+	shared
 	engine *engine.Engine
 	admin  http.Handler
 }
 
-func (s served) Ledger() (*ledger.State, unit.Height) {
+func (s shared) Ledger() (*ledger.State, unit.Height) {
 	head := s.voter.Head.Load()
 	return head.State, head.Height
 }
 
 func (s served) CatchingUp() bool { return s.engine.Syncing() }
 
-func (s served) BookLag() time.Duration { return s.replica.Lag() }
+func (s shared) BookLag() time.Duration { return s.replica.Lag() }
 
 func (s served) Admits(e *envelope.Envelope) error { return s.gossip.Admits(e) }
 
@@ -47,9 +50,9 @@ func (s served) Keep(e *envelope.Envelope) (bool, error) { return s.gossip.Keep(
 
 func (s served) Publish(e *envelope.Envelope) error { return s.gossip.Publish(e) }
 
-func (s served) Evidence() *conduct.Evidence { return s.evidence }
+func (s shared) Evidence() *conduct.Evidence { return s.evidence }
 
-func (s served) History() *history.Index { return s.history }
+func (s shared) History() *history.Index { return s.history }
 
 func (s served) Txs(height unit.Height) ([][]byte, error) {
 	d, err := s.engine.Block(uint64(height))
@@ -59,14 +62,14 @@ func (s served) Txs(height unit.Height) ([][]byte, error) {
 	return d.Txs, err
 }
 
-func (s served) Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error) {
+func (s shared) Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error) {
 	if bids, asks, height, err = s.replica.Depth(m, levels); err == nil {
 		err = s.checkBook(height)
 	}
 	return bids, asks, height, err
 }
 
-func (s served) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
+func (s shared) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
 	orders, height, err := s.replica.OpenOrders(account)
 	if err == nil {
 		err = s.checkBook(height)
@@ -75,14 +78,14 @@ func (s served) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height
 }
 
 // checkBook refuses to show a book that the census would call lagging.
-func (s served) checkBook(height unit.Height) error {
+func (s shared) checkBook(height unit.Height) error {
 	if head := s.voter.Head.Load().Height; census.Trails(height, head) {
 		return refusal.Errorf(refusal.CatchingUp, "this validator's book is %d blocks behind; ask another", head-height)
 	}
 	return nil
 }
 
-func (s served) AuditBook(ctx context.Context, height unit.Height) (unit.Hash, error) {
+func (s shared) AuditBook(ctx context.Context, height unit.Height) (unit.Hash, error) {
 	hash := sha256.New()
 	err := s.replica.WriteCheckpoint(ctx, height, hash)
 	return unit.Hash(hash.Sum(nil)), err
@@ -119,7 +122,7 @@ func (s served) Status() api.Status {
 	return status
 }
 
-func (s served) Network() census.View { return s.census.View(time.Now()) }
+func (s shared) Network() census.View { return s.census.View(time.Now()) }
 
 func (s served) bulletin() census.Bulletin {
 	status := s.Status()
