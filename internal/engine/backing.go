@@ -4,9 +4,12 @@ package engine
 // one can. A validator prevotes for such a block only if it backs the block itself, or if over a third of the power
 // has prevoted for it. One of those is honest, so by induction some honest validator backs it.
 //
-// checkBacking is that rule, and all that bears on safety. The rest of this file only keeps a proposal from CometBFT
-// until the rule is met, since CometBFT would prevote at once. A proposal that is held is like one that has not yet
-// arrived, so validators that differ over it can lose a round and nothing more.
+// CometBFT would prevote at once, so a peer's proposal is kept from it until that rule is met. A proposal that is held
+// is like one that has not yet arrived, so validators that differ over it can lose a round and nothing more. CometBFT
+// gets a block in only two other ways: this validator has made it, or a quorum has voted for it.
+//
+// The rule is not checked again when CometBFT asks for a verdict. After a restart the app has forgotten what it
+// backed, and replaying the log must lead to the very votes that were signed before.
 
 import (
 	"context"
@@ -17,18 +20,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/engine/comet"
 )
-
-// errNotBacked refuses a block without blaming anyone: others may be able to back it.
-var errNotBacked = errors.New("this validator does not back it, and has seen too few votes for it")
-
-// checkBacking is only for the consensus goroutine.
-func (e *Engine) checkBacking(hash []byte, txs [][]byte) error {
-	state := comet.RoundState(e.state)
-	if e.backsNow(txs) || e.rules().Endorsed(hash, state.Votes, state.Round) {
-		return nil
-	}
-	return errNotBacked
-}
 
 func (e *Engine) backsNow(txs [][]byte) bool {
 	ended, cancel := context.WithCancel(e.ctx)
