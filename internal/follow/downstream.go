@@ -51,6 +51,8 @@ type downstream struct {
 	ledgers  *rate.Limiter
 	// holding lets the server hold only a few large messages for it, however many calls it leaves unread.
 	holding chan struct{}
+	// ordering does the same for its requests with orders.
+	ordering chan struct{}
 
 	endStream atomic.Pointer[context.CancelFunc] // ends its stream of blocks
 
@@ -60,6 +62,7 @@ type downstream struct {
 }
 
 // maxHeld is how many answers to one observer may be in memory, besides the next frame of its stream of blocks.
+// It is also how many of its requests with orders may be. An honest observer sends one at a time.
 const maxHeld = 4
 
 func newDownstream(key unit.Key, admitted bool) *downstream {
@@ -70,6 +73,7 @@ func newDownstream(key unit.Key, admitted bool) *downstream {
 		bytes:    rate.NewLimiter(bytesPerSecond, maxFrameBytes),
 		ledgers:  rate.NewLimiter(rate.Every(ledgerEvery), 1),
 		holding:  make(chan struct{}, maxHeld),
+		ordering: make(chan struct{}, maxHeld),
 	}
 	if admitted {
 		d.credit = gate.WithFullCredit(context.Background())

@@ -252,7 +252,8 @@ func (f *Follower) onBlock(message []byte) (voted time.Time, err error) {
 		return voted, lie(fmt.Errorf("block %d came after block %d", b.Height, head.Height))
 	}
 	if root := head.State.Root(); !bytes.Equal(b.RootBefore, root[:]) {
-		return voted, fatal{fmt.Errorf("block %d follows the ledger %x, but this one is %v", b.Height, b.RootBefore, root)}
+		err := fmt.Errorf("block %d follows the ledger %x, but this one is %v", b.Height, b.RootBefore, root)
+		return voted, fatal{err}
 	}
 	if err := f.cfg.Apply(b.Decided, f.matchOf(b.Txs)); err != nil {
 		return voted, fatal{err}

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,7 +145,8 @@ func (l *Lanes) release(in *input) {
 
 // from is the inputs of that height and above. It needs the lock.
 func (l *Lanes) from(height unit.Height) []*input {
-	i, _ := slices.BinarySearchFunc(l.inputs, height, func(in *input, h unit.Height) int { return int(in.height) - int(h) })
+	byHeight := func(in *input, h unit.Height) int { return cmp.Compare(in.height, h) }
+	i, _ := slices.BinarySearchFunc(l.inputs, height, byHeight)
 	return l.inputs[i:]
 }
 

@@ -167,11 +167,19 @@ func (s *Server) handle(limit int, serve func(*call) error) http.HandlerFunc {
 		_ = controller.SetWriteDeadline(time.Now().Add(stallTimeout))
 		var err error
 		if c.from, err = s.identify(r); err != nil {
-			w.Header().Set("Connection", "close")
-			http.Error(w, err.Error(), statusOf(err))
+			turnAway(w, err)
 			return
 		}
 		defer s.downstreams.leave(c.from)
+		if limit > maxAskBytes {
+			select {
+			case c.from.ordering <- struct{}{}:
+				defer func() { <-c.from.ordering }()
+			default:
+				turnAway(w, errTooManyCalls)
+				return
+			}
+		}
 		if c.request, err = readExactly(r.Body, r.ContentLength, limit); err == nil {
 			_ = controller.SetReadDeadline(time.Time{})
 			err = serve(c)
@@ -186,6 +194,12 @@ func (s *Server) handle(limit int, serve func(*call) error) http.HandlerFunc {
 			http.Error(w, err.Error(), statusOf(err))
 		}
 	}
+}
+
+// turnAway refuses a call without reading its request.
+func turnAway(w http.ResponseWriter, err error) {
+	w.Header().Set("Connection", "close")
+	http.Error(w, err.Error(), statusOf(err))
 }
 
 func (s *Server) identify(r *http.Request) (*downstream, error) {

@@ -87,7 +87,9 @@ func (u *upstream) open(ctx context.Context, path string, request []byte) (*http
 }
 
 // call makes a call whose answer is one message, of at most limit bytes.
-func (u *upstream) call(ctx context.Context, wait time.Duration, path string, request []byte, limit int) ([]byte, error) {
+func (u *upstream) call(
+	ctx context.Context, wait time.Duration, path string, request []byte, limit int,
+) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	response, err := u.open(ctx, path, request)
@@ -173,7 +175,9 @@ type Upstreams struct {
 }
 
 // NewUpstreams dials nothing yet. Blocks are first sought from the first address.
-func NewUpstreams(g *genesis.Genesis, key ed25519.PrivateKey, addresses []Address, logger *slog.Logger) (*Upstreams, error) {
+func NewUpstreams(
+	g *genesis.Genesis, key ed25519.PrivateKey, addresses []Address, logger *slog.Logger,
+) (*Upstreams, error) {
 	ups := &Upstreams{logger: logger}
 	genesisHash := g.Hash().String()
 	for i, address := range addresses {

@@ -121,7 +121,8 @@ func (o *observer) assemble() error {
 		Validators: len(o.Genesis.Validators), Control: o.peers, Blocks: o.archive,
 		Judge: func(unit.Validator) (lied, passedOver bool) { return false, false }, // it sees none of their messages
 	})
-	o.replica = replica.New(replica.Config{Lanes: o.lanes, Publish: o.publishBook, Dir: o.Dir, Logger: o.Logger}, height, state)
+	book := replica.Config{Lanes: o.lanes, Publish: o.publishBook, Dir: o.Dir, Logger: o.Logger}
+	o.replica = replica.New(book, height, state)
 	o.follower = follow.NewFollower(follow.FollowerConfig{
 		Genesis: o.Genesis, Upstreams: o.upstreams, Commits: o.commits, Head: o.voter.Head, Replica: o.replica,
 		Lanes: o.lanes, Apply: o.apply, JumpAfter: o.Settings.StateSyncAfter, Previews: o.previews, Logger: o.Logger,
@@ -136,7 +137,8 @@ func (o *observer) assemble() error {
 	o.backfill = recovery.NewBackfill(recovering, o.archive, len(addresses))
 	o.outcomes = outcomes.New(outcomes.Config{
 		Self: nobody, Validators: len(addresses), Control: o.peers, Annex: o.peers, Archive: o.archive,
-		BookLag: o.replica.Lag, PeerBook: func(unit.Validator) unit.Height { return o.archive.Height() }, Logger: o.Logger,
+		BookLag: o.replica.Lag, PeerBook: func(unit.Validator) unit.Height { return o.archive.Height() },
+		Logger: o.Logger,
 	})
 	return nil
 }
@@ -166,7 +168,9 @@ func (o *observer) run(ctx context.Context) error {
 	group.Go(func() error { return o.history.Run(ctx) })
 
 	public := api.Handler(o, o.archive, o.Logger, o.Taps.API...)
-	hyperliquid := hlapi.New(hlapi.Config{Node: o, Port: public, Archive: o.archive, History: o.history, Logger: o.Logger})
+	hyperliquid := hlapi.New(hlapi.Config{
+		Node: o, Port: public, Archive: o.archive, History: o.history, Logger: o.Logger,
+	})
 	group.Go(func() error { return hyperliquid.Run(ctx) })
 	o.servePublic(ctx, group, o.withScreen(public))
 	o.serveObservers(ctx, group, tapped[follow.Source](o.Taps.Follow, observerSource{o, public}), o.previews)

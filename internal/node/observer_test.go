@@ -88,7 +88,8 @@ func (n *observedNetwork) port(t *testing.T) string {
 
 // awaitHeight waits until a node is current, and its book is at that height.
 func (n *observedNetwork) awaitHeight(t *testing.T, api halyardv1connect.ExchangeClient, height uint64) {
-	await(t, fmt.Sprint("a book at height ", height), api.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool {
+	what := fmt.Sprint("a book at height ", height)
+	await(t, what, api.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool {
 		return !s.CatchingUp && s.HasBook && s.BookHeight >= height
 	})
 }
@@ -283,7 +284,8 @@ func TestAnObserverLeavesAnUpstreamThatLies(t *testing.T) {
 	run("previews of blocks that never commit", func(t *testing.T) {
 		previews := watch.New[*follow.Preview](nil)
 		go func() {
-			for head, changed := n.lender.voter.Head.Watch(); t.Context().Err() == nil; head, changed = n.lender.voter.Head.Watch() {
+			for t.Context().Err() == nil {
+				head, changed := n.lender.voter.Head.Watch()
 				previews.Store(follow.NewPreview(head.Height+1, head.Earliest()+unit.Second, head.State.Cut(), nil))
 				select {
 				case <-changed:
@@ -305,7 +307,7 @@ func TestAnObserverLeavesAnUpstreamThatLies(t *testing.T) {
 		}
 		// The trader sends nothing again, but each of its cancels must reach a block.
 		question := &pb.OutcomesRequest{From: &pb.Cursor{Height: from}}
-		await(t, "the dropped cancels' outcomes", n.api.ListOutcomes, question, func(list *pb.ListOutcomesResponse) bool {
+		await(t, "their outcomes", n.api.ListOutcomes, question, func(list *pb.ListOutcomesResponse) bool {
 			count := 0
 			for _, page := range list.Pages {
 				for _, outcome := range page.Outcomes {
@@ -316,7 +318,8 @@ func TestAnObserverLeavesAnUpstreamThatLies(t *testing.T) {
 			}
 			return count == observedTraders
 		})
-		for deadline := time.Now().Add(time.Minute); !log.has("an upstream loses the orders"); time.Sleep(50 * time.Millisecond) {
+		deadline := time.Now().Add(time.Minute)
+		for ; !log.has("an upstream loses the orders"); time.Sleep(50 * time.Millisecond) {
 			if _, err := n.trade(t.Context(), observer); err != nil || time.Now().After(deadline) {
 				t.Fatalf("the liar was not found out: %v", err)
 			}

@@ -124,7 +124,8 @@ func (n *node) leadObservers(ctx context.Context, group *errgroup.Group, running
 func (n *node) previewTrials(ctx context.Context, previews *watch.Value[*follow.Preview]) error {
 	var last *ledger.State
 	for {
-		book, err := n.replica.Position.Await(ctx, func(p replica.Position) bool { return p.Next != nil && p.Next != last })
+		tried := func(p replica.Position) bool { return p.Next != nil && p.Next != last }
+		book, err := n.replica.Position.Await(ctx, tried)
 		if err != nil {
 			return err
 		}

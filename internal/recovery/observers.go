@@ -167,7 +167,8 @@ func (a *agent) certify(w *want) (all []certified) {
 		for v, theirs := range a.heard {
 			i := slices.IndexFunc(theirs, func(x attestation) bool { return x.checkpoint == own.checkpoint })
 			if i >= 0 {
-				c.Signers = append(c.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: theirs[i].Signature})
+				signer := block.Endorsement{Validator: unit.Validator(v), Signature: theirs[i].Signature}
+				c.Signers = append(c.Signers, signer)
 				power += a.Genesis.Validators[v].Power
 			}
 		}
