@@ -49,12 +49,9 @@ type pace struct {
 	updatedAt                  unit.Time
 }
 
-// noteCarried counts envelopes that any lane carries.
-func (p *pace) noteCarried(envelopes []*envelope.Envelope) {
-	for _, e := range envelopes {
-		p.newlyCarried += costOf(e)
-	}
-}
+// Carried tells the Queue of work in other lanes. The caller leaves out what is beyond a lane's credit,
+// since a liar can send any amount of that, and could make the network seem full.
+func (q *Queue) Carried(work unit.Work) { q.pace.newlyCarried += costOfWork(work) }
 
 func (p *pace) update(terms Terms, now unit.Time) {
 	elapsed := min(max(now-p.updatedAt, 0), 60*unit.Second)

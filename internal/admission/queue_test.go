@@ -148,7 +148,7 @@ func (r *rig) carriesOf(offered unit.Work, duration unit.Time, othersCarry unit.
 		if step == duration/tick/2 {
 			before = len(r.carried)
 		}
-		r.pace.newlyCarried += costOfWork(othersCarry.During(tick))
+		r.Carried(othersCarry.During(tick))
 		for from := range int(offered.During(tick) / 2) {
 			_ = r.offer(r.envelope(from, place))
 		}

@@ -195,7 +195,7 @@ func (q *Queue) Sealed(batch lane.Checked) {
 	}
 	overhead = max(overhead, 0)
 	q.allowance.chargeOverhead(overhead)
-	q.pace.noteCarried(batch.Contents.Envelopes)
+	q.Carried(batch.Work())
 	q.demand.all += overhead
 }
 
@@ -205,7 +205,6 @@ func (q *Queue) Heard(origin unit.Validator, stamp unit.Time, envelopes []*envel
 	s := &q.standby
 	s.lags[origin] = max(now-max(stamp, 0), 0)
 	s.lastHeard = now
-	q.pace.noteCarried(envelopes)
 	q.orders.hear(now, envelopes...)
 	q.copies.fetch(envelopes)
 	for _, e := range envelopes {
