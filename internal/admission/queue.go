@@ -48,7 +48,8 @@ var (
 		"blocks are cancel-only until the cancels that are waiting have got through: send it again in a second")
 
 	errHeldUp = refusal.Errorf(refusal.Overloaded,
-		"the order was held up by a halt or an overload, and may have been cancelled since: sign it again, and check your clock")
+		"the order was held up by a halt or an overload, and may have been cancelled since: "+
+			"sign it again, and check your clock")
 
 	errCommitted = refusal.Errorf(refusal.Replayed, "a committed block has already taken that very envelope")
 
@@ -62,6 +63,8 @@ type Terms struct {
 	// Affordable is the work a second of all lanes that would make blocks short again.
 	// It is 0 while they are short.
 	Affordable unit.Work
+	// CoresAreFull says that the validator has no processor time to spare.
+	CoresAreFull bool
 	// Room is the part of the lane's credit that it has not spent.
 	Room       unit.Work
 	CancelOnly bool
@@ -410,7 +413,10 @@ func (q *Queue) Load(now unit.Time) block.Load {
 // is that most accounts wait long, for their turn here or on their way. But once blocks are cancel-only,
 // they stay so until the largest makers' cancels are through as well, and those that a halt left in the sockets.
 func (q *Queue) backedUp(now unit.Time) bool {
-	if q.trouble.cancelsComeLate() || (q.terms.CancelOnly && q.trouble.cancelsStillCome(now)) {
+	if q.trouble.cancelsComeLate(q.terms.CoresAreFull, now) {
+		return true
+	}
+	if q.terms.CancelOnly && q.trouble.cancelsStillCome(now) {
 		return true
 	}
 	if q.urgent.empty() {

@@ -356,9 +356,14 @@ func TestCancelsThatStillComeFromTheHaltCountAsBackedUp(t *testing.T) {
 
 func TestCancelsThatWaitedOnTheirWayCountAsBackedUp(t *testing.T) {
 	for _, c := range []struct {
-		late, prompt int
-		backedUp     bool
-	}{{30, 10, true}, {10, 30, false}, {leastLateAccounts - 1, 0, false}} {
+		late, prompt           int
+		coresAreFull, backedUp bool
+	}{
+		{30, 10, true, true},
+		{10, 30, true, false},
+		{leastLateAccounts - 1, 0, true, false},
+		{30, 10, false, false}, // Cheap accounts could sign their cancels with old times.
+	} {
 		r := newRig(t)
 		var cancels []*envelope.Envelope
 		for from := range c.late + c.prompt {
@@ -371,11 +376,12 @@ func TestCancelsThatWaitedOnTheirWayCountAsBackedUp(t *testing.T) {
 		if c.prompt == 0 {
 			r.wait(2 * unit.Second)
 		}
+		r.terms.CoresAreFull = c.coresAreFull
 		for _, e := range cancels {
 			_ = r.offer(e)
 		}
 		if r.Load(r.now).BackedUp != c.backedUp || r.Load(r.now).BackedUp {
-			t.Errorf("%d accounts' cancels came late and %d promptly; backed up should be %t, once", c.late, c.prompt, c.backedUp)
+			t.Errorf("the reports are wrong for %+v", c)
 		}
 	}
 }

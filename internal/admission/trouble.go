@@ -24,6 +24,9 @@ const (
 	lateCancelAge     = 1500 * unit.Millisecond
 	leastLateAccounts = 8
 	maxTimedAccounts  = 1 << 12
+
+	// A validator's sockets may hold a backlog for backlogTime after an overload or a halt.
+	backlogTime = 5 * unit.Second
 )
 
 // trouble remembers the lane's last halt or overload. What traders sent meanwhile may wait in the
@@ -94,7 +97,12 @@ func (t *trouble) noteUsefulCancel(e *envelope.Envelope, now unit.Time) {
 func (t *trouble) cancelsStillCome(now unit.Time) bool { return now-t.lastHaltCancel < drainedAfter }
 
 // cancelsComeLate reports whether useful cancels have been waiting on their way here since the last report.
-func (t *trouble) cancelsComeLate() bool {
+//
+// Traders choose their nonces. So the validator believes them only if it has reason to be slow in reading.
+func (t *trouble) cancelsComeLate(coresAreFull bool, now unit.Time) bool {
+	if !coresAreFull && now-t.until > backlogTime {
+		return false
+	}
 	var late int
 	for _, isLate := range t.cameLate {
 		if isLate {

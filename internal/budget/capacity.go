@@ -51,8 +51,9 @@ type Capacity struct {
 
 	lastCut unit.Time
 	// waited is about how long ago the last block came.
-	waited unit.Time
-	// isSwamped says that at the last reading the cores were full, and a block was late.
+	waited       unit.Time
+	coresAreFull bool
+	// isSwamped says that at the last reading the cores were full, a block was late, and the work had a part in that.
 	isSwamped bool
 	// committed is the work a second that blocks have lately taken, while they traded.
 	committed unit.Work
@@ -96,11 +97,12 @@ func (c *Capacity) Matched(work unit.Work, took unit.Time) {
 	c.matches = [recentBlocks]match(append(c.matches[1:], match{work, took}))
 }
 
-// Ran notes that the validator as a whole dealt with some work in a time, and that its cores were busy for part of that.
+// Ran notes that the validator dealt with some work in a time, and that its cores were busy for part of that.
 // Overloaded says that its lane was shedding much of what it was offered.
 func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool) {
 	blockIsLate := max(c.waited, c.intervals[recentBlocks-1]) > c.slowBlock
 	c.waited += elapsed
+	c.coresAreFull = 100*busy >= fullPercent*elapsed
 	c.isSwamped = false
 
 	// A validator that is cut off from gossip, or whose chain has halted, is busy with other things. That says
@@ -109,7 +111,7 @@ func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool)
 	if isStarved {
 		return
 	}
-	c.isSwamped = blockIsLate && 100*busy >= fullPercent*elapsed
+	c.isSwamped = c.coresAreFull && blockIsLate && c.matches[recentBlocks-1].took > c.lightMatch()
 	if c.isSwamped {
 		// After a quiet time the capacity may be far too high, and averaging would take many seconds to bring it down.
 		c.Machine.capacity = min(c.Machine.capacity, max(work.PerSecond(busy)*3/2, 1))
@@ -117,7 +119,7 @@ func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool)
 	beyondFixed := (100*busy - fixedPercent*elapsed) / (100 - fixedPercent)
 	busy = max(beyondFixed, busy/2) * machineWeight / 100
 	// In an overload, filling the cores would only trade the cancels' speed for a few more orders.
-	hasProvenRoom := !c.isStrained() && (!overloaded || c.medianMatch() < c.matchTime()/5)
+	hasProvenRoom := !c.isStrained() && (!overloaded || c.medianMatch() < c.lightMatch())
 	if hasProvenRoom {
 		busy = min(busy, elapsed*provenBusyPercent/100)
 	}
@@ -138,6 +140,13 @@ func (c *Capacity) Measure(now unit.Time) unit.Work {
 
 // matchTime is how long the match of one block should take at most.
 func (c *Capacity) matchTime() unit.Time { return c.slowBlock * 3 / 4 }
+
+// lightMatch is the length of a match below which shedding work would not make blocks faster. If the
+// cores are full then, it is with something else, such as a flood, and the budget must not follow that down.
+func (c *Capacity) lightMatch() unit.Time { return c.matchTime() / 5 }
+
+// CoresAreFull reports whether the validator had no processor time to spare at the last reading.
+func (c *Capacity) CoresAreFull() bool { return c.coresAreFull }
 
 // isStrained reports whether blocks are slow, and the work in them is a large part of the reason.
 func (c *Capacity) isStrained() bool {

@@ -91,6 +91,20 @@ func TestBusyCoresAloneDoNotWalkTheCapacityDownToNothing(t *testing.T) {
 	}
 }
 
+// The flood keeps the cores full and the blocks late whatever the budget is.
+func TestAFloodThatSlowsBlocksDoesNotWalkTheCapacityDownToNothing(t *testing.T) {
+	const interval, speed = 500 * unit.Millisecond, 3 * peak
+	m := newMachine(New(validators))
+	rate := peak
+	for range 400 {
+		match := unit.Time(rate.During(interval)) * unit.Second / unit.Time(speed)
+		rate = min(m.play(round{interval, match, rate, rate, 100})*utilisationPercent/100, peak)
+	}
+	if rate < peak/4 {
+		t.Errorf("the budget settled at %d", rate)
+	}
+}
+
 func TestNoConstantCapsAFastMachine(t *testing.T) {
 	const rate = 100 * peak
 	if got := bounded(newMachine(New(validators)).repeat(calm(rate, 50), 100), validators); got < rate {

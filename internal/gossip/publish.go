@@ -70,6 +70,7 @@ func (g *Gossip) write(change func(now unit.Time)) {
 // updateTerms must follow every change to the terms, or to the lane's uncommitted batches.
 func (g *Gossip) updateTerms(now unit.Time) {
 	g.terms.Affordable = g.capacity.Affordable(now)
+	g.terms.CoresAreFull = g.capacity.CoresAreFull()
 	g.terms.Room = g.writer.Room()
 	g.terms.Pending = g.writer.Pending()
 	g.queue.SetTerms(g.terms)
