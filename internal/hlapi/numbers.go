@@ -52,7 +52,7 @@ func cloid(id unit.ClientID) *string {
 	return new("0x" + hex.EncodeToString(id[:]))
 }
 
-// tradeID is the same at every validator, and exact in JavaScript for 4,000 years of blocks.
+// tradeID is the same at every validator, and exact in JavaScript for 1,000 years of blocks.
 func tradeID(height unit.Height, sequence uint32) uint64 {
 	return uint64(height)*block.MaxMatches + uint64(sequence)
 }

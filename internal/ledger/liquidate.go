@@ -14,7 +14,7 @@ import (
 
 // maxLiquidationFills bounds the liquidations that one block puts to the book,
 // each of which costs every voter a signature check.
-const maxLiquidationFills = 4096
+const maxLiquidationFills = block.MaxLiquidations
 
 // Liquidate deals with every pool that is below its maintenance margin, worst
 // first. It has sweep offer each position to the book, and then deleverages

@@ -15,7 +15,7 @@ import (
 )
 
 // numbered is an address that never signs.
-func numbered(i int) unit.Address { return unit.Address{}.Subaccount(uint16(i)) }
+func numbered(i int) unit.Address { return unit.Address{byte(i >> 16)}.Subaccount(uint16(i)) }
 
 const (
 	crowdSize    = 20_000

@@ -84,12 +84,13 @@ func TestWashTradesLeaveNoRecordsButBetweenOpenOrders(t *testing.T) {
 	}
 }
 
-// BenchmarkWashTrades fills every block with them, a block a second. Run it with -benchtime 600x.
+// BenchmarkWashTrades nearly fills the bytes of every block with them, a block a second.
+// Run it with -benchtime 600x.
 func BenchmarkWashTrades(b *testing.B) {
 	w := newWash()
 	before, most := liveHeap(), 0
 	for b.Loop() {
-		w.second(ledger.MaxTrades)
+		w.second(12_288)
 		most = max(most, w.state.Records())
 	}
 	w.matcher = nil

@@ -62,6 +62,9 @@ type forecast struct {
 	reach   unit.Ticks                 // the furthest price; 0 if there are no takers
 }
 
+// maxOrdersPerTaker is several times what a taker meets on average, even on a crash day.
+const maxOrdersPerTaker = 12
+
 // fetchMakers makes the forecasts, and fetches their orders.
 func (r *run) fetchMakers() {
 	r.book.LinkPostponed() // so that the forecasts only read the ladders
@@ -73,7 +76,7 @@ func (r *run) fetchMakers() {
 		}
 		takers += demands[i].takers
 	}
-	ordersPerTaker := 1 + r.room.trades/max(takers, 1) // so the work is bounded, as that of the trades is
+	ordersPerTaker := min(1+r.room.trades/max(takers, 1), maxOrdersPerTaker) // so the work is bounded, as that of the trades is
 	r.crew.Each(len(demands), func(i int) {
 		r.foresee(&r.forecasts[i], unit.Market(i/2), unit.Side(i%2), demands[i], demands[i].takers*ordersPerTaker)
 	})

@@ -8,8 +8,8 @@ import (
 // limits bound the work of one block. They are part of the protocol, and are
 // fields only so that tests can reach them with small blocks.
 type limits struct {
-	// trades is how many fills orders may make. A taker that would make another
-	// is dropped with block_full. The rest of a block's room is for liquidations.
+	// trades is how many fills orders may make, unless the ledger runs out of room first. A taker
+	// that would make another is dropped with block_full. The rest of a block's room is for liquidations.
 	trades int
 	// steps is how many resting orders one taker may fill or evict. What is
 	// left of it then is dropped with match_limit.
@@ -43,7 +43,7 @@ type limits struct {
 var blockLimits = limits{
 	trades:       ledger.MaxTrades,
 	steps:        2048,
-	wasted:       block.MaxMatches,
+	wasted:       1 << 14,
 	expiries:     1 << 17,
 	stranded:     1 << 15,
 	evictions:    4096,

@@ -178,7 +178,7 @@ func (m *model) fireAll(due []*modelOrder) {
 		stakes[who] = m.dollars(o.x.Account)
 		jobs = append(jobs, job{who, func() bool { return m.fire(o) }})
 	}
-	m.serve(jobs, stakes, func() int { return min(m.room.triggerSteps, m.room.trades, m.draft.RequestRoom()) })
+	m.serve(jobs, stakes, func() int { return min(m.room.triggerSteps, m.tradeRoom(), m.draft.RequestRoom()) })
 }
 
 func (m *model) fire(o *modelOrder) bool {
@@ -197,7 +197,7 @@ func (m *model) fire(o *modelOrder) bool {
 }
 
 func (m *model) triggerStep(o *modelOrder) bool {
-	paid := m.pay(claimant{account: o.x.Account}, 1, min(m.room.triggerSteps, m.room.trades))
+	paid := m.pay(claimant{account: o.x.Account}, 1, min(m.room.triggerSteps, m.tradeRoom()))
 	if paid {
 		m.room.triggerSteps--
 	}
@@ -212,5 +212,7 @@ func (m *model) roomForTrade(maker, taker *modelOrder) bool {
 	if cost > 0 && m.keptRequests > 0 && m.draft.RequestRoom()-cost < m.keptRequests {
 		return false
 	}
-	return m.room.trades > m.keptTrades
+	return m.tradeRoom() > m.keptTrades
 }
+
+func (m *model) tradeRoom() int { return min(m.room.trades, m.draft.TradeRoom()) }

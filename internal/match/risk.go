@@ -57,7 +57,6 @@ func (r *run) stranded(market unit.Market, side unit.Side) bool {
 
 // noteBankruptcies takes account of the fills with which the ledger opened the block.
 func (r *run) noteBankruptcies() {
-	r.room.trades = min(r.room.trades, r.draft.TradeRoom())
 	for _, f := range r.draft.OpeningFills() {
 		r.trader(f.Taker.Account).mayBePoorer = true
 	}

@@ -1,10 +1,12 @@
 package match_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -135,5 +137,40 @@ func TestABidForOneLotCannotEndTheStopOfASmallPosition(t *testing.T) {
 		if view, _ := v.state.View(testkit.Address("victim")); view.MaintenanceMargin != 0 {
 			t.Errorf("attack %v: the victim still has %+v", attack, view.Positions)
 		}
+	}
+}
+
+// Orders from full envelopes have the longest proofs, so they use up a block's bytes before its count of trades.
+// A stop must still find room, and a voter must accept the block.
+func TestWashTradesOfLargeOrdersLeaveRoomForAStop(t *testing.T) {
+	g := testkit.Genesis(4, 2, "bidder")
+	g.Markets[1] = genesis.NewMarket("M1", unit.USD/100, unit.Million/1000, 1000*unit.USD) // a lot is $1
+	addAccount(g, "guarded", 1_000, 10)
+	addAccount(g, "short", 100_000, -10)
+	addAccount(g, "left hand", 1_000_000, 0)
+	addAccount(g, "right hand", 1_000_000, 0)
+	v := newVenue(t, g)
+	stop := envelope.Order{
+		Side: unit.Sell, TimeInForce: envelope.IOC, ReduceOnly: true, Price: 90_000, Size: 10, Expiry: 1_000,
+		Trigger: envelope.Stop, TriggerPrice: 99_000,
+	}
+	v.commit(v.sign("bidder", testkit.Place(bidAt(98_000))), v.sign("guarded", testkit.Place(stop)))
+
+	v.index = 98_500
+	ask := envelope.Order{Market: 1, Side: unit.Sell, Price: 100_000, Size: 1, Expiry: v.height}
+	bid := ask
+	bid.Side = unit.Buy
+	var wash []*envelope.Envelope
+	for range 100 {
+		wash = append(wash,
+			v.sign("left hand", slices.Repeat([]envelope.Action{testkit.Place(ask)}, envelope.MaxActions)...),
+			v.sign("right hand", slices.Repeat([]envelope.Action{testkit.Place(bid)}, envelope.MaxActions)...))
+	}
+	r := v.commit(wash...)
+	if len(r.Fills) >= 100*envelope.MaxActions || len(r.Body.Append(nil)) > block.MaxTradeBytes {
+		t.Errorf("the block has %d fills in %d bytes", len(r.Fills), len(r.Body.Append(nil)))
+	}
+	if last := r.Fills[len(r.Fills)-1]; last.Taker.Account != testkit.Address("guarded") {
+		t.Errorf("the stop did not fill: the last fill is %+v", last)
 	}
 }

@@ -113,7 +113,12 @@ func TestTheLargestBlockFits(t *testing.T) {
 		genesis.MaxValidators*(size(&Tip{Incarnation: math.MaxUint64, Number: math.MaxUint64})+size(&report)+size(&Endorsement{Validator: math.MaxUint16})) +
 		genesis.MaxMarkets*size(&Impact{math.MaxUint16, most, most}) +
 		MaxActions*size(&deposit) +
-		MaxMatches*(2*size(&order)+size(&Match{Kind: Deleverage, Size: most, Market: math.MaxUint16}))
+		MaxWallets*len(unit.Address{}) + MaxSpans/8 +
+		MaxTradeBytes + MaxLiquidations*MaxOrderBytes +
+		MaxMatches*size(&Match{Kind: Deleverage, Size: most, Market: math.MaxUint16})
+	if counted := OrderBytes(&order, new([MaxOrderBytes]byte)); counted != size(&order) || counted > MaxOrderBytes {
+		t.Errorf("the largest order has %d bytes, and counts for %d", size(&order), counted)
+	}
 	if total > MaxBytes {
 		t.Errorf("a block within the counts may have %d bytes", total)
 	}

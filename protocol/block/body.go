@@ -11,12 +11,32 @@ import (
 // Bounds on a block. A body within these and the bounds on requests is within MaxBytes, so no input
 // can make a block too large to propose.
 const (
-	MaxMatches = 16384
+	MaxMatches = 65536
 	MaxActions = 2048
 	MaxWallets = 32768
 	MaxSpans   = 4 * MaxMatches
 	MaxBytes   = 32 << 20
 )
+
+// The orders behind the matches are most of a body. A typical one has a third of the largest's bytes,
+// so they are bounded by their bytes and not by their number.
+const (
+	// MaxOrderBytes bounds OrderBytes.
+	MaxOrderBytes = 420
+	// MaxTradeBytes bounds the OrderBytes of the orders behind a block's trades, in all.
+	MaxTradeBytes = 9 << 20
+	// MaxLiquidations bounds the fills of liquidations, each of which may add one more order.
+	MaxLiquidations = 4096
+)
+
+// OrderBytes is the most that an order adds to a body, apart from the request that it may come from.
+// It may overwrite scratch.
+func OrderBytes(x *envelope.Excerpt, scratch *[MaxOrderBytes]byte) int {
+	if x.Request != nil {
+		return siblingBytes
+	}
+	return len(x.Append(scratch[:0]))
+}
 
 // Body is all that the ledger needs to apply a block, in the order applied.
 type Body struct {

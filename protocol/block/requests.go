@@ -16,6 +16,9 @@ const (
 // that is already in the list.
 const sameRequest = 0
 
+// siblingBytes is the most that such an order takes: that mark, an index in the list and one in the request.
+const siblingBytes = 1 + 3 + 2
+
 // firstUses gives the index in a list of the first order of each request.
 type firstUses map[string]int
 
@@ -74,7 +77,7 @@ func readOrders(r *wire.Reader) (orders []envelope.Excerpt) {
 }
 
 func readSibling(r *wire.Reader, orders []envelope.Excerpt, firsts firstUses) envelope.Excerpt {
-	_, first, index := wire.Uint[uint8](r), int(wire.Uint[uint16](r)), wire.Uint[uint8](r)
+	_, first, index := wire.Uint[uint8](r), int(wire.Uint[uint32](r)), wire.Uint[uint8](r)
 	if first < len(orders) {
 		if x := &orders[first]; x.Request != nil && firsts[x.Request.Encoding()] == first && index < x.Count {
 			return x.Sibling(index)
