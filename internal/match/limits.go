@@ -45,7 +45,7 @@ var blockLimits = limits{
 	steps:        2048,
 	wasted:       1 << 14,
 	expiries:     1 << 17,
-	stranded:     1 << 15,
+	stranded:     1 << 17,
 	evictions:    4096,
 	dueTriggers:  1 << 18,
 	triggerSteps: 1 << 14,
