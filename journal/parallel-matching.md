@@ -74,6 +74,6 @@ placements, since about one order in thirty crosses and would have to wait for t
 
 ## What is left
 
-The placements are over half of what remains on the caller's goroutine, and trades are a third of those. Orders far from the best price could
+This was [done later](parallel-placements.md). The placements are over half of what remains on the caller's goroutine, and trades are a third of those. Orders far from the best price could
 join their ladders afterwards, and accounts that do not trade could record theirs by shard. Each looks worth about a tenth, and needs a way to
 catch up in mid-block. Senders who all choose addresses in one shard get the speed of one core. Nothing here was measured on 60 machines, or under faults.

@@ -1,7 +1,7 @@
 # Takers at the cap, and liquidations in cancel-only blocks
 
 **Decision.** A taker that finds its block full is dropped, and is not carried into the next. Liquidations wait while blocks are cancel-only.
-Both rules were in place already, chosen by argument. This is the measurement of the other choices.
+Both rules were in place already, chosen by argument. The cap itself is [now nearly four times as high](#a-higher-cap). This is the measurement of the other choices.
 
 Commit 1c12706 has both alternatives, and 9bcf826 removes them. On the first, run
 `go test ./internal/match -v -run 'TakersAtTheCap|LiquidationsWhileCancelOnly' -experiment 4101`. The tables give the range over seeds 4101 to 4103.
@@ -11,7 +11,7 @@ on the machine. They have no network, and their traders do not react: nobody res
 
 ## Takers at the cap
 
-A block has room for 12,288 trades. The falls of `crash-day.toml` bring about 19,000 a second, so the cap binds once a block covers more than 0.65 s.
+A block had room for 12,288 trades. The falls of `crash-day.toml` bring about 19,000 a second, so the cap binds once a block covers more than 0.65 s.
 
 The alternative keeps a taker that has not traded in the book, where it can be cancelled. In the next block it comes behind the cancels and ahead of the new placements,
 and is dropped if that block is full too. Each run is 20 s of the falls' traffic, in blocks of 0.5 s and long ones of 1 s.
@@ -36,7 +36,35 @@ Dropping stays, for three reasons.
   That costs a signature, and one or two blocks more than carrying would.
 - An immediate order would no longer end in its own block. Every client, and the Hyperliquid API, would need a state for that.
 
-If crash days turn out to have mostly short blocks with a few long ones, a higher cap would give the same gain with none of the costs. It would need cheaper fills.
+## A higher cap
+
+Then `crash-day.toml` ran on 60 validators (9beefca). Its first fall dropped 13,745 takers with `block_full`. In the second, blocks were 1.1 s apart, so every one was full,
+and 75,863 were dropped. That is the case in which carrying does not help, so the cap had to rise.
+
+The cap came from the size of a block, which assumed that every order has the largest encoding, 418 bytes. An ordinary fill adds about 210 bytes in all.
+
+| Option | Verdict |
+|---|---|
+| Larger blocks | A block's size is in the bounds on what each lying peer can make a validator hold. |
+| A bound on the number of orders | It still assumes the largest, and gives about 19,000 fills. |
+| A bound on the orders' bytes | Chosen (93fd100). Trades get 9 MiB of orders and a count of 49,152, and a block's 32 MiB are unchanged. |
+
+Large orders must not be a new way to crowd out stops. So the ledger's room for trades is the number that are *sure* to fit, and triggers keep a quarter of that.
+`TestWashTradesOfLargeOrdersLeaveRoomForAStop` fills a block's bytes to check it. Liquidations now always have their 4,096 fills, where a full block left them 2,048.
+
+A throwaway test replayed the two falls through the matcher: 40 blocks of one second, on 3 million resting orders.
+
+| | Takers dropped with `block_full` |
+|---|---|
+| Before | 83,002 |
+| With the higher cap | 1,567 |
+| And with 131,072 stranded orders dropped in a block, not 32,768 (38689d5) | 0 |
+
+The 1,567 had met sides that were still being cleared after the gap of 11%. The block of that gap took about 500 ms with either bound, on a busy machine, and others 200 to 330.
+The second fall's match had looked twice as slow as the first's on the real validators. In the replay its blocks cost the same, so I put that down to their being 2.5 times as long.
+
+**The price.** The worst block is now three to four times the work for a voter, and trades with oneself can hold about three times as many records: by arithmetic,
+500 MB at the 46 bytes that one now takes. The room for EIP-712 requests did not rise, so a crash day of wallets still meets the old bound.
 
 ## Liquidations in cancel-only blocks
 

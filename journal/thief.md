@@ -64,6 +64,7 @@ For the last, the referee now tries the same order again before the switch's dea
 only in a pool that was solvent at the index. It now sees it in any pool, and on the old rules it fails 168 games of 400 where it had failed one.
 
 **The false depth** is [fixed](real-depth.md#the-order-of-the-fills): an account's orders are now tested in the order in which a taker meets them.
+A later seed, 3530258, found [a bid that no taker could reach](real-depth.md#funding) in an impact price. That is fixed too.
 
 Before those fixes, with the corrected referee, in ranges of 400 games and 100,000 blocks:
 
