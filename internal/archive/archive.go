@@ -104,7 +104,8 @@ func Open(dir string, options Options) (*Archive, error) {
 		closing:      make(chan struct{}),
 	}
 	var err error
-	if a.ledgerStore, err = openStore(filepath.Join(dir, "ledger"), options.FS, a.logger); err != nil {
+	a.ledgerStore, err = openStore(filepath.Join(dir, "ledger"), options.FS, a.logger, ForOverlappingWrites)
+	if err != nil {
 		return nil, err
 	}
 	if a.bookStore, err = openStore(filepath.Join(dir, "outcomes"), options.FS, a.logger); err != nil {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -30,9 +31,13 @@ type store struct {
 	found atomic.Pointer[error] // damage, perhaps by a compaction or a client's read
 }
 
-func openStore(dir string, disk vfs.FS, logger *slog.Logger) (s *store, err error) {
+func openStore(dir string, disk vfs.FS, logger *slog.Logger, tunings ...func(*pebble.Options)) (s *store, err error) {
 	s = new(store)
-	s.db, err = pebble.Open(dir, PebbleOptions(disk, logger, func(damage error) { s.found.Store(&damage) }))
+	options := PebbleOptions(disk, logger, func(damage error) { s.found.Store(&damage) })
+	for _, tune := range tunings {
+		tune(options)
+	}
+	s.db, err = pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("archive: open %s: %w", dir, nameDamage(err))
 	}
@@ -49,6 +54,18 @@ func PebbleOptions(disk vfs.FS, logger *slog.Logger, found func(damage error)) *
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		EventListener:      &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { found(info.Details) }},
 	}
+}
+
+// ForOverlappingWrites tunes options for a store in which each write spans much the same keys as the last.
+// By default Pebble would merge every flush or two into the level below, and so rewrite that level each time.
+// The price is that a read may look in up to six recent tables.
+func ForOverlappingWrites(options *pebble.Options) {
+	const tablesDeep = 6
+	options.L0CompactionThreshold = 2 * tablesDeep // Pebble counts each twice
+	options.L0StopWritesThreshold = 4 * tablesDeep
+	// A flushed table is soon rewritten, so it is compressed only then.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Levels[1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 }
 
 // ShowsDamage reports whether an error of Pebble says that stored bytes are wrong.

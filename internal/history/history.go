@@ -104,6 +104,7 @@ const formatVersion = 1
 func (x *Index) open() (err error) {
 	x.damage.Store(nil)
 	options := archive.PebbleOptions(x.options.FS, x.options.Logger, x.damage.Store)
+	archive.ForOverlappingWrites(options)
 	if x.db, err = pebble.Open(x.dir, options); err != nil {
 		return nameDamage(err)
 	}
