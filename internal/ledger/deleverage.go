@@ -4,7 +4,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/internal/margin"
+	"github.com/halyard-exchange/halyard/internal/shard"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -88,6 +90,9 @@ type holder struct {
 	reserved unit.Lots // for handovers that are planned and not yet made
 }
 
+// rankingCrew is how many goroutines score positions. After a gap in a price, the whole block waits for that.
+const rankingCrew shard.Crew = 4
+
 // rankCounterparties scores every position, for the closing of those pools.
 func (d *Draft) rankCounterparties(closing []pool) *counterparties {
 	c := &counterparties{d, map[exit]*queue{}}
@@ -95,18 +100,37 @@ func (d *Draft) rankCounterparties(closing []pool) *counterparties {
 		c.queues[exit{m, unit.Buy}] = new(queue)
 		c.queues[exit{m, unit.Sell}] = new(queue)
 	}
-	for address, a := range d.everyAccount() {
-		equity, notional := d.standing(a).cross.Equity, d.crossNotional(a)
-		for i := range a.positions {
-			if p := &a.positions[i]; p.Size != 0 {
-				q := c.queues[exit{p.Market, p.ClosingSide().Opposite()}]
-				mark := &d.markets[p.Market].mark
-				q.holders = append(q.holders, holder{address: address, score: score(p, mark, equity, notional)})
-			}
+	accounts := d.everyAccount()
+	var parts [rankingCrew][][2][]holder
+	rankingCrew.Each(len(parts), func(i int) {
+		first := len(accounts) * i / len(parts)
+		end := len(accounts) * (i + 1) / len(parts)
+		parts[i] = d.scorePositions(accounts[first:end])
+	})
+	for at, q := range c.queues {
+		for _, part := range parts {
+			q.holders = append(q.holders, part[at.market][at.side]...)
 		}
 	}
 	c.sortAhead(closing)
 	return c
+}
+
+// scorePositions lists the positions of some accounts by the market and side of the exit that each can take.
+func (d *Draft) scorePositions(accounts []addressedAccount) [][2][]holder {
+	holders := make([][2][]holder, len(d.markets))
+	for _, a := range accounts {
+		equity := d.standing(a.Account).cross.Equity
+		notional := d.crossNotional(a.Account)
+		for i := range a.positions {
+			if p := &a.positions[i]; p.Size != 0 {
+				list := &holders[p.Market][p.ClosingSide().Opposite()]
+				mark := &d.markets[p.Market].mark
+				*list = grow.Append(*list, holder{address: a.address, score: score(p, mark, equity, notional)})
+			}
+		}
+	}
+	return holders
 }
 
 func (h *head) crossNotional(a *Account) (sum wide.Int) {
