@@ -69,7 +69,7 @@ func (l *accounts) handOver(h unit.Height, sequence int, f *block.Fill, planned 
 func (l *accounts) charge(h unit.Height, sequence int, f *block.Fill, party block.Party, side unit.Side, amount unit.Micros) (reduced bool) {
 	a := l.pool(party.Account, f.Market)
 	owed := amount + l.advances[a]
-	fee := min(owed, l.standing(a).equity)
+	fee := min(owed, max(amount, 0), l.standing(a).equity)
 	l.expect(Fees, party.Fee == fee, h, "fill %d gives %v a haircut of %v, not %v", sequence, a.address, party.Fee, fee)
 	_, reduced = l.settle(h, sequence, f, party, side)
 	l.advances[a] = owed - fee

@@ -436,7 +436,7 @@ func (d *deleveraging) charge(a *account, h handover, amount num) (fee num) {
 	p := a.poolOf(h.market)
 	d.move(a, h.market, signed(a.positions[h.market].closingSide(), h.lots), d.markets[h.market].index)
 	due := amount.add(d.advances[p])
-	fee = due.min(d.standing(p).equity)
+	fee = due.min(amount.max(zero)).min(d.standing(p).equity)
 	p.credit(fee.neg())
 	a.release(h.market)
 	d.advances[p] = due.sub(fee)
