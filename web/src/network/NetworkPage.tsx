@@ -71,7 +71,10 @@ function Summary({ network }: { network: api.GetNetworkResponse }) {
         </Fact>
         <Fact label="Resting orders">{fixed(network.blocks.findLast((block) => !block.empty)?.bookOrders ?? 0)}</Fact>
       </Facts>
-      <p className="note">As {network.validator < network.validators.length ? name(network.validator) : "this observer"} sees it. None of this is proven.</p>
+      <p className="note">
+        As {network.validator < network.validators.length ? name(network.validator) : "this observer"} sees it. None of this is
+        proven.
+      </p>
     </section>
   );
 }
