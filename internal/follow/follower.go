@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"sync/atomic"
 	"bufio"
 	"bytes"
 	"context"
@@ -41,6 +42,9 @@ const (
 
 	// maxPreviews is how many previews of one height are used. A height has one for each cut that is tried.
 	maxPreviews = 4
+	// After a preview that did not commit, none is matched for restFactor times as long as that one took.
+	// So false previews take at most a tenth of the book's time.
+	restFactor = 9
 
 	// A ledger may be maxLedgerBytes, and must come at leastLedgerPace bytes a second after ledgerWait.
 	maxLedgerBytes  = 512 << 20
@@ -84,6 +88,8 @@ type guess struct {
 	*input
 	time   unit.Time
 	parent unit.Hash
+	// committed is the header of its height. It is set only if no later guess was made for that height.
+	committed atomic.Pointer[[]byte]
 }
 
 // NewFollower has applied nothing, and is not current.
@@ -255,6 +261,9 @@ func (f *Follower) onBlock(message []byte) (voted time.Time, err error) {
 		err := fmt.Errorf("block %d follows the ledger %x, but this one is %v", b.Height, b.RootBefore, root)
 		return voted, fatal{err}
 	}
+	if g := f.guesses.Load(); g != nil && g.height == head.Height+1 && len(b.Txs) > 0 {
+		g.committed.Store(&b.Txs[0])
+	}
 	if err := f.cfg.Apply(b.Decided, f.matchOf(b.Txs)); err != nil {
 		return voted, fatal{err}
 	}
@@ -303,30 +312,65 @@ func (f *Follower) onPreview(message []byte) error {
 // matchAhead matches each guess, so that its outcomes are ready when its commit comes.
 func (f *Follower) matchAhead(ctx context.Context) {
 	var last *guess
+	var tried effort
+	var restUntil time.Time
 	for {
 		g, err := f.guesses.Await(ctx, func(g *guess) bool { return g != last })
 		if err != nil {
 			return
 		}
+		if tried.wastedOn(last) {
+			restUntil = tried.ended.Add(restFactor * tried.took)
+		}
 		last = g
-		if book := f.cfg.Replica.Position.Load(); !book.HasBook || book.Height+2 < g.height {
-			continue // the book has older blocks to follow first
-		}
-		span := f.cfg.Lanes.merge(g.batches, g.unsound)
-		if !fullyJudged(span.Sound, g.unsound) {
-			continue
-		}
-		atParent := func(book replica.Position) bool { return !book.HasBook || book.Height+1 >= g.height }
-		awhile, cancel := context.WithTimeout(ctx, blockWait)
-		_, _ = f.cfg.Replica.Position.Await(awhile, atParent) // if it is not, Try refuses
-		cancel()
-		matched, err := f.cfg.Replica.Try(g.parent, replica.InputOf(g.height, g.time, g.to, span))
-		if err == nil {
-			f.mu.Lock()
-			f.matched = matched.Result
-			f.mu.Unlock()
+		tried = effort{}
+		book := f.cfg.Replica.Position.Load()
+		near := book.HasBook && book.Height+2 >= g.height // or else it has older blocks to follow first
+		if near && time.Now().After(restUntil) {
+			tried = f.match(ctx, g)
 		}
 	}
+}
+
+// An effort is the work that went into one guess.
+type effort struct {
+	took   time.Duration
+	ended  time.Time
+	header []byte // nil if it came to no match
+}
+
+// wastedOn can tell once a later guess has been made.
+func (e effort) wastedOn(g *guess) bool {
+	if e.took == 0 {
+		return false
+	}
+	committed := g.committed.Load()
+	return committed == nil || !bytes.Equal(*committed, e.header)
+}
+
+func (f *Follower) match(ctx context.Context, g *guess) effort {
+	began := time.Now()
+	span := f.cfg.Lanes.merge(g.batches, g.unsound)
+	e := effort{took: time.Since(began), ended: time.Now()}
+	if !fullyJudged(span.Sound, g.unsound) {
+		return e
+	}
+	atParent := func(book replica.Position) bool { return !book.HasBook || book.Height+1 >= g.height }
+	awhile, cancel := context.WithTimeout(ctx, blockWait)
+	defer cancel()
+	_, _ = f.cfg.Replica.Position.Await(awhile, atParent) // if it is not, Try refuses
+
+	began = time.Now()
+	matched, err := f.cfg.Replica.Try(g.parent, replica.InputOf(g.height, g.time, g.to, span))
+	e.took += time.Since(began)
+	e.ended = time.Now()
+	if err == nil {
+		e.header = matched.Result.Header.Append(nil)
+		f.mu.Lock()
+		f.matched = matched.Result
+		f.mu.Unlock()
+	}
+	return e
 }
 
 // fullyJudged reports whether each lane either was verified, or was matched as sound. The header says which lanes

@@ -208,9 +208,13 @@ func (l *Lanes) fetch(ctx context.Context, in *input) {
 	wait := fetchWait
 	u := ups.source.Load()
 	for tries := 1; l.needs(in); tries++ {
+		began := time.Now()
 		linked, err := fetchBatches(ctx, u, in, wait)
 		if err == nil {
 			l.change(func() { l.hold(in, linked) })
+			if time.Since(began) > lateAfter && ups.hasOther(u) && ups.hasRested(u) {
+				ups.leave(u, errors.New("its batches come late"))
+			}
 			return
 		}
 		dropped[u] = errors.Is(err, errNotKept)

@@ -58,7 +58,7 @@ type upstream struct {
 	left         time.Time // when it was last left as the source of blocks
 
 	height    atomic.Uint64        // as it last claimed
-	roundTrip atomic.Int64         // the shortest so far, as a time.Duration; 0 until it has answered
+	roundTrip atomic.Int64         // the shortest so far, as a time.Duration; 0 until one is known
 	nearest   func() time.Duration // the shortest of any upstream
 }
 
@@ -233,9 +233,11 @@ func (ups *Upstreams) poll(ctx context.Context, u *upstream) *Status {
 	var status *Status
 	began := time.Now()
 	answer, err := u.call(ctx, statusWait, "/status", nil, maxStatusBytes)
-	if err == nil {
+	if err == nil && u.standing() != down { // or else the call has had to connect first
 		took := int64(time.Since(began))
 		u.roundTrip.Store(min(took, cmp.Or(u.roundTrip.Load(), took)))
+	}
+	if err == nil {
 		status, err = wire.Decode[Status](answer)
 	}
 	if err == nil {
@@ -268,11 +270,16 @@ func (ups *Upstreams) nearest() time.Duration {
 
 // hasBetter reports whether the observer should leave u for an upstream with a better standing.
 func (ups *Upstreams) hasBetter(u *upstream) bool {
+	return ups.after(u).standing() > u.standing() && !u.untried() && ups.hasRested(u)
+}
+
+// hasRested reports whether the upstream after u has not been left lately.
+// An observer whose own link is slow would otherwise change at every block.
+func (ups *Upstreams) hasRested(u *upstream) bool {
 	next := ups.after(u)
-	better := next.standing() > u.standing() && !u.untried()
 	next.mu.Lock()
 	defer next.mu.Unlock()
-	return better && time.Since(next.left) > returnAfter
+	return time.Since(next.left) > returnAfter
 }
 
 // hasOther reports whether some upstream but u is up, and is not shunned.

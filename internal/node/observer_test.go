@@ -59,6 +59,7 @@ func newObservedNetwork(t *testing.T) *observedNetwork {
 	n.honest = n.port(t)
 	configs[0].Settings.Listen.Follow = n.honest
 	configs[0].Settings.Follow.Strangers = 32
+	configs[0].Taps.Follow = func(s follow.Source) follow.Source { return distant{s} }
 	lent := make(chan validatorSource, 1)
 	configs[1].Settings.Listen.Follow = n.port(t)
 	configs[1].Taps.Follow = func(s follow.Source) follow.Source {
@@ -74,6 +75,14 @@ func newObservedNetwork(t *testing.T) *observedNetwork {
 	n.lender = <-lent
 	n.awaitHeight(t, n.api, 10)
 	return n
+}
+
+// A distant upstream is only a spare, so an observer leaves a liar for it because of the lie and nothing else.
+type distant struct{ follow.Source }
+
+func (d distant) Status() follow.Status {
+	time.Sleep(200 * time.Millisecond)
+	return d.Source.Status()
 }
 
 func (n *observedNetwork) port(t *testing.T) string {
@@ -260,6 +269,10 @@ func TestAnObserverLeavesAnUpstreamThatLies(t *testing.T) {
 		"a batch left out": {&liar{batches: func(all []lane.Checked) []lane.Checked {
 			return all[1:]
 		}}, never, "are missing"},
+		"late batches": {&liar{batches: func(all []lane.Checked) []lane.Checked {
+			time.Sleep(time.Second)
+			return all
+		}}, never, "its batches come late"},
 		"a changed batch": {&liar{batches: func(all []lane.Checked) []lane.Checked {
 			all[0].Batch = &lane.Batch{Raw: spoiled(all[0].Raw, len(all[0].Raw)-70)}
 			return all
