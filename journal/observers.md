@@ -48,7 +48,7 @@ Accounts are spread over all near upstreams by rendezvous hashing. With one upst
 - **That a receipt could be passed back and forgotten.** A trader whose validator crashes sees its connection fail, and resends. Behind an observer it sees nothing.
   The first run of `observer-faults.toml` lost 17 cancels so, and had 0.29% of stale fills. The observer now follows each envelope until a block takes it (650163b). The next run had none of either.
 - **That an observer which cannot prove that it is current should refuse everything.** In a halt that refused the cancels which matter most. It now forwards while an upstream claims no later block (8c80eef).
-- **That every upstream should take orders.** Spares in other regions then carried some accounts' orders round the world. They are now used only when no near one is up (9dcbcd2).
+- **That every upstream should take orders.** Spares in other regions would then carry some accounts' orders round the world. They are now used only when no near one is up (9dcbcd2).
 - **That an observer could embed the validator's view of itself, and override a few methods.** A new method that needs gossip was inherited the same day, and the
   observer's gate panicked. The two now share only a type whose methods use neither gossip nor the engine (9a10094).
 - **That watching the blocks' delay finds every slow upstream.** One could send blocks on time and their batches late, or keep the book busy with false previews. Both were found by reading, and are now bounded.
