@@ -65,6 +65,8 @@ only in a pool that was solvent at the index. It now sees it in any pool, and on
 
 **The false depth** is [fixed](real-depth.md#the-order-of-the-fills): an account's orders are now tested in the order in which a taker meets them.
 A later seed, 3530258, found [a bid that no taker could reach](real-depth.md#funding) in an impact price. That is fixed too.
+Seed 4610315 was the referee's mistake. An account went bankrupt as a block opened, so it had no share of the room, and its revocation got `block_full`. But the same
+block took away all its keys, as it does from any empty account. The referee now allows that case, if the account made no trade in the block.
 
 Before those fixes, with the corrected referee, in ranges of 400 games and 100,000 blocks:
 

@@ -78,10 +78,19 @@ func (r *referee) checkUrgentActions(urgent []envelope.Excerpt, result *match.Re
 	for _, wanted := range urgent {
 		r.report.Seen["urgent action"]++
 		isWanted := func(x envelope.Excerpt) bool { return x.Account == wanted.Account && x.ID() == wanted.ID() }
-		if !slices.ContainsFunc(result.Body.Actions, isWanted) {
+		if !slices.ContainsFunc(result.Body.Actions, isWanted) && !isMoot(&wanted, result) {
 			outcome, _ := lastOutcome(result, wanted.Account, wanted.ID())
 			r.breach(UrgentActionsGetIn, "an action of kind %d by %v was kept out (%v)",
 				wanted.Action.Kind, wanted.Account, outcome.Reason)
 		}
 	}
+}
+
+// isMoot reports whether an action is a revocation by an account that this block left with no money
+// and no keys, and in which it made no trade. Room for actions goes by equity, so such an account may
+// get none. But its key has done nothing and is gone, which is all that the revocation could have achieved.
+func isMoot(wanted *envelope.Excerpt, result *match.Result) bool {
+	after, _ := result.State.View(wanted.Account)
+	traded := slices.ContainsFunc(result.Body.Orders, func(x envelope.Excerpt) bool { return x.Account == wanted.Account })
+	return wanted.Action.Kind == envelope.RevokeKey && after.Equity == 0 && len(after.Keys) == 0 && !traded
 }
