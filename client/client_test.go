@@ -44,7 +44,7 @@ func expect(t *testing.T, wait func(context.Context) (Result, error), want endin
 // opening makes o the first outcome of t's action.
 func (t *Ticket) opening(o block.Outcome) block.Outcome {
 	o.ID = t.ID
-	o.Envelope = t.envelope.Fingerprint
+	o.Envelope = t.fingerprint
 	return o
 }
 

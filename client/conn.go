@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -31,11 +32,11 @@ const (
 // needed. It checks proofs, but never retries, times out or fails over: that
 // is Client's work. It is safe for concurrent use.
 type Conn struct {
-	endpoint  string
-	verifier  *Verifier
-	transport *http.Transport
-	// api is built on first use. It takes about 20 KB, and a Client never calls most of its endpoints.
-	api func() halyardv1connect.ExchangeClient
+	endpoint string
+	verifier *Verifier
+	// These are built on first use, since a Client never calls most of its endpoints.
+	transport atomic.Pointer[http.Transport]
+	api       func() halyardv1connect.ExchangeClient
 	// proved is told of the blocks that the validator proves.
 	proved func([]Block, []*halyardv1.BlockProof)
 }
@@ -45,18 +46,21 @@ func NewConn(endpoint string, verifier *Verifier) (*Conn, error) {
 	if u, err := url.Parse(endpoint); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return nil, refusal.Errorf(refusal.BadRequest, "endpoint %q is not a URL such as http://127.0.0.1:8080", endpoint)
 	}
+	c := &Conn{endpoint: endpoint, verifier: verifier, proved: func([]Block, []*halyardv1.BlockProof) {}}
+	c.api = sync.OnceValue(c.newAPI)
+	return c, nil
+}
+
+func (c *Conn) newAPI() halyardv1connect.ExchangeClient {
 	transport := &http.Transport{
 		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: idleTimeout,
 		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter},
 	}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	api := sync.OnceValue(func() halyardv1connect.ExchangeClient {
-		return halyardv1connect.NewExchangeClient(&http.Client{Transport: transport}, endpoint,
-			connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
-	})
-	ignore := func([]Block, []*halyardv1.BlockProof) {}
-	return &Conn{endpoint: endpoint, verifier: verifier, transport: transport, api: api, proved: ignore}, nil
+	c.transport.Store(transport)
+	return halyardv1connect.NewExchangeClient(&http.Client{Transport: transport}, c.endpoint,
+		connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 
 // Endpoint is the validator's URL.
@@ -66,7 +70,11 @@ func (c *Conn) Endpoint() string { return c.endpoint }
 func (c *Conn) API() halyardv1connect.ExchangeClient { return c.api() }
 
 // Close frees the connection. End its calls first, through their contexts.
-func (c *Conn) Close() { c.transport.CloseIdleConnections() }
+func (c *Conn) Close() {
+	if transport := c.transport.Load(); transport != nil {
+		transport.CloseIdleConnections()
+	}
+}
 
 // Block fetches and checks the block at a height, or for 0 the newest that the
 // validator admits to.

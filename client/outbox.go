@@ -295,7 +295,7 @@ func (p *parcel) holdBack() {
 // postpone lets Send return, though the parcel has no receipt yet.
 func (p *parcel) postpone() {
 	for _, t := range p.tickets {
-		t.handedOver.give(Result{}, nil)
+		t.handedOver.give(nothing{}, nil)
 	}
 }
 

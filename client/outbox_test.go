@@ -156,7 +156,7 @@ func TestAnOrderThatWasShedMayStillBePlaced(t *testing.T) {
 	r.run(time.Millisecond, shedding)
 	r.commit(block.Outcome{ID: 7, Status: block.Cancelled})
 	expect(t, tickets[0].Wait, ending{height: 2, status: block.Cancelled})
-	if offers := r.run(time.Second, receiving); len(offers) != 1 || offers[0].Envelope != tickets[1].envelope {
+	if offers := r.run(time.Second, receiving); len(offers) != 1 || offers[0].Fingerprint != tickets[1].fingerprint {
 		t.Fatalf("after the back-off: %v", offers)
 	}
 	r.commit(tickets[1].opening(block.Outcome{Status: block.Resting}))

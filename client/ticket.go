@@ -41,12 +41,15 @@ type Ticket struct {
 	ID     unit.ID
 	Action envelope.Action // as signed
 
-	first, final verdict
-	receipt      verdict
-	handedOver   verdict // given with the receipt, or earlier if a validator is busy
+	first, final verdict[Result]
+	receipt      verdict[nothing]
+	handedOver   verdict[nothing] // given with the receipt, or earlier if a validator is busy
+
+	// A ticket does not hold its envelope, which it may outlive by hours.
+	account     unit.Address
+	fingerprint unit.Fingerprint
 
 	// The tracker's lock guards these.
-	envelope *envelope.Envelope
 	filled   unit.Lots
 	doubtful bool      // its outcome may have been in a Lost block
 	shed     bool      // a validator took its envelope's cancels, and had no room for it
@@ -68,8 +71,8 @@ func (t *Ticket) Received(ctx context.Context) error {
 
 // answer gives the ticket its receipt, or the reason why it has none.
 func (t *Ticket) answer(err error) {
-	t.receipt.give(Result{}, err)
-	t.handedOver.give(Result{}, err)
+	t.receipt.give(nothing{}, err)
+	t.handedOver.give(nothing{}, err)
 }
 
 func (t *Ticket) places() bool { return t.Action.Kind == envelope.Place }
@@ -118,20 +121,23 @@ func (t *Ticket) Wait(ctx context.Context) (Result, error) { return t.final.wait
 // Done is closed when Wait would return at once.
 func (t *Ticket) Done() <-chan struct{} { return t.final.done() }
 
+// nothing is the result of a verdict that is only an error, or none.
+type nothing struct{}
+
 // verdict is a result that is given once, under the tracker's lock, and may be awaited by many.
 // Most of a maker's verdicts are never awaited, so the channel is made only for those that are.
-type verdict struct {
+type verdict[R any] struct {
 	isGiven atomic.Bool
-	result  Result
+	result  R
 	err     error
 
 	mu    sync.Mutex // guards ready, and orders its making with the giving
 	ready chan struct{}
 }
 
-func (v *verdict) given() bool { return v.isGiven.Load() }
+func (v *verdict[R]) given() bool { return v.isGiven.Load() }
 
-func (v *verdict) give(result Result, err error) {
+func (v *verdict[R]) give(result R, err error) {
 	if v.given() {
 		return
 	}
@@ -146,7 +152,7 @@ func (v *verdict) give(result Result, err error) {
 }
 
 // done returns a channel that is closed once the verdict is given.
-func (v *verdict) done() <-chan struct{} {
+func (v *verdict[R]) done() <-chan struct{} {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.ready == nil {
@@ -158,12 +164,12 @@ func (v *verdict) done() <-chan struct{} {
 	return v.ready
 }
 
-func (v *verdict) wait(ctx context.Context) (Result, error) {
+func (v *verdict[R]) wait(ctx context.Context) (result R, err error) {
 	select {
 	case <-v.done():
 	case <-ctx.Done():
 		if !v.given() {
-			return Result{}, context.Cause(ctx)
+			return result, context.Cause(ctx)
 		}
 	}
 	return v.result, v.err
@@ -189,7 +195,7 @@ func newTracker(rules genesis.Rules) *tracker {
 
 func (k *tracker) issue(e *envelope.Envelope) (tickets []*Ticket) {
 	for i, action := range e.Actions {
-		t := &Ticket{ID: e.ID(i), Action: action, envelope: e}
+		t := &Ticket{ID: e.ID(i), Action: action, account: e.Account, fingerprint: e.Fingerprint}
 		tickets = append(tickets, t)
 		k.open[t.ID] = t
 		k.unsettled = append(k.unsettled, t)
@@ -296,7 +302,7 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 	isOrder := t.Action.Kind == envelope.Place
 	overtaken := o.Status == block.Cancelled && o.Filled == 0 // true of whichever order has the ID
 	switch {
-	case o.ID == t.ID && o.Envelope == t.envelope.Fingerprint:
+	case o.ID == t.ID && o.Envelope == t.fingerprint:
 	case slices.Contains(t.copies, signing{o.ID, o.Envelope}):
 	case o.Envelope.IsZero() && isOrder && (t.first.given() || overtaken):
 	case t.first.given(), t.Action.Kind == envelope.RevokeKey:
@@ -359,7 +365,7 @@ func (k *tracker) conclude(t *Ticket, height unit.Height, outcome block.Outcome)
 	case t.Action.Kind.IsCancel() && outcome.Reason == refusal.NonceTooOld: // a cancel is never too old to act
 		k.finish(t, Result{}, fmt.Errorf("%w: no block took cancel %d in time; send another", ErrNoOutcome, t.ID))
 	default:
-		k.finish(t, Result{Outcome{Cursor{Height: height}, t.envelope.Account, outcome}, true}, nil)
+		k.finish(t, Result{Outcome{Cursor{Height: height}, t.account, outcome}, true}, nil)
 	}
 }
 

@@ -94,10 +94,10 @@ func (p *Player) startBots(ctx context.Context) error {
 }
 
 func (b *bot) start(ctx context.Context) error {
-	if err := b.client.Connect(ctx); err != nil {
-		return fmt.Errorf("connecting the client of account %d: %w", b.account.Number, err)
-	}
 	head, err := b.client.Head(ctx)
+	if err == nil {
+		err = b.client.Connect(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("connecting the client of account %d: %w", b.account.Number, err)
 	}
