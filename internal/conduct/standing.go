@@ -42,11 +42,12 @@ type Standing struct {
 }
 
 type record struct {
-	wait   sample        // for its last block, leaving out what was excused
-	work   sample        // to read and match its last cut
-	wasted time.Duration // on its turns that gave no block with a cut, since its last useful one
-	asked  unit.Height   // the last height for which it asked for witnesses
-	silent bool          // it let its last turn pass without asking
+	wait    sample        // for its last block, leaving out what was excused
+	reading sample        // of its last cut
+	work    sample        // to read and match its last cut
+	wasted  time.Duration // on its turns that gave no block with a cut, since its last useful one
+	asked   unit.Height   // the last height for which it asked for witnesses
+	silent  bool          // it let its last turn pass without asking
 
 	penalty      time.Duration // the length of its last
 	overdueUntil time.Time     // the end of that

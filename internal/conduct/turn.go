@@ -42,6 +42,8 @@ const (
 	staleAfter = time.Second
 	// calmAfter is how long after a wasted turn the network counts as calm again.
 	calmAfter = 10 * time.Second
+	// It is not calm if the median proposer's cut takes calmReading to read, as when liars withhold their batches.
+	calmReading = 75 * time.Millisecond
 )
 
 // A turn is one proposer's chance at one height, as this validator saw it.
@@ -86,10 +88,10 @@ func (s *Standing) Excuse() {
 	s.turn.lastStep = 0
 }
 
-// Deadline is how long the awaited block may be due, given the voting power that is down.
+// Deadline is how long the awaited block may be due, given the voting power that is down or cannot witness.
 //
-// It grows to twice as long when a third is down. Few can then be lying, and a block needs nearly every vote, so one
-// validator that stopped waiting too soon would fail the round for all.
+// It grows to twice as long when that is a third. A block then needs nearly every vote or witness, so it waits for
+// the slowest, and one validator that stopped waiting too soon could fail the round for all.
 func (s *Standing) Deadline(down int64) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -99,18 +101,20 @@ func (s *Standing) Deadline(down int64) time.Duration {
 	return deadline + time.Duration(shareDown*float64(deadline)) + s.turn.excused
 }
 
-// IsCalm reports whether turns have lately been going well.
+// IsCalm reports whether turns have lately been going well, and gossip has been keeping up with the cuts.
 func (s *Standing) IsCalm(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.doublings == 0 && now.Sub(s.lastPenalty) >= calmAfter
+	reading := s.median(func(r *record) sample { return r.reading })
+	return s.doublings == 0 && now.Sub(s.lastPenalty) >= calmAfter && reading < calmReading
 }
 
 // Witnessed notes how long this validator took to read and match v's cut for that height.
-func (s *Standing) Witnessed(v unit.Validator, height unit.Height, took time.Duration) {
+func (s *Standing) Witnessed(v unit.Validator, height unit.Height, reading, matching time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.records[v].work = sample{took, height}
+	s.records[v].reading = sample{reading, height}
+	s.records[v].work = sample{reading + matching, height}
 }
 
 // A sample is how long something took at a proposer's last height.

@@ -43,13 +43,16 @@ func TestTheDeadlineAllowsForCutsThatAreSlowToWitness(t *testing.T) {
 	s := newStanding()
 	giveBlocks(s, 1, 60, atOnce)
 	for v := range unit.Validator(60) {
-		s.Witnessed(v, 60, 0)
+		s.Witnessed(v, 60, 0, 0)
 	}
 	for v := range unit.Validator(31) {
-		if got := s.Deadline(0); got != leastDeadline {
-			t.Fatalf("%d slow cuts moved the deadline to %v", v, got)
+		if got := s.Deadline(0); got != leastDeadline || !s.IsCalm(now) {
+			t.Fatalf("%d slow cuts ended the calm, or moved the deadline to %v", v, got)
 		}
-		s.Witnessed(v, 60, 250*time.Millisecond)
+		s.Witnessed(v, 60, 200*time.Millisecond, 50*time.Millisecond)
+	}
+	if s.IsCalm(now) {
+		t.Error("the network is calm, though most cuts must wait for their batches")
 	}
 	if got := s.Deadline(0); got != 800*time.Millisecond {
 		t.Errorf("when most cuts take 250 ms, the deadline is %v", got)

@@ -18,6 +18,8 @@ const (
 	gapGrace    = 30 * unit.Millisecond  // plus that time, before pulling what a cut names
 	leadGrace   = 150 * unit.Millisecond // plus that time, before pulling what a peer advertised
 	minPatience = 300 * unit.Millisecond // plus twice that time, before asking someone else
+	// Answers that take under promptLatency show nothing but distance.
+	promptLatency = 150 * unit.Millisecond
 
 	// shunFor is how long a peer that did not deliver is the last choice.
 	shunFor = 2 * unit.Second
@@ -104,7 +106,7 @@ func (g *Gossip) pull() {
 // every peer fail, just before the turn of a proposer that alone holds its batches.
 func (r *round) fillGap(gap lane.Gap, source unit.Validator) {
 	key := stretch{gap.Origin, gap.From, gap.Goal}
-	if r.awaits(key, gap.Want) || r.now-gap.Since < gapGrace+r.latency {
+	if r.awaits(key, gap.Want) || r.now-gap.Since < r.graceFor(gap, source) {
 		return
 	}
 	last := r.repair.requests[key]
@@ -117,6 +119,18 @@ func (r *round) fillGap(gap lane.Gap, source unit.Validator) {
 	if peer, ok := r.bestSource(gap); ok {
 		r.ask(key, gap.Want, peer)
 	}
+}
+
+// graceFor is how long a gap may be left to fill by itself.
+//
+// What a proposer had when it cut should arrive about as soon as its request does, and votes are waiting for it. So
+// unless it is here and waiting to be verified, or answers are slow just now, it is pulled almost at once.
+func (r *round) graceFor(gap lane.Gap, source unit.Validator) unit.Time {
+	isUrgent := source != r.cfg.Self && r.latency < promptLatency && r.inbox.find(gap.To.Hash) == nil
+	if isUrgent {
+		return gapGrace
+	}
+	return gapGrace + r.latency
 }
 
 // leaders is the peers whose claims are worth following, in random order so

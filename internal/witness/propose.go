@@ -117,7 +117,9 @@ func (s *Service) Prepare(expected voter.Head) {
 	s.early = e
 	go func() {
 		defer close(e.done)
-		s.awaitCutTime(ctx, expected)
+		if s.isCalm() { // Otherwise the round may need all the time that there is.
+			s.awaitCutTime(ctx, expected)
+		}
 		e.txs, _ = s.round(ctx, expected) // on failure, Propose tries again and says why
 		e.ended = time.Now()
 	}()
@@ -178,7 +180,7 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 		}
 		began := time.Now()
 		s.lastRequest = max(unit.TimeOf(began), head.Earliest(), s.lastRequest+1)
-		alone := attempt == 0 && source == s.Self && s.Calm != nil && s.Calm()
+		alone := attempt == 0 && source == s.Self && s.isCalm()
 		txs, err := s.gather(ctx, head, &request{slotAfter(head), s.lastRequest, source, cut}, a, alone)
 		switch {
 		case source == s.Self, ctx.Err() != nil && time.Since(began) < refusalWait: // the cut had no fair trial
@@ -244,6 +246,8 @@ func (s *Service) loanLooksFalse(head voter.Head, q *request) bool {
 	bookIsReady := book.At(head.Height) || book.Expects(head.Height, q.Parent)
 	return bookIsReady && !s.Lanes.Behind()
 }
+
+func (s *Service) isCalm() bool { return s.Calm != nil && s.Calm() }
 
 func hasTimeToRetry(ctx context.Context) bool {
 	deadline, ok := ctx.Deadline()
@@ -361,7 +365,6 @@ func (s *Service) gather(
 		}
 		if txs := t.txs(); txs != nil {
 			milestone.Certified.Passed(t.request)
-			s.timing.roundEnded(time.Since(began))
 			return txs, nil
 		}
 		if t.lost(time.Since(began) < refusalWait) {

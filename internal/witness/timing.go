@@ -21,7 +21,7 @@ type timing struct {
 	mu       sync.Mutex
 	toCommit []time.Duration // from each recent block's cut to its commit here, oldest first
 	match    time.Duration   // how long the last match took here
-	overhead time.Duration   // how much longer than its match this validator's last round took
+	overhead time.Duration   // how much longer than its match this validator's last round without a certificate took
 }
 
 // follow times each commit until ctx ends.
