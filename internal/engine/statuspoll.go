@@ -65,6 +65,7 @@ type polledPeer struct {
 	asked     time.Time // when it last asked us
 	signsFrom int64     // as that question said
 	owed      int       // how many answers it owes us. Any more are ignored, since checking one is work.
+	answered  bool      // since this start
 }
 
 func newStatusPoll(cfg Config, self int, applied int64, needs pollNeeds) *statusPoll {
@@ -165,6 +166,7 @@ func (p *statusPoll) hear(from int, a *answer) {
 		return
 	}
 	p.peers[from].owed--
+	p.peers[from].answered = true
 	if a.Commit.GetHeight() > p.status.Proven() {
 		if commit, err := p.checkCommit(a.Commit); err == nil {
 			p.status.Prove(commit.Height)
@@ -243,7 +245,10 @@ func (p *statusPoll) review() {
 		}
 	}
 	var handedBack []cmtproto.Vote
-	justCleared := p.guard.Review(now)
+	justCleared := false
+	if !p.awaitsFirstAnswers(now) {
+		justCleared = p.guard.Review(now)
+	}
 	if justCleared {
 		handedBack = p.guard.HandedBack()
 		p.logger.Info("the chain needs this validator's vote; it goes on from what its peers saw it sign",
@@ -258,6 +263,16 @@ func (p *statusPoll) review() {
 	for _, vote := range due {
 		p.signAndCast(vote)
 	}
+}
+
+// awaitsFirstAnswers reports whether it is too soon after the start to conclude anything without some peer's answer.
+//
+// A quorum's answers are enough while at most f validators have lost their disks. After a disaster, the first quorum
+// to answer may all have, and the peer that knows how far the chain had come may be only a moment slower.
+// It needs p.mu.
+func (p *statusPoll) awaitsFirstAnswers(now time.Time) bool {
+	allAnswered := p.powers.All(func(peer int) bool { return p.peers[peer].answered })
+	return !allAnswered && now.Sub(p.began) < signguard.StragglerWait
 }
 
 // hasQuestions reports whether there is a reason to poll the peers.
