@@ -18,7 +18,7 @@ func (c Crew) shuffled(n int, do func(int)) func(int) {
 	}
 	order := rand.Perm(n)
 	return func(task int) {
-		scheduler.Gosched()
+		scheduler.Yield()
 		do(order[task])
 	}
 }

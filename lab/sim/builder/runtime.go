@@ -88,6 +88,10 @@ func Meter() *uint64         { return getg().simMeter }
 func SetMeter(meter *uint64) { getg().simMeter = meter }
 func AwaitIdle()             { synctestWait() }
 
+// Yield goes to the back of this thread's queue. Gosched would use the global queue, whose turn
+// depends on how often goroutines were switched before the simulation began.
+func Yield() { goyield() }
+
 // seededRand is SplitMix64.
 //
 //go:nosplit
