@@ -52,6 +52,26 @@ Two smaller things were found by profiling:
 
 Not built: R's y on the wire would save the square root, about 2 µs, for 32 more bytes on a request of about 150.
 
+## Results
+
+`go test ./internal/lane -run none -bench VerifyWallets -benchtime 131072x` times all of hearing a request: parsing, decoding, hashing and the signature.
+The versions ran alternately, three times each, on one core of a quiet AMD EPYC without IFMA. Each run drew new traffic and checked every verdict.
+
+| µs for each request, best to worst run, in a pool of | 32 | 256 | 1,024 |
+|---|---|---|---|
+| Before (9a15371) | 62.8 to 69.9 | 55.6 to 57.2 | 54.4 to 57.7 |
+| Sums with gnark-crypto (c8cfb8e) | 73.6 to 76.6 | 42.3 to 45.8 | 33.3 to 34.3 |
+| **Now** (38689d5) | 29.6 to 29.8 | 17.9 to 18.5 | 14.8 to 15.3 |
+| Now, without the assembly | 45.8 to 54.6 | 28.4 to 30.8 | 23.6 to 24.5 |
+
+So the aim is met from pools of about 250. The first column also includes learning about 15,000 keys, which is some 6 µs a request. Gossip gathers for 15 ms,
+which is about 900 requests at the peak. The vectors could not be timed there, and the first table has their only figures.
+
+On the same machine, four validators of four cores each took the whole peak with **every** trader on a wallet (38689d5, one run, 60 s measured). The load was
+sustained and every promise kept. Fill p50 was 494 ms and p99 711 ms, and the busiest validator used 2.17 cores and 2.3 GiB. That is not yet a figure for sixty validators, or for a long run.
+
+A request that comes alone, as those to `/exchange` do at their first validator, costs what it did.
+
 ## What a liar can do
 
 A liar's lane may carry true requests that each have a new key. Each costs a recovery, as every request did before. So `RequestWeight` stays at 4, though
