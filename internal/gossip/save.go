@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"errors"
 	"iter"
 	"sync"
 
@@ -13,7 +12,11 @@ import (
 // Save, after a Read of the same cuts, begins to write the batches between them to disk. A witness
 // must not sign until the function that Save returns has returned nil; see package cutlog.
 func (g *Gossip) Save(height unit.Height, from, to block.Cut) (wait func() error) {
-	batches, err := g.between(from, to)
+	found, err := g.BatchesBetween(from, to)
+	batches := make([]*lane.Batch, len(found))
+	for i := range found {
+		batches[i] = found[i].Batch
+	}
 	var saving sync.WaitGroup
 	if err == nil {
 		saving.Go(func() { err = g.cfg.Cuts.Save(height, to, batches) })
@@ -22,23 +25,6 @@ func (g *Gossip) Save(height unit.Height, from, to block.Cut) (wait func() error
 		saving.Wait()
 		return err
 	}
-}
-
-// between lists the batches between two cuts, and fails unless they are all here.
-func (g *Gossip) between(from, to block.Cut) ([]*lane.Batch, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	walk := g.store.Walk(from, to, g.now())
-	defer g.store.Close(walk)
-	if !walk.Done() {
-		return nil, errors.New("the cut's batches are no longer held")
-	}
-	found, err := walk.Batches()
-	batches := make([]*lane.Batch, len(found))
-	for i := range found {
-		batches[i] = found[i].Batch
-	}
-	return batches, err
 }
 
 // find yields what the store has of want, or failing that what was saved before the last start.
