@@ -9,6 +9,7 @@ import (
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmt "github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -82,9 +83,8 @@ func (v *Verifier) Block(proof *halyardv1.BlockProof) (Block, error) {
 func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 	blocks := make([]Block, len(proofs))
 	hashes := make([][]byte, len(proofs))
-	var last *cmtproto.SignedHeader
 	for i, proof := range proofs {
-		message, header, err := v.parse(proof.GetSignedHeader())
+		header, err := v.parseHeader(proof.GetSignedHeader())
 		if err != nil {
 			return nil, badProof("signed header: %v", err)
 		}
@@ -96,11 +96,12 @@ func (v *Verifier) checkRun(proofs []*halyardv1.BlockProof) ([]Block, error) {
 		if i > 0 && (blocks[i].Height != blocks[i-1].Height+1 || !bytes.Equal(header.LastBlockID.Hash, hashes[i-1])) {
 			return nil, badProof("block %d does not follow the block that came before it", blocks[i].Height)
 		}
-		last = message
 	}
 
 	newest := len(proofs) - 1
-	err := v.admit(blocks[newest].Height, hashes[newest], func() error { return v.checkCommit(last, hashes[newest]) })
+	err := v.admit(blocks[newest].Height, hashes[newest], func() error {
+		return v.checkCommit(proofs[newest].GetSignedHeader(), hashes[newest])
+	})
 	for i := 0; i < newest && err == nil; i++ {
 		err = v.admit(blocks[i].Height, hashes[i], func() error { return nil })
 	}
@@ -130,38 +131,50 @@ func blockOf(signed *cmt.Header, proof *halyardv1.BlockProof) (Block, error) {
 	return b, nil
 }
 
-// parse decodes a SignedHeader, and checks the form of its header. It does not look at the commit.
-func (v *Verifier) parse(encoded []byte) (message *cmtproto.SignedHeader, header cmt.Header, err error) {
+// parseHeader decodes the header of a SignedHeader, and checks its form. The commit, which is
+// most of the bytes, is left for checkCommit, since a block that is already known does not need it.
+func (v *Verifier) parseHeader(encoded []byte) (cmt.Header, error) {
 	// Decoding can take forty times the size, so the size is checked first.
 	if int64(len(encoded)) > cmt.MaxHeaderBytes+cmt.MaxCommitBytes(v.validators.Size()) {
-		return nil, header, errors.New("it is too large for these validators")
+		return cmt.Header{}, errors.New("it is too large for these validators")
 	}
-	message = new(cmtproto.SignedHeader)
+	const headerField = 1
+	if field, _, length := protowire.ConsumeField(encoded); length > 0 && field == headerField {
+		encoded = encoded[:length]
+	}
+	var message cmtproto.SignedHeader
 	if err := message.Unmarshal(encoded); err != nil {
-		return nil, header, err
+		return cmt.Header{}, err
 	}
-	header, err = cmt.HeaderFromProto(message.Header)
+	header, err := cmt.HeaderFromProto(message.Header)
 	switch {
 	case err != nil:
-		return nil, header, err
+		return cmt.Header{}, err
 	case header.ChainID != v.chainID:
-		return nil, header, fmt.Errorf("it is of the chain %q", header.ChainID)
+		return cmt.Header{}, fmt.Errorf("it is of the chain %q", header.ChainID)
 	case !bytes.Equal(header.ValidatorsHash, v.validatorsHash):
-		return nil, header, errors.New("its validators are not those of this genesis")
+		return cmt.Header{}, errors.New("its validators are not those of this genesis")
 	}
-	return message, header, nil
+	return header, nil
 }
 
-// checkCommit checks that over two thirds have signed the header with that hash.
-func (v *Verifier) checkCommit(signed *cmtproto.SignedHeader, hash []byte) error {
-	commit, err := cmt.CommitFromProto(signed.Commit)
+// checkCommit checks that a SignedHeader has the signatures of over two thirds, for the header with that hash.
+func (v *Verifier) checkCommit(encoded, hash []byte) error {
+	var message cmtproto.SignedHeader
+	if err := message.Unmarshal(encoded); err != nil {
+		return err
+	}
+	signed, err := cmt.SignedHeaderFromProto(&message)
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(commit.BlockID.Hash, hash) {
+	if err := signed.ValidateBasic(v.chainID); err != nil {
+		return err
+	}
+	if !bytes.Equal(signed.Commit.BlockID.Hash, hash) {
 		return errors.New("its commit is for another block")
 	}
-	return v.validators.VerifyCommitLight(v.chainID, commit.BlockID, signed.Header.Height, commit)
+	return v.validators.VerifyCommitLight(v.chainID, signed.Commit.BlockID, signed.Height, signed.Commit)
 }
 
 // admit remembers that the header with that hash was committed, if prove finds it so.
