@@ -15,8 +15,8 @@ const (
 	// lookInterval is how often the orders of early cancels are looked for, if there is any news of orders.
 	// Most orders that come at all come soon. So those of cancels that are older than youngTime are looked for
 	// only every fullLookInterval, unless cancel-only blocks suggest that orders have been held up.
-	lookInterval     = 100 * unit.Millisecond
-	youngTime        = 1500 * unit.Millisecond
+	lookInterval     = 150 * unit.Millisecond
+	youngTime        = 3 * unit.Second
 	fullLookInterval = 800 * unit.Millisecond
 )
 
@@ -45,7 +45,7 @@ func (l look) isDue(next look, interval unit.Time) bool {
 // toLookAt returns the cancels whose orders should be looked for in that look.
 func (c *earlyCancels) toLookAt(next look, cancelOnly bool) []earlyCancel {
 	switch {
-	case c.lastFullLook.isDue(next, fullLookInterval), cancelOnly && c.lastFullLook.isDue(next, 3*lookInterval):
+	case c.lastFullLook.isDue(next, fullLookInterval), cancelOnly && c.lastFullLook.isDue(next, 2*lookInterval):
 		c.lastFullLook = next
 		c.lastLook = next
 		return c.cancels

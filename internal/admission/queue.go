@@ -63,6 +63,8 @@ type Terms struct {
 	// Affordable is the work a second of all lanes that would make blocks short again.
 	// It is 0 while they are short.
 	Affordable unit.Work
+	// BlocksArePrompt says that blocks come about as often as the genesis allows.
+	BlocksArePrompt bool
 	// CoresAreFull says that the validator has no processor time to spare.
 	CoresAreFull bool
 	// Room is the part of the lane's credit that it has not spent.
@@ -309,7 +311,10 @@ func (q *Queue) enter(w waiting, way route, now unit.Time) {
 		q.hold(w)
 		return
 	}
-	q.noteOffered(w.Envelope)
+	// What another lane has shed was counted there. Counting it again would make copies look like an overload.
+	if !w.letDown || way.entersTheLane() {
+		q.noteOffered(w.Envelope)
+	}
 	switch way {
 	case refused:
 		return

@@ -118,10 +118,14 @@ func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool)
 	}
 	beyondFixed := (100*busy - fixedPercent*elapsed) / (100 - fixedPercent)
 	busy = max(beyondFixed, busy/2) * machineWeight / 100
-	// In an overload, filling the cores would only trade the cancels' speed for a few more orders.
-	hasProvenRoom := !c.isStrained() && (!overloaded || c.medianMatch() < c.lightMatch())
-	if hasProvenRoom {
+	// In an overload the test is stricter, since fuller cores would only trade the cancels' speed for more orders.
+	passesInOverload := c.BlocksArePrompt() || c.medianMatch() < c.lightMatch()
+	if !c.isStrained() && (!overloaded || passesInOverload) {
 		busy = min(busy, elapsed*provenBusyPercent/100)
+	}
+	// As an overload begins, the validator takes in more than its blocks keep up with. That must not raise the capacity.
+	if c.coresAreFull || blockIsLate {
+		busy = max(busy, unit.Time(work)*unit.Second/unit.Time(max(c.Machine.capacity, 1)))
 	}
 	c.Machine.Observe(work, busy)
 }
@@ -144,6 +148,9 @@ func (c *Capacity) matchTime() unit.Time { return c.slowBlock * 3 / 4 }
 // lightMatch is the length of a match below which shedding work would not make blocks faster. If the
 // cores are full then, it is with something else, such as a flood, and the budget must not follow that down.
 func (c *Capacity) lightMatch() unit.Time { return c.matchTime() / 5 }
+
+// BlocksArePrompt reports whether blocks come about as often as the genesis allows.
+func (c *Capacity) BlocksArePrompt() bool { return median(c.intervals) <= c.slowBlock*4/5 }
 
 // CoresAreFull reports whether the validator had no processor time to spare at the last reading.
 func (c *Capacity) CoresAreFull() bool { return c.coresAreFull }

@@ -11,7 +11,8 @@ const peak unit.Work = 170_000
 // A machine is a validator's Capacity, and a clock.
 type machine struct {
 	*Capacity
-	now unit.Time
+	now        unit.Time
+	overloaded bool
 }
 
 func newMachine(b Budget) *machine {
@@ -31,7 +32,7 @@ func (m *machine) play(r round) (capacity unit.Work) {
 	m.now += r.interval
 	m.Matched(r.committed.During(r.interval), r.match)
 	m.Committed(Budget{}, m.now, r.committed.During(r.interval), false)
-	m.Ran(r.handled.During(r.interval), r.interval*r.busyPercent/100, r.interval, false)
+	m.Ran(r.handled.During(r.interval), r.interval*r.busyPercent/100, r.interval, m.overloaded)
 	return m.Measure(m.now)
 }
 
@@ -102,6 +103,22 @@ func TestAFloodThatSlowsBlocksDoesNotWalkTheCapacityDownToNothing(t *testing.T) 
 	}
 	if rate < peak/4 {
 		t.Errorf("the budget settled at %d", rate)
+	}
+}
+
+// Resends and copies make a lane that sheds seem overloaded, so that alone must not hold the budget down.
+func TestTheBudgetClimbsOutOfAnOverloadWhileBlocksArePrompt(t *testing.T) {
+	m := newMachine(Budget{Total: peak / 2})
+	m.overloaded = true
+	total := peak / 2
+	for range 10 * unit.Second / (300 * unit.Millisecond) {
+		r := calm(total, 90)
+		r.match = 100 * unit.Millisecond
+		m.Matching.capacity = 10 * peak
+		total = bounded(m.play(r), validators)
+	}
+	if total < peak*9/10 {
+		t.Errorf("after 10 s the budget is %d", total)
 	}
 }
 

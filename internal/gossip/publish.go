@@ -71,6 +71,7 @@ func (g *Gossip) write(change func(now unit.Time)) {
 func (g *Gossip) updateTerms(now unit.Time) {
 	g.terms.Affordable = g.capacity.Affordable(now)
 	g.terms.CoresAreFull = g.capacity.CoresAreFull()
+	g.terms.BlocksArePrompt = g.capacity.BlocksArePrompt()
 	g.terms.Room = g.writer.Room()
 	g.terms.Pending = g.writer.Pending()
 	g.queue.SetTerms(g.terms)
