@@ -30,6 +30,8 @@ A timeout catches silence, but not a validator that sends true blocks ever later
 mistake a halted chain or a wrong clock for a liar. So each stream asks another validator for its newest block once in each span of
 patience, and must reach that proved height by the end of the next. A liar cannot raise that mark, because it is verified.
 
+[Sessions](sessions.md#noticing-a-validator-that-lags) later made that question rare.
+
 Validators are tried one at a time, so a run of silent ones in the list costs 2 to 4 s each. Racing two was not tried.
 
 ## What checking costs

@@ -17,7 +17,8 @@ at the peak, the mean bot made its validator:
 | Answer another client's `GetBlock`, with a commit again | 1, as each of the two streams asked every 2 s |
 
 The last row was worse than it looks. A client asked the other validators in turn, and never closed those connections. After two minutes
-each of 20,000 clients would have had one to each of 60 validators, which allow 8,192. That was found by reading, and not run.
+each of 20,000 clients would have had one to each of 60 validators, which allow 8,192. With 2,100 clients and five validators the lab's
+relay ran out of its 20,000 open files within 6 s, in all six tries, so the old client could be timed only with fewer.
 
 ## What a bot needs
 
@@ -55,6 +56,32 @@ That still holds, so age is now only the reason to ask. A client asks when a blo
 failed it, and about once a minute in case its clock is slow. With a clock that is behind, a liar can therefore delay a client by that error for up to a minute
 before it is noticed. Connections with no call are closed after 8 s.
 
+## Measured
+
+The busiest validator's share of the peak: 2,100 accounts and 12,600 messages a second, nearly all on one of five validators (`real-clients.toml`
+with `validator_zipf = 8`, `--validators 5 --scale 0.105`, 36 s measured). Commit bf1b76d, on a quiet machine, with a new seed for each of three runs. The three
+rows of a run went side by side on ten cores each. Every run was sustained, with no violation and no failover.
+
+| Clients | The validator's cores | For each 1,000 clients, over shared | Fill p99, ms | MB/s to clients | MiB |
+|---|---|---|---|---|---|
+| Shared | 0.64, 0.62, 0.66 | | 681, 828, 796 | 1.0 | 543 to 571 |
+| A session each | 1.04, 1.00, 1.12 | **0.19, 0.18, 0.22** | 698, 847, 816 | 13.4 to 13.8 | 732 to 740 |
+| The same, with quiet blocks held only 100 ms | 1.22, 1.17, 1.28 | 0.28, 0.26, 0.30 | 710, 848, 875 | 15.8 to 16.5 | 732 to 748 |
+
+So the target of 0.2 is met only just, and was missed in one run. Holding quiet blocks for a second saves about a third of a session's cost. With five
+validators a commit is small; with 60 the last row would send some 20 MB/s more than the second, by arithmetic. Writes to sockets are now the largest part of what is left.
+
+**On 60 validators** of 4 cores in five regions (9beefca, fast hosts, one run of 60 s for each style, with different seeds), 20,000 clients on five machines
+were sustained with no violation and no failover:
+
+| Style | Fill p50 | Fill p99 | The busiest validator's cores | The lab's own lateness, p99 |
+|---|---|---|---|---|
+| Shared | 689 ms | 915 ms | 1.61 | 4 ms |
+| Shipped | 722 ms | 1,080 ms | 1.81 | 190 ms |
+
+That is 18% more at p99, against an aim of 15%. The lab's lateness counts in it, and was about as large as the whole gap. The client has since been made
+cheaper, and the lab's machines collect garbage less often. That run did not count the bytes sent to clients.
+
 ## What it costs elsewhere
 
 - A quiet account's height can be a second old, which shortens the life of its next order by as much. For a life of under 10 s the
@@ -79,5 +106,5 @@ A commit that the validator saw itself already has little more than a quorum's s
 ## Wrong guesses
 
 - The client itself was taken to be cheap. A profile of 4,000 of them showed each block going through every open ticket, and four channels made
-  for each action. Tickets of resting orders are now looked at only after a reset or lost outcomes, and every 64 blocks.
+  for each action. At 60 validators each would also have decoded every commit, though its `Verifier` knew the block. Tickets of resting orders are now looked at only after a reset or lost outcomes, and every 64 blocks.
 - Chromium logs an error when a WebSocket is closed before it has opened, which failed the screen's test of a halt. The client now closes such a socket once it opens.
