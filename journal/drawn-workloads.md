@@ -125,6 +125,8 @@ such a block while leaving out a maker's cancels, and fire it in the next with a
 
 ## What is left
 
+This is how things stood after seed 140. [Later work](short-blocks.md) took up the first four.
+
 - **Cancels queue in the connections when the gate is short of CPU** (103, 113, 133, 136). Receipts came 10 s late and more. Admission cannot see that queue,
   so it neither puts those cancels first nor makes blocks cancel-only. In one profile of an overload with a signature for each message, the gate took 31% of the
   CPU. It verifies every cancel of a shed order, although nearly all of those come to nothing. Verifying an early cancel only when its order appears should help, and was not built.

@@ -70,6 +70,8 @@ The limit on age stayed, because [drawn workloads](drawn-workloads.md) needed it
 
 ## What still misses, and why
 
+Later work took these up: see [copies](copies.md) and [short blocks](short-blocks.md).
+
 All of these are single runs on the slow hosts, where the ordinary peak already has a p99 of 1.2 to 1.8 s. None refused a useful cancel or
 had over 0.1% stale fills. Only the last broke a promise or used over 4 GiB.
 
