@@ -77,7 +77,7 @@ func (t *tally) nextToAsk() (unit.Validator, bool) {
 }
 
 // certified reports whether some header has enough signatures for a certificate.
-func (t *tally) certified() bool { return t.leader.certificate.CoversEveryLane(t.genesis) }
+func (t *tally) certified() bool { return t.leader.power >= t.genesis.Validators.OneHonest() }
 
 // lost reports whether to give the request up: at once if too few are left to
 // sign it, and when patience has run out if an honest witness has refused it.

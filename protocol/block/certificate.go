@@ -50,26 +50,10 @@ func (c Certificate) Verify(g *genesis.Genesis, h *Header) error {
 	if power < need {
 		return fmt.Errorf("certificate: signed by power %d of the %d needed", power, need)
 	}
-	if !h.Reset && !c.CoversEveryLane(g) {
-		return errors.New("certificate: some lane has too few checkers")
-	}
 	if ok, _ := batch.Verify(); !ok {
 		return errors.New("certificate: bad signature")
 	}
 	return nil
-}
-
-// CoversEveryLane reports whether each lane's traders' signatures were checked by an honest witness.
-// Validators with even numbers check the lanes with even numbers, and the others the rest.
-//
-// This is a prototype, to measure the best case of sharing out the checks. It is safe, but it stops
-// trading if one half lacks f+1 witnesses or a batch is void: nothing falls back to checking all.
-func (c Certificate) CoversEveryLane(g *genesis.Genesis) bool {
-	var power [2]int64
-	for _, e := range c {
-		power[e.Validator%2] += g.Validators[e.Validator].Power
-	}
-	return min(power[0], power[1]) >= g.Validators.OneHonest()
 }
 
 // Append encodes e.
