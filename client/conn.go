@@ -25,7 +25,8 @@ import (
 const (
 	maxMessageBytes = 64 << 20         // from a validator
 	pingAfter       = 10 * time.Second // of silence, to find a connection that died unannounced
-	idleTimeout     = 8 * time.Second  // after which a connection without calls is closed, to free its place at the validator
+	// idleTimeout is how long a connection without calls keeps its place at the validator.
+	idleTimeout = 8 * time.Second
 )
 
 // Conn talks to one validator over one HTTP/2 connection, which it makes when

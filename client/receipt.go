@@ -34,7 +34,8 @@ func (v *Verifier) Withdrawal(r *WithdrawalReceipt) (Withdrawal, error) {
 // WithdrawalReceipt fetches and checks the receipt of an account's Withdraw action.
 func (c *Client) WithdrawalReceipt(ctx context.Context, account unit.Address, id unit.ID) (receipt *WithdrawalReceipt, w Withdrawal, err error) {
 	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
-		response, err := conn.API().GetWithdrawal(ctx, connect.NewRequest(&halyardv1.GetWithdrawalRequest{Account: account.String(), Id: uint64(id)}))
+		request := &halyardv1.GetWithdrawalRequest{Account: account.String(), Id: uint64(id)}
+		response, err := conn.API().GetWithdrawal(ctx, connect.NewRequest(request))
 		if err != nil {
 			return refusalIn(err)
 		}

@@ -158,7 +158,7 @@ func (s *session) submit(ctx context.Context, envelopes []*envelope.Envelope) (R
 	if s.socket == nil || isClosed(s.ended) {
 		return Receipts{}, errNoSession
 	}
-	answer, err := s.send(ctx, submitRequest(envelopes))
+	answer, err := s.send(ctx, envelopes)
 	if err != nil {
 		return Receipts{}, err
 	}
@@ -175,8 +175,8 @@ func (s *session) submit(ctx context.Context, envelopes []*envelope.Envelope) (R
 	return Receipts{}, errStreamEnded
 }
 
-func (s *session) send(ctx context.Context, request *halyardv1.SubmitRequest) (<-chan *halyardv1.SubmitResponse, error) {
-	data, err := proto.Marshal(request)
+func (s *session) send(ctx context.Context, envelopes []*envelope.Envelope) (chan *halyardv1.SubmitResponse, error) {
+	data, err := proto.Marshal(submitRequest(envelopes))
 	if err != nil {
 		return nil, err
 	}

@@ -40,11 +40,13 @@ func TestABotNeedsOnlyItsSession(t *testing.T) {
 	fill := trade(low, trader, 10)
 	chain.commit(contents{statements: among()})
 	chain.commit(contents{empty: true})
-	chain.commit(contents{fills: []block.Fill{fill}, statements: among(order.opening(block.Outcome{Status: block.Filled}))})
+	filled := order.opening(block.Outcome{Status: block.Filled})
+	chain.commit(contents{fills: []block.Fill{fill}, statements: among(filled)})
 	chain.commit(contents{statements: among()})
 
 	expect(t, order.Wait, ending{height: 4, status: block.Filled})
-	if got, err := collect(t, 2, c.Fills(deadline(t), mine)); err != nil || !slices.Equal(got, []Fill{{Cursor{4, 0}, fill}}) {
+	got, err := collect(t, 2, c.Fills(deadline(t), mine))
+	if err != nil || !slices.Equal(got, []Fill{{Cursor{4, 0}, fill}}) {
 		t.Errorf("fills: %v, %v", got, err)
 	}
 	for b, err := range c.Outcomes(deadline(t), Subscription{From: Cursor{Height: 4}, Accounts: mine.Accounts}) {
@@ -76,7 +78,8 @@ func TestNoLieInASessionGetsThrough(t *testing.T) {
 			for i := 1; i < len(u.Blocks); i++ {
 				b := invented.build(unit.Height(i+2), contents{empty: true})
 				invented.blocks = append(invented.blocks, b)
-				b.proof.SignedHeader = encode(&cmt.SignedHeader{Header: b.signed.Header, Commit: c.blocks[i+1].signed.Commit})
+				trueCommit := c.blocks[i+1].signed.Commit
+				b.proof.SignedHeader = encode(&cmt.SignedHeader{Header: b.signed.Header, Commit: trueCommit})
 				u.Blocks[i] = &pb.SessionBlock{Proof: b.proof}
 				u.Statements[i].Leaves = nil
 			}
@@ -116,12 +119,14 @@ func TestNoLieInASessionGetsThrough(t *testing.T) {
 			order := send(t, c, Place(brief))
 			fill := trade(low, trader, 10)
 			chain.commit(contents{statements: among()})
-			chain.commit(contents{fills: []block.Fill{fill}, statements: among(order.opening(block.Outcome{Status: block.Filled}))})
+			filled := order.opening(block.Outcome{Status: block.Filled})
+			chain.commit(contents{fills: []block.Fill{fill}, statements: among(filled)})
 			chain.commit(contents{statements: among()})
 			chain.commit(contents{statements: among()})
 
 			expect(t, order.Wait, ending{height: 3, status: block.Filled})
-			if got, err := collect(t, 2, c.Fills(deadline(t), mine)); err != nil || !slices.Equal(got, []Fill{{Cursor{3, 0}, fill}}) {
+			got, err := collect(t, 2, c.Fills(deadline(t), mine))
+			if err != nil || !slices.Equal(got, []Fill{{Cursor{3, 0}, fill}}) {
 				t.Errorf("fills: %v, %v", got, err)
 			}
 			if reason := failure.Load(); reason == nil || !errors.Is(*reason, ErrBadProof) {
@@ -207,7 +212,8 @@ func TestAReaderThatFallsBehindTheSessionMissesNothing(t *testing.T) {
 	for height := 2; height < last; height++ {
 		chain.commit(contents{fills: []block.Fill{trade(low, trader, unit.Lots(height))}})
 	}
-	chain.commit(contents{fills: []block.Fill{trade(low, trader, last)}, statements: among(order.opening(block.Outcome{}))})
+	resting := order.opening(block.Outcome{})
+	chain.commit(contents{fills: []block.Fill{trade(low, trader, last)}, statements: among(resting)})
 	expect(t, order.First, ending{height: last, status: block.Resting})
 
 	want := unit.Lots(2)

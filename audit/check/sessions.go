@@ -36,7 +36,8 @@ func (c *checker) compareSession(call *record.Call, account wire.Address, got wi
 		return
 	}
 	c.saw("sessions: heights proved")
-	c.expect(NoFork, b.Hash == got.Hash, "validator %d's session proves a second block at height %d", call.Validator, b.Height)
+	c.expect(NoFork, b.Hash == got.Hash,
+		"validator %d's session proves a second block at height %d", call.Validator, b.Height)
 	if b.hasOutcomes {
 		own := slices.DeleteFunc(slices.Clone(b.outcomes), func(o wire.Outcome) bool { return o.Account != account })
 		c.expect(SameOutcomes, slices.Equal(own, got.Outcomes),

@@ -59,7 +59,8 @@ func (v *Verifier) Verify(p Proof) (*Block, error) {
 	signed := parseMessage(p.SignedHeader)
 	header, commit := parseMessage(signed.bytes(1)), parseMessage(signed.bytes(2))
 	id := parseMessage(commit.bytes(3)).bytes(1)
-	if string(header.bytes(2)) != v.chain || header.number(3) != commit.number(1) || !bytes.Equal(id, headerHash(header)) {
+	ofThisHeader := header.number(3) == commit.number(1) && bytes.Equal(id, headerHash(header))
+	if string(header.bytes(2)) != v.chain || !ofThisHeader {
 		return nil, errors.New("the commit is not of this header on this chain")
 	}
 	if power := v.votes(commit); 3*power <= 2*v.power {
@@ -73,7 +74,8 @@ func readBlock(p Proof) (*Block, error) {
 	header := parseMessage(parseMessage(p.SignedHeader).bytes(1))
 	b := &Block{
 		Height: header.number(3), Empty: len(p.Header) == 0,
-		Hash: hex.EncodeToString(headerHash(header)), Previous: hex.EncodeToString(parseMessage(header.bytes(5)).bytes(1)),
+		Hash:     hex.EncodeToString(headerHash(header)),
+		Previous: hex.EncodeToString(parseMessage(header.bytes(5)).bytes(1)),
 	}
 	dataHash := hash()
 	if !b.Empty {

@@ -29,7 +29,8 @@ func (v *Verifier) ProveSession(updates [][]byte, from int64, account Address) (
 			if settled == len(heights) {
 				return nil, errors.New("a statement came before its block")
 			}
-			if err := heights[settled].addOutcomes(leavesOf(parseMessage(statement)[statementLeaves]), []Address{account}); err != nil {
+			leaves := leavesOf(parseMessage(statement)[statementLeaves])
+			if err := heights[settled].addOutcomes(leaves, []Address{account}); err != nil {
 				return nil, err
 			}
 			settled++

@@ -72,7 +72,8 @@ func (v *validator) publishWithoutBook(fills []block.Fill, statements []block.St
 
 func statementsOf(accounts ...int) (statements []block.Statement) {
 	for i, n := range accounts {
-		statements = append(statements, block.Statement{Account: account(n), First: uint32(i), Outcomes: []block.Outcome{{ID: 1}}})
+		statement := block.Statement{Account: account(n), First: uint32(i), Outcomes: []block.Outcome{{ID: 1}}}
+		statements = append(statements, statement)
 	}
 	return statements
 }
@@ -116,7 +117,9 @@ func TestTheVerifyingClientAcceptsASessionsProofs(t *testing.T) {
 	// Account 3 never has a statement, and account 2 often does.
 	var clients []*client.Client
 	for _, n := range []int{2, 3} {
-		config := client.Config{Genesis: h.Genesis, Endpoints: []string{h.url}, Account: account(n), Patience: time.Hour, Quiet: minQuiet}
+		config := client.Config{
+			Genesis: h.Genesis, Endpoints: []string{h.url}, Account: account(n), Patience: time.Hour, Quiet: minQuiet,
+		}
 		config.Trace.Failed = func(_ int, reason error) {
 			if errors.Is(reason, client.ErrBadProof) {
 				t.Errorf("account %d: %v", n, reason)
@@ -141,7 +144,8 @@ func TestTheVerifyingClientAcceptsASessionsProofs(t *testing.T) {
 		var fills, outcomes seen
 		for b, err := range c.Fills(t.Context(), sub) {
 			for _, f := range must(b, err).Fills {
-				fills.items = append(fills.items, item{at: cursor{f.Height, f.Sequence}, serial: fmt.Sprint(f.Maker.Order)})
+				at := cursor{f.Height, f.Sequence}
+				fills.items = append(fills.items, item{at: at, serial: fmt.Sprint(f.Maker.Order)})
 			}
 			if b.Height == h.Archive.Height() {
 				break

@@ -45,7 +45,8 @@ func (p *Player) newBot(a *account) *bot {
 	config := client.Config{
 		Genesis: p.Genesis, Key: a.key, Verifier: p.prover.verifier,
 		Trace: client.Trace{
-			Signed: b.signed, Answered: b.answered, Proved: b.proved, Settled: b.settled, Failed: b.failed, Moved: b.moved,
+			Signed: b.signed, Answered: b.answered, Proved: b.proved,
+			Settled: b.settled, Failed: b.failed, Moved: b.moved,
 		},
 	}
 	for _, server := range p.serversOf(a) {
@@ -219,7 +220,9 @@ func (b *bot) readFills(from unit.Height) {
 		for _, fill := range fills.Fills {
 			byMaker := fill.Maker.Account == a.address
 			byTaker := fill.Taker.Account == a.address
-			held = append(held, record.HeldFill{Fill: fill.Fill, Sequence: fill.Sequence, ByMaker: byMaker, ByTaker: byTaker})
+			held = append(held, record.HeldFill{
+				Fill: fill.Fill, Sequence: fill.Sequence, ByMaker: byMaker, ByTaker: byTaker,
+			})
 			if byTaker {
 				p.noteTakersFill(a, fill.Taker.Order, clock.Clock())
 			}
