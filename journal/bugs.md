@@ -105,3 +105,10 @@ Each bug found by a test, a fault run or a review, with its regression test.
   The script `exits-armed-by-a-trigger` guards it.
 - **A vote was never made up if the remote signer reconnected just after it failed.** A chain that needed that vote then waited for ever. Found when
   `TestVotesMissedWithoutASignerAreMadeUp` timed out once. Under stress 7 networks of 384 stalled before the fix, and none after. `TestAVoteIsMadeUpEvenIfTheSignerIsBackAtOnce` guards it.
+- **After a disaster, a validator on an old disk prevoted twice at a height long decided.** Adversary seed 1161, on 28da910. Six of seven validators lost their
+  disks at once. The first quorum to answer one of them had all lost theirs, so it took the chain to end at height 2. It then got two blocks from the survivor, and voted
+  at height 5, 24 ms before that survivor's answer came. A restart now waits up to a second for every peer. A survivor that is slower still can be missed.
+  `TestARestartWaitsAMomentForThePeerThatKeptItsDisk`.
+- **A proposer spent its turn waiting for a witness that had dropped its request.** Adversary seed 57, with the first deadlines. A witness held a request for a round that it
+  had not reached for only 500 ms, and the proposer does not ask again. It now holds it for 3 s. The height then reached rounds that cannot be skipped, where restarted
+  validators waited out dead proposers whose connections they had never seen close. Those now count as disconnected. The seed passes, and there is no other test.

@@ -87,3 +87,22 @@ func FuzzMessages(f *testing.F) {
 		_, _ = wire.Decode[sentBlock](b)
 	})
 }
+
+func TestARestartWaitsAMomentForThePeerThatKeptItsDisk(t *testing.T) {
+	needs := pollNeeds{seen: newSeenVotes(nil, signguard.PeerPowers{}), reachable: func(int) bool { return true }}
+	poll := newStatusPoll(testConfig("", 0, make([]string, 4)), 0, 2, needs)
+	poll.began = time.Now().Add(time.Hour) // so that the moment does not pass, however slow the machine
+	for _, wiped := range []int{1, 2} {
+		poll.peers[wiped].owed = 1
+		poll.hear(wiped, &answer{})
+	}
+	poll.review()
+	if poll.guard.MayVote(5) {
+		t.Error("it took the word of two peers with empty disks for how far the chain had come")
+	}
+	poll.began = time.Now().Add(-signguard.StragglerWait)
+	poll.review()
+	if !poll.guard.MayVote(5) {
+		t.Error("it goes on waiting for a peer that may be down")
+	}
+}
