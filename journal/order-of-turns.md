@@ -51,6 +51,8 @@ A network keeps its draw for life. With 19 of 60, by counting:
 
 ## What is left
 
+[Deadlines for proposers](proposer-deadlines.md) later cut each liar's cost to under a second.
+
 - **Whoever takes over 19 neighbours after the draw**, or chooses the draw, stops trading for about 45 s with the lab's lie. By offering nothing they
   would make the timeouts grow, and stop it for over 100 s. Any order that is known ahead has such a set. `stall.toml` still picks its liars so.
 - **The draw spreads the wasted time and does not lessen it.** On 60, wasted turns took 33 s of the 45, and fill p50 was 2.3 s. Each liar is heard

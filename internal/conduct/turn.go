@@ -1,6 +1,7 @@
 package conduct
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -88,17 +89,26 @@ func (s *Standing) Excuse() {
 	s.turn.lastStep = 0
 }
 
-// Deadline is how long the awaited block may be due, given the voting power that is down or cannot witness.
+// Deadline is how long the awaited block may be due, given the voting power that is down, and that whose books trail.
 //
-// It grows to twice as long when that is a third. A block then needs nearly every vote or witness, so it waits for
+// It is up to twice as long when either is a third. A block then needs nearly every vote or witness, so it waits for
 // the slowest, and one validator that stopped waiting too soon could fail the round for all.
-func (s *Standing) Deadline(down int64) time.Duration {
+func (s *Standing) Deadline(down, trailing int64) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// The more validators are down, the fewer can be lying, and so the sooner wasted turns count against the deadline.
+	liarsLeft := int(math.Round(likelyLiars * (1 - s.partOfAThird(down))))
+	doublings := max(s.doublings, min(s.wastedInARow-liarsLeft, maxDoublings))
+
 	needed := max(lateFactor*s.medianWait(), travelTime+workFactor*s.medianWork())
-	deadline := max(needed, leastDeadline<<s.doublings)
-	shareDown := min(float64(down)/float64(s.validators.OneHonest()), 1)
-	return deadline + time.Duration(shareDown*float64(deadline)) + s.turn.excused
+	deadline := max(needed, leastDeadline<<doublings)
+	extra := time.Duration(s.partOfAThird(max(down, trailing)) * float64(deadline))
+	return deadline + extra + s.turn.excused
+}
+
+// partOfAThird is that power as a part of a third of all, and at most 1.
+func (s *Standing) partOfAThird(power int64) float64 {
+	return min(float64(power)/float64(s.validators.OneHonest()), 1)
 }
 
 // IsCalm reports whether turns have lately been going well, and gossip has been keeping up with the cuts.

@@ -27,14 +27,14 @@ func TestTheDeadlineFollowsTheMedianProposerAndNotTheLiars(t *testing.T) {
 		}
 		return 50 * time.Millisecond
 	})
-	if got := s.Deadline(0); got != leastDeadline {
+	if got := s.Deadline(0, 0); got != leastDeadline {
 		t.Errorf("19 slow proposers moved the deadline to %v", got)
 	}
-	if got := s.Deadline(20); got != 2*leastDeadline {
+	if got := s.Deadline(20, 0); got != 2*leastDeadline {
 		t.Errorf("with a third down the deadline is %v", got)
 	}
 	giveBlocks(s, 61, 120, func(unit.Validator) time.Duration { return 400 * time.Millisecond })
-	if got := s.Deadline(0); got != 1200*time.Millisecond {
+	if got := s.Deadline(0, 0); got != 1200*time.Millisecond {
 		t.Errorf("in a slow network the deadline is %v", got)
 	}
 }
@@ -46,7 +46,7 @@ func TestTheDeadlineAllowsForCutsThatAreSlowToWitness(t *testing.T) {
 		s.Witnessed(v, 60, 0, 0)
 	}
 	for v := range unit.Validator(31) {
-		if got := s.Deadline(0); got != leastDeadline || !s.IsCalm(now) {
+		if got := s.Deadline(0, 0); got != leastDeadline || !s.IsCalm(now) {
 			t.Fatalf("%d slow cuts ended the calm, or moved the deadline to %v", v, got)
 		}
 		s.Witnessed(v, 60, 200*time.Millisecond, 50*time.Millisecond)
@@ -54,7 +54,7 @@ func TestTheDeadlineAllowsForCutsThatAreSlowToWitness(t *testing.T) {
 	if s.IsCalm(now) {
 		t.Error("the network is calm, though most cuts must wait for their batches")
 	}
-	if got := s.Deadline(0); got != 800*time.Millisecond {
+	if got := s.Deadline(0, 0); got != 800*time.Millisecond {
 		t.Errorf("when most cuts take 250 ms, the deadline is %v", got)
 	}
 }
@@ -63,19 +63,31 @@ func TestTheDeadlineGrowsWhileTurnsFailAndShrinksAgain(t *testing.T) {
 	s := newStanding()
 	for failed, doublings := range []int{0, 0, 0, 0, 0, 1, 2, 3} {
 		s.Awaiting(unit.Validator(failed), 1, 0, now)
-		if got := s.Deadline(0); got != leastDeadline<<doublings {
+		if got := s.Deadline(0, 0); got != leastDeadline<<doublings {
 			t.Fatalf("after %d failed turns the deadline is %v", failed, got)
 		}
 		s.Awaiting(unit.Validator(failed), 1, leastDeadline, now)
 	}
 	s.Decided(Decision{Height: 1, Maker: 7}, now)
 	giveBlocks(s, 2, 10, atOnce)
-	if got := s.Deadline(0); got != 8*leastDeadline {
+	if got := s.Deadline(0, 0); got != 8*leastDeadline {
 		t.Errorf("a few blocks took the deadline back to %v", got)
 	}
 	giveBlocks(s, 11, 3*blocksToHalve, atOnce)
-	if got := s.Deadline(0); got != leastDeadline {
+	if got := s.Deadline(0, 0); got != leastDeadline {
 		t.Errorf("after many blocks the deadline is still %v", got)
+	}
+}
+
+func TestTheDeadlineGrowsAtOnceWhenThoseThatCouldLieAreDown(t *testing.T) {
+	s := newStanding()
+	s.Awaiting(0, 1, 2*leastDeadline, now)
+	s.Awaiting(1, 1, 0, now)
+	if got := s.Deadline(20, 20); got != 4*leastDeadline {
+		t.Errorf("after one failed turn with a third down, the deadline is %v", got)
+	}
+	if got := s.Deadline(0, 20); got != 2*leastDeadline {
+		t.Errorf("after one failed turn with a third trailing, the deadline is %v", got)
 	}
 }
 
@@ -84,12 +96,12 @@ func TestAValidatorsOwnWorkDoesNotCountAgainstTheProposer(t *testing.T) {
 	s.Awaiting(1, 1, 100*time.Millisecond, now)
 	s.Awaiting(1, 1, 400*time.Millisecond, now)
 	s.Excuse()
-	if got := s.Deadline(0); got != leastDeadline+300*time.Millisecond {
+	if got := s.Deadline(0, 0); got != leastDeadline+300*time.Millisecond {
 		t.Errorf("after 300 ms of work the deadline is %v", got)
 	}
 	s.Awaiting(1, 1, time.Minute, now)
 	s.Excuse()
-	if got := s.Deadline(0); got != leastDeadline+maxExcused {
+	if got := s.Deadline(0, 0); got != leastDeadline+maxExcused {
 		t.Errorf("after a minute of work the deadline is %v", got)
 	}
 }
