@@ -51,3 +51,9 @@ their patches were brought up to date). All 26 are caught, and each of the four 
 
 No bug is planted inside CometBFT, since an overlay cannot replace a file in the module cache. `commit-with-half` serves a thin commit;
 it does not make the engine decide on one.
+
+## Three patches that had stopped planting their bugs
+
+A patch can still apply and no longer do anything, and `make test` runs only one of them. `fill-after-expiry` and `deadline-ignored` had been harmless since orders began to end
+with their last block, because that second path still removed them. `trade-overdraws` was anchored to a line that moved into a branch for fill-or-kill orders.
+All three plant their bugs again, and are caught: `no_dead_fill` 157 and 143 times, and `solvent` 24. Run `make planted` after any change to the matcher or the ledger.
