@@ -23,6 +23,8 @@ func subtract(out, a, b *element)
 //go:noescape
 func multiply(out, a, b *element)
 
+//lint:file-ignore U1000 Only field_amd64.s jumps to the six functions below, and staticcheck does not read assembly.
+
 //go:noescape
 func addIFMA(out, a, b *element)
 
