@@ -72,9 +72,9 @@ func (s *State) AccountOf(signer unit.Address) (unit.Address, bool) {
 }
 
 // IsFirstUse reports whether a seal is that of an API wallet which has not been used,
-// and acts for the account that approved it.
+// and acts for the account that approved it. The wallet may be an ed25519 key, as the trading screen's is.
 func (d *Draft) IsFirstUse(seal *envelope.Seal) bool {
-	if seal.Request == nil || seal.Signer == seal.Account {
+	if seal.Signer == seal.Account {
 		return false
 	}
 	signer := seal.Signer // a copy, so that the seal stays off the heap

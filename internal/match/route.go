@@ -15,7 +15,8 @@ type posting struct {
 }
 
 // route puts each envelope in the inbox of its account's desk. It returns those that have an account
-// action or a request, in order. The envelopes are scattered in memory, so the crew shares the reading.
+// action or a signer other than their account, in order. The envelopes are scattered in memory, so the
+// crew shares the reading.
 func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelope) {
 	const envelopesPerTask = 1024
 	type stretch struct {
@@ -31,7 +32,7 @@ func (r *run) route(envelopes []*envelope.Envelope) (special []*envelope.Envelop
 			r.routes[first+i] = uint8(shard.Of(e.Account))
 			placements, accountActions := countActions(e)
 			found.placements += placements
-			if accountActions > 0 || e.Request != nil {
+			if accountActions > 0 || e.Signer != e.Account {
 				found.special = append(found.special, e)
 			}
 		}

@@ -109,6 +109,28 @@ func TestAPaymentDoesNotEndTheOrdersOfAWalletInUse(t *testing.T) {
 	}
 }
 
+func TestAPaymentDoesNotEndTheOrdersOfAnApprovedNativeKey(t *testing.T) {
+	v := newWalletVenue(t)
+	key := testkit.Address("browser")
+	approval, payment := approve("browser"), pay("browser")
+	approval.Account.Address = key
+	payment.Account.Address = key
+	v.commit(v.request("eve", approval))
+
+	nativeBid := bid
+	nativeBid.Order.Expiry = 1000
+	order, err := envelope.Sign(v.g.ChainID, testkit.Key("browser"), wallet("eve"), unit.ID(v.time), nativeBid)
+	if err != nil {
+		t.Fatal(err)
+	}
+	v.want("the key's first order", order, "resting")
+	v.want("a stranger's payment", v.request("mal", payment), "done")
+	v.commit()
+	if open := v.matcher.OpenOrders(wallet("eve")); len(open) != 1 {
+		t.Errorf("the key has %d open orders, and not its one", len(open))
+	}
+}
+
 // The attacker's stops are armed first, and use up the
 // room for triggers by really trading. Its makers' requests are as large as they can be.
 func TestStopsThatTradeCannotStarveARicherAccountsStop(t *testing.T) {
