@@ -3969,9 +3969,11 @@ func (x *Position) GetCost() string {
 
 // Key may trade for an account, and cannot move its money.
 type Key struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Until   int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// An Ethereum account removes a key by its name. A native account's keys have none.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4018,6 +4020,13 @@ func (x *Key) GetUntil() int64 {
 		return x.Until
 	}
 	return 0
+}
+
+func (x *Key) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type GetOpenOrdersRequest struct {
@@ -7164,10 +7173,11 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\afunding\x18\n" +
 	" \x01(\tR\afunding\x12%\n" +
 	"\x0einitial_margin\x18\v \x01(\tR\rinitialMargin\x12\x12\n" +
-	"\x04cost\x18\f \x01(\tR\x04cost\"5\n" +
+	"\x04cost\x18\f \x01(\tR\x04cost\"I\n" +
 	"\x03Key\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"y\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"y\n" +
 	"\x14GetOpenOrdersRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\tR\x06market\x12\x19\n" +
