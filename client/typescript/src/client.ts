@@ -16,6 +16,7 @@ import { type Fills, Filter, listFills, type Outcomes, readBlocks, readFills } f
 import type { Result, Ticket } from "./ticket.js";
 import { type Address, type ID, parseAddress } from "./unit.js";
 import { Verifier, type WithdrawalReceipt } from "./verifier.js";
+import { signWithWallet, type Wallet, type WalletAction } from "./wallet.js";
 
 const DEFAULT_PATIENCE_MS = 2000;
 const DEFAULT_LIFETIME_MS = 3_600_000;
@@ -153,6 +154,15 @@ export class Client {
    */
   async send<Actions extends Action[]>(...actions: Actions): Promise<{ [I in keyof Actions]: Ticket }> {
     return (await this.#acting().send(actions)) as { [I in keyof Actions]: Ticket };
+  }
+
+  /**
+   * Has the account's Ethereum wallet sign an action that a trading key may not, and sends it. The action's ID is the time
+   * of this call, so the wallet's owner has the genesis's `nonce_behind_us` in which to confirm it.
+   */
+  async sendWithWallet(wallet: Wallet, action: WalletAction): Promise<Ticket> {
+    const sender = this.#acting();
+    return sender.sendSigned(await signWithWallet(this.genesis, wallet, this.account!, action, this.#pool.now()));
   }
 
   /**

@@ -21,3 +21,4 @@ export type { Address, ID, Lots, Micros, Side, Ticks, Time } from "./unit.js";
 export { formatMicros, parseAddress, parseMicros, subaccount, timeOf } from "./unit.js";
 export type { BlockProof, Leaf, WithdrawalReceipt } from "./verifier.js";
 export { provedFill, provedStatement, provedWithdrawal, Verifier } from "./verifier.js";
+export type { Wallet, WalletAction } from "./wallet.js";

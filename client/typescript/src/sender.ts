@@ -10,7 +10,7 @@ import type { Rules } from "./genesis.js";
 import { Outbox, type Parcel } from "./outbox.js";
 import type { Pool } from "./pool.js";
 import { Session } from "./session.js";
-import { MAX_ACTIONS, type Signer } from "./signer.js";
+import { type Envelope, MAX_ACTIONS, type Signer } from "./signer.js";
 import type { OpenSocket } from "./socket.js";
 import { type Fills, type Filter, type Outcomes, readOutcomes } from "./stream.js";
 import { type Ticket, Tracker } from "./ticket.js";
@@ -78,6 +78,19 @@ export class Sender {
     const tickets = envelopes.flatMap((envelope) => this.#outbox.add(envelope, now));
     this.#dispatch();
     return tickets;
+  }
+
+  /** Sends an envelope of one account action, which another of the account's keys has signed. */
+  async sendSigned(envelope: Envelope): Promise<Ticket> {
+    await this.track();
+    this.pool.throwIfEnded();
+    const now = this.pool.now();
+    const { nonceBehind } = this.options.rules;
+    if (now - envelope.nonce > nonceBehind)
+      throw new HalyardError("nonce_too_old", `it must be signed within ${nonceBehind / 1e6} s of being asked for; try again`);
+    const [ticket] = this.#outbox.add(envelope, now);
+    this.#dispatch();
+    return ticket!;
   }
 
   onOutcomes(listener: (block: Outcomes) => void): () => void {
