@@ -63,6 +63,6 @@ export default function types() {
   });
 
   it("explains a refused query in the field that the Python SDK reads", async () => {
-    assert.match((await ask("portfolio")).msg, /does not serve/);
+    assert.match((await ask("vaultDetails")).msg, /does not serve/);
   });
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,24 +27,32 @@ type Candle struct {
 	opened, closed unit.Time // the blocks of Open and Close, so that candles merge in any order
 }
 
-// A grain is a length of candle that is stored. Others are merged from these when asked for.
+// A grain is a span of time for which one candle, or one valuation, is stored.
 type grain struct {
 	kind kind
 	span unit.Time
 }
 
+// grains are those of candles. Longer ones are merged from these when asked for.
 var grains = []grain{{dayCandles, day}, {hourCandles, hour}, {minuteCandles, minute}}
+
+// seconds is the grain of candles under a minute. Those are not stored, but made from the trades.
+var seconds = grain{marketTrades, unit.Second}
+
+// maxTradesRead bounds the work for one page of candles under a minute, which may end early for that.
+// The candle that passes the bound is still finished.
+var maxTradesRead uint64 = 50_000
 
 // maxGrains bounds the stored candles that make up one that is asked for.
 const maxGrains = 60
 
 func grainOf(interval unit.Time) (grain, error) {
-	for _, g := range grains {
+	for _, g := range slices.Concat(grains, []grain{seconds}) {
 		if interval > 0 && interval%g.span == 0 && interval/g.span <= maxGrains {
 			return g, nil
 		}
 	}
-	return grain{}, refusal.Errorf(refusal.BadRequest, "an interval must be from 1 to %d whole minutes, hours or days", maxGrains)
+	return grain{}, refusal.Errorf(refusal.BadRequest, "an interval must be from 1 to %d whole seconds, minutes, hours or days", maxGrains)
 }
 
 // Candles lists a market's candles that overlap the page's time. An interval
@@ -61,11 +70,20 @@ func (x *Index) Candles(ctx context.Context, market unit.Market, interval unit.T
 	w = whole(w)
 	wanted := []series{inMarket(g.kind, market)}
 	err = x.fills.read(ctx, w.to, wanted, func(v *view) error {
-		err := v.scanCandles(wanted[0], w, func(c Candle) bool {
+		scan := v.scanCandles
+		if g == seconds {
+			scan = x.tradesAsCandles(v)
+		}
+		var read uint64
+		err := scan(wanted[0], w, func(c Candle) bool {
+			read += c.Trades
 			c.Start = truncate(c.Start, interval)
 			if n := len(l.Items); n > 0 && l.Items[n-1].Start == c.Start {
 				l.Items[n-1].merge(&c)
 			} else if w.holds(Place{Time: c.Start}) {
+				if readEnough := g == seconds && read > maxTradesRead; readEnough && n > 0 {
+					w.limit = n // so the page ends here
+				}
 				l.Items = append(l.Items, c)
 			}
 			return len(l.Items) <= w.limit
@@ -134,6 +152,36 @@ func (v *view) scanCandles(s series, w window, visit func(Candle) bool) error {
 	return cmp.Or(err, malformed)
 }
 
+// tradesAsCandles is scanCandles for a series of trades, which it gives block by block.
+func (x *Index) tradesAsCandles(v *view) func(series, window, func(Candle) bool) error {
+	return func(s series, w window, visit func(Candle) bool) error {
+		w.after = nil // the cursor is a candle's, and the caller applies it
+		var block Candle
+		going := true
+		err := v.scan(s, w, func(e entry) bool {
+			deal := readDeal(wire.NewReader(e.payload))
+			c := candleOf(e.Time, &deal, &x.genesis.Markets[s.market()])
+			switch {
+			case block.Trades == 0:
+				block = c
+			case block.Start != c.Start:
+				going = visit(block)
+				block = c
+			case w.oldest:
+				block.merge(&c)
+			default:
+				c.merge(&block)
+				block = c
+			}
+			return going
+		})
+		if going && block.Trades > 0 {
+			visit(block)
+		}
+		return err
+	}
+}
+
 // merge adds the fills of d. Of two fills in one block, d's is the later.
 func (c *Candle) merge(d *Candle) {
 	if c.Trades == 0 || d.opened < c.opened {
@@ -152,10 +200,15 @@ func (g *segment) addToCandle(t *Trade, m *genesis.Market) {
 		c = &Candle{Start: truncate(t.Time, minute)}
 		g.candles[t.Market] = c
 	}
-	c.merge(&Candle{
-		Open: t.Price, High: t.Price, Low: t.Price, Close: t.Price, opened: t.Time, closed: t.Time,
-		Volume: t.Size, Value: wide.Product(t.Size, margin.LotValue(m, t.Price)).Micros(), Trades: 1,
-	})
+	c.merge(new(candleOf(t.Time, &t.Deal, m)))
+}
+
+// candleOf is the candle of one fill.
+func candleOf(at unit.Time, d *Deal, m *genesis.Market) Candle {
+	return Candle{
+		Start: at, Open: d.Price, High: d.Price, Low: d.Price, Close: d.Price, opened: at, closed: at,
+		Volume: d.Size, Value: wide.Product(d.Size, margin.LotValue(m, d.Price)).Micros(), Trades: 1,
+	}
 }
 
 // putCandle merges a segment's candle into the stored one of each grain.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -197,6 +198,7 @@ type validator struct {
 	disk             *vfs.MemFS
 	archive          *archive.Archive
 	saved            *ledger.State
+	ledgers          sync.Map // by height, after each block that it applied
 	stopRun, stopAll func()
 }
 
@@ -214,6 +216,7 @@ func (v *validator) boot(options Options) {
 	options.FS, options.OpenOrders = v.disk, func(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
 		return c.matcher.OpenOrders(account), c.height(), nil
 	}
+	options.AwaitLedger = v.awaitLedger
 	v.archive = must(archive.Open("archive", archive.Options{FS: v.archiveDisk}))
 	var err error
 	v.saved, _, err = v.archive.LoadLedger(c.genesis)
@@ -223,6 +226,18 @@ func (v *validator) boot(options Options) {
 		v.stopRun()
 		v.check(errors.Join(v.Close(), v.archive.Close()))
 		v.stopAll = func() {}
+	}
+}
+
+// awaitLedger gives the ledger of every block in turn that the validator applied.
+func (v *validator) awaitLedger(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error) {
+	for h := atLeast; ; h++ {
+		if err := v.archive.AwaitBlock(ctx, h); err != nil && !notKept(err) {
+			return nil, 0, err
+		}
+		if state, applied := v.ledgers.Load(h); applied {
+			return state.(*ledger.State), h, nil
+		}
 	}
 }
 
@@ -249,11 +264,12 @@ func (v *validator) check(err error) {
 // apply gives the archive the blocks up to a height, and perhaps their books.
 func (v *validator) apply(to unit.Height, books bool) {
 	for _, b := range v.chain.blocks[v.archive.Height()+1 : to+1] {
-		v.archive.PublishBlock(b.Block)
 		next := v.saved
 		if b.book != nil {
 			next = b.book.State
 		}
+		v.ledgers.Store(b.Height, next)
+		v.archive.PublishBlock(b.Block)
 		v.check(v.archive.Save(v.saved, next))
 		if v.saved = next; books && b.book != nil {
 			v.archive.PublishBook(b.Height, b.book.Statements, b.book.Terms, nil)

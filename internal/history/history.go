@@ -1,5 +1,5 @@
 // Package history answers what happened to an account or in a market: fills,
-// trades, candles, finished orders, funding and transfers.
+// trades, candles, finished orders, funding, transfers, and an account's value over time.
 //
 // The index follows the archive as any reader would, so nothing in consensus
 // waits for it, and it can be thrown away and built again from what the archive
@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -42,14 +43,16 @@ const (
 
 // Options tune an Index. The zero value is usable.
 type Options struct {
-	// Keep is for all but two things: candles of an hour or more stay for ever,
-	// and orders that ended with nothing filled for KeepUnfilled. Both count in
-	// block time, and are met or a little exceeded.
+	// Keep is for most things. Candles of an hour or more, and one valuation a day, stay for ever.
+	// Orders that ended with nothing filled, and valuations less than ten minutes apart, stay
+	// for KeepUnfilled. Both count in block time, and are met or a little exceeded.
 	Keep, KeepUnfilled time.Duration
 	// OpenOrders reads the committed book, so that Order finds open orders too.
 	OpenOrders func(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
-	Logger     *slog.Logger
-	FS         vfs.FS // nil means the real disk
+	// AwaitLedger gives the newest committed ledger, once that has reached a height. Without it there are no Valuations.
+	AwaitLedger func(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error)
+	Logger      *slog.Logger
+	FS          vfs.FS // nil means the real disk
 }
 
 // Index is one validator's history.
@@ -61,6 +64,7 @@ type Index struct {
 
 	// Each stream has a source of its own, and so its own height and gaps.
 	fills, money, orders *stream
+	values               *sampler
 	floors               atomic.Pointer[floors]
 	days                 atomic.Pointer[List[Candle]] // the last answer of Days
 	damage               *watch.Value[error]
@@ -93,6 +97,7 @@ func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Option
 	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills)
 	x.money = newStream(x, "money", a.AwaitBlock, x.readMoney)
 	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders)
+	x.values = &sampler{index: x, reached: watch.New[unit.Height](0)}
 	return x
 }
 
@@ -120,7 +125,7 @@ func (x *Index) open() (err error) {
 	case !bytes.Equal(found, identity):
 		return fmt.Errorf("%w: it is of another genesis or version", errUnfit)
 	}
-	return errors.Join(x.loadFloors(), x.fills.load(), x.money.load(), x.orders.load())
+	return errors.Join(x.loadFloors(), x.fills.load(), x.money.load(), x.orders.load(), x.values.load())
 }
 
 func nameDamage(err error) error {
@@ -178,6 +183,9 @@ func (x *Index) Run(ctx context.Context) error {
 		group, following := errgroup.WithContext(ctx)
 		for _, s := range x.streams() {
 			group.Go(func() error { return s.follow(following) })
+		}
+		if x.options.AwaitLedger != nil {
+			group.Go(func() error { return x.values.follow(following) })
 		}
 		group.Go(func() error {
 			if damage, _ := x.damage.Await(following, func(err error) bool { return err != nil }); damage != nil {

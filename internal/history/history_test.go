@@ -27,7 +27,7 @@ func (v *validator) wholeMarket(p Page) {
 	trades, gaps := all(t, v.Trades, 1, p)
 	same(t, "trades", trades, slices.DeleteFunc(c.trades(1), func(x Trade) bool { return x.Time < p.From || p.To != 0 && x.Time > p.To }))
 	same(t, "gaps in trades", gaps, nil)
-	for _, interval := range []unit.Time{minute, 15 * minute, hour, 4 * hour, day, 7 * day} {
+	for _, interval := range []unit.Time{unit.Second, 15 * unit.Second, minute, 15 * minute, hour, 4 * hour, day, 7 * day} {
 		candles, gaps := all(t, v.candlesOf(interval), 1, p)
 		same(t, "candles of "+interval.Duration().String(), candles,
 			slices.DeleteFunc(c.candles(1, interval, 0), func(k Candle) bool { return k.Start+interval <= p.From || p.To != 0 && k.Start > p.To }))
@@ -52,6 +52,19 @@ func TestAnyPageOfAnyRangeIsWhatHappened(t *testing.T) {
 		sum.Start = truncate(c.state.Time()-day, minute)
 		same(t, "the day", must(v.Days(t.Context())).Items[1:], []Candle{sum})
 	}
+}
+
+func TestShortCandlesComeInMorePagesWhenTradesAreMany(t *testing.T) {
+	defer func(was uint64) { maxTradesRead = was }(maxTradesRead)
+	maxTradesRead = 5
+	c := newChain(t, 1, 20*unit.Second)
+	c.grow(100)
+	v := c.validator(forever).run().follow()
+	if first := must(v.Candles(t.Context(), 1, unit.Second, Page{})); first.Next == nil || len(first.Items) > 5 {
+		t.Errorf("the first page has %d candles", len(first.Items))
+	}
+	v.wholeMarket(Page{})
+	v.wholeMarket(Page{Oldest: true})
 }
 
 // TestHistoryAddsUpToTheLedger rebuilds each account from its history alone.
@@ -164,7 +177,7 @@ func TestBadQueriesAreRefused(t *testing.T) {
 			t.Errorf("%+v: %v", p, err)
 		}
 	}
-	for _, interval := range []unit.Time{0, -minute, unit.Second, 61 * minute, 61 * day} {
+	for _, interval := range []unit.Time{0, -minute, unit.Second / 2, 61 * unit.Second, 61 * minute, 61 * day} {
 		if _, err := v.Candles(t.Context(), 0, interval, Page{}); refusal.CodeOf(err) != refusal.BadRequest {
 			t.Errorf("interval %v: %v", interval, err)
 		}

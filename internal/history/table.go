@@ -60,15 +60,18 @@ const (
 	fundingRates
 	fundingPayments
 	transfers
+	recentValues
+	tenMinuteValues
+	dayValues
 )
 
 func (k kind) isCandles() bool { return k >= minuteCandles && k <= dayCandles }
 
 func (k kind) table() *table {
 	switch k {
-	case hourCandles, dayCandles:
+	case hourCandles, dayCandles, dayValues:
 		return eternal
-	case unfilledOrders:
+	case unfilledOrders, recentValues:
 		return fleeting
 	}
 	return lasting

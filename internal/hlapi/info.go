@@ -100,6 +100,7 @@ var replies = map[string]reply{
 	"recentTrades":                {aCoin, true, (*Server).recentTrades},
 	"candleSnapshot":              {aCoin | anInterval, true, (*Server).candles},
 	"fundingHistory":              {aCoin, true, (*Server).fundingHistory},
+	"portfolio":                   {aUser, true, (*Server).portfolio},
 	"userFunding":                 {aUser, true, (*Server).userFunding},
 	"userNonFundingLedgerUpdates": {aUser, true, (*Server).ledgerUpdates},
 

@@ -132,6 +132,15 @@ func (s *State) Limits(address unit.Address) (openOrders, messagesPerSecond int,
 	return maxOpenOrders(equity, &s.genesis.Rules), messageRate(equity, &s.genesis.Rules), true
 }
 
+// Equity is that of View, for far less. It is 0 for an account that does not exist.
+func (s *State) Equity(address unit.Address) unit.Micros {
+	a, ok := s.Account(address)
+	if !ok {
+		return 0
+	}
+	return s.standing(a).equity().Micros()
+}
+
 // Addresses yields every account's, in order.
 func (s *State) Addresses() iter.Seq[unit.Address] {
 	return func(yield func(unit.Address) bool) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -18,10 +20,16 @@ func (c *Config) historyOptions() history.Options {
 func (n *node) openHistory() (err error) {
 	options := n.historyOptions()
 	options.OpenOrders = n.replica.OpenOrders
+	options.AwaitLedger = n.awaitLedger
 	if n.history, err = history.Open(dataFolder(n.Dir).path(historyDir), n.Genesis, n.archive, options); err == nil {
 		n.opened = append(n.opened, n.history.Close)
 	}
 	return err
+}
+
+func (n *node) awaitLedger(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error) {
+	head, err := n.voter.Head.Await(ctx, func(head voter.Head) bool { return head.Height >= atLeast })
+	return head.State, head.Height, err
 }
 
 // Reindex builds a stopped validator's history anew from its archive, and

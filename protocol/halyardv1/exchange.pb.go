@@ -6052,7 +6052,7 @@ func (x *GetOrderResponse) GetOrder() *Order {
 type ListCandlesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
-	// From 1 to 60 whole minutes, hours or days.
+	// From 1 to 60 whole seconds, minutes, hours or days.
 	IntervalSeconds uint32 `protobuf:"varint,2,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
 	Range           *Range `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields   protoimpl.UnknownFields

@@ -215,6 +215,6 @@ func candlesCommand() *cobra.Command {
 		}
 		return page, t, err
 	})
-	cmd.Flags().DurationVar(&interval, "interval", time.Minute, "each candle's length, such as 15m, 4h or 24h")
+	cmd.Flags().DurationVar(&interval, "interval", time.Minute, "each candle's length, such as 5s, 15m, 4h or 24h")
 	return cmd
 }

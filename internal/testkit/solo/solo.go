@@ -3,6 +3,7 @@
 package solo
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"sync"
@@ -86,7 +87,7 @@ func (c *Chain) Restart() {
 
 // OpenHistory gives the chain an index, which is the caller's to run.
 func (c *Chain) OpenHistory() *history.Index {
-	index, err := history.Open("history", c.Genesis, c.Archive, history.Options{FS: vfs.NewMem(), OpenOrders: c.OpenOrders})
+	index, err := history.Open("history", c.Genesis, c.Archive, history.Options{FS: vfs.NewMem(), OpenOrders: c.OpenOrders, AwaitLedger: c.awaitLedger})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -103,6 +104,12 @@ func (c *Chain) Ledger() (*ledger.State, unit.Height) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.state, c.height
+}
+
+func (c *Chain) awaitLedger(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error) {
+	err := c.Archive.AwaitBlock(ctx, atLeast)
+	state, height := c.Ledger()
+	return state, height, err
 }
 
 // Txs fails, for a block that it lacks, with what no client should be shown.

@@ -3267,7 +3267,7 @@ export type ListCandlesRequest = Message<"halyard.v1.ListCandlesRequest"> & {
   market: string;
 
   /**
-   * From 1 to 60 whole minutes, hours or days.
+   * From 1 to 60 whole seconds, minutes, hours or days.
    *
    * @generated from field: uint32 interval_seconds = 2;
    */
