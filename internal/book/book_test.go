@@ -106,6 +106,7 @@ func depthOf(list []listed, market unit.Market, side unit.Side) (depth []block.L
 			depth = append(depth, block.Level{Market: market, Side: side, Price: o.Price})
 		}
 		depth[len(depth)-1].Size += o.Left
+		depth[len(depth)-1].Orders++
 	}
 	return depth
 }

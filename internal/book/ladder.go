@@ -36,6 +36,7 @@ type level struct {
 	queue
 	size    unit.Lots
 	touched uint64 // the book's epoch when it last changed
+	orders  int32
 }
 
 // A ladder holds levels that have orders. An emptied level leaves it at once,
@@ -63,6 +64,7 @@ type touch struct {
 	rank   unit.Ticks
 	before unit.Lots
 	level  ref
+	orders int32 // how many it had before
 }
 
 // rank maps a price to a key that sorts best first, and back.
@@ -95,7 +97,9 @@ func (b *Book) enqueue(d *ladder, n newcomer) {
 	rec := b.orders.at(n.order)
 	rec.level = *slot
 	rec.arrival = n.arrival
-	b.push(&b.resize(d, n.rank, *slot, n.left).queue, byPrice, n.order)
+	l := b.resize(d, n.rank, *slot, n.left)
+	b.push(&l.queue, byPrice, n.order)
+	l.orders++
 	d.orders++
 	d.changes = grow.Append(d.changes, ladderChange{kind: added, order: n.order})
 }
@@ -123,6 +127,7 @@ func (b *Book) dequeue(d *ladder, r ref) (emptied ref) {
 	rec := b.orders.at(r)
 	l := b.resize(d, d.rank(rec.Price), rec.level, -rec.Left)
 	b.unlink(&l.queue, byPrice, r)
+	l.orders--
 	d.orders--
 	if l.head != 0 {
 		return 0
@@ -135,6 +140,7 @@ func (b *Book) dequeue(d *ladder, r ref) (emptied ref) {
 func (b *Book) requeue(d *ladder, r ref) {
 	rec := b.orders.at(r)
 	l := b.resize(d, d.rank(rec.Price), rec.level, rec.Left)
+	l.orders++
 	d.orders++
 	if l.head == 0 {
 		*d.levels.make(d.rank(rec.Price)) = rec.level
@@ -147,7 +153,7 @@ func (b *Book) resize(d *ladder, rank unit.Ticks, r ref, by unit.Lots) *level {
 	l := b.levels.at(r)
 	if l.touched != b.epoch {
 		l.touched = b.epoch
-		d.touched = grow.Append(d.touched, touch{rank: rank, before: l.size, level: r})
+		d.touched = grow.Append(d.touched, touch{rank: rank, before: l.size, orders: l.orders, level: r})
 	}
 	l.size += by
 	return l
@@ -213,9 +219,11 @@ func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Leve
 	}
 	d := b.ladders[index]
 	var depth []block.Level
-	add := func(rank unit.Ticks, size unit.Lots) {
+	add := func(rank unit.Ticks, size unit.Lots, orders int32) {
 		if size != 0 && len(depth) < limit {
-			depth = append(depth, d.level(rank, size))
+			l := d.level(rank, size)
+			l.Orders = orders
+			depth = append(depth, l)
 		}
 	}
 	// Merge the levels that are as committed with the old sizes of the others.
@@ -226,15 +234,16 @@ func (b *Book) Depth(market unit.Market, side unit.Side, limit int) []block.Leve
 		}
 		moved := false
 		for ; len(moves) > 0 && moves[0].rank <= rank; moves = moves[1:] {
-			add(moves[0].rank, moves[0].before)
+			add(moves[0].rank, moves[0].before, moves[0].orders)
 			moved = moves[0].rank == rank
 		}
 		if !moved {
-			add(rank, b.levels.at(r).size)
+			l := b.levels.at(r)
+			add(rank, l.size, l.orders)
 		}
 	}
 	for _, m := range moves {
-		add(m.rank, m.before)
+		add(m.rank, m.before, m.orders)
 	}
 	return depth
 }

@@ -58,13 +58,13 @@ func (d *depth) crossedBy(side unit.Side, price unit.Ticks) bool {
 type level struct {
 	Px string `json:"px"`
 	Sz string `json:"sz"`
-	N  int    `json:"n"` // always 1: the book does not count the orders at a price
+	N  int32  `json:"n"` // orders
 }
 
 func describeLevels(m *genesis.Market, levels []block.Level) []level {
 	described := make([]level, len(levels))
 	for i, l := range levels {
-		described[i] = level{px(m, l.Price), sz(m, l.Size), 1}
+		described[i] = level{px(m, l.Price), sz(m, l.Size), l.Orders}
 	}
 	return described
 }
@@ -127,6 +127,7 @@ func (r rounding) merge(m *genesis.Market, levels []block.Level) (merged []block
 		switch n := len(merged); {
 		case n > 0 && merged[n-1].Price == l.Price:
 			merged[n-1].Size += l.Size
+			merged[n-1].Orders += l.Orders
 		case n == shownLevels:
 			return merged
 		default:

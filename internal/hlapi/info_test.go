@@ -24,7 +24,9 @@ func TestMarketsAndBook(t *testing.T) {
 	v.info(`{"type":"metaAndAssetCtxs"}`).has("1.0.midPx", 1001, "1.0.impactPxs", `["999","1003"]`, "1.0.openInterest", 1, "1.0.prevDayPx", 1002, "1.0.dayNtlVlm", 1002)
 	v.info(`{"type":"allMids"}`).has("M0", 1001, "M1", 1000)
 	v.info(`{"type":"l2Book","coin":"M0","nSigFigs":null}`).has("levels.0.#", 3, "levels.0.0.px", 999, "levels.1.0.px", 1003, "levels.1.0.sz", 2)
-	v.info(`{"type":"l2Book","coin":"M0","nSigFigs":2}`).has("levels", `[[{"n":1,"px":"990","sz":"9"},{"n":1,"px":"980","sz":"6"}],[{"n":1,"px":"1100","sz":"5"}]]`)
+	v.info(`{"type":"l2Book","coin":"M0","nSigFigs":2}`).has("levels", `[[{"n":2,"px":"990","sz":"9"},{"n":1,"px":"980","sz":"6"}],[{"n":2,"px":"1100","sz":"5"}]]`)
+	v.rest(ben, buy(1, 999), buy(2, 999))
+	v.info(`{"type":"l2Book","coin":"M0"}`).has("levels.0.0", `{"n":3,"px":"999","sz":"7"}`)
 }
 
 func TestTheBookIsReadOnceABlock(t *testing.T) {

@@ -127,6 +127,7 @@ func (s *Statement) Read(r *wire.Reader) {
 type Level struct {
 	Market unit.Market
 	Side   unit.Side
+	Orders int32 // how many make up Size. Only a reading of the book gives it: it is 0 in depth changes, and is not encoded
 	Price  unit.Ticks
 	Size   unit.Lots
 }
