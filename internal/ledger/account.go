@@ -19,7 +19,7 @@ const MaxKeys = 16
 // Account is one trader's money, positions and keys. State.View values it.
 type Account struct {
 	owner     unit.Address      // of a subaccount; otherwise zero
-	overdue   uint32            // blocks in a row in which it was due for liquidation
+	overdue   uint32            // for how many blocks it has been due for liquidation; see overdueAfter
 	balance   wide.Int          // the cross pool's
 	positions []margin.Position // by market
 	held      uint64            // bit m is set if positions has market m, for the first heldBits markets

@@ -29,8 +29,7 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 	d.liquidated = true
 	d.shutOut = d.mayHaveShutOutTakers()
 	due := d.duePools()
-	// In a cancel-only block, a liquidation would take the very quotes whose cancels are held up.
-	if d.settling() || d.CancelOnly() {
+	if d.liquidationsWait() {
 		return
 	}
 	// Half the room is kept for deleveraging.
@@ -49,6 +48,19 @@ func (d *Draft) Liquidate(sweep func(*Liquidation)) {
 		}
 	}
 	d.deleverage(due)
+}
+
+// liquidationsWait reports whether the block offers no pool to the book. In a cancel-only
+// block, a liquidation would take the very quotes whose cancels are held up.
+func (d *Draft) liquidationsWait() bool { return d.settling() || d.CancelOnly() }
+
+// overdueAfter is the count of an account that is due in this block. The grace is the book's time to
+// take a position, so it stands still while liquidations wait. But the count is never 0: see mayBeBankrupt.
+func (d *Draft) overdueAfter(before uint32) uint32 {
+	if d.liquidationsWait() {
+		return max(before, 1)
+	}
+	return min(before, d.rules.LiquidationGrace) + 1
 }
 
 // A pool is an account's cross pool or one of its isolated positions.
@@ -101,7 +113,7 @@ func (d *Draft) duePools() []pool {
 		t := d.Trader(address)
 		pools := t.duePools()
 		if len(pools) > 0 {
-			t.edit().overdue = min(t.account.overdue, d.rules.LiquidationGrace) + 1
+			t.edit().overdue = d.overdueAfter(t.account.overdue)
 		} else if t.account.overdue > 0 {
 			t.edit().overdue = 0
 		}

@@ -141,3 +141,31 @@ func TestOnlyCancelsThatEndOrdersEarnALanePriority(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Liars can help to make blocks cancel-only, and makers cannot quote meanwhile. If that used up a due pool's
+// grace, the first ordinary block would find an empty book, and close a stranger's position against the pool.
+func TestCancelOnlyBlocksDoNotUseUpTheGraceBeforeDeleveraging(t *testing.T) {
+	g := testkit.Genesis(4, 1, "maker")
+	g.Rules.HaltGap = 5 * unit.Second
+	addAccount(g, "gambler", 60, 100)
+	addAccount(g, "short", 100_000, -100)
+	v := newVenue(t, g)
+	v.commit()
+
+	v.index = 96_000
+	for range g.Rules.LiquidationGrace {
+		v.time += 2 * g.Rules.HaltGap
+		v.commit()
+	}
+	r := v.commit()
+	for r.Header.CancelOnly {
+		r = v.commit()
+	}
+	if len(r.Fills) > 0 {
+		t.Fatalf("before any maker could quote again, the first ordinary block made %+v", r.Fills)
+	}
+	r = v.commit(v.sign("maker", testkit.Place(bidAt(96_000))))
+	if len(r.Fills) != 1 || r.Fills[0].Kind != block.Liquidation {
+		t.Errorf("when a maker came back, the block made %+v", r.Fills)
+	}
+}

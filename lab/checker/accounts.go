@@ -126,12 +126,12 @@ func (l *accounts) applyFillsAndActions(b *contents, resting *book, wasHeld bool
 	l.checkRationing(b)
 	if settling {
 		l.expect(Margin, trades == len(b.fills) && l.custody == custody, b.height, "money moved while bankruptcies were open")
-		l.listDue()
+		l.holdOverdue()
 		return
 	}
 	if b.Header.CancelOnly {
 		l.expect(CancelsFirst, trades == len(b.fills), b.height, "a cancel-only block took liquidity")
-		l.listDue()
+		l.holdOverdue()
 		return
 	}
 	for ; trades < len(b.fills) && b.fills[trades].Kind == block.Trade; trades++ {

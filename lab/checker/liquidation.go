@@ -68,6 +68,15 @@ func (l *accounts) listDue() []*account {
 	return due
 }
 
+// holdOverdue is for a block in which liquidations wait. It starts a due account's count, and raises none.
+func (l *accounts) holdOverdue() {
+	overdue := map[unit.Address]uint32{}
+	for _, pool := range l.accountsThat(l.liable) {
+		overdue[pool.address] = max(l.overdue[pool.address], 1)
+	}
+	l.overdue = overdue
+}
+
 // accountsThat tests all accounts, several at a time.
 func (l *accounts) accountsThat(test func(*account) bool) []*account {
 	var found [parts][]*account

@@ -10,7 +10,7 @@ import (
 )
 
 // This file is the sections "Bankruptcy", "Liquidation" and "Deleveraging". The test's blocks
-// are far too small to meet the bounds on fills.
+// are far too small to meet the bounds on fills, and none is cancel-only. So liquidations never wait.
 
 // listDue lists the pools to liquidate, and counts who is overdue.
 func (x *exchange) listDue() (list []pool) {
