@@ -22,19 +22,28 @@ import (
 
 // backs reports whether a trader has the margin to rest lots of an order beside its others.
 //
-// The book does not sum what the others lose by their prices. It is at most what they would
-// lose at the best price. If that leaves doubt, they are gone through at the end of the block.
+// The book does not sum what the others lose by their prices. It is at most what they would lose
+// at costliestPrice. If that leaves doubt, they are gone through at the end of the block.
 func (r *run) backs(t *trader, o *envelope.Order, lots unit.Lots) bool {
 	total := t.Resting(o.Market, o.Side).Untied + lots
-	best, ok := r.book.BestPrice(o.Market, book.LadderOf(o.Side))
-	if !ok || o.Side.Accepts(o.Price, best) {
-		best = o.Price
-	}
-	if r.backsAt(t, o.Market, o.Side, best, total) {
+	if r.backsAt(t, o.Market, o.Side, r.costliestPrice(t, o), total) {
 		return true
 	}
 	t.nearItsMargin = true
 	return t.funds.CouldFill(o.Market, o.Side, total, r.draft.MakerCost(o.Market, o.Side, o.Price, lots))
+}
+
+// costliestPrice is a price at which o, and each of the trader's open orders on its side, would lose
+// at least as much as at its own. The ladder says nothing of approved orders whose turn has yet to come.
+func (r *run) costliestPrice(t *trader, o *envelope.Order) unit.Ticks {
+	if t.hasApproved {
+		return r.draft.BandEdge(o.Market, o.Side)
+	}
+	best, found := r.book.BestPrice(o.Market, book.LadderOf(o.Side))
+	if !found || o.Side.Accepts(o.Price, best) {
+		return o.Price
+	}
+	return best
 }
 
 // backsAt reports whether a trader could surely fill lots that rest at that price or at worse ones.

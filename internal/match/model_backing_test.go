@@ -84,6 +84,9 @@ func (m *model) mayRest(o *modelOrder) bool {
 			best = p.Price
 		}
 	}
+	if m.hasApproved[o.x.Account] {
+		best = m.draft.BandEdge(o.Market, o.Side)
+	}
 	lots := lotsLeft(beside(o, m.open()))
 	if m.surelyBacks(o, lots, best) {
 		return true

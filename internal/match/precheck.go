@@ -60,6 +60,7 @@ func (r *run) precheck(p *placement, index uint32) {
 	next := turn{position: uint32(p.position), placement: index}
 	if r.mayApprove(p) {
 		next.staged = r.stage(p, book.LadderOf(p.order.Side), p.order.Price, p.order.Size, &t.desk.scratch)
+		t.hasApproved = true
 		r.noteIfLastBlock(p)
 		t.countOutcome() // that it rests; see desk.state
 	}

@@ -1,6 +1,7 @@
 package match
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/book"
@@ -100,19 +101,38 @@ func (r *run) trim(d *desk) {
 		if r.funds(t).Equity() == 0 {
 			r.book.SetDeadline(t.Account, book.DeadMan, 0)
 		}
-		allowed := r.funds(t).MaxOpenOrders()
-		if t.OpenCount() <= allowed {
+		excess := t.OpenCount() - r.funds(t).MaxOpenOrders()
+		if excess <= 0 {
 			continue
 		}
-		for h, o := range t.Before(unit.MaxID + 1) {
-			if allowed--; allowed < 0 {
-				drops = append(drops, drop{t, h, o.ID})
-			}
-		}
+		drops = append(drops, r.mostExpendable(t, excess)...)
 		if len(drops) >= dropsAhead { // most accounts have too few to read ahead in
 			r.endAll(d, drops, block.Dropped, refusal.TooManyOrders)
 			drops = drops[:0]
 		}
 	}
 	r.endAll(d, drops, block.Dropped, refusal.TooManyOrders)
+}
+
+// mostExpendable lists a trader's newest open orders, in order of ID. It takes one that waits for a trigger or
+// for its entry only when no other is left, since a stranger's fill of one lot can bring a trim about.
+func (r *run) mostExpendable(t *trader, count int) []drop {
+	open := make([]drop, 0, t.OpenCount())
+	for h, o := range t.Before(unit.MaxID + 1) {
+		open = append(open, drop{t, h, o.ID})
+	}
+	var resting, waiting []drop
+	for _, each := range slices.Backward(open) {
+		if len(resting) == count {
+			break
+		}
+		if o, _ := r.book.Order(each.order); o.Ladder.Waits() {
+			waiting = append(waiting, each)
+		} else {
+			resting = append(resting, each)
+		}
+	}
+	chosen := append(resting, waiting[:count-len(resting)]...)
+	slices.SortFunc(chosen, func(x, y drop) int { return cmp.Compare(x.id, y.id) })
+	return chosen
 }

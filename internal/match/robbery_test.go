@@ -174,3 +174,26 @@ func TestWashTradesOfLargeOrdersLeaveRoomForAStop(t *testing.T) {
 		t.Errorf("the stop did not fill: the last fill is %+v", last)
 	}
 }
+
+// The victim has as many orders as $100 allows, and the newest is its stop. A small fall puts it over
+// that limit, which is applied at its next fill. So a stranger buys one lot from it.
+func TestAFillOfOneLotCannotEndTheStopOfAnAccountAtItsLimitOfOrders(t *testing.T) {
+	g := testkit.Genesis(4, 1, "thief")
+	addAccount(g, "victim", 100, 50)
+	addAccount(g, "short", 1_000, -50)
+	v := newVenue(t, g)
+	ask := testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_100, Size: 2, Expiry: 1_000})
+	asks := v.sign("victim", slices.Repeat([]envelope.Action{ask}, 19)...)
+	stop := v.sign("victim", testkit.Place(envelope.Order{
+		Side: unit.Sell, TimeInForce: envelope.IOC, ReduceOnly: true, Price: 90_000, Size: 50, Expiry: 1_000,
+		Trigger: envelope.Stop, TriggerPrice: 95_000,
+	}))
+	v.commit(asks, stop)
+
+	v.index = 99_900
+	purchase := envelope.Order{Side: unit.Buy, TimeInForce: envelope.IOC, Price: 100_100, Size: 1, Expiry: 1_000}
+	r := v.commit(v.sign("thief", testkit.Place(purchase)))
+	if open := v.openOrders("victim"); len(open) != 19 || !slices.Contains(open, stop.Nonce) {
+		t.Errorf("the victim has %d orders, and its stop is %q", len(open), v.outcome(r, stop))
+	}
+}

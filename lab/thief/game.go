@@ -75,7 +75,7 @@ func newGame(seed uint64) (*game, error) {
 	}
 	g.weather = newWeather(g)
 	g.honest = newHonest(g)
-	g.gang = newGang(g)
+	g.gang = newGang(g, seed)
 	g.referee = newReferee(g)
 	if err := g.genesis.Validate(); err != nil {
 		return nil, err

@@ -20,7 +20,11 @@ type gang struct {
 	moves []func(player)
 }
 
-func newGang(g *game) *gang {
+// firstSeedWithLadders is where the gang learns quoteLadder. A new move changes every game that has it,
+// and the tests and the journal cite games of lower seeds.
+const firstSeedWithLadders = 9_000_000
+
+func newGang(g *game, seed uint64) *gang {
 	t := &gang{outbox: outbox{game: g}, owns: map[unit.Address]bool{}}
 	wealth := g.between(1_000, 20_000_000)
 	for i := range 4 {
@@ -43,10 +47,14 @@ func newGang(g *game) *gang {
 
 	// Each game leaves some moves out and favours others. That reaches deeper states than one fixed mix does.
 	t.moves = []func(player){t.tradeToTheBrim}
-	for _, move := range []func(player){
+	known := []func(player){
 		t.tradeToTheBrim, t.tradeOnce, t.roundTrip, t.closeTogether, t.placeAnything, t.placeAnything,
 		t.placeExits, t.isolate, t.drain, t.refill, t.doAnything,
-	} {
+	}
+	if seed >= firstSeedWithLadders {
+		known = append(known, t.quoteLadder)
+	}
+	for _, move := range known {
 		for range pick(g.dice, 0, 1, 1, 4) {
 			t.moves = append(t.moves, move)
 		}
@@ -130,6 +138,19 @@ func (t *gang) closeTogether(member player) {
 }
 
 func (t *gang) placeAnything(member player) { t.send(member, t.someAction(member, envelope.Place)) }
+
+// quoteLadder places several orders on one side at once. Together they need about all the member's margin.
+func (t *gang) quoteLadder(member player) {
+	market, side := t.someMarket(), t.side()
+	free := float64(max(t.view(member).Free, unit.USD))
+	var orders []envelope.Action
+	for range 2 + t.IntN(3) {
+		size := t.lotsWorth(market, unit.Micros(free*t.between(1, 20)))
+		order := envelope.Order{Market: market, Side: side, Price: t.somePrice(market), Size: size, Expiry: t.height + 5}
+		orders = append(orders, testkit.Place(order))
+	}
+	t.send(member, orders...)
+}
 
 // placeExits attaches a stop-loss and a take-profit to a new order, or to a position.
 func (t *gang) placeExits(member player) {
