@@ -79,7 +79,8 @@ func (d *Draft) IsFirstUse(seal *envelope.Seal) bool {
 	}
 	signer := seal.Signer // a copy, so that the seal stays off the heap
 	w, bound := d.wallets.Get(signer[:])
-	return bound && !w.used && w.account == seal.Account && seal.Nonce >= w.since
+	meantForAccount := seal.Request == nil || seal.Nonce >= w.since // a native envelope names its account
+	return bound && !w.used && w.account == seal.Account && meantForAccount
 }
 
 // UseWallet makes a wallet's binding stand. Voters have only the witnesses' word that it

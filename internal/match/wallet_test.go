@@ -5,9 +5,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -119,7 +124,8 @@ func TestAPaymentDoesNotEndTheOrdersOfAnApprovedNativeKey(t *testing.T) {
 
 	nativeBid := bid
 	nativeBid.Order.Expiry = 1000
-	order, err := envelope.Sign(v.g.ChainID, testkit.Key("browser"), wallet("eve"), unit.ID(v.time), nativeBid)
+	nonce := unit.ID(v.time - 2*unit.Second) // the key's clock is behind that of its approval
+	order, err := envelope.Sign(v.g.ChainID, testkit.Key("browser"), wallet("eve"), nonce, nativeBid)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -188,5 +194,114 @@ func TestStopsThatTradeCannotStarveARicherAccountsStop(t *testing.T) {
 	}
 	if len(r.Fills) >= 2000 {
 		t.Errorf("all %d of the attacker's trades fitted, so the block was not full", len(r.Fills)-1)
+	}
+}
+
+// commitUnsigned is commit with no gate and no voter, for floods whose signatures would take too long.
+func (v walletVenue) commitUnsigned(envelopes ...*envelope.Envelope) *match.Result {
+	r := v.matcher.Run(v.state, match.Input{
+		Height: v.height, Time: v.time, Cut: v.state.Cut(),
+		Reports: testkit.Reports(v.g, v.time, v.index), Envelopes: envelopes,
+	})
+	v.matcher.Commit()
+	v.state = r.State
+	v.height++
+	v.time += v.g.Rules.BlockInterval
+	return r
+}
+
+// unsigned makes a request with no signature. Those of one account and block need different serial numbers.
+func (v walletVenue) unsigned(signer, account unit.Address, serial int, action envelope.Action) *envelope.Envelope {
+	m, err := hyperliquid.MessageOf(v.g, unit.ID(v.time+unit.Time(serial)*unit.Millisecond), action)
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	e, err := envelope.Wrap(v.g, m, signature.Recoverable{}, signer, account)
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	return e
+}
+
+// A block notes only so many wallets' first requests. The thief uses up that room in the block in which
+// the victim's wallet places a stop, and then pays the wallet, which ends an approval that is not yet noted.
+func TestACrowdOfNewWalletsCannotLetAPaymentEndAStop(t *testing.T) {
+	const mules = block.MaxWallets / ledger.MaxKeys
+	mule := func(i int) unit.Address { return unit.Address{1, byte(i), byte(i >> 8)} }
+	g := testkit.Genesis(4, 1)
+	for _, address := range []unit.Address{wallet("eve"), wallet("mal")} {
+		g.Accounts = append(g.Accounts, genesis.Account{Address: address, Collateral: 1_000 * unit.USD})
+	}
+	for i := range mules {
+		g.Accounts = append(g.Accounts, genesis.Account{Address: mule(i), Collateral: 10 * unit.USD})
+	}
+	v := walletVenue{newVenue(t, g)}
+	v.commit(v.request("eve", approve("bot")))
+	for key := range uint16(ledger.MaxKeys) {
+		var approvals []*envelope.Envelope
+		for i := range mules {
+			approval := &envelope.AccountAction{Address: mule(i).Subaccount(key), Name: fmt.Sprint(key)}
+			grant := envelope.Action{Kind: envelope.GrantKey, Account: approval}
+			approvals = append(approvals, v.unsigned(mule(i), mule(i), 0, grant))
+		}
+		v.commitUnsigned(approvals...)
+	}
+	var crowd []*envelope.Envelope
+	for i := range mules {
+		for key := range ledger.MaxKeys {
+			crowd = append(crowd, v.unsigned(mule(i).Subaccount(uint16(key)), mule(i), key, noop))
+		}
+	}
+	stop := v.request("bot", testkit.Place(envelope.Order{
+		Side: unit.Sell, TimeInForce: envelope.IOC, ReduceOnly: true, Price: 90_000, Size: 10,
+		Trigger: envelope.Stop, TriggerPrice: 95_000,
+	}))
+	r := v.commitUnsigned(append(crowd, stop)...)
+	if len(r.Body.Wallets) != block.MaxWallets {
+		t.Fatalf("the block notes only %d wallets", len(r.Body.Wallets))
+	}
+	if got := v.outcome(r, stop); got != "dropped block_full" {
+		after := v.outcome(v.commit(v.request("mal", pay("bot"))), stop)
+		t.Fatalf("the stop was %q, and after a stranger's payment %q", got, after)
+	}
+	v.want("the wallet's next order", v.request("bot", bid), "resting")
+}
+
+// Each bid of $1 comes from a request of its own, which the block must carry whole. So far fewer of them
+// than a stop may meet use up the room for requests. docs/trading.md gives this price of delaying a stop.
+func TestSmallBidsFromLargeRequestsDelayAStopButDoNotEndIt(t *testing.T) {
+	const bids = 1300
+	g := testkit.Genesis(4, 1, "maker")
+	g.Markets[0] = genesis.NewMarket("M0", unit.USD/100, unit.Million/1000, 1000*unit.USD) // a lot is $1
+	g.Accounts = append(g.Accounts, genesis.Account{Address: wallet("mal"), Collateral: 1_000_000 * unit.USD})
+	addAccount(g, "victim", 60_000, 100_000)
+	addAccount(g, "short", 60_000, -100_000)
+	v := walletVenue{newVenue(t, g)}
+
+	dust := envelope.Order{Side: unit.Buy, Price: 100_000, Size: 1}
+	padding := envelope.Order{
+		Price: 999_999_999, Size: 99_999_999_999, ClientID: unit.ClientID{1},
+		Trigger: envelope.Stop, TriggerPrice: 999_999_999,
+	}
+	batch := append(slices.Repeat([]envelope.Action{testkit.Place(padding)}, 63), testkit.Place(dust))
+	var setup []*envelope.Envelope
+	for i := range bids {
+		nonce := unit.ID(v.time + unit.Time(i)*unit.Millisecond)
+		setup = append(setup, testkit.Request(g, testkit.Wallet("mal"), wallet("mal"), nonce, nil, batch...))
+	}
+	stop := v.sign("victim", testkit.Place(envelope.Order{
+		Side: unit.Sell, TimeInForce: envelope.IOC, ReduceOnly: true, Price: 90_000, Size: 100_000, Expiry: 1000,
+		Trigger: envelope.Stop, TriggerPrice: 99_990,
+	}))
+	realBid := v.sign("maker", testkit.Place(envelope.Order{Price: 99_900, Size: 100_000, Expiry: 1000}))
+	v.commitPastTheGate(append(setup, stop, realBid)...)
+
+	v.index = 99_990
+	r := v.commit()
+	if got := v.outcome(r, stop); got != "armed" || len(r.Fills) < 1100 {
+		t.Errorf("after %d fills, the stop is %q", len(r.Fills), got)
+	}
+	if got := v.outcome(v.commit(), stop); got != "filled" {
+		t.Errorf("in the next block, the stop is %q", got)
 	}
 }
