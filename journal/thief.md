@@ -20,7 +20,14 @@ itself, and a referee checks twelve promises after each block. `make thief` runs
 ## On the old rules
 
 Its first version played 400 games, 100,000 blocks in all, on commit 961dcce. It was written by somebody who had read the review,
-so "unaided" means only that it holds no script. That version was not committed, and the present one needs the new rules to compile.
+so "unaided" means only that it holds no script. The present version needs the new rules to compile, but the first does not.
+[A later review](third-money-review.md) repeated the run, and got the same counts:
+
+```sh
+git worktree add ../old-rules 961dcce && cd ../old-rules
+git checkout 0acf533 -- lab/thief
+go test ./lab/thief -run NoGang -blocks 100000 -seed 1
+```
 
 | The review's finding | The promise that broke | Games of 400 |
 |---|---|---|
