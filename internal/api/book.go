@@ -95,10 +95,33 @@ func describeOrder(m *genesis.Market, open *match.OpenOrder) *pb.OpenOrder {
 	terms := match.TermsOf(o)
 	return &pb.OpenOrder{
 		Id: uint64(open.ID), ClientId: clientID(o.ClientID), Market: m.Name, Side: o.Side.String(),
-		Price: m.FormatPrice(o.Price), Size: m.FormatSize(terms.ShownSize()), Filled: m.FormatSize(open.Filled),
+		Price: describeLimit(m, &terms), Size: m.FormatSize(terms.ShownSize()), Filled: m.FormatSize(open.Filled),
 		TimeInForce: timeInForceNames[o.TimeInForce], ReduceOnly: o.ReduceOnly, Expiry: uint64(o.Expiry),
-		Trigger: triggerNames[o.Trigger], TriggerPrice: priceIfAny(m, o.TriggerPrice), Armed: open.Armed,
+		Trigger: triggerNames[o.Trigger], TriggerPrice: describeTriggerPrice(m, &terms), Armed: open.Armed,
 		Link: linkNames[o.Link], Bracket: uint64(open.Bracket), Waiting: open.Waiting,
-		WholePosition: o.ClosesWholePosition(),
+		WholePosition: o.ClosesWholePosition(), Schedule: describeSchedule(&terms),
 	}
+}
+
+// describeLimit is empty for a TWAP that has no limit.
+func describeLimit(m *genesis.Market, t *match.Terms) string {
+	if t.IsTWAP() && t.Price == envelope.NoLimit(t.Side) {
+		return ""
+	}
+	return m.FormatPrice(t.Price)
+}
+
+func describeTriggerPrice(m *genesis.Market, t *match.Terms) string {
+	if !t.Trigger.IsPrice() {
+		return ""
+	}
+	return priceIfAny(m, t.TriggerPrice)
+}
+
+func describeSchedule(t *match.Terms) *pb.Schedule {
+	if !t.IsTWAP() {
+		return nil
+	}
+	s := t.Schedule()
+	return &pb.Schedule{Slices: uint32(s.Slices), IntervalSeconds: uint32(s.Seconds), Slippage: s.Slippage.String(), Uneven: s.Uneven}
 }

@@ -146,10 +146,11 @@ func (x *exchange) describePastOrder(o *history.Order) *pb.Order {
 	}
 	if m := &x.genesis.Markets[o.Market]; o.Known {
 		order.Market, order.Side, order.TimeInForce, order.ReduceOnly = m.Name, o.Side.String(), timeInForceNames[o.TimeInForce], o.ReduceOnly
-		order.Price, order.Size, order.Filled = m.FormatPrice(o.Price), m.FormatSize(o.ShownSize()), m.FormatSize(o.Filled)
+		order.Price, order.Size, order.Filled = describeLimit(m, &o.Terms), m.FormatSize(o.ShownSize()), m.FormatSize(o.Filled)
 		order.Link = linkNames[o.Link]
 		order.WholePosition = o.ClosesWholePosition()
-		order.Trigger, order.TriggerPrice = triggerNames[o.Trigger], priceIfAny(m, o.TriggerPrice)
+		order.Trigger, order.TriggerPrice = triggerNames[o.Trigger], describeTriggerPrice(m, &o.Terms)
+		order.Schedule = describeSchedule(&o.Terms)
 	}
 	return order
 }

@@ -12,16 +12,17 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A Ladder is one of a market's five lists of price levels.
+// A Ladder is one of a market's six lists of price levels.
 type Ladder uint8
 
 // The ladders.
 const (
-	Bids    Ladder = iota // highest price first
-	Asks                  // lowest price first
-	Falling               // orders that wait for the price to fall to theirs, highest first
-	Rising                // orders that wait for the price to rise to theirs, lowest first
-	Dormant               // orders that wait for another order, and that no price releases
+	Bids      Ladder = iota // highest price first
+	Asks                    // lowest price first
+	Falling                 // orders that wait for the price to fall to theirs, highest first
+	Rising                  // orders that wait for the price to rise to theirs, lowest first
+	Dormant                 // orders that wait for another order, and that no price releases
+	Scheduled               // orders that wait for a time, which stands as their price, earliest first
 	ladderKinds
 )
 

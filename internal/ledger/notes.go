@@ -31,6 +31,7 @@ type Effect struct {
 	ClosedPnL     unit.Micros // before fees and funding
 	ClientID      unit.ClientID
 	Index         unit.Ticks // at which the party was liquidated into the book; otherwise 0
+	Slice         bool       // the party's order is a TWAP
 }
 
 // Transfer is money that moved other than by trading.
@@ -107,7 +108,9 @@ func (r *Result) fillNotes(parent *State) []FillNote {
 			n.Taker.Index = r.State.Price(f.Market)
 		}
 		if f.Kind == block.Trade {
-			n.Taker.ClientID = r.Body.Orders[match.Taker].Action.Order.ClientID
+			taker := &r.Body.Orders[match.Taker].Action.Order
+			n.Taker.ClientID = taker.ClientID
+			n.Taker.Slice = taker.IsTWAP()
 		}
 	}
 	return notes
@@ -175,6 +178,7 @@ func (n *FillNote) Read(r *wire.Reader) {
 const (
 	hasClientID uint8 = 1 << iota
 	hasIndex
+	isSlice
 )
 
 // Append encodes e.
@@ -185,6 +189,9 @@ func (e *Effect) Append(b []byte) []byte {
 	}
 	if e.Index != 0 {
 		flags |= hasIndex
+	}
+	if e.Slice {
+		flags |= isSlice
 	}
 	b = wire.AppendUint(wire.AppendInt(wire.AppendInt(b, e.StartPosition), e.ClosedPnL), flags)
 	if flags&hasClientID != 0 {
@@ -200,7 +207,8 @@ func (e *Effect) Append(b []byte) []byte {
 func (e *Effect) Read(r *wire.Reader) {
 	e.StartPosition = wire.Int[unit.Lots](r)
 	e.ClosedPnL = wire.Int[unit.Micros](r)
-	flags := wire.UpTo(r, hasClientID|hasIndex)
+	flags := wire.UpTo(r, hasClientID|hasIndex|isSlice)
+	e.Slice = flags&isSlice != 0
 	if flags&hasClientID != 0 {
 		r.Fill(e.ClientID[:])
 	}

@@ -14,14 +14,17 @@ const MaxOrderLots = envelope.WholePosition
 
 // CheckOrder says whether t may place o. The ledger knows no resting orders, so its
 // test of margin is whether this order alone could fill in full at the index.
-// An order with a trigger is spared the tests that depend on the account, which
+// An order with a trigger price is spared the tests that depend on the account, which
 // may have changed by the time that it matters. Trade repeats all that counts.
 func (d *Draft) CheckOrder(t *Trader, id unit.ID, o *envelope.Order) refusal.Code {
 	if code := d.checkID(id, d.time, o.Trigger == envelope.NoTrigger); code != refusal.None {
 		return code
 	}
-	if code := d.checkForm(o, d.height, d.time); code != refusal.None || o.Trigger != envelope.NoTrigger {
+	if code := d.checkForm(o, d.height, d.time); code != refusal.None || o.HasTriggerPrice() {
 		return code
+	}
+	if o.IsTWAP() && d.slicesAreTooSmall(o) {
+		return refusal.BelowMinimum
 	}
 	size := o.Size
 	if o.ReduceOnly {
@@ -98,14 +101,20 @@ func (h *head) checkForm(o *envelope.Order, height unit.Height, now unit.Time) r
 	deadline, timed := envelope.Deadline(o.Expiry)
 	value, fits := m.spec.Notional(o.Price, o.Size)
 	tooValuable := !fits || value > genesis.MaxMoney
+	tooSmall := value < rules.MinOrderValue && !o.ReduceOnly
+	tooHigh := o.Price > m.maxPrice
+	if o.IsTWAP() { // its price may be NoLimit, and says nothing of its value
+		tooValuable, tooSmall = false, false
+		tooHigh = tooHigh && o.Price != envelope.NoLimit(o.Side)
+	}
 	switch {
-	case o.Price < 1 || o.Price > m.maxPrice:
+	case o.Price < 1 || tooHigh:
 		return refusal.BadPrice
-	case o.Trigger != envelope.NoTrigger && (o.TriggerPrice < 1 || o.TriggerPrice > m.maxPrice):
+	case o.HasTriggerPrice() && (o.TriggerPrice < 1 || o.TriggerPrice > m.maxPrice):
 		return refusal.BadPrice
 	case o.Size < 1 || o.Size > MaxOrderLots || tooValuable && !o.ClosesWholePosition():
 		return refusal.BadSize
-	case value < rules.MinOrderValue && !o.ReduceOnly:
+	case tooSmall:
 		return refusal.BelowMinimum
 	case envelope.Expired(o.Expiry, height, now):
 		return refusal.Expired

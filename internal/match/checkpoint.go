@@ -69,6 +69,12 @@ func describes(x *envelope.Excerpt, open book.OpenOrder) bool {
 	if o.Ladder.Waits() {
 		ladder, price = triggerLadder(&signed), signed.TriggerPrice
 	}
+	if signed.IsTWAP() {
+		price = o.Price
+		if !isSliceTime(&signed, x.ID(), unit.Time(price)) {
+			return false
+		}
+	}
 	if o.Ladder == book.Dormant && signed.Link == envelope.EntryExit {
 		ladder = book.Dormant
 	}

@@ -33,6 +33,9 @@ type limits struct {
 	// triggerSteps is how many steps the triggers may take in all: one to fire, and one
 	// for each resting order met. What finds no room stays armed.
 	triggerSteps int
+	// dueSlices is how many of the TWAPs with a slice due are looked at, and sliceSteps how
+	// many of the triggers' steps they may take. The others wait, the oldest slice first.
+	dueSlices, sliceSteps int
 	// actions is how many account actions may succeed. Any others get block_full.
 	actions int
 	// strangers is how many deposits that cannot be credited are answered, from senders
@@ -49,6 +52,8 @@ var blockLimits = limits{
 	evictions:    4096,
 	dueTriggers:  1 << 18,
 	triggerSteps: 1 << 14,
+	dueSlices:    1 << 14,
+	sliceSteps:   1 << 12,
 	actions:      block.MaxActions,
 	strangers:    2 * block.MaxActions,
 }

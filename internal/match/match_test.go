@@ -57,7 +57,7 @@ func TestAgreesWithModel(t *testing.T) {
 		"dropped too_many_orders", "dropped rate_limited", "dropped block_full", "dropped match_limit",
 		"waiting", "woken", "whole position", "dropped replayed", "refused replayed", "wallet used",
 		"approved", "approved, and crossed", "unbacked", "cut", "inherited entry", "inherited exit", "dropped position_closed",
-		"dropped sibling_filled", "dropped entry_unfilled", "dropped exit_refused",
+		"dropped sibling_filled", "dropped entry_unfilled", "dropped exit_refused", "slice traded", "TWAP filled",
 		"request fills", "API wallet fills", "modified by name fills", "requests shared", "lapsed", "refused expired",
 	} {
 		if seen[what] == 0 {
@@ -93,7 +93,7 @@ func newComparison(t *testing.T, seed uint64, wallets bool) *comparison {
 	}
 	g, bounds := traffic.genesis, blockLimits
 	if seed%2 == 1 {
-		bounds = limits{trades: 30, steps: 4, wasted: 6, expiries: 8, stranded: 3, evictions: 1, dueTriggers: 9, triggerSteps: 7, actions: 2, strangers: 1}
+		bounds = limits{trades: 30, steps: 4, wasted: 6, expiries: 8, stranded: 3, evictions: 1, dueTriggers: 9, triggerSteps: 7, dueSlices: 5, sliceSteps: 5, actions: 2, strangers: 1}
 	}
 	c := &comparison{
 		T: t, traffic: traffic, model: &model{genesis: g, limits: bounds, people: map[unit.Address]*person{}},

@@ -144,7 +144,7 @@ func (m *model) dueTriggers() []*modelOrder {
 		}
 		return 2 * int(o.Market)
 	}
-	due := m.where(func(o *modelOrder) bool { return o.armed && !o.waiting && overshoot(o) >= 0 })
+	due := m.where(func(o *modelOrder) bool { return o.armed && !o.waiting && !o.IsTWAP() && overshoot(o) >= 0 })
 	slices.SortStableFunc(due, func(x, y *modelOrder) int { return cmp.Compare(overshoot(y), overshoot(x)) })
 	place, count := map[*modelOrder]int{}, map[int]int{}
 	for _, o := range due {
@@ -190,6 +190,9 @@ func (m *model) fire(o *modelOrder) bool {
 	if !slices.Contains(m.orders, o) || m.stranded(o.Market, o.Side.Opposite()) {
 		m.room.triggerSteps, m.reserves[who] = steps, reserve // it does not fire after all
 		return true
+	}
+	if o.IsTWAP() {
+		return m.takeSlice(o)
 	}
 	code := m.enter(o, false)
 	m.settleExits()

@@ -101,7 +101,7 @@ func (s *script) start(d *datadriven.TestData) {
 	s.state, s.matcher = ledger.New(g), New(g)
 	l := &s.matcher.limits
 	for name, field := range map[string]*int{"trades": &l.trades, "steps": &l.steps, "wasted": &l.wasted, "expiries": &l.expiries, "stranded": &l.stranded,
-		"trigger-steps": &l.triggerSteps, "actions": &l.actions, "strangers": &l.strangers} {
+		"trigger-steps": &l.triggerSteps, "slice-steps": &l.sliceSteps, "actions": &l.actions, "strangers": &l.strangers} {
 		d.MaybeScanArgs(s.t, name, field)
 	}
 }
@@ -142,6 +142,9 @@ func (s *script) block(d *datadriven.TestData) string {
 		s.prices[0] = unit.Ticks(s.number(v))
 	}
 	in := Input{Height: s.height, Time: s.now(), Cut: s.state.Cut(), Reports: testkit.Reports(s.genesis, s.now(), s.prices...)}
+	if d.HasArg("silent") {
+		in.Reports = nil
+	}
 	for line := range strings.Lines(strings.ReplaceAll(d.Input, "\n  ", " + ")) {
 		switch f := strings.Fields(line); f[0] {
 		case "hold":
@@ -274,6 +277,16 @@ func (s *script) order(side string, f []string) envelope.Order {
 			o.Trigger, o.TriggerPrice = envelope.Stop, unit.Ticks(s.number(value))
 		case "take-profit":
 			o.Trigger, o.TriggerPrice = envelope.TakeProfit, unit.Ticks(s.number(value))
+		case "twap":
+			var schedule envelope.Schedule
+			var percent unit.Decimal
+			if _, err := fmt.Sscanf(value, "%dx%ds/%d%%", &schedule.Slices, &schedule.Seconds, &percent); err != nil {
+				s.t.Fatalf("twap=%s: %v", value, err)
+			}
+			schedule.Slippage = percent * unit.Million / 100
+			schedule.Uneven = slices.Contains(f, "uneven")
+			o.SetSchedule(schedule)
+		case "uneven":
 		case "market":
 			o.Market = unit.Market(s.number(value))
 		case "expiry":

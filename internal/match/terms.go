@@ -36,8 +36,14 @@ func TermsOf(o *envelope.Order) Terms {
 
 // ClosesWholePosition reports whether the order is an exit that has yet to take its size from the position.
 func (t *Terms) ClosesWholePosition() bool {
-	return t.ReduceOnly && t.Trigger != envelope.NoTrigger && t.Size == envelope.WholePosition
+	return t.ReduceOnly && t.Trigger.IsPrice() && t.Size == envelope.WholePosition
 }
+
+// IsTWAP reports whether the order has a Schedule.
+func (t *Terms) IsTWAP() bool { return t.Trigger == envelope.Clock }
+
+// Schedule is that of a TWAP.
+func (t *Terms) Schedule() envelope.Schedule { return envelope.ScheduleIn(t.TriggerPrice) }
 
 // ShownSize is the size that the APIs give. It is 0 while an exit of the whole position has none of its own.
 func (t *Terms) ShownSize() unit.Lots {

@@ -142,6 +142,8 @@ func (t *traffic) name() unit.ClientID { return unit.ClientID{byte(1 + t.IntN(5)
 
 func (t *traffic) action(account int) envelope.Action {
 	switch n := t.IntN(1000); {
+	case n < 30:
+		return testkit.Place(t.twap())
 	case n < 730:
 		return testkit.Place(t.order(account))
 	case n < 970:

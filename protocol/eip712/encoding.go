@@ -22,7 +22,7 @@ const (
 // encoded are the types that have an encoding, by their numbers. The others do nothing on Halyard.
 var encoded = []Type{
 	Order, Cancel, CancelByCloid, Modify, BatchModify, ScheduleCancel, UpdateLeverage, UpdateIsolatedMargin,
-	USDSend, Withdraw, ApproveAgent, Noop,
+	USDSend, Withdraw, ApproveAgent, Noop, TWAPOrder, TWAPCancel,
 }
 
 // An order's flags, above the three bits of its Kind.
@@ -55,6 +55,10 @@ func (m *Message) Append(b []byte) []byte {
 		b = m.appendItems(wire.AppendBool(b, m.Fast))
 	case Modify, BatchModify:
 		b = m.appendItems(wire.AppendBool(b, m.Always))
+	case TWAPOrder:
+		b = m.appendTWAP(b)
+	case TWAPCancel:
+		b = m.appendItems(b)
 	case ScheduleCancel:
 		b = wire.AppendUint(b, m.Time)
 	case UpdateLeverage:
@@ -96,6 +100,10 @@ func (m *Message) Read(r *wire.Reader) {
 	case Modify, BatchModify:
 		m.Always = r.Bool()
 		m.readItems(r)
+	case TWAPOrder:
+		m.readTWAP(r)
+	case TWAPCancel:
+		m.readItems(r)
 	case ScheduleCancel:
 		m.Time = wire.UpTo(r, MaxTime)
 	case UpdateLeverage:
@@ -117,7 +125,7 @@ func (t Type) MaxItems() int {
 		return MaxOrders
 	case Cancel, CancelByCloid:
 		return MaxCancels
-	case Modify:
+	case Modify, TWAPOrder, TWAPCancel:
 		return 1
 	}
 	return 0
@@ -161,6 +169,27 @@ func (m *Message) readItems(r *wire.Reader) {
 			it.readOrder(r)
 		}
 	}
+}
+
+func (m *Message) appendTWAP(b []byte) []byte {
+	it := &m.Items[0]
+	b = wire.AppendUint(b, it.Asset)
+	b = wire.AppendBool(b, it.Buy)
+	b = wire.AppendUint(b, uint64(it.Size))
+	b = wire.AppendBool(b, it.ReduceOnly)
+	b = wire.AppendUint(b, m.Minutes)
+	return wire.AppendBool(b, m.Randomize)
+}
+
+func (m *Message) readTWAP(r *wire.Reader) {
+	m.Items = make([]Item, 1)
+	it := &m.Items[0]
+	it.Asset = wire.Uint[uint32](r)
+	it.Buy = r.Bool()
+	it.Size = readDecimal(r)
+	it.ReduceOnly = r.Bool()
+	m.Minutes = wire.Uint[uint32](r)
+	m.Randomize = r.Bool()
 }
 
 // ByName reports whether the item's target is a client ID.

@@ -24,6 +24,8 @@ const (
 	UpdateIsolatedMargin Type = "updateIsolatedMargin" // Asset, Buy, Margin
 	SetReferrer          Type = "setReferrer"          // Name
 	Noop                 Type = "noop"
+	TWAPOrder            Type = "twapOrder"  // one of Items, with no Kind, Price or ClientID; Minutes, Randomize
+	TWAPCancel           Type = "twapCancel" // one of Items
 )
 
 // Account actions, which only an account's own key may sign. They use Domain,
@@ -41,14 +43,14 @@ func (t Type) ByOwner() bool {
 }
 
 // Places reports whether t's items are orders.
-func (t Type) Places() bool { return t == Order || t.Modifies() }
+func (t Type) Places() bool { return t == Order || t == TWAPOrder || t.Modifies() }
 
 // Modifies reports whether t's items are orders that replace others.
 func (t Type) Modifies() bool { return t == Modify || t == BatchModify }
 
 // Cancels reports whether t can only remove orders, or keep them from being placed.
 func (t Type) Cancels() bool {
-	return t == Cancel || t == CancelByCloid || t == ScheduleCancel || t == Noop
+	return t == Cancel || t == CancelByCloid || t == TWAPCancel || t == ScheduleCancel || t == Noop
 }
 
 // Message is one signed action. Its times are in milliseconds.
@@ -69,6 +71,8 @@ type Message struct {
 	Cross, Buy   bool
 	Leverage     uint32
 	Margin       unit.Micros
+	Minutes      uint32
+	Randomize    bool
 
 	ChainID     uint64
 	Destination string // as written, since its case is signed

@@ -31,6 +31,13 @@ func (m *Message) AppendMsgpack(b []byte) []byte {
 		return begin(3).text("asset").uint(uint64(m.Asset)).text("isCross").bool(m.Cross).text("leverage").uint(uint64(m.Leverage))
 	case UpdateIsolatedMargin:
 		return begin(3).text("asset").uint(uint64(m.Asset)).text("isBuy").bool(m.Buy).text("ntli").int(int64(m.Margin))
+	case TWAPOrder:
+		it := &m.Items[0]
+		p := begin(1).text("twap").object(6).text("a").uint(uint64(it.Asset)).text("b").bool(it.Buy)
+		p = p.text("s").text(it.Size.String()).text("r").bool(it.ReduceOnly)
+		return p.text("m").uint(uint64(m.Minutes)).text("t").bool(m.Randomize)
+	case TWAPCancel:
+		return begin(2).text("a").uint(uint64(m.Items[0].Asset)).text("t").uint(m.Items[0].Target)
 	case SetReferrer:
 		return begin(1).text("code").text(m.Name)
 	}

@@ -28,7 +28,7 @@ const (
 const WholePosition unit.Lots = 5e11
 
 // IsExit reports whether o is a stop-loss or a take-profit that can only reduce a position.
-func (o *Order) IsExit() bool { return o.ReduceOnly && o.Trigger != NoTrigger }
+func (o *Order) IsExit() bool { return o.ReduceOnly && o.HasTriggerPrice() }
 
 // ClosesWholePosition reports whether o is an exit that takes its size from the position when it fires.
 func (o *Order) ClosesWholePosition() bool { return o.IsExit() && o.Size == WholePosition }

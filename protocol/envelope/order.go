@@ -21,7 +21,7 @@ const (
 // Rests reports whether such an order may stay on the book.
 func (t TimeInForce) Rests() bool { return t <= PostOnly }
 
-// Trigger keeps an order out of the book until the index reaches a price.
+// Trigger keeps an order out of the book until the index reaches a price, or the clock a time.
 type Trigger uint8
 
 // The triggers.
@@ -29,7 +29,11 @@ const (
 	NoTrigger  Trigger = iota
 	Stop               // a buy at or above the trigger price, a sell at or below
 	TakeProfit         // a buy at or below the trigger price, a sell at or above
+	Clock              // a TWAP: see Schedule
 )
+
+// IsPrice reports whether t waits for the index.
+func (t Trigger) IsPrice() bool { return t == Stop || t == TakeProfit }
 
 // Order is what a trader signs to trade.
 type Order struct {
@@ -42,8 +46,8 @@ type Order struct {
 	Price        unit.Ticks // the worst at which it may trade
 	Size         unit.Lots
 	Expiry       unit.Height // the last block in which it may fill; but see Deadline
-	TriggerPrice unit.Ticks
-	Replaces     unit.ID // if not 0: cancel that order, and place this one only if that succeeds
+	TriggerPrice unit.Ticks  // or, for a TWAP, what SetSchedule put here
+	Replaces     unit.ID     // if not 0: cancel that order, and place this one only if that succeeds
 	ClientID     unit.ClientID
 }
 
@@ -65,6 +69,9 @@ func Expired(expiry, height unit.Height, time unit.Time) bool {
 	return expiry < height
 }
 
+// HasTriggerPrice reports whether the order is a stop or a take-profit order.
+func (o *Order) HasTriggerPrice() bool { return o.Trigger.IsPrice() }
+
 // TriggersOnRise reports whether the order waits for an index at or above its
 // trigger price, rather than at or below.
 func (o *Order) TriggersOnRise() bool { return (o.Trigger == Stop) == (o.Side == unit.Buy) }
@@ -79,7 +86,7 @@ const (
 	clientIDFlag     = 1 << 7
 )
 
-// The flags have no room for a link. So an order with one has linked in place of its
+// The flags have no room for a link. So an order with one, or a TWAP, has linked in place of its
 // trigger, and a second byte with the trigger in its two lowest bits and the link above them.
 const (
 	linked    = 3
@@ -89,7 +96,7 @@ const (
 // encodable reports whether append keeps o's meaning. A value too large for
 // its bits would spill into the next flag, and so sign a different order.
 func (o *Order) encodable() bool {
-	known := o.Side <= unit.Sell && o.TimeInForce <= FOK && o.Trigger <= TakeProfit && o.Link <= PositionExit
+	known := o.Side <= unit.Sell && o.TimeInForce <= FOK && o.Trigger <= Clock && o.Link <= PositionExit
 	return known && (o.Trigger != NoTrigger || o.TriggerPrice == 0)
 }
 
@@ -104,7 +111,7 @@ func (o *Order) append(b []byte) []byte {
 	if o.ClientID != (unit.ClientID{}) {
 		flags |= clientIDFlag
 	}
-	if o.Link == Unlinked {
+	if o.Link == Unlinked && !o.IsTWAP() {
 		b = append(b, flags)
 	} else {
 		b = append(b, flags|linked<<triggerShift, byte(o.Trigger)|byte(o.Link)<<linkShift)
@@ -113,7 +120,9 @@ func (o *Order) append(b []byte) []byte {
 	b = wire.AppendUint(b, uint64(o.Price))
 	b = wire.AppendUint(b, uint64(o.Size))
 	b = wire.AppendUint(b, o.Expiry)
-	if o.Trigger != NoTrigger {
+	if o.IsTWAP() {
+		b = o.Schedule().append(b)
+	} else if o.Trigger != NoTrigger {
 		b = wire.AppendUint(b, uint64(o.TriggerPrice))
 	}
 	if flags&replacesFlag != 0 {
@@ -135,12 +144,17 @@ func (o *Order) read(r *wire.Reader) {
 	o.Trigger = Trigger(flags >> triggerShift & 3)
 	if o.Trigger == linked {
 		o.readLink(r)
+		if o.IsTWAP() && (o.TimeInForce != IOC || flags&replacesFlag != 0) {
+			r.Fail("a TWAP must be IOC, and cannot replace another order")
+		}
 	}
 	o.Market = wire.Uint[unit.Market](r)
 	o.Price = unit.Ticks(wire.UpTo[uint64](r, math.MaxInt64))
 	o.Size = unit.Lots(wire.UpTo[uint64](r, math.MaxInt64))
 	o.Expiry = wire.Uint[unit.Height](r)
-	if o.Trigger != NoTrigger {
+	if o.IsTWAP() {
+		o.readSchedule(r)
+	} else if o.Trigger != NoTrigger {
 		o.TriggerPrice = unit.Ticks(wire.UpTo[uint64](r, math.MaxInt64))
 	}
 	if flags&replacesFlag != 0 {
@@ -157,7 +171,7 @@ func (o *Order) readLink(r *wire.Reader) {
 	second := wire.Uint[uint8](r)
 	o.Trigger = Trigger(second & 3)
 	o.Link = Link(second >> linkShift)
-	if o.Trigger > TakeProfit || o.Link == Unlinked || o.Link > PositionExit {
+	if o.IsTWAP() != (o.Link == Unlinked) || o.Link > PositionExit {
 		r.Fail("unknown trigger or link")
 	}
 }

@@ -40,7 +40,12 @@ func translate(m *eip712.Message, t *terms) ([]Action, error) {
 	actions := make([]Action, len(m.Items))
 	for i := range actions {
 		switch a, it := &actions[i], &m.Items[i]; m.Type {
-		case eip712.Cancel:
+		case eip712.TWAPOrder:
+			a.Kind = Place
+			if err := translateTWAP(&a.Order, m, t); err != nil {
+				return nil, err
+			}
+		case eip712.Cancel, eip712.TWAPCancel:
 			a.Kind, a.Target = Cancel, unit.ID(it.Target)
 		case eip712.CancelByCloid:
 			a.Kind, a.Order.ClientID = CancelByClientID, it.TargetName
@@ -105,6 +110,36 @@ func translateOrder(o *Order, m *eip712.Message, it *eip712.Item, t *terms) erro
 	if o.IsExit() && o.Size == 0 {
 		o.Size = WholePosition
 	}
+	return nil
+}
+
+// Every TWAP that a request asks for has Hyperliquid's terms.
+const (
+	requestSliceSeconds = 30
+	requestSlippage     = 3 * unit.Million / 100
+	minTWAPMinutes      = 5
+	maxTWAPMinutes      = 24 * 60
+)
+
+// ScheduleOf is the Schedule of a twapOrder: a slice at once, and one every half minute until its time is up.
+func ScheduleOf(m *eip712.Message) Schedule {
+	slices := 1 + m.Minutes*60/requestSliceSeconds
+	return Schedule{Slices: uint16(slices), Seconds: requestSliceSeconds, Slippage: requestSlippage, Uneven: m.Randomize}
+}
+
+func translateTWAP(o *Order, m *eip712.Message, t *terms) error {
+	if m.Minutes < minTWAPMinutes || m.Minutes > maxTWAPMinutes {
+		const text = "Invalid TWAP duration: %d min(s). It must be from %d to %d"
+		return refusal.Errorf(refusal.BadRequest, text, m.Minutes, minTWAPMinutes, maxTWAPMinutes)
+	}
+	if err := translateOrder(o, m, &m.Items[0], t); err != nil {
+		return err
+	}
+	schedule := ScheduleOf(m)
+	o.SetSchedule(schedule)
+	o.Price = NoLimit(o.Side)
+	end := microseconds(m.Nonce) + schedule.Duration() + TWAPGrace
+	o.Expiry = unit.Height(end / unit.Second * unit.Second)
 	return nil
 }
 

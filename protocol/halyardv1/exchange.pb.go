@@ -4193,6 +4193,8 @@ type OpenOrder struct {
 	Waiting bool `protobuf:"varint,16,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// It is an exit that will close the whole position, whatever that is when it fires.
 	WholePosition bool `protobuf:"varint,17,opt,name=whole_position,json=wholePosition,proto3" json:"whole_position,omitempty"`
+	// Set if it is a TWAP. It is then armed, has no trigger, and has no price unless it was given a limit.
+	Schedule      *Schedule `protobuf:"bytes,18,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4346,6 +4348,84 @@ func (x *OpenOrder) GetWholePosition() bool {
 	return false
 }
 
+func (x *OpenOrder) GetSchedule() *Schedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+// Schedule says when a TWAP trades. The first slice is due at the time in the order's ID.
+type Schedule struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Slices          uint32                 `protobuf:"varint,1,opt,name=slices,proto3" json:"slices,omitempty"`
+	IntervalSeconds uint32                 `protobuf:"varint,2,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
+	// The share of the index by which a fill may be worse than it, such as "0.03".
+	Slippage string `protobuf:"bytes,3,opt,name=slippage,proto3" json:"slippage,omitempty"`
+	// The slices differ in size.
+	Uneven        bool `protobuf:"varint,4,opt,name=uneven,proto3" json:"uneven,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule) Reset() {
+	*x = Schedule{}
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule) ProtoMessage() {}
+
+func (x *Schedule) ProtoReflect() protoreflect.Message {
+	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
+func (*Schedule) Descriptor() ([]byte, []int) {
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Schedule) GetSlices() uint32 {
+	if x != nil {
+		return x.Slices
+	}
+	return 0
+}
+
+func (x *Schedule) GetIntervalSeconds() uint32 {
+	if x != nil {
+		return x.IntervalSeconds
+	}
+	return 0
+}
+
+func (x *Schedule) GetSlippage() string {
+	if x != nil {
+		return x.Slippage
+	}
+	return ""
+}
+
+func (x *Schedule) GetUneven() bool {
+	if x != nil {
+		return x.Uneven
+	}
+	return false
+}
+
 type GetBlockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 means the newest.
@@ -4361,7 +4441,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4453,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[53]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4466,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{53}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -4432,7 +4512,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4524,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[54]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4537,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{54}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -4514,7 +4594,7 @@ type GetFillRequest struct {
 
 func (x *GetFillRequest) Reset() {
 	*x = GetFillRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4526,7 +4606,7 @@ func (x *GetFillRequest) String() string {
 func (*GetFillRequest) ProtoMessage() {}
 
 func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[55]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4539,7 +4619,7 @@ func (x *GetFillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillRequest.ProtoReflect.Descriptor instead.
 func (*GetFillRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{55}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetFillRequest) GetHeight() uint64 {
@@ -4580,7 +4660,7 @@ type GetFillResponse struct {
 
 func (x *GetFillResponse) Reset() {
 	*x = GetFillResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4672,7 @@ func (x *GetFillResponse) String() string {
 func (*GetFillResponse) ProtoMessage() {}
 
 func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[56]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4685,7 @@ func (x *GetFillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFillResponse.ProtoReflect.Descriptor instead.
 func (*GetFillResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{56}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetFillResponse) GetFill() *Fill {
@@ -4665,7 +4745,7 @@ type SignedOrder struct {
 
 func (x *SignedOrder) Reset() {
 	*x = SignedOrder{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +4757,7 @@ func (x *SignedOrder) String() string {
 func (*SignedOrder) ProtoMessage() {}
 
 func (x *SignedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[57]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4690,7 +4770,7 @@ func (x *SignedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedOrder.ProtoReflect.Descriptor instead.
 func (*SignedOrder) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{57}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SignedOrder) GetTerms() *OpenOrder {
@@ -4723,7 +4803,7 @@ type GetIndexRequest struct {
 
 func (x *GetIndexRequest) Reset() {
 	*x = GetIndexRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4735,7 +4815,7 @@ func (x *GetIndexRequest) String() string {
 func (*GetIndexRequest) ProtoMessage() {}
 
 func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[58]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4748,7 +4828,7 @@ func (x *GetIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{58}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetIndexRequest) GetHeight() uint64 {
@@ -4773,7 +4853,7 @@ type GetIndexResponse struct {
 
 func (x *GetIndexResponse) Reset() {
 	*x = GetIndexResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4785,7 +4865,7 @@ func (x *GetIndexResponse) String() string {
 func (*GetIndexResponse) ProtoMessage() {}
 
 func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[59]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4798,7 +4878,7 @@ func (x *GetIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{59}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetIndexResponse) GetPrices() []*IndexPrice {
@@ -4834,7 +4914,7 @@ type IndexPrice struct {
 
 func (x *IndexPrice) Reset() {
 	*x = IndexPrice{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4846,7 +4926,7 @@ func (x *IndexPrice) String() string {
 func (*IndexPrice) ProtoMessage() {}
 
 func (x *IndexPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[60]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4859,7 +4939,7 @@ func (x *IndexPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPrice.ProtoReflect.Descriptor instead.
 func (*IndexPrice) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{60}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *IndexPrice) GetMarket() string {
@@ -4896,7 +4976,7 @@ type GetWithdrawalRequest struct {
 
 func (x *GetWithdrawalRequest) Reset() {
 	*x = GetWithdrawalRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4908,7 +4988,7 @@ func (x *GetWithdrawalRequest) String() string {
 func (*GetWithdrawalRequest) ProtoMessage() {}
 
 func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[61]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4921,7 +5001,7 @@ func (x *GetWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{61}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetWithdrawalRequest) GetNumber() uint64 {
@@ -4957,7 +5037,7 @@ type GetWithdrawalResponse struct {
 
 func (x *GetWithdrawalResponse) Reset() {
 	*x = GetWithdrawalResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4969,7 +5049,7 @@ func (x *GetWithdrawalResponse) String() string {
 func (*GetWithdrawalResponse) ProtoMessage() {}
 
 func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[62]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4982,7 +5062,7 @@ func (x *GetWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*GetWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{62}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetWithdrawalResponse) GetWithdrawal() *Withdrawal {
@@ -5023,7 +5103,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5035,7 +5115,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[63]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5048,7 +5128,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{63}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Range) GetFrom() int64 {
@@ -5102,7 +5182,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5114,7 +5194,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[64]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5127,7 +5207,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{64}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Coverage) GetNext() []byte {
@@ -5166,7 +5246,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5178,7 +5258,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[65]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5191,7 +5271,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{65}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -5225,7 +5305,7 @@ type AccountHistoryRequest struct {
 
 func (x *AccountHistoryRequest) Reset() {
 	*x = AccountHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5237,7 +5317,7 @@ func (x *AccountHistoryRequest) String() string {
 func (*AccountHistoryRequest) ProtoMessage() {}
 
 func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[66]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5250,7 +5330,7 @@ func (x *AccountHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AccountHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{66}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AccountHistoryRequest) GetAccount() string {
@@ -5277,7 +5357,7 @@ type MarketHistoryRequest struct {
 
 func (x *MarketHistoryRequest) Reset() {
 	*x = MarketHistoryRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5289,7 +5369,7 @@ func (x *MarketHistoryRequest) String() string {
 func (*MarketHistoryRequest) ProtoMessage() {}
 
 func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[67]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5302,7 +5382,7 @@ func (x *MarketHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MarketHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{67}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *MarketHistoryRequest) GetMarket() string {
@@ -5329,7 +5409,7 @@ type ListAccountFillsResponse struct {
 
 func (x *ListAccountFillsResponse) Reset() {
 	*x = ListAccountFillsResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5341,7 +5421,7 @@ func (x *ListAccountFillsResponse) String() string {
 func (*ListAccountFillsResponse) ProtoMessage() {}
 
 func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[68]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5354,7 +5434,7 @@ func (x *ListAccountFillsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountFillsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountFillsResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{68}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListAccountFillsResponse) GetFills() []*AccountFill {
@@ -5404,7 +5484,7 @@ type AccountFill struct {
 
 func (x *AccountFill) Reset() {
 	*x = AccountFill{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5416,7 +5496,7 @@ func (x *AccountFill) String() string {
 func (*AccountFill) ProtoMessage() {}
 
 func (x *AccountFill) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[69]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5429,7 +5509,7 @@ func (x *AccountFill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountFill.ProtoReflect.Descriptor instead.
 func (*AccountFill) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{69}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *AccountFill) GetHeight() uint64 {
@@ -5554,7 +5634,7 @@ type ListTradesResponse struct {
 
 func (x *ListTradesResponse) Reset() {
 	*x = ListTradesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5566,7 +5646,7 @@ func (x *ListTradesResponse) String() string {
 func (*ListTradesResponse) ProtoMessage() {}
 
 func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[70]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5659,7 @@ func (x *ListTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListTradesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{70}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListTradesResponse) GetTrades() []*Trade {
@@ -5614,7 +5694,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5626,7 +5706,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[71]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5639,7 +5719,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{71}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Trade) GetHeight() uint64 {
@@ -5715,7 +5795,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +5807,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[72]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5740,7 +5820,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{72}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -5772,24 +5852,25 @@ type Order struct {
 	Time     int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
 	// As in OpenOrder. These are empty if its cancel was heard before the order
 	// itself, or if it named no market that exists. Then nothing of it filled.
-	Market        string `protobuf:"bytes,8,opt,name=market,proto3" json:"market,omitempty"`
-	Side          string `protobuf:"bytes,9,opt,name=side,proto3" json:"side,omitempty"`
-	Price         string `protobuf:"bytes,10,opt,name=price,proto3" json:"price,omitempty"`
-	Size          string `protobuf:"bytes,11,opt,name=size,proto3" json:"size,omitempty"`
-	Filled        string `protobuf:"bytes,12,opt,name=filled,proto3" json:"filled,omitempty"`
-	TimeInForce   string `protobuf:"bytes,13,opt,name=time_in_force,json=timeInForce,proto3" json:"time_in_force,omitempty"`
-	ReduceOnly    bool   `protobuf:"varint,14,opt,name=reduce_only,json=reduceOnly,proto3" json:"reduce_only,omitempty"`
-	Trigger       string `protobuf:"bytes,15,opt,name=trigger,proto3" json:"trigger,omitempty"`
-	TriggerPrice  string `protobuf:"bytes,16,opt,name=trigger_price,json=triggerPrice,proto3" json:"trigger_price,omitempty"`
-	Link          string `protobuf:"bytes,17,opt,name=link,proto3" json:"link,omitempty"`
-	WholePosition bool   `protobuf:"varint,18,opt,name=whole_position,json=wholePosition,proto3" json:"whole_position,omitempty"`
+	Market        string    `protobuf:"bytes,8,opt,name=market,proto3" json:"market,omitempty"`
+	Side          string    `protobuf:"bytes,9,opt,name=side,proto3" json:"side,omitempty"`
+	Price         string    `protobuf:"bytes,10,opt,name=price,proto3" json:"price,omitempty"`
+	Size          string    `protobuf:"bytes,11,opt,name=size,proto3" json:"size,omitempty"`
+	Filled        string    `protobuf:"bytes,12,opt,name=filled,proto3" json:"filled,omitempty"`
+	TimeInForce   string    `protobuf:"bytes,13,opt,name=time_in_force,json=timeInForce,proto3" json:"time_in_force,omitempty"`
+	ReduceOnly    bool      `protobuf:"varint,14,opt,name=reduce_only,json=reduceOnly,proto3" json:"reduce_only,omitempty"`
+	Trigger       string    `protobuf:"bytes,15,opt,name=trigger,proto3" json:"trigger,omitempty"`
+	TriggerPrice  string    `protobuf:"bytes,16,opt,name=trigger_price,json=triggerPrice,proto3" json:"trigger_price,omitempty"`
+	Link          string    `protobuf:"bytes,17,opt,name=link,proto3" json:"link,omitempty"`
+	WholePosition bool      `protobuf:"varint,18,opt,name=whole_position,json=wholePosition,proto3" json:"whole_position,omitempty"`
+	Schedule      *Schedule `protobuf:"bytes,19,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5801,7 +5882,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[73]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5814,7 +5895,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{73}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Order) GetId() uint64 {
@@ -5943,6 +6024,13 @@ func (x *Order) GetWholePosition() bool {
 	return false
 }
 
+func (x *Order) GetSchedule() *Schedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
 // GetOrderRequest names an order by its ID or, if that is 0, by its client ID in hex.
 type GetOrderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5955,7 +6043,7 @@ type GetOrderRequest struct {
 
 func (x *GetOrderRequest) Reset() {
 	*x = GetOrderRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5967,7 +6055,7 @@ func (x *GetOrderRequest) String() string {
 func (*GetOrderRequest) ProtoMessage() {}
 
 func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[74]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5980,7 +6068,7 @@ func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
 func (*GetOrderRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{74}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetOrderRequest) GetAccount() string {
@@ -6014,7 +6102,7 @@ type GetOrderResponse struct {
 
 func (x *GetOrderResponse) Reset() {
 	*x = GetOrderResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6026,7 +6114,7 @@ func (x *GetOrderResponse) String() string {
 func (*GetOrderResponse) ProtoMessage() {}
 
 func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[75]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6039,7 +6127,7 @@ func (x *GetOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderResponse.ProtoReflect.Descriptor instead.
 func (*GetOrderResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{75}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetOrderResponse) GetOrder() *Order {
@@ -6061,7 +6149,7 @@ type ListCandlesRequest struct {
 
 func (x *ListCandlesRequest) Reset() {
 	*x = ListCandlesRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6073,7 +6161,7 @@ func (x *ListCandlesRequest) String() string {
 func (*ListCandlesRequest) ProtoMessage() {}
 
 func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[76]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6086,7 +6174,7 @@ func (x *ListCandlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesRequest.ProtoReflect.Descriptor instead.
 func (*ListCandlesRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{76}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListCandlesRequest) GetMarket() string {
@@ -6121,7 +6209,7 @@ type ListCandlesResponse struct {
 
 func (x *ListCandlesResponse) Reset() {
 	*x = ListCandlesResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6133,7 +6221,7 @@ func (x *ListCandlesResponse) String() string {
 func (*ListCandlesResponse) ProtoMessage() {}
 
 func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[77]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6146,7 +6234,7 @@ func (x *ListCandlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCandlesResponse.ProtoReflect.Descriptor instead.
 func (*ListCandlesResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{77}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListCandlesResponse) GetCandles() []*Candle {
@@ -6182,7 +6270,7 @@ type Candle struct {
 
 func (x *Candle) Reset() {
 	*x = Candle{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6194,7 +6282,7 @@ func (x *Candle) String() string {
 func (*Candle) ProtoMessage() {}
 
 func (x *Candle) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[78]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6207,7 +6295,7 @@ func (x *Candle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candle.ProtoReflect.Descriptor instead.
 func (*Candle) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{78}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Candle) GetStart() int64 {
@@ -6274,7 +6362,7 @@ type GetDayRequest struct {
 
 func (x *GetDayRequest) Reset() {
 	*x = GetDayRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6286,7 +6374,7 @@ func (x *GetDayRequest) String() string {
 func (*GetDayRequest) ProtoMessage() {}
 
 func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[79]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6299,7 +6387,7 @@ func (x *GetDayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayRequest.ProtoReflect.Descriptor instead.
 func (*GetDayRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{79}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
 }
 
 type GetDayResponse struct {
@@ -6313,7 +6401,7 @@ type GetDayResponse struct {
 
 func (x *GetDayResponse) Reset() {
 	*x = GetDayResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6325,7 +6413,7 @@ func (x *GetDayResponse) String() string {
 func (*GetDayResponse) ProtoMessage() {}
 
 func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[80]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6338,7 +6426,7 @@ func (x *GetDayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDayResponse.ProtoReflect.Descriptor instead.
 func (*GetDayResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{80}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GetDayResponse) GetMarkets() []*Candle {
@@ -6367,7 +6455,7 @@ type ListFundingRequest struct {
 
 func (x *ListFundingRequest) Reset() {
 	*x = ListFundingRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6379,7 +6467,7 @@ func (x *ListFundingRequest) String() string {
 func (*ListFundingRequest) ProtoMessage() {}
 
 func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[81]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6392,7 +6480,7 @@ func (x *ListFundingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingRequest.ProtoReflect.Descriptor instead.
 func (*ListFundingRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{81}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListFundingRequest) GetMarket() string {
@@ -6426,7 +6514,7 @@ type ListFundingResponse struct {
 
 func (x *ListFundingResponse) Reset() {
 	*x = ListFundingResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6438,7 +6526,7 @@ func (x *ListFundingResponse) String() string {
 func (*ListFundingResponse) ProtoMessage() {}
 
 func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[82]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6451,7 +6539,7 @@ func (x *ListFundingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFundingResponse.ProtoReflect.Descriptor instead.
 func (*ListFundingResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{82}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListFundingResponse) GetFunding() []*Funding {
@@ -6487,7 +6575,7 @@ type Funding struct {
 
 func (x *Funding) Reset() {
 	*x = Funding{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6499,7 +6587,7 @@ func (x *Funding) String() string {
 func (*Funding) ProtoMessage() {}
 
 func (x *Funding) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[83]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6512,7 +6600,7 @@ func (x *Funding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funding.ProtoReflect.Descriptor instead.
 func (*Funding) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{83}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Funding) GetHeight() uint64 {
@@ -6581,7 +6669,7 @@ type ListTransfersResponse struct {
 
 func (x *ListTransfersResponse) Reset() {
 	*x = ListTransfersResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6593,7 +6681,7 @@ func (x *ListTransfersResponse) String() string {
 func (*ListTransfersResponse) ProtoMessage() {}
 
 func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[84]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6606,7 +6694,7 @@ func (x *ListTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransfersResponse.ProtoReflect.Descriptor instead.
 func (*ListTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{84}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListTransfersResponse) GetTransfers() []*Transfer {
@@ -6644,7 +6732,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6656,7 +6744,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[85]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6669,7 +6757,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{85}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Transfer) GetHeight() uint64 {
@@ -6745,7 +6833,7 @@ type AuditBookRequest struct {
 
 func (x *AuditBookRequest) Reset() {
 	*x = AuditBookRequest{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6757,7 +6845,7 @@ func (x *AuditBookRequest) String() string {
 func (*AuditBookRequest) ProtoMessage() {}
 
 func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[86]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6770,7 +6858,7 @@ func (x *AuditBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookRequest.ProtoReflect.Descriptor instead.
 func (*AuditBookRequest) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{86}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *AuditBookRequest) GetHeight() uint64 {
@@ -6791,7 +6879,7 @@ type AuditBookResponse struct {
 
 func (x *AuditBookResponse) Reset() {
 	*x = AuditBookResponse{}
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6803,7 +6891,7 @@ func (x *AuditBookResponse) String() string {
 func (*AuditBookResponse) ProtoMessage() {}
 
 func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_halyard_v1_exchange_proto_msgTypes[87]
+	mi := &file_halyard_v1_exchange_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6816,7 +6904,7 @@ func (x *AuditBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBookResponse.ProtoReflect.Descriptor instead.
 func (*AuditBookResponse) Descriptor() ([]byte, []int) {
-	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{87}
+	return file_halyard_v1_exchange_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *AuditBookResponse) GetHeight() uint64 {
@@ -7186,7 +7274,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x15GetOpenOrdersResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
 	"\x06orders\x18\x02 \x03(\v2\x15.halyard.v1.OpenOrderR\x06orders\x12\"\n" +
-	"\rnext_after_id\x18\x03 \x01(\x04R\vnextAfterId\"\xc7\x03\n" +
+	"\rnext_after_id\x18\x03 \x01(\x04R\vnextAfterId\"\xf9\x03\n" +
 	"\tOpenOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06market\x18\x02 \x01(\tR\x06market\x12\x12\n" +
@@ -7206,7 +7294,13 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x04link\x18\x0e \x01(\tR\x04link\x12\x18\n" +
 	"\abracket\x18\x0f \x01(\x04R\abracket\x12\x18\n" +
 	"\awaiting\x18\x10 \x01(\bR\awaiting\x12%\n" +
-	"\x0ewhole_position\x18\x11 \x01(\bR\rwholePosition\"\x91\x01\n" +
+	"\x0ewhole_position\x18\x11 \x01(\bR\rwholePosition\x120\n" +
+	"\bschedule\x18\x12 \x01(\v2\x14.halyard.v1.ScheduleR\bschedule\"\x81\x01\n" +
+	"\bSchedule\x12\x16\n" +
+	"\x06slices\x18\x01 \x01(\rR\x06slices\x12)\n" +
+	"\x10interval_seconds\x18\x02 \x01(\rR\x0fintervalSeconds\x12\x1a\n" +
+	"\bslippage\x18\x03 \x01(\tR\bslippage\x12\x16\n" +
+	"\x06uneven\x18\x04 \x01(\bR\x06uneven\"\x91\x01\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x06format\x18\x02 \x01(\x0e2\x12.halyard.v1.FormatR\x06format\x12\x1f\n" +
@@ -7318,7 +7412,7 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x05taker\x18\t \x01(\tR\x05taker\"q\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.halyard.v1.OrderR\x06orders\x120\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\xd9\x03\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x14.halyard.v1.CoverageR\bcoverage\"\x8b\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x16\n" +
@@ -7339,7 +7433,8 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\atrigger\x18\x0f \x01(\tR\atrigger\x12#\n" +
 	"\rtrigger_price\x18\x10 \x01(\tR\ftriggerPrice\x12\x12\n" +
 	"\x04link\x18\x11 \x01(\tR\x04link\x12%\n" +
-	"\x0ewhole_position\x18\x12 \x01(\bR\rwholePosition\"X\n" +
+	"\x0ewhole_position\x18\x12 \x01(\bR\rwholePosition\x120\n" +
+	"\bschedule\x18\x13 \x01(\v2\x14.halyard.v1.ScheduleR\bschedule\"X\n" +
 	"\x0fGetOrderRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1b\n" +
@@ -7458,7 +7553,7 @@ func file_halyard_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_halyard_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_halyard_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
 var file_halyard_v1_exchange_proto_goTypes = []any{
 	(Format)(0),                      // 0: halyard.v1.Format
 	(*Refusal)(nil),                  // 1: halyard.v1.Refusal
@@ -7514,41 +7609,42 @@ var file_halyard_v1_exchange_proto_goTypes = []any{
 	(*GetOpenOrdersRequest)(nil),     // 51: halyard.v1.GetOpenOrdersRequest
 	(*GetOpenOrdersResponse)(nil),    // 52: halyard.v1.GetOpenOrdersResponse
 	(*OpenOrder)(nil),                // 53: halyard.v1.OpenOrder
-	(*GetBlockRequest)(nil),          // 54: halyard.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),         // 55: halyard.v1.GetBlockResponse
-	(*GetFillRequest)(nil),           // 56: halyard.v1.GetFillRequest
-	(*GetFillResponse)(nil),          // 57: halyard.v1.GetFillResponse
-	(*SignedOrder)(nil),              // 58: halyard.v1.SignedOrder
-	(*GetIndexRequest)(nil),          // 59: halyard.v1.GetIndexRequest
-	(*GetIndexResponse)(nil),         // 60: halyard.v1.GetIndexResponse
-	(*IndexPrice)(nil),               // 61: halyard.v1.IndexPrice
-	(*GetWithdrawalRequest)(nil),     // 62: halyard.v1.GetWithdrawalRequest
-	(*GetWithdrawalResponse)(nil),    // 63: halyard.v1.GetWithdrawalResponse
-	(*Range)(nil),                    // 64: halyard.v1.Range
-	(*Coverage)(nil),                 // 65: halyard.v1.Coverage
-	(*Gap)(nil),                      // 66: halyard.v1.Gap
-	(*AccountHistoryRequest)(nil),    // 67: halyard.v1.AccountHistoryRequest
-	(*MarketHistoryRequest)(nil),     // 68: halyard.v1.MarketHistoryRequest
-	(*ListAccountFillsResponse)(nil), // 69: halyard.v1.ListAccountFillsResponse
-	(*AccountFill)(nil),              // 70: halyard.v1.AccountFill
-	(*ListTradesResponse)(nil),       // 71: halyard.v1.ListTradesResponse
-	(*Trade)(nil),                    // 72: halyard.v1.Trade
-	(*ListOrdersResponse)(nil),       // 73: halyard.v1.ListOrdersResponse
-	(*Order)(nil),                    // 74: halyard.v1.Order
-	(*GetOrderRequest)(nil),          // 75: halyard.v1.GetOrderRequest
-	(*GetOrderResponse)(nil),         // 76: halyard.v1.GetOrderResponse
-	(*ListCandlesRequest)(nil),       // 77: halyard.v1.ListCandlesRequest
-	(*ListCandlesResponse)(nil),      // 78: halyard.v1.ListCandlesResponse
-	(*Candle)(nil),                   // 79: halyard.v1.Candle
-	(*GetDayRequest)(nil),            // 80: halyard.v1.GetDayRequest
-	(*GetDayResponse)(nil),           // 81: halyard.v1.GetDayResponse
-	(*ListFundingRequest)(nil),       // 82: halyard.v1.ListFundingRequest
-	(*ListFundingResponse)(nil),      // 83: halyard.v1.ListFundingResponse
-	(*Funding)(nil),                  // 84: halyard.v1.Funding
-	(*ListTransfersResponse)(nil),    // 85: halyard.v1.ListTransfersResponse
-	(*Transfer)(nil),                 // 86: halyard.v1.Transfer
-	(*AuditBookRequest)(nil),         // 87: halyard.v1.AuditBookRequest
-	(*AuditBookResponse)(nil),        // 88: halyard.v1.AuditBookResponse
+	(*Schedule)(nil),                 // 54: halyard.v1.Schedule
+	(*GetBlockRequest)(nil),          // 55: halyard.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),         // 56: halyard.v1.GetBlockResponse
+	(*GetFillRequest)(nil),           // 57: halyard.v1.GetFillRequest
+	(*GetFillResponse)(nil),          // 58: halyard.v1.GetFillResponse
+	(*SignedOrder)(nil),              // 59: halyard.v1.SignedOrder
+	(*GetIndexRequest)(nil),          // 60: halyard.v1.GetIndexRequest
+	(*GetIndexResponse)(nil),         // 61: halyard.v1.GetIndexResponse
+	(*IndexPrice)(nil),               // 62: halyard.v1.IndexPrice
+	(*GetWithdrawalRequest)(nil),     // 63: halyard.v1.GetWithdrawalRequest
+	(*GetWithdrawalResponse)(nil),    // 64: halyard.v1.GetWithdrawalResponse
+	(*Range)(nil),                    // 65: halyard.v1.Range
+	(*Coverage)(nil),                 // 66: halyard.v1.Coverage
+	(*Gap)(nil),                      // 67: halyard.v1.Gap
+	(*AccountHistoryRequest)(nil),    // 68: halyard.v1.AccountHistoryRequest
+	(*MarketHistoryRequest)(nil),     // 69: halyard.v1.MarketHistoryRequest
+	(*ListAccountFillsResponse)(nil), // 70: halyard.v1.ListAccountFillsResponse
+	(*AccountFill)(nil),              // 71: halyard.v1.AccountFill
+	(*ListTradesResponse)(nil),       // 72: halyard.v1.ListTradesResponse
+	(*Trade)(nil),                    // 73: halyard.v1.Trade
+	(*ListOrdersResponse)(nil),       // 74: halyard.v1.ListOrdersResponse
+	(*Order)(nil),                    // 75: halyard.v1.Order
+	(*GetOrderRequest)(nil),          // 76: halyard.v1.GetOrderRequest
+	(*GetOrderResponse)(nil),         // 77: halyard.v1.GetOrderResponse
+	(*ListCandlesRequest)(nil),       // 78: halyard.v1.ListCandlesRequest
+	(*ListCandlesResponse)(nil),      // 79: halyard.v1.ListCandlesResponse
+	(*Candle)(nil),                   // 80: halyard.v1.Candle
+	(*GetDayRequest)(nil),            // 81: halyard.v1.GetDayRequest
+	(*GetDayResponse)(nil),           // 82: halyard.v1.GetDayResponse
+	(*ListFundingRequest)(nil),       // 83: halyard.v1.ListFundingRequest
+	(*ListFundingResponse)(nil),      // 84: halyard.v1.ListFundingResponse
+	(*Funding)(nil),                  // 85: halyard.v1.Funding
+	(*ListTransfersResponse)(nil),    // 86: halyard.v1.ListTransfersResponse
+	(*Transfer)(nil),                 // 87: halyard.v1.Transfer
+	(*AuditBookRequest)(nil),         // 88: halyard.v1.AuditBookRequest
+	(*AuditBookResponse)(nil),        // 89: halyard.v1.AuditBookResponse
 }
 var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	4,   // 0: halyard.v1.SubmitResponse.receipts:type_name -> halyard.v1.Receipt
@@ -7596,108 +7692,110 @@ var file_halyard_v1_exchange_proto_depIdxs = []int32{
 	49,  // 42: halyard.v1.GetAccountResponse.positions:type_name -> halyard.v1.Position
 	50,  // 43: halyard.v1.GetAccountResponse.keys:type_name -> halyard.v1.Key
 	53,  // 44: halyard.v1.GetOpenOrdersResponse.orders:type_name -> halyard.v1.OpenOrder
-	0,   // 45: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
-	9,   // 46: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
-	12,  // 47: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
-	11,  // 48: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
-	15,  // 49: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
-	11,  // 50: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
-	12,  // 51: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
-	11,  // 52: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 53: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
-	58,  // 54: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
-	58,  // 55: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
-	53,  // 56: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
-	61,  // 57: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
-	9,   // 58: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
-	15,  // 59: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
-	11,  // 60: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
-	9,   // 61: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
-	66,  // 62: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
-	64,  // 63: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
-	64,  // 64: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
-	70,  // 65: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
-	65,  // 66: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
-	72,  // 67: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
-	65,  // 68: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
-	74,  // 69: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
-	65,  // 70: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
-	74,  // 71: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
-	64,  // 72: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
-	79,  // 73: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
-	65,  // 74: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
-	79,  // 75: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
-	65,  // 76: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
-	64,  // 77: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
-	84,  // 78: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
-	65,  // 79: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
-	86,  // 80: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
-	65,  // 81: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
-	2,   // 82: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
-	2,   // 83: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
-	26,  // 84: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
-	33,  // 85: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
-	37,  // 86: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
-	40,  // 87: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
-	44,  // 88: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
-	47,  // 89: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
-	51,  // 90: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
-	54,  // 91: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
-	56,  // 92: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
-	59,  // 93: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
-	62,  // 94: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
-	28,  // 95: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
-	31,  // 96: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
-	16,  // 97: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
-	17,  // 98: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
-	19,  // 99: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
-	21,  // 100: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
-	17,  // 101: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
-	19,  // 102: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
-	67,  // 103: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
-	68,  // 104: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
-	67,  // 105: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
-	75,  // 106: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
-	77,  // 107: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
-	80,  // 108: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
-	82,  // 109: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
-	67,  // 110: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
-	87,  // 111: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
-	3,   // 112: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
-	3,   // 113: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
-	27,  // 114: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
-	34,  // 115: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
-	38,  // 116: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
-	41,  // 117: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
-	45,  // 118: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
-	48,  // 119: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
-	52,  // 120: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
-	55,  // 121: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
-	57,  // 122: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
-	60,  // 123: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
-	63,  // 124: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
-	29,  // 125: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
-	32,  // 126: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
-	9,   // 127: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
-	18,  // 128: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
-	20,  // 129: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
-	22,  // 130: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
-	24,  // 131: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
-	25,  // 132: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
-	69,  // 133: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
-	71,  // 134: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
-	73,  // 135: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
-	76,  // 136: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
-	78,  // 137: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
-	81,  // 138: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
-	83,  // 139: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
-	85,  // 140: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
-	88,  // 141: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
-	112, // [112:142] is the sub-list for method output_type
-	82,  // [82:112] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	54,  // 45: halyard.v1.OpenOrder.schedule:type_name -> halyard.v1.Schedule
+	0,   // 46: halyard.v1.GetBlockRequest.format:type_name -> halyard.v1.Format
+	9,   // 47: halyard.v1.GetBlockResponse.block:type_name -> halyard.v1.Block
+	12,  // 48: halyard.v1.GetBlockResponse.fills:type_name -> halyard.v1.Fill
+	11,  // 49: halyard.v1.GetBlockResponse.fill_leaves:type_name -> halyard.v1.Leaf
+	15,  // 50: halyard.v1.GetBlockResponse.withdrawals:type_name -> halyard.v1.Withdrawal
+	11,  // 51: halyard.v1.GetBlockResponse.withdrawal_leaves:type_name -> halyard.v1.Leaf
+	12,  // 52: halyard.v1.GetFillResponse.fill:type_name -> halyard.v1.Fill
+	11,  // 53: halyard.v1.GetFillResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 54: halyard.v1.GetFillResponse.block:type_name -> halyard.v1.Block
+	59,  // 55: halyard.v1.GetFillResponse.maker_order:type_name -> halyard.v1.SignedOrder
+	59,  // 56: halyard.v1.GetFillResponse.taker_order:type_name -> halyard.v1.SignedOrder
+	53,  // 57: halyard.v1.SignedOrder.terms:type_name -> halyard.v1.OpenOrder
+	62,  // 58: halyard.v1.GetIndexResponse.prices:type_name -> halyard.v1.IndexPrice
+	9,   // 59: halyard.v1.GetIndexResponse.block:type_name -> halyard.v1.Block
+	15,  // 60: halyard.v1.GetWithdrawalResponse.withdrawal:type_name -> halyard.v1.Withdrawal
+	11,  // 61: halyard.v1.GetWithdrawalResponse.leaf:type_name -> halyard.v1.Leaf
+	9,   // 62: halyard.v1.GetWithdrawalResponse.block:type_name -> halyard.v1.Block
+	67,  // 63: halyard.v1.Coverage.gaps:type_name -> halyard.v1.Gap
+	65,  // 64: halyard.v1.AccountHistoryRequest.range:type_name -> halyard.v1.Range
+	65,  // 65: halyard.v1.MarketHistoryRequest.range:type_name -> halyard.v1.Range
+	71,  // 66: halyard.v1.ListAccountFillsResponse.fills:type_name -> halyard.v1.AccountFill
+	66,  // 67: halyard.v1.ListAccountFillsResponse.coverage:type_name -> halyard.v1.Coverage
+	73,  // 68: halyard.v1.ListTradesResponse.trades:type_name -> halyard.v1.Trade
+	66,  // 69: halyard.v1.ListTradesResponse.coverage:type_name -> halyard.v1.Coverage
+	75,  // 70: halyard.v1.ListOrdersResponse.orders:type_name -> halyard.v1.Order
+	66,  // 71: halyard.v1.ListOrdersResponse.coverage:type_name -> halyard.v1.Coverage
+	54,  // 72: halyard.v1.Order.schedule:type_name -> halyard.v1.Schedule
+	75,  // 73: halyard.v1.GetOrderResponse.order:type_name -> halyard.v1.Order
+	65,  // 74: halyard.v1.ListCandlesRequest.range:type_name -> halyard.v1.Range
+	80,  // 75: halyard.v1.ListCandlesResponse.candles:type_name -> halyard.v1.Candle
+	66,  // 76: halyard.v1.ListCandlesResponse.coverage:type_name -> halyard.v1.Coverage
+	80,  // 77: halyard.v1.GetDayResponse.markets:type_name -> halyard.v1.Candle
+	66,  // 78: halyard.v1.GetDayResponse.coverage:type_name -> halyard.v1.Coverage
+	65,  // 79: halyard.v1.ListFundingRequest.range:type_name -> halyard.v1.Range
+	85,  // 80: halyard.v1.ListFundingResponse.funding:type_name -> halyard.v1.Funding
+	66,  // 81: halyard.v1.ListFundingResponse.coverage:type_name -> halyard.v1.Coverage
+	87,  // 82: halyard.v1.ListTransfersResponse.transfers:type_name -> halyard.v1.Transfer
+	66,  // 83: halyard.v1.ListTransfersResponse.coverage:type_name -> halyard.v1.Coverage
+	2,   // 84: halyard.v1.Exchange.Submit:input_type -> halyard.v1.SubmitRequest
+	2,   // 85: halyard.v1.Exchange.SubmitStream:input_type -> halyard.v1.SubmitRequest
+	26,  // 86: halyard.v1.Exchange.GetGenesis:input_type -> halyard.v1.GetGenesisRequest
+	33,  // 87: halyard.v1.Exchange.GetStatus:input_type -> halyard.v1.GetStatusRequest
+	37,  // 88: halyard.v1.Exchange.GetNetwork:input_type -> halyard.v1.GetNetworkRequest
+	40,  // 89: halyard.v1.Exchange.GetMarkets:input_type -> halyard.v1.GetMarketsRequest
+	44,  // 90: halyard.v1.Exchange.GetDepth:input_type -> halyard.v1.GetDepthRequest
+	47,  // 91: halyard.v1.Exchange.GetAccount:input_type -> halyard.v1.GetAccountRequest
+	51,  // 92: halyard.v1.Exchange.GetOpenOrders:input_type -> halyard.v1.GetOpenOrdersRequest
+	55,  // 93: halyard.v1.Exchange.GetBlock:input_type -> halyard.v1.GetBlockRequest
+	57,  // 94: halyard.v1.Exchange.GetFill:input_type -> halyard.v1.GetFillRequest
+	60,  // 95: halyard.v1.Exchange.GetIndex:input_type -> halyard.v1.GetIndexRequest
+	63,  // 96: halyard.v1.Exchange.GetWithdrawal:input_type -> halyard.v1.GetWithdrawalRequest
+	28,  // 97: halyard.v1.Exchange.ListLies:input_type -> halyard.v1.ListLiesRequest
+	31,  // 98: halyard.v1.Exchange.GetEvidence:input_type -> halyard.v1.GetEvidenceRequest
+	16,  // 99: halyard.v1.Exchange.StreamBlocks:input_type -> halyard.v1.StreamBlocksRequest
+	17,  // 100: halyard.v1.Exchange.StreamFills:input_type -> halyard.v1.FillsRequest
+	19,  // 101: halyard.v1.Exchange.StreamOutcomes:input_type -> halyard.v1.OutcomesRequest
+	21,  // 102: halyard.v1.Exchange.StreamDepth:input_type -> halyard.v1.DepthRequest
+	17,  // 103: halyard.v1.Exchange.ListFills:input_type -> halyard.v1.FillsRequest
+	19,  // 104: halyard.v1.Exchange.ListOutcomes:input_type -> halyard.v1.OutcomesRequest
+	68,  // 105: halyard.v1.Exchange.ListAccountFills:input_type -> halyard.v1.AccountHistoryRequest
+	69,  // 106: halyard.v1.Exchange.ListTrades:input_type -> halyard.v1.MarketHistoryRequest
+	68,  // 107: halyard.v1.Exchange.ListOrders:input_type -> halyard.v1.AccountHistoryRequest
+	76,  // 108: halyard.v1.Exchange.GetOrder:input_type -> halyard.v1.GetOrderRequest
+	78,  // 109: halyard.v1.Exchange.ListCandles:input_type -> halyard.v1.ListCandlesRequest
+	81,  // 110: halyard.v1.Exchange.GetDay:input_type -> halyard.v1.GetDayRequest
+	83,  // 111: halyard.v1.Exchange.ListFunding:input_type -> halyard.v1.ListFundingRequest
+	68,  // 112: halyard.v1.Exchange.ListTransfers:input_type -> halyard.v1.AccountHistoryRequest
+	88,  // 113: halyard.v1.Admin.AuditBook:input_type -> halyard.v1.AuditBookRequest
+	3,   // 114: halyard.v1.Exchange.Submit:output_type -> halyard.v1.SubmitResponse
+	3,   // 115: halyard.v1.Exchange.SubmitStream:output_type -> halyard.v1.SubmitResponse
+	27,  // 116: halyard.v1.Exchange.GetGenesis:output_type -> halyard.v1.GetGenesisResponse
+	34,  // 117: halyard.v1.Exchange.GetStatus:output_type -> halyard.v1.GetStatusResponse
+	38,  // 118: halyard.v1.Exchange.GetNetwork:output_type -> halyard.v1.GetNetworkResponse
+	41,  // 119: halyard.v1.Exchange.GetMarkets:output_type -> halyard.v1.GetMarketsResponse
+	45,  // 120: halyard.v1.Exchange.GetDepth:output_type -> halyard.v1.GetDepthResponse
+	48,  // 121: halyard.v1.Exchange.GetAccount:output_type -> halyard.v1.GetAccountResponse
+	52,  // 122: halyard.v1.Exchange.GetOpenOrders:output_type -> halyard.v1.GetOpenOrdersResponse
+	56,  // 123: halyard.v1.Exchange.GetBlock:output_type -> halyard.v1.GetBlockResponse
+	58,  // 124: halyard.v1.Exchange.GetFill:output_type -> halyard.v1.GetFillResponse
+	61,  // 125: halyard.v1.Exchange.GetIndex:output_type -> halyard.v1.GetIndexResponse
+	64,  // 126: halyard.v1.Exchange.GetWithdrawal:output_type -> halyard.v1.GetWithdrawalResponse
+	29,  // 127: halyard.v1.Exchange.ListLies:output_type -> halyard.v1.ListLiesResponse
+	32,  // 128: halyard.v1.Exchange.GetEvidence:output_type -> halyard.v1.GetEvidenceResponse
+	9,   // 129: halyard.v1.Exchange.StreamBlocks:output_type -> halyard.v1.Block
+	18,  // 130: halyard.v1.Exchange.StreamFills:output_type -> halyard.v1.FillsPage
+	20,  // 131: halyard.v1.Exchange.StreamOutcomes:output_type -> halyard.v1.OutcomesPage
+	22,  // 132: halyard.v1.Exchange.StreamDepth:output_type -> halyard.v1.DepthPage
+	24,  // 133: halyard.v1.Exchange.ListFills:output_type -> halyard.v1.ListFillsResponse
+	25,  // 134: halyard.v1.Exchange.ListOutcomes:output_type -> halyard.v1.ListOutcomesResponse
+	70,  // 135: halyard.v1.Exchange.ListAccountFills:output_type -> halyard.v1.ListAccountFillsResponse
+	72,  // 136: halyard.v1.Exchange.ListTrades:output_type -> halyard.v1.ListTradesResponse
+	74,  // 137: halyard.v1.Exchange.ListOrders:output_type -> halyard.v1.ListOrdersResponse
+	77,  // 138: halyard.v1.Exchange.GetOrder:output_type -> halyard.v1.GetOrderResponse
+	79,  // 139: halyard.v1.Exchange.ListCandles:output_type -> halyard.v1.ListCandlesResponse
+	82,  // 140: halyard.v1.Exchange.GetDay:output_type -> halyard.v1.GetDayResponse
+	84,  // 141: halyard.v1.Exchange.ListFunding:output_type -> halyard.v1.ListFundingResponse
+	86,  // 142: halyard.v1.Exchange.ListTransfers:output_type -> halyard.v1.ListTransfersResponse
+	89,  // 143: halyard.v1.Admin.AuditBook:output_type -> halyard.v1.AuditBookResponse
+	114, // [114:144] is the sub-list for method output_type
+	84,  // [84:114] is the sub-list for method input_type
+	84,  // [84:84] is the sub-list for extension type_name
+	84,  // [84:84] is the sub-list for extension extendee
+	0,   // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_halyard_v1_exchange_proto_init() }
@@ -7711,7 +7809,7 @@ func file_halyard_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_halyard_v1_exchange_proto_rawDesc), len(file_halyard_v1_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   88,
+			NumMessages:   89,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -48,7 +48,10 @@ type actionJSON struct {
 	}
 	modifyJSON
 	Modifies       []modifyJSON
-	F, A           bool
+	F              bool
+	A              json.RawMessage // a modification's is a flag, and a twapCancel's an asset
+	T              uint64
+	TWAP           twapJSON
 	Time           *uint64
 	Asset          uint32
 	IsCross, IsBuy bool
@@ -61,6 +64,12 @@ type actionJSON struct {
 	AgentAddress                       unit.Address
 	AgentName                          string
 	Nonce                              uint64
+}
+
+type twapJSON struct {
+	A, M    uint32
+	B, R, T bool
+	S       string
 }
 
 type modifyJSON struct {
@@ -113,6 +122,7 @@ func ParseRequest(body []byte) (*Request, error) {
 var supported = []eip712.Type{
 	eip712.Order, eip712.Cancel, eip712.CancelByCloid, eip712.Modify, eip712.BatchModify, eip712.ScheduleCancel,
 	eip712.UpdateLeverage, eip712.UpdateIsolatedMargin, eip712.SetReferrer, eip712.Noop,
+	eip712.TWAPOrder, eip712.TWAPCancel,
 	eip712.USDSend, eip712.Withdraw, eip712.ApproveAgent, eip712.ApproveBuilderFee,
 }
 
@@ -142,12 +152,19 @@ func (p *parser) tradingAction(m *eip712.Message, j *requestJSON) {
 			m.Items = append(m.Items, eip712.Item{Asset: c.Asset, TargetName: p.clientID(c.Cloid)})
 		}
 	case eip712.Modify:
-		m.Always, m.Items = a.A, []eip712.Item{p.modification(&a.modifyJSON)}
+		m.Always, m.Items = p.flag("a", a.A), []eip712.Item{p.modification(&a.modifyJSON)}
 	case eip712.BatchModify:
-		m.Always = a.A
+		m.Always = p.flag("a", a.A)
 		for i := range a.Modifies {
 			m.Items = append(m.Items, p.modification(&a.Modifies[i]))
 		}
+	case eip712.TWAPOrder:
+		twap := &a.TWAP
+		m.Items = []eip712.Item{{Asset: twap.A, Buy: twap.B, ReduceOnly: twap.R, Size: p.decimal(twap.S, refusal.BadSize)}}
+		m.Minutes, m.Randomize = twap.M, twap.T
+	case eip712.TWAPCancel:
+		m.Items = []eip712.Item{{Target: p.orderID(a.T)}}
+		p.decode("a", a.A, &m.Items[0].Asset)
 	case eip712.ScheduleCancel:
 		m.Time = p.time("time", a.Time)
 	case eip712.UpdateLeverage:
@@ -253,6 +270,14 @@ func (p *parser) decode(key string, raw json.RawMessage, into any) {
 	if err := json.Unmarshal(raw, into); err != nil {
 		p.fail(refusal.Malformed, "%s cannot be read: %.200v", key, err)
 	}
+}
+
+// flag is false if the key is absent.
+func (p *parser) flag(key string, raw json.RawMessage) (set bool) {
+	if raw != nil {
+		p.decode(key, raw, &set)
+	}
+	return set
 }
 
 // decimal takes only the one way of writing a number, since it is the text that is signed.

@@ -47,7 +47,7 @@ func MessageOf(g *genesis.Genesis, nonce unit.ID, actions ...envelope.Action) (*
 	m := &eip712.Message{Nonce: uint64(nonce.Time() / unit.Millisecond)}
 	for i := range actions {
 		t := express(g, m, &actions[i])
-		if t == "" || i > 0 && (t != m.Type || t.MaxItems() == 0) {
+		if t == "" || i > 0 && (t != m.Type || t.MaxItems() <= 1) {
 			return nil, refusal.Errorf(refusal.BadRequest, "action %d cannot be in such a request", i)
 		}
 		m.Type = t
@@ -121,6 +121,9 @@ func express(g *genesis.Genesis, m *eip712.Message, a *envelope.Action) eip712.T
 }
 
 func expressOrder(g *genesis.Genesis, m *eip712.Message, o *envelope.Order) eip712.Type {
+	if o.IsTWAP() {
+		return expressTWAP(g, m, o)
+	}
 	if int(o.Market) >= len(g.Markets) || o.TimeInForce >= envelope.FOK || o.TimeInForce == envelope.PostOnly && o.Trigger != envelope.NoTrigger {
 		return ""
 	}
@@ -148,6 +151,21 @@ func expressOrder(g *genesis.Genesis, m *eip712.Message, o *envelope.Order) eip7
 		return eip712.BatchModify
 	}
 	return eip712.Order
+}
+
+// expressTWAP can say only a TWAP on the terms that all of Hyperliquid's have.
+func expressTWAP(g *genesis.Genesis, m *eip712.Message, o *envelope.Order) eip712.Type {
+	s := o.Schedule()
+	m.Minutes, m.Randomize = uint32(s.Slices/2), s.Uneven
+	if int(o.Market) >= len(g.Markets) || o.Price != envelope.NoLimit(o.Side) || s != envelope.ScheduleOf(m) {
+		return ""
+	}
+	size, fits := unit.Mul(unit.Decimal(o.Size), g.Markets[o.Market].Lot)
+	if !fits {
+		return ""
+	}
+	m.Items = append(m.Items, eip712.Item{Asset: uint32(o.Market), Buy: o.Side == unit.Buy, ReduceOnly: o.ReduceOnly, Size: size})
+	return eip712.TWAPOrder
 }
 
 type object = map[string]any
@@ -184,6 +202,11 @@ func (r *Request) action() object {
 		a = object{"asset": r.Asset, "isCross": r.Cross, "leverage": r.Leverage}
 	case eip712.UpdateIsolatedMargin:
 		a = object{"asset": r.Asset, "isBuy": r.Buy, "ntli": int64(r.Margin)}
+	case eip712.TWAPOrder:
+		it := &r.Items[0]
+		a["twap"] = object{"a": it.Asset, "b": it.Buy, "s": it.Size, "r": it.ReduceOnly, "m": r.Minutes, "t": r.Randomize}
+	case eip712.TWAPCancel:
+		a = object{"a": r.Items[0].Asset, "t": r.Items[0].Target}
 	case eip712.SetReferrer:
 		a["code"] = r.Name
 	case eip712.USDSend, eip712.Withdraw:

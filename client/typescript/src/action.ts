@@ -20,6 +20,7 @@ const TIMES_IN_FORCE = ["limit", "post_only", "ioc", "fok"] as const;
 const TRIGGERS = [undefined, "stop", "take_profit"] as const;
 const LINKS = [undefined, "entry", "entry_exit", "position_exit"] as const;
 const LINKED = 3; // in place of the trigger: a second byte has the trigger and the link
+const CLOCK = 3; // the trigger of a TWAP, in that second byte
 const MAX_UINT16 = 0xffff;
 const MAX_ATTESTATIONS = 16;
 const FIRST_DEADLINE = 2 ** 50; // no chain will reach it as a height, and as a time it is in 2005
@@ -42,12 +43,24 @@ export interface Order {
   expiry?: number;
   /** Keeps the order out of the book until the index reaches a price. */
   trigger?: { kind: "stop" | "take_profit"; price: Ticks };
+  /** Makes it a TWAP. `twapOrder` sets it. */
+  schedule?: Schedule;
   /** Its part in a bracket. `bracket` and `positionExits` set it. */
   link?: (typeof LINKS)[number];
   /** Cancel that order, and place this one only if that is what ended it. */
   replaces?: ID;
   /** 32 hex digits, not all zero. It comes back in the order's outcomes. */
   clientId?: string;
+}
+
+/** When a TWAP trades, and how far from the index. The first slice is due at the time in the order's ID. */
+export interface Schedule {
+  slices: number;
+  intervalSeconds: number;
+  /** The share of the index by which a fill may be worse than it, in millionths. */
+  slippage: bigint;
+  /** The slices differ in size. */
+  uneven?: boolean;
 }
 
 /** One custodian's word that a deposit has arrived. */
@@ -87,7 +100,7 @@ export function marketOrder(terms: { market: number; side: Side; size: Lots; ref
 
 /** Whether an order may outlive the block that takes it. */
 export const mayWait = (order: Order) =>
-  order.trigger !== undefined || (order.timeInForce !== "ioc" && order.timeInForce !== "fok");
+  order.trigger !== undefined || order.schedule !== undefined || (order.timeInForce !== "ioc" && order.timeInForce !== "fok");
 
 /** Whether an order's expiry has passed, for a block of that height and time. */
 export const hasExpired = ({ expiry = Infinity }: Order, height: number, time: Time) =>
@@ -142,21 +155,31 @@ function write(w: Writer, a: Action): Writer {
 function writeOrder(w: Writer, o: Order): Writer {
   if (o.expiry === undefined) throw malformed("the order has no expiry");
   if (o.replaces === 0) throw malformed("the order replaces order 0");
-  const trigger = numberOf(o.trigger && (o.trigger.kind ?? ""), TRIGGERS);
+  if (o.schedule && (o.trigger || o.link || o.replaces || o.timeInForce !== "ioc"))
+    throw malformed("a TWAP is IOC, has no trigger or link, and replaces no order");
+  const trigger = o.schedule ? CLOCK : numberOf(o.trigger && (o.trigger.kind ?? ""), TRIGGERS);
   const link = numberOf(o.link, LINKS);
+  const hasSecondByte = link !== 0 || trigger === CLOCK;
   const flags =
     numberOf(o.side, SIDES) |
     (numberOf(o.timeInForce ?? "limit", TIMES_IN_FORCE) << 1) |
     (o.reduceOnly ? 1 << 3 : 0) |
-    ((link ? LINKED : trigger) << 4) |
+    ((hasSecondByte ? LINKED : trigger) << 4) |
     (o.replaces !== undefined ? 1 << 6 : 0) |
     (o.clientId !== undefined ? 1 << 7 : 0);
-  w.raw(link ? Uint8Array.of(flags, trigger | (link << 2)) : Uint8Array.of(flags));
+  w.raw(hasSecondByte ? Uint8Array.of(flags, trigger | (link << 2)) : Uint8Array.of(flags));
   w.uint(o.market, MAX_UINT16).uint(o.price, MAX_INT64).uint(o.size, MAX_INT64).uint(o.expiry);
   if (o.trigger) w.uint(o.trigger.price, MAX_INT64);
+  if (o.schedule) writeSchedule(w, o.schedule);
   if (o.replaces !== undefined) w.uint(o.replaces);
   if (o.clientId !== undefined) w.raw(clientIdBytes(o.clientId));
   return w;
+}
+
+function writeSchedule(w: Writer, { slices, intervalSeconds, slippage, uneven }: Schedule): void {
+  if (slices < 2 || intervalSeconds < 1) throw malformed("a TWAP needs at least two slices, at least a second apart");
+  w.uint(slices, MAX_UINT16).uint(intervalSeconds, MAX_UINT16).uint(slippage, MILLION);
+  w.uint(uneven ? 1 : 0);
 }
 
 function clientIdBytes(id: string): Uint8Array {

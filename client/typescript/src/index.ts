@@ -1,6 +1,6 @@
 // Trade on Halyard without trusting any validator. README.md says what is proved, and what is not.
 
-export { type Action, type Attestation, marketOrder, type Order, type TimeInForce } from "./action.js";
+export { type Action, type Attestation, marketOrder, type Order, type Schedule, type TimeInForce } from "./action.js";
 export type { Block, Cursor, Fill, Header, List, Outcome, Party, Statement, Status, Withdrawal } from "./block.js";
 export { splitFee } from "./block.js";
 export type { Book, Level } from "./book.js";
@@ -17,6 +17,7 @@ export { attest, type Envelope, Key, Signer } from "./signer.js";
 export { type OpenSocket, openWebSocket, type SessionSocket } from "./socket.js";
 export type { Fills, Outcomes } from "./stream.js";
 export type { Result, Ticket } from "./ticket.js";
+export { type Twap, twapOrder } from "./twap.js";
 export type { Address, ID, Lots, Micros, Side, Ticks, Time } from "./unit.js";
 export { formatMicros, parseAddress, parseMicros, subaccount, timeOf } from "./unit.js";
 export type { BlockProof, Leaf, WithdrawalReceipt } from "./verifier.js";

@@ -9,6 +9,7 @@ import { follow, type Source } from "./follow.js";
 import type { Rules } from "./genesis.js";
 import { Outbox, type Parcel } from "./outbox.js";
 import type { Pool } from "./pool.js";
+import { twapLifetimeMs } from "./twap.js";
 import { Session } from "./session.js";
 import { type Envelope, MAX_ACTIONS, type Signer } from "./signer.js";
 import type { OpenSocket } from "./socket.js";
@@ -134,6 +135,7 @@ export class Sender {
   }
 
   #lifetimeMsOf(order: Order): number {
+    if (order.schedule) return twapLifetimeMs(order.schedule);
     const isExit = order.reduceOnly && order.trigger;
     if (isExit && (order.link || order.replaces)) {
       // An exit ends with its position, and must not expire before that. The margin is for a validator that trails.
