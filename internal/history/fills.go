@@ -48,14 +48,18 @@ func (f *Fill) Side() unit.Side {
 
 // Fills lists an account's fills.
 func (x *Index) Fills(ctx context.Context, account unit.Address, p Page) (List[Fill], error) {
+	return x.listFills(ctx, series{accountFills, account}, p)
+}
+
+func (x *Index) listFills(ctx context.Context, of series, p Page) (List[Fill], error) {
 	return list(ctx, x.fills, p, func(at Place, r *wire.Reader) Fill {
 		f := Fill{Place: Place{at.Height, at.Time, at.Sequence / 2}, Taker: at.Sequence%2 == 1, Deal: readDeal(r)}
-		f.Party = block.Party{Account: account, Order: readID(r, at), Fee: wire.Int[unit.Micros](r)}
+		f.Party = block.Party{Account: of.subject, Order: readID(r, at), Fee: wire.Int[unit.Micros](r)}
 		if f.Detailed = r.Bool(); f.Detailed {
 			f.Effect.Read(r)
 		}
 		return f
-	}, series{accountFills, account})
+	}, of)
 }
 
 // Trades lists a market's fills.
@@ -96,6 +100,9 @@ func (g *segment) addFill(f *Fill) {
 		b = f.Effect.Append(b)
 	}
 	g.add(g.chunk(series{accountFills, f.Account}), at, b)
+	if f.Slice {
+		g.add(g.chunk(series{sliceFills, f.Account}), at, b)
+	}
 }
 
 func (d *Deal) append(b []byte) []byte {

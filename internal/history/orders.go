@@ -150,6 +150,9 @@ func (g *segment) addOrders(r *archive.Record, s *block.Statement, terms []match
 			continue
 		}
 		payload := terms[at.Sequence].Append(appendOutcome(g.scratch[:0], at, o))
+		if terms[at.Sequence].IsTWAP() && o.Envelope.IsZero() { // one that ends with its first outcome never ran
+			g.add(g.chunk(series{twapOrders, s.Account}), at, payload)
+		}
 		if o.Filled > 0 {
 			g.add(g.chunk(series{filledOrders, s.Account}), at, payload)
 			continue

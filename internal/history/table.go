@@ -63,6 +63,8 @@ const (
 	recentValues
 	tenMinuteValues
 	dayValues
+	twapOrders
+	sliceFills
 )
 
 func (k kind) isCandles() bool { return k >= minuteCandles && k <= dayCandles }

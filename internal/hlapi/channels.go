@@ -54,6 +54,14 @@ var channels = map[string]channel{
 	"orderUpdates": {name: "orderUpdates", takes: aUser, events: (*Server).orderEvents},
 	"userFills":    {name: "userFills", takes: aUser, events: (*Server).fillEvents, backlog: (*Server).fillBacklog},
 	"userEvents":   {name: "user", takes: aUser, events: (*Server).userEvents},
+
+	"twapStates": {name: "twapStates", takes: aUser, pace: 2 * unit.Second, state: (*Server).showTWAPStates},
+	"userTwapHistory": {
+		name: "userTwapHistory", takes: aUser, events: (*Server).twapHistoryEvents, backlog: (*Server).twapHistoryBacklog,
+	},
+	"userTwapSliceFills": {
+		name: "userTwapSliceFills", takes: aUser, events: (*Server).sliceFillEvents, backlog: (*Server).sliceFillBacklog,
+	},
 }
 
 // withoutBraces keeps a client's words from hiding the subscription that an error quotes.

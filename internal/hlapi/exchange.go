@@ -32,8 +32,8 @@ var (
 type success struct {
 	Status   string `json:"status"`
 	Response struct {
-		Type string    `json:"type"`
-		Data *statuses `json:"data,omitempty"`
+		Type string `json:"type"`
+		Data any    `json:"data,omitempty"`
 	} `json:"response"`
 	// Height is the committed block that says so. Without it, none does.
 	Height uint64 `json:"height,omitempty"`
@@ -184,6 +184,8 @@ func (s *Server) describeResults(e *envelope.Envelope, results []result) (*succe
 	switch e.Request.Type {
 	case eip712.Order, eip712.BatchModify:
 		reply.Response.Type = "order"
+	case eip712.TWAPOrder, eip712.TWAPCancel:
+		return twapAnswer(e, results[0].problem(e, 0), results[0].height), nil
 	case eip712.Cancel, eip712.CancelByCloid:
 		reply.Response.Type = "cancel"
 	default: // it has one action, and fails as a whole
@@ -191,13 +193,15 @@ func (s *Server) describeResults(e *envelope.Envelope, results []result) (*succe
 			return nil, f
 		}
 	}
-	if e.Request.Type.MaxItems() > 0 {
-		reply.Response.Data = &statuses{make([]any, len(results))}
-	}
 	for i := range results {
-		if reply.Height = max(reply.Height, uint64(results[i].height)); reply.Response.Data != nil {
-			reply.Response.Data.Statuses[i] = results[i].status(s.genesis, e, i)
+		reply.Height = max(reply.Height, uint64(results[i].height))
+	}
+	if e.Request.Type.MaxItems() > 0 {
+		items := make([]any, len(results))
+		for i := range results {
+			items[i] = results[i].status(s.genesis, e, i)
 		}
+		reply.Response.Data = &statuses{items}
 	}
 	return reply, nil
 }
@@ -209,6 +213,9 @@ func byItem(e *envelope.Envelope, err error) (*success, error) {
 	f, ok := errors.AsType[*failure](err)
 	if !ok || f.refusal != refusal.InsufficientMargin {
 		return nil, err
+	}
+	if e.Request.Type == eip712.TWAPOrder {
+		return twapAnswer(e, f, 0), nil
 	}
 	reply := newSuccess("order")
 	reply.Response.Data = &statuses{slices.Repeat([]any{itemStatus{Error: f.Response, Code: f.Code}}, len(e.Actions))}

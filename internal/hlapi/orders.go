@@ -61,6 +61,11 @@ func (s *Server) describeOrder(o *history.Order) order {
 			TriggerCondition: "N/A", Children: []order{},
 		}
 	}
+	if o.IsTWAP() { // which only orderStatus gives, for the oid in a slice's fill
+		plain := *o
+		plain.Trigger, plain.TriggerPrice, plain.Price = envelope.NoTrigger, 0, 0
+		return s.describeOrder(&plain)
+	}
 	m, kind := &s.genesis.Markets[o.Market], "Limit"
 	if o.Trigger != envelope.NoTrigger && !o.TimeInForce.Rests() {
 		kind = "Market"
@@ -105,9 +110,9 @@ var dropsOfResting = []refusal.Code{
 	refusal.TooManyOrders, refusal.KeyNotAllowed, refusal.UnknownAccount, refusal.StalePrices,
 }
 
-// withTerms leaves out the orders that a cancel ended before they were heard of.
+// withTerms leaves out the orders that a cancel ended before they were heard of, and TWAPs, which are listed apart.
 func withTerms(orders []history.Order) []history.Order {
-	return slices.DeleteFunc(orders, func(o history.Order) bool { return !o.Known })
+	return slices.DeleteFunc(orders, func(o history.Order) bool { return !o.Known || o.IsTWAP() })
 }
 
 // open lists an account's open orders, newest first.
@@ -119,6 +124,7 @@ func (s *Server) open(user unit.Address) ([]openOrder, error) {
 	if len(open) > maxOpenOrders {
 		return nil, refusal.Errorf(refusal.TooLarge, "the account has over %d open orders; the native GetOpenOrders has pages", maxOpenOrders)
 	}
+	open = slices.DeleteFunc(open, func(o match.OpenOrder) bool { return o.Order.IsTWAP() })
 	slices.Reverse(open)
 	listed := each(open, func(o *match.OpenOrder) openOrder {
 		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: o.Status()}

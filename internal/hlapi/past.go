@@ -96,13 +96,13 @@ func (s *Server) recentTrades(ctx context.Context, r request) (any, error) {
 
 type fill struct {
 	trade
-	Oid      unit.ID `json:"oid"`
-	Cloid    *string `json:"cloid,omitempty"`
-	Crossed  bool    `json:"crossed"`
-	Fee      dollars `json:"fee"`
-	FeeToken string  `json:"feeToken"`
-	Dir      string  `json:"dir"`
-	TwapID   *uint64 `json:"twapId"` // always null, but typed clients require it
+	Oid      unit.ID  `json:"oid"`
+	Cloid    *string  `json:"cloid,omitempty"`
+	Crossed  bool     `json:"crossed"`
+	Fee      dollars  `json:"fee"`
+	FeeToken string   `json:"feeToken"`
+	Dir      string   `json:"dir"`
+	TwapID   *unit.ID `json:"twapId"`
 	// Haircut is Halyard's own, in a deleveraging: what the account paid toward a bankruptcy.
 	// Hyperliquid would close at a worse price instead, so ClosedPnl is net of it.
 	Haircut *dollars `json:"haircut,omitempty"`
@@ -124,6 +124,9 @@ func (s *Server) describeFill(f *history.Fill) fill {
 	described := fill{
 		trade: s.describeDeal(f.Place, &f.Deal, f.Side()),
 		Oid:   f.Order, Cloid: cloid(f.ClientID), Crossed: f.Taker, Fee: dollars(fee), FeeToken: "USDC", Dir: direction(f),
+	}
+	if f.Slice {
+		described.TwapID = &f.Order
 	}
 	if f.Kind == block.Deleverage {
 		described.Haircut = new(dollars(haircut))

@@ -220,7 +220,7 @@ func TestRefusals(t *testing.T) {
 		order(item, strings.Repeat(item+",", 64)+item):                          refusal.TooLarge,
 		`{"type":"modify","oid":0,"order":` + item + `}`:                        refusal.OrderClosed,
 		`{"type":"modify","order":` + item + `}`:                                refusal.Malformed,
-		`{"type":"twapOrder","a":3}`:                                            refusal.BadRequest,
+		`{"type":"spotSend","f":3}`:                                             refusal.BadRequest,
 		`{"type":"updateLeverage","asset":0,"leverage":0}`:                      refusal.BadLeverage,
 		`{"type":"updateLeverage","asset":65536,"leverage":1}`:                  refusal.UnknownMarket,
 		`{"type":"usdSend","destination":"bob","amount":"1",` + send + `}`:      refusal.BadRequest,

@@ -1,0 +1,269 @@
+package hlapi
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// In Halyard a TWAP is an order, and its twapId is that order's ID. Hyperliquid
+// lists TWAPs apart from orders, and so does this API.
+
+// maxTWAPs is the most that one reply lists of those that run, and of those that have ended.
+const maxTWAPs = 1000
+
+// twapAnswer is the answer to a twapOrder or a twapCancel, which failed if f is not nil.
+func twapAnswer(e *envelope.Envelope, f *failure, height unit.Height) *success {
+	var status any
+	switch cancels := e.Request.Type == eip712.TWAPCancel; {
+	case f != nil && cancels && f.refusal == refusal.OrderClosed:
+		status = itemStatus{Error: "TWAP was never placed, already canceled, or filled.", Code: f.Code}
+	case f != nil:
+		status = itemStatus{Error: f.Response, Code: f.Code}
+	case cancels:
+		status = "success"
+	default:
+		status = object{"running": object{"twapId": e.ID(0)}}
+	}
+	reply := newSuccess(string(e.Request.Type))
+	reply.Response.Data = object{"status": status}
+	reply.Height = uint64(height)
+	return reply
+}
+
+type twapState struct {
+	Coin        string       `json:"coin"`
+	User        unit.Address `json:"user"`
+	Side        string       `json:"side"`
+	Sz          string       `json:"sz"`
+	ExecutedSz  string       `json:"executedSz"`
+	ExecutedNtl dollars      `json:"executedNtl"`
+	Minutes     int64        `json:"minutes"` // rounded up, for one that was signed natively
+	ReduceOnly  bool         `json:"reduceOnly"`
+	Randomize   bool         `json:"randomize"`
+	Timestamp   int64        `json:"timestamp"`
+}
+
+func (s *Server) describeTWAP(o *history.Order, value unit.Micros) twapState {
+	m, schedule := &s.genesis.Markets[o.Market], o.Schedule()
+	return twapState{
+		Coin: s.coin(o.Market), User: o.Account, Side: side(o.Side), Sz: sz(m, o.Size),
+		ExecutedSz: sz(m, o.Filled), ExecutedNtl: dollars(value),
+		Minutes:    int64((schedule.Duration() + minute - 1) / minute),
+		ReduceOnly: o.ReduceOnly, Randomize: schedule.Uneven, Timestamp: millis(o.ID.Time()),
+	}
+}
+
+// describeTWAPs gives each TWAP's state. The book knows only how much has filled, so the value comes from
+// the account's latest slice fills. Lots whose fills are not among those count at the index.
+func (s *Server) describeTWAPs(ctx context.Context, user unit.Address, twaps []history.Order) ([]twapState, error) {
+	sums := map[unit.ID]traded{}
+	if slices.ContainsFunc(twaps, func(o history.Order) bool { return o.Filled > 0 }) {
+		oldest := slices.Min(each(twaps, func(o *history.Order) unit.Time { return o.ID.Time() }))
+		fills, err := s.History.SliceFills(ctx, user, history.Page{From: oldest, Limit: history.MaxLimit})
+		if err != nil {
+			return nil, err
+		}
+		filled := map[unit.ID]unit.Lots{}
+		for _, o := range twaps {
+			filled[o.ID] = max(filled[o.ID], o.Filled)
+		}
+		for _, f := range slices.Backward(fills.Items) {
+			if sum := sums[f.Order]; sum.size+f.Size <= filled[f.Order] { // the history may be a block ahead of the book
+				sums[f.Order] = traded{sum.size + f.Size, sum.value.Add(valueOf(&s.genesis.Markets[f.Market], f.Price, f.Size))}
+			}
+		}
+	}
+	state, _ := s.Node.Ledger()
+	return each(twaps, func(o *history.Order) twapState {
+		value := wide.Zero
+		if known := sums[o.ID]; o.Filled > 0 {
+			value = known.value.Add(valueOf(&s.genesis.Markets[o.Market], state.Price(o.Market), o.Filled-known.size))
+		}
+		return s.describeTWAP(o, value.Micros())
+	}), nil
+}
+
+// runningTWAPs lists an account's TWAPs that are in the book, oldest first.
+func (s *Server) runningTWAPs(user unit.Address) (twaps []history.Order, err error) {
+	if err := s.checkBook(); err != nil {
+		return nil, err
+	}
+	open, _, err := s.Node.OpenOrders(user)
+	for i := range open {
+		if o := &open[i]; o.Order.IsTWAP() && len(twaps) < maxTWAPs {
+			outcome := block.Outcome{ID: o.ID, Filled: o.Filled, Status: block.Armed}
+			twaps = append(twaps, history.Order{Account: user, Outcome: outcome, Terms: match.TermsOf(&o.Order)})
+		}
+	}
+	return twaps, err
+}
+
+// twapStates pairs the ID of each running TWAP with its state.
+func (s *Server) twapStates(user unit.Address) ([][2]any, error) {
+	twaps, err := s.runningTWAPs(user)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(s.stopped, accountsBudget) // the feed must not wait long for the history
+	defer cancel()
+	states, err := s.describeTWAPs(ctx, user, twaps)
+	pairs := make([][2]any, len(states))
+	for i := range states {
+		pairs[i] = [2]any{twaps[i].ID, states[i]}
+	}
+	return pairs, err
+}
+
+func (s *Server) showTWAPStates(_ present, t topic) (any, error) {
+	states, err := s.twapStates(t.user)
+	return object{"dex": "", "user": t.user, "states": states}, err
+}
+
+// A twapEvent is the start or the end of a TWAP.
+type twapEvent struct {
+	Time   int64     `json:"time"` // in seconds
+	State  twapState `json:"state"`
+	Status object    `json:"status"`
+	TwapID unit.ID   `json:"twapId"`
+}
+
+// startOf is a TWAP as it was when it began.
+func startOf(o history.Order) history.Order {
+	o.Place = history.Place{Time: o.ID.Time()}
+	o.Outcome = block.Outcome{ID: o.ID, Status: block.Armed}
+	return o
+}
+
+func twapStatus(o *history.Order) object {
+	switch {
+	case o.Status.IsOpen():
+		return object{"status": "activated"}
+	case o.Status == block.Cancelled, o.Reason == refusal.PositionClosed:
+		return object{"status": "terminated"}
+	case o.Status == block.Dropped && o.Reason != refusal.NoLiquidity:
+		return object{"status": "error", "description": o.Reason.String()}
+	}
+	return object{"status": "finished"}
+}
+
+func (s *Server) describeTWAPEvents(ctx context.Context, user unit.Address, twaps []history.Order) ([]twapEvent, error) {
+	states, err := s.describeTWAPs(ctx, user, twaps)
+	events := make([]twapEvent, len(states))
+	for i := range states {
+		o := &twaps[i]
+		events[i] = twapEvent{Time: int64(o.Time / unit.Second), State: states[i], Status: twapStatus(o), TwapID: o.ID}
+	}
+	return events, err
+}
+
+// pastTWAPEvents lists starts and ends up to a height, newest first. It reads the book
+// before the history, so that a TWAP which ends meanwhile is not lost.
+func (s *Server) pastTWAPEvents(ctx context.Context, p present, user unit.Address, upTo unit.Height) ([]twapEvent, error) {
+	running, err := s.runningTWAPs(user)
+	if err != nil {
+		return nil, err
+	}
+	ended, err := s.History.TWAPs(ctx, user, history.Page{Limit: maxTWAPs})
+	if err == nil {
+		err = s.checkGaps(p, ended.Gaps, false)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var twaps []history.Order
+	started := map[unit.ID]bool{}
+	for _, o := range append(ended.Items, running...) {
+		if o.Status.Ends() && o.Height <= upTo {
+			twaps = append(twaps, o)
+		}
+		if !started[o.ID] {
+			started[o.ID] = true
+			twaps = append(twaps, startOf(o))
+		}
+	}
+	slices.SortStableFunc(twaps, func(x, y history.Order) int { return int(y.Time - x.Time) })
+	return s.describeTWAPEvents(ctx, user, twaps)
+}
+
+func (s *Server) twapHistory(ctx context.Context, r request) (any, error) {
+	return s.pastTWAPEvents(ctx, r.present, r.user, math.MaxUint64)
+}
+
+func (s *Server) twapHistoryBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+	p, err := s.now()
+	if err != nil {
+		return nil, err
+	}
+	events, err := s.pastTWAPEvents(ctx, p, t.user, upTo)
+	slices.Reverse(events)
+	return object{"user": t.user, "isSnapshot": true, "history": events}, err
+}
+
+// newTWAPEvents lists the starts and ends in one block.
+func (s *Server) newTWAPEvents(h *happenings, user unit.Address) ([]twapEvent, error) {
+	var twaps []history.Order
+	for _, o := range h.updates.Orders(user) {
+		isFirst := !o.Envelope.IsZero()
+		if o.IsTWAP() && isFirst != o.Status.Ends() { // it is not a slice's outcome, nor a refusal
+			twaps = append(twaps, o)
+		}
+	}
+	return s.describeTWAPEvents(h.ctx, user, twaps)
+}
+
+func (s *Server) twapHistoryEvents(h *happenings, t topic) ([]any, error) {
+	if h.updates.Reset {
+		return nil, errFeedBroken
+	}
+	events, err := s.newTWAPEvents(h, t.user)
+	if len(events) == 0 {
+		return nil, err
+	}
+	return []any{object{"user": t.user, "history": events}}, err
+}
+
+type sliceFill struct {
+	Fill   fill    `json:"fill"`
+	TwapID unit.ID `json:"twapId"`
+}
+
+func (s *Server) describeSliceFill(f *history.Fill) sliceFill {
+	return sliceFill{s.describeFill(f), f.Order}
+}
+
+func (s *Server) sliceFills(ctx context.Context, r request, page history.Page) (any, error) {
+	list, err := s.History.SliceFills(ctx, r.user, page)
+	fills, err := whole(s, r, list, err)
+	return each(fills, s.describeSliceFill), err
+}
+
+func (s *Server) userTwapSliceFills(ctx context.Context, r request) (any, error) {
+	return s.sliceFills(ctx, r, history.Page{Limit: maxListed})
+}
+
+func (s *Server) userTwapSliceFillsByTime(ctx context.Context, r request) (any, error) {
+	return s.sliceFills(ctx, r, r.page(maxListed, true))
+}
+
+func (s *Server) sliceFillEvents(h *happenings, t topic) ([]any, error) {
+	fills := slices.DeleteFunc(h.block.Fills(t.user), func(f history.Fill) bool { return !f.Slice })
+	wrap := func(fills []sliceFill) any { return object{"user": t.user, "twapSliceFills": fills} }
+	return inMessages(fills, s.describeSliceFill, wrap), nil
+}
+
+func (s *Server) sliceFillBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+	fills, err := s.History.SliceFills(ctx, t.user, history.Page{Limit: backlogItems})
+	items := slices.DeleteFunc(fills.Items, func(f history.Fill) bool { return f.Height > upTo })
+	slices.Reverse(items)
+	return object{"user": t.user, "isSnapshot": true, "twapSliceFills": each(items, s.describeSliceFill)}, err
+}
