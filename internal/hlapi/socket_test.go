@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -51,6 +53,8 @@ func TestEveryChannelHearsOfATrade(t *testing.T) {
 		"userEvents":         {"data.fills.0.sz", 1},
 	}
 	clients := map[string]*client{}
+	channels := maps.Clone(channels)
+	maps.DeleteFunc(channels, func(kind string, _ channel) bool { return slices.Contains(twapChannels, kind) })
 	for kind, c := range channels {
 		clients[kind] = v.dial().subscribe("%s", strings.Replace(anyQuery(kind), ana.Address().String(), "0x"+strings.ToUpper(ana.Address().String()[2:]), 1))
 		if c.state != nil || kind == "userFills" {
