@@ -2,6 +2,7 @@ package hlapi
 
 import (
 	"testing"
+	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -27,8 +28,7 @@ func TestATWAPIsFollowedFromItsStartToItsCancel(t *testing.T) {
 	events.next().has("data.isSnapshot", true, "data.history", "[]")
 	fills.next().has("data.isSnapshot", true, "data.twapSliceFills", "[]")
 
-	twap := v.sign(ana, buyOverFiveMinutes(11))
-	v.Pass(unit.Millisecond) // its ID may lie anywhere in its nonce's millisecond
+	twap := v.signAt(unit.TimeOf(time.Now())-unit.Second, ana, buyOverFiveMinutes(11))
 	v.trade(twap).has("response.type", "twapOrder", "response.data.status.running.twapId", twap.ID(0))
 	events.next().has("data.history.#", 1, "data.history.0.status.status", "activated", "data.history.0.state.minutes", 5)
 	fills.next().has("data.twapSliceFills.0.twapId", twap.ID(0), "data.twapSliceFills.0.fill.twapId", twap.ID(0))
