@@ -20,9 +20,12 @@ type gang struct {
 	moves []func(player)
 }
 
-// firstSeedWithLadders is where the gang learns quoteLadder. A new move changes every game that has it,
-// and the tests and the journal cite games of lower seeds.
-const firstSeedWithLadders = 9_000_000
+// The gang knows its later moves only from these seeds on. A new move changes every game
+// that has it, and the tests and the journal cite games of lower seeds.
+const (
+	firstSeedWithLadders = 9_000_000
+	firstSeedWithKeys    = 20_000_000
+)
 
 func newGang(g *game, seed uint64) *gang {
 	t := &gang{outbox: outbox{game: g}, owns: map[unit.Address]bool{}}
@@ -53,6 +56,9 @@ func newGang(g *game, seed uint64) *gang {
 	}
 	if seed >= firstSeedWithLadders {
 		known = append(known, t.quoteLadder)
+	}
+	if seed >= firstSeedWithKeys {
+		known = append(known, t.quoteByKey)
 	}
 	for _, move := range known {
 		for range pick(g.dice, 0, 1, 1, 4) {
@@ -150,6 +156,16 @@ func (t *gang) quoteLadder(member player) {
 		orders = append(orders, testkit.Place(order))
 	}
 	t.send(member, orders...)
+}
+
+// quoteByKey grants a key for a few seconds, and has it place an order that would outlive it.
+func (t *gang) quoteByKey(member player) {
+	grant := t.someArguments(member, envelope.GrantKey)
+	grant.Until = t.time + unit.Time(t.between(1, 20))*unit.Second
+	t.act(member, envelope.GrantKey, grant)
+	order := t.someTrade(member)
+	order.Expiry = t.height + 100
+	t.place(delegateOf(member), order)
 }
 
 // placeExits attaches a stop-loss and a take-profit to a new order, or to a position.
