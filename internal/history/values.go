@@ -277,6 +277,16 @@ func (x *Index) Valuations(ctx context.Context, account unit.Address) (all []Val
 	return all, err
 }
 
+// Valuation is that of the newest block that the index has read. It never waits.
+func (x *Index) Valuation(account unit.Address) (Valuation, error) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if x.db == nil || x.damage.Load() != nil {
+		return Valuation{}, errUnavailable
+	}
+	return x.values.lockedPresent(account)
+}
+
 func (s *sampler) lockedPresent(account unit.Address) (Valuation, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()

@@ -177,5 +177,12 @@ func (s *Server) userFees() object {
 	return object{
 		"userAddRate": ratio(maker), "userCrossRate": ratio(taker),
 		"userSpotAddRate": "0.0", "userSpotCrossRate": "0.0", "activeReferralDiscount": "0.0",
+		"feeSchedule": object{
+			"add": ratio(maker), "cross": ratio(taker), "spotAdd": "0.0", "spotCross": "0.0", "referralDiscount": "0.0",
+			"tiers": object{"vip": []any{}, "mm": []any{}}, "stakingDiscountTiers": []any{},
+		},
+		"dailyUserVlm":          []any{}, // on which no fee depends here
+		"activeStakingDiscount": object{"bpsOfMaxSupply": "0.0", "discount": "0.0"}, "stakingLink": nil,
+		"trial": nil, "feeTrialEscrow": "0.0", "nextTrialAvailableTimestamp": nil,
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/halyard-exchange/halyard/internal/history"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -48,11 +47,28 @@ var channels = map[string]channel{
 	"clearinghouseState": {name: "clearinghouseState", takes: aUser, pace: 2 * unit.Second, state: func(s *Server, p present, t topic) (any, error) {
 		return object{"user": t.user, "dex": "", "clearinghouseState": s.clearinghouse(p, t.user)}, nil
 	}},
+	"allDexsClearinghouseState": {name: "allDexsClearinghouseState", takes: aUser, pace: 2 * unit.Second, state: func(s *Server, p present, t topic) (any, error) {
+		return object{"user": t.user, "clearinghouseStates": inTheOnlyDex(s.clearinghouse(p, t.user))}, nil
+	}},
+	"assetCtxs": {name: "assetCtxs", pace: 2 * unit.Second, state: func(s *Server, p present, _ topic) (any, error) {
+		contexts, err := s.assetContexts(p)
+		return object{"dex": "", "ctxs": contexts}, err
+	}},
+	"allDexsAssetCtxs": {name: "allDexsAssetCtxs", pace: 2 * unit.Second, state: func(s *Server, p present, _ topic) (any, error) {
+		contexts, err := s.assetContexts(p)
+		return object{"ctxs": inTheOnlyDex(contexts)}, err
+	}},
+	"openOrders": {name: "openOrders", takes: aUser, pace: 2 * unit.Second, state: func(s *Server, _ present, t topic) (any, error) {
+		open, err := s.open(t.user)
+		return object{"user": t.user, "dex": "", "orders": each(open, s.describeOpen)}, err
+	}},
+	"webData2": {name: "webData2", takes: aUser, pace: 2 * unit.Second, state: (*Server).webData2},
+	"webData3": {name: "webData3", takes: aUser, pace: 2 * unit.Second, state: (*Server).webData3},
 
 	"trades":       {name: "trades", takes: aCoin, events: (*Server).tradeEvents, backlog: (*Server).tradeBacklog},
 	"candle":       {name: "candle", takes: aCoin | anInterval, events: (*Server).candleEvents},
 	"orderUpdates": {name: "orderUpdates", takes: aUser, events: (*Server).orderEvents},
-	"userFills":    {name: "userFills", takes: aUser, events: (*Server).fillEvents, backlog: (*Server).fillBacklog},
+	"userFills":    {name: "userFills", takes: aUser | anAggregation, events: (*Server).fillEvents, backlog: (*Server).fillBacklog},
 	"userEvents":   {name: "user", takes: aUser, events: (*Server).userEvents},
 
 	"twapStates": {name: "twapStates", takes: aUser, pace: 2 * unit.Second, state: (*Server).showTWAPStates},
@@ -62,7 +78,19 @@ var channels = map[string]channel{
 	"userTwapSliceFills": {
 		name: "userTwapSliceFills", takes: aUser, events: (*Server).sliceFillEvents, backlog: (*Server).sliceFillBacklog,
 	},
+
+	"notification": {name: "notification", takes: aUser, events: (*Server).notices},
+	"userFundings": {name: "userFundings", takes: aUser, events: (*Server).fundingEvents, backlog: (*Server).fundingBacklog},
+	"userHistoricalOrders": {
+		name: "userHistoricalOrders", takes: aUser, events: (*Server).orderHistoryEvents, backlog: (*Server).orderHistoryBacklog,
+	},
+	"userNonFundingLedgerUpdates": {
+		name: "userNonFundingLedgerUpdates", takes: aUser, events: (*Server).transferEvents, backlog: (*Server).transferBacklog,
+	},
 }
+
+// inTheOnlyDex is a list by exchange. Hyperliquid hosts several, and calls its own "".
+func inTheOnlyDex(value any) [][2]any { return [][2]any{{"", value}} }
 
 // withoutBraces keeps a client's words from hiding the subscription that an error quotes.
 var withoutBraces = strings.NewReplacer("{", "(", "}", ")")
@@ -77,7 +105,7 @@ func (s *Server) parseTopic(subscription json.RawMessage) (topic, error) {
 	}
 	c, ok := channels[q.Type]
 	if !ok {
-		return topic{}, refusal.Errorf(refusal.BadRequest, "Halyard does not serve subscriptions of type %.40q", q.Type)
+		return topic{}, unserved("subscriptions", q.Type)
 	}
 	return s.topicOf(&q, c.takes)
 }
@@ -98,20 +126,26 @@ func (s *Server) bbo(p present, t topic) (any, error) {
 
 // happenings is one block, ready for the channels of events.
 type happenings struct {
-	ctx     context.Context // ends when the block is too old to be news
-	block   *history.Block
-	updates *history.Updates
-	trades  map[unit.Market][]history.Trade
+	ctx       context.Context // ends when the block is too old to be news
+	block     *history.Block
+	updates   *history.Updates
+	trades    map[unit.Market][]history.Trade
+	transfers map[unit.Address][]history.Transfer
 }
 
 func (s *Server) happeningsOf(ctx context.Context, height unit.Height) (h *happenings, err error) {
-	h = &happenings{ctx: ctx, trades: map[unit.Market][]history.Trade{}}
+	h = &happenings{ctx: ctx, trades: map[unit.Market][]history.Trade{}, transfers: map[unit.Address][]history.Transfer{}}
 	if h.block, err = s.History.Block(ctx, height); err != nil {
 		return nil, err
 	}
 	for _, t := range h.block.Trades() {
 		h.trades[t.Market] = append(h.trades[t.Market], t)
 	}
+	for _, t := range h.block.Transfers() {
+		h.transfers[t.From] = append(h.transfers[t.From], t)
+		h.transfers[t.To] = append(h.transfers[t.To], t)
+	}
+	delete(h.transfers, unit.Address{}) // the other end of deposits and withdrawals
 	h.updates, err = s.History.Updates(ctx, height)
 	return h, err
 }
@@ -134,7 +168,7 @@ func (s *Server) tradeEvents(h *happenings, t topic) ([]any, error) {
 }
 
 func (s *Server) fillEvents(h *happenings, t topic) ([]any, error) {
-	return inMessages(h.block.Fills(t.user), s.describeFill, func(fills []fill) any { return object{"user": t.user, "fills": fills} }), nil
+	return inMessages(groupFills(h.block.Fills(t.user), t.aggregate), s.describeGroup, under[fill]("fills", t)), nil
 }
 
 func (s *Server) userEvents(h *happenings, t topic) ([]any, error) {
@@ -150,7 +184,7 @@ func (s *Server) orderEvents(h *happenings, t topic) ([]any, error) {
 	if h.updates.Reset {
 		return nil, errFeedBroken
 	}
-	return inMessages(withTerms(h.updates.Orders(t.user)), s.describeUpdate, bare), nil
+	return inMessages(withTerms(h.updates.Orders(t.user)), s.describeBriefUpdate, bare), nil
 }
 
 // candleEvents sends the candle that the block's trades fell in. Each replaces
@@ -173,8 +207,8 @@ const (
 
 func (s *Server) tradeBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
 	trades, err := s.History.Trades(ctx, t.market, history.Page{Limit: backlogItems})
-	items := slices.DeleteFunc(trades.Items, func(t history.Trade) bool { return t.Height > upTo })
-	if slices.Reverse(items); len(items) == 0 {
+	items := latestUpTo(upTo, trades, func(t history.Trade) unit.Height { return t.Height })
+	if len(items) == 0 {
 		return nil, err
 	}
 	return each(items, s.describeTrade), err
@@ -182,7 +216,6 @@ func (s *Server) tradeBacklog(ctx context.Context, t topic, upTo unit.Height) (a
 
 func (s *Server) fillBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
 	fills, err := s.History.Fills(ctx, t.user, history.Page{Limit: backlogItems})
-	items := slices.DeleteFunc(fills.Items, func(f history.Fill) bool { return f.Height > upTo })
-	slices.Reverse(items)
-	return object{"user": t.user, "isSnapshot": true, "fills": each(items, s.describeFill)}, err
+	items := latestUpTo(upTo, fills, func(f history.Fill) unit.Height { return f.Height })
+	return snapshot("fills", t, each(groupFills(items, t.aggregate), s.describeGroup)), err
 }

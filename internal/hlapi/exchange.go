@@ -21,7 +21,7 @@ import (
 const earlyAge = time.Second
 
 var (
-	errIgnored = errors.New("the request asks for nothing that Halyard does")
+	errNotSent = errors.New("the request needs no block")
 
 	errModificationShed = refuse(refusal.PlacementsShed, "placements_shed: this validator can take no new orders just now, "+
 		"so it sent on only the cancel in each modification. Expect the old order to be canceled and the new one not to be placed; "+
@@ -37,6 +37,7 @@ type success struct {
 	} `json:"response"`
 	// Height is the committed block that says so. Without it, none does.
 	Height uint64 `json:"height,omitempty"`
+	Note   string `json:"note,omitempty"`
 }
 
 type statuses struct {
@@ -59,8 +60,9 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 	r, err := hyperliquid.ParseRequest(body)
 	if err != nil {
 		return func() (*success, error) { return nil, err }, err
-	} else if r.Ignored() {
-		return func() (*success, error) { return newSuccess("default"), nil }, errIgnored
+	}
+	if r.Type == eip712.ApproveBuilderFee {
+		return func() (*success, error) { return builderApproval(), nil }, errNotSent
 	}
 	e, t, err := s.admit(ctx, r, noRoom)
 	return func() (*success, error) {
@@ -82,6 +84,9 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 // admit returns the envelope, if it got that far, even with an error. A cancel that
 // may not wait for its block is passed on all the same, and has no ticket.
 func (s *Server) admit(ctx context.Context, r *hyperliquid.Request, noRoom error) (e *envelope.Envelope, t *ticket, err error) {
+	if r.Type == eip712.SetReferrer {
+		return nil, nil, hyperliquid.Unsupported(r.Type)
+	}
 	// ccxt's cancelAllOrdersAfter(0) means "disarm", and signs this. It must not cancel everything.
 	if r.Type == eip712.ScheduleCancel && r.Time != 0 && r.Time <= r.Nonce {
 		return nil, nil, refuse(refusal.BadRequest, "Scheduled cancel time too early: it must be after the nonce. To disarm the switch, send no time.")
@@ -180,7 +185,7 @@ func newSuccess(kind string) *success {
 }
 
 func (s *Server) describeResults(e *envelope.Envelope, results []result) (*success, error) {
-	reply := newSuccess("default")
+	reply, x := newSuccess("default"), s.explainerOf(e)
 	switch e.Request.Type {
 	case eip712.Order, eip712.BatchModify:
 		reply.Response.Type = "order"
@@ -189,7 +194,7 @@ func (s *Server) describeResults(e *envelope.Envelope, results []result) (*succe
 	case eip712.Cancel, eip712.CancelByCloid:
 		reply.Response.Type = "cancel"
 	default: // it has one action, and fails as a whole
-		if f := results[0].problem(e, 0); f != nil {
+		if f := results[0].problem(x, 0); f != nil {
 			return nil, f
 		}
 	}
@@ -199,7 +204,7 @@ func (s *Server) describeResults(e *envelope.Envelope, results []result) (*succe
 	if e.Request.Type.MaxItems() > 0 {
 		items := make([]any, len(results))
 		for i := range results {
-			items[i] = results[i].status(s.genesis, e, i)
+			items[i] = results[i].status(x, i)
 		}
 		reply.Response.Data = &statuses{items}
 	}

@@ -25,8 +25,8 @@ var stockTexts = map[refusal.Code]string{
 	refusal.RateLimited:        "Too many cumulative requests sent.",
 }
 
-// explain puts the stock text, if there is one, before Halyard's own words.
-func explain(code refusal.Code, detail string) string {
+// withStockText puts the stock text, if there is one, before Halyard's own words.
+func withStockText(code refusal.Code, detail string) string {
 	text := code.String()
 	if detail != "" {
 		text += ": " + detail
@@ -42,8 +42,10 @@ type failure struct {
 	Status   string `json:"status"`
 	Response string `json:"response"`
 	Code     string `json:"code"` // Halyard's, which is stable
-	// Msg repeats Response under an HTTP status of failure, where the Python SDK requires it.
-	Msg string `json:"msg,omitempty"`
+	// These repeat Response under an HTTP status of failure. The Python SDK requires the
+	// first, and the npm package hyperliquid shows its user only the second.
+	Msg     string `json:"msg,omitempty"`
+	Message string `json:"message,omitempty"`
 
 	refusal refusal.Code
 }
@@ -71,10 +73,10 @@ func (s *Server) failureOf(err error) *failure {
 		return &own
 	}
 	if e, ok := errors.AsType[*refusal.Error](err); ok {
-		return refuse(e.Code, explain(e.Code, e.Detail))
+		return refuse(e.Code, withStockText(e.Code, e.Detail))
 	}
 	if errors.Is(err, archive.ErrClosed) || errors.Is(err, context.Canceled) || s.stopped.Err() != nil {
-		return refuse(refusal.CatchingUp, explain(refusal.CatchingUp, "the validator is stopping; try another"))
+		return refuse(refusal.CatchingUp, withStockText(refusal.CatchingUp, "the validator is stopping; try another"))
 	}
 	s.Logger.Error("API call failed", "api", "hyperliquid", "err", err)
 	return &failure{Status: "err", Code: internalError, Response: "the validator failed; its log says why"}
@@ -86,7 +88,7 @@ func (s *Server) failureOf(err error) *failure {
 func (f *failure) overHTTP(statusOf func(refusal.Code) int) int {
 	status := f.httpStatus(statusOf)
 	if status != http.StatusOK {
-		f.Msg = f.Response
+		f.Msg, f.Message = f.Response, f.Response
 	}
 	switch status {
 	case http.StatusGatewayTimeout:

@@ -10,14 +10,16 @@ import (
 
 // A query is the body of POST /info, or a subscription. Other fields are ignored.
 type query struct {
-	Type     string          `json:"type"`
-	Coin     string          `json:"coin"`
-	User     string          `json:"user"`
-	Dex      string          `json:"dex"`
-	Interval string          `json:"interval"`
-	SigFigs  int             `json:"nSigFigs"`
-	Mantissa int             `json:"mantissa"`
-	Oid      json.RawMessage `json:"oid"`
+	Type      string          `json:"type"`
+	Coin      string          `json:"coin"`
+	User      string          `json:"user"`
+	Dex       string          `json:"dex"`
+	Interval  string          `json:"interval"`
+	SigFigs   int             `json:"nSigFigs"`
+	Mantissa  int             `json:"mantissa"`
+	Oid       json.RawMessage `json:"oid"`
+	ID        int64           `json:"id"` // of a margin table
+	Aggregate bool            `json:"aggregateByTime"`
 	span
 	Req struct { // of a candleSnapshot
 		Coin     string `json:"coin"`
@@ -58,10 +60,6 @@ type reply struct {
 	answer func(*Server, context.Context, request) (any, error)
 }
 
-func constant(text string) reply {
-	return cheap(0, func(*Server, request) any { return json.RawMessage(text) })
-}
-
 func cheap(takes arguments, answer func(*Server, request) any) reply {
 	return reply{takes: takes, answer: func(s *Server, _ context.Context, r request) (any, error) { return answer(s, r), nil }}
 }
@@ -86,17 +84,26 @@ var replies = map[string]reply{
 	"allMids":          shared(0, (*Server).allMids),
 	"l2Book":           shared(aCoin|aRounding, (*Server).l2Book),
 
+	"marginTable":            {0, false, (*Server).marginTable},
+	"predictedFundings":      shared(0, (*Server).predictedFundings),
+	"perpsAtOpenInterestCap": cheap(0, func(s *Server, r request) any { return s.atOpenInterestCap(r.present) }),
+
+	"webData2":         {aUser, true, (*Server).askWebData2},
+	"userRateLimit":    {aUser, true, (*Server).userRateLimit},
+	"referral":         {aUser, true, (*Server).referral},
+	"preTransferCheck": ofAccount(0, (*Server).preTransferCheck),
+
 	"clearinghouseState": ofAccount(0, func(s *Server, r request) any { return s.clearinghouse(r.present, r.user) }),
 	"activeAssetData":    ofAccount(aCoin, func(s *Server, r request) any { return s.activeAssetData(r.present, r.user, r.market) }),
 	"extraAgents":        ofAccount(0, func(_ *Server, r request) any { return extraAgents(r.present, r.user) }),
 	"userRole":           ofAccount(0, func(_ *Server, r request) any { return userRole(r.present, r.user) }),
 
 	"openOrders":                  {aUser, true, (*Server).openOrders},
-	"frontendOpenOrders":          {aUser, true, (*Server).openOrders},
+	"frontendOpenOrders":          {aUser, true, (*Server).frontendOpenOrders},
 	"orderStatus":                 {aUser, true, (*Server).orderStatus},
 	"historicalOrders":            {aUser, true, (*Server).historicalOrders},
-	"userFills":                   {aUser, true, (*Server).userFills},
-	"userFillsByTime":             {aUser, true, (*Server).userFillsByTime},
+	"userFills":                   {aUser | anAggregation, true, (*Server).userFills},
+	"userFillsByTime":             {aUser | anAggregation, true, (*Server).userFillsByTime},
 	"twapHistory":                 {aUser, true, (*Server).twapHistory},
 	"userTwapSliceFills":          {aUser, true, (*Server).userTwapSliceFills},
 	"userTwapSliceFillsByTime":    {aUser, true, (*Server).userTwapSliceFillsByTime},
@@ -106,15 +113,6 @@ var replies = map[string]reply{
 	"portfolio":                   {aUser, true, (*Server).portfolio},
 	"userFunding":                 {aUser, true, (*Server).userFunding},
 	"userNonFundingLedgerUpdates": {aUser, true, (*Server).ledgerUpdates},
-
-	// What Halyard does not have, and clients ask about as they start.
-	"spotMeta":               constant(spotMeta),
-	"spotMetaAndAssetCtxs":   constant("[" + spotMeta + "," + spotContexts + "]"),
-	"spotClearinghouseState": constant(`{"balances":[]}`),
-	"outcomeMeta":            constant(`{"outcomes":[],"questions":[]}`),
-	"perpDexs":               constant(`[null]`),
-	"userAbstraction":        constant(`"disabled"`),
-	"maxBuilderFee":          constant(`0`),
 }
 
 func (s *Server) info(ctx context.Context, body []byte) (json.RawMessage, error) {
@@ -126,9 +124,9 @@ func (s *Server) info(ctx context.Context, body []byte) (json.RawMessage, error)
 }
 
 func (s *Server) ask(ctx context.Context, q *query) (text json.RawMessage, err error) {
-	how, ok := replies[q.Type]
-	if !ok {
-		return nil, refusal.Errorf(refusal.BadRequest, "Halyard does not serve queries of type %.40q", q.Type)
+	how, err := replyTo(q.Type)
+	if err != nil {
+		return nil, err
 	}
 	if q.Type == "candleSnapshot" {
 		q.Coin, q.Interval, q.span = q.Req.Coin, q.Req.Interval, q.Req.span

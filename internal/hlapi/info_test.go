@@ -12,7 +12,7 @@ import (
 
 // anyQuery has the arguments of every type.
 func anyQuery(kind string) string {
-	return fmt.Sprintf(`{"type":%q,"user":"%v","coin":"M0","interval":"1m","oid":1,"dex":"","unheard":[],"req":{"coin":"M0","interval":"1m"}}`, kind, ana.Address())
+	return fmt.Sprintf(`{"type":%q,"user":"%v","coin":"M0","interval":"1m","oid":1,"id":20,"dex":"","unheard":[],"req":{"coin":"M0","interval":"1m"}}`, kind, ana.Address())
 }
 
 func TestMarketsAndBook(t *testing.T) {
@@ -88,7 +88,7 @@ func TestAnOrderThatItsCancelOvertookIsCanceled(t *testing.T) {
 	v.rest(ana, cancel(id))
 	oid := fmt.Sprintf(`,"oid":%d`, id)
 	v.about(ana, "orderStatus", oid).has("status", "order", "order.status", "canceled", "order.order.oid", id,
-		"order.order.coin", "", "order.order.side", "", "order.order.sz", 0, "order.order.origSz", 0)
+		"order.order.coin", "", "order.order.side", "B", "order.order.sz", 0, "order.order.origSz", 0)
 	v.about(ben, "orderStatus", oid).has("", `{"status":"unknownOid"}`)
 }
 

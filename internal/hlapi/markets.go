@@ -1,10 +1,12 @@
 package hlapi
 
 import (
+	"context"
 	"encoding/json"
 
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -21,39 +23,45 @@ func (s *Server) meta() object {
 	listed := map[int64]bool{}
 	for i := range s.genesis.Markets {
 		m := &s.genesis.Markets[i]
-		table := m.MaxLeverage()
-		if len(m.Tiers) > 0 {
-			table = firstTieredTable + int64(i)
-		}
+		table := s.marginTableID(unit.Market(i))
 		universe = append(universe, object{
 			"name": s.coin(unit.Market(i)), "szDecimals": hyperliquid.SizeDecimals(m),
 			"maxLeverage": m.MaxLeverage(), "marginTableId": table,
 		})
 		if !listed[table] {
 			listed[table] = true
-			tables = append(tables, [2]any{table, object{"description": "", "marginTiers": marginTiers(m)}})
+			tables = append(tables, [2]any{table, marginTableOf(m)})
 		}
 	}
 	return object{"universe": universe, "marginTables": tables, "collateralToken": 0}
 }
 
-// marginTiers gives each tier's leverage. Here that binds only the part of a position
+func (s *Server) marginTableID(market unit.Market) int64 {
+	m := &s.genesis.Markets[market]
+	if len(m.Tiers) > 0 {
+		return firstTieredTable + int64(market)
+	}
+	return m.MaxLeverage()
+}
+
+func (s *Server) marginTable(_ context.Context, r request) (any, error) {
+	for i := range s.genesis.Markets {
+		if s.marginTableID(unit.Market(i)) == r.ID {
+			return marginTableOf(&s.genesis.Markets[i]), nil
+		}
+	}
+	return nil, refusal.Errorf(refusal.BadRequest, "there is no margin table %d: meta gives each market's marginTableId", r.ID)
+}
+
+// marginTableOf gives each tier's leverage. Here that binds only the part of a position
 // within the tier, so a client that applies it to the whole errs on the safe side.
-func marginTiers(m *genesis.Market) []object {
+func marginTableOf(m *genesis.Market) object {
 	tiers := []object{{"lowerBound": "0.0", "maxLeverage": m.MaxLeverage()}}
 	for _, t := range m.Tiers {
 		tiers = append(tiers, object{"lowerBound": dollars(t.Above), "maxLeverage": int64(unit.Million / t.InitialMargin)})
 	}
-	return tiers
+	return object{"description": "", "marginTiers": tiers}
 }
-
-// There is no spot trading, but the clients do not start without a list of
-// tokens, and one of them not without a pair. Nothing trades under its id.
-const (
-	spotMeta = `{"tokens":[{"name":"USDC","index":0,"szDecimals":6,"weiDecimals":6,"tokenId":"0x00000000000000000000000000000000",` +
-		`"isCanonical":true,"evmContract":null,"fullName":null}],"universe":[{"name":"@0","tokens":[0,0],"index":0,"isCanonical":false}]}`
-	spotContexts = `[{"coin":"@0","markPx":"1.0","midPx":"1.0","prevDayPx":"1.0","dayNtlVlm":"0.0","dayBaseVlm":"0.0"}]`
-)
 
 // assetContext is a market's prices. Positions are valued at the index, so that is the mark too.
 type assetContext struct {
@@ -86,19 +94,56 @@ func (s *Server) assetContext(p present, market unit.Market) (*assetContext, err
 	})
 }
 
-func (s *Server) metaAndAssetContexts(p present, _ topic) (json.RawMessage, error) {
+// assetContexts lists every market's.
+func (s *Server) assetContexts(p present) (json.RawMessage, error) {
 	if err := s.checkBook(); err != nil {
 		return nil, err
 	}
-	return remember(p.memo, topic{kind: "metaAndAssetCtxs"}, func() (_ json.RawMessage, err error) {
+	return remember(p.memo, topic{kind: "assetContexts"}, func() (_ json.RawMessage, err error) {
 		contexts := make([]*assetContext, len(s.genesis.Markets))
 		for i := range contexts {
 			if contexts[i], err = s.assetContext(p, unit.Market(i)); err != nil {
 				return nil, err
 			}
 		}
+		return encode(contexts), nil
+	})
+}
+
+func (s *Server) metaAndAssetContexts(p present, _ topic) (json.RawMessage, error) {
+	contexts, err := s.assetContexts(p)
+	if err != nil {
+		return nil, err
+	}
+	return remember(p.memo, topic{kind: "metaAndAssetCtxs"}, func() (json.RawMessage, error) {
 		return encode([]any{s.encodedMeta(), contexts}), nil
 	})
+}
+
+// predictedFundings gives each market's next payment, under the name that the clients know for the venue's own.
+func (s *Server) predictedFundings(p present, t topic) (json.RawMessage, error) {
+	return remember(p.memo, t, func() (json.RawMessage, error) {
+		var markets [][2]any
+		for i := range s.genesis.Markets {
+			view := p.state.Market(unit.Market(i))
+			next := object{"fundingRate": ratio(view.FundingRate), "nextFundingTime": millis(view.NextFunding)}
+			if interval := s.genesis.Rules.FundingInterval; interval%hour == 0 {
+				next["fundingIntervalHours"] = int64(interval / hour)
+			}
+			markets = append(markets, [2]any{s.coin(unit.Market(i)), [][2]any{{"HlPerp", next}}})
+		}
+		return encode(markets), nil
+	})
+}
+
+func (s *Server) atOpenInterestCap(p present) []string {
+	coins := []string{}
+	for i := range s.genesis.Markets {
+		if p.state.Market(unit.Market(i)).AtCap {
+			coins = append(coins, s.coin(unit.Market(i)))
+		}
+	}
+	return coins
 }
 
 // allMids gives the index for a market that lacks a bid or an ask.

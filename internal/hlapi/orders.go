@@ -45,6 +45,28 @@ type update struct {
 	Timestamp int64       `json:"statusTimestamp"`
 	Reason    string      `json:"reason,omitempty"` // Halyard's, for an order that was dropped
 	Height    unit.Height `json:"height,omitempty"`
+	// Explanation is of Reason, and only in orderStatus.
+	Explanation string `json:"explanation,omitempty"`
+}
+
+// A briefOrder is an order where Hyperliquid gives its short form, which leaves out two fields
+// if they are not set. The long form's other fields stay, since ccxt reads an order's type from them.
+type briefOrder struct {
+	order
+	Cloid      *string `json:"cloid,omitempty"`
+	ReduceOnly bool    `json:"reduceOnly,omitempty"`
+}
+
+func brief(o order) briefOrder { return briefOrder{o, o.Cloid, o.ReduceOnly} }
+
+type briefUpdate struct {
+	update
+	Order briefOrder `json:"order"`
+}
+
+func (s *Server) describeBriefUpdate(o *history.Order) briefUpdate {
+	u := s.describeUpdate(o)
+	return briefUpdate{u, brief(u.Order)}
 }
 
 var (
@@ -53,12 +75,13 @@ var (
 )
 
 // describeOrder gives every field even of an order that a cancel ended before it
-// was heard of, since typed clients need them all. Its terms are then empty or zero.
+// was heard of, since typed clients need them all. Its coin is then empty and its numbers are 0.
+// Its side and type mean nothing, but must be among those that the clients know.
 func (s *Server) describeOrder(o *history.Order) order {
 	if !o.Known {
 		return order{
 			Oid: o.ID, Timestamp: millis(o.ID.Time()), LimitPx: "0.0", Sz: "0.0", OrigSz: "0.0", TriggerPx: "0.0",
-			TriggerCondition: "N/A", Children: []order{},
+			Side: "B", Tif: "Gtc", OrderType: "Limit", TriggerCondition: "N/A", Children: []order{},
 		}
 	}
 	if o.IsTWAP() { // which only orderStatus gives, for the oid in a slice's fill
@@ -136,6 +159,11 @@ func (s *Server) open(user unit.Address) ([]openOrder, error) {
 
 func (s *Server) openOrders(_ context.Context, r request) (any, error) {
 	open, err := s.open(r.user)
+	return each(open, func(o *openOrder) briefOrder { return brief(s.describeOpen(o)) }), err
+}
+
+func (s *Server) frontendOpenOrders(_ context.Context, r request) (any, error) {
+	open, err := s.open(r.user)
 	return each(open, s.describeOpen), err
 }
 
@@ -168,7 +196,11 @@ func (s *Server) orderStatus(ctx context.Context, r request) (any, error) {
 		return object{"status": "unknownOid"}, nil
 	}
 	listed, err := s.withChildren(r.user, o)
-	return object{"status": "order", "order": s.describeOpenUpdate(listed)}, err
+	described := s.describeOpenUpdate(listed)
+	if o.Reason != refusal.None {
+		described.Explanation = s.whyEnded(&o)
+	}
+	return object{"status": "order", "order": described}, err
 }
 
 func (s *Server) findOrder(ctx context.Context, user unit.Address, oid string) (history.Order, bool, error) {

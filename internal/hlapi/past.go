@@ -176,7 +176,7 @@ func (s *Server) fills(ctx context.Context, r request, page history.Page) (any, 
 		err = errNoHistory
 	}
 	fills, err := whole(s, r, list, err)
-	return each(fills, s.describeFill), err
+	return each(groupFills(fills, r.aggregate), s.describeGroup), err
 }
 
 func (s *Server) userFills(ctx context.Context, r request) (any, error) {
@@ -216,12 +216,14 @@ func (s *Server) candles(ctx context.Context, r request) (any, error) {
 	return each(candles, func(c *history.Candle) candle { return s.describeCandle(r.topic, c) }), err
 }
 
-// day is a market's last 24 hours. It is all null while the history lacks any
-// of them: that must not keep a bot from loading the markets.
+// day is a market's last 24 hours.
 type day struct {
-	PrevDayPx  *string  `json:"prevDayPx"`
-	DayNtlVlm  *dollars `json:"dayNtlVlm"`
-	DayBaseVlm *string  `json:"dayBaseVlm"`
+	PrevDayPx  string  `json:"prevDayPx"`
+	DayNtlVlm  dollars `json:"dayNtlVlm"`
+	DayBaseVlm string  `json:"dayBaseVlm"`
+	// Partial is Halyard's own, and says that the history lacks some of those hours. To refuse
+	// would keep a bot from loading the markets, and so would a null if its types are strict.
+	Partial bool `json:"partialDay,omitempty"`
 }
 
 func (s *Server) day(p present, market unit.Market) day {
@@ -230,11 +232,15 @@ func (s *Server) day(p present, market unit.Market) day {
 		defer cancel()
 		return s.History.Days(ctx)
 	})
-	if err != nil || s.checkGaps(p, days.Gaps, true) != nil {
-		return day{}
+	var sum history.Candle
+	if err == nil {
+		sum = days.Items[market]
 	}
-	m, sum := &s.genesis.Markets[market], &days.Items[market]
-	return day{new(px(m, cmp.Or(sum.Open, p.state.Price(market)))), new(dollars(sum.Value)), new(sz(m, sum.Volume))}
+	m := &s.genesis.Markets[market]
+	return day{
+		PrevDayPx: px(m, cmp.Or(sum.Open, p.state.Price(market))), DayNtlVlm: dollars(sum.Value), DayBaseVlm: sz(m, sum.Volume),
+		Partial: err != nil || s.checkGaps(p, days.Gaps, true) != nil,
+	}
 }
 
 func (s *Server) fundingHistory(ctx context.Context, r request) (any, error) {
@@ -265,19 +271,21 @@ func (s *Server) userFunding(ctx context.Context, r request) (any, error) {
 func (s *Server) ledgerUpdates(ctx context.Context, r request) (any, error) {
 	list, err := s.History.Transfers(ctx, r.user, r.page(maxListed, true))
 	transfers, err := whole(s, r, list, err)
-	return each(transfers, func(t *history.Transfer) object {
-		switch t.Kind {
-		case envelope.Deposit:
-			return ledgerEntry(t.Place, object{"type": "deposit", "usdc": dollars(t.Amount)})
-		case envelope.Withdraw:
-			return ledgerEntry(t.Place, object{
-				"type": "withdraw", "usdc": dollars(t.Amount), "fee": "0.0", "nonce": t.Number, "destination": t.Destination,
-			})
-		}
+	return each(transfers, describeTransfer), err
+}
+
+func describeTransfer(t *history.Transfer) object {
+	switch t.Kind {
+	case envelope.Deposit:
+		return ledgerEntry(t.Place, object{"type": "deposit", "usdc": dollars(t.Amount)})
+	case envelope.Withdraw:
 		return ledgerEntry(t.Place, object{
-			"type": "internalTransfer", "usdc": dollars(t.Amount), "fee": "0.0", "user": t.From, "destination": t.To,
+			"type": "withdraw", "usdc": dollars(t.Amount), "fee": "0.0", "nonce": t.Number, "destination": t.Destination,
 		})
-	}), err
+	}
+	return ledgerEntry(t.Place, object{
+		"type": "internalTransfer", "usdc": dollars(t.Amount), "fee": "0.0", "user": t.From, "destination": t.To,
+	})
 }
 
 func ledgerEntry(at history.Place, delta object) object {

@@ -160,8 +160,9 @@ type placed struct {
 }
 
 // problem says what went wrong with action i, or is nil.
-func (r *result) problem(e *envelope.Envelope, i int) *failure {
-	switch kind := e.Actions[i].Kind; {
+func (r *result) problem(x *explainer, i int) *failure {
+	e := x.request
+	switch {
 	case !r.decided:
 		return unknown(e, fmt.Sprintf("no block has spoken of id %d, which may have been used before", e.ID(i)))
 	case r.foreign, r.Reason == refusal.Replayed:
@@ -174,25 +175,16 @@ func (r *result) problem(e *envelope.Envelope, i int) *failure {
 		const text = "Order %d would have traded in block %d, which was cancel-only so that makers' cancels could catch up. " +
 			"Nothing filled, and the order has ended. Sign it again."
 		return refuse(r.Reason, fmt.Sprintf(text, e.ID(i), r.height))
-	case r.Reason == refusal.ExitRefused:
-		const text = "Order %d was not placed in block %d, because its take-profit or stop-loss was refused."
-		return refuse(r.Reason, fmt.Sprintf(text, e.ID(i), r.height))
-	case r.Reason == refusal.EntryUnfilled:
-		const text = "Order %d was canceled in block %d, because the order that it was attached to did not fill."
-		return refuse(r.Reason, fmt.Sprintf(text, e.ID(i), r.height))
-	case r.Reason == refusal.InsufficientFunds && kind == envelope.Withdraw:
-		return refuse(r.Reason, "Insufficient balance for withdrawal.")
-	case r.Reason == refusal.InsufficientFunds && kind == envelope.Transfer:
-		return refuse(r.Reason, "Insufficient balance for token transfer.")
 	}
-	return refuse(r.Reason, explain(r.Reason, fmt.Sprintf("in block %d", r.height)))
+	return x.refusal(i, r.Reason, r.height)
 }
 
 // status is "resting" for an order that is open after its block, even if part
 // has filled, and "filled" for one that traded and ended, even if not all did.
-func (r *result) status(g *genesis.Genesis, e *envelope.Envelope, i int) any {
+func (r *result) status(x *explainer, i int) any {
+	e := x.request
 	a := &e.Actions[i]
-	if f := r.problem(e, i); f != nil {
+	if f := r.problem(x, i); f != nil {
 		return itemStatus{Error: f.Response, Code: f.Code}
 	} else if a.Kind != envelope.Place {
 		return "success"
@@ -204,7 +196,7 @@ func (r *result) status(g *genesis.Genesis, e *envelope.Envelope, i int) any {
 	if !r.Status.Ends() {
 		return itemStatus{Resting: p}
 	}
-	m := &g.Markets[a.Order.Market]
+	m := &x.genesis.Markets[a.Order.Market]
 	p.TotalSz, p.AvgPx = sz(m, r.traded.size), averagePrice(m, r.traded.value, r.traded.size)
 	return itemStatus{Filled: p}
 }

@@ -51,16 +51,30 @@ func TestEveryChannelHearsOfATrade(t *testing.T) {
 		"orderUpdates":       {"data.0.status", "filled", "data.0.order.cloid", name, "data.0.order.sz", 0},
 		"userFills":          {"data.isSnapshot", "<absent>", "data.user", ana.Address(), "data.fills.0.oid", ask.ID(0)},
 		"userEvents":         {"data.fills.0.sz", 1},
+
+		"allDexsClearinghouseState": {"data.clearinghouseStates.0.0", "", "data.clearinghouseStates.0.1.assetPositions.0.position.szi", -1},
+		"assetCtxs":                 {"data.ctxs.#", 3, "data.ctxs.0.openInterest", 1},
+		"allDexsAssetCtxs":          {"data.ctxs.0.1.0.openInterest", 1},
+		"openOrders":                {"data.user", ana.Address(), "data.orders", "[]"},
+		"webData2":                  {"data.openOrders", "[]", "data.clearinghouseState.assetPositions.0.position.szi", -1, "data.cumLedger", 100_000},
+		"webData3":                  {"data.userState.user", ana.Address(), "data.perpDexStates.#", 1},
+		"userHistoricalOrders":      {"data.isSnapshot", "<absent>", "data.orderHistory.0.status", "filled"},
+	}
+	// These have tests of their own, since a trade is no news to them.
+	channels := maps.Clone(channels)
+	for _, kind := range []string{"notification", "userFundings", "userNonFundingLedgerUpdates"} {
+		delete(channels, kind)
 	}
 	clients := map[string]*client{}
 	channels := maps.Clone(channels)
 	maps.DeleteFunc(channels, func(kind string, _ channel) bool { return slices.Contains(twapChannels, kind) })
 	for kind, c := range channels {
 		clients[kind] = v.dial().subscribe("%s", strings.Replace(anyQuery(kind), ana.Address().String(), "0x"+strings.ToUpper(ana.Address().String()[2:]), 1))
-		if c.state != nil || kind == "userFills" {
+		if c.state != nil || (c.backlog != nil && kind != "trades") {
 			clients[kind].next().has("channel", c.name)
 		}
 	}
+	v.Pass(2 * unit.Second)
 	v.rest(ben, buy(1, 1001))
 	for kind, c := range channels {
 		if want[kind] == nil {

@@ -8,12 +8,13 @@ import (
 // A topic is what a query or a subscription is about. Only the arguments that
 // its kind takes are set, so two that mean the same are equal.
 type topic struct {
-	kind     string
-	market   unit.Market
-	user     unit.Address
-	interval string
-	rounding rounding
-	levels   int // of a remembered depth
+	kind      string
+	market    unit.Market
+	user      unit.Address
+	interval  string
+	rounding  rounding
+	aggregate bool // the fills of one order in one block
+	levels    int  // of a remembered depth
 }
 
 type arguments uint8
@@ -23,6 +24,7 @@ const (
 	aUser
 	anInterval
 	aRounding
+	anAggregation
 )
 
 const (
@@ -58,6 +60,7 @@ func (s *Server) topicOf(q *query, takes arguments) (t topic, err error) {
 			return t, refusal.Errorf(refusal.BadRequest, "%.40q is not an interval such as 1m, 4h or 1d", q.Interval)
 		}
 	}
+	t.aggregate = takes&anAggregation != 0 && q.Aggregate
 	if takes&aRounding != 0 {
 		t.rounding, err = parseRounding(q.SigFigs, q.Mantissa)
 	}

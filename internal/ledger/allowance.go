@@ -15,9 +15,12 @@ import (
 // more, or one deposit could be passed from account to account. The shared one
 // lets a new account act at once, and a busy one go on, whenever nobody is flooding.
 var (
-	ownAllowance    = allowance{every: 10 * unit.Second, most: 256}
+	ownAllowance    = allowance{every: AllowanceInterval, most: 256}
 	sharedAllowance = allowance{every: unit.Second / 16, most: 4 * block.MaxActions}
 )
+
+// AllowanceInterval is how often an account's own allowance gains an action.
+const AllowanceInterval = 10 * unit.Second
 
 // An allowance gains one action every so often. Its state is the time up to which it has been spent.
 type allowance struct {

@@ -196,6 +196,7 @@ type MarketView struct {
 	Price        unit.Ticks // the index
 	Stale        bool
 	OpenInterest unit.Lots
+	AtCap        bool         // no trade may add to OpenInterest
 	Insured      unit.Micros  // the most that the fund would pay toward a bankruptcy now
 	Premium      unit.Decimal // so far in this funding interval
 	LastPremium  unit.Decimal // of the last payment
@@ -212,7 +213,7 @@ func (s *State) Market(id unit.Market) MarketView {
 	m, rules := &s.markets[id], &s.genesis.Rules
 	elapsed := s.time - unit.TimeOf(s.genesis.Time)
 	return MarketView{
-		Price: m.index, Stale: m.stale, OpenInterest: m.openInterest,
+		Price: m.index, Stale: m.stale, OpenInterest: m.openInterest, AtCap: !m.hasRoomFor(1),
 		LongVolatility: m.mark.LongVolatility, ShortVolatility: m.mark.ShortVolatility,
 		Insured: wide.Min(m.insurable(), s.insurance).Micros(),
 		Premium: m.funding.premium(), LastPremium: m.funding.last,

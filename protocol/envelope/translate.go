@@ -164,7 +164,7 @@ func translateAccountAction(m *eip712.Message) (Action, error) {
 	case eip712.UpdateLeverage:
 		kind, a.Leverage, a.Isolated = SetLeverage, uint16(m.Leverage), !m.Cross
 		if m.Leverage < 1 || m.Leverage > math.MaxUint16 {
-			return Action{}, refusal.Errorf(refusal.BadLeverage, "there is no leverage of %d", m.Leverage)
+			return Action{}, refusal.Errorf(refusal.BadLeverage, "there is no leverage of %d: choose from 1 to the market's maxLeverage", m.Leverage)
 		}
 	case eip712.UpdateIsolatedMargin:
 		kind, a.Amount = MoveMargin, m.Margin
@@ -203,5 +203,5 @@ func parseWalletName(text string) (name string, until unit.Time, err error) {
 }
 
 func unknownAsset(asset uint32) error {
-	return refusal.Errorf(refusal.UnknownMarket, "there is no asset %d", asset)
+	return refusal.Errorf(refusal.UnknownMarket, "there is no asset %d: an asset's id is its place in meta's list", asset)
 }

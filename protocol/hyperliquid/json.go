@@ -2,6 +2,7 @@ package hyperliquid
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"slices"
@@ -106,7 +107,7 @@ func ParseRequest(body []byte) (*Request, error) {
 		p.fail(refusal.Malformed, "the request cannot be read: %.200v", err)
 	}
 	if r.Type = j.Action.Type; !slices.Contains(supported, r.Type) {
-		p.fail(refusal.BadRequest, "action type %.40q is not supported", r.Type)
+		p.err = cmp.Or(p.err, Unsupported(r.Type))
 	} else if r.Type.ByOwner() {
 		p.accountAction(&r.Message, &j)
 	} else {

@@ -21,12 +21,6 @@ type Request struct {
 	Signature signature.Recoverable
 }
 
-// Ignored reports whether r means nothing on Halyard, and so has no envelope.
-// Clients send these unasked, and should be told that all is well.
-func (r *Request) Ignored() bool {
-	return r.Type == eip712.ApproveBuilderFee || r.Type == eip712.SetReferrer
-}
-
 // UnknownSignerError refuses a request that nobody with an account signed. A
 // request that was tampered with gets it too, as its signature is then a stranger's.
 type UnknownSignerError struct {

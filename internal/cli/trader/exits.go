@@ -116,7 +116,7 @@ func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket) ([]o
 		}
 		result, err := await(ctx, t, t.First)
 		if err == nil && !result.Status.IsOpen() {
-			err = failure(envelope.Place, result, fmt.Sprintf("the %s, order %d,", name, t.ID))
+			err = s.failure(&t.Action, result, fmt.Sprintf("the %s, order %d,", name, t.ID))
 		}
 		if err != nil {
 			failures = append(failures, err)
@@ -127,7 +127,7 @@ func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket) ([]o
 		if result.Status == block.Waiting { // which is so at first even if its entry fills in the same block
 			fmt.Fprintf(&text, "\nOrder %d is its %s, at %s.", t.ID, name, m.FormatPrice(o.TriggerPrice))
 		} else {
-			fmt.Fprintf(&text, "\nOrder %d %s", t.ID, describeOrder(m, o, result))
+			fmt.Fprintf(&text, "\nOrder %d %s", t.ID, s.describeOrder(m, o, result))
 		}
 	}
 	return views, text.String(), errors.Join(failures...)

@@ -113,7 +113,7 @@ func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
 		}
 	}
 	if result.Filled == 0 && (result.Status == block.Dropped || result.Status == block.Refused || result.Inferred) {
-		return errors.Join(failure(envelope.Place, result, fmt.Sprint("order ", ticket.ID)), exitsErr)
+		return errors.Join(s.failure(&ticket.Action, result, fmt.Sprint("order ", ticket.ID)), exitsErr)
 	}
 	return errors.Join(s.reportOrder(ctx, &ticket.Action.Order, placed, result, exits, aboutExits), exitsErr)
 }
@@ -256,7 +256,7 @@ func (s *session) reportOrder(
 		fmt.Fprintf(&text, "%s %s %s at %s as %s, fee %v (height %d, sequence %d)\n",
 			[]string{unit.Buy: "Bought", unit.Sell: "Sold"}[o.Side], f.Size, f.Market, f.Price, role, own.Fee, f.Height, f.Sequence)
 	}
-	fmt.Fprintf(&text, "Order %d %s%s", result.ID, describeOrder(m, o, result), aboutExits)
+	fmt.Fprintf(&text, "Order %d %s%s", result.ID, s.describeOrder(m, o, result), aboutExits)
 	return s.report(struct {
 		outcomeView
 		Market string        `json:"market"`
@@ -273,7 +273,7 @@ func (s *session) reportOrder(
 	}, "%s", text.String())
 }
 
-func describeOrder(m *genesis.Market, o *envelope.Order, r client.Result) string {
+func (s *session) describeOrder(m *genesis.Market, o *envelope.Order, r client.Result) string {
 	left := fmt.Sprintf("%v %s %s at %s", o.Side, formatSizeLeft(m, o, r.Filled), m.Name, m.FormatPrice(o.Price))
 	switch r.Status {
 	case block.Resting:
@@ -288,7 +288,7 @@ func describeOrder(m *genesis.Market, o *envelope.Order, r client.Result) string
 		return fmt.Sprintf("is filled (height %d).", r.Height)
 	}
 	return fmt.Sprintf("is %v with %s of %s filled (height %d)%s.", r.Status, m.FormatSize(r.Filled), m.FormatSize(o.Size), r.Height,
-		when(r.Reason != refusal.None, fmt.Sprintf(": %v: %s", r.Reason, explain(envelope.Place, r.Reason))))
+		when(r.Reason != refusal.None, fmt.Sprintf(": %v: %s", r.Reason, s.explain(&envelope.Action{Kind: envelope.Place, Order: *o}, r.Reason))))
 }
 
 func cancelCommand() *cobra.Command {
@@ -371,7 +371,7 @@ func (s *session) cancelEach(ctx context.Context, ids []string) error {
 	for _, t := range tickets {
 		result, err := await(ctx, t, t.Wait)
 		if err == nil && result.Status != block.Cancelled {
-			err = failure(envelope.Cancel, result, fmt.Sprint("the cancel of order ", t.Action.Target))
+			err = s.failure(&t.Action, result, fmt.Sprint("the cancel of order ", t.Action.Target))
 		}
 		if failures = append(failures, err); err == nil {
 			views = append(views, viewOutcome(result))

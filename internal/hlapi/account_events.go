@@ -1,0 +1,122 @@
+package hlapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/history"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// under wraps a list of an account's events as their channel does.
+func under[D any](field string, t topic) func([]D) any {
+	return func(items []D) any { return object{"user": t.user, field: items} }
+}
+
+func snapshot(field string, t topic, items any) object {
+	return object{"user": t.user, "isSnapshot": true, field: items}
+}
+
+// latestUpTo turns a list with the newest first into a backlog: oldest first, and with nothing after a height.
+func latestUpTo[T any](upTo unit.Height, list history.List[T], heightOf func(T) unit.Height) []T {
+	items := slices.DeleteFunc(list.Items, func(item T) bool { return heightOf(item) > upTo })
+	slices.Reverse(items)
+	return items
+}
+
+func (s *Server) fundingEvents(h *happenings, t topic) ([]any, error) {
+	return inMessages(h.block.FundingPayments(t.user), s.describeFunding, under[object]("fundings", t)), nil
+}
+
+func (s *Server) fundingBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+	list, err := s.History.FundingPayments(ctx, t.user, history.Page{Limit: backlogItems})
+	payments := latestUpTo(upTo, list, func(p history.FundingPayment) unit.Height { return p.Height })
+	return snapshot("fundings", t, each(payments, s.describeFunding)), err
+}
+
+const ledgerUpdatesField = "nonFundingLedgerUpdates"
+
+func (s *Server) transferEvents(h *happenings, t topic) ([]any, error) {
+	return inMessages(h.transfers[t.user], describeTransfer, under[object](ledgerUpdatesField, t)), nil
+}
+
+func (s *Server) transferBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+	list, err := s.History.Transfers(ctx, t.user, history.Page{Limit: backlogItems})
+	transfers := latestUpTo(upTo, list, func(t history.Transfer) unit.Height { return t.Height })
+	return snapshot(ledgerUpdatesField, t, each(transfers, describeTransfer)), err
+}
+
+// orderHistoryEvents is orderEvents in the long form of historicalOrders.
+func (s *Server) orderHistoryEvents(h *happenings, t topic) ([]any, error) {
+	if h.updates.Reset {
+		return nil, errFeedBroken
+	}
+	return inMessages(withTerms(h.updates.Orders(t.user)), s.describeUpdate, under[update]("orderHistory", t)), nil
+}
+
+// orderHistoryBacklog gives the last orders to end, and then the newest of those that are open.
+func (s *Server) orderHistoryBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
+	open, err := s.open(t.user)
+	if err != nil {
+		return nil, err
+	}
+	open = open[:min(len(open), backlogItems)]
+	slices.Reverse(open)
+	list, err := s.History.Orders(ctx, t.user, history.Page{Limit: backlogItems})
+	if err == nil && list.Height < upTo {
+		err = errNoHistory
+	}
+	ended := withTerms(latestUpTo(upTo, list, func(o history.Order) unit.Height { return o.Height }))
+	// The book may not have reached upTo when it was read.
+	open = slices.DeleteFunc(open, func(o openOrder) bool {
+		return slices.ContainsFunc(ended, func(e history.Order) bool { return e.ID == o.ID })
+	})
+	return snapshot("orderHistory", t, append(each(ended, s.describeUpdate), each(open, s.describeOpenUpdate)...)), err
+}
+
+// maxNotices bounds the notifications about one account in one block. A last one counts the rest.
+const maxNotices = 16
+
+// notices tells a person what a block did to an account unasked: a liquidation, a
+// deleveraging, or the end of an open order by a rule.
+func (s *Server) notices(h *happenings, t topic) ([]any, error) {
+	var notices []any
+	count := 0
+	notify := func(text func() string) {
+		count++
+		if count <= maxNotices {
+			notices = append(notices, object{"notification": text()})
+		}
+	}
+	for _, f := range h.block.Fills(t.user) {
+		if forced := f.Kind == block.Deleverage || (f.Kind == block.Liquidation && f.Taker); forced {
+			notify(func() string { return s.forcedFillNotice(&f) })
+		}
+	}
+	for _, o := range withTerms(h.updates.Orders(t.user)) {
+		wasOpen := o.Envelope.IsZero() // only an order's first outcome names its envelope
+		if wasOpen && o.Status == block.Dropped {
+			notify(func() string {
+				return fmt.Sprintf("%s order %d was canceled: %s.", s.coin(o.Market), o.ID, s.whyEnded(&o))
+			})
+		}
+	}
+	if count > maxNotices {
+		notices = append(notices, object{"notification": fmt.Sprintf("And %d more: see userFills and orderUpdates.", count-maxNotices)})
+	}
+	return notices, nil
+}
+
+func (s *Server) forcedFillNotice(f *history.Fill) string {
+	m := &s.genesis.Markets[f.Market]
+	what, verb := "Liquidated", "bought"
+	if !f.Taker {
+		what = "Auto-deleveraged"
+	}
+	if f.Side() == unit.Sell {
+		verb = "sold"
+	}
+	return fmt.Sprintf("%s: %s %s %s at %s.", what, verb, m.FormatSize(f.Size), m.Name, m.FormatPrice(f.Price))
+}

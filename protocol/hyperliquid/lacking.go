@@ -1,0 +1,41 @@
+package hyperliquid
+
+import (
+	"cmp"
+
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+const (
+	oneBalance = "an account has one balance, in USDC, and it is for perpetuals; pay another account with usdSend"
+	noVaults   = "there are no vaults; give a manager's key a subaccount instead"
+	oneMode    = "every account has one balance and one set of markets, so there is nothing to set"
+	noRewards  = "there are no referrals or rewards, and everyone pays the same fees"
+)
+
+// alternatives say what a trader can do in place of an action that Halyard has no equal of.
+var alternatives = map[eip712.Type]string{
+	"sendAsset":                 oneBalance,
+	"spotSend":                  oneBalance,
+	"usdClassTransfer":          oneBalance,
+	"subAccountSpotTransfer":    "there are no spot balances; use subAccountTransfer",
+	"topUpIsolatedOnlyMargin":   "add an amount with updateIsolatedMargin instead",
+	"reserveRequestWeight":      "the rate limit follows the account's equity, so deposit more to raise it",
+	"userSetAbstraction":        oneMode,
+	"agentSetAbstraction":       oneMode,
+	"userDexAbstraction":        oneMode,
+	"agentEnableDexAbstraction": oneMode,
+	"userPortfolioMargin":       oneMode,
+	"createVault":               noVaults,
+	"vaultTransfer":             noVaults,
+	eip712.SetReferrer:          noRewards,
+	"registerReferrer":          noRewards,
+	"claimRewards":              noRewards,
+}
+
+// Unsupported is the refusal of a type of action that Halyard has no equal of.
+func Unsupported(t eip712.Type) error {
+	const otherwise = "Halyard has perpetuals only, and docs/hyperliquid-calls.md lists the actions that it takes"
+	return refusal.Errorf(refusal.BadRequest, "action type %.40q is not supported: %s", t, cmp.Or(alternatives[t], otherwise))
+}
