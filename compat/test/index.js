@@ -9,6 +9,7 @@ import { bracketsInCcxt, bracketsInNktkas, theStopOfAClosedPosition } from "./ex
 import funding from "./funding.js";
 import hummingbot from "./hummingbot.js";
 import nktkas from "./nktkas.js";
+import npmHyperliquid from "./npm-hyperliquid.js";
 import replay from "./replay.js";
 import triggers from "./triggers.js";
 import types from "./types.js";
@@ -23,6 +24,7 @@ describe("Hyperliquid's clients on four validators", { concurrency: true }, () =
     bracketsInNktkas,
     funding,
     nktkas,
+    npmHyperliquid,
     hummingbot,
     replay,
     types,

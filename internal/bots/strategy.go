@@ -71,13 +71,16 @@ func quotes(g *genesis.Genesis, m unit.Market, half int, index unit.Ticks) []env
 	return actions
 }
 
-// newTaker sends one small market order a turn, mostly in the first markets.
+// newTaker sends two small market orders a turn. One is in the first market, on which the trading
+// screen opens, so that a new devnet's chart gains a candle every second. The other is mostly in the next few.
 func newTaker(g *genesis.Genesis) strategy {
-	return func(_ time.Time, index []unit.Ticks) []envelope.Action {
+	return func(_ time.Time, index []unit.Ticks) (actions []envelope.Action) {
 		u := rand.Float64()
-		m := unit.Market(u * u * u * float64(len(index)))
-		size := lotsWorth(&g.Markets[m], index[m], 20+300*rand.ExpFloat64())
-		return []envelope.Action{client.Place(client.MarketOrder(m, unit.Side(rand.IntN(2)), size, index[m], takerSlippage))}
+		for _, m := range []unit.Market{0, unit.Market(u * u * float64(len(index)))} {
+			size := lotsWorth(&g.Markets[m], index[m], 20+300*rand.ExpFloat64())
+			actions = append(actions, client.Place(client.MarketOrder(m, unit.Side(rand.IntN(2)), size, index[m], takerSlippage)))
+		}
+		return actions
 	}
 }
 
