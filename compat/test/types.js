@@ -71,6 +71,9 @@ const LISTS = {
     clearinghouseState: (event) => event.clearinghouseState.assetPositions,
     l2Book: (event) => event.levels[0],
     openOrders: (event) => event.orders,
+    twapStates: (event) => event.states,
+    userTwapHistory: (event) => event.history,
+    userTwapSliceFills: (event) => event.twapSliceFills,
     userFills: (event) => event.fills,
     userFundings: (event) => event.fundings,
     userHistoricalOrders: (event) => event.orderHistory,
@@ -116,7 +119,7 @@ export default function types() {
     await devnet.pinIndex(coin, "5.5");
     await eventually(async () => has(await ask("activeAssetData"), { markPx: "5.5" }));
     // The published type of bbo has no place for an empty side.
-    await place(maker, wire(true, "5.1"), wire(true, "5"), wire(false, "5.5"), wire(false, "5.9"));
+    await place(maker, wire(true, "5.1"), wire(true, "5"), wire(false, "5.5", "1010", { c: cloid(5) }), wire(false, "5.9"));
     const subscriptions = new hl.SubscriptionClient({ transport: socket });
     const withoutArguments = ["allDexsAssetCtxs"];
     for (const name of (await documented("Subscriptions")).served) {
@@ -143,6 +146,12 @@ export default function types() {
     await act("cancel", { cancels: [{ a: asset, o: moved.response.data.statuses[0].resting.oid }] });
     await act("modify", { oid: cloid(2), order: wire(true, "4.97", "10", { c: cloid(3) }) });
     await act("cancelByCloid", { cancels: [{ asset, cloid: cloid(3) }] });
+    const twap = { a: asset, b: true, s: "10", r: false, m: 5, t: false };
+    const { twapId } = (await act("twapOrder", { twap })).response.data.status.running;
+    await eventually(() => assertTells("Subscriptions", "twapStates", samples.Subscriptions.twapStates));
+    await eventually(async () => assert.notDeepEqual(await ask("userTwapSliceFills"), []));
+    keep("Queries", "webData2", await ask("webData2"));
+    await act("twapCancel", { a: asset, t: twapId });
     await act("scheduleCancel", { time: Date.now() + 3_600_000 });
     await act("noop");
 
@@ -165,6 +174,7 @@ export default function types() {
   });
 
   it("answers every query of an account with a position, orders and funding", async () => {
+    await maker.cancelByCloid({ cancels: [{ asset, cloid: cloid(5) }] });
     await place(maker, wire(true, "5.8", "5000", { c: cloid(4) })); // a premium, so that there is funding to pay
     await eventually(async () => assert.notDeepEqual(await ask("userFunding"), []));
     await eventually(() => assertTells("Subscriptions", "clearinghouseState", samples.Subscriptions.clearinghouseState));

@@ -56,6 +56,8 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 	rules := &g.Rules
 	is := func(kind envelope.Kind, wanted refusal.Code) bool { return a.Kind == kind && code == wanted }
 	switch {
+	case is(envelope.Place, refusal.BelowMinimum) && a.Order.IsTWAP():
+		return fmt.Sprintf("each slice of a TWAP must be at least a lot and, unless it is reduce-only, worth $%v; send more, or make it shorter", rules.MinOrderValue)
 	case is(envelope.Place, refusal.BelowMinimum):
 		return fmt.Sprintf("an order must be worth at least $%v unless it is reduce-only; send a larger one", rules.MinOrderValue)
 	case is(envelope.GrantKey, refusal.InsufficientFunds), is(envelope.SetLeverage, refusal.InsufficientFunds):

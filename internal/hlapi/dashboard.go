@@ -35,10 +35,14 @@ func (s *Server) webData2(p present, t topic) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	twaps, err := s.twapStates(t.user)
+	if err != nil {
+		return nil, err
+	}
 	data, err := s.userState(p, t.user)
 	data["clearinghouseState"] = s.clearinghouse(p, t.user)
 	data["openOrders"] = each(open, s.describeOpen)
-	data["twapStates"] = []any{}
+	data["twapStates"] = twaps
 	data["meta"] = s.encodedMeta()
 	data["assetCtxs"] = contexts
 	data["perpsAtOpenInterestCap"] = s.atOpenInterestCap(p)

@@ -115,6 +115,6 @@ func (x *explainer) orderFigure(p present, o *envelope.Order, code refusal.Code)
 
 // whyEnded explains the Reason of an order that a rule ended.
 func (s *Server) whyEnded(o *history.Order) string {
-	placed := envelope.Action{Kind: envelope.Place, Order: envelope.Order{Market: o.Market, Side: o.Side}}
+	placed := envelope.Action{Kind: envelope.Place, Order: envelope.Order{Market: o.Market, Side: o.Side, Trigger: o.Trigger}}
 	return explain.Refusal(s.genesis, &placed, o.Reason)
 }

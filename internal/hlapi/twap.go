@@ -144,14 +144,14 @@ func startOf(o history.Order) history.Order {
 	return o
 }
 
-func twapStatus(o *history.Order) object {
+func (s *Server) twapStatus(o *history.Order) object {
 	switch {
 	case o.Status.IsOpen():
 		return object{"status": "activated"}
 	case o.Status == block.Cancelled, o.Reason == refusal.PositionClosed:
 		return object{"status": "terminated"}
 	case o.Status == block.Dropped && o.Reason != refusal.NoLiquidity:
-		return object{"status": "error", "description": o.Reason.String()}
+		return object{"status": "error", "description": o.Reason.String() + ": " + s.whyEnded(o)}
 	}
 	return object{"status": "finished"}
 }
@@ -161,7 +161,7 @@ func (s *Server) describeTWAPEvents(ctx context.Context, user unit.Address, twap
 	events := make([]twapEvent, len(states))
 	for i := range states {
 		o := &twaps[i]
-		events[i] = twapEvent{Time: int64(o.Time / unit.Second), State: states[i], Status: twapStatus(o), TwapID: o.ID}
+		events[i] = twapEvent{Time: int64(o.Time / unit.Second), State: states[i], Status: s.twapStatus(o), TwapID: o.ID}
 	}
 	return events, err
 }
