@@ -38,21 +38,25 @@ async function documented(section) {
  * The samples are lists of replies, by section and then by call.
  */
 async function assertTypes(samples) {
-  const lines = [];
+  const lines = [
+    "type Json = null | boolean | number | string | Json[] | { [key: string]: Json };",
+    "declare function asWritten<const T extends Json>(reply: T): T;", // whose result, unlike a literal, may have more fields
+  ];
   for (const [section, calls] of Object.entries(samples)) {
     const { module, ending } = SECTIONS[section];
     lines.push(`import type * as ${module} from "@nktkas/hyperliquid/api/${module}";`);
     for (const [call, replies] of Object.entries(calls)) {
       const type = `${module}.${call[0].toUpperCase()}${call.slice(1)}${ending}`;
-      lines.push(`declare function ${module}_${call}<const T extends ${type}>(reply: T): void;`);
-      lines.push(...replies.map((reply) => `${module}_${call}(${JSON.stringify(reply)});`));
+      lines.push(
+        ...replies.map((reply) => `{ let wanted: ${type}; const reply = asWritten(${JSON.stringify(reply)}); wanted = reply; }`),
+      );
     }
   }
   const folder = await mkdtemp(join(repository, "compat/node_modules/.types-")); // from where the package is found
   await writeFile(join(folder, "replies.mts"), lines.join("\n"));
   const compiler = join(repository, "client/typescript/node_modules/.bin/tsc");
   const options = ["--noEmit", "--strict", "--skipLibCheck", "--module", "nodenext"];
-  const nameTheCall = (_, line) => lines[line - 1].split("(")[0];
+  const nameTheCall = (_, line) => lines[line - 1].match(/wanted: (.*?);/)?.[1];
   await promisify(execFile)(compiler, [...options, "replies.mts"], { cwd: folder })
     .catch((error) => assert.fail(error.stdout.replace(/replies\.mts\((\d+),\d+\)/g, nameTheCall)))
     .finally(() => rm(folder, { recursive: true }));

@@ -62,12 +62,10 @@ func TestEveryChannelHearsOfATrade(t *testing.T) {
 	}
 	// These have tests of their own, since a trade is no news to them.
 	channels := maps.Clone(channels)
-	for _, kind := range []string{"notification", "userFundings", "userNonFundingLedgerUpdates"} {
+	for _, kind := range slices.Concat(twapChannels, []string{"notification", "userFundings", "userNonFundingLedgerUpdates"}) {
 		delete(channels, kind)
 	}
 	clients := map[string]*client{}
-	channels := maps.Clone(channels)
-	maps.DeleteFunc(channels, func(kind string, _ channel) bool { return slices.Contains(twapChannels, kind) })
 	for kind, c := range channels {
 		clients[kind] = v.dial().subscribe("%s", strings.Replace(anyQuery(kind), ana.Address().String(), "0x"+strings.ToUpper(ana.Address().String()[2:]), 1))
 		if c.state != nil || (c.backlog != nil && kind != "trades") {
