@@ -100,18 +100,20 @@ func Open(disk vfs.FS, dir string) (*Log, error) {
 }
 
 // Save returns once the batches that a cut reads would survive a loss of power.
+//
+// It writes a cut again even if it has saved it for that height before. What a cut reads
+// depends on the block before it too, and that may since have lost to another.
 func (l *Log) Save(height unit.Height, cut block.Cut, batches []*lane.Batch) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	wanted := labelOf(height, cut)
-	if len(batches) == 0 || l.holds(wanted) {
+	if len(batches) == 0 {
 		return nil
 	}
 	f, surplus, err := l.takeFile()
 	if err != nil {
 		return err
 	}
-	f.label = wanted
+	f.label = labelOf(height, cut)
 	err = errors.Join(l.remove(surplus), l.write(f, batches))
 
 	l.mu.Lock()
@@ -122,13 +124,6 @@ func (l *Log) Save(height unit.Height, cut block.Cut, batches []*lane.Batch) err
 	}
 	l.insert(f)
 	return nil
-}
-
-// holds reports whether this run has saved that cut. An earlier run may have crashed halfway through it.
-func (l *Log) holds(wanted label) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.needed, func(f *file) bool { return f.label == wanted && f.restored == nil })
 }
 
 // takeFile picks the file to write next, and the spare ones that the caller should remove.

@@ -118,3 +118,30 @@ func TestADamagedFileIsPassedOver(t *testing.T) {
 		t.Errorf("restored height %d", height)
 	}
 }
+
+// A witness matches a cut on top of a block that has not committed. If that block loses, the same cut can be asked
+// for again at the same height, and it then reads the loser's batches too.
+func TestACutIsSavedAgainWhenItsParentHasLost(t *testing.T) {
+	w := newWitness(t)
+	start := w.origin.Tip
+	secret := w.origin.Next(1, lanetest.Orders(1, 3))
+	later := w.origin.Next(2)
+	cut := block.Cut{later.Tip()}
+	mustSave := func(height unit.Height, cut block.Cut, batches ...*lane.Batch) {
+		if err := w.Save(height, cut, batches); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mustSave(1, block.Cut{secret.Tip()}, secret)
+	mustSave(2, cut, later)
+	w.Committed(1, block.Cut{start}, 0) // The block was empty.
+	mustSave(2, cut, secret, later)
+	w.Committed(2, cut, 0)
+
+	w.losePower()
+	w.Committed(1, block.Cut{start}, 0) // Both blocks are replayed.
+	w.Committed(2, cut, 0)
+	if !w.serves(lane.Want{From: start, To: later.Tip()}) {
+		t.Error("the witness signed a cut of which it had saved only a part")
+	}
+}
