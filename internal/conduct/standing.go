@@ -92,8 +92,13 @@ func (s *Standing) Overdue(v unit.Validator, now time.Time) {
 
 func (s *Standing) penalize(v unit.Validator, now time.Time) {
 	r := &s.records[v]
+	sameTurn := false // One turn can be found wanting twice, and its penalty must not grow for that.
+	if s.turn.height != 0 && s.turn.proposer == v {
+		sameTurn = s.turn.penalized
+		s.turn.penalized = true
+	}
 	switch {
-	case now.Before(r.overdueUntil): // One turn can be found wanting twice, and its penalty must not grow for that.
+	case sameTurn, now.Before(r.overdueUntil):
 	case now.Before(r.overdueUntil.Add(probation)):
 		r.penalty = min(penaltyGrowth*r.penalty, longestPenalty)
 	default:
@@ -107,6 +112,9 @@ func (s *Standing) penalize(v unit.Validator, now time.Time) {
 
 // forgiveExcess keeps the power that is under a penalty below a third, since any more must include an honest
 // validator. It forgives those whose penalties end soonest. To forgive all would give every liar another turn.
+//
+// Whoever is forgiven stays on probation. Otherwise a liar's penalty would always be the shortest,
+// and so be forgiven at once, for as long as a third of the others had longer ones.
 func (s *Standing) forgiveExcess(now time.Time) {
 	for {
 		var power int64
@@ -124,7 +132,7 @@ func (s *Standing) forgiveExcess(now time.Time) {
 		if power < s.validators.OneHonest() {
 			return
 		}
-		soonest.overdueUntil = time.Time{}
+		soonest.overdueUntil = now
 	}
 }
 

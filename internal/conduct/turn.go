@@ -56,6 +56,8 @@ type turn struct {
 	due      time.Duration // for how long that had been so, when Awaiting was last called
 	lastStep time.Duration // by how much that call raised due
 	excused  time.Duration // the part of due for which this validator was busy itself
+
+	penalized bool
 }
 
 // Awaiting notes that v's block of that height has been due for so long.

@@ -147,3 +147,37 @@ func TestPenaltiesGrowAndTheShortestIsForgivenFirst(t *testing.T) {
 		}
 	}
 }
+
+// Liars can make honest proposers late, until those fill the third that may be passed over.
+func TestALiarCannotHideBehindTheLongPenaltiesOfOthers(t *testing.T) {
+	s := newStanding()
+	clock := now
+	height := unit.Height(0)
+	wasteTurn := func(v unit.Validator) {
+		height++
+		s.Asked(v, height)
+		s.Awaiting(v, height, leastDeadline, clock)
+		s.Overdue(v, clock)
+		s.Decided(Decision{Height: height, Maker: 59, CutTime: clock}, clock)
+	}
+	for _, pause := range []time.Duration{firstPenalty, 2 * time.Minute, 0} {
+		for honest := range unit.Validator(19) {
+			wasteTurn(honest)
+		}
+		clock = clock.Add(pause)
+	}
+
+	const liar = 30
+	passedOver := func() bool { return s.suspects(clock)[liar/8]>>(liar%8)&1 == 1 }
+	wasted := 0
+	for range 30 {
+		clock = clock.Add(16 * time.Second) // about one turn of every validator's
+		if !passedOver() {
+			wasteTurn(liar)
+			wasted++
+		}
+	}
+	if wasted != 3 {
+		t.Errorf("the liar wasted %d turns of 30, where its penalty should have grown in 3", wasted)
+	}
+}
