@@ -27,8 +27,8 @@ const (
 	maxForwardRate  = 64 << 20
 	maxForwardBurst = maxForwardRate / 2
 
-	// maxRelayChecks is how many origins' signatures are checked each second for one peer's entrusted
-	// and forwarded batches. They are checked one by one, ahead of the queue that shares out verification.
+	// maxRelayChecks is how many of one lane's entrusted and forwarded batches have their origin's signature
+	// checked each second. They are checked one by one, ahead of the queue that shares out verification.
 	maxRelayChecks = 500
 
 	// A validator complains to one origin at most once in complaintInterval, and only of
@@ -89,19 +89,38 @@ func (g *Gossip) chargeForwarding(b *lane.Batch, copies int) bool {
 //
 // The origin's signature is checked first, here and at the relay. So a forgery is always
 // the fault of the peer that sent it, and a relay cannot fill another validator's queue.
+//
+// A true batch is charged to its origin and not to the relay. An honest relay
+// forwards for liars too, and their batches must not use up the room for others'.
 func (g *Gossip) onForwarded(relay unit.Validator, raw []byte) {
-	allowed := g.chargeCheck(relay)
-	if !allowed {
-		return
-	}
 	b, err := lane.Parse(raw)
-	if err != nil || !b.SignedByOrigin(g.cfg.Genesis) {
+	if err != nil || int(b.Origin) >= len(g.peers) {
 		g.takeIn(relay, lane.Direct, nil, len(raw))
 		return
 	}
-	if b.Origin != g.cfg.Self {
-		g.takeIn(b.Origin, lane.Direct, b, len(raw))
+	if !g.deservesCheck(relay, b) {
+		return
 	}
+	if !b.SignedByOrigin(g.cfg.Genesis) {
+		g.takeIn(relay, lane.Direct, nil, len(raw))
+		return
+	}
+	g.peers[b.Origin].relayChecks.Reserve()
+	g.takeIn(b.Origin, lane.Direct, b, len(raw))
+}
+
+// deservesCheck reports whether to check the signature of a forwarded batch. It is false
+// for one that would not be kept, so that no relay can spend an origin's allowance with copies.
+func (g *Gossip) deservesCheck(relay unit.Validator, b *lane.Batch) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if b.Origin == g.cfg.Self || g.now() < g.peers[relay].ignoredUntil {
+		return false
+	}
+	if g.inbox.holds(b.Origin, b.Hash) || !g.store.Admits(b) {
+		return false
+	}
+	return g.peers[b.Origin].relayChecks.Tokens() >= 1
 }
 
 // chargeCheck charges a peer for the check of one signature, and reports whether it is due one.

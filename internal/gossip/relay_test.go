@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/lane/lanetest"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
@@ -164,4 +165,47 @@ func TestAForgeryIsBlamedOnItsSenderAlone(t *testing.T) {
 	if net.nodes[2].chargeCheck(liar) || !net.nodes[2].chargeCheck(0) {
 		t.Error("the wrong peer is ignored")
 	}
+}
+
+// An honest relay forwards whatever any origin entrusts to it, so its recipients must not ration its batches together.
+func TestALiarsBatchesDoNotCrowdOutOthersFromTheSameRelay(t *testing.T) {
+	t.Parallel()
+	const busy, relay, recipient, liar = 0, 1, 2, 3
+	net := newNetwork(t, 4, nil)
+	junk, honest := net.liar(liar), net.liar(busy)
+	const honestBatches = 20
+	for range honestBatches {
+		for range maxRelayChecks / 5 {
+			net.nodes[recipient].onForwarded(relay, junk.Next(1).Raw)
+		}
+		b := honest.Next(1)
+		net.nodes[recipient].onForwarded(relay, b.Raw)
+		if !net.nodes[recipient].hasSeen(b) {
+			t.Fatalf("batch %d of the honest lane was dropped", b.Number)
+		}
+	}
+}
+
+// Otherwise a lying relay could spend an honest origin's allowance, with copies of one true batch.
+func TestCopiesOfAForwardedBatchAreNotChargedToItsOrigin(t *testing.T) {
+	t.Parallel()
+	const busy, relay, recipient, liar = 0, 1, 2, 3
+	net := newNetwork(t, 4, nil)
+	honest := net.liar(busy)
+	for range 20 {
+		b := honest.Next(1)
+		net.nodes[recipient].onForwarded(relay, b.Raw)
+		if !net.nodes[recipient].hasSeen(b) {
+			t.Fatalf("batch %d of the honest lane was dropped", b.Number)
+		}
+		for range maxRelayChecks {
+			net.nodes[recipient].onForwarded(liar, b.Raw)
+		}
+	}
+}
+
+func (n *node) hasSeen(b *lane.Batch) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.store.Holds(b) || n.inbox.find(b.Hash) != nil
 }
