@@ -270,10 +270,17 @@ func (d *direct) sendThroughRelays(head p2p.Envelope, parts []p2p.Envelope, spar
 	}
 }
 
-// relay passes a proposer's message on to our group. It must be well formed, or
-// the group would disconnect us for it, and a proposer gets one block a round.
+// relay passes a proposer's message on to our group. It must be well formed, or the group would disconnect us for it.
+//
+// A proposer gets one block a round, and only for a turn that is near. Parts are
+// not verified here, and every validator has a turn in some round of every height.
 func (d *direct) relay(from int, m message) {
-	if m.vote || d.engine.schedule.proposer(m.at) != from || !d.wellFormed(m.Envelope) || !d.links[from].relayed.allow(m.at, d.maxParts()+1) {
+	inItsTurn := d.engine.schedule.proposer(m.at) == from && d.engine.isNear(m.at)
+	if m.vote || !inItsTurn || !d.wellFormed(m.Envelope) {
+		return
+	}
+	allowed := d.links[from].relayed.allow(m.at, d.maxParts()+1)
+	if !allowed {
 		return
 	}
 	sketched := d.links[from].sketched.Load()

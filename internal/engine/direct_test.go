@@ -90,7 +90,12 @@ func fakeMesh(t *testing.T, n int, down ...int) (mesh []*direct, received [][]me
 	for self := range n {
 		cfg := testConfig("", self, make([]string, n)).withDefaults()
 		state := firstState(t, cfg)
-		mesh = append(mesh, newDirect(&Engine{cfg: cfg, self: self, schedule: newSchedule(state, newRoster(cfg.Validators))}))
+		e := &Engine{cfg: cfg, self: self, schedule: newSchedule(state, newRoster(cfg.Validators)), signer: new(signer)}
+		e.seen = newSeenVotes(make([]types.Address, n), cfg.peerPowers(self))
+		e.poll = newStatusPoll(cfg, self, 0, pollNeeds{})
+		e.blocks = e.newBlockIntake()
+		e.direct = newDirect(e)
+		mesh = append(mesh, e.direct)
 	}
 	for from := range n {
 		for to := range n {
@@ -199,4 +204,28 @@ func TestInboxHoldsEarlyMessagesWithinItsBounds(t *testing.T) {
 	receive('i', position{6, 0}, false, 60)
 	in.release(position{6, 0}, deliver)
 	expect("i")
+}
+
+// Every validator has a turn in some round of every height. If each could have a block relayed for it, 19 liars would
+// fill the queues on which honest blocks travel.
+func TestRelayServesOnlyTurnsThatAreNear(t *testing.T) {
+	const n, relay, neighbour = 16, 0, 1
+	mesh, received := fakeMesh(t, n)
+	_, _, set := fakeBlock(1)
+	part, _ := set.GetPart(0).ToProto()
+	for height := int64(1); height <= 1+lookahead; height++ {
+		for round := range int32(n) {
+			at := position{height, round}
+			proposer := mesh[relay].engine.schedule.proposer(at)
+			if proposer < 0 || proposer == relay || proposer == neighbour {
+				continue
+			}
+			m, _ := newMessage(p2p.Envelope{Message: &cmtcons.BlockPart{Height: height, Round: round, Part: *part}})
+			before := len(received[neighbour])
+			mesh[relay].relay(proposer, m)
+			if relayed := len(received[neighbour]) > before; relayed != (round <= 1) {
+				t.Errorf("height %d, round %d: relayed is %v", height, round, relayed)
+			}
+		}
+	}
 }

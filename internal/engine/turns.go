@@ -64,6 +64,17 @@ func (e *Engine) awaited(p position) position {
 	return position{p.height, skip.FirstAwaited(p.round, facts)}
 }
 
+// isNear reports whether an honest proposer is likely to have come to the round at p. At the open height, that
+// is so up to the next round that will be waited for. At a later one, it is so up to the second.
+func (e *Engine) isNear(p position) bool {
+	current := e.schedule.position()
+	if p.height > current.height {
+		current = position{height: p.height}
+	}
+	current = e.awaited(current)
+	return p.round <= e.awaited(position{current.height, current.round + 1}).round
+}
+
 // proposalPoll is how often a validator that waits for a proposal decides whether to go on waiting.
 const proposalPoll = 25 * time.Millisecond
 
