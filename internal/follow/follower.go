@@ -418,19 +418,21 @@ func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Heig
 	if snapshot.Height <= above {
 		return snapshot, errors.New("its ledger is not far enough ahead")
 	}
-	root := b.RootBefore // which an empty block leaves as it is
+	var root unit.Hash
+	copy(root[:], b.RootBefore) // which an empty block leaves as it is
 	if len(b.Txs) > 0 {
 		header, err := wire.Decode[block.Header](b.Txs[0])
 		if err != nil {
 			return snapshot, lie(err)
 		}
-		root = header.Ledger[:]
+		root = header.Ledger
 	}
-	if snapshot.State, err = recovery.ReadLedger(io.LimitReader(body, maxLedgerBytes), f.cfg.Genesis); err != nil {
+	snapshot.State, err = recovery.ReadLedgerWithRoot(io.LimitReader(body, maxLedgerBytes), f.cfg.Genesis, root)
+	if errors.Is(err, recovery.ErrFalseLedger) {
+		return snapshot, lie(err)
+	}
+	if err != nil {
 		return snapshot, err
-	}
-	if got := snapshot.State.Root(); !bytes.Equal(got[:], root) {
-		return snapshot, lie(fmt.Errorf("its ledger has the root %v, but block %d gives %x", got, b.Height, root))
 	}
 	f.cfg.Logger.Info("fetched the ledger", "height", b.Height, "upstream", u.HostPort, "took", time.Since(began))
 	return snapshot, nil

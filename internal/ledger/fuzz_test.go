@@ -52,3 +52,29 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+// The number of order records sets how many the next block reviews, and the root does not cover it.
+func TestARepeatedRecordChangesNothingInALoadedLedger(t *testing.T) {
+	_, r := busyBlock(t)
+	state, err := ledger.Load(r.State.Genesis(), func(yield func(key, value []byte) bool) {
+		for range 2 {
+			r.State.Changes(nil, func(key, value []byte) { yield(key, value) })
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if state.Root() != r.State.Root() || state.Records() != r.State.Records() {
+		t.Errorf("it has %d records, and the true ledger %d", state.Records(), r.State.Records())
+	}
+}
+
+func TestRootOfAgreesWithTheLedger(t *testing.T) {
+	_, r := busyBlock(t)
+	root, err := ledger.RootOf(r.State.Genesis(), func(yield func(key, value []byte) bool) {
+		r.State.Changes(nil, func(key, value []byte) { yield(key, value) })
+	})
+	if err != nil || root != r.State.Root() {
+		t.Errorf("the records give %v and the error %v, but the root is %v", root, err, r.State.Root())
+	}
+}

@@ -164,10 +164,11 @@ func (e *recordEditor) store(k orderKey, records page) {
 	e.pages.Set(k.bytes(), records)
 }
 
-// load adds a page that was saved.
+// load adds a page that was saved. The root does not cover the count, so a page that is given twice must count once.
 func (e *recordEditor) load(key []byte, p page) {
+	replaced, _ := e.pages.Get(key)
 	e.pages.Set(key, p)
-	e.count += len(p)
+	e.count += len(p) - len(replaced)
 }
 
 // AppendTo encodes p. Each ID is given as its distance from the one before, which takes few bytes.

@@ -88,8 +88,8 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
 	}
 	for key, value := range records {
-		if len(key) == 0 || int(key[0]) >= len(keyLengths) || len(key) != 1+keyLengths[key[0]] {
-			return nil, fmt.Errorf("ledger record %.64x: unknown key", key)
+		if err := checkKey(key); err != nil {
+			return nil, err
 		}
 		r := wire.NewReader(value)
 		switch table, rest := key[0], key[1:]; table {
@@ -115,13 +115,55 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 		}
 	}
 	if s.genesis == nil {
-		return nil, errors.New("the ledger's head record is missing")
+		return nil, errNoHead
 	}
 	s.setAccounts(accounts)
 	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
 	s.filled, s.acted, s.deposits = filled.freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
 	s.waiting = waiting.Freeze()
 	return s.seal(), nil
+}
+
+// RootOf is the Root of the state that Load would make of the records, which must be in
+// key order within each table. It is safe on hostile records, and keeps none but the head.
+func RootOf(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (unit.Hash, error) {
+	var h head
+	var tables [len(keyLengths)]trie.Hasher
+	for key, value := range records {
+		if err := checkKey(key); err != nil {
+			return unit.Hash{}, err
+		}
+		inOrder := tables[key[0]].Add(key[1:], value)
+		if !inOrder {
+			return unit.Hash{}, fmt.Errorf("ledger record %x is repeated or out of order", key)
+		}
+		if key[0] != headTable {
+			continue
+		}
+		r := wire.NewReader(value)
+		h.read(r, g)
+		if err := r.Close(); err != nil {
+			return unit.Hash{}, fmt.Errorf("the ledger's head record: %w", err)
+		}
+	}
+	if h.genesis == nil {
+		return unit.Hash{}, errNoHead
+	}
+	var roots [][32]byte
+	for table := headTable + 1; table < len(tables); table++ {
+		roots = append(roots, tables[table].Root())
+	}
+	index := h.indexWith(roots)
+	return index.Root(), nil
+}
+
+var errNoHead = errors.New("the ledger's head record is missing")
+
+func checkKey(key []byte) error {
+	if len(key) == 0 || int(key[0]) >= len(keyLengths) || len(key) != 1+keyLengths[key[0]] {
+		return fmt.Errorf("ledger record %.64x: unknown key", key)
+	}
+	return nil
 }
 
 func (h *head) append(b []byte) []byte {

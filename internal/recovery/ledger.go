@@ -3,7 +3,9 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"iter"
 	"math"
 	"sync"
 	"time"
@@ -174,10 +176,45 @@ func ReadLedger(from io.Reader, g *genesis.Genesis) (*ledger.State, error) {
 	if err != nil {
 		return nil, err
 	}
+	return loadLedger(encoded, g)
+}
+
+// ErrFalseLedger says that a ledger which has come whole is not the one that was expected.
+var ErrFalseLedger = errors.New("a false ledger")
+
+// ReadLedgerWithRoot is ReadLedger for bytes that nobody vouches for. It checks their
+// root before it loads them, since a loaded ledger can take twenty times their size.
+func ReadLedgerWithRoot(from io.Reader, g *genesis.Genesis, root unit.Hash) (*ledger.State, error) {
+	encoded, err := io.ReadAll(from)
+	if err != nil {
+		return nil, err
+	}
 	r := wire.NewReader(encoded)
-	state, err := ledger.Load(g, func(yield func(key, value []byte) bool) {
-		for len(r.Rest()) > 0 && r.Err() == nil && yield(r.Bytes(math.MaxInt32), r.Bytes(math.MaxInt32)) {
-		}
-	})
+	got, err := ledger.RootOf(g, recordsIn(r))
+	if err := errors.Join(err, r.Err()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrFalseLedger, err)
+	}
+	if got != root {
+		return nil, fmt.Errorf("%w: its ledger has the root %v, but the block gives %v", ErrFalseLedger, got, root)
+	}
+	return loadLedger(encoded, g)
+}
+
+func loadLedger(encoded []byte, g *genesis.Genesis) (*ledger.State, error) {
+	r := wire.NewReader(encoded)
+	state, err := ledger.Load(g, recordsIn(r))
 	return state, errors.Join(err, r.Err())
+}
+
+// recordsIn yields keys and values until r ends or fails.
+func recordsIn(r *wire.Reader) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for len(r.Rest()) > 0 && r.Err() == nil {
+			key := r.Bytes(math.MaxInt32)
+			value := r.Bytes(math.MaxInt32)
+			if !yield(key, value) {
+				return
+			}
+		}
+	}
 }

@@ -96,18 +96,28 @@ const (
 	branchDomain = 0x01
 )
 
+// appendLeafKey appends all that is hashed for a leaf, up to its value.
+func appendLeafKey(b, key []byte) []byte {
+	b = binary.AppendUvarint(append(b, leafDomain), uint64(len(key)))
+	return append(b, key...)
+}
+
+// appendBranch appends all that is hashed for a branch.
+func appendBranch(b []byte, at position, left, right *[32]byte) []byte {
+	b = binary.BigEndian.AppendUint32(append(b, branchDomain), uint32(at))
+	return append(append(b, left[:]...), right[:]...)
+}
+
 // seal hashes the unsealed nodes below n. It returns scratch for reuse.
 func (n *node[V]) seal(scratch []byte) []byte {
 	if n.sealed {
 		return scratch
 	}
 	if l := n.leaf; l != nil {
-		scratch = binary.AppendUvarint(append(scratch[:0], leafDomain), uint64(len(l.key)))
-		scratch = l.value.AppendTo(append(scratch, l.key...))
+		scratch = l.value.AppendTo(appendLeafKey(scratch[:0], l.key))
 	} else {
 		scratch = n.child[1].seal(n.child[0].seal(scratch))
-		scratch = binary.BigEndian.AppendUint32(append(scratch[:0], branchDomain), uint32(n.position))
-		scratch = append(append(scratch, n.child[0].hash[:]...), n.child[1].hash[:]...)
+		scratch = appendBranch(scratch[:0], n.position, &n.child[0].hash, &n.child[1].hash)
 	}
 	n.hash, n.sealed = sha256.Sum256(scratch), true
 	return scratch
