@@ -145,6 +145,9 @@ func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
 	}
 	j.note("block %d, of round %d by v%d: %d fills", height, d.Round, d.Proposer, len(result.Fills))
 	j.count("blocks")
+	if b.Certificate.LeftToVoters(&b.Header) {
+		j.count("blocks with no certificate")
+	}
 	j.counts["fills"] += len(result.Fills)
 	next.state = result.State
 	next.cut = true
@@ -170,8 +173,18 @@ func (j *judge) filled(height unit.Height, fill block.Fill) {
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
+// trueMessages names the count of each kind that honest validators send, which shows what the seeds never reach.
+var trueMessages = func() map[*forge.Kind]string {
+	names := map[*forge.Kind]string{}
+	for _, kind := range forge.Kinds {
+		names[kind] = "true messages: " + kind.Name
+	}
+	return names
+}()
+
 // sent sees a message that an honest validator sends.
 func (j *judge) sent(from *machine, m forge.Message) {
+	j.counts[trueMessages[m.Kind]]++
 	// A relayed batch may be a liar's, whose contents have no form.
 	if j.checked[m.Kind] < formsChecked && m.Kind != forge.Relay && m.Kind != forge.Forward {
 		j.checked[m.Kind]++

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+
+	"github.com/halyard-exchange/halyard/internal/engine"
 )
 
 // These exist only in the runtime as lab/sim/builder edits it.
@@ -19,6 +21,14 @@ var (
 	currentMeter = runtime.Meter
 	// awaitIdle returns when every other goroutine is waiting.
 	awaitIdle = runtime.AwaitIdle
+)
+
+// These exist only in the engine as lab/sim/builder edits it.
+var (
+	// minSketched is the size of body from which a proposer sends a sketch.
+	minSketched = &engine.SimulatedMinOmitted
+	// maxDirect is the upload beyond which it sends its block through relays.
+	maxDirect = &engine.SimulatedMaxDirectBytes
 )
 
 // replaceSystem has the standard library call the world in place of the operating system.

@@ -8,6 +8,8 @@ var (
 	setMeter     func(*uint64)
 	currentMeter func() *uint64
 	awaitIdle    func()
+	minSketched  *int
+	maxDirect    *int64
 )
 
 func replaceSystem(w *world) { _, _, _ = w.dial, w.listen, w.syncDisk }

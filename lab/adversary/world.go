@@ -48,6 +48,12 @@ func newWorld() *world {
 	if chance(0.25) {
 		w.settings.Gossip.DirectKiB = 1 // so that every lane goes through relays
 	}
+	if chance(0.4) {
+		*minSketched = 512 // which most bodies are, and no header
+	}
+	if chance(0.3) {
+		*maxDirect = 0
+	}
 	reach := oneOf(time.Millisecond, 20*time.Millisecond, 50*time.Millisecond)
 	for v := range w.genesis.Validators {
 		m := newMachine(w, unit.Validator(v), between(0, reach))

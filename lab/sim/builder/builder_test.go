@@ -20,6 +20,9 @@ func TestEveryEditStillApplies(t *testing.T) {
 	if err := (sources{}).apply(filepath.Join("..", "..", ".."), crewEdits); err != nil {
 		t.Error("the matcher's goroutines:", err)
 	}
+	if err := (sources{}).apply(filepath.Join("..", "..", ".."), sizeEdits); err != nil {
+		t.Error("the engine's sizes:", err)
+	}
 	patches, _ := filepath.Glob("../../adversary/testdata/*.patch") // fails only for a bad pattern
 	for _, patch := range patches {
 		edits, err := readPatch(patch)

@@ -63,7 +63,7 @@ func build(command, out, plant, patch string) error {
 	if err := files.apply(filepath.Join(root, "src"), libraryEdits); err != nil {
 		return err
 	}
-	if err := files.apply(".", slices.Concat(bug, crewEdits)); err != nil {
+	if err := files.apply(".", slices.Concat(bug, crewEdits, sizeEdits)); err != nil {
 		return err
 	}
 	overlay, err := files.write(dir)

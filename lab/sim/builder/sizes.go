@@ -1,0 +1,10 @@
+package main
+
+// sizeEdits let the adversary lower the sizes at which a block is sketched, and at which it goes
+// through relays. Its blocks are a few kilobytes, so honest validators would otherwise do neither.
+var sizeEdits = []edit{
+	{"internal/engine/sketch.go", "len(largest) < minOmitted", "len(largest) < SimulatedMinOmitted"},
+	{"internal/engine/sketch.go", "// A sketch is a", "var SimulatedMinOmitted = minOmitted\n\n// A sketch is a"},
+	{"internal/engine/direct.go", "> maxDirectBytes\n", "> SimulatedMaxDirectBytes\n"},
+	{"internal/engine/direct.go", "// direct wraps", "var SimulatedMaxDirectBytes int64 = maxDirectBytes\n\n// direct wraps"},
+}
