@@ -17,7 +17,7 @@ var harmless = strings.Fields(`
 	github.com/oasisprotocol/curve25519-voi/curve github.com/oasisprotocol/curve25519-voi/curve/scalar
 	github.com/oasisprotocol/curve25519-voi/primitives/ed25519 github.com/tidwall/btree golang.org/x/sync/errgroup
 	github.com/decred/dcrd/dcrec/secp256k1/v4 github.com/decred/dcrd/dcrec/secp256k1/v4/ecdsa
-	github.com/consensys/gnark-crypto/ecc/secp256k1/fr golang.org/x/crypto/sha3`)
+	github.com/consensys/gnark-crypto/ecc/secp256k1/fr filippo.io/edwards25519 golang.org/x/crypto/sha3`)
 
 // harmlessNames are the parts of other libraries that only compute.
 var harmlessNames = map[string][]string{

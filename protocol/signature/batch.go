@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -34,15 +34,29 @@ type Batch struct {
 	*sum           // nil while the batch is empty
 }
 
-// An equation is one signature, parsed.
+// A scheme says how a signature is checked.
+type scheme uint8
+
+const (
+	judgedByCaller scheme = iota
+	ed25519Scheme
+	walletScheme
+)
+
+// An equation is one signature's place in a batch.
 type equation struct {
-	vouched     bool // it was found good: earlier, or by another scheme
-	wellFormed  bool // else the rest is not set
-	key         unit.Key
-	r           [32]byte
-	s, k        scalar.Scalar
+	scheme      scheme
+	vouched     bool        // it was found good
 	fingerprint fingerprint // if the batch has a Memory
+
+	// The rest is for ed25519 alone. The scalars s and k are set by parse.
+	key       unit.Key
+	signature Signature
+	challenge [sha512.Size]byte
+	s, k      edwards25519.Scalar
 }
+
+func (c *equation) r() [32]byte { return [32]byte(c.signature[:32]) }
 
 // A sum is a batch's equations and the memory for adding them up.
 type sum struct {
@@ -59,24 +73,24 @@ var spareSums = sync.Pool{New: func() any { return &sum{index: map[unit.Key]int{
 
 // Add queues a signature. It does not keep message.
 func (b *Batch) Add(key unit.Key, message []byte, sig Signature) {
-	c := b.next()
+	c := b.next(ed25519Scheme)
+	c.key = key
+	c.signature = sig
 	b.bytes = append(append(append(b.bytes[:0], sig[:32]...), key[:]...), message...)
-	challenge := sha512.Sum512(b.bytes)
+	c.challenge = sha512.Sum512(b.bytes)
 	if b.Memory != nil {
-		c.fingerprint = fingerprintOf(&challenge, &sig)
-		c.vouched = b.Memory.holds(&c.fingerprint)
+		c.fingerprint = fingerprintOf(&c.challenge, &sig)
 	}
-	c.wellFormed = !c.vouched && c.parse(key, &challenge, sig)
 }
 
 // AddVerdict gives a place in the batch to a signature that the caller has judged already.
-func (b *Batch) AddVerdict(good bool) { b.next().vouched = good }
+func (b *Batch) AddVerdict(good bool) { b.next(judgedByCaller).vouched = good }
 
-func (b *Batch) next() *equation {
+func (b *Batch) next(scheme scheme) *equation {
 	if b.sum == nil {
 		b.sum = spareSums.Get().(*sum)
 	}
-	b.equations = append(b.equations, equation{})
+	b.equations = append(b.equations, equation{scheme: scheme})
 	return &b.equations[len(b.equations)-1]
 }
 
@@ -94,18 +108,13 @@ func (b *Batch) Verify() (all bool, each []bool) {
 	if b.sum == nil {
 		return true, nil
 	}
-	b.checkWallets()
-	b.open = b.open[:0]
-	for i := range b.equations {
-		if b.equations[i].wellFormed {
-			b.open = append(b.open, &b.equations[i])
-		}
+	if b.Memory != nil {
+		b.Memory.recall(b.equations)
 	}
-	b.vouchForTheGood(b.open)
-	for _, c := range b.open {
-		if b.Memory != nil && c.vouched {
-			b.Memory.keep(&c.fingerprint)
-		}
+	b.checkWallets()
+	b.vouchForTheGood(b.parseOpen())
+	if b.Memory != nil {
+		b.Memory.keep(b.equations)
 	}
 	each = make([]bool, len(b.equations))
 	for i := range b.equations {
@@ -117,14 +126,28 @@ func (b *Batch) Verify() (all bool, each []bool) {
 	return !slices.Contains(each, false), each
 }
 
+// parseOpen returns the ed25519 signatures that are well formed and have yet to be checked.
+func (s *sum) parseOpen() []*equation {
+	s.open = s.open[:0]
+	for i := range s.equations {
+		c := &s.equations[i]
+		if c.scheme != ed25519Scheme || c.vouched {
+			continue
+		}
+		isWellFormed := c.parse()
+		if isWellFormed {
+			s.open = append(s.open, c)
+		}
+	}
+	return s.open
+}
+
 // parse follows ZIP-215, under which s must be reduced. The two points are decoded later.
-func (c *equation) parse(key unit.Key, challenge *[sha512.Size]byte, sig Signature) bool {
-	c.key = key
-	c.r = [32]byte(sig[:32])
-	if _, err := c.s.SetCanonicalBytes(sig[32:]); err != nil {
+func (c *equation) parse() bool {
+	if _, err := c.s.SetCanonicalBytes(c.signature[32:]); err != nil {
 		return false
 	}
-	_, err := c.k.SetBytesModOrderWide(challenge[:])
+	_, err := c.k.SetUniformBytes(c.challenge[:])
 	return err == nil
 }
 
@@ -162,25 +185,24 @@ func (s *sum) isZero(equations []*equation) bool {
 	rand.Read(s.bytes) // never fails
 
 	base := term{point: *curve.ED25519_BASEPOINT_COMPRESSED}
-	var product scalar.Scalar
 	for i, c := range equations {
 		weight := weightFrom(s.bytes[i*weightBytes:])
-		s.terms.inR = append(s.terms.inR, term{point: c.r, weight: weight})
+		s.terms.inR = append(s.terms.inR, term{point: c.r(), weight: weight})
 		key := s.termOf(c.key)
-		key.weight.Add(&key.weight, product.Mul(&weight, &c.k))
-		base.weight.Add(&base.weight, product.Mul(&weight, &c.s))
+		key.weight.MultiplyAdd(&weight, &c.k, &key.weight)
+		base.weight.MultiplyAdd(&weight, &c.s, &base.weight)
 	}
-	base.weight.Neg(&base.weight)
+	base.weight.Negate(&base.weight)
 	s.terms.inKeys = append(s.terms.inKeys, base)
 	return s.terms.haveSmallOrder()
 }
 
-func weightFrom(random []byte) (weight scalar.Scalar) {
-	var bits [scalar.ScalarSize]byte
+func weightFrom(random []byte) (weight edwards25519.Scalar) {
+	var bits [32]byte
 	copy(bits[:weightBytes], random)
 	bits[weightBytes-1] &= 0x7f
-	if _, err := weight.SetBits(bits[:]); err != nil {
-		panic(err) // only for a wrong length
+	if _, err := weight.SetCanonicalBytes(bits[:]); err != nil {
+		panic(err) // the number is far below the order of the group
 	}
 	return weight
 }
@@ -199,10 +221,11 @@ func (s *sum) termOf(key unit.Key) *term {
 // holds checks one equation alone.
 func (c *equation) holds() bool {
 	key := pointOf(c.key)
-	r := decodePoint(c.r)
+	r := decodePoint(c.r())
 	if key == nil || r == nil {
 		return false
 	}
 	var negated, difference curve.EdwardsPoint
-	return difference.TripleScalarMulBasepointVartime(&c.k, negated.Neg(key), &c.s, r).IsSmallOrder()
+	k, s := forLibrary(&c.k), forLibrary(&c.s)
+	return difference.TripleScalarMulBasepointVartime(k, negated.Neg(key), s, r).IsSmallOrder()
 }

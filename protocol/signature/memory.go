@@ -7,12 +7,9 @@ import (
 	"sync"
 )
 
-const (
-	// memorySlots take 32 MiB. At the design peak, nine signatures in ten are
-	// still there two seconds later.
-	memorySlots = 1 << 20
-	memoryLocks = 1 << 8
-)
+// memorySlots take 32 MiB. At the design peak, nine signatures in ten are
+// still there two seconds later.
+const memorySlots = 1 << 20
 
 // A Memory holds signatures that were lately found good, so that an order which
 // was checked in gossip costs little to check in a block, or when it is resent.
@@ -21,7 +18,7 @@ const (
 // whichever was there, and is known by a whole hash of all that a verdict
 // depends on. The zero Memory is empty, and any goroutine may use it.
 type Memory struct {
-	locks [memoryLocks]sync.Mutex
+	mu    sync.Mutex
 	slots [memorySlots]fingerprint
 }
 
@@ -35,21 +32,33 @@ func fingerprintOf(challenge *[sha512.Size]byte, sig *Signature) fingerprint {
 	return sha256.Sum256(all[:])
 }
 
-func (m *Memory) find(f *fingerprint) (*fingerprint, *sync.Mutex) {
-	i := binary.LittleEndian.Uint32(f[:]) % memorySlots
-	return &m.slots[i], &m.locks[i%memoryLocks]
+func (m *Memory) slotOf(f *fingerprint) *fingerprint {
+	return &m.slots[binary.LittleEndian.Uint32(f[:])%memorySlots]
 }
 
-func (m *Memory) holds(f *fingerprint) bool {
-	slot, lock := m.find(f)
-	lock.Lock()
-	defer lock.Unlock()
-	return *slot == *f
+// recall vouches for those of the equations that the Memory holds.
+//
+// Nearly every slot has to be fetched from main memory. In a loop this short the processor
+// fetches many at once, which it could not if a lock were taken for each.
+func (m *Memory) recall(equations []equation) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := range equations {
+		c := &equations[i]
+		if c.scheme != judgedByCaller {
+			c.vouched = *m.slotOf(&c.fingerprint) == c.fingerprint
+		}
+	}
 }
 
-func (m *Memory) keep(f *fingerprint) {
-	slot, lock := m.find(f)
-	lock.Lock()
-	defer lock.Unlock()
-	*slot = *f
+// keep remembers those of the equations that were found good.
+func (m *Memory) keep(equations []equation) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := range equations {
+		c := &equations[i]
+		if c.scheme != judgedByCaller && c.vouched {
+			*m.slotOf(&c.fingerprint) = c.fingerprint
+		}
+	}
 }

@@ -25,11 +25,12 @@ func TestARememberedSignatureIsNotCheckedAgain(t *testing.T) {
 	batch, c := Batch{Memory: new(Memory)}, honest(1)
 	for _, want := range []bool{true, false} {
 		batch.Add(c.key, c.message, c.sig)
-		if checked := batch.equations[0].wellFormed; checked != want {
-			t.Errorf("it is to be checked: %v, want %v", checked, want)
-		}
+		sum := batch.sum
 		if ok, _ := batch.Verify(); !ok {
 			t.Error("a good signature failed")
+		}
+		if checked := len(sum.open) == 1; checked != want {
+			t.Errorf("it was checked: %v, want %v", checked, want)
 		}
 	}
 }

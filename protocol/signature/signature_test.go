@@ -178,9 +178,9 @@ func TestGoodSignaturesSumToZeroWhenKeysRepeat(t *testing.T) {
 				t.Fatalf("the library refuses %s", c.name)
 			}
 		}
-		var equations []*equation
-		for i := range batch.equations {
-			equations = append(equations, &batch.equations[i])
+		equations := batch.parseOpen()
+		if len(equations) != count {
+			t.Fatalf("%d of %d good signatures are well formed", len(equations), count)
 		}
 		onEachProcessor(func() {
 			if !batch.isZero(equations) {

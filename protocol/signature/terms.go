@@ -3,6 +3,7 @@ package signature
 import (
 	"slices"
 
+	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
@@ -15,7 +16,7 @@ var useVectors = edwards8.Supported()
 // A term is an encoded point, and the weight by which it is to be multiplied.
 type term struct {
 	point  [32]byte
-	weight scalar.Scalar
+	weight edwards25519.Scalar
 }
 
 // terms is a sum of points, with the memory for adding it up.
@@ -43,17 +44,27 @@ func (t *terms) askLibrary() bool {
 	weights := make([]*scalar.Scalar, 0, cap(points))
 	for i := range t.inR {
 		points = append(points, decodePoint(t.inR[i].point))
-		weights = append(weights, &t.inR[i].weight)
+		weights = append(weights, forLibrary(&t.inR[i].weight))
 	}
 	for i := range t.inKeys {
 		points = append(points, pointOf(t.inKeys[i].point))
-		weights = append(weights, &t.inKeys[i].weight)
+		weights = append(weights, forLibrary(&t.inKeys[i].weight))
 	}
 	if slices.Contains(points, nil) {
 		return false
 	}
 	var total curve.EdwardsPoint
 	return total.MultiscalarMulVartime(weights, points).IsSmallOrder()
+}
+
+// forLibrary gives a scalar the curve library's form. Scalars are otherwise
+// worked out with another library, whose arithmetic on them is twice as fast.
+func forLibrary(s *edwards25519.Scalar) *scalar.Scalar {
+	converted, err := scalar.NewFromBits(s.Bytes())
+	if err != nil {
+		panic(err) // only for a wrong length
+	}
+	return converted
 }
 
 func (t *terms) askVectors() bool {
@@ -88,10 +99,8 @@ func (t *terms) askVectors() bool {
 	return edwards8.HasSmallOrder(t.vectorTerms)
 }
 
-func (t *terms) addVectorTerm(point *edwards8.Point, weight *scalar.Scalar) {
-	term := edwards8.Term{Point: point}
-	_ = weight.ToBytes(term.Scalar[:]) // fails only for a wrong length
-	t.vectorTerms = append(t.vectorTerms, term)
+func (t *terms) addVectorTerm(point *edwards8.Point, weight *edwards25519.Scalar) {
+	t.vectorTerms = append(t.vectorTerms, edwards8.Term{Point: point, Scalar: [32]byte(weight.Bytes())})
 }
 
 func (t *terms) decodeLater(point *edwards8.Point, encoding [32]byte) {

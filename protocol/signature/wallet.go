@@ -67,32 +67,40 @@ type walletClaims struct {
 // AddWallet queues a wallet's signature, which is good if Recover would give signer.
 func (b *Batch) AddWallet(signer unit.Address, digest [32]byte, sig Recoverable) {
 	claim := ecrecover.Claim{Signed: ecrecover.Signed{Digest: digest, Signature: sig}, Signer: signer}
-	c := b.next()
+	c := b.next(walletScheme)
 	if b.Memory != nil {
 		c.fingerprint = fingerprintOfClaim(&claim)
-		c.vouched = b.Memory.holds(&c.fingerprint)
 	}
-	if !c.vouched {
-		b.wallets.claims = append(b.wallets.claims, claim)
-		b.wallets.places = append(b.wallets.places, b.Len()-1)
-	}
+	b.wallets.claims = append(b.wallets.claims, claim)
+	b.wallets.places = append(b.wallets.places, b.Len()-1)
 }
 
 // checkWallets vouches for the wallets' signatures that are good.
 func (b *Batch) checkWallets() {
 	w := &b.wallets
+	w.dropVouched(b.equations)
 	if len(w.claims) == 0 {
 		return
 	}
 	for i, good := range ecrecover.Check(w.claims) {
-		c := &b.equations[w.places[i]]
-		c.vouched = good
-		if good && b.Memory != nil {
-			b.Memory.keep(&c.fingerprint)
-		}
+		b.equations[w.places[i]].vouched = good
 	}
 	w.claims = w.claims[:0]
 	w.places = w.places[:0]
+}
+
+// dropVouched leaves only the claims that the Memory did not hold.
+func (w *walletClaims) dropVouched(equations []equation) {
+	left := 0
+	for i, place := range w.places {
+		if !equations[place].vouched {
+			w.claims[left] = w.claims[i]
+			w.places[left] = place
+			left++
+		}
+	}
+	w.claims = w.claims[:left]
+	w.places = w.places[:left]
 }
 
 // fingerprintOfClaim hashes more bytes than fingerprintOf does, so the two never agree.
