@@ -1,13 +1,17 @@
 package history
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -114,5 +118,41 @@ func TestOldValuationsThinOutAndStay(t *testing.T) {
 	all := v.follow().valuesAreTrue(0, 0)
 	if all[0].Time/day != c.blocks[1].book.Header.Time/day || all[1].Time/day != all[0].Time/day+1 {
 		t.Errorf("there is not one for each of the first days: %+v", all[:2])
+	}
+}
+
+// BenchmarkSample values the peak's 20,000 accounts, with ten positions each, as the sampler does every ten minutes.
+func BenchmarkSample(b *testing.B) {
+	const accounts, markets, accountsInABlock = 20_000, 10, 2_000
+	var names []string
+	for i := range accounts {
+		names = append(names, fmt.Sprint("trader ", i))
+	}
+	g := testkit.Genesis(1, markets, names...)
+	state, matcher, height := ledger.New(g), match.New(g), unit.Height(0)
+	for traders := range slices.Chunk(names, accountsInABlock) {
+		height++
+		now := state.Time() + unit.Second
+		in := match.Input{Height: height, Time: now, Cut: state.Cut(), Reports: testkit.Reports(g, now)}
+		for i, name := range traders {
+			var orders []envelope.Action
+			for m := range unit.Market(markets) {
+				orders = append(orders, testkit.Place(envelope.Order{Market: m, Side: unit.Side(i % 2), Price: 100_000, Size: 1, Expiry: height}))
+			}
+			in.Envelopes = append(in.Envelopes, testkit.Sign(testkit.Key(name), unit.ID(now), orders...))
+		}
+		state = matcher.Run(state, in).State
+		matcher.Commit()
+	}
+	if lots := state.Market(0).OpenInterest; lots != accounts/2 {
+		b.Fatalf("only %d lots are open", lots)
+	}
+	x := must(Open(b.TempDir(), g, nil, Options{}))
+	defer x.closeStore()
+	x.values.state, x.values.height = state, height
+	for b.Loop() {
+		if err := x.values.sample(); err != nil {
+			b.Fatal(err)
+		}
 	}
 }
