@@ -27,9 +27,14 @@ const (
 	maxForwardRate  = 64 << 20
 	maxForwardBurst = maxForwardRate / 2
 
+	// maxForwardQueue is the backlog on a link beyond which nothing is forwarded on it. It is less than that at which
+	// pulls go unanswered. Otherwise liars could keep a committed batch's only honest holder from serving it.
+	maxForwardQueue = maxAnswerBytes * 3 / 4
+
 	// maxRelayChecks is how many of one lane's entrusted and forwarded batches have their origin's signature
 	// checked each second. They are checked one by one, ahead of the queue that shares out verification.
-	maxRelayChecks = 500
+	// The busiest lane that a relay can carry has under 100 batches a second.
+	maxRelayChecks = 200
 
 	// A validator complains to one origin at most once in complaintInterval, and only of
 	// a batch that is younger than complaintAge. Older ones are missed because it was away.
@@ -68,7 +73,9 @@ func (g *Gossip) onEntrusted(origin unit.Validator, m *entrusted) {
 	allowed := g.chargeCheck(origin) && g.chargeForwarding(b, len(m.recipients))
 	if allowed && b.SignedByOrigin(g.cfg.Genesis) {
 		for _, to := range m.recipients {
-			g.cfg.Orders.Send(int(to), mesh.KindForward, b.Raw)
+			if g.cfg.Orders.Queued(int(to)) < maxForwardQueue {
+				g.cfg.Orders.Send(int(to), mesh.KindForward, b.Raw)
+			}
 		}
 	}
 	g.takeIn(origin, lane.Direct, b, len(m.batch))

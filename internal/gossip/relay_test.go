@@ -12,6 +12,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -208,4 +209,41 @@ func (n *node) hasSeen(b *lane.Batch) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.store.Holds(b) || n.inbox.find(b.Hash) != nil
+}
+
+// A slowLink has a backlog of all that it was asked to forward, as when a validator's uplink is full.
+type slowLink struct {
+	mesh.Network
+	backlog *atomic.Int64
+}
+
+func (l slowLink) Send(to int, kind mesh.Kind, msg []byte) bool {
+	if kind == mesh.KindForward {
+		l.backlog.Add(int64(len(msg)))
+		return true
+	}
+	return l.Network.Send(to, kind, msg)
+}
+
+func (l slowLink) Queued(int) int { return int(l.backlog.Load()) }
+
+// The relay may be the only honest holder of a committed batch. If it could serve nobody, every other book would be lost.
+func TestForwardingForALiarLeavesRoomToAnswerPulls(t *testing.T) {
+	t.Parallel()
+	const relay, recipient, liar = 1, 2, 3
+	net := newNetwork(t, 4, func(cfg *Config) {
+		if cfg.Self == relay {
+			cfg.Orders = slowLink{cfg.Orders, new(atomic.Int64)}
+		}
+	})
+	large := net.liar(liar).Next(1, slices.Repeat([]*envelope.Envelope{lanetest.Orders(1, 1)}, 900)...)
+	for range 2 * maxAnswerBytes / len(large.Raw) {
+		net.nodes[relay].onEntrusted(liar, &entrusted{[]unit.Validator{recipient}, large.Raw})
+	}
+	if net.nodes[relay].cfg.Orders.Queued(recipient) == 0 {
+		t.Fatal("nothing was forwarded")
+	}
+	if !net.nodes[relay].canServe(recipient) {
+		t.Error("the relay no longer answers the recipient's pulls")
+	}
 }
