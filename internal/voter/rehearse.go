@@ -3,20 +3,23 @@ package voter
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// keptRehearsals covers the open height, the next, and a second attempt at one of them.
+// keptRehearsals covers the open height, the next, and a second proposer at one of them.
 const keptRehearsals = 3
 
 // A rehearsal is the check of a block that this validator has matched, begun before it was proposed.
 type rehearsal struct {
-	block   *ledger.Result
-	header  []byte       // encoded
-	verdict func() error // runs the check once, and waits for it
+	proposer unit.Validator
+	block    *ledger.Result
+	header   []byte       // encoded
+	verdict  func() error // runs the check once, and waits for it
 }
 
 // rehearsals are the newest, newest first. Unused places are nil.
@@ -25,16 +28,14 @@ type rehearsals [keptRehearsals]*rehearsal
 // Rehearse checks a block that this validator has matched on top of parent, while the
 // proposal is still on its way. It returns at once, and any goroutine may call it.
 // While one rehearsal runs, a further one waits until its block is proposed.
-func (v *Voter) Rehearse(parent *ledger.State, matched *ledger.Result) {
+func (v *Voter) Rehearse(proposer unit.Validator, parent *ledger.State, matched *ledger.Result) {
 	r := &rehearsal{
-		block:   matched,
-		header:  matched.Header.Append(nil),
-		verdict: sync.OnceValue(func() error { return parent.CheckOwn(matched, v.Known) }),
+		proposer: proposer,
+		block:    matched,
+		header:   matched.Header.Append(nil),
+		verdict:  sync.OnceValue(func() error { return parent.CheckOwn(matched, v.Known) }),
 	}
-	newest := rehearsals{r}
-	before := v.rehearsals.Load()
-	copy(newest[1:], before[:])
-	v.rehearsals.Store(newest)
+	v.keep(r)
 	if !v.rehearsing.TryLock() {
 		return
 	}
@@ -42,6 +43,20 @@ func (v *Voter) Rehearse(parent *ledger.State, matched *ledger.Result) {
 		defer v.rehearsing.Unlock()
 		_ = r.verdict() // check will ask for it again
 	}()
+}
+
+// keep has r take the place of its proposer's last attempt at the same height, or else that
+// of the oldest rehearsal. So a proposer cannot push out another's block by asking again and again.
+func (v *Voter) keep(r *rehearsal) {
+	v.keeping.Lock()
+	defer v.keeping.Unlock()
+	before := v.rehearsals.Load()
+	others := slices.DeleteFunc(before[:], func(old *rehearsal) bool {
+		return old != nil && old.proposer == r.proposer && old.block.Header.Height == r.block.Header.Height
+	})
+	newest := rehearsals{r}
+	copy(newest[1:], others)
+	v.rehearsals.Store(newest)
 }
 
 // Recall waits until this validator has matched the block whose body has that

@@ -40,6 +40,7 @@ type Voter struct {
 	passed    *ledger.Result
 
 	rehearsing sync.Mutex // held while a rehearsal runs
+	keeping    sync.Mutex // held to change rehearsals
 	rehearsals *watch.Value[rehearsals]
 }
 

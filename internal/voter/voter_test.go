@@ -60,7 +60,7 @@ func TestARehearsalChangesNoVerdict(t *testing.T) {
 		for _, rehearsed := range []bool{false, true} {
 			v := New(c.height-1, parent)
 			if rehearsed {
-				v.Rehearse(parent, c.matched)
+				v.Rehearse(0, parent, c.matched)
 			}
 			result, err := v.Check(c.height, c.txs)
 			if passed := err == nil; passed != c.passes || passed && result.State.Root() != honest.State.Root() {

@@ -82,7 +82,7 @@ type Config struct {
 	// Calm, if set, reports that this validator may propose without a certificate just now.
 	Calm func() bool
 	// Rehearse is given each block that this validator signs; see package voter.
-	Rehearse func(parent *ledger.State, witnessed *ledger.Result)
+	Rehearse func(proposer unit.Validator, parent *ledger.State, witnessed *ledger.Result)
 	Logger   *slog.Logger
 }
 
