@@ -11,7 +11,9 @@ import hummingbot from "./hummingbot.js";
 import nktkas from "./nktkas.js";
 import npmHyperliquid from "./npm-hyperliquid.js";
 import replay from "./replay.js";
+import subaccounts from "./subaccounts.js";
 import triggers from "./triggers.js";
+import twap from "./twap.js";
 import types from "./types.js";
 
 describe("Hyperliquid's clients on four validators", { concurrency: true }, () => {
@@ -28,6 +30,8 @@ describe("Hyperliquid's clients on four validators", { concurrency: true }, () =
     hummingbot,
     replay,
     types,
+    twap,
+    subaccounts,
   ]) {
     describe(suite.name, { concurrency: 1 }, suite);
   }

@@ -197,6 +197,9 @@ func (s *Server) describeResults(e *envelope.Envelope, results []result) (*succe
 		if f := results[0].problem(x, 0); f != nil {
 			return nil, f
 		}
+		if e.Request.Type == eip712.CreateSubAccount {
+			return s.createdAnswer(e, results[0].height)
+		}
 	}
 	for i := range results {
 		reply.Height = max(reply.Height, uint64(results[i].height))
@@ -250,5 +253,5 @@ func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err e
 		text = fmt.Sprintf("Invalid nonce: it must be the time in milliseconds, from %v behind this validator's clock to %v ahead",
 			rules.NonceBehind.Duration(), rules.NonceAhead.Duration())
 	}
-	return refuse(code, text+". If this request was sent before, that copy may have taken effect.")
+	return refuse(code, text+subaccountHint(e, code)+". If this request was sent before, that copy may have taken effect.")
 }

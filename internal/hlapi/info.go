@@ -96,6 +96,8 @@ var replies = map[string]reply{
 	"clearinghouseState": ofAccount(0, func(s *Server, r request) any { return s.clearinghouse(r.present, r.user) }),
 	"activeAssetData":    ofAccount(aCoin, func(s *Server, r request) any { return s.activeAssetData(r.present, r.user, r.market) }),
 	"extraAgents":        ofAccount(0, func(_ *Server, r request) any { return extraAgents(r.present, r.user) }),
+	"subAccounts":        ofAccount(0, (*Server).subAccounts),
+	"subAccounts2":       ofAccount(0, (*Server).subAccounts2),
 	"userRole":           ofAccount(0, func(_ *Server, r request) any { return userRole(r.present, r.user) }),
 
 	"openOrders":                  {aUser, true, (*Server).openOrders},

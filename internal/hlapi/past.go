@@ -283,6 +283,11 @@ func describeTransfer(t *history.Transfer) object {
 			"type": "withdraw", "usdc": dollars(t.Amount), "fee": "0.0", "nonce": t.Number, "destination": t.Destination,
 		})
 	}
+	if isSubaccountTransfer(&t.Transfer) {
+		return ledgerEntry(t.Place, object{
+			"type": "subAccountTransfer", "usdc": dollars(t.Amount), "user": t.From, "destination": t.To,
+		})
+	}
 	return ledgerEntry(t.Place, object{
 		"type": "internalTransfer", "usdc": dollars(t.Amount), "fee": "0.0", "user": t.From, "destination": t.To,
 	})

@@ -48,7 +48,8 @@ func (s *Server) isReplay(ctx context.Context, t *ticket) bool {
 // money, or 0 if that is not known to have happened.
 func (s *Server) tookEffect(ctx context.Context, e *envelope.Envelope) (by unit.Height) {
 	kind := e.Actions[0].Kind
-	if (kind != envelope.Place && kind != envelope.Transfer && kind != envelope.Withdraw) || !s.lookups.Allow() {
+	movesMoney := kind == envelope.Transfer || kind == envelope.Withdraw || kind == envelope.OpenSubaccount
+	if (kind != envelope.Place && !movesMoney) || !s.lookups.Allow() {
 		return 0
 	}
 	_ = s.Port.Query(ctx, func() error { // if it fails, nothing is known

@@ -175,6 +175,8 @@ func (r *result) problem(x *explainer, i int) *failure {
 		const text = "Order %d would have traded in block %d, which was cancel-only so that makers' cancels could catch up. " +
 			"Nothing filled, and the order has ended. Sign it again."
 		return refuse(r.Reason, fmt.Sprintf(text, e.ID(i), r.height))
+	case r.Reason == refusal.BadRequest && e.Actions[i].Kind == envelope.NameSubaccount:
+		return errSubaccountName
 	}
 	return x.refusal(i, r.Reason, r.height)
 }

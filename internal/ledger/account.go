@@ -18,14 +18,15 @@ const MaxKeys = 16
 
 // Account is one trader's money, positions and keys. State.View values it.
 type Account struct {
-	owner     unit.Address      // of a subaccount; otherwise zero
-	overdue   uint32            // for how many blocks it has been due for liquidation; see overdueAfter
-	balance   wide.Int          // the cross pool's
-	positions []margin.Position // by market
-	held      uint64            // bit m is set if positions has market m, for the first heldBits markets
-	keys      []Key             // in the order granted
-	since     unit.ID           // orders with lower IDs are from before it was opened, and their records may be gone
-	spent     unit.Time         // of ownAllowance
+	owner       unit.Address      // of a subaccount; otherwise zero
+	overdue     uint32            // for how many blocks it has been due for liquidation; see overdueAfter
+	balance     wide.Int          // the cross pool's
+	positions   []margin.Position // by market
+	held        uint64            // bit m is set if positions has market m, for the first heldBits markets
+	keys        []Key             // in the order granted
+	since       unit.ID           // orders with lower IDs are from before it was opened, and their records may be gone
+	spent       unit.Time         // of ownAllowance
+	subaccounts *subaccountNames
 	// unrecorded is above every ID that the table of records covers for this address.
 	// Most orders that fill are newer than that, and so need no search of the table.
 	unrecorded unit.ID
@@ -142,6 +143,7 @@ func (a *Account) empty() bool { return a.flat() && a.balance == wide.Zero }
 func (a *Account) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), a.overdue), a.since)
 	b = wire.AppendUint(b, a.unrecorded)
+	b = a.subaccounts.append(b)
 	return wire.AppendList(wire.AppendList(wire.AppendInt(b, a.spent), a.positions), a.keys)
 }
 
@@ -150,6 +152,7 @@ func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
 	r.Fill(a.owner[:])
 	a.balance, a.overdue, a.since = wide.Read(r), wire.Uint[uint32](r), wire.Uint[unit.ID](r)
 	a.unrecorded = wire.Uint[unit.ID](r)
+	a.subaccounts = readSubaccountNames(r)
 	a.spent = wire.Int[unit.Time](r)
 	a.setPositions(wire.List[margin.Position](r, len(g.Markets)))
 	a.keys = wire.List[Key](r, MaxKeys)

@@ -82,6 +82,8 @@ func (d *Draft) perform(x *envelope.Excerpt) refusal.Code {
 		return d.transfer(t, a.Address, a.Amount)
 	case envelope.OpenSubaccount:
 		return d.openSubaccount(t, uint16(a.Number), a.Amount)
+	case envelope.NameSubaccount:
+		return d.nameSubaccount(t, a)
 	case envelope.GrantKey:
 		if x.Request != nil {
 			return d.approveWallet(t, x.ID(), a)

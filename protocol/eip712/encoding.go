@@ -23,6 +23,7 @@ const (
 var encoded = []Type{
 	Order, Cancel, CancelByCloid, Modify, BatchModify, ScheduleCancel, UpdateLeverage, UpdateIsolatedMargin,
 	USDSend, Withdraw, ApproveAgent, Noop, TWAPOrder, TWAPCancel,
+	CreateSubAccount, SubAccountModify, SubAccountTransfer,
 }
 
 // An order's flags, above the three bits of its Kind.
@@ -67,7 +68,12 @@ func (m *Message) Append(b []byte) []byte {
 		b = wire.AppendInt(wire.AppendBool(wire.AppendUint(b, m.Asset), m.Buy), m.Margin)
 	case USDSend, Withdraw:
 		b = wire.AppendBytes(wire.AppendBytes(b, m.Destination), m.Amount)
-	case ApproveAgent:
+	case CreateSubAccount:
+		b = wire.AppendBytes(b, m.Name)
+	case SubAccountTransfer:
+		b = wire.AppendBool(append(b, m.Address[:]...), m.Deposit)
+		b = wire.AppendInt(b, m.USD)
+	case ApproveAgent, SubAccountModify:
 		b = wire.AppendBytes(append(b, m.Address[:]...), m.Name)
 	}
 	return b
@@ -112,7 +118,13 @@ func (m *Message) Read(r *wire.Reader) {
 		m.Asset, m.Buy, m.Margin = wire.Uint[uint32](r), r.Bool(), wire.Int[unit.Micros](r)
 	case USDSend, Withdraw:
 		m.Destination, m.Amount = readText(r), readText(r)
-	case ApproveAgent:
+	case CreateSubAccount:
+		m.Name = readText(r)
+	case SubAccountTransfer:
+		r.Fill(m.Address[:])
+		m.Deposit = r.Bool()
+		m.USD = wire.Int[unit.Micros](r)
+	case ApproveAgent, SubAccountModify:
 		r.Fill(m.Address[:])
 		m.Name = readText(r)
 	}

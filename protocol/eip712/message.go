@@ -28,6 +28,13 @@ const (
 	TWAPCancel           Type = "twapCancel" // one of Items
 )
 
+// Actions on subaccounts. They are signed as trading actions are, but only by the owner's own key.
+const (
+	CreateSubAccount   Type = "createSubAccount"   // Name
+	SubAccountModify   Type = "subAccountModify"   // Address, Name
+	SubAccountTransfer Type = "subAccountTransfer" // Address, Deposit, USD
+)
+
 // Account actions, which only an account's own key may sign. They use Domain,
 // Nonce and ChainID too.
 const (
@@ -40,6 +47,11 @@ const (
 // ByOwner reports whether t is an account action.
 func (t Type) ByOwner() bool {
 	return t == USDSend || t == Withdraw || t == ApproveAgent || t == ApproveBuilderFee
+}
+
+// OnSubaccounts reports whether t is an action on subaccounts.
+func (t Type) OnSubaccounts() bool {
+	return t == CreateSubAccount || t == SubAccountModify || t == SubAccountTransfer
 }
 
 // Places reports whether t's items are orders.
@@ -73,6 +85,8 @@ type Message struct {
 	Margin       unit.Micros
 	Minutes      uint32
 	Randomize    bool
+	Deposit      bool // to the subaccount, and not from it
+	USD          unit.Micros
 
 	ChainID     uint64
 	Destination string // as written, since its case is signed
@@ -152,8 +166,15 @@ type Builder struct {
 // Names returns the account for which signer signed m, if m says. If it does
 // not, m is for the signer's own account, or the one whose API wallet it is.
 func (m *Message) Names(signer unit.Address) (account unit.Address, named bool) {
-	if m.Vault != nil {
+	switch {
+	case m.Vault != nil:
 		return *m.Vault, true
+	case m.Type == SubAccountTransfer && !m.Deposit:
+		return m.Address, true
+	case m.Type == ApproveAgent:
+		if n, ok := walletsSubaccount(m.Name); ok {
+			return signer.Subaccount(n), true
+		}
 	}
-	return signer, m.Type.ByOwner()
+	return signer, m.Type.ByOwner() || m.Type.OnSubaccounts()
 }

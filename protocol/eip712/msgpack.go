@@ -38,6 +38,13 @@ func (m *Message) AppendMsgpack(b []byte) []byte {
 		return p.text("m").uint(uint64(m.Minutes)).text("t").bool(m.Randomize)
 	case TWAPCancel:
 		return begin(2).text("a").uint(uint64(m.Items[0].Asset)).text("t").uint(m.Items[0].Target)
+	case CreateSubAccount:
+		return begin(1).text("name").text(m.Name)
+	case SubAccountModify:
+		return begin(2).text("subAccountUser").hex(m.Address[:]).text("name").text(m.Name)
+	case SubAccountTransfer:
+		p := begin(3).text("subAccountUser").hex(m.Address[:])
+		return p.text("isDeposit").bool(m.Deposit).text("usd").int(int64(m.USD))
 	case SetReferrer:
 		return begin(1).text("code").text(m.Name)
 	}

@@ -23,7 +23,7 @@ type AccountAction struct {
 	Attestations []Attestation
 	Destination  string // where a custodian should pay; it means nothing to Halyard
 	Until        unit.Time
-	Name         string // of an API wallet, which only a Request can approve
+	Name         string // of an API wallet or a subaccount, which only a Request can give
 	Market       unit.Market
 	Leverage     uint16
 	Isolated     bool

@@ -105,7 +105,7 @@ func Wrap(g *genesis.Genesis, m *eip712.Message, sig signature.Recoverable, sign
 	if err != nil {
 		return nil, err
 	}
-	actions, err := translate(m, &t) // here, because Decode would call any fault malformed
+	actions, err := translate(m, &t, signer) // here, because Decode would call any fault malformed
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +141,7 @@ func (s *Seal) readRequest(r *wire.Reader, whole []byte) {
 		return
 	}
 	var err error
-	if q.actions, err = translate(&q.Message, &q.terms); err != nil {
+	if q.actions, err = translate(&q.Message, &q.terms, s.Signer); err != nil {
 		r.Fail("%v", err)
 		return
 	}

@@ -19,7 +19,7 @@ const ImmediateLifetime = 10 * unit.Second
 const validUntil = "valid_until "
 
 // translate gives a message's meaning: one action for each item, or just one.
-func translate(m *eip712.Message, t *terms) ([]Action, error) {
+func translate(m *eip712.Message, t *terms, signer unit.Address) ([]Action, error) {
 	switch {
 	case m.Nonce > eip712.MaxTime:
 		return nil, refusal.Errorf(refusal.NonceTooNew, "nonce %d is not a time in milliseconds", m.Nonce)
@@ -31,6 +31,9 @@ func translate(m *eip712.Message, t *terms) ([]Action, error) {
 		return []Action{{Kind: CancelAfter, Deadline: microseconds(m.Time)}}, nil
 	case m.Type == eip712.Noop:
 		return []Action{{Kind: Noop}}, nil
+	case m.Type.OnSubaccounts():
+		a, err := translateSubaccountAction(m, signer)
+		return []Action{a}, err
 	case m.Type.MaxItems() == 0:
 		a, err := translateAccountAction(m)
 		return []Action{a}, err

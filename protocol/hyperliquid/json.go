@@ -59,6 +59,10 @@ type actionJSON struct {
 	Leverage       uint32
 	Ntli           int64
 	Code           string
+	Name           string
+	SubAccountUser unit.Address
+	IsDeposit      bool
+	USD            int64
 
 	HyperliquidChain, SignatureChainID string
 	Destination, Amount, MaxFeeRate    string
@@ -123,7 +127,7 @@ func ParseRequest(body []byte) (*Request, error) {
 var supported = []eip712.Type{
 	eip712.Order, eip712.Cancel, eip712.CancelByCloid, eip712.Modify, eip712.BatchModify, eip712.ScheduleCancel,
 	eip712.UpdateLeverage, eip712.UpdateIsolatedMargin, eip712.SetReferrer, eip712.Noop,
-	eip712.TWAPOrder, eip712.TWAPCancel,
+	eip712.TWAPOrder, eip712.TWAPCancel, eip712.CreateSubAccount, eip712.SubAccountModify, eip712.SubAccountTransfer,
 	eip712.USDSend, eip712.Withdraw, eip712.ApproveAgent, eip712.ApproveBuilderFee,
 }
 
@@ -172,6 +176,12 @@ func (p *parser) tradingAction(m *eip712.Message, j *requestJSON) {
 		m.Asset, m.Cross, m.Leverage = a.Asset, a.IsCross, a.Leverage
 	case eip712.UpdateIsolatedMargin:
 		m.Asset, m.Buy, m.Margin = a.Asset, a.IsBuy, unit.Micros(a.Ntli)
+	case eip712.CreateSubAccount:
+		m.Name = p.text(a.Name)
+	case eip712.SubAccountModify:
+		m.Address, m.Name = a.SubAccountUser, p.text(a.Name)
+	case eip712.SubAccountTransfer:
+		m.Address, m.Deposit, m.USD = a.SubAccountUser, a.IsDeposit, unit.Micros(a.USD)
 	case eip712.SetReferrer:
 		m.Name = p.text(a.Code)
 	}

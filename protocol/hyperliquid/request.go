@@ -56,10 +56,12 @@ func (r *Request) Envelope(g *genesis.Genesis, accountOf func(signer unit.Addres
 		if !ok {
 			return nil, refusal.Errorf(refusal.BadSignature, "the signature is nobody's")
 		}
-		if account, ok := accountOf(signer); ok {
-			if named, ok := m.Names(signer); ok {
-				account = named
-			}
+		account, known := accountOf(signer)
+		if named, ok := m.Names(signer); ok {
+			account = named
+			known = known || isSubaccount(named, signer) // whose owner may have put all its money there
+		}
+		if known {
 			return r.wrap(g, &m, signer, account)
 		}
 		if i == 0 {
@@ -71,6 +73,11 @@ func (r *Request) Envelope(g *genesis.Genesis, accountOf func(signer unit.Addres
 	}
 	m.Domain = domains[0]
 	return r.wrap(g, &m, first, *m.Vault)
+}
+
+func isSubaccount(address, owner unit.Address) bool {
+	_, found := eip712.SubaccountNumber(owner, address)
+	return found
 }
 
 var errChanged = refusal.Errorf(refusal.Malformed, "the request cannot be carried as it was signed")

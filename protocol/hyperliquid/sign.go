@@ -99,6 +99,12 @@ func express(g *genesis.Genesis, m *eip712.Message, a *envelope.Action) eip712.T
 		return eip712.ScheduleCancel
 	case envelope.Noop:
 		return eip712.Noop
+	case envelope.NameSubaccount:
+		m.Address, m.Name = args.Address, args.Name
+		if args.Address == (unit.Address{}) {
+			return eip712.CreateSubAccount
+		}
+		return eip712.SubAccountModify
 	case envelope.SetLeverage:
 		m.Asset, m.Cross, m.Leverage = uint32(args.Market), !args.Isolated, uint32(args.Leverage)
 		return eip712.UpdateLeverage
@@ -207,6 +213,12 @@ func (r *Request) action() object {
 		a["twap"] = object{"a": it.Asset, "b": it.Buy, "s": it.Size, "r": it.ReduceOnly, "m": r.Minutes, "t": r.Randomize}
 	case eip712.TWAPCancel:
 		a = object{"a": r.Items[0].Asset, "t": r.Items[0].Target}
+	case eip712.CreateSubAccount:
+		a["name"] = r.Name
+	case eip712.SubAccountModify:
+		a = object{"subAccountUser": r.Address, "name": r.Name}
+	case eip712.SubAccountTransfer:
+		a = object{"subAccountUser": r.Address, "isDeposit": r.Deposit, "usd": int64(r.USD)}
 	case eip712.SetReferrer:
 		a["code"] = r.Name
 	case eip712.USDSend, eip712.Withdraw:
