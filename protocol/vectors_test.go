@@ -71,6 +71,8 @@ func examples() []example {
 	ofPosition := client.PositionExits(envelope.Order{
 		Side: unit.Sell, Trigger: envelope.TakeProfit, TriggerPrice: 66_000, Price: 66_000, Expiry: 900,
 	})
+	twap := client.TWAP(1, unit.Sell, 600, envelope.Schedule{Slices: 11, Seconds: 30, Slippage: 30_000, Uneven: true})
+	twap.Expiry = 2000
 	return []example{
 		{object{"kind": 1, "side": 0, "time_in_force": 0, "market": 0, "price": 64000, "size": 1000, "expiry": 500}, client.Place(bid)},
 		{object{"kind": 1, "side": 1, "time_in_force": 1, "market": 300, "price": 127, "size": 128, "expiry": 1, "replaces": nonce - 1, "client_id": digits(name[:])},
@@ -98,6 +100,8 @@ func examples() []example {
 			bracket[0]},
 		{object{"kind": 1, "side": 1, "time_in_force": 2, "reduce_only": true, "trigger": 1, "link": 2, "market": 0,
 			"price": 62000, "size": 1000, "expiry": 900, "trigger_price": 63000}, bracket[1]},
+		{object{"kind": 1, "side": 1, "time_in_force": 2, "trigger": 3, "link": 0, "market": 1, "price": 1, "size": 600,
+			"expiry": 2000, "slices": 11, "seconds": 30, "slippage": 30000, "uneven": 1}, client.Place(twap)},
 		{object{"kind": 1, "side": 1, "time_in_force": 0, "reduce_only": true, "trigger": 2, "link": 3, "market": 0,
 			"price": 66000, "size": 500_000_000_000, "expiry": 900, "trigger_price": 66000}, ofPosition[0]},
 	}

@@ -41,7 +41,10 @@ export default function twap() {
     const state = { coin, user, side: "B", sz: "11.0", executedSz: "2.0", executedNtl: "403.0", minutes: 5 };
     await eventually(() => has(heard.twapStates.at(-1), { states: [[twapId, state]] }));
     const slices = await info.userTwapSliceFills({ user });
-    has(slices, [{ twapId, fill: { px: "202.0", twapId } }, { twapId, fill: { px: "201.0" } }]);
+    has(slices, [
+      { twapId, fill: { px: "202.0", twapId } },
+      { twapId, fill: { px: "201.0" } },
+    ]);
     assert.ok(slices[0].fill.time >= Math.floor(twapId / 1000) + 30_000);
     assert.deepEqual(await info.openOrders({ user }), []);
     await assertIsA("TwapStatesEvent", heard.twapStates.at(-1), "subscription");

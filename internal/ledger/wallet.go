@@ -111,7 +111,10 @@ func (d *Draft) freeUnusedWallet(address unit.Address) {
 // may have approved its address, and it may have signed something, before it had an account.
 // The stranger could then take its orders with less at stake than it has.
 func (s *State) admitWallet(e *envelope.Envelope, account *Account) error {
-	if e.Request == nil || e.Request.Vault != nil || e.Signer == e.Account || account == nil {
+	if e.Request == nil || e.Signer == e.Account || account == nil {
+		return nil
+	}
+	if _, named := e.Request.Names(e.Signer); named {
 		return nil
 	}
 	if own, ok := s.Account(e.Signer); ok && !s.standing(own).equity().Less(s.standing(account).equity()) {

@@ -133,6 +133,9 @@ func ordersCommand() *cobra.Command {
 		t := newTable("ID", "MARKET", "SIDE", "SIZE", "FILLED", "PRICE", "EXPIRY", "TYPE", "CLIENT ID")
 		for _, o := range response.Orders {
 			kind := o.TimeInForce + when(o.ReduceOnly, ", reduce_only") + when(o.Armed, ", "+o.Trigger+" at "+o.TriggerPrice)
+			if s := o.Schedule; s != nil {
+				kind = fmt.Sprintf("twap of %d slices, %d s apart%s", s.Slices, s.IntervalSeconds, when(o.ReduceOnly, ", reduce_only"))
+			}
 			kind += describeLink(o)
 			size := listedSize(o.Size, o.WholePosition)
 			t.add(o.Id, o.Market, o.Side, size, o.Filled, o.Price, o.Expiry, kind, formatClientID(o.ClientId))
