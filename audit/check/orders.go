@@ -71,6 +71,9 @@ func (c *checker) fill(f wire.Fill, reports []report, leaving map[*action]bool) 
 func (c *checker) fillSide(f wire.Fill, o *action, sells bool, fee int64, rate wire.Decimal) {
 	h, owner := c.last.Height, c.accounts[o.account]
 	o.filled += f.Size
+	if o.isTWAP() {
+		c.checkSlice(f, o)
+	}
 	c.expect(Cancels, !c.isCancelled(o), "height %d fills %v, whose cancel was read at %d", h, o, o.cancelled)
 	c.expect(Expiry, !o.expiredAt(c.last), "height %d fills the expired %v", h, o)
 	c.expect(Once, o.ended == 0, "height %d fills the ended %v", h, o)
@@ -98,7 +101,7 @@ func (c *checker) takeOutcome(r report, all []report) {
 	if !c.expect(Once, o.ended == 0 && (r.Status.Ends() || o.rested == 0), "height %d says %v once more of %v", h, r.Status, o) {
 		return
 	}
-	if o.Trigger != 0 && o.rested == 0 && (r.Status == wire.Resting || o.filled > 0 || r.Reason == noLiquidity) {
+	if o.Trigger != 0 && !o.isTWAP() && o.rested == 0 && (r.Status == wire.Resting || o.filled > 0 || r.Reason == noLiquidity) {
 		c.checkFired(o)
 	}
 	switch r.Status {
@@ -107,7 +110,7 @@ func (c *checker) takeOutcome(r report, all []report) {
 		o.waited = h
 		c.book[o.name] = o
 	case wire.Armed:
-		cutShort := r.Filled > 0 // by a full block, which leaves it armed
+		cutShort := r.Filled > 0 // by a full block, which leaves it armed; or it is a TWAP, after a slice
 		c.expect(Outcomes, o.Trigger != 0 && (o.armed == 0 || cutShort), "height %d arms %v", h, o)
 		o.armed, c.book[o.name] = cmp.Or(o.armed, h), o
 	case wire.Resting:
@@ -122,7 +125,7 @@ func (c *checker) takeOutcome(r report, all []report) {
 		c.noteRace(o)
 		o.cancelled = h
 	case wire.Expired:
-		c.expect(Expiry, c.isLastBlock(o), "height %d is too early to expire %v", h, o)
+		c.expect(Expiry, c.isLastBlock(o) || o.isOver(c.last.Time), "height %d is too early to expire %v", h, o)
 	case wire.Dropped:
 		c.expect(FairDrops, c.fairDrop(r, all), "height %d drops %v for reason %d", h, o, r.Reason)
 	}
@@ -164,13 +167,17 @@ func (c *checker) fairDrop(r report, all []report) bool {
 	crosses := func(other *action) bool {
 		return other.Kind == wire.Place && other.Sell != o.Sell && o.accepts(other.Price)
 	}
+	if o.isTWAP() && o.armed != 0 {
+		return o.slicesDue(c.last.Time) == o.Slices // and the last slice need not have taken all that it could
+	}
 	switch r.Reason {
 	case keyNotAllowed:
 		return o.envelope.Signer != o.account && c.last.Time >= owner.keys[o.envelope.Signer]
 	case insufficientMargin:
 		return owner.equity(c.market.Value(o.Price)) < 10_000*wire.Million || owner.isolated
 	case selfTrade:
-		return slices.ContainsFunc(all, func(other report) bool { return other.account == o.account && crosses(other.action) })
+		isOwnTaker := func(other report) bool { return other.account == o.account && crosses(other.action) }
+		return slices.ContainsFunc(all, isOwnTaker) || c.hasTWAPAgainst(o)
 	case wouldCross:
 		return o.TimeInForce == wire.PostOnly && o.rested == 0
 	case nothingToReduce:
@@ -247,6 +254,9 @@ func (c *checker) checkBook() {
 			c.expect(Cancels, false, "height %d leaves the cancelled %v open", h, o)
 		}
 		switch {
+		case o.isTWAP():
+			c.expect(Triggers, c.last.CancelOnly || o.slicesDue(c.last.Time) < o.Slices,
+				"height %d leaves %v open, though its last slice is due", h, o)
 		case o.isWaiting(), o.armedLast && o.armed == h && o.rested == 0:
 		case o.rested == 0 && c.last.CancelOnly:
 			// Triggers stay armed in such a block. checkCancelOnly bounds those blocks, and the next other one must fire them.

@@ -35,7 +35,7 @@ func (s *session) trade(ctx context.Context) {
 		{150 * ms, s.quote}, {170 * ms, s.take}, {900 * ms, s.compete}, {400 * ms, s.raceCancel}, {600 * ms, s.raceExpiry},
 		{1100 * ms, s.replace}, {2300 * ms, s.cancelMany}, {700 * ms, s.arm}, {800 * ms, s.overreach}, {1300 * ms, s.moveMargin},
 		{500 * ms, s.pay}, {3100 * ms, s.depositTwice}, {1000 * ms, s.attack},
-		{450 * ms, s.bracket}, {1700 * ms, s.guardPosition}, {350 * ms, s.cancelLater},
+		{450 * ms, s.bracket}, {1700 * ms, s.guardPosition}, {350 * ms, s.cancelLater}, {1900 * ms, s.runTWAP},
 		{4500 * ms, func(ctx context.Context) { s.lendKey(ctx, s.natives[2]) }},
 		{4700 * ms, func(ctx context.Context) { s.lendKey(ctx, s.wallets[2]) }},
 	} {
@@ -156,6 +156,20 @@ func (s *session) arm(ctx context.Context) {
 	o := s.order(coin(), -3, oneOf[byte](wire.IOC, wire.Limit))
 	o.Trigger, o.TriggerPrice = oneOf[byte](wire.Stop, wire.TakeProfit), s.index.Load()-25+rand.N[int64](51)
 	s.send(ctx, s.sign(s.anyRichNative(), o), 1)
+}
+
+// runTWAP sends a short TWAP, with a slippage that may keep it from the best price, and sometimes cancels it.
+func (s *session) runTWAP(ctx context.Context) {
+	a, o := s.anyRichNative(), s.order(coin(), -3, wire.IOC)
+	o.Trigger = wire.Clock
+	o.Slices = 2 + rand.N[int64](4)
+	o.Seconds = 1
+	o.Slippage = rand.N[int64](4) * priceStep * wire.Million / s.index.Load()
+	o.Size += 10
+	p := s.send(ctx, s.sign(a, o), 1)
+	if rand.N(3) == 0 && sleep(ctx, rand.N(3*time.Second)) {
+		s.send(ctx, s.sign(a, s.cancel(p.id)), 2)
+	}
 }
 
 // exits makes a stop and a take-profit with triggers near the index, so that either may fire or both may expire.

@@ -38,6 +38,7 @@ const (
 const (
 	Stop = iota + 1
 	TakeProfit
+	Clock // of a TWAP
 )
 
 // An order's part in a bracket.
@@ -55,15 +56,16 @@ type Action struct {
 	Kind   Kind
 	Market int64 `json:",omitzero"`
 
-	Sell, ReduceOnly      bool  `json:",omitzero"`
-	TimeInForce, Trigger  byte  `json:",omitzero"`
-	Link                  byte  `json:",omitzero"`
-	Price, Size           int64 `json:",omitzero"`
-	Expiry, TriggerPrice  int64 `json:",omitzero"`
-	Target                int64 `json:",omitzero"` // the order to cancel or replace
-	Amount, Number, Until int64 `json:",omitzero"`
-	Leverage              int64 `json:",omitzero"`
-	Isolated              bool  `json:",omitzero"`
+	Sell, ReduceOnly          bool  `json:",omitzero"`
+	TimeInForce, Trigger      byte  `json:",omitzero"`
+	Link                      byte  `json:",omitzero"`
+	Price, Size               int64 `json:",omitzero"`
+	Expiry, TriggerPrice      int64 `json:",omitzero"`
+	Target                    int64 `json:",omitzero"` // the order to cancel or replace
+	Slices, Seconds, Slippage int64 `json:",omitzero"` // of a TWAP
+	Amount, Number, Until     int64 `json:",omitzero"`
+	Leverage                  int64 `json:",omitzero"`
+	Isolated                  bool  `json:",omitzero"`
 
 	To          Address `json:",omitzero"` // the payee, or the key
 	Destination string  `json:",omitzero"`
@@ -83,13 +85,15 @@ func (a Action) Encode() []byte {
 	switch a.Kind {
 	case Place:
 		flags := bit(a.Sell, 0) | a.TimeInForce<<1 | bit(a.ReduceOnly, 3) | bit(a.Target != 0, 6)
-		if a.Link == 0 {
+		if a.Link == 0 && a.Trigger != Clock {
 			b = append(b, flags|a.Trigger<<4)
 		} else {
 			b = append(b, flags|3<<4, a.Trigger+4*a.Link)
 		}
 		b = putUint(putUint(putUint(putUint(b, a.Market), a.Price), a.Size), a.Expiry)
-		if a.Trigger != 0 {
+		if a.Trigger == Clock {
+			b = append(putUint(putUint(putUint(b, a.Slices), a.Seconds), a.Slippage), 0) // even slices
+		} else if a.Trigger != 0 {
 			b = putUint(b, a.TriggerPrice)
 		}
 		if a.Target != 0 {

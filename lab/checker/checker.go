@@ -8,7 +8,7 @@
 // the clients' log and forgets orders that have ended, so that a long run fits in memory.
 //
 // The models cover what workloads send, natively or as EIP-712 requests, in amounts that fit
-// 64 bits: orders with triggers, exits and replacements, cancels by ID, deposits, withdrawals,
+// 64 bits: orders with triggers, exits and replacements, TWAPs, cancels by ID, deposits, withdrawals,
 // transfers, leverage, isolated margin and keys. A record in which clients sent anything else
 // is an error, never a pass.
 package checker

@@ -39,6 +39,9 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 			fair = l.overdue[r.account.address] > 0 || slices.ContainsFunc(own, func(taker report) bool {
 				return taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
 			})
+			fair = fair || r.account.hasTWAPAgainst(r.order, b.height)
+		case r.isTWAP():
+			continue // its price is no measure of what it would pay
 		case r.Reason == refusal.InsufficientMargin && !traded[r.account.address]: // so it stood all block as it does now
 			together := append(r.account.restingWith(r.order, b.height), approvedAndCrossed(r.order, own)...)
 			fair = !l.surelyCovers(l.account(r.account.address), together)

@@ -32,6 +32,7 @@ const (
 	DustStripped
 	WithdrawalPaid
 	CashNegative
+	SliceFilled
 	effectCount
 )
 
@@ -41,6 +42,7 @@ var effects = [effectCount]struct {
 	name     string
 	required bool
 }{
+	SliceFilled:           {"slices_of_twaps", true},
 	StopFilled:            {"stop_fills", true},
 	TakeProfitFilled:      {"take_profit_fills", true},
 	EntryExitFilled:       {"fills_of_an_orders_exits", true},

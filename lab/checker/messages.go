@@ -4,6 +4,7 @@ package checker
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -131,6 +132,28 @@ func (r *requestReader) readOrder(asset uint32) (o envelope.Order, packed []byte
 	}
 	packed = pack(mapOf(6), "a", int64(asset), "b", buys, "p", millionths(price), "s", millionths(size))
 	return o, pack(packed, "r", o.ReduceOnly, "t", how)
+}
+
+func (r *requestReader) readTWAP() []byte {
+	asset := r.readAsset()
+	buys := r.Bool()
+	size := r.uint()
+	reduceOnly := r.Bool()
+	minutes := wire.UpTo[uint16](r.Reader, 1440)
+	randomize := r.Bool()
+	lot := uint64(r.Markets[asset].Lot)
+	r.require(minutes >= 5 && size%lot == 0, "it is too short, or not a whole number of lots")
+
+	o := envelope.Order{Market: unit.Market(asset), Side: unit.Sell, Price: 1, Size: unit.Lots(size / lot), ReduceOnly: reduceOnly}
+	if buys {
+		o.Side, o.Price = unit.Buy, math.MaxInt64
+	}
+	o.SetSchedule(envelope.Schedule{Slices: 2*minutes + 1, Seconds: 30, Slippage: 30_000, Uneven: randomize})
+	o.Expiry = deadline(&r.Rules, r.first, r.expiresAfter, &o)
+	r.actions = []envelope.Action{{Kind: envelope.Place, Order: o}}
+	r.assets = append(r.assets, asset)
+	signed := pack(mapOf(2), "type", "twapOrder", "twap", mapOf(6), "a", int64(asset), "b", buys, "s", millionths(size))
+	return pack(signed, "r", reduceOnly, "m", int64(minutes), "t", randomize)
 }
 
 func (r *requestReader) means(kind envelope.Kind, a envelope.AccountAction) {

@@ -222,6 +222,8 @@ func (s *orders) objection(o *order, outcome block.Outcome) string {
 		return "its owner sent no cancel until after the block had committed"
 	case status == block.Resting && o.lapsed(s.time):
 		return "it arrived after its expiresAfter"
+	case status == block.Expired && o.isOver(s.time):
+		return ""
 	case status == block.Expired && !s.isLastBlock(o, s.height, s.time) && (o.rested != 0 || !o.lapsed(s.time)):
 		return "its time has not come"
 	case o.wasOpen() && s.isLastBlock(o, s.previous, s.before) && s.book != nil:
@@ -312,7 +314,7 @@ func (s *orders) checkTraded() {
 // block. It then rests the new orders, and checks the book that results.
 func (s *orders) checkBook(count uint64) {
 	for _, r := range s.reported {
-		if r.Reason != refusal.NoLiquidity {
+		if r.Reason != refusal.NoLiquidity || r.isTWAP() { // which takes only a slice, and only near the index
 			continue
 		}
 		if best := s.book.best(r.market, r.side.Opposite()); s.fails(Priority, best == nil || !r.side.Accepts(r.price, best.price)) {

@@ -38,6 +38,7 @@ const (
 	marginType      = 7
 	withdrawalType  = 9
 	approvalType    = 10
+	twapType        = 12
 )
 
 // pastExpiry reports whether an order with that expiry may no longer fill in a block.
@@ -55,6 +56,11 @@ func requestLifetime(r *genesis.Rules) unit.Time {
 // deadline is the expiry of a request's order, given any ID of that request.
 func deadline(r *genesis.Rules, id unit.ID, expiresAfter unit.Time, o *envelope.Order) unit.Height {
 	nonce := unit.Time(id - id%1000)
+	if o.Trigger == envelope.Clock {
+		s := o.Schedule()
+		end := nonce + unit.Time(s.Slices-1)*unit.Time(s.Seconds)*unit.Second + twapGrace
+		return unit.Height(end - end%unit.Second)
+	}
 	if o.TimeInForce != envelope.IOC || o.Trigger != envelope.NoTrigger {
 		end := nonce + requestLifetime(r)
 		return unit.Height(end - end%unit.Second)
@@ -124,6 +130,8 @@ func verifyRequest(g *genesis.Genesis, raw []byte) (*request, error) {
 		digest = r.readTradingAction(r.readOrders)
 	case batchModifyType:
 		digest = r.readTradingAction(r.readModifications)
+	case twapType:
+		digest = r.readTradingAction(r.readTWAP)
 	case leverageType:
 		digest = r.readTradingAction(r.readLeverage)
 	case marginType:
@@ -147,7 +155,7 @@ func verifyRequest(g *genesis.Genesis, raw []byte) (*request, error) {
 	switch {
 	case !signedBy(r.signer, digest, signature):
 		return nil, errors.New("its signature is not its signer's")
-	case r.signer != r.account && kind >= withdrawalType:
+	case r.signer != r.account && (kind == withdrawalType || kind == approvalType):
 		return nil, errors.New("only its account may sign it")
 	case offset != uint64(draw)%uint64(701-len(r.actions)):
 		return nil, errors.New("its IDs are not those that its digest gives")

@@ -43,7 +43,7 @@ func (o *order) wasOpen() bool {
 
 func (o *order) hasTrigger() bool { return o.terms != nil && o.terms.trigger != envelope.NoTrigger }
 
-func (o *order) isExit() bool { return o.reduceOnly && o.hasTrigger() }
+func (o *order) isExit() bool { return o.reduceOnly && o.hasTrigger() && !o.isTWAP() }
 
 func (o *order) closesWholePosition() bool { return o.isExit() && o.size == envelope.WholePosition }
 
@@ -115,7 +115,9 @@ func (r *replay) checkTerms(b *contents) {
 		if w.id <= r.orders.floor {
 			continue // a reset has ended it, with no outcome
 		}
-		if w.hasTrigger() {
+		if w.isTWAP() {
+			r.checkTWAPEnds(b.height, w.order, hadRoom)
+		} else if w.hasTrigger() {
 			r.checkTrigger(b.height, w.order, hadRoom)
 		}
 		if w.reduceOnly && w.ended == 0 && r.orders.book != nil {
@@ -135,6 +137,11 @@ func (r *replay) followOutcome(h unit.Height, outcome report) {
 	}
 	t.answered = true
 	switch outcome.Reason {
+	case refusal.NoLiquidity, refusal.InsufficientMargin, refusal.StalePrices, refusal.BlockFull:
+		if outcome.isTWAP() && outcome.wasOpen() {
+			r.expect(FairDrops, r.orders.time >= outcome.lastSliceTime(), h,
+				"%v was dropped before its last slice", outcome.order)
+		}
 	case refusal.SiblingFilled:
 		r.Effects[ExitEndedWithSibling]++
 		filled := t.bracket != nil &&

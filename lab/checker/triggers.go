@@ -117,6 +117,8 @@ func (l *accounts) checkTermsOfFill(h unit.Height, sequence int, f *block.Fill, 
 			"fill %d is of %v, whose entry has not filled", sequence, o)
 	case b != nil && o.isExit():
 		l.Effects[PositionExitFilled]++
+	case o.isTWAP():
+		l.checkSlice(h, sequence, f, o)
 	case o.terms.trigger == envelope.Stop:
 		l.Effects[StopFilled]++
 	case o.terms.trigger == envelope.TakeProfit:

@@ -16,7 +16,7 @@ import (
 )
 
 // cast is the accounts of the varied story, in the order of the genesis.
-var cast = []string{"maker", "bidder", "isolator", "delegator", "bracketer", "replacer", "dusty", "saver"}
+var cast = []string{"maker", "bidder", "isolator", "delegator", "bracketer", "replacer", "dusty", "saver", "slicer"}
 
 func numberOf(name string) int { return slices.Index(cast, name) + 1 }
 
@@ -69,6 +69,9 @@ func newVariedStory(t *testing.T) *story {
 		envelope.Bracket(buy(50), sell(50, envelope.Stop, 99_000), sell(50, envelope.TakeProfit, 101_000)))
 	s.place("replacer", "old", envelope.Order{Side: unit.Buy, Size: 10, Price: 80_000})
 	s.place("dusty", "dusty's buy", buy(10))
+	twap := buy(30)
+	twap.SetSchedule(envelope.Schedule{Slices: 3, Seconds: 1, Slippage: 10_000})
+	s.place("slicer", "twap", twap)
 	s.commit(100_000) // 2
 
 	s.send("isolator", "top up", accountAction(envelope.MoveMargin, envelope.AccountAction{Amount: 10 * unit.USD}))
@@ -135,7 +138,7 @@ func TestTheVariedStoryKeepsItsPromises(t *testing.T) {
 	}
 	for _, e := range []Effect{
 		StopFilled, EntryExitFilled, ReplacementPlaced, IsolatedFilled, IsolatedClosedByForce, MarginMoved,
-		KeyFilled, KeyRevoked, DeadKeyDropped, DustStripped, WithdrawalPaid,
+		KeyFilled, KeyRevoked, DeadKeyDropped, DustStripped, WithdrawalPaid, SliceFilled,
 	} {
 		if v.Effects[e] == 0 {
 			t.Errorf("no %v were counted", e)
@@ -152,6 +155,10 @@ var variedCorruptions = []corruption{
 	{"a stop never fires", Triggers, "still armed", nil, func(r *telling) {
 		r.sentAs("distant stop").Actions[0].Order.TriggerPrice = 100_000
 	}},
+	{"a TWAP runs ahead", Triggers, "ahead of its schedule", nil, func(r *telling) {
+		r.sentAs("twap").Actions[0].Order.SetSchedule(envelope.Schedule{Slices: 3, Seconds: 10, Slippage: 10_000})
+	}},
+	{"a slice is too far from the index", Triggers, "further than its slippage", func(s *story) { s.trade(5, "ask", "twap") }, nil},
 	{"an exit outlives its position", Exits, "outlived its position",
 		func(s *story) { s.omit(4, "bracketer", "take-profit") }, nil},
 	{"an exit outlives its sibling", Exits, "outlived its sibling",

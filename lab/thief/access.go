@@ -33,6 +33,10 @@ func (r *referee) armedStops() []stop {
 // checkStops requires that each stop whose price the index has reached was offered to the book.
 func (r *referee) checkStops(stops []stop, result *match.Result) {
 	for _, s := range stops {
+		if s.Order.IsTWAP() {
+			r.checkTWAP(s, result)
+			continue
+		}
 		index := result.State.Price(s.Order.Market)
 		reached := index <= s.Order.TriggerPrice
 		if s.Order.TriggersOnRise() {

@@ -11,14 +11,19 @@ import (
 var kinds = []envelope.Kind{
 	envelope.Place, envelope.Cancel, envelope.CancelByClientID, envelope.CancelMarket, envelope.CancelAll,
 	envelope.CancelAfter, envelope.Noop, envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount,
-	envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.MoveMargin,
+	envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.MoveMargin, envelope.NameSubaccount,
 }
 
 // someAction draws an action of one kind. It is well formed, but it need not make sense.
 func (t *gang) someAction(member player, kind envelope.Kind) envelope.Action {
 	switch kind {
 	case envelope.Place:
-		return testkit.Place(t.someOrder(member))
+		order := t.someOrder(member)
+		if t.oneIn(6) {
+			order.Replaces = 0
+			order.SetSchedule(t.someSchedule())
+		}
+		return testkit.Place(order)
 	case envelope.Cancel:
 		return envelope.Action{Kind: kind, Target: t.someOpenOrder(member)}
 	case envelope.CancelByClientID:
@@ -93,6 +98,8 @@ func (t *gang) someArguments(member player, kind envelope.Kind) envelope.Account
 		return envelope.AccountAction{Address: t.someMember().address, Amount: amount}
 	case envelope.OpenSubaccount:
 		return envelope.AccountAction{Number: 1, Amount: amount}
+	case envelope.NameSubaccount:
+		return envelope.AccountAction{Name: pick(t.dice, "one", "two", "three")}
 	case envelope.GrantKey:
 		return envelope.AccountAction{Address: key, Until: t.time + unit.Time(t.between(1, 86_400))*unit.Second}
 	case envelope.RevokeKey:

@@ -41,7 +41,7 @@ func (h *honest) play() []*envelope.Envelope {
 	}
 	for _, holder := range h.holders {
 		if h.oneIn(4) {
-			pick(h.dice, h.openPosition, h.openPosition, h.isolate, h.leaveOrder, h.setStop, h.topUp, h.changeKeys)(holder)
+			pick(h.dice, h.openPosition, h.openPosition, h.isolate, h.leaveOrder, h.setStop, h.topUp, h.changeKeys, h.startTWAP)(holder)
 		}
 	}
 	return h.take()

@@ -44,7 +44,7 @@ type outbox struct {
 // send signs actions under fresh IDs, and returns the first of those IDs.
 func (o *outbox) send(from player, actions ...envelope.Action) unit.ID {
 	nonce := max(o.lastID+1, unit.ID(o.time-100*unit.Millisecond))
-	if from.wallet == nil && actions[0].Kind == envelope.Noop {
+	if from.wallet == nil && onlyInRequests(actions[0].Kind) {
 		return 0 // only a wallet can say it
 	}
 	if from.wallet == nil {
@@ -90,6 +90,10 @@ func (o *outbox) take() []*envelope.Envelope {
 	envelopes := o.envelopes
 	o.envelopes = nil
 	return envelopes
+}
+
+func onlyInRequests(kind envelope.Kind) bool {
+	return kind == envelope.Noop || kind == envelope.NameSubaccount
 }
 
 func accountAction(kind envelope.Kind, arguments envelope.AccountAction) envelope.Action {

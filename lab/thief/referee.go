@@ -14,18 +14,19 @@ type Promise string
 
 // The promises that the referee checks.
 const (
-	IdleMoneyIsSafe      Promise = "an account with no position never loses money"
-	WithdrawalsPayInFull Promise = "a withdrawal pays in full"
-	HaircutsAreBounded   Promise = "a deleveraged trader loses at most what the closed lots gained"
-	OnlyDeficitsArePaid  Promise = "neither the fund nor a haircut pays a pool more than its deficit"
-	IsolationHolds       Promise = "an isolated position loses at most its margin"
-	DepthIsReal          Promise = "the depth that is served could really fill"
-	FundingIsReal        Promise = "only orders that could really fill count in funding"
-	StaleOnlyReduces     Promise = "a stale market takes only fills that reduce risk"
-	StopsFire            Promise = "nobody can delay or end another's stop"
-	UrgentActionsGetIn   Promise = "nobody can delay another's top-up, deposit or revocation"
-	BadPricesAreBounded  Promise = "open interest, the fund's losses and bankruptcies stay within their bounds"
-	GangGainsNothing     Promise = "a group gains nothing that its positions and others' orders did not give it"
+	IdleMoneyIsSafe       Promise = "an account with no position never loses money"
+	WithdrawalsPayInFull  Promise = "a withdrawal pays in full"
+	HaircutsAreBounded    Promise = "a deleveraged trader loses at most what the closed lots gained"
+	OnlyDeficitsArePaid   Promise = "neither the fund nor a haircut pays a pool more than its deficit"
+	IsolationHolds        Promise = "an isolated position loses at most its margin"
+	DepthIsReal           Promise = "the depth that is served could really fill"
+	FundingIsReal         Promise = "only orders that could really fill count in funding"
+	StaleOnlyReduces      Promise = "a stale market takes only fills that reduce risk"
+	StopsFire             Promise = "nobody can delay or end another's stop"
+	TWAPsKeepToTheirTerms Promise = "nobody can hurry another's TWAP, move its price bound or end it"
+	UrgentActionsGetIn    Promise = "nobody can delay another's top-up, deposit or revocation"
+	BadPricesAreBounded   Promise = "open interest, the fund's losses and bankruptcies stay within their bounds"
+	GangGainsNothing      Promise = "a group gains nothing that its positions and others' orders did not give it"
 )
 
 // The referee checks every promise after every block.

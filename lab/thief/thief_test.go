@@ -73,7 +73,7 @@ func TestNoGangCanSteal(t *testing.T) {
 	}
 	for _, what := range []string{
 		"trade", "liquidation", "deleverage", "haircut", "bankrupt member of the gang", "fill in a stale market",
-		"flood", "stop reached", "urgent action", "probe of the depth", "probe of an impact price",
+		"flood", "stop reached", "slice", "urgent action", "probe of the depth", "probe of an impact price",
 	} {
 		if total.seen[what] == 0 {
 			t.Errorf("no game had a %s", what)
@@ -84,8 +84,7 @@ func TestNoGangCanSteal(t *testing.T) {
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 	for number := range 128 {
 		_, err := wire.Decode[envelope.Action]([]byte{byte(number)})
-		onlyInRequests := envelope.Kind(number) == envelope.Noop
-		inProtocol := onlyInRequests || err == nil || !strings.Contains(err.Error(), "unknown action")
+		inProtocol := onlyInRequests(envelope.Kind(number)) || err == nil || !strings.Contains(err.Error(), "unknown action")
 		if played := slices.Contains(kinds, envelope.Kind(number)); played != inProtocol {
 			t.Errorf("kind %d: in the protocol %t, played by the gang %t", number, inProtocol, played)
 		}

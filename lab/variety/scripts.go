@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/lab/keyring"
 	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -26,6 +27,7 @@ var scripts = map[workload.Specialty]func(*round){
 	workload.BecomesDust:     becomeDust,
 	workload.Saves:           save,
 	workload.Gambles:         gamble,
+	workload.Slices:          runTWAPs,
 }
 
 // quietDiscount is how far below the index the quiet market's bid is, in percent. Its ask is at the index.
@@ -125,6 +127,28 @@ func (r *round) anyTrigger(m unit.Market, side unit.Side, percent float64) envel
 		o.Price = r.through(m, side, farEnough)
 	}
 	return o
+}
+
+// runTWAPs starts TWAPs on both sides and cancels some. The wild market's moves leave its maker's quotes
+// beyond a small slippage for a moment, so those fall behind and catch up.
+func runTWAPs(r *round) {
+	for second := 1.0; second < 14; second += 3 {
+		side := r.anySide()
+		o := envelope.Order{
+			Market: r.eitherMarket(), Side: side, Size: 5 * r.anySize(), Price: envelope.NoLimit(side), ReduceOnly: r.chance(0.2),
+		}
+		schedule := envelope.Schedule{Slices: uint16(2 + r.random.IntN(8)), Seconds: 1, Slippage: 5_000, Uneven: r.chance(0.5)}
+		if r.account.Wallet { // which can sign only Hyperliquid's terms
+			schedule = envelope.ScheduleOf(&eip712.Message{Minutes: 5, Randomize: schedule.Uneven})
+		}
+		o.SetSchedule(schedule)
+		twap := place(o)
+		r.at(second).send(twap)
+		if r.chance(0.3) {
+			r.at(second + r.between(0, 4)).send(cancel(twap))
+		}
+	}
+	r.at(19).send(place(r.closing(r.wild(), unit.Buy)), place(r.closing(r.wild(), unit.Sell)))
 }
 
 // attachExits opens positions with a stop and a take-profit attached, to the order or to the position.

@@ -1,5 +1,5 @@
 // Package variety scripts the accounts that a workload's [variety] table adds. Between them they
-// use every order type and account action that the flow does not: triggers, exits, replacements,
+// use every order type and account action that the flow does not: triggers, exits, TWAPs, replacements,
 // isolated margin, trading keys and API wallets. One spends the shared allowance, and one trades
 // itself down to dust.
 //

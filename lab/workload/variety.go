@@ -28,6 +28,7 @@ const (
 	BecomesDust
 	Saves
 	Gambles
+	Slices
 )
 
 // The variety's accounts repeat their scripts in rounds, and the wild market its prices.
@@ -87,6 +88,10 @@ func (v Variety) specialists() []Account {
 		add(BecomesDust, 10*USD, false)
 		add(Saves, 1000*USD, false)
 		add(Gambles, 100*USD, false)
+	}
+	for range v.Teams {
+		add(Slices, 100_000*USD, false)
+		add(Slices, 100_000*USD, true)
 	}
 	return all
 }

@@ -115,7 +115,12 @@ func (w *world) probeTrade() {
 			maker := sides[0].Action.Order
 			o.Side, o.Price, o.Size = maker.Side.Opposite(), pick(t.dice, maker.Price, maker.Price, maker.Price, o.Price), maker.Size
 		}
-		sides[i] = unsigned(a.owner, a.address, unit.ID(w.x.time), testkit.Place(o))
+		signedAt := w.x.time
+		if i > 0 && t.oneIn(4) { // a proposer may offer a slice of any size at any time
+			t.makeTWAP(&o)
+			signedAt -= pick(t.dice, -1, 0, unit.Second-1, unit.Second, 5*unit.Second, 62*unit.Second)
+		}
+		sides[i] = unsigned(a.owner, a.address, unit.ID(signedAt), testkit.Place(o))
 	}
 	d := w.scratch()
 	low, high := unit.Lots(0), min(sides[0].Action.Order.Size, maxOrderLots)+1

@@ -34,6 +34,7 @@ var needed = []string{
 	"bankruptcy: with a haircut", "bankruptcy: the fund pays", "bankruptcy: the loss is passed on",
 	"bankruptcy: a surplus is given back",
 	"probe: refused: stale", "probe: refused: open interest", "action: refused: paused",
+	"trade: a slice", "probe: refused: ahead of the schedule", "probe: refused: slippage", "probe: refused: TWAP is over",
 	"fund: empty", "order: filled from a request",
 	"exit: of a whole position fills", "exit: its position is closed by force",
 }

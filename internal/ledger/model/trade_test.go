@@ -1,6 +1,8 @@
 package model
 
 import (
+	"math"
+
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -95,13 +97,16 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 	o, a := &e.Action.Order, x.accounts[e.Account]
 	m, change := x.markets[o.Market], signed(o.Side, of(lots))
 	value, cheated := of(o.Size).mul(m.value(o.Price)), signed(o.Side, of(price).sub(of(m.index)))
-	ofWholePosition := o.ReduceOnly && o.Trigger != envelope.NoTrigger && o.Size == maxOrderLots
+	ofWholePosition := o.ReduceOnly && o.Trigger != envelope.NoTrigger && !o.IsTWAP() && o.Size == maxOrderLots
+	hasNoLimit := o.IsTWAP() && o.Side == unit.Buy && o.Price == math.MaxInt64
 	switch {
 	case a == nil || !x.mayTrade(a, e.Signer):
 		return nil, "key"
-	case o.Price < 1 || o.Price > m.highest() || o.Size < 1 || o.Size > maxOrderLots || of(maxOrderValue).less(value) && !ofWholePosition:
+	case o.Price < 1 || o.Price > m.highest() && !hasNoLimit || o.Size < 1 || o.Size > maxOrderLots:
 		return nil, "out of bounds"
-	case !o.ReduceOnly && value.less(of(x.g.Rules.MinOrderValue)):
+	case of(maxOrderValue).less(value) && !ofWholePosition && !o.IsTWAP():
+		return nil, "out of bounds"
+	case !o.ReduceOnly && !o.IsTWAP() && value.less(of(x.g.Rules.MinOrderValue)):
 		return nil, "too little"
 	case !x.inForce(o.Expiry):
 		return nil, "expiry"
@@ -116,7 +121,32 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 	case of(m.index).mul(rate(m.Band)).floor().less(cheated):
 		return nil, "band"
 	}
+	if o.IsTWAP() {
+		if v := x.slice(e, lots, cheated); v != allowed {
+			return nil, v
+		}
+	}
 	return x.margined(a, o.Market, change, price, fee)
+}
+
+// slice is the section "TWAP orders", for a fill that is so much worse than the index.
+func (x *exchange) slice(e *envelope.Excerpt, lots unit.Lots, worse num) verdict {
+	o := &e.Action.Order
+	s, m := o.Schedule(), x.markets[o.Market]
+	elapsed, interval := of(x.time).sub(of(unit.Time(e.ID()))), of(unit.Time(s.Seconds)*unit.Second)
+	slices := of(int64(s.Slices))
+	due := elapsed.div(interval).floor().add(one).max(zero).min(slices)
+	switch {
+	case slices.sub(one).mul(interval).add(of(60 * unit.Second)).less(elapsed):
+		return "TWAP is over"
+	case m.stale:
+		return "slice in a stale market"
+	case of(o.Size).mul(due).div(slices).less(of(o.Size - x.left(e) + lots)):
+		return "ahead of the schedule"
+	case of(m.index).mul(rate(s.Slippage)).floor().less(worse):
+		return "slippage"
+	}
+	return allowed
 }
 
 // inForce reads an expiry from 2^50 as a time.
@@ -171,6 +201,7 @@ func (x *exchange) try(maker, taker *envelope.Excerpt, lots unit.Lots) (settle f
 	return func() block.Fill {
 		x.seen.count(true, "trade: made")
 		x.seen.count(makerFee.sign() < 0, "trade: with a rebate")
+		x.seen.count(taker.Action.Order.IsTWAP(), "trade: a slice")
 		x.seen.count(m.stale, "trade: in a stale market")
 		x.seen.count(b.positions[id].isolated, "trade: isolated")
 		x.seen.count(b.positions[id].size.sign()*x.accounts[b.address].positions[id].size.sign() < 0, "trade: turns a position round")

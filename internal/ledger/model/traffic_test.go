@@ -203,6 +203,9 @@ func (t *traffic) quotes(id unit.Market) *envelope.Envelope {
 func (t *traffic) orders(id unit.Market) []*envelope.Envelope {
 	signer, address := t.sender()
 	first := t.order(address, id)
+	if t.oneIn(15) {
+		t.makeTWAP(&first)
+	}
 	envelopes := []*envelope.Envelope{t.sign(signer, address, testkit.Place(first))}
 	if t.oneIn(2) {
 		signer, address = t.sender()
@@ -325,6 +328,12 @@ func (t *traffic) order(address unit.Address, id unit.Market) envelope.Order {
 		o.Trigger, o.TriggerPrice = pick(t.dice, envelope.Stop, envelope.TakeProfit), o.Price
 	}
 	return o
+}
+
+func (t *traffic) makeTWAP(o *envelope.Order) {
+	slippage := pick(t.dice, 0, 1000, t.x.markets[o.Market].Band/2, unit.Million)
+	o.SetSchedule(envelope.Schedule{Slices: uint16(2 + t.IntN(5)), Seconds: uint16(1 + t.IntN(3)), Slippage: slippage})
+	o.Price = pick(t.dice, o.Price, envelope.NoLimit(o.Side))
 }
 
 func (t *traffic) accountAction() *envelope.Envelope {

@@ -1,0 +1,88 @@
+package match_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// twapSelling sells ten lots a second.
+func twapSelling(seconds uint16) envelope.Order {
+	o := envelope.Order{Side: unit.Sell, Price: envelope.NoLimit(unit.Sell), Size: 10 * unit.Lots(seconds), Expiry: 1_000}
+	o.SetSchedule(envelope.Schedule{Slices: seconds, Seconds: 1, Slippage: 10_000})
+	return o
+}
+
+func TestASliceWaitsOutCancelOnlyBlocks(t *testing.T) {
+	g := testkit.Genesis(4, 1, "maker", "taker")
+	g.Rules.HaltGap = 5 * unit.Second
+	v := newVenue(t, g)
+	v.commit(v.sign("maker", testkit.Place(bidAt(100_000))), v.sign("taker", testkit.Place(twapSelling(100))))
+
+	v.time += 20 * unit.Second
+	r := v.commit()
+	if !r.Header.CancelOnly {
+		t.Fatal("the block after a halt is not cancel-only")
+	}
+	for ; r.Header.CancelOnly; r = v.commit() {
+		if len(r.Fills) > 0 {
+			t.Fatalf("a cancel-only block has the fills %+v", r.Fills)
+		}
+	}
+	if len(r.Fills) != 1 || r.Fills[0].Size != 30 {
+		t.Errorf("a TWAP that is twenty slices behind made %+v, and not one fill of three slices", r.Fills)
+	}
+}
+
+// The witnesses of this block lie: they add a lot to the first slice.
+func TestAVoterRefusesASliceThatIsAheadOfItsSchedule(t *testing.T) {
+	g := testkit.Genesis(4, 1, "maker", "taker")
+	v := newVenue(t, g)
+	v.commit(v.sign("maker", testkit.Place(bidAt(100_000))))
+	twap := v.sign("taker", testkit.Place(twapSelling(5)))
+	r := v.matcher.Run(v.state, match.Input{Height: v.height, Time: v.time, Cut: v.state.Cut(), Envelopes: []*envelope.Envelope{twap}})
+	if _, err := v.state.Check(v.height, testkit.Certify(g, r.Header, r.Body)); err != nil {
+		t.Fatalf("the honest block got %v", err)
+	}
+	r.Body.Matches[0].Size++
+	if _, err := v.state.Check(v.height, testkit.Certify(g, r.Header, r.Body)); refusal.CodeOf(err) != refusal.NotTriggered {
+		t.Errorf("one more lot got %v", err)
+	}
+}
+
+// TWAPs whose limit is never met pay no fee, so they are the cheapest way to make work in every block.
+func TestAFloodOfTWAPsDelaysAnothersSliceAndDoesNotEndIt(t *testing.T) {
+	const flooders, each = 16, 16 * envelope.MaxActions
+	g := testkit.Genesis(4, 1, "maker", "taker")
+	for i := range flooders {
+		addAccount(g, fmt.Sprint("flooder ", i), 100_000, 0)
+	}
+	v := newVenue(t, g)
+	idle := twapSelling(100)
+	idle.Price = 200_000
+	var flood []*envelope.Envelope
+	for i := range flooders * each / envelope.MaxActions {
+		actions := slices.Repeat([]envelope.Action{testkit.Place(idle)}, envelope.MaxActions)
+		flood = append(flood, v.sign(fmt.Sprint("flooder ", i%flooders), actions...))
+	}
+	if r := v.commit(flood...); r.Header.Book.Orders != flooders*each {
+		t.Fatalf("%d of the flood's TWAPs were taken", r.Header.Book.Orders)
+	}
+
+	r := v.commit(v.sign("maker", testkit.Place(bidAt(100_000))), v.sign("taker", testkit.Place(twapSelling(5))))
+	began, waited := time.Now(), 0
+	for ; len(r.Fills) == 0 && waited < 8; waited++ {
+		r = v.commit()
+	}
+	t.Logf("behind %d TWAPs the slice waited %d blocks, which took %v", flooders*each, waited, time.Since(began))
+	if len(r.Fills) == 0 {
+		t.Errorf("no slice in %d blocks", waited)
+	}
+}
