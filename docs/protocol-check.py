@@ -41,7 +41,8 @@ def order(o):
     link = [trigger + 4 * o["link"]] if "link" in o else []
     flags = (o["side"] | o["time_in_force"] << 1 | o.get("reduce_only", 0) << 3 | (3 if link else trigger) << 4
              | ("replaces" in o) << 6 | ("client_id" in o) << 7)
-    numbers = [o[name] for name in ("market", "price", "size", "expiry", "trigger_price", "replaces") if name in o]
+    names = "market price size expiry trigger_price slices seconds slippage uneven replaces".split()
+    numbers = [o[name] for name in names if name in o]
     return bytes([flags] + link) + b"".join(map(uint, numbers)) + unhex(o.get("client_id", ""))
 
 
