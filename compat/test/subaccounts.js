@@ -5,7 +5,6 @@ import { it } from "node:test";
 import * as hl from "@nktkas/hyperliquid";
 import { devnet, trader, wallet } from "./devnet.js";
 import { connect, has, refused } from "./support.js";
-import { assertIsA } from "./types.js";
 
 const asset = 21;
 const USD = 1_000_000;
@@ -25,9 +24,7 @@ export default function subaccounts() {
 
   it("creates two, and renames one", async () => {
     assert.equal(await info.subAccounts({ user }), null);
-    const reply = await owner.createSubAccount({ name: "grid" });
-    await assertIsA("CreateSubAccountResponse", reply, "exchange");
-    first = reply.response.data;
+    first = (await owner.createSubAccount({ name: "grid" })).response.data;
     second = (await owner.createSubAccount({ name: "spare" })).response.data;
     await refused(owner.createSubAccount({ name: "grid" }), hl.ApiRequestError, /Another subaccount has that name/);
     await owner.subAccountModify({ subAccountUser: second, name: "basis" });
@@ -45,9 +42,6 @@ export default function subaccounts() {
     has(await info.userRole({ user: first }), { role: "subAccount", data: { master: user } });
     const updates = await info.userNonFundingLedgerUpdates({ user: first, startTime: 1 });
     has(updates[1].delta, { type: "subAccountTransfer", usdc: "100.0", user: first, destination: user });
-    await assertIsA("UserNonFundingLedgerUpdatesResponse", updates);
-    await assertIsA("SubAccountsResponse", await info.subAccounts({ user }));
-    await assertIsA("SubAccounts2Response", await info.subAccounts2({ user }));
   });
 
   it("trades by the owner's key, and by an API wallet of the subaccount's own", async () => {

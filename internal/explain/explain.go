@@ -60,7 +60,8 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return fmt.Sprintf("each slice of a TWAP must be at least a lot and, unless it is reduce-only, worth $%v; send more, or make it shorter", rules.MinOrderValue)
 	case is(envelope.Place, refusal.BelowMinimum):
 		return fmt.Sprintf("an order must be worth at least $%v unless it is reduce-only; send a larger one", rules.MinOrderValue)
-	case is(envelope.GrantKey, refusal.InsufficientFunds), is(envelope.SetLeverage, refusal.InsufficientFunds):
+	case is(envelope.GrantKey, refusal.InsufficientFunds), is(envelope.SetLeverage, refusal.InsufficientFunds),
+		is(envelope.NameSubaccount, refusal.InsufficientFunds):
 		return fmt.Sprintf("an account needs $%v for that; deposit first", ledger.DustBelow(rules))
 	case is(envelope.SetLeverage, refusal.InsufficientMargin):
 		return "a lower leverage needs more margin than is free; add margin, or reduce the position first"
