@@ -1,4 +1,4 @@
-// TWAP orders in AAVE, through @nktkas/hyperliquid, ccxt and Halyard's own client. types.js checks the replies' shapes.
+// TWAP orders in ETC, through @nktkas/hyperliquid, ccxt and Halyard's own client. types.js checks the replies' shapes.
 
 import assert from "node:assert/strict";
 import { after, it } from "node:test";
@@ -8,7 +8,7 @@ import WebSocket from "ws";
 import { devnet, trader } from "./devnet.js";
 import { areProven, connect, eventually, has, refused, socketURL } from "./support.js";
 
-const [coin, asset] = ["AAVE", 20];
+const [coin, asset] = ["ETC", 19];
 
 export default function twap() {
   const [makerKey, takerKey, ccxtKey] = [trader(), trader(), trader()];
@@ -24,10 +24,10 @@ export default function twap() {
   let twapId;
 
   it("starts one, which takes a slice at once and another after 30 s", async () => {
-    await devnet.pinIndex(coin, "200");
-    await eventually(async () => has(await info.activeAssetData({ user, coin }), { markPx: "200.0" }));
+    await devnet.pinIndex(coin, "22");
+    await eventually(async () => has(await info.activeAssetData({ user, coin }), { markPx: "22.0" }));
     const ask = (p, s) => ({ a: asset, b: false, p, s, r: false, t: { limit: { tif: "Gtc" } } });
-    await maker.order({ orders: [ask("201", "1"), ask("202", "100")], grouping: "na" });
+    await maker.order({ orders: [ask("22.1", "1"), ask("22.2", "100")], grouping: "na" });
     const subscriptions = new hl.SubscriptionClient({ transport: socket });
     for (const name of Object.keys(heard)) await subscriptions[name]({ user }, (data) => heard[name].push(data));
 
@@ -36,12 +36,12 @@ export default function twap() {
     const reply = await early.twapOrder({ twap: terms });
     twapId = reply.response.data.status.running.twapId;
 
-    const state = { coin, user, side: "B", sz: "11.0", executedSz: "2.0", executedNtl: "403.0", minutes: 5 };
+    const state = { coin, user, side: "B", sz: "11.0", executedSz: "2.0", executedNtl: "44.3", minutes: 5 };
     await eventually(() => has(heard.twapStates.at(-1), { states: [[twapId, state]] }));
     const slices = await info.userTwapSliceFills({ user });
     has(slices, [
-      { twapId, fill: { px: "202.0", twapId } },
-      { twapId, fill: { px: "201.0" } },
+      { twapId, fill: { px: "22.2", twapId } },
+      { twapId, fill: { px: "22.1" } },
     ]);
     assert.ok(slices[0].fill.time >= Math.floor(twapId / 1000) + 30_000);
     assert.deepEqual(await info.openOrders({ user }), []);
