@@ -440,6 +440,43 @@ func TestForgeriesCannotCrowdOutEarlyCancels(t *testing.T) {
 	}
 }
 
+// The limits are written out, so that a change of the intervals cannot loosen them.
+func TestAnEarlyCancelIsCarriedSoonAfterItsOrderAppears(t *testing.T) {
+	for _, c := range []struct {
+		when               string
+		halted, cancelOnly bool
+		age, limit         unit.Time
+	}{
+		{"it is young", false, false, unit.Second, 200 * unit.Millisecond},
+		{"it is old", false, false, 4 * unit.Second, 850 * unit.Millisecond},
+		{"blocks are cancel-only", false, true, 4 * unit.Second, 350 * unit.Millisecond},
+		{"the chain has halted", true, false, 20 * unit.Second, 850 * unit.Millisecond},
+	} {
+		// The order appears at every moment of the round of looks.
+		for delay := unit.Time(0); delay < unit.Second; delay += tick {
+			r := newRig(t)
+			order := r.envelope(1, place)
+			r.fill()
+			r.terms.CancelOnly = c.cancelOnly
+			if c.halted {
+				r.halt()
+			}
+			e := r.envelope(1, cancel(order.Nonce))
+			_ = r.offer(e)
+			for range (c.age + delay) / tick {
+				r.hear(r.envelope(2, place)) // other orders, so that every look is made
+				r.wait(tick)
+			}
+			tooSoon := r.hasCarried(e)
+			r.hear(order)
+			r.wait(c.limit)
+			if tooSoon || !r.hasCarried(e) {
+				t.Fatalf("when %s, the cancel is carried before its order: %t, and after it: %t", c.when, tooSoon, r.hasCarried(e))
+			}
+		}
+	}
+}
+
 func TestAnEarlyCancelOutlastsAChangeOfBook(t *testing.T) {
 	r := newRig(t)
 	r.fill()

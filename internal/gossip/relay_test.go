@@ -86,23 +86,30 @@ func TestLyingRelaysAreReplaced(t *testing.T) {
 		"silent and slanderous":    {forwards: silent, slanderer: true},
 		"selective and slanderous": {forwards: selective, slanderer: true},
 	} {
-		const seeds, batches, honest = 3, 1500, 100 // At one batch for each complaintInterval, that is five minutes.
-		var mostCopies, allStarved int
-		for seed := range uint64(seeds) {
-			r := newRouting(seed)
-			r.forwards = lie.forwards
-			r.slanderer = lie.slanderer
-			for range batches {
-				copies, starved := r.send()
-				mostCopies = max(mostCopies, copies)
-				allStarved += starved
-			}
+		// A complaint can be made of each batch, so 300 take a minute. Pulls are most frequent in the
+		// first minute, before the liars are known. The longer run sees them tried again.
+		expectFewPulls(t, name, lie, 10, 300)
+		expectFewPulls(t, name, lie, 3, 1500)
+	}
+}
+
+func expectFewPulls(t *testing.T, name string, lie routing, seeds, batches int) {
+	const honest = 100
+	var mostCopies, allStarved int
+	for seed := range uint64(seeds) {
+		r := newRouting(seed)
+		r.forwards = lie.forwards
+		r.slanderer = lie.slanderer
+		for range batches {
+			copies, starved := r.send()
+			mostCopies = max(mostCopies, copies)
+			allStarved += starved
 		}
-		share := float64(allStarved) / (seeds * batches * honest)
-		t.Logf("%s: at most %d copies, and %.2f%% of deliveries had to be pulled", name, mostCopies, 100*share)
-		if mostCopies > 30 || share == 0 || share > 0.02 {
-			t.Errorf("%s relays cost too much, or were never tried", name)
-		}
+	}
+	share := float64(allStarved) / float64(seeds*batches*honest)
+	t.Logf("%s, %d batches: at most %d copies, and %.2f%% of deliveries had to be pulled", name, batches, mostCopies, 100*share)
+	if mostCopies > 30 || share == 0 || share > 0.02 {
+		t.Errorf("over %d batches, %s relays cost too much, or were never tried", batches, name)
 	}
 }
 

@@ -43,7 +43,7 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 		case r.isTWAP():
 			continue // its price is no measure of what it would pay
 		case r.Reason == refusal.InsufficientMargin && !traded[r.account.address]: // so it stood all block as it does now
-			together := append(r.account.restingWith(r.order, b.height), approvedAndCrossed(r.order, own)...)
+			together := append(r.account.restingWith(r.order, b.height), m.approvedAndCrossed(r.order, own)...)
 			fair = !l.surelyCovers(l.account(r.account.address), together)
 		default:
 			continue
@@ -70,20 +70,31 @@ func (t *trader) restingWith(o *order, h unit.Height) []*order {
 	return together
 }
 
-// approvedAndCrossed lists the orders beside o that may have held margin from their pre-trade check
-// to their turn, and were then dropped because they crossed. See docs/trading.md.
-func approvedAndCrossed(o *order, own []report) (orders []*order) {
-	if !o.timeInForce.Rests() {
+// approvedAndCrossed lists the orders that may still have held margin when o came to rest, and were dropped in
+// their own turns because they crossed. An approved order does that; see docs/trading.md. Own is the account's
+// outcomes in the order in which they came about.
+func (m *market) approvedAndCrossed(o *order, own []report) (orders []*order) {
+	droppedInItsTurn := o.timeInForce.Rests() && o.rested == 0
+	if !droppedInItsTurn {
 		return nil
 	}
-	for _, other := range own {
-		sameSide := other.market == o.market && other.side == o.side
-		neverRested := other.Status == block.Dropped && other.rested == 0
-		if sameSide && neverRested && other.timeInForce.Rests() && other.Reason != refusal.InsufficientMargin {
-			orders = append(orders, other.order)
+	turn := slices.IndexFunc(own, func(r report) bool { return r.order == o })
+	for _, later := range own[turn+1:] {
+		sameSide := later.market == o.market && later.side == o.side
+		neverRested := later.Status == block.Dropped && later.rested == 0
+		if sameSide && neverRested && later.Reason != refusal.InsufficientMargin && m.mayApprove(later.order) {
+			orders = append(orders, later.order)
 		}
 	}
 	return orders
+}
+
+// mayApprove reports whether an order is of a kind that can be approved, and at a price at which it can.
+func (m *market) mayApprove(o *order) bool {
+	inBracket := o.terms != nil && o.terms.bracket != nil
+	plain := o.timeInForce.Rests() && !o.reduceOnly && !o.hasTrigger() && !inBracket
+	slippage := unit.Ticks(o.side.Signed(unit.Lots(o.price - m.index)))
+	return plain && slippage <= m.reach(m.Band)
 }
 
 // surelyCovers reports whether a could fill all of some orders in one market, at their limits
