@@ -30,7 +30,7 @@ var harmlessNames = map[string][]string{
 var excused = map[string][]string{
 	"protocol/ecrecover": {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
 	"internal/offheap":   {"syscall"},                                             // maps anonymous memory
-	"protocol/signature": {"crypto/rand", "hash/maphash"},                         // a batch's coefficients; the key cache's slots
+	"protocol/signature": {"crypto/rand", "hash/maphash", "golang.org/x/sys/cpu"}, // weights, slots, and which way to compute
 }
 
 // A clock, a disk or the consensus engine in the core could make honest validators disagree.
@@ -45,6 +45,8 @@ func TestThePurePackagesOnlyCompute(t *testing.T) {
 		if len(names) == 0 {
 			t.Errorf("there is no package %s", e.path)
 		}
+		private, _ := filepath.Glob(filepath.Join("..", "..", e.path, "internal", "*", "*.go")) // not on the map
+		names = append(names, private...)
 		for _, name := range slices.DeleteFunc(names, func(n string) bool { return strings.HasSuffix(n, "_test.go") }) {
 			checkPure(t, name, excused[e.path])
 		}

@@ -64,6 +64,24 @@ func TestTheFieldAgreesWithBigIntegers(t *testing.T) {
 	}
 }
 
+// The last carry of a product is taken only if both factors are just below the prime, and the result is
+// just above 2^64. Two small negative numbers do that, and even hostileElement never draws them.
+func TestProductsThatLandBesideAPowerOfTwo(t *testing.T) {
+	random := newRandom(t)
+	negative := func(n *big.Int) element { return elementOf(new(bytesOf(new(big.Int).Sub(fp.Modulus(), n)))) }
+	for _, power := range []uint{64, 128, 192} {
+		result := new(big.Int).Lsh(big.NewInt(1), power)
+		root := new(big.Int).Sqrt(result)
+		agreeWithBigIntegers(t, negative(root), negative(root))
+		for range 100 {
+			first := big.NewInt(1 + random.Int64N(wrap))
+			second := new(big.Int).Div(result, first)
+			second.Add(second, big.NewInt(random.Int64N(3)))
+			agreeWithBigIntegers(t, negative(first), negative(second))
+		}
+	}
+}
+
 func FuzzTheFieldAgreesWithBigIntegers(f *testing.F) {
 	f.Add(prime[0], prime[1], prime[2], prime[3], prime[0], prime[1], prime[2], prime[3])
 	f.Fuzz(func(t *testing.T, a0, a1, a2, a3, b0, b1, b2, b3 uint64) {

@@ -125,3 +125,17 @@ func TestEqualValuesHaveOneCanonicalForm(t *testing.T) {
 		}
 	}
 }
+
+// Products are nearly always below p, so decoding points would hardly ever show a wrong parity.
+func TestParityIsThatOfTheValueAndNotOfItsForm(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 100 {
+		e := drawElement(random)
+		for slot := range Width {
+			n := e.get(slot)
+			if odd := new(big.Int).Mod(n.integer(), prime).Bit(0) == 1; n.isOdd() != odd {
+				t.Fatalf("%x is odd: %v", n, n.isOdd())
+			}
+		}
+	}
+}
