@@ -20,7 +20,7 @@ var plants = map[string][]edit{
 	// The ledger and its disk.
 	"fees-vanish":         {{"internal/ledger/trade.go", "d.treasury.Add(fees.Sub(share))", "d.treasury"}},
 	"save-is-not-synced":  {{"internal/archive/store.go", "b.Commit(pebble.Sync)", "b.Commit(pebble.NoSync)"}},
-	"verdict-is-reused":   {{"internal/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "len(txs) == len(v.passedTxs)"}},
+	"verdict-is-reused":   {{"internal/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "slices.EqualFunc(txs, v.passedTxs, func(_, _ []byte) bool { return true })"}},
 	"f-witnesses-suffice": {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},
 
 	// The witness round.
