@@ -111,6 +111,54 @@ The second check changed three tests itself, so somebody who wrote none of them 
 | The thief's probe of depth (e04e70f) | Stricter: orders that were excused must now fill. The second trial takes the place of the first, so in that probe the other makers' orders are tried a microsecond after the last block, and not an interval after it. That happened in 1 of 26,506 probes (40,000 blocks from seed 7700100, which passed) |
 | `TestARecordOfOnlyCancelOnlyBlocksIsCaught` (e04e70f) | New, and it can fail. With the call of `checkCancelOnly` removed it is the only test of the checker that does |
 
+## A fourth check
+
+Somebody who wrote none of them read the changes to tests, checkers, referees, models, liars and workloads from cd65731 to e4819e5,
+those to tests that were themselves new in that range included. No file in `workloads/` that was older than the range was changed.
+
+These had become weaker, and are strict again:
+
+| Test | What had been lost | What was done |
+|---|---|---|
+| The lab's `fair_drops` (0e68802) | The old rule was wrong, since an approved order holds margin until its turn. But the new one let nearly any dropped order on the same side excuse a want of margin: one whose turn was over, one beyond the band, or a reduce-only one. A false drop beside each of those three passed, and the old checker caught all three | Only a later order that could have been approved is an excuse, and only for an order that was dropped in its own turn. `TestOnlyAnApprovedOrderExcusesAWantOfMargin` has both sides |
+| `TestLyingRelaysAreReplaced` (2c3af7c) | It went from 10 seeds of one minute to 3 of five minutes, under the same limit of 2%. Pulls are most frequent at the start, so that thinned them out: 0.61% in place of 1.53% | It runs both, and passes both |
+| `TestGamesThatOnceHeldATheft` (01334da) | It was deleted, and no reason was given | It is back, and passes |
+| The tests of early cancels (bcc2036) | The only test of one that is carried during a halt was deleted. Another's limit followed a constant from 0.35 s to 0.85 s | A new test writes out four limits. The rule itself is slower for a cancel that has waited over 3 s: 0.85 s, and no longer at once when a halt ends. It is quicker for a young one, and during a halt |
+| The lie `replay_certificate` | A calm network makes no certificates, so the liar might replay none, and be counted as having told this lie | It replays the last real one, or waits for one. In `lies/false-blocks.toml` it is told, and refused for its signatures |
+| The simulator's planted bug `verdict-is-reused` | It no longer compiled, so `make sim-plants` failed | It compiles, and seed 3 catches it |
+| The planted bug `commit-with-half` | It spoiled block 7. On a busy machine that was part of the preload, so clients refused it and the checker never ran | It spoils every block with a fill, and is caught |
+| `TestThePurePackagesOnlyCompute` | It never read the new package `edwards8`, which is not on the map | It reads a pure package's internal packages too |
+
+**One limit was raised to get a pass, and is still raised.** `TestDearWorkIsHeldToShortBlocks` allowed no block over 1 s. Commit 0672a0b made it 1.2 s,
+as it made the budget judge five blocks together and not three, so that a lost round sheds nothing. With the old limit the test fails: one block takes 1.024 s.
+The limit of 0.7 s once the load has settled is unchanged.
+
+These stand:
+
+| Test | Verdict |
+|---|---|
+| The thief's probe after a key expires (dc22cff) | The old one was wrong, and the new one is as strict. I made the gang rest orders by keys that last 1 to 20 s. The old referee then failed sound code in 8 games of 32, and the new one in none. With a dead key's orders left in the book, in either of two ways, the new one fails 28 |
+| The thief's excuse for a revocation (0eba4b6) | Narrow: the key must be gone and the account must have made no trade. Seed 4610315 fails without it |
+| The thief's rules for payments and for a gang's gain (d607843) | Stricter. With surpluses not given back, they fail 15 games of 32 |
+| The lab's `committed`, and the simulator's count of witnesses | They pass a block with no certificate, as the protocol now does. The simulator catches `votes-need-no-witness` and `f-witnesses-suffice` within ten seeds |
+| The simulator's check of a restart (07a6d20) | It takes the saver's word for what is saved, but bounds how far that may trail. It still catches `save-is-not-synced` |
+| The simulator's yield (410f46f) | It changes the order of goroutines and no rule |
+| The lab's excuse for a late start (1ae45e3) | It ends at the height at which the validator first votes. Both sides are tested |
+| The ideal's orders of wallets (2d56216) | The old ideal let them expire, which a wallet cannot sign for |
+| The lab's queue of requests (94c3acd) | No check changed. But clients send fewer copies in an overload, so figures from before and after it cannot be compared |
+| `observer-faults.toml` (650163b) | Stricter: two liars in place of one. The old file keeps every promise too, but its liar told neither lie |
+| The new liars and the adversary's new messages (6f21c08 and others) | They only add lies |
+| The tests of two secp256k1 libraries (c8cfb8e) | They moved to `ecrecover`, with more edges. [A review](signature-review.md) added to them |
+| `TestALaneUnderOverloadCarriesFourFifthsOfItsRate`, `TestWhenABlockIsForgotten`, and the tests of penalties and of garbage | Their rules changed, and they hold the new rules as exactly. A lane in an overload carries 79% of its rate where it carried 99% |
+| The models of the matcher and the ledger, and the checker's bankruptcies | They follow new rules. The checker now also says who must take each position. These were read, and only the planted bugs tried them |
+| The audit | No rule changed. It gained rules for sessions |
+
+`make planted` caught 37 of its 38 bugs, and the last is `commit-with-half` above. Its seven runs without a bug passed, also with the stricter `fair_drops`.
+The simulator caught 17 of its 18, and the last is `verdict-is-reused`.
+
+The thief has a blind spot that is older than these changes. Its gang hardly ever rests an order by a trading key, so
+400 games passed under the old referee with a dead key's orders left in the book. The matcher's scripts catch that bug.
+
 ## Releasing a lock
 
 `lockIsOutdated` is the only code of ours that unlocks CometBFT, so it had a second reading. It is CometBFT's own test,
