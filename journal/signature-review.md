@@ -4,8 +4,8 @@ Halyard checks traders' signatures in batches, with arithmetic of its own: `prot
 for ed25519, and `protocol/ecrecover` for wallets. If that code ever gave a verdict that the libraries would not, or gave different
 verdicts on two processors, one signature could split the validators. So somebody who wrote none of it attacked it. The review is our own.
 
-Only a failing test counted as a finding. **No wrong verdict was found, and the code was not changed.** The review did find
-six bugs that could be planted without any test failing. Tests now catch all six.
+Only a failing test counted as a finding. **No input got a wrong verdict, and the arithmetic was not changed.** The review did find
+[one way to misuse a batch](#an-empty-slot-could-vouch-for-a-forgery), and six bugs that could be planted without any test failing. Tests now catch all six.
 
 ## What was read
 
@@ -42,6 +42,8 @@ GODEBUG=cpu.avx512ifma=off go test ./protocol/signature -run Hostile -batches 10
 GODEBUG=cpu.adx=off go test ./protocol/ecrecover -run Hostile -batches 200
 ```
 
+Go's runtime warns that it does not know `avx512ifma`, but the package that we ask does.
+
 These were run once and are not kept:
 
 - The published ed25519 vectors that come with the curve library: 133 of Wycheproof's, the 12 of "Taming the many EdDSAs", and 768 edge cases.
@@ -52,6 +54,14 @@ These were run once and are not kept:
   so a stack that moved under it seemed the likeliest fault. There was none.
 
 The five fuzz targets also ran for 50 s each, 4 million inputs in all, and found nothing.
+
+## An empty slot could vouch for a forgery
+
+During the review, commit 7a993b6 moved the lookup in a `Memory` from `Add` to `Verify`, and the scalars to another library. The fingerprint was still made in `Add`.
+So if a caller set a batch's `Memory` after adding a signature, that signature's fingerprint was zero, matched an empty slot, and **any forgery passed**.
+No caller does so, but the field is public. A zero fingerprint is now never looked up, and `TestAnEmptySlotVouchesForNothing` failed before that fix.
+
+The figures above are from before that commit. After it and the fix, 3,000 hostile batches in each of the first three ways again gave no wrong verdict.
 
 ## Bugs that could be planted unnoticed
 

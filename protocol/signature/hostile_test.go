@@ -106,11 +106,10 @@ func checkSum(t *testing.T, claims []claim) {
 	for _, c := range claims {
 		batch.Add(c.key, c.message, c.sig)
 	}
+	equations := batch.parseOpen()
 	want := true
-	var equations []*equation
 	for i, c := range claims {
-		if batch.equations[i].wellFormed {
-			equations = append(equations, &batch.equations[i])
+		if slices.Contains(equations, &batch.equations[i]) {
 			want = want && c.valid
 		}
 	}
@@ -159,9 +158,8 @@ func TestEveryBitOfAWeightIsDrawnAfresh(t *testing.T) {
 	batch.Add(c.key, c.message, c.sig)
 	var first, varied [scalar.ScalarSize]byte
 	for round := range 64 {
-		batch.isZero([]*equation{&batch.equations[0]})
-		var weight [scalar.ScalarSize]byte
-		_ = batch.terms.inR[0].weight.ToBytes(weight[:])
+		batch.isZero(batch.parseOpen())
+		weight := [scalar.ScalarSize]byte(batch.terms.inR[0].weight.Bytes())
 		if round == 0 {
 			first = weight
 		}

@@ -36,6 +36,10 @@ func (m *Memory) slotOf(f *fingerprint) *fingerprint {
 	return &m.slots[binary.LittleEndian.Uint32(f[:])%memorySlots]
 }
 
+// hasFingerprint is false if the caller judged the signature, or added it before the batch had a Memory.
+// Its fingerprint is then zero, which would match any empty slot.
+func (c *equation) hasFingerprint() bool { return c.fingerprint != fingerprint{} }
+
 // recall vouches for those of the equations that the Memory holds.
 //
 // Nearly every slot has to be fetched from main memory. In a loop this short the processor
@@ -45,7 +49,7 @@ func (m *Memory) recall(equations []equation) {
 	defer m.mu.Unlock()
 	for i := range equations {
 		c := &equations[i]
-		if c.scheme != judgedByCaller {
+		if c.hasFingerprint() {
 			c.vouched = *m.slotOf(&c.fingerprint) == c.fingerprint
 		}
 	}
@@ -57,7 +61,7 @@ func (m *Memory) keep(equations []equation) {
 	defer m.mu.Unlock()
 	for i := range equations {
 		c := &equations[i]
-		if c.scheme != judgedByCaller && c.vouched {
+		if c.hasFingerprint() && c.vouched {
 			*m.slotOf(&c.fingerprint) = c.fingerprint
 		}
 	}

@@ -34,3 +34,15 @@ func TestARememberedSignatureIsNotCheckedAgain(t *testing.T) {
 		}
 	}
 }
+
+// A signature that was added before the batch had a Memory has no fingerprint. Nor has an empty slot.
+func TestAnEmptySlotVouchesForNothing(t *testing.T) {
+	var batch Batch
+	forged := honest(1)
+	batch.Add(forged.key, []byte("another message"), forged.sig)
+	batch.AddWallet(walletKey.Address(), Keccak(nil), Recoverable{})
+	batch.Memory = new(Memory)
+	if _, each := batch.Verify(); each[0] || each[1] {
+		t.Errorf("the verdicts on two forgeries are %v", each)
+	}
+}
