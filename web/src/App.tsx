@@ -1,5 +1,8 @@
 import { useEffect, useMemo, useState } from "react";
+import { Activity } from "./Activity";
 import { activity } from "./data/activity";
+import { Live } from "./data/live";
+import { usePhone } from "./data/phone";
 import { useRoute } from "./data/route";
 import {
   connect,
@@ -11,39 +14,54 @@ import {
   SessionContext,
   type Site,
 } from "./data/session";
-import { AccountPage } from "./explore/AccountPage";
+import { AccountPage, PortfolioPage } from "./explore/AccountPage";
 import { BlockPage } from "./explore/BlockPage";
 import { FillPage } from "./explore/FillPage";
 import { Footer, Header } from "./Frame";
 import { NetworkPage } from "./network/NetworkPage";
+import { OpenDialog } from "./parts/Dialog";
 import { Guard } from "./parts/Guard";
 import { TradePage } from "./trade/TradePage";
 
 export function App({ site }: { site: Site }) {
-  const [client, setClient] = useState(() => connect(site, savedLogin(site.genesis)));
+  const [{ login, client }, setUser] = useState(() => userOf(site, savedLogin(site.genesis)));
   const session = useMemo((): Session => {
     const logIn = (login: Login | undefined) => {
-      setClient(connect(site, login));
+      const next = userOf(site, login);
+      setUser(next);
       saveLogin(site.genesis, login);
-      activity.set([]);
+      if (next.client.account !== client.account) activity.set([]);
       client.close();
     };
-    return { ...site, client, logIn };
-  }, [site, client]);
+    return { ...site, client, login, logIn };
+  }, [site, client, login]);
   useEffect(() => followOtherTabs(site.genesis), [site]);
   const route = useRoute();
+  const page = route[0] || "trade";
+  const listsActivity = !usePhone() && isTradePage(page);
   return (
     <SessionContext value={session}>
-      <Header page={route[0] || "trade"} />
-      <Guard key={route[0]}>{pageAt(route)}</Guard>
-      <Footer />
+      <Live>
+        <Header page={page} />
+        <Guard key={isTradePage(page) ? "trade" : page}>
+          {pageAt(page, route.slice(1))}
+          <OpenDialog />
+        </Guard>
+        {!listsActivity && <Activity toasts />}
+        <Footer />
+      </Live>
     </SessionContext>
   );
 }
 
-function pageAt([page, first = "", second = ""]: string[]) {
+const userOf = (site: Site, login: Login | undefined) => ({ login, client: connect(site, login) });
+
+const isTradePage = (page: string) => page === "trade" || page === "chart";
+
+function pageAt(page: string, [first = "", second = ""]: string[]) {
   const isNumber = (text: string) => /^\d{1,15}$/.test(text);
-  if (!page || page === "trade") return <TradePage name={first} />;
+  if (isTradePage(page)) return <TradePage name={first} chartFirst={page === "chart"} />;
+  if (page === "portfolio") return <PortfolioPage />;
   if (page === "network") return <NetworkPage />;
   if (page === "block" && isNumber(first)) return <BlockPage key={first} height={Number(first)} />;
   if (page === "fill" && isNumber(first) && isNumber(second))

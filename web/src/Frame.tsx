@@ -2,20 +2,35 @@
 
 import type { Block } from "@halyard-exchange/client";
 import { type SubmitEvent, useRef } from "react";
-import { type Answer, STEADY, usePoll } from "./data/poll";
+import { useExchange, useHead } from "./data/live";
+import { usePhone } from "./data/phone";
+import type { Answer } from "./data/poll";
 import { link, search } from "./data/route";
 import { useSession } from "./data/session";
-import { fixed, shortHex } from "./parts/format";
+import { fixed } from "./parts/format";
 import { useShortcut } from "./parts/shortcut";
 import sail from "./sail.svg";
+import { AccountButton } from "./wallet/AccountButton";
+import { whyMoneyWaits } from "./wallet/standing";
 
 /** With no block for this long, the screen is not live. */
 const STALE_SECONDS = 6;
 
+/** Each icon is a path in a square of 24. Only a phone shows them. */
+const PAGES = [
+  { page: "chart", name: "Chart", href: link.chart(), icon: "M7 3v4m0 9v5M4.5 7h5v9h-5zM17 3v7m0 7v4m-2.5-11h5v7h-5z" },
+  { page: "trade", name: "Trade", href: link.trade(), icon: "M4 8h16l-4-4M20 16H4l4 4" },
+  { page: "portfolio", name: "Portfolio", href: link.portfolio, icon: "M3 7h18v13H3zM8 7V4h8v3M3 13h18" },
+  { page: "network", name: "Network", href: link.network, icon: "M12 3l8 4.5v9L12 21l-8-4.5v-9zM4 7.5l8 4.5 8-4.5M12 12v9" },
+];
+
 export function Header({ page }: { page: string }) {
   const { client, clock } = useSession();
-  const head = usePoll(STEADY, (client, options) => client.head(options), []);
+  const phone = usePhone();
+  const head = useHead();
+  const exchange = useExchange().data;
   const trouble = troubleOf(head, clock());
+  const pause = exchange && whyMoneyWaits(exchange, clock());
   return (
     <>
       <header>
@@ -24,12 +39,14 @@ export function Header({ page }: { page: string }) {
           <span className="wide">Halyard</span>
         </a>
         <nav>
-          <a href={link.trade()} aria-current={page === "trade" && "page"}>
-            Trade
-          </a>
-          <a href={link.network} aria-current={page === "network" && "page"}>
-            Network
-          </a>
+          {PAGES.slice(phone ? 0 : 1).map((tab) => (
+            <a key={tab.page} href={tab.href} aria-current={tab.page === page && "page"}>
+              <svg viewBox="0 0 24 24" aria-hidden>
+                <path d={tab.icon} />
+              </svg>
+              {tab.name}
+            </a>
+          ))}
         </nav>
         <Search />
         <a
@@ -39,33 +56,46 @@ export function Header({ page }: { page: string }) {
         >
           {head.data ? `Block ${fixed(head.data.height)}` : "Connecting"}
         </a>
-        {client.account && (
-          <a className="chip wide" href={link.account(client.account)}>
-            {shortHex(client.account)}
-          </a>
-        )}
+        <AccountButton />
       </header>
       {trouble && (
         <p className="banner" role="alert">
-          {trouble}
+          <b>{trouble.title}</b> {trouble.text}
+        </p>
+      )}
+      {pause && (
+        <p className="banner mild" role="status">
+          <b>{pause.title}</b> {pause.text}
         </p>
       )}
     </>
   );
 }
 
-function troubleOf({ data, problem }: Answer<Block>, now: number): string | undefined {
-  if (problem?.code === "fork") return `Stop trading: the validators have signed two different blocks. ${problem.text}`;
-  if (problem) return `Disconnected. ${problem.text} What you see is out of date, and open orders can still fill. Reconnecting…`;
+function troubleOf({ data, problem }: Answer<Block>, now: number): { title: string; text: string } | undefined {
+  if (problem?.code === "fork")
+    return { title: "Stop trading.", text: `The validators have signed two different blocks. ${problem.text}` };
+  if (problem)
+    return {
+      title: "Disconnected.",
+      text: `${problem.text} What you see is out of date, and open orders can still fill. Reconnecting…`,
+    };
   const age = data ? (now - data.time / 1000) / 1000 : 0;
   if (age > STALE_SECONDS)
-    return `No new block for ${fixed(age)} s. Nothing trades until over two thirds of the validators are voting.`;
+    return {
+      title: `No new block for ${fixed(age)} s.`,
+      text: "Nothing trades until over two thirds of the validators are voting.",
+    };
   if (data?.header?.cancelOnly)
-    return "Blocks are cancel-only for a moment, while makers' cancels catch up. You can cancel, but nothing trades and new orders are refused.";
+    return {
+      title: "Blocks are cancel-only",
+      text: "for a moment, while makers' cancels catch up. You can cancel. New orders are refused, and stops and liquidations wait.",
+    };
   return undefined;
 }
 
 function Search() {
+  const phone = usePhone();
   const input = useRef<HTMLInputElement>(null);
   useShortcut("/", () => input.current?.focus());
   const go = (event: SubmitEvent<HTMLFormElement>) => {
@@ -82,7 +112,7 @@ function Search() {
     <form role="search" onSubmit={go}>
       <input
         aria-label="Find a block, fill or account"
-        placeholder="Block, fill or address"
+        placeholder={phone ? "Search" : "Block, fill or address"}
         ref={input}
         onInput={(event) => event.currentTarget.setCustomValidity("")}
       />

@@ -14,6 +14,16 @@ export class Devnet {
 
   url = (validator = 0) => this.running.endpoints[validator]!;
 
+  get chainId() {
+    return (JSON.parse(this.running.genesis) as { chain_id: string }).chain_id;
+  }
+
+  get genesisFile() {
+    return join(this.running.home, "devnet", "genesis.json");
+  }
+
+  pinIndex = (market: string, price: string) => this.running.pinIndex(market, price);
+
   /** Runs a trader's command against this devnet, and gives what it printed. */
   halyard = (command: string) =>
     execFileSync(BINARY, command.split(" "), { encoding: "utf8", env: { ...process.env, HALYARD_HOME: this.running.home } });

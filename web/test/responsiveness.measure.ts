@@ -108,6 +108,8 @@ test("responsiveness", async ({ page, context, complaints }) => {
     await page.waitForTimeout(WARM_UP_MS);
     const { market, seed } = await busiest(client);
     await page.goto(`${url}/#/trade/${market.name}`);
+    await page.getByRole("button", { name: "Connect wallet" }).click();
+    await page.getByText("Use a key from the command line").click();
     await page.getByLabel("Secret key").fill(seed);
     await page.keyboard.press("Enter");
 

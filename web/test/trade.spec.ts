@@ -7,7 +7,6 @@ test("a trader funds, trades, cancels, is refused, and trades on when the page's
   complaints,
 }) => {
   await fund(page, devnet.url());
-  await expect(page.getByText("Never use a Hyperliquid key")).toBeInViewport();
   await quoted(page);
 
   await test.step("an order is filled", async () => {
@@ -185,7 +184,7 @@ test.describe("with empty books", () => {
         const promised = dollars(await fact(page, "Liquidation price").innerText());
         await page.keyboard.press("Enter");
         await expect(rows(page, "positions")).toContainText([`10× ${mode.toLowerCase()}Long ${after}`]);
-        const given = dollars(await rows(page, "positions").getByRole("cell").nth(3).innerText());
+        const given = dollars(await rows(page, "positions").getByRole("cell").nth(5).innerText());
         // An isolated position's margin is set at the index of its block, and the index keeps moving.
         expect(Math.abs(given - promised)).toBeLessThanOrEqual(mode === "Cross" ? 0 : promised / 200);
         await expect(page.locator(".asks .line").first()).toContainText(left);

@@ -11,6 +11,8 @@ export interface Genesis {
   validators: Validator[];
   markets: Market[];
   rules: Rules;
+  /** The names under which an Ethereum wallet may sign account actions. Any but `Halyard:` and the chain id is Hyperliquid's too. */
+  walletChains: string[];
 }
 
 export interface Validator {
@@ -119,6 +121,7 @@ interface GenesisFile {
   chain_id: string;
   validators: { name: string; key: string; power: number; region?: string }[];
   markets: MarketFile[];
+  eip712?: { chains?: string[] };
   rules: Record<"block_interval_us" | "nonce_behind_us" | "nonce_ahead_us" | "max_lifetime_blocks", number> &
     Record<"min_order_value" | "min_deposit", string>;
 }
@@ -126,13 +129,14 @@ interface GenesisFile {
 /** Reads a genesis file, which must come from someone you trust. It throws `bad_genesis`. */
 export function parseGenesis(json: string): Genesis {
   try {
-    const { chain_id, validators, markets, rules } = JSON.parse(json) as GenesisFile;
+    const { chain_id, validators, markets, rules, eip712 } = JSON.parse(json) as GenesisFile;
     if (!chain_id) throw new Error("it has no chain_id");
     return {
       chainId: chain_id,
       hash: hashOf(json),
       validators: readValidators(validators),
       markets: markets.map((market, index) => new Market(index, market)),
+      walletChains: eip712?.chains ?? [],
       rules: {
         blockInterval: positive("block_interval_us", rules.block_interval_us),
         nonceBehind: positive("nonce_behind_us", rules.nonce_behind_us),

@@ -2,8 +2,11 @@ import type { Address, api } from "@halyard-exchange/client";
 import { narrow, SLOW, STEADY, usePoll } from "../data/poll";
 import { explain } from "../data/problem";
 import { useSession } from "../data/session";
+import { AccountLink } from "../parts/AccountLink";
+import { openDialog } from "../parts/Dialog";
 import { dateTime, percent, signed, sizeOf, tone, usd, words } from "../parts/format";
 import { Table } from "../parts/Table";
+import { ReceiptDialog } from "../wallet/Money";
 import { ORDER_HEADINGS, OrderCells } from "./OpenOrders";
 
 /** The newest entries of a history. */
@@ -73,6 +76,39 @@ export function Funding({ address }: { address: Address }) {
             <td className={tone(payment.amount)}>{signed(usd(payment.amount, 4))}</td>
           </tr>
         )}
+      </Table>
+      <Gaps coverage={page.data?.coverage} />
+    </>
+  );
+}
+
+export function Transfers({ address }: { address: Address }) {
+  const page = usePoll(SLOW, (client, options) => client.query.listTransfers({ account: address, range: LATEST }, options), [
+    address,
+  ]);
+  return (
+    <>
+      <Table
+        what="transfers"
+        answer={narrow(page, ({ transfers }) => transfers)}
+        empty="No money has moved yet."
+        headings={["<Kind", "Amount", "<From or to", "<Time", ""]}
+      >
+        {(transfer) => {
+          const incoming = transfer.to === address;
+          const other = incoming ? transfer.from : transfer.to;
+          const amount = incoming ? transfer.amount : `-${transfer.amount}`;
+          const receipt = <ReceiptDialog account={address} id={Number(transfer.id)} />;
+          return (
+            <tr key={`${transfer.height} ${transfer.from} ${transfer.id}`}>
+              <td className="left">{words(transfer.kind)}</td>
+              <td className={tone(amount)}>{signed(usd(amount))}</td>
+              <td className="left long">{other ? <AccountLink address={other} /> : transfer.destination || "Custodians"}</td>
+              <td className="left">{dateTime(transfer.time)}</td>
+              <td>{transfer.kind === "withdrawal" && <button onClick={() => openDialog(receipt)}>Receipt</button>}</td>
+            </tr>
+          );
+        }}
       </Table>
       <Gaps coverage={page.data?.coverage} />
     </>

@@ -20,21 +20,44 @@ function linkText(order: Listed): string | undefined {
   return { entry: "with exits", entry_exit: "exit of an order", position_exit: "exit of the position" }[order.link];
 }
 
+function typeText(market: Market, order: Listed): string {
+  const { schedule } = order;
+  const trigger = order.trigger && `${words(order.trigger)} at ${priceOf(market, order.triggerPrice)}`;
+  if (schedule)
+    return `TWAP, ${schedule.slices} slices ${schedule.intervalSeconds} s apart${order.reduceOnly ? ", reduce only" : ""}`;
+  const timing = !firesAtMarket(order) && TYPES[order.timeInForce];
+  const isExit = order.link.endsWith("_exit"); // every exit is reduce-only
+  return [trigger, timing, order.reduceOnly && !isExit && "reduce only", linkText(order)].filter(Boolean).join(", ");
+}
+
+const firesAtMarket = (order: Listed) => order.trigger !== "" && order.timeInForce === "ioc";
+
+/** A TWAP need not have a limit. */
+const priceText = (market: Market, order: Listed) => (order.price ? priceOf(market, order.price) : "market");
+
+function Price({ market, order }: { market: Market; order: Listed }) {
+  if (!firesAtMarket(order)) return words(priceText(market, order));
+  return (
+    <>
+      Market <small title="The worst price at which it may trade">to {priceText(market, order)}</small>
+    </>
+  );
+}
+
 /** The cells under ORDER_HEADINGS. */
 export function OrderCells({ market, order }: { market: Market; order: Listed }) {
-  const trigger = order.trigger && `${words(order.trigger)} at ${priceOf(market, order.triggerPrice)}`;
   return (
     <>
       <td className="left">
         <a href={link.trade(market.name)}>{market.name}</a>
       </td>
       <td className={order.side === "buy" ? "left buy" : "left sell"}>{words(order.side)}</td>
-      <td>{priceOf(market, order.price)}</td>
+      <td>
+        <Price market={market} order={order} />
+      </td>
       <td>{sizeText(market, order)}</td>
       <td>{sizeOf(market, order.filled)}</td>
-      <td className="left">
-        {[trigger, TYPES[order.timeInForce], order.reduceOnly && "reduce only", linkText(order)].filter(Boolean).join(", ")}
-      </td>
+      <td className="left long">{typeText(market, order)}</td>
       <td className="left">{dateTime(order.id)}</td>
     </>
   );
@@ -52,7 +75,7 @@ export function OpenOrders({ address, orders }: { address: Address; orders: Answ
     <Table what="open orders" answer={orders} empty="No open orders." headings={[...ORDER_HEADINGS, cancelAll]}>
       {(order) => {
         const market = client.market(order.market);
-        const what = `Cancel ${order.side} ${sizeText(market, order)} ${market.name} at ${priceOf(market, order.price)}`;
+        const what = `Cancel ${order.side} ${sizeText(market, order)} ${market.name} at ${order.trigger ? priceOf(market, order.triggerPrice) : priceText(market, order)}`;
         return (
           <tr key={order.id}>
             <OrderCells market={market} order={order} />

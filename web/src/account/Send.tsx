@@ -9,7 +9,7 @@ export function Send({ what, action, children }: { what: string; action: () => A
   const [busy, setBusy] = useState(false);
   const send = async () => {
     setBusy(true);
-    await act(client, what, action());
+    await act(client, { what, action: action() });
     setBusy(false);
   };
   return (

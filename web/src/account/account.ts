@@ -1,4 +1,4 @@
-import { type Address, type api, Refusal } from "@halyard-exchange/client";
+import { type Address, type api, type Market, Refusal, type Side } from "@halyard-exchange/client";
 import { type Answer, STEADY, usePoll } from "../data/poll";
 
 /** Its data is null if there is no such account, or no address to ask about. */
@@ -18,3 +18,32 @@ export function useAccount(address: Address | undefined): Answer<api.GetAccountR
 }
 
 export const openPositions = (account: api.GetAccountResponse | null) => account?.positions.filter((p) => p.size !== "0") ?? [];
+
+/** How many of an account's open orders are shown. They are its oldest. */
+export const MAX_ORDERS = 100;
+
+export type OpenOrdersPage = Pick<api.GetOpenOrdersResponse, "orders" | "nextAfterId">;
+
+export function useOpenOrders(address: Address | undefined): Answer<OpenOrdersPage> {
+  return usePoll(
+    STEADY,
+    async (client, options) =>
+      address ? client.query.getOpenOrders({ account: address, limit: MAX_ORDERS }, options) : { orders: [], nextAfterId: 0n },
+    [address],
+  );
+}
+
+/** The side of an order that reduces a position. */
+export const closingSide = (position: api.Position): Side => (position.size.startsWith("-") ? "buy" : "sell");
+
+/** A position's stop-losses or take-profits, oldest first. Those that still wait for their entry do not guard it. */
+export function exitsOf(position: api.Position, orders: api.OpenOrder[], kind: string): api.OpenOrder[] {
+  const guards = (order: api.OpenOrder) => order.armed && order.reduceOnly && order.side === closingSide(position);
+  return orders.filter((order) => order.market === position.market && order.trigger === kind && guards(order));
+}
+
+/** Whether exits of one kind would together close all of a position. An entry's exits have only that entry's size. */
+export function closesAll(market: Market, position: api.Position, exits: api.OpenOrder[]): boolean {
+  const lots = exits.reduce((sum, exit) => sum + market.parseSize(exit.size) - market.parseSize(exit.filled), 0n);
+  return exits.some((exit) => exit.wholePosition) || lots >= market.parseSize(position.size.replace("-", ""));
+}

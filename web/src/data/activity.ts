@@ -1,12 +1,14 @@
 // What was sent from this tab, each from "sending" to its committed outcome.
 
-import { type Action, type Client, type Market, Refusal, type Result, type Ticket } from "@halyard-exchange/client";
+import { type Action, type Client, type ID, type Market, Refusal, type Result, type Ticket } from "@halyard-exchange/client";
 import { sizeOf, words } from "../parts/format";
 import { refresh } from "./poll";
 import { explain, problemOf } from "./problem";
 import { Store } from "./store";
 
 const MAX_ENTRIES = 30;
+/** The reasons for which an exit ends in the ordinary course of a trade. */
+const NO_LONGER_NEEDED = ["position_closed", "sibling_filled", "entry_unfilled"];
 
 interface Progress {
   stage: string;
@@ -19,35 +21,64 @@ interface Progress {
 export interface Entry extends Progress {
   key: number;
   what: string;
+  /** Of the action, once it is signed. */
+  id?: ID;
+  /** When it reached this stage, by `performance.now`. */
+  since: number;
+}
+
+/** An action, and what the list calls it. */
+export interface Step {
+  what: string;
+  action: Action;
 }
 
 export const activity = new Store<Entry[]>([]);
 let entries = 0;
 
-/** Sends an action, and resolves when it has an outcome or a refusal. It never rejects: the list tells. */
-export async function act(client: Client, what: string, action: Action): Promise<void> {
-  const key = entries++;
-  activity.set([{ key, what, stage: "Sending", tone: "waiting" } as const, ...activity.get()].slice(0, MAX_ENTRIES));
-  const show = (progress: Progress) => {
-    // A receipt, which is one validator's word, never displaces an outcome.
-    const replaces = (entry: Entry) => entry.key === key && (progress.height || !entry.height);
-    activity.set(activity.get().map((entry) => (replaces(entry) ? { key, what, ...progress } : entry)));
-  };
-  try {
-    const [ticket] = await client.send(action);
-    await track(ticket, action.kind === "place" ? client.genesis.markets[action.market] : undefined, show);
-  } catch (error) {
-    show({ stage: "Not sent", tone: "bad", detail: problemOf(error).text });
-  }
+/** Sends actions under one signature, and resolves when each has an outcome or a refusal. It never rejects: the entries tell. */
+export function act(client: Client, ...steps: Step[]): Promise<Entry[]> {
+  const names = steps.map((step) => step.what);
+  return follow(client, names, "Sending", () => client.send(...steps.map((step) => step.action)));
 }
 
-function track(ticket: Ticket, market: Market | undefined, show: (progress: Progress) => void): Promise<void> {
+/** Is `act` for any way of sending. `send` gives a ticket for each name, and until it does they show as `stage`. */
+export async function follow(client: Client, names: string[], stage: string, send: () => Promise<Ticket[]>): Promise<Entry[]> {
+  const own = names.map((what): Entry => ({ key: entries++, what, stage, tone: "waiting", since: performance.now() }));
+  activity.set([...own, ...activity.get()].slice(0, MAX_ENTRIES));
+
+  const show = (i: number, progress: Progress, id?: ID) => {
+    const { key, what, height } = own[i]!;
+    // A receipt, which is one validator's word, never displaces an outcome.
+    if (height && !progress.height) return;
+    own[i] = { key, what, id, since: performance.now(), ...progress };
+    activity.set(activity.get().map((entry) => (entry.key === key ? own[i]! : entry)));
+  };
+  try {
+    const tickets = await send();
+    await Promise.all(tickets.map((ticket, i) => track(client, ticket, (progress) => show(i, progress, ticket.id))));
+  } catch (error) {
+    for (const i of own.keys()) show(i, { stage: "Not sent", tone: "bad", detail: problemOf(error).text });
+  }
+  return own;
+}
+
+function track(client: Client, ticket: Ticket, show: (progress: Progress) => void): Promise<void> {
+  const { action } = ticket;
+  const market = action.kind === "place" ? client.genesis.markets[action.market] : undefined;
   let refused = false;
   const unknown = (error: unknown) =>
-    show({ stage: "Unknown", tone: "bad", detail: `${problemOf(error).text} Check your open orders.` });
+    show({
+      stage: "Unknown",
+      tone: "bad",
+      detail: `${problemOf(error).text} It may still happen, so check before you repeat it.`,
+    });
   const settle = (result: Result) => {
     if (refused && result.inferred) return; // time has only borne the refusal out
     show(describe(result, market));
+    // The cancel's entry says all that its order's would.
+    if (action.kind === "cancel" && result.status === "cancelled")
+      activity.set(activity.get().filter((entry) => entry.id !== action.order));
     refresh();
   };
   const received = ticket.receipt.then(
@@ -64,12 +95,12 @@ function track(ticket: Ticket, market: Market | undefined, show: (progress: Prog
 }
 
 function describe({ status, reason, filled, height }: Result, market: Market | undefined): Progress {
-  const failed = status === "dropped" || status === "refused";
   const partly = market && filled > 0n && status !== "filled";
-  return {
-    stage: failed && partly ? "Partly filled" : words(status),
-    tone: failed ? "bad" : status === "filled" || status === "done" ? "good" : "plain",
-    detail: [partly && `${sizeOf(market, filled)} filled.`, reason && explain(reason)].filter(Boolean).join(" "),
-    height,
-  };
+  const detail = [partly && `${sizeOf(market, filled)} filled.`, reason && explain(reason)].filter(Boolean).join(" ");
+  // A ticket does not tell when an exit that waited for its entry is armed, so one word serves for both.
+  if (status === "waiting" || status === "armed") return { stage: "Placed", tone: "plain", height };
+  if (NO_LONGER_NEEDED.includes(reason)) return { stage: "Ended", tone: "plain", detail, height };
+  if (status === "dropped" || status === "refused")
+    return { stage: partly ? "Partly filled" : words(status), tone: "bad", detail, height };
+  return { stage: words(status), tone: status === "filled" || status === "done" ? "good" : "plain", detail, height };
 }

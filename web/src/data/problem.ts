@@ -11,6 +11,11 @@ export interface Problem {
 const REASONS: Record<string, string> = {
   unreachable: "No validator is answering.",
   insufficient_margin: "Not enough margin.",
+  insufficient_funds: "That is more than the account has free.",
+  bad_amount: "An account must be left with the minimum deposit or with nothing, and a new account needs that minimum.",
+  too_many_keys: "An account has at most 16 trading keys. Revoke one on the Portfolio page.",
+  key_not_allowed: "The key may not do that for this account. It may have been revoked.",
+  stale_prices: "The index price is stale, so positions can only be reduced and no money leaves.",
   open_interest_cap: "This market's open interest is at its cap. Positions can still be reduced.",
   withdrawals_paused: "Withdrawals are paused for a few minutes, after a sharp move.",
   withdrawal_limit: "That is more than may leave the exchange just now. Withdraw less, or wait.",
@@ -27,15 +32,22 @@ const REASONS: Record<string, string> = {
   outside_band: "Too far from the index price.",
   self_trade: "A newer order of yours met it.",
   order_closed: "The order had already ended.",
-  nonce_too_old: "No block took it in time. It can no longer trade.",
+  nonce_too_old: "No block took it in time, and none can now.",
   book_reset: "The network lost its book, and every open order with it.",
   bad_leverage: "The margin mode cannot change while a position is open.",
 };
 
+/** The EIP-1193 code for a request that the wallet's owner turned down. */
+const DECLINED = 4001;
+
 export const explain = (code: string) => REASONS[code] ?? `${words(code)}.`;
 
 export function problemOf(error: unknown): Problem {
-  if (!(error instanceof HalyardError)) return { code: "", text: error instanceof Error ? error.message : String(error) };
+  if (!(error instanceof HalyardError)) {
+    // A wallet's errors are plain objects.
+    const { code, message } = Object(error) as { code?: unknown; message?: unknown };
+    return { code: "", text: code === DECLINED ? "You declined it in your wallet." : String(message ?? error) };
+  }
   if (error.code === "unreachable") {
     const { cause } = error;
     return cause instanceof HalyardError && cause.code === "bad_proof"

@@ -10,6 +10,9 @@ export const useRoute = () => useStore(route);
 
 export const link = {
   trade: (market = "") => `#/trade/${market}`,
+  /** A phone has the chart on a page of its own. A wider screen shows the trade page. */
+  chart: (market = "") => `#/chart/${market}`,
+  portfolio: "#/portfolio",
   network: "#/network",
   block: (height: number | bigint | string) => `#/block/${height}`,
   fill: (height: number | bigint | string, sequence: number | string) => `#/fill/${height}/${sequence}`,

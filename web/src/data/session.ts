@@ -3,7 +3,8 @@
 import { type Address, Client, fetchGenesis, type Genesis, Key } from "@halyard-exchange/client";
 import { createContext, use } from "react";
 
-const ORDER_LIFETIME_MS = 24 * 3_600_000;
+/** Orders ask for a little less than the longest life, since the validator that takes one may trail by some blocks. */
+const LIFETIME_SHARE = 0.99;
 /** A clock that is out by less than this is left alone: the measurement is no better. */
 const CLOCK_TOLERANCE_MS = 2000;
 const PIN = "halyard.genesis";
@@ -40,6 +41,8 @@ export interface Login {
   seed: string;
   /** If the key is a trading key: the account that granted it. */
   account?: Address;
+  /** If the account is an Ethereum wallet's: that wallet's id among those in this browser. */
+  wallet?: string;
 }
 
 const loginName = (genesis: Genesis) => `halyard.key.${genesis.hash}`;
@@ -59,13 +62,17 @@ export function followOtherTabs(genesis: Genesis): () => void {
   return () => removeEventListener("storage", follow);
 }
 
+/** How long an order rests unless it is cancelled. */
+export const orderLifetimeMs = ({ rules }: Genesis) => (LIFETIME_SHARE * rules.maxLifetime * rules.blockInterval) / 1000;
+
 export function connect({ genesis, endpoints, clock }: Site, login: Login | undefined): Client {
   const key = login && Key.fromSeed(login.seed);
-  return new Client({ genesis, endpoints, clock, key, account: login?.account, lifetimeMs: ORDER_LIFETIME_MS });
+  return new Client({ genesis, endpoints, clock, key, account: login?.account, lifetimeMs: orderLifetimeMs(genesis) });
 }
 
 export interface Session extends Site {
   client: Client;
+  login?: Login;
   logIn: (login: Login | undefined) => void;
 }
 

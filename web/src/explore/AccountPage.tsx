@@ -1,31 +1,66 @@
-import { useAccount } from "../account/account";
+import type { Address, api } from "@halyard-exchange/client";
+import { useAccount, useOpenOrders } from "../account/account";
 import { Balances } from "../account/Balances";
 import { Holdings } from "../account/Holdings";
+import { Portfolio } from "../account/Portfolio";
+import { useOwnAccount } from "../data/live";
+import type { Answer } from "../data/poll";
 import { useSession } from "../data/session";
 import { AccountLink } from "../parts/AccountLink";
 import { Pending } from "../parts/Table";
+import { Keys } from "../wallet/Keys";
+import { MoneyButtons } from "../wallet/Money";
+import { NextStep } from "../wallet/Onboarding";
 
 export function AccountPage({ address }: { address: string }) {
-  const { client } = useSession();
-  const account = useAccount(address);
+  return <Account address={address} account={useAccount(address)} />;
+}
+
+/** The page of this browser's own account. */
+export function PortfolioPage() {
+  const address = useSession().client.account;
+  const account = useOwnAccount();
+  if (address) return <Account address={address} account={account} />;
+  return (
+    <main className="page narrow">
+      <h1>Portfolio</h1>
+      <p>Your balances, profit, transfers and trading keys will show here.</p>
+      <NextStep />
+    </main>
+  );
+}
+
+function Account({ address, account }: { address: Address; account: Answer<api.GetAccountResponse | null> }) {
+  const own = address === useSession().client.account;
+  const orders = useOpenOrders(address);
   const { data } = account;
   return (
     <main className="page">
       <h1>
-        {address === client.account ? "Your account" : "Account"} <code>{address}</code>
+        {own ? "Portfolio" : "Account"} <code>{address}</code>
       </h1>
       <section className="card">
         {data === undefined && <Pending answer={account} what="the account" />}
         {data === null && <p className="notice">There is no such account now. A deposit opens one.</p>}
-        {data && <Balances account={data} layout="strip" />}
+        {data && (
+          <div className="row wraps">
+            <Balances account={data} layout="strip" />
+            {own && <MoneyButtons />}
+          </div>
+        )}
+        {own && <NextStep />}
         {data && data.owner !== address && (
           <p>
             A subaccount of <AccountLink address={data.owner} />
           </p>
         )}
-        {data && <p className="note">Balances, positions and orders are one validator's word. Fills are verified.</p>}
       </section>
-      {data !== undefined && <Holdings address={address} account={account} />}
+      {data !== undefined && <Portfolio address={address} />}
+      {data !== undefined && <Holdings address={address} account={account} orders={orders} />}
+      {data && own && <Keys />}
+      <p className="note">
+        Balances, positions, orders and profit are one validator's word. Fills and withdrawal receipts are verified.
+      </p>
     </main>
   );
 }

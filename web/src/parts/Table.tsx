@@ -1,4 +1,4 @@
-import type { ReactNode } from "react";
+import type { CSSProperties, ReactNode } from "react";
 import type { Answer } from "../data/poll";
 
 /** Says why there is nothing to show yet. */
@@ -20,12 +20,18 @@ interface Props<T> {
   children: (item: T) => ReactNode;
 }
 
+/** A phone shows each row as a card. Its style sheet labels the cells from these variables. */
+function labelsOf(headings: ReactNode[]): CSSProperties {
+  const textOf = (heading: ReactNode) => (typeof heading === "string" ? heading.replace("<", "") : "");
+  return Object.fromEntries(headings.map((heading, column) => [`--label-${column + 1}`, `"${textOf(heading)}"`]));
+}
+
 export function Table<T>({ what, answer, empty, headings, children }: Props<T>) {
   if (!answer.data) return <Pending answer={answer} what={what} />;
   if (answer.data.length === 0) return <p className="notice">{empty}</p>;
   return (
     <div className={answer.problem ? "scroll stale" : "scroll"}>
-      <table aria-label={what}>
+      <table aria-label={what} style={labelsOf(headings)}>
         <thead>
           <tr>
             {headings.map((heading, column) =>

@@ -25,6 +25,9 @@ export const signed = (text: string) => (/^[^−]*[1-9]/.test(text) && !text.sta
 
 export const percent = (share: string | number, decimals = 2) => `${fixed(Number(share) * 100, decimals)}%`;
 
+/** A rate in millionths, as a whole percentage. */
+export const shareOf = (millionths: bigint) => percent(Number(millionths) / 1e6, 0);
+
 const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 export const roughUsd = (value: number) => `$${compact.format(value)}`;
 
@@ -57,5 +60,8 @@ export const priceOf = (market: Market, price: bigint | string) =>
 /** A size in lots, or as the API writes it. */
 export const sizeOf = (market: Market, size: bigint | string) =>
   fixed(typeof size === "string" ? size : market.formatSize(size), decimalsOf(market.formatSize(1n)));
+
+/** Micros as a figure to type: whole cents, rounded toward zero. */
+export const cents = (micros: bigint) => formatMicros(micros - (micros % 10_000n));
 
 export const money = (micros: bigint) => usd(formatMicros(micros));

@@ -8,7 +8,8 @@ addEventListener("keydown", (event) => {
 export function useShortcut(key: string, action: () => void) {
   const onKey = useEffectEvent((event: KeyboardEvent) => {
     const typing = (event.target as HTMLElement).matches("select, input:not([type=radio], [type=checkbox])");
-    if (typing || event.ctrlKey || event.metaKey || event.altKey || event.key.toLowerCase() !== key) return;
+    const inDialog = document.querySelector("dialog[open]") !== null;
+    if (typing || inDialog || event.ctrlKey || event.metaKey || event.altKey || event.key.toLowerCase() !== key) return;
     event.preventDefault();
     action();
   });

@@ -17,7 +17,8 @@ export function Leverage({ market, position }: { market: Market; position?: Posi
   const set = async (leverage: number, isolated: boolean) => {
     setSending(true);
     const what = `Set ${market.name} to ${leverage}× ${isolated ? "isolated" : "cross"}`;
-    await act(client, what, { kind: "set_leverage", market: market.index, leverage: leverage === most ? 0 : leverage, isolated });
+    const setting = { market: market.index, leverage: leverage === most ? 0 : leverage, isolated };
+    await act(client, { what, action: { kind: "set_leverage", ...setting } });
     setSending(false);
   };
   const disabled = !client.account || !position;

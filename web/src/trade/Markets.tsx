@@ -1,6 +1,7 @@
 import type { api, Market, Ticks } from "@halyard-exchange/client";
 import { type KeyboardEvent, memo, useMemo, useRef, useState } from "react";
-import { type Answer, narrow, SLOW, STEADY, usePoll } from "../data/poll";
+import { useExchange } from "../data/live";
+import { type Answer, narrow, SLOW, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { Fact, Facts } from "../parts/Facts";
@@ -19,22 +20,17 @@ export interface Quote {
 /** By market. */
 export function useQuotes(): Answer<Quote[]> {
   const days = usePoll(SLOW, (client, options) => client.query.getDay({}, options), []);
-  const quotes = usePoll(
-    STEADY,
-    async (client, options) => {
-      const { markets } = await client.query.getMarkets({}, options);
-      return client.genesis.markets.map((market, i) => ({
-        market,
-        state: markets[i]!,
-        index: market.parsePrice(markets[i]!.indexPrice),
-      }));
-    },
-    [],
-  );
-  return useMemo(
-    () => narrow(quotes, (all) => all.map((quote, i) => ({ ...quote, day: days.data?.markets[i] }))),
-    [quotes, days],
-  );
+  const { genesis } = useSession();
+  const exchange = useExchange();
+  return useMemo(() => {
+    const quoteOf = (market: Market, state: api.Market): Quote => ({
+      market,
+      state,
+      index: market.parsePrice(state.indexPrice),
+      day: days.data?.markets[market.index],
+    });
+    return narrow(exchange, ({ markets }) => genesis.markets.map((market) => quoteOf(market, markets[market.index]!)));
+  }, [exchange, days]);
 }
 
 /** From the first trade of the last 24 hours to the index now. */
@@ -83,7 +79,7 @@ export const MarketList = memo(function MarketList({ quotes, current }: { quotes
   );
 });
 
-export function Ticker({ market, quote }: { market: Market; quote?: Quote }) {
+export function Ticker({ market, quote, linkTo }: { market: Market; quote?: Quote; linkTo: (name: string) => string }) {
   const { genesis, clock } = useSession();
   const picker = useRef<HTMLSelectElement>(null);
   useShortcut("m", () => picker.current?.focus()); // only one of this and the list is ever shown
@@ -94,7 +90,7 @@ export function Ticker({ market, quote }: { market: Market; quote?: Quote }) {
       <select
         aria-label="Market"
         value={market.name}
-        onChange={(event) => (location.hash = link.trade(event.target.value))}
+        onChange={(event) => (location.hash = linkTo(event.target.value))}
         ref={picker}
       >
         {genesis.markets.map(({ name }) => (

@@ -1,55 +1,54 @@
 import { formatMicros, type Market, type Side, type TimeInForce } from "@halyard-exchange/client";
 import { type Ref, type SubmitEvent, useImperativeHandle, useRef, useState } from "react";
 import { act } from "../data/activity";
-import { problemOf } from "../data/problem";
-import { useSession } from "../data/session";
+import { useHead } from "../data/live";
+import { orderLifetimeMs, useSession } from "../data/session";
+import { Store, useStore } from "../data/store";
 import { Choice } from "../parts/Choice";
 import { Fact, Facts } from "../parts/Facts";
-import { money, percent, priceOf, sizeOf, words } from "../parts/format";
+import { Check, Field, Shares, Warning } from "../parts/Field";
+import { fixed, money, priceOf, shareOf, sizeOf, words } from "../parts/format";
 import { useShortcut } from "../parts/shortcut";
+import { attempt } from "../parts/typed";
+import { NextStep } from "../wallet/Onboarding";
+import { useStanding } from "../wallet/standing";
 import { against } from "./depth";
+import {
+  BLANK,
+  type Draft,
+  readSize,
+  readTerms,
+  SLICE_SECONDS,
+  SLICE_SLIPPAGE,
+  stepsOf,
+  takesExits,
+  TYPES,
+  writeSize,
+} from "./draft";
+import { ExitFields } from "./ExitFields";
+import { NO_EXITS, opposite, TRIGGER_SLIPPAGE, waitsForRise } from "./exits";
 import { Leverage } from "./Leverage";
-import { MILLION } from "./margin";
-import { type Estimate, estimate, type Intent, maxSize, orderOf, type Setting, SLIPPAGE } from "./plan";
+import { type Estimate, estimate, type Intent, maxSize, type Setting, SLIPPAGE } from "./plan";
 
-const TIMES_IN_FORCE: Record<TimeInForce, string> = {
-  limit: "Good for a day",
-  post_only: "Post-only",
-  ioc: "Immediate or cancel",
-  fok: "Fill or kill",
-};
+const DAY_MS = 86_400_000;
 
-interface Draft {
-  side: Side;
-  type: "market" | "limit";
-  price: string;
-  size: string;
-  timeInForce: TimeInForce;
-  reduceOnly: boolean;
-}
+const TIMES_IN_FORCE: Record<TimeInForce, string> = { limit: "GTC", post_only: "Post-only", ioc: "IOC", fok: "Fill or kill" };
+
+/** The form's side. It is kept outside the form, because a phone's chart page chooses it too. */
+export const chosenSide = new Store<Side>("buy");
 
 export interface OrderFormHandle {
   setPrice: (price: bigint) => void;
 }
 
-/** Reads the form. A size of 0 is one still to be typed. */
-function read(market: Market, draft: Draft): { intent?: Intent; mistake?: string } {
-  const { side, timeInForce, reduceOnly } = draft;
-  try {
-    const size = market.parseSize(draft.size.trim() || "0");
-    const limit = draft.type === "limit" ? { price: market.parsePrice(draft.price.trim() || "0"), timeInForce } : undefined;
-    if (size < 0n || (limit && limit.price < 0n)) return { mistake: "Prices and sizes are positive. To go short, choose Sell." };
-    return limit?.price === 0n ? {} : { intent: { side, size, limit, reduceOnly } };
-  } catch (error) {
-    return { mistake: problemOf(error).text };
-  }
-}
+type Edit = (change: Partial<Draft>) => void;
 
 /** Why the order is likely to fail. It can be sent all the same: a block decides, not this estimate. */
 function warningFor(intent: Intent, likely: Estimate | undefined): string | undefined {
   const timeInForce = intent.limit?.timeInForce ?? "ioc";
   if (!likely) return "There is no position for this order to reduce.";
   if (!likely.allowed) return "Not enough margin for this size.";
+  if (intent.later) return undefined;
   if (timeInForce === "post_only" && likely.taken > 0n)
     return "This price would trade at once, so a post-only order will be dropped.";
   if ((timeInForce === "ioc" || timeInForce === "fok") && likely.taken < likely.lots)
@@ -57,136 +56,190 @@ function warningFor(intent: Intent, likely: Estimate | undefined): string | unde
   return undefined;
 }
 
+/** Reads as much of the form as has been typed. */
+function read(setting: Setting | undefined, draft: Draft) {
+  if (!setting) return {};
+  const { value: terms, mistake: badPrice } = attempt(() => readTerms(setting, draft));
+  const { value: size, mistake: badSize } = attempt(() => readSize(setting, draft, terms));
+  if (!terms || !size) return { terms, mistake: badPrice ?? badSize };
+  const intent = { ...terms, size };
+  const { value: steps, mistake } = attempt(() => stepsOf(setting, draft, intent));
+  return { terms, intent, steps, mistake, likely: estimate(setting, intent) };
+}
+
 export function OrderForm({ market, setting, ref }: { market: Market; setting?: Setting; ref: Ref<OrderFormHandle> }) {
   const { client } = useSession();
-  const [draft, setDraft] = useState<Draft>({
-    side: "buy",
-    type: "market",
-    price: "",
-    size: "",
-    timeInForce: "limit",
-    reduceOnly: false,
-  });
-  const edit = (change: Partial<Draft>) => setDraft((draft) => ({ ...draft, ...change }));
+  const canTrade = useStanding().stage === "ready";
+  const cancelOnly = useHead().data?.header?.cancelOnly;
+  const side = useStore(chosenSide);
+  const [typed, setTyped] = useState(BLANK);
+  const draft = { ...typed, side };
+  const edit: Edit = (change) => setTyped((typed) => ({ ...typed, ...change }));
+
   const sizeField = useRef<HTMLInputElement>(null);
   const begin = (side: Side) => () => {
-    edit({ side });
+    chosenSide.set(side);
     sizeField.current?.select();
   };
   useShortcut("b", begin("buy"));
   useShortcut("s", begin("sell"));
   useImperativeHandle(ref, () => ({ setPrice: (price) => edit({ type: "limit", price: market.formatPrice(price) }) }));
 
-  const { intent, mistake } = read(market, draft);
-  const ready = setting && intent && intent.size > 0n;
-  const likely = ready ? estimate(setting, intent) : undefined;
-  const warning = mistake ?? (ready && client.account ? warningFor(intent, likely) : undefined);
-  const unsized = read(market, { ...draft, size: "" }).intent;
+  const { terms, intent, steps, mistake, likely } = read(setting, draft);
+  const warning = mistake ?? (intent && canTrade ? warningFor(intent, likely) : undefined);
+  const sign = side === "buy" ? 1n : -1n;
 
   const chooseType = (type: Draft["type"]) => {
-    const best = setting && (against(setting.depth, draft.side === "buy" ? "sell" : "buy")[0]?.price ?? setting.stake.index);
-    edit({ type, price: draft.price || (best ? market.formatPrice(best) : "") });
+    const best = setting && (against(setting.depth, opposite(side))[0]?.price ?? setting.stake.index);
+    const timeInForce = type === "scale" && draft.timeInForce !== "post_only" ? "limit" : draft.timeInForce;
+    edit({ type, timeInForce, price: draft.price || (best ? market.formatPrice(best) : "") });
   };
+  const chooseUnit = (inDollars: boolean) =>
+    edit({ inDollars, size: intent ? writeSize(setting!, inDollars, terms, intent.size) : "" });
+  const chooseShare = (share: bigint) =>
+    edit({ size: writeSize(setting!, draft.inDollars, terms, (maxSize(setting!, terms!) * share) / 100n) });
   const send = (event: SubmitEvent) => {
     event.preventDefault();
-    if (!ready) return;
-    const price = intent.limit ? priceOf(market, intent.limit.price) : "market";
-    void act(client, `${words(intent.side)} ${sizeOf(market, intent.size)} ${market.name} at ${price}`, orderOf(setting, intent));
-    edit({ size: "" }); // so that a second press of Enter is not a second order
+    if (!steps || !canTrade) return;
+    void act(client, ...steps);
+    edit({ size: "", exits: NO_EXITS }); // so that a second press of Enter is not a second order
   };
 
+  const unit = (
+    <select aria-label="Unit" value={String(draft.inDollars)} onChange={(event) => chooseUnit(event.target.value === "true")}>
+      <option value="false">{market.name}</option>
+      <option value="true">USD</option>
+    </select>
+  );
   return (
-    <form className="order" aria-label="Order" onSubmit={send} autoComplete="off">
-      <Choice label="Type" options={["market", "limit"]} value={draft.type} onChange={chooseType} show={words} />
-      <Leverage market={market} position={setting?.stake.position} />
+    <form className="order stack" aria-label="Order" onSubmit={send} autoComplete="off">
+      <Choice
+        label="Type"
+        options={Object.keys(TYPES) as Draft["type"][]}
+        value={draft.type}
+        onChange={chooseType}
+        show={(type) => TYPES[type]}
+      />
+      <Leverage market={market} position={canTrade ? setting?.stake.position : undefined} />
       <Choice
         label="Side"
-        className={`switch ${draft.side}ing`}
+        className={`switch ${side}ing`}
         options={["buy", "sell"]}
-        value={draft.side}
-        onChange={(side) => edit({ side })}
+        value={side}
+        onChange={(side) => chosenSide.set(side)}
         show={(side) => (side === "buy" ? "Buy / Long" : "Sell / Short")}
       />
-      {draft.type === "limit" && <Field label="Price" unit="USD" value={draft.price} onChange={(price) => edit({ price })} />}
-      <Field label="Size" unit={market.name} value={draft.size} onChange={(size) => edit({ size })} ref={sizeField} />
-      <div className="row even">
-        {[25n, 50n, 75n, 100n].map((share) => (
-          <button
-            key={share}
-            type="button"
-            disabled={!setting || !unsized || !client.account}
-            onClick={() => edit({ size: market.formatSize((maxSize(setting!, unsized!) * share) / 100n) })}
-          >
-            {share === 100n ? "Max" : `${share}%`}
-          </button>
-        ))}
+      <TypeFields draft={draft} edit={edit} />
+      <Field label="Size" unit={unit} value={draft.size} onChange={(size) => edit({ size })} ref={sizeField} />
+      <Shares disabled={!terms || !canTrade} onPick={chooseShare} />
+      <div className="row options">
+        <Check label="Reduce only" checked={draft.reduceOnly} onChange={(reduceOnly) => edit({ reduceOnly })} />
+        {takesExits(draft) && <Check label="TP / SL" checked={draft.withExits} onChange={(withExits) => edit({ withExits })} />}
+        {(draft.type === "limit" || draft.type === "scale") && <TimeInForceChoice draft={draft} edit={edit} />}
       </div>
-      <div className="row">
-        <label className="check">
-          <input type="checkbox" checked={draft.reduceOnly} onChange={(event) => edit({ reduceOnly: event.target.checked })} />
-          Reduce only
-        </label>
-        {draft.type === "limit" ? (
-          <select
-            aria-label="Time in force"
-            value={draft.timeInForce}
-            onChange={(e) => edit({ timeInForce: e.target.value as TimeInForce })}
-          >
-            {Object.entries(TIMES_IN_FORCE).map(([value, name]) => (
-              <option key={value} value={value}>
-                {name}
-              </option>
-            ))}
-          </select>
-        ) : (
-          <span className="note">Slippage at most {percent(Number(SLIPPAGE) / Number(MILLION), 0)}</span>
-        )}
-      </div>
-      {client.account && (
-        <button className={`primary ${draft.side}ing`} disabled={!ready}>
-          {words(draft.side)} {market.name}
+      {takesExits(draft) && draft.withExits && (
+        <ExitFields
+          market={market}
+          holding={likely && { size: sign * likely.lots, cost: sign * likely.value }}
+          liquidation={likely?.liquidationPrice}
+          prices={draft.exits}
+          onChange={(exits) => edit({ exits })}
+        />
+      )}
+      {takesExits(draft) && draft.withExits && draft.type === "limit" && (
+        <p className="note">They are armed once the whole order has filled.</p>
+      )}
+      {canTrade && (
+        <button className={`primary ${side}ing`} disabled={!steps}>
+          {words(side)} {market.name}
         </button>
       )}
-      {warning && (
-        <p className="warning" role="status">
-          {warning}
-        </p>
-      )}
-      <Consequences market={market} likely={likely} />
+      <NextStep />
+      <Warning>{cancelOnly ? "Blocks are cancel-only, so an order sent now will not trade." : warning}</Warning>
+      <Consequences market={market} likely={likely} slippage={slippageOf(draft)} />
     </form>
   );
 }
 
-interface FieldProps {
-  label: string;
-  unit: string;
-  value: string;
-  onChange: (value: string) => void;
-  ref?: Ref<HTMLInputElement>;
+/** How far an order with no limit of its own may trade from the price in view. */
+function slippageOf({ type, triggerLimit }: Draft): bigint | undefined {
+  if (type === "market") return SLIPPAGE;
+  if (type === "twap") return SLICE_SLIPPAGE;
+  return type === "trigger" && !triggerLimit.trim() ? TRIGGER_SLIPPAGE : undefined;
 }
 
-function Field({ label, unit, value, onChange, ref }: FieldProps) {
+/** The fields that only some types of order have. */
+function TypeFields({ draft, edit }: { draft: Draft; edit: Edit }) {
+  const field = (name: "price" | "lastPrice" | "rungs" | "minutes" | "triggerPrice" | "triggerLimit") => ({
+    value: draft[name],
+    onChange: (text: string) => edit({ [name]: text }),
+  });
+  switch (draft.type) {
+    case "market":
+      return null;
+    case "limit":
+      return <Field label="Price" unit="USD" {...field("price")} />;
+    case "trigger":
+      return (
+        <>
+          <select
+            aria-label="Kind of trigger"
+            value={draft.triggerKind}
+            onChange={(event) => edit({ triggerKind: event.target.value as Draft["triggerKind"] })}
+          >
+            {(["stop", "take_profit"] as const).map((kind) => (
+              <option key={kind} value={kind}>
+                {words(kind)}: index {waitsForRise(draft.side, kind) ? "rises" : "falls"} to
+              </option>
+            ))}
+          </select>
+          <Field label="Trigger" unit="USD" {...field("triggerPrice")} />
+          <Field label="Limit" unit="USD" placeholder="Market" {...field("triggerLimit")} />
+        </>
+      );
+    case "scale":
+      return (
+        <>
+          <Field label="From" unit="USD" {...field("price")} />
+          <Field label="To" unit="USD" {...field("lastPrice")} />
+          <Field label="Split into" unit="orders" {...field("rungs")} />
+        </>
+      );
+    case "twap":
+      return (
+        <>
+          <Field label="Duration" unit="min" {...field("minutes")} />
+          <p className="note">The validators trade a slice every {SLICE_SECONDS} s, even with this page closed.</p>
+        </>
+      );
+  }
+}
+
+function TimeInForceChoice({ draft, edit }: { draft: Draft; edit: Edit }) {
+  const days = fixed(orderLifetimeMs(useSession().genesis) / DAY_MS);
+  const offered = Object.entries(TIMES_IN_FORCE).slice(0, draft.type === "scale" ? 2 : undefined); // a scale's orders rest
   return (
-    <label className="field">
-      {label}
-      <input
-        aria-label={label}
-        inputMode="decimal"
-        placeholder="0"
-        value={value}
-        onChange={(e) => onChange(e.target.value)}
-        ref={ref}
-      />
-      {unit}
-    </label>
+    <select
+      aria-label="Time in force"
+      title={`GTC rests until it is cancelled, for about ${days} days at most. IOC drops what does not trade at once.`}
+      value={draft.timeInForce}
+      onChange={(event) => edit({ timeInForce: event.target.value as TimeInForce })}
+    >
+      {offered.map(([value, name]) => (
+        <option key={value} value={value}>
+          {name}
+        </option>
+      ))}
+    </select>
   );
 }
 
-function Consequences({ market, likely }: { market: Market; likely?: Estimate }) {
+function Consequences({ market, likely, slippage }: { market: Market; likely?: Estimate; slippage?: bigint }) {
   const liquidation = likely?.allowed && (likely.liquidationPrice ? priceOf(market, likely.liquidationPrice) : "None");
   return (
     <Facts>
       <Fact label="Expected price">{likely ? priceOf(market, formatMicros(likely.averagePrice)) : "–"}</Fact>
+      {slippage && <Fact label="Most slippage">{shareOf(slippage)}</Fact>}
       <Fact label="Order value">{likely ? money(likely.value) : "–"}</Fact>
       <Fact label="Fee">{likely ? money(likely.fee) : "–"}</Fact>
       <Fact label="Position after">{likely ? `${sizeOf(market, likely.size)} ${market.name}` : "–"}</Fact>

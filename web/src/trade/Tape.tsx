@@ -15,16 +15,10 @@ export const Tape = memo(function Tape({ market }: { market: Market }) {
     [market],
   );
   return (
-    <section className="panel tape" aria-label="Trades">
-      <h2>Trades</h2>
-      <div className="line heading">
-        <span>Price</span>
-        <span>Size ({market.name})</span>
-        <span>Time</span>
-      </div>
+    <>
       {!tape.data && <Pending answer={tape} what="trades" />}
       {tape.data?.trades.length === 0 && <p className="notice">No trades yet.</p>}
-      <div className={tape.problem ? "scroll stale" : "scroll"}>
+      <div className={tape.problem ? "tape scroll stale" : "tape scroll"}>
         {tape.data?.trades.map((trade, rank) => (
           <a key={rank} className="line" href={link.fill(trade.height, trade.sequence)} tabIndex={rank ? -1 : 0}>
             <span className={trade.takerSide === "buy" ? "buy" : "sell"}>{priceOf(market, trade.price)}</span>
@@ -33,6 +27,6 @@ export const Tape = memo(function Tape({ market }: { market: Market }) {
           </a>
         ))}
       </div>
-    </section>
+    </>
   );
 });

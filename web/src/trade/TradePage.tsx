@@ -1,28 +1,31 @@
-import { type api, type Market } from "@halyard-exchange/client";
+import type { Market, Side } from "@halyard-exchange/client";
 import { useEffect, useMemo, useRef, useState } from "react";
-import { useAccount } from "../account/account";
+import { useOpenOrders } from "../account/account";
 import { Balances } from "../account/Balances";
 import { Holdings } from "../account/Holdings";
-import { type Answer, FAST, usePoll } from "../data/poll";
+import { Activity } from "../Activity";
+import { Chart } from "../chart/Chart";
+import { useOwnAccount } from "../data/live";
+import { usePhone } from "../data/phone";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
-import { Activity } from "./Activity";
-import { Book, levelsFor } from "./Book";
-import { Chart } from "./Chart";
+import { MoneyButtons } from "../wallet/Money";
+import { Book, levelsFor, useDepth } from "./Book";
 import { MarketList, type Quote, Ticker, useQuotes } from "./Markets";
-import { OrderForm, type OrderFormHandle } from "./OrderForm";
+import { chosenSide, OrderForm, type OrderFormHandle } from "./OrderForm";
 import { stakeOf } from "./plan";
-import { Tape } from "./Tape";
-import { Wallet } from "./Wallet";
 
 const LAST_MARKET = "halyard.market";
 
-export function TradePage({ name }: { name: string }) {
+/** A desktop shows everything at once. A phone has two pages: the chart, or the form beside the book. */
+export function TradePage({ name, chartFirst }: { name: string; chartFirst: boolean }) {
   const { client, genesis } = useSession();
   const named = (name: string | null) => genesis.markets.find((market) => encodeURI(market.name) === name);
   const market = name ? named(name) : (named(localStorage.getItem(LAST_MARKET)) ?? genesis.markets[0]);
+  const phone = usePhone();
   const quotes = useQuotes();
-  const account = useAccount(client.account);
+  const account = useOwnAccount();
+  const orders = useOpenOrders(client.account);
   useEffect(() => {
     if (market) localStorage.setItem(LAST_MARKET, encodeURI(market.name));
   }, [market]);
@@ -35,32 +38,54 @@ export function TradePage({ name }: { name: string }) {
     );
   }
   const quote = quotes.data?.[market.index];
+  const position = account.data?.positions.find((p) => p.market === market.name);
+  const chart = <Chart key={market.name} market={market} position={position} orders={orders.data?.orders} />;
+  if (phone && chartFirst) {
+    return (
+      <main className="trade charting">
+        <Ticker market={market} quote={quote} linkTo={link.chart} />
+        {chart}
+        <BookAlone key={`book ${market.name}`} market={market} />
+        <div className="row even sides">
+          <SideLink market={market} side="buy" />
+          <SideLink market={market} side="sell" />
+        </div>
+      </main>
+    );
+  }
   return (
     <main className="trade">
-      <MarketList quotes={quotes} current={market} />
-      <Ticker market={market} quote={quote} />
-      <Chart market={market} position={account.data?.positions.find((p) => p.market === market.name)} />
-      <Desk key={market.name} market={market} quote={quote} account={account} />
-      <Holdings address={client.account} account={account} />
-      <Tape market={market} />
+      {!phone && <MarketList quotes={quotes} current={market} />}
+      <Ticker market={market} quote={quote} linkTo={link.trade} />
+      {!phone && chart}
+      <Desk key={`desk ${market.name}`} market={market} quote={quote} />
+      <Holdings address={client.account} account={account} orders={orders} />
     </main>
   );
 }
 
+function SideLink({ market, side }: { market: Market; side: Side }) {
+  return (
+    <a className={`primary ${side}ing`} href={link.trade(market.name)} onClick={() => chosenSide.set(side)}>
+      {side === "buy" ? "Buy / Long" : "Sell / Short"}
+    </a>
+  );
+}
+
+function BookAlone({ market }: { market: Market }) {
+  const [step, setStep] = useState(1n);
+  const depth = useDepth(market, levelsFor(step));
+  return <Book market={market} depth={depth} step={step} onStep={setStep} />;
+}
+
 /** The book, and the form whose estimates rest on it. */
-function Desk({ market, quote, account }: { market: Market; quote?: Quote; account: Answer<api.GetAccountResponse | null> }) {
+function Desk({ market, quote }: { market: Market; quote?: Quote }) {
+  const phone = usePhone();
+  const account = useOwnAccount();
   const index = quote?.index;
   const [step, setStep] = useState(1n);
   const form = useRef<OrderFormHandle>(null);
-  const depth = usePoll(
-    FAST,
-    async (client, options) => {
-      const { bids, asks } = await client.query.getDepth({ market: market.name, levels: levelsFor(step) }, options);
-      const read = ({ price, size }: api.Level) => ({ price: market.parsePrice(price), size: market.parseSize(size) });
-      return { bids: bids.map(read), asks: asks.map(read) };
-    },
-    [levelsFor(step)],
-  );
+  const depth = useDepth(market, levelsFor(step));
   const known = account.data !== undefined;
   const stake = useMemo(() => (index && known ? stakeOf(market, account.data ?? undefined, index) : undefined), [index, account]);
   return (
@@ -72,9 +97,13 @@ function Desk({ market, quote, account }: { market: Market; quote?: Quote; accou
           setting={stake && depth.data && { market, state: quote?.state, stake, depth: depth.data }}
           ref={form}
         />
-        <Activity />
-        {account.data && <Balances account={account.data} />}
-        <Wallet />
+        {!phone && <Activity />}
+        {account.data && (
+          <div className="stack funds">
+            <Balances account={account.data} />
+            {!phone && <MoneyButtons />}
+          </div>
+        )}
       </section>
     </>
   );

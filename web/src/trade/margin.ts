@@ -73,6 +73,9 @@ const NOTHING: Health = { equity: 0n, unrealised: 0n, initial: 0n, maintenance: 
 
 const isDue = (pool: Health) => pool.equity < pool.maintenance;
 
+/** How much money may leave a pool. */
+export const withdrawable = (pool: Health) => max(0n, pool.equity - pool.initial - max(0n, pool.unrealised));
+
 function add(a: Health, b: Health, sign = 1n): Health {
   return {
     equity: a.equity + sign * b.equity,
@@ -82,7 +85,7 @@ function add(a: Health, b: Health, sign = 1n): Health {
   };
 }
 
-function health(terms: Terms, p: Position, index: bigint): Health {
+export function health(terms: Terms, p: Position, index: bigint): Health {
   const value = index * terms.stepValue;
   const unrealised = p.size * value - p.cost;
   return {
@@ -121,7 +124,7 @@ export function lastWhere(most: bigint, holds: (n: bigint) => boolean): bigint {
 }
 
 /** It searches as the ledger does, and so agrees with it to the tick. */
-function liquidationPrice(terms: Terms, p: Position, rest: Health): bigint {
+export function liquidationPrice(terms: Terms, p: Position, rest = NOTHING): bigint {
   if (p.size === 0n) return 0n;
   const long = p.size > 0n;
   const maxPrice = MAX_LOT_VALUE / terms.stepValue;
@@ -158,8 +161,7 @@ export function preview(terms: Terms, stake: Stake, change: bigint, paid: bigint
   if (before.isolated && !reduces) {
     const draw = drawForNewLots(was, health(terms, after, index), before.size, change);
     after.margin += draw ?? 0n;
-    const withdrawable = max(0n, cross.equity - cross.initial - max(0n, cross.unrealised));
-    allowed = draw !== undefined && draw <= withdrawable && !isDue(health(terms, after, index));
+    allowed = draw !== undefined && draw <= withdrawable(cross) && !isDue(health(terms, after, index));
   } else {
     const pool = add(rest, health(terms, after, index));
     const keepsRatio = pool.equity * was.maintenance >= was.equity * pool.maintenance;

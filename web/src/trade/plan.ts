@@ -23,6 +23,8 @@ export interface Intent {
   size: Lots;
   /** A market order has none. */
   limit?: { price: Ticks; timeInForce: TimeInForce };
+  /** For an order that takes liquidity later, by a trigger or a schedule: the price to expect then. */
+  later?: Ticks;
   reduceOnly: boolean;
 }
 
@@ -38,7 +40,7 @@ export const maxLeverage = (market: Market) => Number(MILLION / market.initialMa
 
 const micros = (text: string | undefined) => parseMicros(text || "0");
 
-const termsOf = ({ market, state }: Setting): Terms => ({
+export const termsOf = ({ market, state }: Pick<Setting, "market" | "state">): Terms => ({
   ...market,
   stepValue: market.notional(1n, 1n),
   volatility: { long: micros(state?.longVolatilityMargin), short: micros(state?.shortVolatilityMargin) },
@@ -84,9 +86,14 @@ export function estimate(setting: Setting, intent: Intent): Estimate | undefined
   const size = intent.reduceOnly && closable(stake, side) < intent.size ? closable(stake, side) : intent.size;
   if (size === 0n) return undefined;
   const terms = termsOf(setting);
+  const sign = side === "buy" ? 1n : -1n;
+  if (intent.later) {
+    const paid = sign * market.notional(intent.later, size);
+    const after = preview(terms, atIndex(terms, stake, intent.later), sign * size, paid, market.takerFee);
+    return { ...after, lots: size, taken: 0n, averagePrice: intent.later * market.tick };
+  }
   const { lots: taken, steps } = sweep(depth, side, price, size);
   const value = (steps + (size - taken) * price) * terms.stepValue;
-  const sign = side === "buy" ? 1n : -1n;
   // An order that rests is met when the market has come to its price.
   const rests = taken === 0n && (timeInForce === "limit" || timeInForce === "post_only");
   const [at, fee] = rests ? [atIndex(terms, stake, price), market.makerFee] : [stake, market.takerFee];

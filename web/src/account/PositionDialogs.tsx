@@ -1,0 +1,203 @@
+// What can be done to one position: close some of it, set its exits, and move its margin.
+
+import { type api, type Exit, type Lots, type Market, marketOrder, type Order, parseMicros } from "@halyard-exchange/client";
+import { positionExits, WHOLE_POSITION } from "@halyard-exchange/client";
+import { type ReactNode, useState } from "react";
+import { act, type Step } from "../data/activity";
+import { useExchange, useOwnAccount } from "../data/live";
+import { ONCE, usePoll } from "../data/poll";
+import { useSession } from "../data/session";
+import { Choice } from "../parts/Choice";
+import { Dialog, SendForm } from "../parts/Dialog";
+import { Fact, Facts } from "../parts/Facts";
+import { Field, Shares } from "../parts/Field";
+import { money, priceOf, shareOf, signed, sizeOf, tone, usd, words } from "../parts/format";
+import { Pending } from "../parts/Table";
+import { attempt, figure } from "../parts/typed";
+import { ExitFields } from "../trade/ExitFields";
+import { EXIT_NAMES, type ExitPrices, type Holding, nameOfExit, profitAt, readExit } from "../trade/exits";
+import { TRIGGER_KINDS, TRIGGER_SLIPPAGE } from "../trade/exits";
+import { abs, health, liquidationPrice, withdrawable } from "../trade/margin";
+import { SLIPPAGE, stakeOf, termsOf } from "../trade/plan";
+import { Amount, readAmount } from "../wallet/Money";
+import { closesAll, closingSide, exitsOf, openPositions } from "./account";
+
+interface Props {
+  market: Market;
+  position: api.Position;
+}
+
+const holdingOf = (market: Market, p: api.Position): Holding => ({ size: market.parseSize(p.size), cost: parseMicros(p.cost) });
+
+export function closeAtMarket(market: Market, position: api.Position, size: Lots = abs(market.parseSize(position.size))): Order {
+  const reference = market.parsePrice(position.indexPrice);
+  const order = marketOrder({ market: market.index, side: closingSide(position), size, reference, slippage: SLIPPAGE });
+  return { ...order, reduceOnly: true };
+}
+
+/** A dialog that follows a position, which may change or close while it is open. */
+function PositionDialog({ title, market, Form }: { title: string; market: Market; Form: (props: Props) => ReactNode }) {
+  const position = openPositions(useOwnAccount().data ?? null).find((p) => p.market === market.name);
+  return (
+    <Dialog title={title}>
+      {!position && <p className="notice">The position has closed.</p>}
+      {position && (
+        <>
+          <Facts layout="strip">
+            <Fact label={closingSide(position) === "sell" ? "Long" : "Short"} tone={tone(position.size)}>
+              {sizeOf(market, position.size.replace("-", ""))}
+            </Fact>
+            <Fact label="Entry">{priceOf(market, position.entryPrice)}</Fact>
+            <Fact label="Index">{priceOf(market, position.indexPrice)}</Fact>
+            <Fact label="Liquidation">{position.liquidationPrice ? priceOf(market, position.liquidationPrice) : "None"}</Fact>
+          </Facts>
+          <Form market={market} position={position} />
+        </>
+      )}
+    </Dialog>
+  );
+}
+
+export const ReduceDialog = ({ market }: { market: Market }) => (
+  <PositionDialog title={`Reduce ${market.name}`} market={market} Form={Reduce} />
+);
+
+export const ExitsDialog = ({ market }: { market: Market }) => (
+  <PositionDialog title={`Exits of ${market.name}`} market={market} Form={Exits} />
+);
+
+export const MarginDialog = ({ market }: { market: Market }) => (
+  <PositionDialog title={`Margin of ${market.name}`} market={market} Form={Margin} />
+);
+
+function Reduce({ market, position }: Props) {
+  const { client } = useSession();
+  const holding = holdingOf(market, position);
+  const held = abs(holding.size);
+  const [type, setType] = useState<"market" | "limit">("market");
+  const [sizeText, setSize] = useState(market.formatSize(held));
+  const [priceText, setPrice] = useState(position.indexPrice);
+
+  const { value: size, mistake: badSize } = attempt(() => figure(sizeText, (text) => market.parseSize(text)));
+  const { value: price, mistake: badPrice } = attempt(() =>
+    figure(type === "limit" ? priceText : position.indexPrice, (text) => market.parsePrice(text)),
+  );
+  const tooLarge = size && size > held ? `The position is only ${sizeOf(market, held)} ${market.name}.` : undefined;
+  const ready = size && price && !tooLarge;
+  const profit = ready ? (profitAt(market, holding, price) * size) / held : undefined;
+  const send = () => {
+    const atMarket = closeAtMarket(market, position, size);
+    const action: Order = type === "limit" ? { ...atMarket, price: price!, timeInForce: "limit" } : atMarket;
+    const at = type === "limit" ? priceOf(market, price!) : "market";
+    return act(client, { what: `Close ${sizeOf(market, size!)} ${market.name} at ${at}`, action });
+  };
+  return (
+    <SendForm
+      label={type === "limit" ? "Place the order" : "Close at market"}
+      send={ready ? send : undefined}
+      warning={badSize ?? badPrice ?? tooLarge}
+    >
+      <Choice label="Type" className="switch" options={["market", "limit"]} value={type} onChange={setType} show={words} />
+      {type === "limit" && <Field label="Price" unit="USD" value={priceText} onChange={setPrice} />}
+      <Field label="Size" unit={market.name} value={sizeText} onChange={setSize} />
+      <Shares onPick={(share) => setSize(market.formatSize((held * share) / 100n))} />
+      <Facts>
+        <Fact label="Profit, before the fee" tone={tone(Number(profit))}>
+          {profit === undefined ? "–" : signed(money(profit))}
+        </Fact>
+      </Facts>
+    </SendForm>
+  );
+}
+
+/** The tables hold only an account's oldest orders, so this asks for the market's own. */
+function Exits({ market, position }: Props) {
+  const page = usePoll(
+    ONCE,
+    (client, options) => client.query.getOpenOrders({ account: client.account, market: market.name }, options),
+    [],
+  );
+  if (!page.data) return <Pending answer={page} what="the exits" />;
+  return <ExitsForm market={market} position={position} orders={page.data.orders} />;
+}
+
+function ExitsForm({ market, position, orders }: Props & { orders: api.OpenOrder[] }) {
+  const { client } = useSession();
+  const [prices, setPrices] = useState<ExitPrices>(() => ({
+    take_profit: exitsOf(position, orders, "take_profit")[0]?.triggerPrice ?? "",
+    stop: exitsOf(position, orders, "stop")[0]?.triggerPrice ?? "",
+  }));
+  const { value: steps, mistake } = attempt(() => exitSteps(market, position, orders, prices));
+  const hasOthers = TRIGGER_KINDS.some((kind) => exitsOf(position, orders, kind).length > 1);
+  return (
+    <SendForm label="Save the exits" send={steps?.length ? () => act(client, ...steps) : undefined} warning={mistake}>
+      <ExitFields
+        market={market}
+        holding={holdingOf(market, position)}
+        liquidation={market.parsePrice(position.liquidationPrice || "0")}
+        prices={prices}
+        onChange={setPrices}
+      />
+      <p className="note">
+        When the index reaches a price that you set here, the whole position is closed at market, within{" "}
+        {shareOf(TRIGGER_SLIPPAGE)} of that price. Exits end with their position. Empty a field to cancel its exit.
+        {hasOthers && " These are the oldest of each kind: the others are under Open orders."}
+      </p>
+    </SendForm>
+  );
+}
+
+/** The actions that turn a position's exits into those typed. */
+function exitSteps(market: Market, position: api.Position, orders: api.OpenOrder[], prices: ExitPrices): Step[] {
+  const side = closingSide(position);
+  const steps: Step[] = [];
+  const added: Exit[] = [];
+  for (const kind of TRIGGER_KINDS) {
+    const existing = exitsOf(position, orders, kind);
+    const [old] = existing;
+    if (prices[kind].trim() === old?.triggerPrice && closesAll(market, position, existing)) continue;
+    const exit = readExit(market, side, kind, prices[kind], market.parsePrice(position.indexPrice));
+    if (exit && old) {
+      // A replacement is never parted from its cancel, so the position is guarded throughout.
+      const terms = { market: market.index, side, size: WHOLE_POSITION, reduceOnly: true, replaces: Number(old.id) };
+      steps.push({ what: nameOfExit(market, exit), action: { kind: "place", ...exit, ...terms } });
+    } else if (exit) {
+      added.push(exit);
+    } else if (old) {
+      const what = `Cancel the ${EXIT_NAMES[kind].toLowerCase()} on ${market.name}`;
+      steps.push({ what, action: { kind: "cancel", order: Number(old.id) } });
+    }
+  }
+  const placements = added.length > 0 ? positionExits(market.index, side, ...(added as [Exit])) : [];
+  return [...steps, ...placements.map((action, i) => ({ what: nameOfExit(market, added[i]!), action }))];
+}
+
+function Margin({ market, position }: Props) {
+  const { client } = useSession();
+  const [way, setWay] = useState<"add" | "remove">("add");
+  const [text, setText] = useState("");
+  const terms = termsOf({ market, state: useExchange().data?.markets[market.index] });
+  const stake = stakeOf(market, useOwnAccount().data!, market.parsePrice(position.indexPrice));
+
+  const most = withdrawable(way === "add" ? stake.cross : health(terms, stake.position, stake.index));
+  const { value: amount = 0n, mistake } = attempt(() => readAmount(text, most));
+  const change = way === "add" ? amount : -amount;
+  const after = { ...stake.position, margin: stake.position.margin + change };
+  const liquidation = liquidationPrice(terms, after);
+  const send = () =>
+    act(client, {
+      what: `${words(way)} ${money(amount)} of ${market.name} margin`,
+      action: { kind: "move_margin", market: market.index, amount: change },
+    });
+  return (
+    <SendForm label={`${words(way)} margin`} send={amount ? send : undefined} warning={mistake}>
+      <Choice label="Direction" className="switch" options={["add", "remove"]} value={way} onChange={setWay} show={words} />
+      <Amount most={most} value={text} onChange={setText} />
+      <Facts>
+        <Fact label={`Available to ${way}`}>{money(most)}</Fact>
+        <Fact label="Margin">{`${usd(position.margin)} → ${money(after.margin)}`}</Fact>
+        <Fact label="Liquidation after">{liquidation ? priceOf(market, liquidation) : "None"}</Fact>
+      </Facts>
+    </SendForm>
+  );
+}

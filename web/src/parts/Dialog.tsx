@@ -1,0 +1,70 @@
+// One dialog at a time, in the browser's own <dialog>, which traps the focus and closes on Esc. A phone shows it as a sheet.
+
+import { type ReactNode, type SubmitEvent, useEffect, useRef, useState } from "react";
+import type { Entry } from "../data/activity";
+import { Store, useStore } from "../data/store";
+import { Warning } from "./Field";
+
+const shown = new Store<ReactNode>(undefined);
+
+export const openDialog = (dialog: ReactNode) => shown.set(dialog);
+export const closeDialog = () => shown.set(undefined);
+export const OpenDialog = () => useStore(shown);
+
+export function Dialog({ title, children }: { title: string; children: ReactNode }) {
+  const element = useRef<HTMLDialogElement>(null);
+  useEffect(() => {
+    element.current!.showModal();
+    element.current!.querySelector<HTMLElement>(".field input")?.focus();
+  }, []);
+  return (
+    <dialog ref={element} aria-label={title} onClose={closeDialog}>
+      <h2>
+        {title}
+        <button className="quiet" aria-label="Dismiss" onClick={closeDialog}>
+          ✕
+        </button>
+      </h2>
+      {children}
+    </dialog>
+  );
+}
+
+interface Props {
+  /** On the button. */
+  label: string;
+  /** Left out while there is nothing to send. */
+  send?: () => Promise<Entry[]>;
+  /** What follows success. By default the dialog closes. */
+  onDone?: (entries: Entry[]) => void;
+  warning?: string;
+  /** On the button while it waits. */
+  busyLabel?: string;
+  children?: ReactNode;
+}
+
+/** A dialog's fields and its button. It stays open, and says why, if any of its actions fails. */
+export function SendForm({ label, send, onDone, warning, busyLabel = "Waiting for a block…", children }: Props) {
+  const [state, setState] = useState<{ busy?: boolean; failure?: string }>({});
+  const form = useRef<HTMLFormElement>(null);
+  const submit = async (event: SubmitEvent) => {
+    event.preventDefault();
+    if (!send || state.busy) return;
+    setState({ busy: true });
+    const entries = await send();
+    const failed = entries.find((entry) => entry.tone === "bad");
+    setState({ failure: failed && `${failed.stage}. ${failed.detail}` });
+    if (failed) return;
+    if (onDone) onDone(entries);
+    else if (form.current) closeDialog(); // otherwise it was dismissed, and another may be open by now
+  };
+  return (
+    <form className="stack" onSubmit={submit} autoComplete="off" ref={form}>
+      {children}
+      <Warning>{state.busy ? undefined : (warning ?? state.failure)}</Warning>
+      <button className="primary" disabled={!send || state.busy}>
+        {state.busy ? busyLabel : label}
+      </button>
+    </form>
+  );
+}

@@ -1,0 +1,170 @@
+// From what is typed in the order form to the orders that it sends. Each reader throws at a mistake.
+
+import { bracket, type Exit, type Lots, type Market, marketOrder, type Order, parseMicros } from "@halyard-exchange/client";
+import { type Side, type Ticks, type TimeInForce, twapOrder } from "@halyard-exchange/client";
+import type { Step } from "../data/activity";
+import { cents, priceOf, sizeOf, words } from "../parts/format";
+import { figure } from "../parts/typed";
+import { type ExitPrices, firesAt, nameOfExit, NO_EXITS, opposite, readExit } from "./exits";
+import { TRIGGER_KINDS, TRIGGER_SLIPPAGE, type TriggerKind } from "./exits";
+import { type Intent, orderOf, type Setting } from "./plan";
+
+export const TYPES = { market: "Market", limit: "Limit", trigger: "Stop", scale: "Scale", twap: "TWAP" };
+
+export const SLICE_SECONDS = 30;
+/** How far from the index each slice of a TWAP may trade, in millionths. */
+export const SLICE_SLIPPAGE = 30_000n;
+const MAX_TWAP_MINUTES = 24 * 60;
+const MAX_RUNGS = 20;
+
+export interface Draft {
+  side: Side;
+  type: keyof typeof TYPES;
+  size: string;
+  inDollars: boolean;
+  reduceOnly: boolean;
+  /** Of a limit order, and of a scale's first order. */
+  price: string;
+  timeInForce: TimeInForce;
+  withExits: boolean;
+  exits: ExitPrices;
+  triggerKind: TriggerKind;
+  triggerPrice: string;
+  /** Empty for an order that trades at market when it fires. */
+  triggerLimit: string;
+  /** Of a scale's last order, and how many it has. */
+  lastPrice: string;
+  rungs: string;
+  minutes: string;
+}
+
+export const BLANK: Draft = {
+  side: "buy",
+  type: "market",
+  size: "",
+  inDollars: false,
+  reduceOnly: false,
+  price: "",
+  timeInForce: "limit",
+  withExits: false,
+  exits: NO_EXITS,
+  triggerKind: "stop",
+  triggerPrice: "",
+  triggerLimit: "",
+  lastPrice: "",
+  rungs: "5",
+  minutes: "30",
+};
+
+/** Only a market or limit order that opens a position can be the entry of exits. */
+export const takesExits = ({ type, reduceOnly }: Draft) => (type === "market" || type === "limit") && !reduceOnly;
+
+const readPrice = (market: Market, text: string) => figure(text, (text) => market.parsePrice(text));
+
+function readCount(text: string, what: string, least: number, most: number): number {
+  const count = Number(text);
+  if (!Number.isInteger(count) || count < least || count > most) throw new Error(`Give from ${least} to ${most} ${what}.`);
+  return count;
+}
+
+/** All of the intent but its size, or undefined while a price is still to be typed. */
+export function readTerms({ market, stake }: Setting, draft: Draft): Omit<Intent, "size"> | undefined {
+  const terms = { side: draft.side, reduceOnly: draft.reduceOnly };
+  switch (draft.type) {
+    case "market":
+      return terms;
+    case "twap":
+      return { ...terms, later: stake.index };
+    case "limit": {
+      const price = readPrice(market, draft.price);
+      return price ? { ...terms, limit: { price, timeInForce: draft.timeInForce } } : undefined;
+    }
+    case "trigger": {
+      const price = readPrice(market, draft.triggerPrice);
+      return price ? { ...terms, later: price } : undefined;
+    }
+    case "scale": {
+      // Its orders are of one size and evenly spaced, so it is estimated as one order at their middle.
+      const [first, last] = [readPrice(market, draft.price), readPrice(market, draft.lastPrice)];
+      return first && last ? { ...terms, limit: { price: (first + last) / 2n, timeInForce: draft.timeInForce } } : undefined;
+    }
+  }
+}
+
+/** What one lot is worth, for a size in dollars: at the order's own price if it has one, and otherwise at the index. */
+const lotValue = ({ market, stake }: Setting, terms: Omit<Intent, "size"> | undefined) =>
+  market.notional(terms?.limit?.price ?? terms?.later ?? stake.index, 1n);
+
+/** A size in dollars is rounded down to whole lots. */
+export function readSize(setting: Setting, draft: Draft, terms: Omit<Intent, "size"> | undefined): Lots {
+  if (!draft.inDollars) return figure(draft.size, (text) => setting.market.parseSize(text));
+  return figure(draft.size, parseMicros) / lotValue(setting, terms);
+}
+
+/** Writes a size as the field takes it. */
+export function writeSize(setting: Setting, inDollars: boolean, terms: Omit<Intent, "size"> | undefined, size: Lots): string {
+  const roundedUp = size * lotValue(setting, terms) + 9_999n; // so that it is read back as the same lots
+  return inDollars ? cents(roundedUp) : setting.market.formatSize(size);
+}
+
+export function stepsOf(setting: Setting, draft: Draft, intent: Intent): Step[] {
+  if (draft.type === "trigger") return [triggerStep(setting, draft, intent)];
+  if (draft.type === "scale") return scaleSteps(setting, draft, intent);
+  if (draft.type === "twap") return [twapStep(setting, draft, intent)];
+
+  const { market } = setting;
+  const entry = orderOf(setting, intent);
+  const what = nameOf(market, intent, intent.limit?.price);
+  const exits = draft.withExits && takesExits(draft) ? readExits(setting, draft, intent) : [];
+  if (exits.length === 0) return [{ what, action: entry }];
+  const names = [what, ...exits.map((exit) => nameOfExit(market, exit))];
+  return bracket(entry, ...(exits as [Exit])).map((action, i) => ({ what: names[i]!, action }));
+}
+
+function nameOf(market: Market, { side, size }: Pick<Intent, "side" | "size">, price: Ticks | undefined): string {
+  return `${words(side)} ${sizeOf(market, size)} ${market.name} at ${price ? priceOf(market, price) : "market"}`;
+}
+
+function readExits({ market, stake }: Setting, draft: Draft, { side, limit }: Intent): Exit[] {
+  // The exits are armed when the entry fills, and an entry that rests fills when the market has come to its price.
+  const rests = limit && (side === "buy" ? limit.price < stake.index : limit.price > stake.index);
+  const from = rests ? limit.price : stake.index;
+  return TRIGGER_KINDS.flatMap((kind) => readExit(market, opposite(side), kind, draft.exits[kind], from) ?? []);
+}
+
+function triggerStep({ market, stake }: Setting, draft: Draft, intent: Intent): Step {
+  const { side, size, reduceOnly } = intent;
+  const trigger = { kind: draft.triggerKind, price: intent.later! };
+  if (firesAt(stake.index, side, trigger)) throw new Error("The index is already past that trigger, so it would fire at once.");
+  const limit = readPrice(market, draft.triggerLimit);
+  const order: Order = limit
+    ? { kind: "place", market: market.index, side, size, price: limit }
+    : marketOrder({ market: market.index, side, size, reference: trigger.price, slippage: TRIGGER_SLIPPAGE });
+  const what = `${words(trigger.kind)} at ${priceOf(market, trigger.price)}: ${nameOf(market, intent, limit)}`;
+  return { what, action: { ...order, trigger, reduceOnly } };
+}
+
+function scaleSteps({ market }: Setting, draft: Draft, { side, size, reduceOnly }: Intent): Step[] {
+  const rungs = BigInt(readCount(draft.rungs, "orders", 2, MAX_RUNGS));
+  if (size < rungs) throw new Error("The size is too small for so many orders.");
+  const [first, last] = [readPrice(market, draft.price), readPrice(market, draft.lastPrice)];
+  const steps: Step[] = [];
+  for (let rung = 0n; rung < rungs; rung++) {
+    const price = first + ((last - first) * rung) / (rungs - 1n);
+    const lots = (size * (rung + 1n)) / rungs - (size * rung) / rungs;
+    steps.push({
+      what: nameOf(market, { side, size: lots }, price),
+      action: { kind: "place", market: market.index, side, size: lots, price, timeInForce: draft.timeInForce, reduceOnly },
+    });
+  }
+  return steps;
+}
+
+function twapStep({ market }: Setting, draft: Draft, { side, size, reduceOnly }: Intent): Step {
+  const minutes = readCount(draft.minutes, "minutes", 1, MAX_TWAP_MINUTES);
+  const schedule = { durationMs: minutes * 60_000, intervalMs: SLICE_SECONDS * 1000, slippage: SLICE_SLIPPAGE };
+  return {
+    what: `${words(side)} ${sizeOf(market, size)} ${market.name} over ${minutes} min`,
+    action: twapOrder({ market: market.index, side, size, reduceOnly, ...schedule }),
+  };
+}

@@ -1,0 +1,158 @@
+// Withdrawals and transfers, which only the account's owner can sign.
+
+import { type Address, formatMicros, type ID, parseAddress, parseMicros } from "@halyard-exchange/client";
+import { useState } from "react";
+import { useExchange, useOwnAccount } from "../data/live";
+import { ONCE, usePoll } from "../data/poll";
+import { link } from "../data/route";
+import { useSession } from "../data/session";
+import { closeDialog, Dialog, openDialog, SendForm } from "../parts/Dialog";
+import { Fact, Facts } from "../parts/Facts";
+import { Field, Shares } from "../parts/Field";
+import { cents, fixed, money, shortHex } from "../parts/format";
+import { Pending } from "../parts/Table";
+import { attempt, figure } from "../parts/typed";
+import { DepositDialog } from "./Deposit";
+import { useOwner, useStanding, whyMoneyWaits } from "./standing";
+
+export function MoneyButtons() {
+  const { isOwner } = useStanding();
+  const title = isOwner ? undefined : "Only the account's owner can move its money";
+  return (
+    <div className="row even money">
+      <button onClick={() => openDialog(<DepositDialog />)}>Deposit</button>
+      <button disabled={!isOwner} title={title} onClick={() => openDialog(<WithdrawDialog />)}>
+        Withdraw
+      </button>
+      <button disabled={!isOwner} title={title} onClick={() => openDialog(<TransferDialog />)}>
+        Transfer
+      </button>
+    </div>
+  );
+}
+
+/** A field for an amount of at most `most` micros. */
+export function Amount({ most, value, onChange }: { most: bigint; value: string; onChange: (value: string) => void }) {
+  // "Max" is exact, since an account may not be left with a few micros.
+  const pick = (share: bigint) => onChange(share === 100n ? formatMicros(most) : cents((most * share) / 100n));
+  return (
+    <>
+      <Field label="Amount" unit="USD" value={value} onChange={onChange} />
+      <Shares onPick={pick} />
+    </>
+  );
+}
+
+export function readAmount(text: string, most: bigint): bigint {
+  const amount = figure(text, parseMicros);
+  if (amount > most) throw new Error(`At most ${money(most)} is available.`);
+  return amount;
+}
+
+function WithdrawDialog() {
+  const { client, login, clock } = useSession();
+  const { actAsOwner, busyLabel } = useOwner();
+  const account = useOwnAccount().data;
+  const exchange = useExchange().data;
+  const [text, setText] = useState("");
+  const [destination, setDestination] = useState(login?.wallet ? client.account! : "");
+
+  const most = parseMicros(account?.withdrawable ?? "0");
+  const { value: amount, mistake } = attempt(() => readAmount(text, most));
+  const pause = exchange && whyMoneyWaits(exchange, clock());
+  const stale = account?.withdrawalsSuspended ? "No withdrawal is paid while index prices are stale." : undefined;
+  const withdraw = () =>
+    actAsOwner(`Withdraw ${money(amount!)}`, { kind: "withdraw", amount: amount!, destination: destination.trim() });
+  return (
+    <Dialog title="Withdraw">
+      <SendForm
+        label="Withdraw"
+        busyLabel={busyLabel}
+        send={amount && destination.trim() ? withdraw : undefined}
+        onDone={([entry]) => openDialog(<ReceiptDialog account={client.account!} id={entry!.id!} />)}
+        warning={pause ? `${pause.title} ${pause.text}` : (stale ?? mistake)}
+      >
+        <Amount most={most} value={text} onChange={setText} />
+        <Field label="Pay to" placeholder="Address or bank account" value={destination} onChange={setDestination} />
+        <Facts>
+          <Fact label="Available to withdraw">{money(most)}</Fact>
+          <Fact label="Paid to">
+            <code>{destination.trim() || "–"}</code>
+          </Fact>
+        </Facts>
+        <p className="note">The exchange debits your account and issues a receipt. The custodians pay whom the receipt names.</p>
+      </SendForm>
+    </Dialog>
+  );
+}
+
+function TransferDialog() {
+  const { actAsOwner, busyLabel } = useOwner();
+  const account = useOwnAccount().data;
+  const [text, setText] = useState("");
+  const [payee, setPayee] = useState("");
+  const most = parseMicros(account?.transferable ?? "0");
+  const { value: amount, mistake: badAmount } = attempt(() => readAmount(text, most));
+  const { value: to, mistake: badAddress } = attempt(() => payee.trim() && parseAddress(payee.trim()));
+  const transfer = () =>
+    actAsOwner(`Transfer ${money(amount!)} to ${shortHex(to!)}`, { kind: "transfer", to: to!, amount: amount! });
+  return (
+    <Dialog title="Transfer">
+      <SendForm
+        label="Transfer"
+        busyLabel={busyLabel}
+        send={amount && to ? transfer : undefined}
+        warning={badAmount ?? badAddress}
+      >
+        <Amount most={most} value={text} onChange={setText} />
+        <Field label="To" placeholder="0x…" value={payee} onChange={setPayee} />
+        <Facts>
+          <Fact label="Available to transfer">{money(most)}</Fact>
+          <Fact label="Paid to">
+            <code>{to || "–"}</code>
+          </Fact>
+        </Facts>
+        <p className="note">It goes to another Halyard account in the next block, and cannot be taken back.</p>
+      </SendForm>
+    </Dialog>
+  );
+}
+
+function download(name: string, text: string) {
+  const anchor = document.createElement("a");
+  anchor.href = URL.createObjectURL(new Blob([text], { type: "application/json" }));
+  anchor.download = name;
+  anchor.click();
+  URL.revokeObjectURL(anchor.href);
+}
+
+/** All that this shows is read from the receipt's proof. */
+export function ReceiptDialog({ account, id }: { account: Address; id: ID }) {
+  const proved = usePoll(ONCE, (client, options) => client.withdrawalReceipt(account, id, options), [account, id]);
+  const { receipt, withdrawal } = proved.data ?? {};
+  return (
+    <Dialog title="Withdrawal receipt">
+      {!withdrawal && <Pending answer={proved} what="the receipt" />}
+      {withdrawal && (
+        <div className="stack">
+          <Facts>
+            <Fact label="Receipt">No. {withdrawal.number}</Fact>
+            <Fact label="Amount">{money(withdrawal.amount)}</Fact>
+            <Fact label="Pay to">
+              <code>{withdrawal.destination}</code>
+            </Fact>
+            <Fact label="Verified">
+              <a href={link.block(withdrawal.height)} onClick={closeDialog}>
+                ✓ Block {fixed(withdrawal.height)}
+              </a>
+            </Fact>
+          </Facts>
+          <p className="note">Give this file to a custodian to be paid. You can get it again from the Transfers table.</p>
+          <button className="primary" onClick={() => download(`receipt-${withdrawal.number}.json`, JSON.stringify(receipt))}>
+            Download the receipt
+          </button>
+        </div>
+      )}
+    </Dialog>
+  );
+}

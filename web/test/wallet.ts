@@ -1,0 +1,55 @@
+// An EIP-1193 wallet for a page under test. It signs with a library that shares no EIP-712 code with the screen.
+
+import type { Page } from "@playwright/test";
+import { type TypedDataField, Wallet } from "ethers";
+
+const CHAIN_ID = 42161;
+
+interface TypedData {
+  types: Record<string, TypedDataField[]>;
+  primaryType: string;
+  domain: { chainId: number };
+  message: Record<string, unknown>;
+}
+
+export class TestWallet {
+  readonly #key = Wallet.createRandom();
+  readonly address = this.#key.address.toLowerCase();
+  /** What its owner has signed, oldest first. */
+  readonly signed: TypedData[] = [];
+  /** Whether its owner turns down what it is asked to sign. */
+  declines = false;
+
+  /** Announces the wallet to each document that the page loads, as an extension does by EIP-6963. */
+  static async install(page: Page): Promise<TestWallet> {
+    const wallet = new TestWallet();
+    await page.exposeFunction("askWallet", (method: string, params: string[]) => wallet.#answer(method, params));
+    await page.addInitScript(() => {
+      const { askWallet } = window as unknown as {
+        askWallet(...call: unknown[]): Promise<{ result?: unknown; error?: unknown }>;
+      };
+      const request = async ({ method, params }: { method: string; params?: unknown[] }) => {
+        const { result, error } = await askWallet(method, params ?? []);
+        if (error) throw error;
+        return result;
+      };
+      const detail = { info: { rdns: "test.wallet", name: "Test wallet" }, provider: { request } };
+      addEventListener("eip6963:requestProvider", () => dispatchEvent(new CustomEvent("eip6963:announceProvider", { detail })));
+    });
+    return wallet;
+  }
+
+  async #answer(method: string, [signer, json]: string[]) {
+    if (method === "eth_requestAccounts") return { result: [this.#key.address] };
+    if (method === "eth_chainId") return { result: `0x${CHAIN_ID.toString(16)}` };
+    if (method !== "eth_signTypedData_v4") return { error: { code: 4200, message: `${method} is not supported` } };
+
+    const data = JSON.parse(json!) as TypedData;
+    if (signer?.toLowerCase() !== this.address) return { error: { code: 4100, message: "not this wallet's account" } };
+    if (data.domain.chainId !== CHAIN_ID) return { error: { code: -32602, message: "not the active chain" } };
+    if (this.declines) return { error: { code: 4001, message: "User rejected the request." } };
+    this.signed.push(data);
+    const { domain, types, primaryType, message } = data;
+    return { result: await this.#key.signTypedData(domain, { [primaryType]: types[primaryType]! }, message) };
+  }
+}
