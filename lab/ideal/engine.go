@@ -70,6 +70,9 @@ func (e *engine) place(o *order) {
 	if o.Kind == workload.ReduceOnly {
 		o.Size = min(o.Size, o.owner.closable(o.Market, o.Side))
 	}
+	if o.Crossing && e.match(o) == nil {
+		e.tally.Misses++
+	}
 	for o.Size > 0 {
 		maker := e.match(o)
 		if maker == nil {

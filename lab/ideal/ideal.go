@@ -24,6 +24,8 @@ type Phase struct {
 	LiquidationFills int
 	// Liquidated counts the accounts that fell due for the first time.
 	Liquidated int
+	// Misses counts the crossing IOCs that found nothing to trade with.
+	Misses int
 	// Resting counts the orders in the book at the end.
 	Resting int
 }

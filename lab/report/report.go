@@ -105,6 +105,8 @@ type Phase struct {
 	LiquidationFills int            `json:"liquidation_fills"`
 	// Misses are the crossing IOCs that never filled.
 	Misses Misses `json:"misses"`
+	// IdealMisses counts those that found nothing to trade with in the ideal engine. It excuses none of the Misses.
+	IdealMisses int `json:"ideal_misses"`
 	// TradingBlockMS is BlockMS without the empty blocks.
 	TradingBlockMS Latency        `json:"trading_block_ms"`
 	Failovers      map[string]int `json:"failovers"` // by cause
@@ -258,6 +260,7 @@ func (h *history) figures(index int, want ideal.Phase) Phase {
 		CancelOnly:        h.cancelOnlyIn(phase),
 		LiquidationFills:  t.liquidationFills,
 		Misses:            t.misses,
+		IdealMisses:       want.Misses,
 		Failovers:         t.failovers,
 		Forgeries:         t.forgeries,
 	}

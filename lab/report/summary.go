@@ -50,8 +50,8 @@ func (p *Phase) summarise(b *strings.Builder) {
 	if len(p.BooksBehind) > 0 {
 		line("behind", "the books of validators %v, which no fault touched", p.BooksBehind)
 	}
-	line("fill ms", "%v; never filled: %d counted, %d for margin, %d after a price jump",
-		p.FillMS, p.Misses.Counted, p.Misses.LackedMargin, p.Misses.AfterPriceJump)
+	line("fill ms", "%v; never filled: %d counted, %d for margin, %d after a price jump (ideal %d)",
+		p.FillMS, p.Misses.Counted, p.Misses.LackedMargin, p.Misses.AfterPriceJump, p.IdealMisses)
 	line("cancel ms", "%v", p.CancelMS)
 	useful := p.UsefulCancels
 	line("useful", "%d cancels, %v ms; refused and never received: %s; refused but received elsewhere: %d",
