@@ -76,11 +76,14 @@ func (a *allowance) earn(rate unit.Work, now unit.Time) {
 // debt is how far admissions have run ahead of the rate. It is negative if there are savings.
 func (a *allowance) debt() cost { return a.taken - a.earned }
 
-// admits reports whether an account may add to the debt, which must be payable within limit.
+// admits reports whether an account may add to the debt, which must be payable within limit. A limit of 0 admits nothing.
 //
 // The deeper the debt, the less of it one account may have. So whoever sends most is
 // refused first, and a flood cannot take the room that is left for the others.
 func (a *allowance) admits(account unit.Address, limit unit.Time) bool {
+	if limit == 0 {
+		return false
+	}
 	most := max(a.during(limit), 1)
 	owed := max(a.debt(), 0)
 	return owed < most && a.byAccount[account] < most>>(shareHalvings*owed/most)

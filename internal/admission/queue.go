@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"cmp"
-
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -10,16 +8,6 @@ import (
 )
 
 const (
-	// A placement is admitted if the lane can pay for it within placementDebt. That is short, because in
-	// a lasting overload a queue only makes every order late. Bursts pass by the lane's boost instead.
-	placementDebt = 300 * unit.Millisecond
-	// A placement that comes with an urgent cancel is allowed more, since its signature must be checked anyway.
-	mixedDebt = 500 * unit.Millisecond
-	// Cancels that seem to end nothing give way to placements. In an overload most name orders that were shed.
-	idleCancelDebt = placementDebt / 2
-	// An envelope that protects an account is still admitted when all placements are refused.
-	protectiveDebt = 3 * unit.Second
-
 	// A placement that has waited here for maxPlacementWait is dropped. Its owner may have
 	// sent the cancel to another validator, which knows of no such order.
 	maxPlacementWait = 3 * unit.Second
@@ -128,23 +116,6 @@ func New(self unit.Validator, haltGap unit.Time) *Queue {
 	}
 }
 
-// A route is what becomes of an envelope.
-type route uint8
-
-const (
-	refused   route = iota
-	redundant       // it is refused because the validator has it already, or all that it has room for
-	ordinary
-	urgent
-	urgentCancelsOnly
-	early
-	held
-)
-
-func (r route) isUrgent() bool { return r == urgent || r == urgentCancelsOnly }
-
-func (r route) entersTheLane() bool { return r == ordinary || r.isUrgent() }
-
 // Check returns the verdict that Offer would now give e, or nil if Offer would take some
 // of it. It spares the caller the check of a signature.
 func (q *Queue) Check(e *envelope.Envelope, now unit.Time) error {
@@ -176,130 +147,10 @@ func (q *Queue) Offer(e *envelope.Envelope, now unit.Time) error {
 	return verdict
 }
 
-// route decides on an envelope that has just come, and gives the answer for its sender.
-func (q *Queue) route(w waiting, now unit.Time) (route, error) {
-	known := q.copies.marksOf(w.Envelope)
-	switch {
-	case known.any(committed.of(w.Envelope)):
-		return redundant, errCommitted
-	case known.any((carried | onStandby).of(w.Envelope)):
-		return redundant, errHasIt
-	}
-	othersCarryIt := known.any(heard.of(w.Envelope)) || q.standby.standsBy(w.Account)
-	if othersCarryIt && q.standby.hasRoom(w) {
-		return held, nil
-	}
-	return q.routeOwn(w, now)
-}
-
-// routeOwn decides on an envelope that no other lane is relied on to carry.
-func (q *Queue) routeOwn(w waiting, now unit.Time) (route, error) {
-	q.earn(now)
-	noOrders := q.whyNoOrders(w, now)
-	laneIsIdle := q.urgent.empty() && q.ordinary.empty() && q.allowance.debt() <= 0
-	if noOrders == nil && laneIsIdle && !q.Overloaded() {
-		return ordinary, nil
-	}
-
-	isUrgent := q.isUrgent(w.Envelope) && q.urgent.bytes < maxUrgentBytes
-	fits := func(debtLimit unit.Time) bool { return noOrders == nil && q.allowance.admits(w.Account, debtLimit) }
-	switch {
-	case isUrgent && (w.OnlyCancels() || fits(mixedDebt)):
-		return urgent, nil
-	case isUrgent:
-		return urgentCancelsOnly, ErrPlacementsShed
-	case protectsAccount(w.Envelope) && q.allowance.admits(w.Account, protectiveDebt):
-		return ordinary, nil
-	case !w.OnlyCancels() && fits(placementDebt):
-		return ordinary, nil
-	case w.OnlyCancels() && fits(idleCancelDebt) && !q.Overloaded():
-		return ordinary, nil
-	}
-	return q.routeShed(w, cmp.Or(noOrders, error(ErrNoRoom)))
-}
-
-// routeShed decides on the cancels of an envelope for which the lane has no room, for that reason.
-func (q *Queue) routeShed(w waiting, reason error) (route, error) {
-	if !w.HasCancel() {
-		return refused, reason
-	}
-	hasTheCancels := q.copies.marksOf(w.Envelope).any(carried | committed | onStandby | keptEarly)
-	switch {
-	case hasTheCancels && w.OnlyCancels():
-		return redundant, errHasIt
-	case hasTheCancels:
-		return redundant, ErrPlacementsShed
-	case !q.early.hasRoom(w):
-		return refused, reason
-	case w.OnlyCancels():
-		return early, nil
-	}
-	return early, ErrPlacementsShed
-}
-
 // earn brings the lane's rates up to date.
 func (q *Queue) earn(now unit.Time) {
 	q.allowance.earn(q.pace.rate(q.terms), now)
 	q.cancels.earn(q.terms.Rate, now)
-}
-
-// protectsAccount reports whether e is one deposit, top-up of margin or revocation of a key.
-func protectsAccount(e *envelope.Envelope) bool {
-	if len(e.Actions) != 1 {
-		return false
-	}
-	switch a := &e.Actions[0]; a.Kind {
-	case envelope.Deposit, envelope.RevokeKey:
-		return true
-	case envelope.MoveMargin:
-		return a.Account.Amount > 0
-	case envelope.GrantKey:
-		return a.Account.Address == unit.Address{} // which is how a wallet removes its API wallet
-	}
-	return false
-}
-
-// whyNoOrders says why the lane would not take the orders of w even if it had room, or returns nil.
-func (q *Queue) whyNoOrders(w waiting, now unit.Time) error {
-	q.noteTrouble(now)
-	if closed := q.closed(now); closed != nil {
-		return closed
-	}
-	if !w.CancelsOnly && q.trouble.heldUpOrders(w, now) {
-		return errHeldUp
-	}
-	return nil
-}
-
-// closed says why the lane takes no placements at all, or returns nil if it takes some.
-func (q *Queue) closed(now unit.Time) error {
-	switch {
-	case q.stalled(now):
-		return errStalled
-	case q.terms.CancelOnly:
-		return errCancelOnly
-	}
-	return nil
-}
-
-// isUrgent reports whether e cancels an open order that no earlier urgent envelope has.
-func (q *Queue) isUrgent(e *envelope.Envelope) bool {
-	for t := range q.orders.targetsOf(e) {
-		if q.orders.isUrgent(t) {
-			return true
-		}
-	}
-	return false
-}
-
-// isUseful reports whether e cancels an open order.
-func (q *Queue) isUseful(e *envelope.Envelope) bool {
-	for t := range q.orders.targetsOf(e) {
-		if q.orders.mayBeOpen(t) {
-			return true
-		}
-	}
-	return false
 }
 
 // enter sends an envelope on its way.

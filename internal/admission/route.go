@@ -1,0 +1,193 @@
+package admission
+
+// This file decides what becomes of an envelope. It changes nothing but the lane's clocks.
+
+import (
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// These are the debt limits: how long the lane may take to pay for an envelope that it admits.
+const (
+	// A placement is admitted if the lane can pay for it within placementDebt. That is short, because in
+	// a lasting overload a queue only makes every order late. Bursts pass by the lane's boost instead.
+	placementDebt = 300 * unit.Millisecond
+	// A placement that comes with an urgent cancel is allowed more, since its signature must be checked anyway.
+	mixedDebt = 500 * unit.Millisecond
+	// Cancels that seem to end nothing give way to placements. In an overload most name orders that were shed.
+	idleCancelDebt = placementDebt / 2
+	// An envelope that protects an account is still admitted when all placements are refused.
+	protectiveDebt = 3 * unit.Second
+)
+
+// A route is what becomes of an envelope.
+type route uint8
+
+const (
+	refused   route = iota
+	redundant       // it is refused because the validator has it already, or all that it has room for
+	ordinary
+	urgent
+	urgentCancelsOnly
+	early
+	held
+)
+
+func (r route) isUrgent() bool { return r == urgent || r == urgentCancelsOnly }
+
+func (r route) entersTheLane() bool { return r == ordinary || r.isUrgent() }
+
+// route decides on an envelope that has just come, and gives the answer for its sender.
+func (q *Queue) route(w waiting, now unit.Time) (route, error) {
+	known := q.copies.marksOf(w.Envelope)
+	switch {
+	case known.any(committed.of(w.Envelope)):
+		return redundant, errCommitted
+	case known.any((carried | onStandby).of(w.Envelope)):
+		return redundant, errHasIt
+	}
+	othersCarryIt := known.any(heard.of(w.Envelope)) || q.standby.standsBy(w.Account)
+	if othersCarryIt && q.standby.hasRoom(w) {
+		return held, nil
+	}
+	return q.routeOwn(w, now)
+}
+
+// routeOwn decides on an envelope that no other lane is relied on to carry.
+//
+// The lane takes the whole envelope if it can afford to. Otherwise only the cancels are left. Those
+// are carried all the same if one of them ends an open order, and are kept for a while if none does.
+func (q *Queue) routeOwn(w waiting, now unit.Time) (route, error) {
+	q.earn(now)
+	q.noteTrouble(now)
+	isUrgent := q.needsPriority(w, now)
+	whyNotWhole := q.whyNotWhole(w, isUrgent, now)
+	switch {
+	case whyNotWhole == nil && isUrgent:
+		return urgent, nil
+	case whyNotWhole == nil:
+		return ordinary, nil
+	case isUrgent:
+		return urgentCancelsOnly, shedVerdict(w)
+	}
+	return q.routeShed(w, whyNotWhole)
+}
+
+// needsPriority reports whether w ends an open order, and might be held up or refused if it did not go first.
+func (q *Queue) needsPriority(w waiting, now unit.Time) bool {
+	laneIsIdle := q.urgent.empty() && q.ordinary.empty() && q.allowance.debt() <= 0 && !q.Overloaded()
+	if laneIsIdle && q.whyNoOrders(w, now) == nil {
+		return false
+	}
+	return q.isUrgent(w.Envelope) && q.urgent.bytes < maxUrgentBytes
+}
+
+// whyNotWhole says why the lane cannot take all of w, or returns nil if it can.
+func (q *Queue) whyNotWhole(w waiting, isUrgent bool, now unit.Time) error {
+	whyNoOrders := q.whyNoOrders(w, now)
+	if whyNoOrders != nil && !protectsAccount(w.Envelope) {
+		return whyNoOrders
+	}
+	if !q.allowance.admits(w.Account, q.debtLimit(w, isUrgent)) {
+		return ErrNoRoom
+	}
+	return nil
+}
+
+// debtLimit ranks the kinds of envelope. As the lane's debt grows, those with the lowest limit are refused first.
+func (q *Queue) debtLimit(w waiting, isUrgent bool) unit.Time {
+	switch {
+	case protectsAccount(w.Envelope):
+		return protectiveDebt
+	case isUrgent:
+		return mixedDebt
+	case !w.OnlyCancels():
+		return placementDebt
+	case !q.Overloaded():
+		return idleCancelDebt
+	}
+	return 0
+}
+
+// whyNoOrders says why the lane would not take the orders of w even if it had room, or returns nil.
+func (q *Queue) whyNoOrders(w waiting, now unit.Time) error {
+	if closed := q.closed(now); closed != nil {
+		return closed
+	}
+	if !w.CancelsOnly && q.trouble.heldUpOrders(w, now) {
+		return errHeldUp
+	}
+	return nil
+}
+
+// routeShed decides on an envelope that is not urgent, and that the lane cannot take for that reason.
+func (q *Queue) routeShed(w waiting, reason error) (route, error) {
+	if !w.HasCancel() {
+		return refused, reason
+	}
+	hasTheCancels := q.copies.marksOf(w.Envelope).any(carried | committed | onStandby | keptEarly)
+	switch {
+	case hasTheCancels && w.OnlyCancels():
+		return redundant, errHasIt
+	case hasTheCancels:
+		return redundant, ErrPlacementsShed
+	case !q.early.hasRoom(w):
+		return refused, reason
+	}
+	return early, shedVerdict(w)
+}
+
+// shedVerdict is the answer for an envelope of which only the cancels were taken.
+func shedVerdict(w waiting) error {
+	if w.OnlyCancels() {
+		return nil
+	}
+	return ErrPlacementsShed
+}
+
+// protectsAccount reports whether e is one deposit, top-up of margin or revocation of a key.
+func protectsAccount(e *envelope.Envelope) bool {
+	if len(e.Actions) != 1 {
+		return false
+	}
+	switch a := &e.Actions[0]; a.Kind {
+	case envelope.Deposit, envelope.RevokeKey:
+		return true
+	case envelope.MoveMargin:
+		return a.Account.Amount > 0
+	case envelope.GrantKey:
+		return a.Account.Address == unit.Address{} // which is how a wallet removes its API wallet
+	}
+	return false
+}
+
+// closed says why the lane takes no placements at all, or returns nil if it takes some.
+func (q *Queue) closed(now unit.Time) error {
+	switch {
+	case q.stalled(now):
+		return errStalled
+	case q.terms.CancelOnly:
+		return errCancelOnly
+	}
+	return nil
+}
+
+// isUrgent reports whether e cancels an open order that no earlier urgent envelope has.
+func (q *Queue) isUrgent(e *envelope.Envelope) bool {
+	for t := range q.orders.targetsOf(e) {
+		if q.orders.isUrgent(t) {
+			return true
+		}
+	}
+	return false
+}
+
+// isUseful reports whether e cancels an open order.
+func (q *Queue) isUseful(e *envelope.Envelope) bool {
+	for t := range q.orders.targetsOf(e) {
+		if q.orders.mayBeOpen(t) {
+			return true
+		}
+	}
+	return false
+}
