@@ -187,6 +187,11 @@ func (o *openOrders) hear(now unit.Time, envelopes ...*envelope.Envelope) {
 			o.pending = o.appendKeys(o.pending, e)
 		}
 	}
+	o.rememberPending(now)
+}
+
+// rememberPending holds the pending keys until the book must have their orders.
+func (o *openOrders) rememberPending(now unit.Time) {
 	if len(o.pending) > 0 {
 		o.news++
 	}
@@ -209,22 +214,27 @@ func (o *openOrders) fetchPending() {
 // appendKeys appends every key under which a cancel could name the orders of e.
 func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope) []key {
 	account := o.accountKey(e.Account)
-	before := len(keys)
 	for i := range e.Actions {
 		a := &e.Actions[i]
 		mayStayOpen := a.Order.TimeInForce.Rests() || a.Order.Trigger != envelope.NoTrigger
-		if a.Kind != envelope.Place || !mayStayOpen {
-			continue
+		if a.Kind == envelope.Place && mayStayOpen {
+			keys = o.appendNames(keys, account, e.ID(i), a.Order.ClientID)
 		}
-		keys = append(keys, orderKey(account, e.ID(i)))
-		if a.Order.ClientID != (unit.ClientID{}) {
-			keys = append(keys, o.nameKey(account, a.Order.ClientID))
-		}
-	}
-	if len(keys) > before {
-		keys = append(keys, account)
 	}
 	return keys
+}
+
+// appendNames appends every key under which a cancel could name one order.
+// The account's own key is kept last, so that a run of its orders needs it only once.
+func (o *openOrders) appendNames(keys []key, account key, id unit.ID, name unit.ClientID) []key {
+	if len(keys) > 0 && keys[len(keys)-1] == account {
+		keys = keys[:len(keys)-1]
+	}
+	keys = append(keys, orderKey(account, id))
+	if name != (unit.ClientID{}) {
+		keys = append(keys, o.nameKey(account, name))
+	}
+	return append(keys, account)
 }
 
 // expire forgets what was heard long enough before the book's time, or the ledger's.
@@ -299,7 +309,7 @@ func (q *Queue) Followed(statements []block.Statement) {
 			case outcome.Status.Ends():
 				change -= o.end(account, orders[i], outcome.ClientID)
 				ended++
-			case outcome.Status != block.Done && outcome.Status != block.Refused:
+			case leavesOpen(outcome.Status):
 				change += o.open(account, orders[i], outcome.ClientID)
 			}
 		}
@@ -309,6 +319,25 @@ func (q *Queue) Followed(statements []block.Statement) {
 		}
 		o.giveBack(account, ended)
 	}
+}
+
+// leavesOpen reports whether an outcome with that status is of an order that is open after it.
+func leavesOpen(s block.Status) bool { return !s.Ends() && s != block.Done && s != block.Refused }
+
+// Fetched tells the Queue of outcomes in a block that the book has not followed yet. A validator whose gossip is
+// late or cut off learns of new orders sooner in this way, and so can tell which of its traders' cancels are useful.
+func (q *Queue) Fetched(statements []block.Statement, now unit.Time) {
+	o := q.orders
+	o.pending = o.pending[:0]
+	for _, statement := range statements {
+		account := o.accountKey(statement.Account)
+		for i := range statement.Outcomes {
+			if outcome := &statement.Outcomes[i]; leavesOpen(outcome.Status) {
+				o.pending = o.appendNames(o.pending, account, outcome.ID, outcome.ClientID)
+			}
+		}
+	}
+	o.rememberPending(now)
 }
 
 // A Book is a summary of a whole book, for a validator that has just got one.

@@ -32,6 +32,9 @@ var (
 	errStalled = refusal.Errorf(refusal.Overloaded,
 		"blocks are not taking what this validator has passed on, so it takes only cancels of open orders until one does")
 
+	errNoQuorum = refusal.Errorf(refusal.Overloaded,
+		"a third of the validators fell silent and may hold makers' cancels, so only cancels are taken until they are back")
+
 	errCancelOnly = refusal.Errorf(refusal.Overloaded,
 		"blocks are cancel-only until the cancels that are waiting have got through: send it again in a second")
 

@@ -685,3 +685,74 @@ func TestAMakerCanCancelAllItsOrdersByName(t *testing.T) {
 		}
 	}
 }
+
+// Half of the validators freeze for 3 s, which is too short for the ledger to call a halt.
+func TestNoOrderIsTakenWhileCancelsMayBeStuckAtSilentValidators(t *testing.T) {
+	r := newRig(t)
+	r.rest(1, 7)
+	r.HeardQuorum(r.now, r.now)
+	r.halt()
+	r.wait(2 * unit.Second)
+	if err := r.offer(r.envelope(2, place)); refusal.CodeOf(err) != refusal.Overloaded {
+		t.Errorf("2 s into the silence an order got %v", err)
+	}
+	if e := r.envelope(1, cancel(7)); r.offer(e) != nil || !r.hasCarried(e) {
+		t.Error("a cancel was not carried")
+	}
+
+	r.wait(unit.Second)
+	r.HeardQuorum(r.now, r.now)
+	r.halted = false
+	r.wait(tick)
+	if err := r.offer(r.envelope(2, place)); refusal.CodeOf(err) != refusal.Overloaded {
+		t.Errorf("before the others can have read their sockets, an order got %v", err)
+	}
+	r.wait(drainedAfter)
+	if err := r.offer(r.envelope(2, place)); err != nil {
+		t.Errorf("after that an order got %v", err)
+	}
+}
+
+func TestAValidatorThatWasFrozenTakesNoOrderFromItsSockets(t *testing.T) {
+	r := newRig(t)
+	r.HeardQuorum(r.now, r.now)
+	r.now += 2500 * unit.Millisecond
+	taker := r.envelope(1, place)
+	r.now += 500 * unit.Millisecond
+	r.HeardQuorum(r.now, r.now)
+	if err := r.offer(taker); refusal.CodeOf(err) != refusal.Overloaded {
+		t.Errorf("the order got %v", err)
+	}
+}
+
+// Faulty validators can waste their turns, and can keep silent to one validator while they vote.
+func TestNeitherAGapBetweenCutsNorSilenceAloneClosesTheLane(t *testing.T) {
+	for _, quorumIsHeard := range []bool{true, false} {
+		r := newRig(t)
+		r.HeardQuorum(r.now, r.now)
+		r.halted = quorumIsHeard
+		for range 4 * unit.Second / tick {
+			r.wait(tick)
+			if quorumIsHeard {
+				r.HeardQuorum(r.now, r.now)
+			}
+		}
+		if err := r.offer(r.envelope(1, place)); err != nil {
+			t.Errorf("a quorum is heard: %t; an order got %v", quorumIsHeard, err)
+		}
+	}
+}
+
+func TestAValidatorThatHearsNoGossipLearnsOfOrdersFromFetchedOutcomes(t *testing.T) {
+	r := newRig(t)
+	r.fill()
+	ofResting, ofDropped := r.envelope(1, cancel(7)), r.envelope(1, cancel(8))
+	_ = r.offer(ofResting)
+	_ = r.offer(ofDropped)
+	outcomes := []block.Outcome{{ID: 7, Status: block.Resting}, {ID: 8, Status: block.Dropped}}
+	r.Fetched([]block.Statement{{Account: account(1), Outcomes: outcomes}}, r.now)
+	r.wait(lookInterval + tick)
+	if !r.hasCarried(ofResting) || r.hasCarried(ofDropped) {
+		t.Errorf("carried the cancel of the resting order: %t; of the dropped one: %t", r.hasCarried(ofResting), r.hasCarried(ofDropped))
+	}
+}

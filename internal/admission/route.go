@@ -166,6 +166,8 @@ func (q *Queue) closed(now unit.Time) error {
 	switch {
 	case q.stalled(now):
 		return errStalled
+	case q.awaitsSilentValidators():
+		return errNoQuorum
 	case q.terms.CancelOnly:
 		return errCancelOnly
 	}

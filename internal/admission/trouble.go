@@ -16,6 +16,11 @@ const (
 	// lasts only a second or two, and the shipped clients go on offering an order for this long.
 	maxCancelOnlyAge = 5 * unit.Second
 
+	// The chain has halted if for maxSilence it has had no cut, and this validator has not heard from a quorum.
+	// That shows long before the ledger's halt gap has passed, and before a cancel that is stuck meanwhile is 2 s old.
+	// Faulty validators can make a gap between cuts, but they are too few to silence a quorum.
+	maxSilence = 1500 * unit.Millisecond
+
 	// drainedAfter is how long no cancel from a halt must have come, before the sockets are taken to hold no more.
 	drainedAfter = 500 * unit.Millisecond
 
@@ -34,10 +39,14 @@ const (
 type trouble struct {
 	// until is the last moment at which the chain was halted, or the lane was stalled or overloaded.
 	until unit.Time
-	// cancelOnlyUntil is the last moment at which blocks were cancel-only.
+	// cancelOnlyUntil is the last moment at which blocks were cancel-only, or the lane acted as if they were.
 	cancelOnlyUntil unit.Time
 	// haltedUntil is the last moment at which the chain was halted.
 	haltedUntil unit.Time
+	// quorumHeard is the time since which a quorum has been heard from, or 0 if none ever has.
+	quorumHeard unit.Time
+	// silentUntil is the last moment at which the chain was halted for want of a quorum, or 0.
+	silentUntil unit.Time
 	// lastHaltCancel is when a useful cancel last came that had been signed by then.
 	lastHaltCancel unit.Time
 
@@ -54,15 +63,42 @@ func (q *Queue) stalled(now unit.Time) bool { return q.isLongAgo(q.terms.Pending
 // Overloaded reports whether the lane is offered far more than its share, and the network has no room for that.
 func (q *Queue) Overloaded() bool { return q.pace.overloaded(q.terms) && q.pace.networkIsFull(q.terms) }
 
+// HeardQuorum tells the Queue that validators with a quorum of the power have all been heard from since that time.
+func (q *Queue) HeardQuorum(since, now unit.Time) {
+	// A validator that was itself frozen must notice the silence before this news ends it.
+	q.noteTrouble(now)
+	q.trouble.quorumHeard = since
+}
+
+// quorumIsSilent reports whether the chain has halted for want of a quorum.
+func (q *Queue) quorumIsSilent(now unit.Time) bool {
+	if q.haltGap == 0 || q.trouble.quorumHeard == 0 {
+		return false
+	}
+	return now-max(q.trouble.quorumHeard, q.terms.CutTime) > maxSilence
+}
+
+// awaitsSilentValidators reports whether makers' cancels may be stuck in the sockets of validators that fell silent.
+// That lasts until a cut has committed that came after they had had time to read them.
+//
+// It protects makers in a halt that is too short to make blocks cancel-only, and keeps the backlog of a longer one small.
+func (q *Queue) awaitsSilentValidators() bool {
+	return q.trouble.silentUntil != 0 && q.terms.CutTime < q.trouble.silentUntil+drainedAfter
+}
+
 func (q *Queue) noteTrouble(now unit.Time) {
-	halted := q.isLongAgo(q.terms.CutTime, now)
+	silent := q.quorumIsSilent(now)
+	if silent {
+		q.trouble.silentUntil = now
+	}
+	halted := silent || q.isLongAgo(q.terms.CutTime, now)
 	if halted {
 		q.trouble.haltedUntil = now
 	}
 	if halted || q.Overloaded() || q.stalled(now) {
 		q.trouble.until = now
 	}
-	if q.terms.CancelOnly {
+	if q.terms.CancelOnly || q.awaitsSilentValidators() {
 		q.trouble.cancelOnlyUntil = now
 	}
 }

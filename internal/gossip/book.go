@@ -78,6 +78,15 @@ func (g *Gossip) Took(cutTime unit.Time, envelopes []*envelope.Envelope, stateme
 	})
 }
 
+// Fetched gives the statements of a new block that came from a peer, because the book has not followed that block.
+func (g *Gossip) Fetched(statements []block.Statement) {
+	g.postBookNews(func() {
+		for part := range slices.Chunk(statements, statementsAtOnce) {
+			g.write(func(now unit.Time) { g.queue.Fetched(part, now) })
+		}
+	})
+}
+
 // Summarise reads a book that is about to replace this validator's. It is given a function that
 // lists every open order. Once the book is in place, the caller calls what Summarise returned.
 //

@@ -3,11 +3,13 @@ package gossip
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -131,16 +133,39 @@ func (g *Gossip) BookHeight(peer unit.Validator) unit.Height {
 
 // quorumBookHeight is the greatest height that a quorum's books claim to have reached.
 func (g *Gossip) quorumBookHeight() unit.Height {
-	order := make([]int, len(g.peers))
-	for i := range order {
-		order[i] = i
+	return reachedByQuorum(g.cfg.Genesis.Validators, func(v int) unit.Height { return g.peers[v].book })
+}
+
+// quorumHeard is the latest time since which a quorum has been heard from, this validator included. It is 0 if none ever has.
+func (g *Gossip) quorumHeard() unit.Time {
+	return reachedByQuorum(g.cfg.Genesis.Validators, func(v int) unit.Time {
+		if v == int(g.cfg.Self) {
+			return unit.TimeOf(time.Now())
+		}
+		if heard := g.cfg.Control.LastHeard(v); !heard.IsZero() {
+			return unit.TimeOf(heard)
+		}
+		return 0
+	})
+}
+
+// reachedByQuorum is the greatest value that the figures of a quorum all reach.
+func reachedByQuorum[T cmp.Ordered](validators genesis.Validators, figureOf func(validator int) T) (reached T) {
+	type entry struct {
+		figure T
+		power  int64
 	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(g.peers[b].book, g.peers[a].book) })
-	missing := g.cfg.Genesis.Validators.Quorum()
-	for _, i := range order {
-		if missing -= g.cfg.Genesis.Validators[i].Power; missing <= 0 {
-			return g.peers[i].book
+	entries := make([]entry, len(validators))
+	for v := range validators {
+		entries[v] = entry{figureOf(v), validators[v].Power}
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(b.figure, a.figure) })
+	missing := validators.Quorum()
+	for _, e := range entries {
+		missing -= e.power
+		if missing <= 0 {
+			return e.figure
 		}
 	}
-	return 0
+	return reached
 }

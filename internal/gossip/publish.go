@@ -67,6 +67,15 @@ func (g *Gossip) write(change func(now unit.Time)) {
 	}
 }
 
+// tickQueue tells admission that time has passed, and whether the other validators are there.
+func (g *Gossip) tickQueue() {
+	heard := g.quorumHeard()
+	g.write(func(now unit.Time) {
+		g.queue.HeardQuorum(heard, now)
+		g.queue.Tick(now)
+	})
+}
+
 // updateTerms must follow every change to the terms, or to the lane's uncommitted batches.
 func (g *Gossip) updateTerms(now unit.Time) {
 	g.terms.Affordable = g.capacity.Affordable(now)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -33,7 +34,9 @@ type Config struct {
 	BookLag func() time.Duration
 	// PeerBook is the height that a peer claims for its book.
 	PeerBook func(unit.Validator) unit.Height
-	Logger   *slog.Logger
+	// Fetched, if set, is given the checked statements of each new block that came from a peer.
+	Fetched func([]block.Statement)
+	Logger  *slog.Logger
 }
 
 // Service is both sides: it fetches statements, and serves those who do.

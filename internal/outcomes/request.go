@@ -128,6 +128,8 @@ func (f *fetcher) onStatements(peer int, h unit.Height, msg []byte) {
 	checked, err := f.check(r, msg)
 	if err != nil {
 		f.Logger.Warn("a peer sent false outcomes", "validator", peer, "height", h, "err", err)
+	} else if checked {
+		f.tellFetched(r)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -151,6 +153,16 @@ func (f *fetcher) check(r *request, msg []byte) (checked bool, err error) {
 		return false, nil
 	}
 	return true, f.Archive.PublishFetched(r.Record, msg)
+}
+
+// tellFetched passes on the statements that were just published, unless their block is an old one.
+func (f *fetcher) tellFetched(r *request) {
+	if f.Fetched == nil || !r.live {
+		return
+	}
+	if outcomes, err := f.Archive.Outcomes(r.Record); err == nil {
+		f.Fetched(outcomes.Statements)
+	}
 }
 
 func signal(c chan<- struct{}) {
