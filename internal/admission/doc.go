@@ -2,7 +2,7 @@
 //
 // The ledger gives the lane a share of the work (see package budget), and pace.go makes
 // a rate of that. While traders ask for less, every envelope goes straight into the
-// next batch. When they ask for more, envelopes are sorted by what they do:
+// next batch. When they ask for more, envelopes are sorted by what they do (route.go):
 //
 //   - One that cancels an open order is urgent. It is never refused, and it goes
 //     ahead of all others. If there is no room for the placements beside the cancel,

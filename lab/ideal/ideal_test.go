@@ -101,6 +101,19 @@ func TestPriceThenTime(t *testing.T) {
 	d.expect(t, Phase{Resting: 1}, 0, -7, 7)
 }
 
+func TestOnlyACrossingTakerThatFindsNothingIsAMiss(t *testing.T) {
+	d := newDesk()
+	buy := func(crossing bool) {
+		taker := workload.Message{Market: 1, Kind: workload.IOC, Side: workload.Buy, Size: 5, Price: 1010, Crossing: crossing}
+		d.handle(workload.Request{Account: 2, Messages: []workload.Message{taker}})
+	}
+	d.send(1, workload.PostOnly, workload.Sell, 3, 1001)
+	buy(true) // It fills in part.
+	buy(true)
+	buy(false)
+	d.expect(t, Phase{Fills: 1, Misses: 1}, -3, 3)
+}
+
 func TestAWalletsOrderOutlivesTheExpiryThatItCannotSign(t *testing.T) {
 	d := newDesk()
 	d.accounts[0].wallet = true
