@@ -18,6 +18,9 @@ const (
 	// But it is forgotten once the ledger is maxBookLag further on, so that a lost book costs no memory.
 	maxBookLag = 30 * unit.Second
 
+	// An order's ID is its trader's time, which may be clockSlack ahead of the validator's.
+	clockSlack = unit.Second
+
 	// A wide cancel names no single order, so it may end none although its account has some open.
 	// An account may have spareWideCancels more of them on trust than it has open orders.
 	// Each order that ends gives one back, and so does each forgiveInterval.
@@ -36,10 +39,13 @@ type openOrders struct {
 	// heard of, and the claims of urgent cancels.
 	keys *keySet
 	// counts is how many orders the book has of each account, and under each client ID.
-	// It is nil while the validator has had no book.
-	counts   map[key]int32
-	bookTime unit.Time
-	// Until the book has reached forgottenUntil, some orders are neither in it nor remembered.
+	counts  map[key]int32
+	hasBook bool
+	// bookTime is that of the last block that the book has followed, and fetchedTime
+	// that of the newest whose outcomes came from a peer before the book got there.
+	bookTime, fetchedTime unit.Time
+	// Orders that were signed before forgottenUntil may be neither in the book nor
+	// remembered, until the book has followed a cut that is inFlightTime later.
 	forgottenUntil unit.Time
 	// news counts the changes that may have made an early cancel urgent.
 	news uint64
@@ -64,7 +70,7 @@ type target struct {
 }
 
 func newOpenOrders() *openOrders {
-	return &openOrders{seed: maphash.MakeSeed(), keys: newKeySet(), onTrust: map[key]int32{}}
+	return &openOrders{seed: maphash.MakeSeed(), keys: newKeySet(), counts: map[key]int32{}, onTrust: map[key]int32{}}
 }
 
 func (o *openOrders) accountKey(account unit.Address) key {
@@ -122,8 +128,21 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 }
 
 func (o *openOrders) mayBeOpen(t target) bool {
-	knowsAll := o.counts != nil && o.bookTime >= o.forgottenUntil
-	return !knowsAll || o.keys.has(t.orders) || t.isWide() && o.counts[t.orders] > 0
+	return o.mayHaveMissed(t) || o.keys.has(t.orders) || t.isWide() && o.counts[t.orders] > 0
+}
+
+// mayHaveMissed reports whether the orders of t might be open without this validator knowing.
+//
+// That is seldom so of a recent order, even with no book. It matters, because in an overload most cancels name
+// recent orders that were shed. If those were all urgent, the useful ones would wait for minutes behind them.
+func (o *openOrders) mayHaveMissed(t target) bool {
+	switch {
+	case o.hasBook && o.bookTime >= o.forgottenUntil+inFlightTime:
+		return false
+	case !o.hasBook && o.fetchedTime == 0:
+		return true
+	}
+	return t.isWide() || t.order.Time() < o.forgottenUntil+clockSlack
 }
 
 func (t target) isWide() bool { return t.order == 0 }
@@ -131,7 +150,7 @@ func (t target) isWide() bool { return t.order == 0 }
 // mayClaim reports whether a cancel may be given priority. It may not if this lane has lately
 // given that to an equal cancel, or to many wide ones of the same account that ended nothing.
 func (o *openOrders) mayClaim(t target) bool {
-	if t.isWide() && o.counts != nil && o.onTrust[t.account] >= o.counts[t.account]+spareWideCancels {
+	if t.isWide() && o.hasBook && o.onTrust[t.account] >= o.counts[t.account]+spareWideCancels {
 		return false
 	}
 	return !o.keys.has(t.claim)
@@ -187,11 +206,6 @@ func (o *openOrders) hear(now unit.Time, envelopes ...*envelope.Envelope) {
 			o.pending = o.appendKeys(o.pending, e)
 		}
 	}
-	o.rememberPending(now)
-}
-
-// rememberPending holds the pending keys until the book must have their orders.
-func (o *openOrders) rememberPending(now unit.Time) {
 	if len(o.pending) > 0 {
 		o.news++
 	}
@@ -214,32 +228,27 @@ func (o *openOrders) fetchPending() {
 // appendKeys appends every key under which a cancel could name the orders of e.
 func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope) []key {
 	account := o.accountKey(e.Account)
+	before := len(keys)
 	for i := range e.Actions {
 		a := &e.Actions[i]
 		mayStayOpen := a.Order.TimeInForce.Rests() || a.Order.Trigger != envelope.NoTrigger
-		if a.Kind == envelope.Place && mayStayOpen {
-			keys = o.appendNames(keys, account, e.ID(i), a.Order.ClientID)
+		if a.Kind != envelope.Place || !mayStayOpen {
+			continue
 		}
+		keys = append(keys, orderKey(account, e.ID(i)))
+		if a.Order.ClientID != (unit.ClientID{}) {
+			keys = append(keys, o.nameKey(account, a.Order.ClientID))
+		}
+	}
+	if len(keys) > before {
+		keys = append(keys, account)
 	}
 	return keys
 }
 
-// appendNames appends every key under which a cancel could name one order.
-// The account's own key is kept last, so that a run of its orders needs it only once.
-func (o *openOrders) appendNames(keys []key, account key, id unit.ID, name unit.ClientID) []key {
-	if len(keys) > 0 && keys[len(keys)-1] == account {
-		keys = keys[:len(keys)-1]
-	}
-	keys = append(keys, orderKey(account, id))
-	if name != (unit.ClientID{}) {
-		keys = append(keys, o.nameKey(account, name))
-	}
-	return append(keys, account)
-}
-
 // expire forgets what was heard long enough before the book's time, or the ledger's.
 func (o *openOrders) expire(ledgerTime unit.Time) {
-	o.forgottenUntil = max(o.forgottenUntil, ledgerTime-maxBookLag)
+	o.forgottenUntil = max(o.forgottenUntil, ledgerTime-maxBookLag-inFlightTime)
 	o.keys.expire(o.knownUntil(ledgerTime))
 }
 
@@ -285,12 +294,26 @@ func (o *openOrders) count(k key, change int32) {
 // Reached says that the Queue has been told of all that happened up to a block with that time.
 func (q *Queue) Reached(cutTime unit.Time) { q.orders.bookTime = cutTime }
 
+// Fetched tells the Queue of outcomes that came from a peer, of a block with that time. A validator
+// whose gossip is late or cut off, or that has no book, learns in this way which cancels are useful.
+//
+// Such blocks may come in any order, and the book will follow them again. That can only make an order
+// that has ended seem open for a while, because an order never opens again.
+func (q *Queue) Fetched(cutTime unit.Time, statements []block.Statement, now unit.Time) {
+	o := q.orders
+	if cutTime <= o.bookTime {
+		return
+	}
+	if !o.hasBook && o.fetchedTime == 0 {
+		o.forgottenUntil = now
+	}
+	o.fetchedTime = max(o.fetchedTime, cutTime)
+	q.Followed(statements)
+}
+
 // Followed tells the Queue of outcomes in a block that the book has followed.
 func (q *Queue) Followed(statements []block.Statement) {
 	o := q.orders
-	if o.counts == nil {
-		return
-	}
 	o.news++
 	o.pending = o.pending[:0]
 	for _, statement := range statements {
@@ -309,7 +332,7 @@ func (q *Queue) Followed(statements []block.Statement) {
 			case outcome.Status.Ends():
 				change -= o.end(account, orders[i], outcome.ClientID)
 				ended++
-			case leavesOpen(outcome.Status):
+			case outcome.Status != block.Done && outcome.Status != block.Refused:
 				change += o.open(account, orders[i], outcome.ClientID)
 			}
 		}
@@ -321,25 +344,6 @@ func (q *Queue) Followed(statements []block.Statement) {
 	}
 }
 
-// leavesOpen reports whether an outcome with that status is of an order that is open after it.
-func leavesOpen(s block.Status) bool { return !s.Ends() && s != block.Done && s != block.Refused }
-
-// Fetched tells the Queue of outcomes in a block that the book has not followed yet. A validator whose gossip is
-// late or cut off learns of new orders sooner in this way, and so can tell which of its traders' cancels are useful.
-func (q *Queue) Fetched(statements []block.Statement, now unit.Time) {
-	o := q.orders
-	o.pending = o.pending[:0]
-	for _, statement := range statements {
-		account := o.accountKey(statement.Account)
-		for i := range statement.Outcomes {
-			if outcome := &statement.Outcomes[i]; leavesOpen(outcome.Status) {
-				o.pending = o.appendNames(o.pending, account, outcome.ID, outcome.ClientID)
-			}
-		}
-	}
-	o.rememberPending(now)
-}
-
 // A Book is a summary of a whole book, for a validator that has just got one.
 // It can be filled while the Queue is in use elsewhere.
 type Book struct{ orders *openOrders }
@@ -347,7 +351,7 @@ type Book struct{ orders *openOrders }
 // NewBook returns an empty summary.
 func NewBook() *Book {
 	orders := newOpenOrders()
-	orders.counts = map[key]int32{}
+	orders.hasBook = true
 	return &Book{orders}
 }
 
@@ -358,12 +362,12 @@ func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID) {
 }
 
 // Adopt replaces what the Queue knows of orders. The book has followed a block with that time.
-// What the Queue had heard is lost, so every cancel counts as useful until the book has caught up.
+// What the Queue had heard is lost, so every cancel of an order from before now counts as useful until the book has caught up.
 func (q *Queue) Adopt(b *Book, cutTime, now unit.Time) {
 	q.orders = b.orders
 	q.orders.bookTime = cutTime
 	q.forgetSkipped(cutTime)
-	q.orders.forgottenUntil = now + inFlightTime
+	q.orders.forgottenUntil = now
 	q.orders.expire(q.terms.CutTime)
 	q.early.retarget(q.orders)
 }

@@ -248,6 +248,7 @@ func (q *Queue) Tick(now unit.Time) {
 	q.pace.update(q.terms, now)
 	q.noteTrouble(now)
 	q.standby.sweep(now)
+	q.reviewByFetched(now)
 	q.reviewHeld(now)
 	q.reviewEarly(now)
 }

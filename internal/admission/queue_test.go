@@ -750,9 +750,35 @@ func TestAValidatorThatHearsNoGossipLearnsOfOrdersFromFetchedOutcomes(t *testing
 	_ = r.offer(ofResting)
 	_ = r.offer(ofDropped)
 	outcomes := []block.Outcome{{ID: 7, Status: block.Resting}, {ID: 8, Status: block.Dropped}}
-	r.Fetched([]block.Statement{{Account: account(1), Outcomes: outcomes}}, r.now)
+	r.Fetched(r.now+1, []block.Statement{{Account: account(1), Outcomes: outcomes}}, r.now)
 	r.wait(lookInterval + tick)
 	if !r.hasCarried(ofResting) || r.hasCarried(ofDropped) {
 		t.Errorf("carried the cancel of the resting order: %t; of the dropped one: %t", r.hasCarried(ofResting), r.hasCarried(ofDropped))
+	}
+}
+
+// In an overload most cancels name recent orders that were shed, and they must not crowd out the useful ones.
+func TestAValidatorWithNoCurrentBookDoubtsOnlyCancelsOfOlderOrders(t *testing.T) {
+	for _, hasOldBook := range []bool{false, true} {
+		r := newRig(t)
+		if !hasOldBook {
+			r.Queue = New(0, haltGap)
+		}
+		r.halted = true // The test makes the blocks, and the book follows none.
+		older := r.envelope(1, place).Nonce
+		for range 2 * maxBookLag / unit.Second {
+			r.SetTerms(Terms{Rate: rate, CutTime: r.now})
+			r.Fetched(r.now, nil, r.now)
+			r.wait(unit.Second)
+		}
+		shed := r.envelope(1, place).Nonce
+		r.fill()
+		ofOlder, ofShed := r.envelope(1, cancel(older)), r.envelope(1, cancel(shed))
+		_ = r.offer(ofOlder)
+		_ = r.offer(ofShed)
+		if !r.hasCarried(ofOlder) || r.hasCarried(ofShed) {
+			t.Errorf("it has an old book: %t; carried the cancel of the older order: %t; of the shed one: %t",
+				hasOldBook, r.hasCarried(ofOlder), r.hasCarried(ofShed))
+		}
 	}
 }

@@ -63,6 +63,8 @@ type standby struct {
 type hold struct {
 	waiting
 	by unit.Validator
+	// isCleared says that fetched outcomes have shown that none of its cancels is still needed.
+	isCleared bool
 }
 
 // A sharedAccount is one whose envelopes another lane seems to get too.
@@ -257,6 +259,33 @@ func (q *Queue) reviewHeld(now unit.Time) {
 			s.giveUp(w.Account, now)
 			q.takeOver(w, now)
 		}
+	}
+}
+
+// reviewByFetched takes over the held cancels whose orders are still open, although blocks have taken what came
+// later. A validator whose gossip is late would otherwise hold them for as long as it takes to hear the other lane.
+func (q *Queue) reviewByFetched(now unit.Time) {
+	s := &q.standby
+	if q.orders.fetchedTime <= q.orders.bookTime {
+		return
+	}
+	overdueBefore := q.orders.fetchedTime - q.terms.leftBehind() - commitWait
+	var due []waiting
+	stillHeld := s.unheard[:0]
+	for _, h := range s.unheard {
+		if h.since < overdueBefore && !h.isCleared {
+			if q.isUseful(h.Envelope) {
+				due = append(due, h.waiting)
+				continue
+			}
+			h.isCleared = true
+		}
+		stillHeld = append(stillHeld, h)
+	}
+	clear(s.unheard[len(stillHeld):])
+	s.unheard = stillHeld
+	for _, w := range due {
+		q.reviewUnheard(w, now)
 	}
 }
 

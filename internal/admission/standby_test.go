@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -172,6 +173,28 @@ func TestCopiesAreCarriedOnceHoweverSlowTheNetworkIs(t *testing.T) {
 		}
 		if carried != sent {
 			t.Errorf("slow from the start: %t; %d envelopes were carried for %d sent", slowFromTheStart, carried, sent)
+		}
+	}
+}
+
+func TestAStandbyThatHearsNoGossipGoesByFetchedOutcomes(t *testing.T) {
+	for _, otherLaneCarriesIt := range []bool{true, false} {
+		r := newRig(t)
+		r.standBy()
+		r.rest(1, 7)
+		r.halted = true // Blocks go on, but the book cannot follow them.
+		r.wait(2 * unit.Second)
+		e := r.envelope(1, cancel(7))
+		_ = r.offer(e)
+		r.wait(commitWait + tick)
+		var statements []block.Statement
+		if otherLaneCarriesIt {
+			statements = []block.Statement{{Account: account(1), Outcomes: []block.Outcome{{ID: 7, Status: block.Cancelled}}}}
+		}
+		r.Fetched(r.now, statements, r.now)
+		r.wait(tick)
+		if r.hasCarried(e) == otherLaneCarriesIt {
+			t.Errorf("the other lane carried the cancel: %t; this one did: %t", otherLaneCarriesIt, r.hasCarried(e))
 		}
 	}
 }

@@ -78,11 +78,11 @@ func (g *Gossip) Took(cutTime unit.Time, envelopes []*envelope.Envelope, stateme
 	})
 }
 
-// Fetched gives the statements of a new block that came from a peer, because the book has not followed that block.
-func (g *Gossip) Fetched(statements []block.Statement) {
+// Fetched gives the statements of a new block with that time. They came from a peer, because the book has not followed the block.
+func (g *Gossip) Fetched(cutTime unit.Time, statements []block.Statement) {
 	g.postBookNews(func() {
 		for part := range slices.Chunk(statements, statementsAtOnce) {
-			g.write(func(now unit.Time) { g.queue.Fetched(part, now) })
+			g.write(func(now unit.Time) { g.queue.Fetched(cutTime, part, now) })
 		}
 	})
 }

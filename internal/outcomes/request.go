@@ -161,7 +161,7 @@ func (f *fetcher) tellFetched(r *request) {
 		return
 	}
 	if outcomes, err := f.Archive.Outcomes(r.Record); err == nil {
-		f.Fetched(outcomes.Statements)
+		f.Fetched(r.Header.Time, outcomes.Statements)
 	}
 }
 
