@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"slices"
 	"sort"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -107,21 +106,5 @@ func (q *Queue) reviewEarly(now unit.Time) {
 		}
 		c.cancels[0] = earlyCancel{}
 		c.cancels = c.cancels[1:]
-	}
-}
-
-// retarget names the orders again for a new summary, which has keys of its own.
-func (c *earlyCancels) retarget(orders *openOrders) {
-	sameEnvelope := func(a, b earlyCancel) bool { return a.in == b.in }
-	envelopes := slices.CompactFunc(c.cancels, sameEnvelope)
-	c.cancels = nil
-	c.lastFullLook = look{news: orders.news - 1} // so that one is due
-	for _, first := range envelopes {
-		if first.in.Envelope == nil {
-			continue
-		}
-		for t := range orders.targetsOf(first.in.Envelope) {
-			c.cancels = append(c.cancels, earlyCancel{t, first.in})
-		}
 	}
 }

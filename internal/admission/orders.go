@@ -28,16 +28,21 @@ const (
 	forgiveInterval  = 5 * unit.Second
 )
 
+// seed keeps the keys secret. All summaries share it, so that a key means the same after a change of book.
+var seed = maphash.MakeSeed()
+
 // openOrders knows which orders a cancel could end: those in the committed book, and those on their
 // way to it. It is a summary beside the book, because the book is locked while a block is matched.
 //
 // It errs towards "open". That costs only a little priority, where the other error would shed a cancel.
 type openOrders struct {
-	seed maphash.Seed
-
 	// keys holds the book's orders for good. It holds for a while the orders that have been
 	// heard of, and the claims of urgent cancels.
 	keys *keySet
+	// replaced holds the keys of the summary that this one replaced at replacedAt, or is nil.
+	// A book that has just been fetched is some seconds old, and the newer orders are only there.
+	replaced   *keySet
+	replacedAt unit.Time
 	// counts is how many orders the book has of each account, and under each client ID.
 	counts  map[key]int32
 	hasBook bool
@@ -70,11 +75,11 @@ type target struct {
 }
 
 func newOpenOrders() *openOrders {
-	return &openOrders{seed: maphash.MakeSeed(), keys: newKeySet(), counts: map[key]int32{}, onTrust: map[key]int32{}}
+	return &openOrders{keys: newKeySet(), counts: map[key]int32{}, onTrust: map[key]int32{}}
 }
 
 func (o *openOrders) accountKey(account unit.Address) key {
-	return key(maphash.Bytes(o.seed, account[:]))
+	return key(maphash.Bytes(seed, account[:]))
 }
 
 // orderKey scatters an account's IDs. The account's key is secret, so nobody can aim two at one bucket.
@@ -86,7 +91,7 @@ func orderKey(account key, id unit.ID) key {
 }
 
 func (o *openOrders) nameKey(account key, name unit.ClientID) key {
-	return account ^ key(maphash.Bytes(o.seed, name[:]))
+	return account ^ key(maphash.Bytes(seed, name[:]))
 }
 
 // targetsOf yields what each cancel in e names, the cancels in replacements included.
@@ -109,7 +114,7 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 	// one like it. So each kind of such cancel can be urgent again after a tenth of a second.
 	wide := func(orders key, kind envelope.Kind, market unit.Market) target {
 		moment := uint64(e.Nonce.Time() / (100 * unit.Millisecond))
-		claim := maphash.Comparable(o.seed, [4]uint64{uint64(orders), uint64(kind), uint64(market), moment})
+		claim := maphash.Comparable(seed, [4]uint64{uint64(orders), uint64(kind), uint64(market), moment})
 		return target{account: account, orders: orders, claim: key(claim)}
 	}
 	if name, named := e.ReplacedName(i); named {
@@ -128,7 +133,13 @@ func (o *openOrders) targetOf(account key, e *envelope.Envelope, i int) target {
 }
 
 func (o *openOrders) mayBeOpen(t target) bool {
-	return o.mayHaveMissed(t) || o.keys.has(t.orders) || t.isWide() && o.counts[t.orders] > 0
+	switch {
+	case o.keys.has(t.orders), o.replaced != nil && o.replaced.has(t.orders):
+		return true
+	case t.isWide() && o.counts[t.orders] > 0:
+		return true
+	}
+	return o.mayHaveMissed(t)
 }
 
 // mayHaveMissed reports whether the orders of t might be open without this validator knowing.
@@ -139,11 +150,15 @@ func (o *openOrders) mayHaveMissed(t target) bool {
 	switch {
 	case o.hasBook && o.bookTime >= o.forgottenUntil+inFlightTime:
 		return false
-	case !o.hasBook && o.fetchedTime == 0:
+	case o.knowsNothing(), t.isWide():
 		return true
 	}
-	return t.isWide() || t.order.Time() < o.forgottenUntil+clockSlack
+	signed := t.order.Time()
+	return o.bookTime-inFlightTime < signed && signed < o.forgottenUntil+clockSlack
 }
+
+// knowsNothing reports whether the validator has been told of no block since it started.
+func (o *openOrders) knowsNothing() bool { return !o.hasBook && o.fetchedTime == 0 }
 
 func (t target) isWide() bool { return t.order == 0 }
 
@@ -248,8 +263,20 @@ func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope) []key {
 
 // expire forgets what was heard long enough before the book's time, or the ledger's.
 func (o *openOrders) expire(ledgerTime unit.Time) {
-	o.forgottenUntil = max(o.forgottenUntil, ledgerTime-maxBookLag-inFlightTime)
-	o.keys.expire(o.knownUntil(ledgerTime))
+	knownUntil := o.knownUntil(ledgerTime)
+	o.keys.expire(knownUntil)
+	if knownUntil > max(o.bookTime, o.fetchedTime) {
+		// No outcomes have come for maxBookLag, so what was heard of orders is being lost.
+		o.forgottenUntil = max(o.forgottenUntil, ledgerTime)
+	}
+	if knownUntil >= o.replacedAt+inFlightTime {
+		o.forgetReplaced()
+	}
+}
+
+func (o *openOrders) forgetReplaced() {
+	o.replaced = nil
+	o.forgottenUntil = max(o.forgottenUntil, o.replacedAt)
 }
 
 // knownUntil is the time up to which nothing more will be learned of orders.
@@ -304,7 +331,7 @@ func (q *Queue) Fetched(cutTime unit.Time, statements []block.Statement, now uni
 	if cutTime <= o.bookTime {
 		return
 	}
-	if !o.hasBook && o.fetchedTime == 0 {
+	if o.knowsNothing() {
 		o.forgottenUntil = now
 	}
 	o.fetchedTime = max(o.fetchedTime, cutTime)
@@ -361,13 +388,20 @@ func (b *Book) Add(address unit.Address, id unit.ID, name unit.ClientID) {
 	b.orders.count(account, b.orders.open(account, orderKey(account, id), name))
 }
 
-// Adopt replaces what the Queue knows of orders. The book has followed a block with that time.
-// What the Queue had heard is lost, so every cancel of an order from before now counts as useful until the book has caught up.
+// Adopt gives the Queue the summary of a new book, which has followed a block with that time.
 func (q *Queue) Adopt(b *Book, cutTime, now unit.Time) {
-	q.orders = b.orders
-	q.orders.bookTime = cutTime
+	old, o := q.orders, b.orders
+	old.forgetReplaced()
+	o.bookTime = cutTime
+	o.fetchedTime = old.fetchedTime
+	o.replaced = old.keys
+	o.replacedAt = now
+	o.forgottenUntil = old.forgottenUntil
+	if old.knowsNothing() {
+		o.forgottenUntil = now
+	}
+	o.news = old.news + 1
+	o.expire(q.terms.CutTime)
+	q.orders = o
 	q.forgetSkipped(cutTime)
-	q.orders.forgottenUntil = now
-	q.orders.expire(q.terms.CutTime)
-	q.early.retarget(q.orders)
 }

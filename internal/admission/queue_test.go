@@ -485,7 +485,6 @@ func TestAnEarlyCancelOutlastsAChangeOfBook(t *testing.T) {
 	book := NewBook()
 	book.Add(account(1), 7, unit.ClientID{})
 	r.Adopt(book, r.now, r.now)
-	r.orders.forgottenUntil = 0 // so that only the book's own keys say that the order is open
 	r.wait(lookInterval + tick)
 	if !r.hasCarried(e) {
 		t.Error("the cancel was not carried")
@@ -758,7 +757,7 @@ func TestAValidatorThatHearsNoGossipLearnsOfOrdersFromFetchedOutcomes(t *testing
 }
 
 // In an overload most cancels name recent orders that were shed, and they must not crowd out the useful ones.
-func TestAValidatorWithNoCurrentBookDoubtsOnlyCancelsOfOlderOrders(t *testing.T) {
+func TestAValidatorWithNoCurrentBookDoubtsOnlyOrdersThatItMayHaveMissed(t *testing.T) {
 	for _, hasOldBook := range []bool{false, true} {
 		r := newRig(t)
 		if !hasOldBook {
@@ -776,9 +775,27 @@ func TestAValidatorWithNoCurrentBookDoubtsOnlyCancelsOfOlderOrders(t *testing.T)
 		ofOlder, ofShed := r.envelope(1, cancel(older)), r.envelope(1, cancel(shed))
 		_ = r.offer(ofOlder)
 		_ = r.offer(ofShed)
-		if !r.hasCarried(ofOlder) || r.hasCarried(ofShed) {
+		// The old book and the outcomes since then leave no gap.
+		if r.hasCarried(ofOlder) == hasOldBook || r.hasCarried(ofShed) {
 			t.Errorf("it has an old book: %t; carried the cancel of the older order: %t; of the shed one: %t",
 				hasOldBook, r.hasCarried(ofOlder), r.hasCarried(ofShed))
 		}
+	}
+}
+
+func TestANewBookNeitherForgetsTheNewestOrdersNorMakesEveryCancelUrgent(t *testing.T) {
+	r := newRig(t)
+	r.halted = true
+	bookTime := r.now
+	r.wait(2 * unit.Second)
+	heard, shed := r.envelope(1, place), r.envelope(1, place)
+	r.hear(heard)
+	r.Adopt(NewBook(), bookTime, r.now)
+	r.fill()
+	ofHeard, ofShed := r.envelope(1, cancel(heard.Nonce)), r.envelope(1, cancel(shed.Nonce))
+	_ = r.offer(ofHeard)
+	_ = r.offer(ofShed)
+	if !r.hasCarried(ofHeard) || r.hasCarried(ofShed) {
+		t.Errorf("carried the cancel of the order that was heard: %t; of the shed one: %t", r.hasCarried(ofHeard), r.hasCarried(ofShed))
 	}
 }

@@ -78,7 +78,7 @@ func (g *Gossip) Took(cutTime unit.Time, envelopes []*envelope.Envelope, stateme
 	})
 }
 
-// Fetched gives the statements of a new block with that time. They came from a peer, because the book has not followed the block.
+// Fetched gives the statements of a block with that time. They came from a peer, because the book has not followed the block.
 func (g *Gossip) Fetched(cutTime unit.Time, statements []block.Statement) {
 	g.postBookNews(func() {
 		for part := range slices.Chunk(statements, statementsAtOnce) {

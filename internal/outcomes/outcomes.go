@@ -34,7 +34,7 @@ type Config struct {
 	BookLag func() time.Duration
 	// PeerBook is the height that a peer claims for its book.
 	PeerBook func(unit.Validator) unit.Height
-	// Fetched, if set, is given the time and the checked statements of each new block whose statements came from a peer.
+	// Fetched, if set, is given the time and the checked statements of each block whose statements came from a peer.
 	Fetched func(unit.Time, []block.Statement)
 	Logger  *slog.Logger
 }

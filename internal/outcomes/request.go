@@ -155,9 +155,9 @@ func (f *fetcher) check(r *request, msg []byte) (checked bool, err error) {
 	return true, f.Archive.PublishFetched(r.Record, msg)
 }
 
-// tellFetched passes on the statements that were just published, unless their block is an old one.
+// tellFetched passes on the statements that were just published.
 func (f *fetcher) tellFetched(r *request) {
-	if f.Fetched == nil || !r.live {
+	if f.Fetched == nil {
 		return
 	}
 	if outcomes, err := f.Archive.Outcomes(r.Record); err == nil {
