@@ -147,7 +147,7 @@ These stand:
 | The ideal's orders of wallets (2d56216) | The old ideal let them expire, which a wallet cannot sign for |
 | The lab's queue of requests (94c3acd) | No check changed. But clients send fewer copies in an overload, so figures from before and after it cannot be compared |
 | `observer-faults.toml` (650163b) | Stricter: two liars in place of one. The old file keeps every promise too, but its liar told neither lie |
-| The new liars and the adversary's new messages (6f21c08 and others) | They only add lies |
+| The new liars and the adversary's new messages (6f21c08 and others) | They add lies, and take none away |
 | The tests of two secp256k1 libraries (c8cfb8e) | They moved to `ecrecover`, with more edges. [A review](signature-review.md) added to them |
 | `TestALaneUnderOverloadCarriesFourFifthsOfItsRate`, `TestWhenABlockIsForgotten`, and the tests of penalties and of garbage | Their rules changed, and they hold the new rules as exactly. A lane in an overload carries 79% of its rate where it carried 99% |
 | The models of the matcher and the ledger, and the checker's bankruptcies | They follow new rules. The checker now also says who must take each position. These were read, and only the planted bugs tried them |
@@ -155,6 +155,8 @@ These stand:
 
 `make planted` caught 37 of its 38 bugs, and the last is `commit-with-half` above. Its seven runs without a bug passed, also with the stricter `fair_drops`.
 The simulator caught 17 of its 18, and the last is `verdict-is-reused`.
+With fixes 1, 4 and 6 undone, the adversary found their defects at seeds 9, 85 and 20. The other three were not tried.
+The stricter `fair_drops` also judged 10,189 drops in a small run of `crash-day.toml`, and raised no alarm.
 
 The thief has a blind spot that is older than these changes. Its gang hardly ever rests an order by a trading key, so
 400 games passed under the old referee with a dead key's orders left in the book. The matcher's scripts catch that bug.
