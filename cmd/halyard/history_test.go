@@ -32,7 +32,7 @@ func TestHistoryOutlivesARestartAndALostIndex(t *testing.T) {
 	}
 	lookBack()
 	u.says("history trades btc --to 1h", `^Nothing found\.$`)
-	u.fails("history candles btc --interval 10s", "bad_request")
+	u.fails("history candles btc --interval 90s", "bad_request")
 	for _, list := range []string{"funding", "rates btc", "fills"} {
 		if out := u.run("history %s --json", list); !json.Valid([]byte(out)) {
 			t.Errorf("halyard history %s --json printed %s", list, out)

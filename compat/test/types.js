@@ -162,6 +162,9 @@ export default function types() {
     await act("usdSend", { destination: makerKey.address, amount: "5" });
     await act("withdraw3", { destination: user, amount: "5" });
     await act("approveAgent", { agentAddress: wallet("typed agent").address, agentName: "typed" });
+    const subAccountUser = (await act("createSubAccount", { name: "typed" })).response.data;
+    await act("subAccountModify", { subAccountUser, name: "renamed" });
+    await act("subAccountTransfer", { subAccountUser, isDeposit: true, usd: 20_000_000 });
     await act("approveBuilderFee", { builder: makerKey.address, maxFeeRate: "0.01%" });
   });
 

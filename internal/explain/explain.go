@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -79,6 +80,10 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return "the account has no such API key, or the signer is not its owner; list its keys"
 	case is(envelope.OpenSubaccount, refusal.KeyNotAllowed):
 		return "a subaccount cannot have subaccounts; open it from the main account, with that account's own key"
+	case is(envelope.NameSubaccount, refusal.BadRequest):
+		return fmt.Sprintf("an account may name %d subaccounts, each differently; choose another name, or rename one", eip712.MaxSubaccounts)
+	case is(envelope.CancelAfter, refusal.BadRequest):
+		return "a deadline cannot be negative; send 0 to disarm the switch"
 	case is(envelope.CancelAfter, refusal.Replaced):
 		return "a later setting of the dead-man switch overtook this one, and stands"
 	case a.Kind.IsAccount() && code == refusal.RateLimited:
@@ -171,5 +176,4 @@ var withoutLimits = map[refusal.Code]string{
 	refusal.Settling:          "the exchange was closing bankrupt accounts, and no money could move; sign it again",
 	refusal.CancelOnly:        "it would have traded in a block that was cancel-only, so that makers' cancels could catch up; nothing filled, so sign it again",
 	refusal.PlacementsShed:    "the exchange was busy, so it cancelled the old order and had no room for the new; place that again",
-	refusal.BadRequest:        "a deadline cannot be negative",
 }

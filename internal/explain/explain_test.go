@@ -25,6 +25,9 @@ func TestEveryCodeOfABlockIsExplained(t *testing.T) {
 		if code == refusal.BadLeverage {
 			action = leverage
 		}
+		if code == refusal.BadRequest {
+			action = &envelope.Action{Kind: envelope.CancelAfter}
+		}
 		if text := Refusal(g, action, code); (text == unexplained) != notOfBlocks[code.String()] || strings.Contains(text, "%!") {
 			t.Errorf("%v: %s", code, text)
 		}

@@ -81,7 +81,7 @@ func (x *explainer) accountFigure(p present, a *envelope.Action, code refusal.Co
 	case tooMuch && a.Kind == envelope.Withdraw:
 		view, _ := p.state.View(account)
 		return fmt.Sprintf("This account may now withdraw $%v", view.MayWithdraw)
-	case tooMuch && a.Kind == envelope.Transfer:
+	case tooMuch && (a.Kind == envelope.Transfer || a.Kind == envelope.OpenSubaccount):
 		view, _ := p.state.View(account)
 		return fmt.Sprintf("This account may now send $%v", view.MayTransfer)
 	case tooMuch && a.Kind == envelope.MoveMargin && a.Account.Amount > 0:
