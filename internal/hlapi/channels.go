@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -131,6 +132,8 @@ type happenings struct {
 	updates   *history.Updates
 	trades    map[unit.Market][]history.Trade
 	transfers map[unit.Address][]history.Transfer
+
+	spentOnTWAPs time.Duration // see newTWAPEvents
 }
 
 func (s *Server) happeningsOf(ctx context.Context, height unit.Height) (h *happenings, err error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/match"
@@ -64,12 +65,12 @@ func (s *Server) describeTWAP(o *history.Order, value unit.Micros) twapState {
 }
 
 // describeTWAPs gives each TWAP's state. The book knows only how much has filled, so the value comes from
-// the account's latest slice fills. Lots whose fills are not among those count at the index.
-func (s *Server) describeTWAPs(ctx context.Context, user unit.Address, twaps []history.Order) ([]twapState, error) {
+// the account's latest slice fills, up to a limit. Lots whose fills are not among those count at the index.
+func (s *Server) describeTWAPs(ctx context.Context, user unit.Address, twaps []history.Order, limit int) ([]twapState, error) {
 	sums := map[unit.ID]traded{}
 	if slices.ContainsFunc(twaps, func(o history.Order) bool { return o.Filled > 0 }) {
 		oldest := slices.Min(each(twaps, func(o *history.Order) unit.Time { return o.ID.Time() }))
-		fills, err := s.History.SliceFills(ctx, user, history.Page{From: oldest, Limit: history.MaxLimit})
+		fills, err := s.History.SliceFills(ctx, user, history.Page{From: oldest, Limit: limit})
 		if err != nil {
 			return nil, err
 		}
@@ -116,7 +117,7 @@ func (s *Server) twapStates(user unit.Address) ([][2]any, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.stopped, accountsBudget) // the feed must not wait long for the history
 	defer cancel()
-	states, err := s.describeTWAPs(ctx, user, twaps)
+	states, err := s.describeTWAPs(ctx, user, twaps, history.MaxLimit)
 	pairs := make([][2]any, len(states))
 	for i := range states {
 		pairs[i] = [2]any{twaps[i].ID, states[i]}
@@ -156,8 +157,8 @@ func (s *Server) twapStatus(o *history.Order) object {
 	return object{"status": "finished"}
 }
 
-func (s *Server) describeTWAPEvents(ctx context.Context, user unit.Address, twaps []history.Order) ([]twapEvent, error) {
-	states, err := s.describeTWAPs(ctx, user, twaps)
+func (s *Server) describeTWAPEvents(ctx context.Context, user unit.Address, twaps []history.Order, limit int) ([]twapEvent, error) {
+	states, err := s.describeTWAPs(ctx, user, twaps, limit)
 	events := make([]twapEvent, len(states))
 	for i := range states {
 		o := &twaps[i]
@@ -192,7 +193,7 @@ func (s *Server) pastTWAPEvents(ctx context.Context, p present, user unit.Addres
 		}
 	}
 	slices.SortStableFunc(twaps, func(x, y history.Order) int { return int(y.Time - x.Time) })
-	return s.describeTWAPEvents(ctx, user, twaps)
+	return s.describeTWAPEvents(ctx, user, twaps, history.MaxLimit)
 }
 
 func (s *Server) twapHistory(ctx context.Context, r request) (any, error) {
@@ -209,7 +210,8 @@ func (s *Server) twapHistoryBacklog(ctx context.Context, t topic, upTo unit.Heig
 	return object{"user": t.user, "isSnapshot": true, "history": events}, err
 }
 
-// newTWAPEvents lists the starts and ends in one block.
+// newTWAPEvents lists the starts and ends in one block. No event may be left out, so once a block has spent
+// its budget on them it reads few fills for each. Otherwise many long TWAPs, ended together, could stall the feed.
 func (s *Server) newTWAPEvents(h *happenings, user unit.Address) ([]twapEvent, error) {
 	var twaps []history.Order
 	for _, o := range h.updates.Orders(user) {
@@ -218,7 +220,14 @@ func (s *Server) newTWAPEvents(h *happenings, user unit.Address) ([]twapEvent, e
 			twaps = append(twaps, o)
 		}
 	}
-	return s.describeTWAPEvents(h.ctx, user, twaps)
+	limit := history.MaxLimit
+	if h.spentOnTWAPs > accountsBudget {
+		limit = backlogItems
+	}
+	began := time.Now()
+	events, err := s.describeTWAPEvents(h.ctx, user, twaps, limit)
+	h.spentOnTWAPs += time.Since(began)
+	return events, err
 }
 
 func (s *Server) twapHistoryEvents(h *happenings, t topic) ([]any, error) {

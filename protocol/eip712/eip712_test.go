@@ -27,6 +27,12 @@ var (
 		{Type: USDSend, Domain: "Mainnet", ChainID: 1, Destination: "0xAb", Amount: "1.0"},
 		{Type: Withdraw, Destination: "0xAb", Amount: "1"},
 		{Type: ApproveAgent, Address: unit.Address{1}, Name: "bot"},
+		{Type: Noop},
+		{Type: TWAPOrder, Items: []Item{{Asset: 1, Buy: true, Size: 2, ReduceOnly: true}}, Minutes: 300, Randomize: true},
+		{Type: TWAPCancel, Items: []Item{{Asset: 1, Target: 2}}},
+		{Type: CreateSubAccount, Name: "grid"},
+		{Type: SubAccountModify, Address: unit.Address{1}, Name: "grid"},
+		{Type: SubAccountTransfer, Address: unit.Address{1}, Deposit: true, USD: 2},
 	}
 )
 

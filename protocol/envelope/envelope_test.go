@@ -44,8 +44,30 @@ var (
 		{Kind: RevokeKey, Account: &AccountAction{Address: unit.Address{1}}},
 		{Kind: SetLeverage, Account: &AccountAction{Market: 1, Leverage: 20, Isolated: true}},
 		{Kind: MoveMargin, Account: &AccountAction{Market: 1, Amount: -2}},
+		twapWith(func(*Order) {}),
 	}
 )
+
+func twapWith(change func(*Order)) Action {
+	o := Order{Price: NoLimit(unit.Buy), Size: 3, Expiry: 4}
+	o.SetSchedule(Schedule{Slices: math.MaxUint16, Seconds: math.MaxUint16, Slippage: unit.Million, Uneven: true})
+	change(&o)
+	return Action{Kind: Place, Order: o}
+}
+
+func TestOnlyWellFormedTWAPsDecode(t *testing.T) {
+	for name, change := range map[string]func(*Order){
+		"one slice":   func(o *Order) { o.SetSchedule(Schedule{Slices: 1, Seconds: 1}) },
+		"no interval": func(o *Order) { o.SetSchedule(Schedule{Slices: 2}) },
+		"resting":     func(o *Order) { o.TimeInForce = Limit },
+		"replacing":   func(o *Order) { o.Replaces = 1 },
+		"linked":      func(o *Order) { o.Link = PositionExit },
+	} {
+		if _, err := Sign(chain, key, own, 1000, twapWith(change)); refusal.CodeOf(err) != refusal.Malformed {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
 
 func sign(t testing.TB, account unit.Address, actions ...Action) *Envelope {
 	t.Helper()
@@ -144,7 +166,7 @@ func TestSignRefusesWhatItCannotEncode(t *testing.T) {
 		"arguments from the actions after": {append([]Action{{Kind: MoveMargin}}, everyKind[2]), refusal.Malformed},
 		"a negative price":                 {[]Action{{Kind: Place, Order: Order{Price: -1}}}, refusal.Malformed},
 		"a zero client id":                 {[]Action{{Kind: CancelByClientID}}, refusal.Malformed},
-		"an unknown trigger":               {[]Action{{Kind: Place, Order: Order{Trigger: 3}}}, refusal.Malformed},
+		"an unknown trigger":               {[]Action{{Kind: Place, Order: Order{Trigger: 4}}}, refusal.Malformed},
 		"a side of 2":                      {[]Action{{Kind: Place, Order: Order{Side: 2}}}, refusal.Malformed},
 		"a time in force of 4":             {[]Action{{Kind: Place, Order: Order{TimeInForce: 4}}}, refusal.Malformed},
 		"a trigger price and no trigger":   {[]Action{{Kind: Place, Order: Order{TriggerPrice: 5}}}, refusal.Malformed},

@@ -1,0 +1,54 @@
+# TWAP orders
+
+## The problem
+
+A TWAP spreads a large order over minutes or hours. ccxt and Hyperliquid's other clients can send one, and Halyard refused it. A client can slice an order itself,
+but only while it stays connected. On an exchange with one server, that server makes the slices. Here a slice that nobody signed would be an invented order,
+and voters must be able to check every fill from the block alone. [trading.md](../docs/trading.md#twap-orders) has the rules. The options were weighed by reasoning;
+only the chosen one was built. What we know of Hyperliquid comes from its documentation and its clients' types.
+
+## What a slice is
+
+| Option | Trouble |
+|---|---|
+| The trader signs every slice in advance | A day has 2,881 of them. Hyperliquid's clients sign one request |
+| A table of running TWAPs in the ledger | Starting and cancelling become account actions, which are rationed and stay on disk. It needs its own bounds, pruning and proofs, and a cancel loses its priority under overload |
+| The matcher makes child orders with IDs of their own | Every checker needs an exception from "each fill is of a signed order" |
+| **One order, whose trigger is the clock** | Chosen |
+
+A stop that a full block cuts short already takes in several blocks, and the ledger already keeps how much each order has filled. So a voter needs three more
+comparisons for a TWAP, and no new state. Cancels of every kind, the dead-man switch, revoked keys, the end of a position, the limit on open orders, undo,
+checkpoints and the sharing of room all apply with no code of their own. In the book it waits on one more ladder, where its price is the time of its next slice.
+
+The schedule starts at the time in the order's ID, which is signed. Starting it at the block that takes the order would have needed a record of that block.
+The cost is that a validator which holds the order back for 30 s makes its first slice larger.
+
+## The price
+
+A `twapOrder` signs no price. Hyperliquid bounds each slice to 3% from the market. A voter cannot see the book, so our bound is from the index, which no trader can move.
+A stale index bounds nothing, so no slice trades by one, even to reduce. A native order signs its own slippage, and may add a limit.
+
+For "no limit" we use the highest price that can be encoded, and not zero. As with an exit of the whole position, "no fill is beyond the signed price" then needs no exception.
+
+## Who can end one
+
+Ending a TWAP when a slice lacks margin or liquidity would let another trader end it, by emptying the book or by moving the account's equity for one block.
+So a failed slice only leaves it behind. As on Hyperliquid, it catches up by at most three slices at a time.
+
+The first version had no end but the order's expiry. A native expiry is a height, so after a halt of an hour the last slices would have traded an hour late.
+Voters now refuse any slice more than a minute after the last was due.
+
+## What it costs
+
+The schedule is kept in the field that holds a stop's trigger price, so no order, record or outcome has grown. A block without TWAPs looks at one empty ladder for each market.
+
+BENCH
+
+TWAPs whose limit is never met pay no fee and make work in every block. So slices come after stops, no room is held back for them, and a block looks at 16,384 and takes 4,096 steps at most.
+With 32,768 such TWAPs due in every block, which needs $164,000 on deposit, matching and checking a block took 17 ms, and another trader's slice waited 4 blocks
+(one run of `go test -v ./internal/match -run FloodOfTWAPs`, on a busy machine). The wait grows with the flood, by a block for each 4,096. At $1.3 million it is a minute of
+one-second blocks, and can make a last slice expire. Sharing the list itself by equity would mean reading all of it in every block.
+
+## What the tests found
+
+RESULTS
