@@ -76,6 +76,16 @@ func TestExitsOfAnOrderAndOfAPosition(t *testing.T) {
 	u.says("orders", `^No open orders`)
 }
 
+func TestATWAPRunsWithoutItsOwner(t *testing.T) {
+	u, _ := newTraders(t)
+	u.run("order sell 1 BTC --price 65000 --key bob")
+	u.says("twap buy 0.03 BTC --over 2s --every 1s --slippage 5% --wait", `Bought 0.0\d BTC at 65000 as taker(.*\n)+Order \d+ is filled`)
+	id := u.says("twap buy 0.2 BTC --over 30m", `Order (\d+) is running: buy 0.2 BTC in 61 slices, 30 s apart`)
+	u.says("orders", `twap of 61 slices`)
+	u.run("cancel %s", id)
+	u.says("orders", `^No open orders`)
+}
+
 func TestEveryKindOfCancel(t *testing.T) {
 	u, _ := newTraders(t)
 	first := u.says("order buy 1 SOL --price 100", `Order (\d+)`)

@@ -92,6 +92,11 @@ func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
+	return f.place(ctx, s, actions...)
+}
+
+// place sends an order with any exits, and reports what became of them.
+func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.Action) error {
 	tickets, err := s.sendAll(ctx, actions...)
 	if err != nil {
 		return err
@@ -257,6 +262,10 @@ func (s *session) reportOrder(
 			[]string{unit.Buy: "Bought", unit.Sell: "Sold"}[o.Side], f.Size, f.Market, f.Price, role, own.Fee, f.Height, f.Sequence)
 	}
 	fmt.Fprintf(&text, "Order %d %s%s", result.ID, s.describeOrder(m, o, result), aboutExits)
+	price := m.FormatPrice(o.Price)
+	if o.IsTWAP() && o.Price == envelope.NoLimit(o.Side) {
+		price = ""
+	}
 	return s.report(struct {
 		outcomeView
 		Market string        `json:"market"`
@@ -268,7 +277,7 @@ func (s *session) reportOrder(
 		Fills  []fillView    `json:"fills"`
 		Exits  []outcomeView `json:"exits,omitempty"`
 	}{
-		viewOutcome(result), m.Name, o.Side.String(), m.FormatPrice(o.Price), m.FormatSize(o.Size),
+		viewOutcome(result), m.Name, o.Side.String(), price, m.FormatSize(o.Size),
 		m.FormatSize(result.Filled), o.Expiry, fills, exits,
 	}, "%s", text.String())
 }
@@ -279,6 +288,11 @@ func (s *session) describeOrder(m *genesis.Market, o *envelope.Order, r client.R
 	case block.Resting:
 		return fmt.Sprintf("is resting: %s (height %d, expires at %d).", left, r.Height, o.Expiry)
 	case block.Armed:
+		if o.IsTWAP() {
+			schedule := o.Schedule()
+			return fmt.Sprintf("is running: %v %s %s in %d slices, %d s apart (height %d).",
+				o.Side, m.FormatSize(o.Size), m.Name, schedule.Slices, schedule.Seconds, r.Height)
+		}
 		direction := "falls"
 		if o.TriggersOnRise() {
 			direction = "rises"
