@@ -42,7 +42,16 @@ Voters now refuse any slice more than a minute after the last was due.
 
 The schedule is kept in the field that holds a stop's trigger price, so no order, record or outcome has grown. A block without TWAPs looks at one empty ladder for each market.
 
-BENCH
+`go test ./internal/match -run none -bench 'Follow/3M$' -benchtime 20x -benchmem` matches one second of the peak, which has no TWAPs, on 3 million resting orders.
+We ran it six times on one core for the code before and after, side by side, on a machine with far more work than cores.
+
+| | Before | After |
+|---|---|---|
+| Allocations for a block | 68,015 | 68,015 |
+| Milliseconds for a block: median of the six | 278 | 272 |
+| and their range | 251 to 343 | 256 to 340 |
+
+The noise is far above any difference, so these times show only that there is no large one. In one CPU profile the new functions had 10 ms of the 21 s spent matching.
 
 TWAPs whose limit is never met pay no fee and make work in every block. So slices come after stops, no room is held back for them, and a block looks at 16,384 and takes 4,096 steps at most.
 With 32,768 such TWAPs due in every block, which needs $164,000 on deposit, matching and checking a block took 17 ms, and another trader's slice waited 4 blocks
@@ -51,4 +60,13 @@ one-second blocks, and can make a last slice expire. Sharing the list itself by 
 
 ## What the tests found
 
-RESULTS
+No fault in the rules. That says less than it might, since whoever wrote the rules also taught them to each checker.
+
+- The matcher's model agrees with the matcher over its million random actions, which now include TWAPs, undone blocks and restored checkpoints.
+- The ledger's model bisects for the largest slice that a voter accepts, at times on either side of each boundary.
+- In 60,000 blocks the thief's gang could not hurry or end an honest TWAP, of which 7,329 fills were checked.
+- We ran `audit/local.sh` once with `workloads/audit/drawn-4.toml --validators 4 --scale 0.005 --variety 2`, which has crashes, halts, lost disks and a liar.
+  The lab's checker saw 419 fills of slices and the audit 89, and every promise was kept. It has not been run with TWAPs on more validators.
+- A planted bug that takes each slice one interval early, in the matcher and the voters alike, breaks the checker's `triggers` 37 times in one run.
+
+The simulator's traders and the lab's liars do not send or forge TWAPs.
