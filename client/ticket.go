@@ -25,6 +25,7 @@ var ErrNoOutcome = errors.New("no_outcome")
 //
 // A Cancel that succeeded has the order's outcome, Cancelled. One that came
 // too late is Refused, with the reason order_closed.
+// Package explain puts a Reason into words, with the limit and what would work.
 type Result struct {
 	Outcome
 	// Inferred means that no statement says this. It follows from the block at

@@ -23,6 +23,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/explain"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -196,7 +197,7 @@ func (m *maker) quote(ctx context.Context) error {
 		select {
 		case <-t.Done():
 			if result, err := t.Wait(ctx); err == nil && (result.Status == block.Dropped || result.Status == block.Refused) {
-				log.Printf("action %d was %v: %v", t.ID, result.Status, result.Reason)
+				log.Printf("action %d was %v: %s", t.ID, result.Status, explain.Refusal(m.client.Genesis(), &t.Action, result.Reason))
 			}
 		default:
 		}

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/explain"
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/explain"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )

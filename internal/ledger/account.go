@@ -14,7 +14,7 @@ import (
 )
 
 // MaxKeys bounds an account's unexpired trading keys.
-const MaxKeys = 16
+const MaxKeys = genesis.MaxKeys
 
 // Account is one trader's money, positions and keys. State.View values it.
 type Account struct {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -15,12 +16,9 @@ import (
 // more, or one deposit could be passed from account to account. The shared one
 // lets a new account act at once, and a busy one go on, whenever nobody is flooding.
 var (
-	ownAllowance    = allowance{every: AllowanceInterval, most: 256}
+	ownAllowance    = allowance{every: genesis.AllowanceInterval, most: 256}
 	sharedAllowance = allowance{every: unit.Second / 16, most: 4 * block.MaxActions}
 )
-
-// AllowanceInterval is how often an account's own allowance gains an action.
-const AllowanceInterval = 10 * unit.Second
 
 // An allowance gains one action every so often. Its state is the time up to which it has been spent.
 type allowance struct {

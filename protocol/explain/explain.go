@@ -8,7 +8,6 @@ package explain
 import (
 	"fmt"
 
-	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -63,7 +62,7 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return fmt.Sprintf("an order must be worth at least $%v unless it is reduce-only; send a larger one", rules.MinOrderValue)
 	case is(envelope.GrantKey, refusal.InsufficientFunds), is(envelope.SetLeverage, refusal.InsufficientFunds),
 		is(envelope.NameSubaccount, refusal.InsufficientFunds):
-		return fmt.Sprintf("an account needs $%v for that; deposit first", ledger.DustBelow(rules))
+		return fmt.Sprintf("an account needs $%v for that; deposit first", rules.DustBelow())
 	case is(envelope.SetLeverage, refusal.InsufficientMargin):
 		return "a lower leverage needs more margin than is free; add margin, or reduce the position first"
 	case is(envelope.MoveMargin, refusal.BadAmount):
@@ -87,7 +86,7 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 	case is(envelope.CancelAfter, refusal.Replaced):
 		return "a later setting of the dead-man switch overtook this one, and stands"
 	case a.Kind.IsAccount() && code == refusal.RateLimited:
-		return fmt.Sprintf("an account may move money or change a setting once in %v, beyond what it has saved up; wait that long", ledger.AllowanceInterval.Duration())
+		return fmt.Sprintf("an account may move money or change a setting once in %v, beyond what it has saved up; wait that long", genesis.AllowanceInterval.Duration())
 	}
 	return ""
 }
@@ -110,7 +109,7 @@ func inMarket(m *genesis.Market, a *envelope.Action, code refusal.Code) string {
 	case refusal.BadPrice:
 		return fmt.Sprintf("%s prices are from %s to %s", m.Name, m.FormatPrice(1), m.FormatPrice(m.MaxPrice()))
 	case refusal.BadSize:
-		return fmt.Sprintf("%s sizes are from %s to %s, and worth at most $%v", m.Name, m.FormatSize(1), m.FormatSize(ledger.MaxOrderLots), genesis.MaxMoney)
+		return fmt.Sprintf("%s sizes are from %s to %s, and worth at most $%v", m.Name, m.FormatSize(1), m.FormatSize(envelope.WholePosition), genesis.MaxMoney)
 	}
 	return ""
 }
@@ -135,12 +134,12 @@ func underRules(g *genesis.Genesis, code refusal.Code) string {
 		return fmt.Sprintf("an expiry or a deadline may be at most %d blocks, or %v, ahead; choose an earlier one", rules.MaxLifetime, rules.MaxSpan().Duration())
 	case refusal.TooManyOrders:
 		return fmt.Sprintf("an account may keep one order open for each $%v of equity, and %d at most; cancel some, or deposit more",
-			rules.EquityPerOrder, ledger.MaxOpenOrders)
+			rules.EquityPerOrder, genesis.MaxOpenOrders)
 	case refusal.RateLimited:
 		return fmt.Sprintf("an account may send %d actions a second, and one more for each $%v of equity; slow down, or deposit more",
-			ledger.MinMessageRate, rules.EquityPerMessage)
+			genesis.MinMessageRate, rules.EquityPerMessage)
 	case refusal.TooManyKeys:
-		return fmt.Sprintf("an account may have %d keys; revoke one first", ledger.MaxKeys)
+		return fmt.Sprintf("an account may have %d keys; revoke one first", genesis.MaxKeys)
 	case refusal.BadDeposit:
 		return fmt.Sprintf("%d custodians must attest exactly this deposit", g.Custodians.Threshold)
 	case refusal.WithdrawalsPaused:
