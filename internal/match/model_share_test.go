@@ -156,7 +156,9 @@ func (m *model) dueTriggers() []*modelOrder {
 }
 
 // trigger fires what is due, and then the due exits that those fills have armed, until there are no more.
-func (m *model) trigger() {
+func (m *model) trigger() { m.fireInPasses(m.dueTriggers()) }
+
+func (m *model) fireInPasses(due []*modelOrder) {
 	isNotDue := func(o *modelOrder) bool {
 		beyond := m.draft.Price(o.Market) - o.TriggerPrice
 		if !o.TriggersOnRise() {
@@ -164,7 +166,7 @@ func (m *model) trigger() {
 		}
 		return beyond < 0 || !slices.Contains(m.orders, o)
 	}
-	for due := m.dueTriggers(); len(due) > 0; due = slices.DeleteFunc(m.woken, isNotDue) {
+	for due = slices.DeleteFunc(due, isNotDue); len(due) > 0; due = slices.DeleteFunc(m.woken, isNotDue) {
 		m.woken = nil
 		m.fireAll(due)
 	}

@@ -47,8 +47,13 @@ func (m *model) takeSlices() {
 		count[o.Market]++
 	}
 	slices.SortFunc(due, func(x, y *modelOrder) int { return cmp.Or(place[x]-place[y], cmp.Compare(x.Market, y.Market)) })
-	m.room.triggerSteps = min(m.room.triggerSteps, m.room.sliceSteps)
+	steps := m.room.triggerSteps
+	allowed := min(steps, m.room.sliceSteps)
+	m.room.triggerSteps, m.woken = allowed, nil
 	m.fireAll(due[:min(len(due), m.room.dueSlices)])
+	used := allowed - m.room.triggerSteps
+	m.room.triggerSteps = steps - used
+	m.fireInPasses(m.woken)
 }
 
 func (m *model) takeSlice(o *modelOrder) (served bool) {

@@ -18,8 +18,14 @@ const maxCatchUp = 3
 // left, and only so much of that: a stop cannot wait, and a slice can.
 func (r *run) takeSlices() {
 	due := r.listDue(r.room.dueSlices, book.Scheduled)
-	r.room.triggerSteps = min(r.room.triggerSteps, r.room.sliceSteps)
+	keptSteps := max(r.room.triggerSteps-r.room.sliceSteps, 0)
+	r.room.triggerSteps -= keptSteps
+	r.wokenExits = nil
 	serveByShares(&r.ration, due, r.roomToFire, r.fire)
+
+	// A slice may fill an entry, and so arm exits that are due at once.
+	r.room.triggerSteps += keptSteps
+	r.fireInPasses(r.dueWokenExits())
 }
 
 // takeSlice is fire for a TWAP. A slice that fails leaves the TWAP behind its schedule and
