@@ -338,8 +338,12 @@ func (e *Engine) MayPropose(validator int, height uint64) bool {
 // OpensNext reports whether height is the one after the open one, and validator
 // will be its first proposer that is waited for.
 func (e *Engine) OpensNext(validator int, height uint64) bool {
-	first := position{height: int64(height)}
-	return e.schedule.position().height+1 == first.height && e.schedule.proposer(e.awaited(first)) == validator
+	return e.schedule.position().height+1 == int64(height) && e.Opens(validator, height)
+}
+
+// Opens reports whether validator will be the first proposer that is waited for, at one of the next few heights.
+func (e *Engine) Opens(validator int, height uint64) bool {
+	return e.schedule.proposer(e.awaited(position{height: int64(height)})) == validator
 }
 
 // Skips reports whether a turn of that validator's would be skipped just now, whoever has voted in it.

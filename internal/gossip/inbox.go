@@ -123,6 +123,11 @@ func (in *inbox) enqueue(q *queue, d *delivery) {
 	in.work += d.work()
 }
 
+// anyHalfFull reports whether a sender has used half of its room.
+func (in *inbox) anyHalfFull() bool {
+	return slices.ContainsFunc(in.queues, func(q queue) bool { return q.work >= maxInboxWork/2 })
+}
+
 // holds reports whether that sender's copy of a batch is in the inbox.
 func (in *inbox) holds(from unit.Validator, batch unit.Hash) bool {
 	return slices.ContainsFunc(in.pending[batch], func(d *delivery) bool { return d.from == from })

@@ -166,6 +166,9 @@ func (r *round) followLeads(origin unit.Validator, leaders []unit.Validator) {
 			return
 		}
 	}
+	if r.givingWay() && len(r.inbox.queues[origin].deliveries) > 0 {
+		return // what seems to be missing has most likely come
+	}
 	for _, id := range leaders {
 		if claim := r.peers[id].ripe[origin].tip(); head.Before(claim) && r.now >= r.peers[id].shunnedUntil {
 			r.ask(key, lane.Want{Origin: origin, From: head, To: claim}, id)

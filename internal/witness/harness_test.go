@@ -42,6 +42,7 @@ type validator struct {
 
 func (n *network) MayPropose(v int, _ uint64) bool { return int64(v) == n.proposer.Load() }
 func (n *network) Skips(int) bool                  { return false }
+func (n *network) Opens(v int, _ uint64) bool      { return int64(v) == n.next.Load() }
 func (n *network) OpensNext(v int, h uint64) bool {
 	return int64(v) == n.next.Load() && h == uint64(n.height())+2
 }

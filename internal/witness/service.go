@@ -53,6 +53,7 @@ type Lanes interface {
 	Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
+	GiveWay() (resume func())
 	Behind() bool
 	LeftWaiting(cut block.Cut) time.Duration
 	Judge(from, to block.Cut, credits lane.Credits) error
@@ -65,6 +66,7 @@ type Lanes interface {
 type Turns interface {
 	MayPropose(validator int, height uint64) bool
 	OpensNext(validator int, height uint64) bool
+	Opens(validator int, height uint64) bool
 	Skips(validator int) bool
 	Round() (height uint64, round int32)
 }

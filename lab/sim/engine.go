@@ -51,7 +51,12 @@ func (e *engine) MayPropose(validator int, height uint64) bool {
 }
 
 func (e *engine) OpensNext(validator int, height uint64) bool {
-	return height == uint64(e.applied+2) && int(e.chain.proposer(e.applied+2, e.awaited(e.applied+2, 0)).id) == validator
+	return height == uint64(e.applied+2) && e.Opens(validator, height)
+}
+
+func (e *engine) Opens(validator int, height uint64) bool {
+	at := int(height)
+	return int(e.chain.proposer(at, e.awaited(at, 0)).id) == validator
 }
 
 func (e *engine) Skips(validator int) bool {
