@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -97,19 +96,22 @@ type exchange struct {
 	followed, queries      *semaphore.Weighted
 	stallTimeout, maxPause time.Duration
 
-	// behindSince is when a submit stream first found the validator behind. It is nil once one has found it current.
-	behindSince atomic.Pointer[time.Time]
+	patience patience
 }
 
 func newExchange(node Node, archive *archive.Archive) *exchange {
 	state, _ := node.Ledger()
 	g := state.Genesis()
-	return &exchange{
+	x := &exchange{
 		node: node, archive: archive, genesis: g, gate: gate.New(node), waker: newWaker(archive),
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
 		followed:        semaphore.NewWeighted(maxFollowed), queries: semaphore.NewWeighted(maxQueries),
 		stallTimeout: stallTimeout, maxPause: maxPause,
 	}
+	if node.CatchingUp() {
+		x.patience.exhaust(time.Now())
+	}
+	return x
 }
 
 // Handler serves the Exchange service. node.Ledger must already work.

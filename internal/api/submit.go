@@ -110,30 +110,6 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 	return group.Wait()
 }
 
-// catchUpPatience is how long streams wait for a validator that has fallen behind. One that was only
-// frozen is current again by then, and must not throw away the cancels that waited in its sockets.
-// That goes for new streams too, since traders who fail over in a halt open them while it is frozen.
-const catchUpPatience = 2 * time.Second
-
-// awaitCurrent reports whether the validator is current, or becomes so within catchUpPatience of
-// when a stream first found it behind. So one that is really behind soon turns streams away at once.
-func (x *exchange) awaitCurrent(ctx context.Context) bool {
-	const poll = 20 * time.Millisecond
-	for x.gate.Closed() {
-		now := time.Now()
-		x.behindSince.CompareAndSwap(nil, &now)
-		since := x.behindSince.Load()
-		if since != nil && now.Sub(*since) >= catchUpPatience {
-			return false
-		}
-		if watch.Sleep(ctx, poll) != nil {
-			return false
-		}
-	}
-	x.behindSince.Store(nil)
-	return true
-}
-
 // Even a refusal costs CPU. So after maxStreak in a row a stream is answered one
 // message at a time, with a pause for each refusal, and flow control holds the
 // rest at the sender. One envelope received ends that.

@@ -143,6 +143,31 @@ func TestSubmitStreamEndsWhileCatchingUp(t *testing.T) {
 	}
 }
 
+func TestAValidatorThatHasJustStartedTurnsStreamsAwayAtOnce(t *testing.T) {
+	v := start(t, nil)
+	_ = v.server.Close()
+	v.Behind.Store(true)
+	v.boot()
+	began := time.Now()
+	stream := v.client().SubmitStream(t.Context())
+	_ = stream.Send(&pb.SubmitRequest{Envelopes: [][]byte{v.sign("ana", cancelAll).Raw}})
+	_, err := stream.Receive()
+	equal(t, "the stream's end", refusalIn(err).GetCode(), "catching_up")
+	if took := time.Since(began); took >= catchUpPatience {
+		t.Errorf("it held the cancel for %v", took)
+	}
+}
+
+// A validator may get no stream between its start and a freeze that comes much later.
+func TestPatienceIsRenewedWithoutAStreamHavingFoundTheValidatorCurrent(t *testing.T) {
+	var p patience
+	started := time.Now()
+	p.exhaust(started)
+	if p.lasts(started.Add(time.Second)) || !p.lasts(started.Add(time.Minute)) {
+		t.Error("streams should wait after the freeze, and not after the start")
+	}
+}
+
 // Traders who fail over in a halt open their streams while the validator is frozen. It finds
 // those as it wakes, a moment before it has learned that it is still current.
 func TestANewStreamWaitsForAValidatorThatHasJustWoken(t *testing.T) {
