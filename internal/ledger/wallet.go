@@ -64,7 +64,7 @@ func isFor(seal *envelope.Seal, wallets bindings) bool {
 // AccountOf is the account for which signer's EIP-712 orders act: the one that
 // approved it as an API wallet, or else its own.
 func (s *State) AccountOf(signer unit.Address) (unit.Address, bool) {
-	if w, bound := s.wallets.Get(signer[:]); bound {
+	if w, bound := s.wallets.Get(signer[:]); bound && w.account != signer {
 		return w.account, true
 	}
 	_, ok := s.Account(signer)
@@ -79,8 +79,7 @@ func (d *Draft) IsFirstUse(seal *envelope.Seal) bool {
 	}
 	signer := seal.Signer // a copy, so that the seal stays off the heap
 	w, bound := d.wallets.Get(signer[:])
-	meantForAccount := seal.Request == nil || seal.Nonce >= w.since // a native envelope names its account
-	return bound && !w.used && w.account == seal.Account && meantForAccount
+	return bound && !w.used && w.account == seal.Account && isFor(seal, d.wallets)
 }
 
 // UseWallet makes a wallet's binding stand. Voters have only the witnesses' word that it
@@ -150,10 +149,14 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 		return refusal.InsufficientFunds
 	}
 	d.setWallets(t, append(kept, Key{a.Address, a.Until, a.Name}))
-	if !inForce {
-		since := id - id%unit.ID(unit.Millisecond)
-		d.wallets.Set(a.Address[:], binding{account: t.address, since: since, used: w.used})
+	if inForce {
+		return refusal.None
 	}
+	since := id - id%unit.ID(unit.Millisecond)
+	if bound && w.retired == d.time {
+		since = w.since // it was removed in this block, so the book still has its orders, and they must be able to fill
+	}
+	d.wallets.Set(a.Address[:], binding{account: t.address, since: since, used: w.used})
 	return refusal.None
 }
 
@@ -162,12 +165,25 @@ func (d *Draft) setWallets(t *Trader, keys []Key) {
 	for _, old := range t.account.keys {
 		w, bound := d.wallets.Get(old.Address[:])
 		if bound && w.account == t.address && !slices.ContainsFunc(keys, func(k Key) bool { return k.Address == old.Address }) {
-			w.retired = d.time
-			d.wallets.Set(old.Address[:], w)
-			d.retired.Set(append(numberKey(uint64(d.time)), old.Address[:]...), 0)
+			d.retire(old.Address, w)
 		}
 	}
 	t.setKeys(keys)
+}
+
+// retire keeps a wallet's binding only until what it has signed so far is too old to replay.
+func (d *Draft) retire(wallet unit.Address, w binding) {
+	w.retired = d.time
+	d.wallets.Set(wallet[:], w)
+	d.retired.Set(append(numberKey(uint64(d.time)), wallet[:]...), 0)
+}
+
+// reserveKey binds the key of an account that is being closed to that account, for a time. A stranger
+// could otherwise approve it, and replay one of its last requests as the first use that makes the approval stand.
+func (d *Draft) reserveKey(account unit.Address) {
+	if _, bound := d.wallets.Get(account[:]); !bound {
+		d.retire(account, binding{account: account})
+	}
 }
 
 // forgetWallets unbinds those that retired more than a nonce window ago.
