@@ -57,7 +57,7 @@ func TestAgreesWithModel(t *testing.T) {
 		"dropped too_many_orders", "dropped rate_limited", "dropped block_full", "dropped match_limit",
 		"waiting", "woken", "whole position", "dropped replayed", "refused replayed", "wallet used",
 		"approved", "approved, and crossed", "unbacked", "cut", "inherited entry", "inherited exit", "dropped position_closed",
-		"dropped sibling_filled", "dropped entry_unfilled", "dropped exit_refused", "slice traded", "TWAP filled",
+		"dropped sibling_filled", "dropped entry_unfilled", "dropped exit_refused", "slice traded", "slice cut short", "TWAP filled",
 		"request fills", "API wallet fills", "modified by name fills", "requests shared", "lapsed", "refused expired",
 	} {
 		if seen[what] == 0 {

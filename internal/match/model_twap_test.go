@@ -74,6 +74,11 @@ func (m *model) takeSlice(o *modelOrder) (served bool) {
 		m.settle(o, block.Filled, refusal.None)
 	case code == refusal.BlockFull && o.filled == before:
 		return false
+	case code == refusal.BlockFull || code == refusal.MatchLimit:
+		m.seen["slice cut short"]++
+		if o.filled > before {
+			m.tell(o.x.Account, block.Outcome{ID: o.x.ID(), Filled: o.filled, ClientID: o.ClientID, Status: block.Armed})
+		}
 	case due == all:
 		m.settle(o, block.Dropped, cmp.Or(code, refusal.NoLiquidity))
 	case o.filled > before:

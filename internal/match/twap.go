@@ -30,6 +30,7 @@ func (r *run) takeSlices() {
 
 // takeSlice is fire for a TWAP. A slice that fails leaves the TWAP behind its schedule and
 // does not end it, since another trader could otherwise end it by emptying the book for a block.
+// One that the block cuts short goes on in the next, or a few small orders could stand in for all of it.
 func (r *run) takeSlice(h book.Handle, p *placement) (served bool) {
 	o := &p.order
 	schedule := o.Schedule()
@@ -46,7 +47,11 @@ func (r *run) takeSlice(h book.Handle, p *placement) (served bool) {
 		out.Status = block.Filled
 		r.book.Remove(h)
 	case reason == refusal.BlockFull && traded == 0:
-		return false // it keeps its place
+		return false // it keeps its place, and may yet get room in this block
+	case isCutShort(reason):
+		if traded > 0 {
+			r.book.Reduce(h, traded)
+		}
 	case due == int64(schedule.Slices):
 		out.Status = block.Dropped
 		out.Reason = reason

@@ -9,6 +9,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -85,4 +86,55 @@ func TestAFloodOfTWAPsDelaysAnothersSliceAndDoesNotEndIt(t *testing.T) {
 	if len(r.Fills) == 0 {
 		t.Errorf("no slice in %d blocks", waited)
 	}
+}
+
+// Small bids stand ahead of the real one, and a taker meets only so many orders in one block.
+func TestSmallBidsDelayASliceButDoNotEndItsTWAP(t *testing.T) {
+	const smallBids = 80 * envelope.MaxActions
+	g := testkit.Genesis(4, 1, "maker", "taker", "thief")
+	g.Markets[0] = genesis.NewMarket("M0", unit.USD/100, unit.Million/1000, 1000*unit.USD) // a lot is $1
+	v := newVenue(t, g)
+	setup := []*envelope.Envelope{v.sign("maker", testkit.Place(envelope.Order{Price: 99_900, Size: 100_000, Expiry: 1000}))}
+	small := testkit.Place(envelope.Order{Price: 100_000, Size: 1, Expiry: 1000})
+	for range smallBids / envelope.MaxActions {
+		setup = append(setup, v.sign("thief", slices.Repeat([]envelope.Action{small}, envelope.MaxActions)...))
+	}
+	v.commit(setup...)
+
+	order := twapSelling(2)
+	order.Size = 100_000
+	twap := v.sign("taker", testkit.Place(order))
+	if got := v.finalOutcome(v.commit(twap), twap); got != "filled" {
+		t.Errorf("the TWAP is %q, with %d of %d lots filled", got, v.state.Filled(twap.Account, twap.Nonce), order.Size)
+	}
+}
+
+// Slices get only the room that stops leave. docs/trading.md gives this price of delaying one.
+func TestStopsThatUseEveryStepDelayASliceButDoNotEndItsTWAP(t *testing.T) {
+	const stops = 1 << 14
+	g := testkit.Genesis(4, 1, "maker", "taker", "thief")
+	v := newVenue(t, g)
+	idle := testkit.Place(envelope.Order{
+		Side: unit.Sell, TimeInForce: envelope.IOC, Price: 200_000, Size: 1, Expiry: 1000, Trigger: envelope.Stop, TriggerPrice: 200_000,
+	})
+	twap := v.sign("taker", testkit.Place(twapSelling(2)))
+	envelopes := []*envelope.Envelope{v.sign("maker", testkit.Place(bidAt(100_000))), twap}
+	for range stops / envelope.MaxActions {
+		envelopes = append(envelopes, v.sign("thief", slices.Repeat([]envelope.Action{idle}, envelope.MaxActions)...))
+	}
+	r := v.commit(envelopes...)
+	if len(r.Fills) > 0 {
+		t.Fatalf("the stops left room for %+v", r.Fills)
+	}
+	if got := v.finalOutcome(r, twap); got != "filled" {
+		t.Errorf("after the stops, the TWAP is %q", got)
+	}
+}
+
+// finalOutcome makes blocks after r until the envelope's account has no open order.
+func (v *venue) finalOutcome(r *match.Result, e *envelope.Envelope) string {
+	for len(v.matcher.OpenOrders(e.Account)) > 0 {
+		r = v.commit()
+	}
+	return v.outcome(r, e)
 }
