@@ -45,10 +45,30 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 		if !reached || result.State.Stale(s.Order.Market) {
 			continue
 		}
-		r.report.Seen["stop reached"]++
 		outcome, told := lastOutcome(result, s.account, s.ID)
+		if result.Header.CancelOnly {
+			r.report.Seen["stop that waits in a cancel-only block"]++
+			if outcome.Reason == refusal.CancelOnly || outcome.Reason == refusal.NoLiquidity {
+				r.breach(StopsFire, "a cancel-only block ended the stop of %v", s.account)
+			}
+			continue
+		}
+		r.report.Seen["stop reached"]++
 		if !told || outcome.Reason == refusal.BlockFull {
 			r.breach(StopsFire, "the stop of %v at %d did not fire at an index of %d", s.account, s.Order.TriggerPrice, index)
+		}
+	}
+}
+
+// checkCancelOnly requires that a cancel-only block fills no order.
+func (r *referee) checkCancelOnly(result *match.Result) {
+	if !result.Header.CancelOnly {
+		return
+	}
+	r.report.Seen["cancel-only block"]++
+	for _, fill := range result.Fills {
+		if fill.Kind != block.Deleverage {
+			r.breach(QuotesAreSafe, "it has the fill %+v", fill)
 		}
 	}
 }

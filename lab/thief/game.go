@@ -74,6 +74,9 @@ func newGame(seed uint64) (*game, error) {
 		}
 	}
 	g.weather = newWeather(g)
+	if seed >= firstSeedWithTWAPs {
+		g.weather.allowCancelOnlyBlocks()
+	}
 	g.honest = newHonest(g)
 	g.gang = newGang(g, seed)
 	g.referee = newReferee(g)
@@ -100,6 +103,7 @@ func (g *game) playBlock() error {
 	g.height++
 	g.time = g.state.Time() + g.weather.interval()
 	prices := g.weather.nextPrices()
+	g.weather.advanceBacklog()
 	ofGang := g.gang.play()
 	ofHonest := g.honest.play()
 
@@ -124,7 +128,7 @@ func (g *game) match(time unit.Time, prices []unit.Ticks, envelopes []*envelope.
 		Height:    g.height,
 		Time:      time,
 		Cut:       g.state.Cut(),
-		Reports:   testkit.Reports(g.genesis, time, prices...),
+		Reports:   g.weather.reports(time, prices),
 		Envelopes: envelopes,
 	})
 }

@@ -16,6 +16,9 @@ type gang struct {
 	crowd   []player // of the smallest accounts that there can be, in some games
 	owns    map[unit.Address]bool
 
+	// These members sign EIP-712 requests, with one key.
+	walletAccount, walletSubaccount player
+
 	// moves is what this game's gang does. A move that is listed several times is played more often.
 	moves []func(player)
 }
@@ -25,6 +28,8 @@ type gang struct {
 const (
 	firstSeedWithLadders = 9_000_000
 	firstSeedWithKeys    = 20_000_000
+	// These games also have cancel-only blocks, and an Ethereum account's subaccount.
+	firstSeedWithTWAPs = 40_000_000
 )
 
 func newGang(g *game, seed uint64) *gang {
@@ -34,11 +39,16 @@ func newGang(g *game, seed uint64) *gang {
 		t.members = append(t.members, g.open(fmt.Sprint("member ", i), g.dollars(wealth/4, wealth)))
 	}
 	wallet := testkit.Wallet("member")
+	t.walletAccount = player{address: wallet.Address(), wallet: wallet}
+	t.walletSubaccount = player{address: wallet.Address().Subaccount(0), wallet: wallet, isVault: true}
 	t.members = append(t.members,
 		g.open("pauper", g.genesis.Rules.MinDeposit),
-		g.fund(player{address: wallet.Address(), wallet: wallet}, g.dollars(wealth/4, wealth)),
+		g.fund(t.walletAccount, g.dollars(wealth/4, wealth)),
 		player{address: t.members[0].address.Subaccount(1), key: t.members[0].key},
 	)
+	if seed >= firstSeedWithTWAPs {
+		t.members = append(t.members, t.walletSubaccount)
+	}
 	if g.oneIn(10) {
 		for i := range crowdSize {
 			t.crowd = append(t.crowd, g.open(fmt.Sprint("extra ", i), g.genesis.Rules.MinDeposit))
@@ -59,6 +69,9 @@ func newGang(g *game, seed uint64) *gang {
 	}
 	if seed >= firstSeedWithKeys {
 		known = append(known, t.quoteByKey)
+	}
+	if seed >= firstSeedWithTWAPs {
+		known = append(known, t.feedTWAP, t.blockSlices, t.shuffleSubaccounts, t.renewKey)
 	}
 	for _, move := range known {
 		for range pick(g.dice, 0, 1, 1, 4) {
@@ -168,6 +181,25 @@ func (t *gang) quoteByKey(member player) {
 	t.place(delegateOf(member), order)
 }
 
+// renewKey has a member's key quote inside the spread. Or, if the key may have orders, it removes the key and grants it again at once.
+func (t *gang) renewKey(member player) {
+	grant := t.someArguments(member, envelope.GrantKey)
+	if len(t.view(member).Keys) == 0 {
+		t.act(member, envelope.GrantKey, grant)
+		order := t.someTrade(member)
+		order.Price = t.weather.index(order.Market)
+		order.Expiry = t.height + 100
+		t.place(delegateOf(member), order)
+		return
+	}
+	if member.wallet != nil {
+		t.act(member, envelope.GrantKey, envelope.AccountAction{})
+	} else {
+		t.act(member, envelope.RevokeKey, envelope.AccountAction{Address: grant.Address})
+	}
+	t.act(member, envelope.GrantKey, grant)
+}
+
 // placeExits attaches a stop-loss and a take-profit to a new order, or to a position.
 func (t *gang) placeExits(member player) {
 	entry := t.someOrder(member)
@@ -235,7 +267,7 @@ func (t *gang) doAnything(member player) {
 func delegateOf(member player) player {
 	name := "key of " + member.address.String()
 	if member.wallet != nil {
-		return player{address: member.address, wallet: testkit.Wallet(name)}
+		return player{address: member.address, wallet: testkit.Wallet(name), isVault: member.isVault}
 	}
 	return player{address: member.address, key: testkit.Key(name)}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
@@ -17,6 +18,7 @@ type player struct {
 	address unit.Address
 	key     ed25519.PrivateKey
 	wallet  *signature.WalletKey // in place of key, for an Ethereum account
+	isVault bool                 // it is a wallet's subaccount 0, which requests must name
 }
 
 // open adds an account to the genesis.
@@ -43,21 +45,43 @@ type outbox struct {
 
 // send signs actions under fresh IDs, and returns the first of those IDs.
 func (o *outbox) send(from player, actions ...envelope.Action) unit.ID {
-	nonce := max(o.lastID+1, unit.ID(o.time-100*unit.Millisecond))
 	if from.wallet == nil && onlyInRequests(actions[0].Kind) {
 		return 0 // only a wallet can say it
 	}
 	if from.wallet == nil {
+		nonce := o.nextNonce()
 		o.lastID = nonce + unit.ID(len(actions))
 		o.envelopes = append(o.envelopes, testkit.SignFor(from.key, from.address, nonce, actions...))
 		return nonce
 	}
-	// A wallet's nonce counts whole milliseconds.
-	nonce += unit.ID(unit.Millisecond)
-	o.lastID = nonce + unit.ID(unit.Millisecond)
-	_, request, err := hyperliquid.Sign(o.genesis, from.wallet, from.address, nonce, actions...)
+	message, err := hyperliquid.MessageOf(o.genesis, o.nextWalletNonce(), actions...)
 	if err != nil {
 		return 0 // a wallet cannot express every action
+	}
+	switch {
+	case from.isVault && message.Type == eip712.ApproveAgent:
+		message.Name = "sub:0 " + message.Name
+	case from.isVault && !message.Type.ByOwner():
+		message.Vault = &from.address
+	}
+	return o.sendRequest(from, message)
+}
+
+func (o *outbox) nextNonce() unit.ID { return max(o.lastID+1, unit.ID(o.time-100*unit.Millisecond)) }
+
+// nextWalletNonce uses up a whole millisecond, since that is what a wallet's nonce counts.
+func (o *outbox) nextWalletNonce() unit.ID {
+	nonce := o.nextNonce() + unit.ID(unit.Millisecond)
+	o.lastID = nonce + unit.ID(unit.Millisecond)
+	return nonce
+}
+
+// sendRequest signs a message with a player's wallet. It returns 0 if no envelope can carry that for the player's account.
+func (o *outbox) sendRequest(from player, message *eip712.Message) unit.ID {
+	signed := hyperliquid.SignMessage(from.wallet, message)
+	request, err := envelope.Wrap(o.genesis, message, signed.Signature, from.wallet.Address(), from.address)
+	if err != nil {
+		return 0
 	}
 	o.envelopes = append(o.envelopes, request)
 	return request.Nonce

@@ -24,6 +24,7 @@ const (
 	StaleOnlyReduces      Promise = "a stale market takes only fills that reduce risk"
 	StopsFire             Promise = "nobody can delay or end another's stop"
 	TWAPsKeepToTheirTerms Promise = "nobody can hurry another's TWAP, move its price bound or end it"
+	QuotesAreSafe         Promise = "a cancel-only block takes no quote"
 	UrgentActionsGetIn    Promise = "nobody can delay another's top-up, deposit or revocation"
 	BadPricesAreBounded   Promise = "open interest, the fund's losses and bankruptcies stay within their bounds"
 	GangGainsNothing      Promise = "a group gains nothing that its positions and others' orders did not give it"
@@ -82,6 +83,7 @@ func (r *referee) judge(e evidence, result *match.Result) {
 	r.checkStaleMarkets(b)
 	r.checkGangsGain(b)
 	r.checkBounds(b)
+	r.checkCancelOnly(result)
 	r.checkStops(e.stops, result)
 	r.checkUrgentActions(e.urgent, result)
 
@@ -100,6 +102,14 @@ func (r *referee) count(b *blockAccounts) {
 	for _, x := range b.Body.Actions {
 		if r.gang.owns[x.Account] {
 			seen[fmt.Sprint("the gang's account action ", x.Action.Kind)]++
+		}
+	}
+	for _, x := range b.Body.Orders {
+		if x.Action.Order.IsTWAP() && r.inGang(x.Account) {
+			seen["slice of the gang's"]++
+		}
+		if x.Account == r.gang.walletSubaccount.address {
+			seen["fill of a wallet's subaccount"]++
 		}
 	}
 	if deficit(b.opening, r.inGang) > 0 {

@@ -81,6 +81,27 @@ func TestNoGangCanSteal(t *testing.T) {
 	}
 }
 
+// The search's first seeds are from before these moves.
+func TestLaterGamesHaveTWAPsSubaccountsAndCancelOnlyBlocks(t *testing.T) {
+	seen := map[string]int{}
+	for seed := uint64(firstSeedWithTWAPs); seed < firstSeedWithTWAPs+6; seed++ {
+		report, err := Play(seed)
+		if err != nil || len(report.Breaches) > 0 {
+			t.Errorf("seed %d: %v, %v", seed, err, report.Breaches)
+		}
+		for what, count := range report.Seen {
+			seen[what] += count
+		}
+	}
+	for _, what := range []string{
+		"slice of the gang's", "fill of a wallet's subaccount", "cancel-only block", "stop that waits in a cancel-only block",
+	} {
+		if seen[what] == 0 {
+			t.Errorf("no game had a %s", what)
+		}
+	}
+}
+
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 	for number := range 128 {
 		_, err := wire.Decode[envelope.Action]([]byte{byte(number)})

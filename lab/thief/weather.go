@@ -3,6 +3,9 @@ package thief
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -18,6 +21,9 @@ type weather struct {
 	markets []climate
 	// calm is how many blocks pass between two shocks to a market, on average.
 	calm int
+
+	hasBacklogs bool
+	backedUpFor int // the number of blocks for which validators report that cancels are waiting
 }
 
 // A climate is the weather of one market.
@@ -39,6 +45,32 @@ func newWeather(g *game) *weather {
 		w.markets = append(w.markets, market)
 	}
 	return w
+}
+
+// allowCancelOnlyBlocks makes the longest intervals count as halts, and lets cancels back up now and then.
+func (w *weather) allowCancelOnlyBlocks() {
+	w.genesis.Rules.HaltGap = 600 * unit.Second
+	w.hasBacklogs = true
+}
+
+func (w *weather) advanceBacklog() {
+	w.backedUpFor = max(w.backedUpFor-1, 0)
+	if w.hasBacklogs && w.oneIn(40) {
+		w.backedUpFor = 1 + w.IntN(12)
+	}
+}
+
+// reports are every validator's for a block.
+func (w *weather) reports(time unit.Time, prices []unit.Ticks) []block.Report {
+	reports := testkit.Reports(w.genesis, time, prices...)
+	if w.backedUpFor == 0 {
+		return reports
+	}
+	for i := range reports {
+		reports[i].Load.BackedUp = true
+		reports[i].Signature = signature.Sign(testkit.ValidatorKey(i), reports[i].Message(w.genesis.ChainID))
+	}
+	return reports
 }
 
 // interval is the time from the last block to the next. The long ones let funding be sampled and paid.
