@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -25,4 +27,17 @@ func TestCollateralStaysPositiveWhenTheBalanceDoesNot(t *testing.T) {
 	got := call(t, c.GetAccount, &pb.GetAccountRequest{Account: testkit.Address("poor").String()})
 	equal(t, "the balance", got.Balance, "-81.05")
 	equal(t, "the collateral", got.Collateral, "118.95")
+}
+
+// A key's name is whatever bytes its owner signed, and a protobuf string must be UTF-8.
+func TestAnAccountIsServedWhateverItsKeyIsCalled(t *testing.T) {
+	owner := testkit.Wallet("eve")
+	g := testkit.Genesis(1, 1)
+	g.Accounts = append(g.Accounts, genesis.Account{Address: owner.Address(), Collateral: 100 * unit.USD})
+	g.Rules.NonceBehind = 3600 * unit.Second // however slow the machine
+	v := startFrom(t, g, nil)
+	key := &envelope.AccountAction{Address: testkit.Address("browser"), Name: "screen\xff"}
+	v.Commit(testkit.Request(g, owner, owner.Address(), unit.ID(v.nonce.Load()), nil, envelope.Action{Kind: envelope.GrantKey, Account: key}))
+	got := call(t, v.client().GetAccount, &pb.GetAccountRequest{Account: owner.Address().String()})
+	equal(t, "the key's name", got.Keys[0].Name, "screen\uFFFD")
 }

@@ -150,7 +150,7 @@ func describeAccount(state *ledger.State, height unit.Height, v *ledger.AccountV
 		})
 	}
 	for _, key := range v.Keys {
-		response.Keys = append(response.Keys, &pb.Key{Address: key.Address.String(), Until: int64(key.Until), Name: key.Name})
+		response.Keys = append(response.Keys, &pb.Key{Address: key.Address.String(), Until: int64(key.Until), Name: printable(key.Name)})
 	}
 	return response
 }
