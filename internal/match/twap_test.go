@@ -138,3 +138,33 @@ func (v *venue) finalOutcome(r *match.Result, e *envelope.Envelope) string {
 	}
 	return v.outcome(r, e)
 }
+
+// The first slice has filled. Each case is a second fill that lying witnesses might vouch for.
+func TestAVoterRefusesASliceThatIsRepeatedOrBeyondItsTerms(t *testing.T) {
+	g := testkit.Genesis(4, 1, "maker", "taker")
+	v := newVenue(t, g)
+	fair, low := v.sign("maker", testkit.Place(bidAt(100_000))), v.sign("maker", testkit.Place(bidAt(98_999)))
+	twap := v.sign("taker", testkit.Place(twapSelling(5)))
+	v.commit(fair, low, twap)
+	start := twap.Nonce.Time()
+	for _, c := range []struct {
+		name  string
+		at    unit.Time
+		maker *envelope.Envelope
+		size  unit.Lots
+		want  refusal.Code
+	}{
+		{"the second slice", start + unit.Second, fair, 10, refusal.None},
+		{"the first slice again", start + unit.Second - 1, fair, 1, refusal.NotTriggered},
+		{"a lot too many", start + unit.Second, fair, 11, refusal.NotTriggered},
+		{"a tick beyond the slippage", start + unit.Second, low, 10, refusal.BadPrice},
+		{"more than was signed", start + 10*unit.Second, fair, 41, refusal.BadSize},
+		{"a slice after the grace", start + 4*unit.Second + envelope.TWAPGrace + 1, fair, 10, refusal.Expired},
+	} {
+		draft := v.state.Begin(v.height, c.at, v.state.Cut())
+		draft.Open(testkit.Reports(g, c.at, v.index), nil)
+		if _, got := draft.Trade(new(c.maker.Excerpt(0)), new(twap.Excerpt(0)), c.size); got != c.want {
+			t.Errorf("%s gets %q, want %q", c.name, got, c.want)
+		}
+	}
+}
