@@ -8,7 +8,7 @@ so it agreed with the ledger about each theft. We needed a check that knows what
 ## The design
 
 [`lab/thief`](../lab/thief/doc.go) plays short games on the real matcher and voter. A gang of accounts makes random moves, mostly with
-itself, and a referee checks twelve promises after each block. `make thief` runs it with new seeds.
+itself, and a referee checks fourteen promises after each block. `make thief` runs it with new seeds.
 
 | Question | Set aside | Chosen, and why |
 |---|---|---|

@@ -57,6 +57,7 @@ TWAPs whose limit is never met pay no fee and make work in every block. So slice
 With 32,768 such TWAPs due in every block, which needs $164,000 on deposit, matching and checking a block took 17 ms, and another trader's slice waited 4 blocks
 (one run of `go test -v ./internal/match -run FloodOfTWAPs`, on a busy machine). The wait grows with the flood, by a block for each 4,096. At $1.3 million it is a minute of
 one-second blocks, and can make a last slice expire. Sharing the list itself by equity would mean reading all of it in every block.
+[A later review](fourth-money-review.md) found cheaper ways to keep slices out.
 
 ## What the tests found
 

@@ -5,6 +5,7 @@
 //
 //   - The weather moves the prices. It drifts, gaps, spikes, withholds a price, and
 //     walks an index up to somebody's liquidation price before it steps past.
+//     It also brings the halts and backlogs that make blocks cancel-only.
 //   - Honest traders quote, hold positions, keep stops and leave money idle.
 //   - The gang is a group of accounts with one owner. It plays every kind of action
 //     at random, mostly with itself. Its envelopes go ahead of the honest ones and
