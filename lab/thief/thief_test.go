@@ -81,10 +81,10 @@ func TestNoGangCanSteal(t *testing.T) {
 	}
 }
 
-// The search's first seeds are from before these moves.
+// The search's first seeds are from before these moves. The last of these games once showed depth that could not fill.
 func TestLaterGamesHaveTWAPsSubaccountsAndCancelOnlyBlocks(t *testing.T) {
 	seen := map[string]int{}
-	for seed := uint64(firstSeedWithTWAPs); seed < firstSeedWithTWAPs+6; seed++ {
+	for seed := uint64(firstSeedWithTWAPs); seed < firstSeedWithTWAPs+8; seed++ {
 		report, err := Play(seed)
 		if err != nil || len(report.Breaches) > 0 {
 			t.Errorf("seed %d: %v, %v", seed, err, report.Breaches)
