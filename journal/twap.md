@@ -61,13 +61,18 @@ one-second blocks, and can make a last slice expire. Sharing the list itself by 
 
 ## What the tests found
 
-No fault in the rules. That says less than it might, since whoever wrote the rules also taught them to each checker.
+The audit found one fault, in a run of `workloads/audit/one-machine.toml --validators 13 --scale 0.02 --variety 2 --seed 7`. A slice filled another trader's resting entry, whose
+take-profit was due at once. The block's triggers had already fired, so that exit waited a block. It broke `triggers` once in 3,870 cases. The matcher's model had agreed with
+the matcher, since both had the same gap. Such exits now fire after the slices, and the last script in `internal/match/testdata/rules/twap` is that case.
+After the fix, one more run with the same flags kept every promise, with 685 fills of slices for the lab's checker and 173 for the audit.
+
+The other checks found nothing. That says less than it might, since whoever wrote the rules also taught them to each checker.
 
 - The matcher's model agrees with the matcher over its million random actions, which now include TWAPs, undone blocks and restored checkpoints.
 - The ledger's model bisects for the largest slice that a voter accepts, at times on either side of each boundary.
 - In 60,000 blocks the thief's gang could not hurry or end an honest TWAP, of which 7,329 fills were checked.
 - We ran `audit/local.sh` once with `workloads/audit/drawn-4.toml --validators 4 --scale 0.005 --variety 2`, which has crashes, halts, lost disks and a liar.
-  The lab's checker saw 419 fills of slices and the audit 89, and every promise was kept. It has not been run with TWAPs on more validators.
+  The lab's checker saw 419 fills of slices and the audit 89, and every promise was kept.
 - A planted bug that takes each slice one interval early, in the matcher and the voters alike, breaks the checker's `triggers` 37 times in one run.
 
 The simulator's traders and the lab's liars do not send or forge TWAPs.
