@@ -219,13 +219,27 @@ func (r *run) sweepSide(t *trader, market unit.Market, side unit.Side, orders []
 }
 
 // sortByPriority puts orders of one side in the order in which a taker meets them.
+// It reads each order once, since an account may have 200,000 and they are scattered in memory.
 func (r *run) sortByPriority(orders []book.Handle, side unit.Side) {
-	slices.SortFunc(orders, func(x, y book.Handle) int {
-		first, _ := r.book.Order(x)
-		second, _ := r.book.Order(y)
-		byPrice := side.Signed(unit.Lots(second.Price - first.Price))
-		return cmp.Or(cmp.Compare(byPrice, 0), cmp.Compare(r.book.Arrival(x), r.book.Arrival(y)))
+	type place struct {
+		rank    unit.Lots // lower for a better price
+		arrival uint64
+		order   book.Handle
+	}
+	places := make([]place, len(orders))
+	for i, h := range orders {
+		o, _ := r.book.Order(h)
+		places[i] = place{rank: -side.Signed(unit.Lots(o.Price)), arrival: r.book.Arrival(h), order: h}
+	}
+	slices.SortFunc(places, func(x, y place) int {
+		if x.rank != y.rank {
+			return cmp.Compare(x.rank, y.rank)
+		}
+		return cmp.Compare(x.arrival, y.arrival)
 	})
+	for i := range places {
+		orders[i] = places[i].order
+	}
 }
 
 // fitReduceOnly cuts a trader's resting reduce-only orders down to its positions.
