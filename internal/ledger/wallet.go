@@ -139,6 +139,8 @@ func (d *Draft) approveWallet(t *Trader, id unit.ID, a *envelope.AccountAction) 
 	case a.Address == unit.Address{}:
 		d.setWallets(t, kept)
 		return refusal.None
+	case a.Address == t.account.owner: // the book would keep what it signed as a wallet after that could no longer fill
+		return refusal.KeyNotAllowed
 	case bound && w.account != t.address, !inForce && d.Trader(a.Address) != nil: // or a key that left could be taken back
 		return refusal.KeyNotAllowed
 	case a.Until <= d.time:

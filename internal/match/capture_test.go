@@ -19,14 +19,48 @@ func (v walletVenue) requestAt(nonce unit.Time, signer, account string, actions 
 func TestApprovingAWalletAgainLeavesNoOrderThatCannotFill(t *testing.T) {
 	v := newWalletVenue(t)
 	v.commit(v.request("mal", approve("bot")))
-	v.want("the bid", v.request("bot", testkit.Place(envelope.Order{Price: 104_000, Size: 100_000})), "resting")
+	v.want("the bid", v.request("bot", highBid), "resting")
 	removal := envelope.Action{Kind: envelope.GrantKey, Account: new(envelope.AccountAction)}
 	v.commit(v.requestAt(v.time-unit.Millisecond, "mal", "mal", removal), v.request("mal", approve("bot")))
+	v.wantRealBids()
+}
 
+// The book keeps an owner's orders whatever becomes of its subaccount's wallets. So if the owner's key could be
+// such a wallet, the orders that it signed as one would stay when they could no longer fill.
+func TestAnOwnerCannotLeaveOrdersAsItsSubaccountsWallet(t *testing.T) {
+	v := newWalletVenue(t)
+	subaccount := wallet("mal").Subaccount(0)
+	sign := func(account unit.Address, change func(*eip712.Message), action envelope.Action) *envelope.Envelope {
+		return testkit.Request(v.g, testkit.Wallet("mal"), account, unit.ID(v.time), change, action)
+	}
+	moveEverything := func(m *eip712.Message) {
+		m.Type, m.Address, m.Deposit, m.USD = eip712.SubAccountTransfer, subaccount, true, 1_000_000*unit.USD
+	}
+	approveForSubaccount := func(key unit.Address) *envelope.Envelope {
+		return sign(subaccount, nil, envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: key, Name: "sub:0"}})
+	}
+	outlastBindings := func() {
+		v.time += 2 * v.g.Rules.NonceBehind
+		v.commit()
+	}
+	v.want("the transfer", sign(wallet("mal"), moveEverything, noop), "done")
+	outlastBindings()
+	v.commit(approveForSubaccount(wallet("mal")))
+	v.commitPastTheGate(sign(subaccount, nil, highBid))
+	v.commit(approveForSubaccount(unit.Address{}))
+	outlastBindings()
+	v.wantRealBids()
+}
+
+var highBid = testkit.Place(envelope.Order{Price: 104_000, Size: 100_000})
+
+// wantRealBids has eve sell into highBid, which must fill if the depth or the funding rate counts it.
+func (v walletVenue) wantRealBids() {
+	v.t.Helper()
 	bids, _ := v.matcher.Depth(0, 1)
 	r := v.commit(v.request("eve", testkit.Place(envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: 104_000, Size: 10})))
 	if counted := len(bids) > 0 || len(r.Body.Impacts) > 0; counted && len(r.Fills) == 0 {
-		t.Errorf("the depth showed %+v and funding counted %+v, but a seller got nothing", bids, r.Body.Impacts)
+		v.t.Errorf("the depth showed %+v and funding counted %+v, but a seller got nothing", bids, r.Body.Impacts)
 	}
 }
 
