@@ -169,6 +169,8 @@ func (d *direct) releaseHeld() {
 			return
 		case <-d.engine.schedule.moved:
 		}
+		open := d.open()
+		d.engine.queueVotes(d.engine.laterVotes.Reach(open.height, open.round))
 		for i := range d.links {
 			d.links[i].inbox.release(d.open(), d.deliver)
 		}

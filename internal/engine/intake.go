@@ -66,9 +66,15 @@ func (e *Engine) takeInVote(vote *types.Vote, from p2p.ID) error {
 		Counted:       e.seen.counted(vote.Height),
 	})
 	if admitted {
-		comet.QueueVote(e.state, vote)
+		e.queueVotes(e.laterVotes.Add(vote))
 	}
 	return err
+}
+
+func (e *Engine) queueVotes(votes []*types.Vote) {
+	for _, vote := range votes {
+		comet.QueueVote(e.state, vote)
+	}
 }
 
 // noteCollecting tells the intake which parts CometBFT lacks. It reads the round's

@@ -123,3 +123,21 @@ func TestALiarsVoteInAQuorumForNilCountsWhateverItSentBefore(t *testing.T) {
 	expect(t, "admitted", p.send(1, forNil(liar))+p.send(2, forNil(liar)), 1)
 	expect(t, "a quorum with it", p.counted.Prevotes(0).HasTwoThirdsMajority(), true)
 }
+
+func TestLaterVotesWaitForTheirRoundOrForAnHonestVoter(t *testing.T) {
+	c := newChain(7)
+	later := NewLaterVotes(c.Rules)
+	add := func(voter int, round int32, block string) int {
+		return len(later.Add(c.prevote(voter, testHeight, round, block)))
+	}
+	expect(t, "due of the next round", add(0, 1, "a"), 1)
+	expect(t, "due of two liars, who vote twice", add(0, 5, "a")+add(0, 5, "b")+add(1, 5, "a")+add(1, 5, "b"), 0)
+	expect(t, "due once a third validator has voted", add(2, 5, "a"), 5)
+	expect(t, "due of that round afterwards", add(3, 5, "a"), 1)
+
+	expect(t, "due of rounds 3 and 9", add(0, 3, "a")+add(0, 9, "a"), 0)
+	expect(t, "due in round 1", len(later.Reach(testHeight, 1)), 0)
+	expect(t, "due in round 4", len(later.Reach(testHeight, 4)), 1)
+	expect(t, "due of round 5 from then on", add(4, 5, "a"), 1)
+	expect(t, "due at the next height", len(later.Reach(testHeight+1, 9)), 0)
+}
