@@ -69,7 +69,8 @@ and the lies about those met code that was otherwise idle. Its build now lets a 
 
 It does reach blocks without a certificate. With the wait for a witness undone (`7-unwitnessed-block.patch`), seed 44 committed a block that no book could follow.
 
-RESULTS
+With all nine fixes in, 520 new seeds passed and none failed (from 72001 and from 73001). The first 400 had 64,300 blocks, of which 36,902 had no certificate, and honest
+validators sent 101,771 sketches, 18,750 wishes, 33,966 parts for relaying and 58,431 entrusted batches.
 
 ## Tried, and held
 
