@@ -58,3 +58,42 @@ Accounts are spread over all near upstreams by rendezvous hashing. With one upst
 The index at a height had no proof. A field in the header would have been the plain way, but the ledger's root already covers the prices. So that root is now a hash of the prices and of
 one hash for all the rest (67c4440), and the proof is 32 bytes. The orders behind a fill are proved by the block's whole body, whose hash is in the header. A tree over the body
 would make the answer small, but every voter would pay for it in every block, for a question that is rarely asked.
+
+## How many clients one serves
+
+Commit 2d37458, with one validator and one observer. The observer was pinned to four cores of a 32-core machine that other work shared, those cores included; the
+load average was 23 to 67. Each run was measured for 30 s. These are all the runs, but for a trial of the script with 200 bots.
+
+**Native clients** came from `halyard-lab run --validators 1 --observers 1 --scale S`, with `real-clients.toml` cut to 10 s and 30 s. In the first three runs the lab had only four cores,
+and its own lateness is most of the latency. I then let it use any six.
+
+| Clients | Sustained | The observer's cores | Fill p50, p99 in ms | The lab's lateness, p99 |
+|---|---|---|---|---|
+| 4,000 | yes | 1.05 | 323, 886 | 510 |
+| 8,000 | **no**: client 7,757 could not connect | | | |
+| 6,000 | yes, but three cancels got no receipt | 1.23 | 3,229, 5,008 | 4,319 |
+| 7,000 | yes | 1.87 | 197, 402 | 137 |
+| 4,000 | yes | 1.20 | 179, 311 | 20 |
+| 7,000 | yes | 1.78 | 197, 420 | 128 |
+
+No run that finished had a violation. The connection of client 7,757 was closed unanswered, as a full port does. A client holds a second connection for some seconds as it starts,
+which would explain reaching 8,192 early, but I did not confirm it.
+
+**Hyperliquid's clients** came from `compat/bench/observer.sh --rate N --duration 30s --warmup 5s`. Each bot has five subscriptions, and sends one request a second. Cores are the mean of the process's whole life.
+
+| Bots | By HTTP | The observer's cores | ccxt's p99 in ms | The crowd's p99 | The load's lateness, p99 |
+|---|---|---|---|---|---|
+| 2,000 | half | 0.86 | 337 | 362 | 49 |
+| 4,000 | half | 1.59 | 418 | 2,139 | 282 |
+| 4,000 | none | 1.41 | 406 | 885 | 135 |
+| 4,000 | half | 1.45 | 339 | 409 | 61 |
+| 4,500 | none | refused with 503, as the limit on sockets is 4,096 | | | |
+
+Every request was committed, and no answer was wrong. The crowd's p99 rose and fell with the load's own lateness while ccxt's did not, so the busy load is its likely cause.
+
+## The clients' tests against observers alone
+
+`OBSERVERS=4 npm test` in `compat/` passed twice in two runs, the second with all 70 tests (aaffe18).
+
+The audit's client ran once beside `observer-faults.toml`, with seven validators and four observers (305d7d7). It broke no promise and kept 38, and the lab's checker found no violation in 13,815 fills.
+**The command still exits 1**, because that schedule exercises five promises not at all: `no_slander`, `halts`, `laggards`, `evidence` and `lies_fail`.
