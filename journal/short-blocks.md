@@ -78,7 +78,7 @@ validators then includes a dead one. So each account moves several times a secon
 
 Useful cancels that reach an overloaded validator over 1.5 s old, from most accounts, now also count as backed up.
 
-**A halt of 2 to 5 s is still unprotected.** It is too short to make blocks cancel-only, and long enough for a cancel in a frozen validator's socket to be stale.
+**A halt of 2 to 5 s was still unprotected,** [until later](cancels-without-a-book.md#a-halt-of-2-to-5-s). It is too short to make blocks cancel-only, and long enough for a cancel in a frozen validator's socket to be stale.
 A freeze of 3 s left two stale fills in one run of two.
 
 ## The collapse after a restart of all validators
