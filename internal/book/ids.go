@@ -17,9 +17,8 @@ import (
 // that are cancelled most are near the end too, however many deep orders come
 // before them. The list is cut into runs so that a backdated ID moves few others.
 type idList struct {
-	last      unit.ID  // no entry is above it
-	tail      []entry  // the last run
-	recent    location // of the ID last looked for, since one action looks for its ID several times
+	last      unit.ID // no entry is above it
+	tail      []entry // the last run
 	len       int
 	compactAt int
 	lent      *atomic.Bool // if set, a checkpoint reads the runs until this turns true
@@ -39,29 +38,6 @@ type idRun struct {
 }
 
 const runLength = 128
-
-// A location is where an ID is or belongs. The zero location is no ID's.
-type location struct {
-	id    unit.ID
-	run   int32 // its place among the runs
-	index uint8 // in that run
-	found bool
-	valid bool // until an entry moves
-}
-
-// locate finds where id is or belongs, and its run.
-func (l *idList) locate(id unit.ID) (location, *[]entry) {
-	if at := l.recent; at.valid && at.id == id {
-		if int(at.run) == len(l.older) {
-			return at, &l.tail
-		}
-		return at, &l.older[at.run].entries
-	}
-	run, place := l.run(id)
-	i, found := search(*run, id)
-	l.recent = location{id: id, run: int32(place), index: uint8(i), found: found, valid: true}
-	return l.recent, run
-}
 
 // run returns the run to which id belongs, and its place among the runs.
 func (l *idList) run(id unit.ID) (*[]entry, int) {
@@ -106,8 +82,9 @@ func guess(run []entry, id unit.ID) int {
 
 func (l *idList) get(id unit.ID) (entry, bool) {
 	if id <= l.last {
-		if at, run := l.locate(id); at.found {
-			return (*run)[at.index], true
+		run, _ := l.run(id)
+		if i, ok := search(*run, id); ok {
+			return (*run)[i], true
 		}
 	}
 	return entry{}, false
@@ -120,22 +97,21 @@ func (l *idList) set(e entry) {
 		l.push(e)
 		return
 	}
-	at, run := l.locate(e.id)
-	if at.found {
-		(*run)[at.index] = e
+	run, place := l.run(e.id)
+	i, ok := search(*run, e.id)
+	if ok {
+		(*run)[i] = e
 		return
 	}
 	if len(*run) >= runLength {
 		// The later half keeps the room, since that is where the next IDs will go.
 		front := slices.Clone((*run)[:runLength/2])
 		*run = dropFront(*run, runLength/2)
-		l.older = slices.Insert(l.older, int(at.run), idRun{front[len(front)-1].id, front})
-		l.recent = location{}
+		l.older = slices.Insert(l.older, place, idRun{front[len(front)-1].id, front})
 		l.set(e)
 		return
 	}
-	*run = slices.Insert(withRoom(*run), int(at.index), e)
-	l.recent.found = true
+	*run = slices.Insert(withRoom(*run), i, e)
 	l.len++
 }
 
@@ -154,7 +130,6 @@ func (l *idList) push(e entry) {
 		l.tail = make([]entry, 0, runLength)
 	}
 	l.tail, l.last = append(withRoom(l.tail), e), e.id
-	l.recent = location{id: e.id, run: int32(len(l.older)), index: uint8(len(l.tail) - 1), found: true, valid: true}
 	l.len++
 }
 
@@ -164,7 +139,6 @@ func (l *idList) delete(id unit.ID) {
 	run, _ := l.run(id)
 	i, _ := search(*run, id)
 	*run = slices.Delete(*run, i, i+1)
-	l.recent = location{}
 	l.len--
 }
 
@@ -201,7 +175,6 @@ func (l *idList) compact(horizon unit.ID) {
 	l.own()
 	runs := append(l.older, idRun{l.last, l.tail})
 	packed := runs[:0]
-	l.recent = location{}
 	l.len = 0
 	for _, r := range runs {
 		r.entries = slices.DeleteFunc(r.entries, func(e entry) bool { return e.order == 0 && e.id < horizon })

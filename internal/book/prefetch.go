@@ -1,9 +1,6 @@
 package book
 
-import (
-	"github.com/halyard-exchange/halyard/internal/prefetch"
-	"github.com/halyard-exchange/halyard/protocol/unit"
-)
+import "github.com/halyard-exchange/halyard/protocol/unit"
 
 // A large book's time goes in waiting for memory: an action follows a handful of
 // references, each to a cold cache line, and each only when the last has arrived.
@@ -11,8 +8,8 @@ import (
 // So the functions here take a few dozen actions one reference at a time, in
 // tight loops, and the actions then find their memory in the cache.
 //
-// They change nothing but speed. Where the next loop needs the memory at once, they load from
-// each line and add what they read to a sum that nobody uses. Elsewhere they use package prefetch.
+// They change nothing but speed. Go has no prefetch instruction, so they load
+// from each line and add what they read to a sum that nobody uses.
 
 // Hint is an order that the caller expects to add or to cancel soon. Any is safe.
 type Hint struct {
@@ -22,13 +19,6 @@ type Hint struct {
 
 	run []entry
 	ref ref
-}
-
-// PrefetchAccounts prepares for finding accounts. Within ByShard they must all be of the caller's shard.
-func (b *Book) PrefetchAccounts(addresses []unit.Address) {
-	for _, address := range addresses {
-		prefetch.Value(b.find(address))
-	}
 }
 
 // PrefetchCancels prepares for finding and removing orders. It uses hints as
@@ -209,9 +199,11 @@ func (r *record) touch() uint64 { return uint64(r.ID) + r.arrival + uint64(r.evi
 
 // prefetchSpareRecords prepares for storing orders.
 func (b *Book) prefetchSpareRecords(s *section) {
+	var sum uint64
 	for _, r := range s.spareRecords {
-		prefetch.Value(b.orders.at(r))
+		sum += b.orders.at(r).touch()
 	}
+	s.prefetched += sum
 }
 
 // prefetchSpareLevels prepares for making levels.
@@ -236,7 +228,9 @@ func (s *section) prefetchCommon(freed []garbage) {
 
 // prefetchRooms prepares for storing strings of about that length.
 func (s *section) prefetchRooms(rooms []ref, length uint16) {
+	var sum uint64
 	for _, r := range rooms {
-		prefetch.Slice(s.view.bytes(r, length))
+		sum += touchBytes(s.view.bytes(r, length))
 	}
+	s.prefetched += sum
 }

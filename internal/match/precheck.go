@@ -38,7 +38,6 @@ func (r *run) precheckAt(d *desk) {
 	for placements := range slices.Chunk(d.placements, placementsAhead) {
 		r.prefetchPlacements(d, placements)
 		for i := range placements {
-			prefetchPlacement(d.placements, int(index))
 			r.precheck(&placements[i], index)
 			index++
 		}

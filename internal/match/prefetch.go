@@ -2,50 +2,45 @@ package match
 
 import (
 	"github.com/halyard-exchange/halyard/internal/book"
-	"github.com/halyard-exchange/halyard/internal/prefetch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // The matcher reads ahead by so many envelopes, placements or drops, so that
 // their cache misses overlap; see book.Hint. Nothing here changes a result.
 const (
 	envelopesAhead  = 32
-	placementsAhead = 32
+	placementsAhead = 48
 	dropsAhead      = 64
 )
 
-// prefetchEnvelope is called in turn for each envelope of an inbox. It fetches those that are further on, in two steps.
-func prefetchEnvelope(inbox []posting, i int) {
-	if far := i + 2*envelopesAhead; far < len(inbox) {
-		prefetch.Value(inbox[far].Envelope)
-	}
-	if near := i + envelopesAhead; near < len(inbox) {
-		prefetch.Slice(inbox[near].Actions)
-	}
-}
-
 // prefetchSenders looks over envelopes whose senders are about to be found.
-func (r *run) prefetchSenders(d *desk, envelopes []posting) {
-	strangers := make([]unit.Address, 0, envelopesAhead)
+func (d *desk) prefetchSenders(envelopes []posting) {
+	var known [envelopesAhead]*trader
+	var sum uint32
 	for _, e := range envelopes {
-		if t := d.traders[e.Account]; t != nil {
-			prefetch.Value(t)
-		} else {
-			strangers = append(strangers, e.Account)
+		sum += uint32(e.Account[0]) + uint32(len(e.Actions))
+	}
+	for i, e := range envelopes {
+		sum += uint32(e.Actions[0].Kind)
+		known[i] = d.traders[e.Account]
+	}
+	for _, t := range known {
+		if t != nil {
+			sum += t.number
 		}
 	}
-	r.book.PrefetchAccounts(strangers)
-	r.draft.PrefetchTraders(strangers)
+	for i, t := range known {
+		if t != nil && t.funds != nil && t.funds.MayTrade(envelopes[i].Signer) {
+			sum += uint32(t.funds.Equity())
+		}
+	}
+	d.prefetched += sum
 }
 
 // prefetchCancels looks over envelopes whose cancels are about to run.
 func (r *run) prefetchCancels(d *desk, envelopes []posting, senders []*trader) {
 	d.hints = d.hints[:0]
 	for i, e := range envelopes {
-		if senders[i] != nil {
-			senders[i].funds.Prefetch()
-		}
 		for j := range e.Actions {
 			if a := &e.Actions[j]; senders[i] != nil && (a.Kind == envelope.Cancel || a.Order.Replaces != 0) {
 				d.hints = append(d.hints, book.Hint{Account: senders[i].Account, ID: a.Target + a.Order.Replaces})
@@ -64,33 +59,24 @@ func (r *run) prefetchDrops(d *desk, drops []drop) {
 	r.book.PrefetchCancels(d.hints)
 }
 
-// prefetchPlacement is called in turn for each of a desk's placements. It fetches what those further on
-// will need for their evidence and their margin, in two steps.
-func prefetchPlacement(placements []placement, i int) {
-	if far := i + 2*placementsAhead; far < len(placements) {
-		prefetch.Value(placements[far].Envelope)
-		prefetch.Value(placements[far].trader)
-	}
-	if near := i + placementsAhead; near < len(placements) {
-		p := &placements[near]
-		prefetch.Value(&p.Actions[p.index])
-		prefetch.Value(p.trader.funds)
-		if p.Envelope != placements[near-1].Envelope {
-			prefetch.Slice(p.Tree.Nodes())
-		}
-	}
-}
-
 // prefetchPlacements looks over orders that are about to have their pre-trade checks.
 func (r *run) prefetchPlacements(d *desk, placements []placement) {
+	var sum uint32
+	for i := range placements {
+		p := &placements[i]
+		sum += uint32(p.Key[0]+p.Account[0]+p.Count+p.Signature[63]) + uint32(p.Tree.Len())
+		sum += uint32(p.trader.funds.Markets())
+	}
+	for i := range placements {
+		p := &placements[i]
+		d.path = p.Tree.AppendPath(d.path[:0], p.index)
+	}
 	d.hints = d.hints[:0]
 	for i := range placements {
 		p := &placements[i]
-		p.trader.funds.Prefetch()
+		sum += uint32(p.trader.funds.Position(p.order.Market))
 		d.hints = append(d.hints, book.Hint{Account: p.trader.Account, ID: p.id, Market: p.order.Market})
 	}
 	r.book.PrefetchStaging(d.hints)
-	for i := range placements {
-		placements[i].trader.funds.PrefetchPosition(placements[i].order.Market)
-	}
+	d.prefetched += sum
 }

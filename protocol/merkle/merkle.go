@@ -89,9 +89,6 @@ func (t Tree) AppendPath(path []unit.Hash, index int) []unit.Hash {
 	return path
 }
 
-// Nodes returns all the tree's hashes, which must not be changed.
-func (t Tree) Nodes() []unit.Hash { return t.nodes }
-
 // PathLen is the length of the path of leaf index among count.
 func PathLen(index, count int) (n int) {
 	for ; count > 1; count, index = (count+1)/2, index/2 {
