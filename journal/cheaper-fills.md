@@ -44,7 +44,7 @@ Every run was sustained and broke no promise, and every run is shown.
 | Fill p99, ms | 1,470, 1,102, 1,021 | 1,198, 1,030, 1,044 |
 | Cut to commit, ms | 560, 459, 440 | 482, 445, 446 |
 
-Dropping it saves about a quarter of a core, or 13 µs a fill, which is what the profile said. **It did not clearly shorten a fill.** The ranges overlap, the last pair was
+Dropping it saves 0.22 of a core at the median, or about 12 µs a fill, which is what the profile said. **It did not clearly shorten a fill.** The ranges overlap, the last pair was
 slightly worse, and the machine grew faster as the series went on. The second execution had run while the proposal was on its way, so a vote seldom waited for it. We kept the change for the CPU.
 
 ## The ledger is saved every 16 blocks, in the background

@@ -1,7 +1,7 @@
 # Giving way to a match
 
 **Decision.** A witness stops verifying gossip while it matches a block (`gossip/giveway.go`). At twice the peak a match takes about a sixth less time.
-On a crash day it gains little, and **the crash day's match is as slow as it was**. Four attempts to make the matcher itself cheaper gave nothing, and are listed below.
+**On a crash day it gains little:** about 5%, which is within the noise. Four attempts to make the matcher itself cheaper gave nothing, and are listed below.
 
 ## The problem
 
@@ -83,4 +83,5 @@ Gossip was received 1.00 times over in every run.
 | Sealing, statements and depth | 12 to 19 | 14 to 16 |
 
 On a crash day the serial trades are the largest part, so halving that match still needs trades on several cores. In profiles of the second fall on 60 machines,
-marking garbage also took 14% of the CPU, against 4% at twice the peak. It competes with the match just as verifying did.
+marking garbage also took 14% of the CPU, against 4% at twice the peak. It competes with the match just as verifying did. And the longest
+task of sealing is to store the records of filled orders (`Draft.storeRecords`), on one goroutine, for about a tenth of the match. Neither has been worked on.
