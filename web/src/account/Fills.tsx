@@ -1,4 +1,5 @@
 import type { Address, api } from "@halyard-exchange/client";
+import { memo } from "react";
 import { type Answer, narrow, ONCE, STEADY, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
@@ -7,7 +8,7 @@ import { Table } from "../parts/Table";
 import { isFinal, textOf } from "./finality";
 import { Gaps, LATEST } from "./History";
 
-export function Fills({ address }: { address: Address }) {
+export const Fills = memo(function Fills({ address }: { address: Address }) {
   const page = usePoll(STEADY, (client, options) => client.query.listAccountFills({ account: address, range: LATEST }, options), [
     address,
   ]);
@@ -26,7 +27,7 @@ export function Fills({ address }: { address: Address }) {
       <Gaps coverage={page.data?.coverage} />
     </>
   );
-}
+});
 
 function Row({ address, fill }: { address: Address; fill: api.AccountFill }) {
   const market = useSession().client.market(fill.market);

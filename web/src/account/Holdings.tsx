@@ -35,7 +35,7 @@ export function Holdings({ address, account, orders }: Props) {
       />
       {!address && <p className="notice">Your {tab.toLowerCase()} will show here once you have an account.</p>}
       {address && tab === "Positions" && <Positions address={address} positions={positions} orders={orders.data?.orders ?? []} />}
-      {address && tab === "Open orders" && <OpenOrders address={address} orders={narrow(orders, (page) => page.orders)} />}
+      {address && tab === "Open orders" && <OpenOrders address={address} page={orders} />}
       {address && tab === "Fills" && <Fills address={address} />}
       {address && tab === "Order history" && <OrderHistory address={address} />}
       {address && tab === "Funding" && <Funding address={address} />}

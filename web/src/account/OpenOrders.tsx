@@ -1,9 +1,11 @@
 import type { Address, api, Market } from "@halyard-exchange/client";
-import type { Answer } from "../data/poll";
+import { memo } from "react";
+import { type Answer, narrow } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { dateTime, priceOf, sizeOf, words } from "../parts/format";
 import { Table } from "../parts/Table";
+import type { OpenOrdersPage } from "./account";
 import { Send } from "./Send";
 
 export const ORDER_HEADINGS = ["<Market", "<Side", "Price", "Size", "Filled", "<Type", "<Signed"];
@@ -63,7 +65,9 @@ export function OrderCells({ market, order }: { market: Market; order: Listed })
   );
 }
 
-export function OpenOrders({ address, orders }: { address: Address; orders: Answer<api.OpenOrder[]> }) {
+/** Its hundred rows are drawn again only when the orders have been fetched again, and not for each new price. */
+export const OpenOrders = memo(function OpenOrders({ address, page }: { address: Address; page: Answer<OpenOrdersPage> }) {
+  const orders = narrow(page, ({ orders }) => orders);
   const { client } = useSession();
   const own = address === client.account;
   const cancelAll = own && (
@@ -91,4 +95,4 @@ export function OpenOrders({ address, orders }: { address: Address; orders: Answ
       }}
     </Table>
   );
-}
+});
