@@ -74,3 +74,7 @@ The list of trades now shares a panel with the book, and is fetched only while i
 
 It is injected as an extension would be, and signs with ethers, so the screen's own EIP-712 hash is checked against another's. The smaller
 `micro-eth-signer` was tried first, and refuses a type with a colon in its name. The tests have no bots and pin the index, so every price and fee is known.
+
+The test of a halt sent its order 1.5 s after the halt began, and expected a receipt. It failed once validators began to
+[take no orders](../docs/trading.md#overload-and-cancel-only-blocks) from that very moment. It now sends one order after 0.7 s, with every check
+that it had, and a second one later, which must get no receipt and never trade. The first has about 0.7 s to arrive, so a very slow machine could fail it.

@@ -78,14 +78,22 @@ test("in a halt an order shows as sent, and does not trade on the quotes that th
   const refusals: Promise<string>[] = [];
   page.on("response", (response) => response.status() === 503 && refusals.push(response.text()));
   // Two of four cannot commit, so the order must wait in plain sight.
+  await draft(page, "Buy", "0.001", "70000");
   for (const v of [2, 3]) devnet.signal(v, "SIGSTOP");
-  await page.waitForTimeout(1500); // so that the order is not in the block that was being proposed as the halt began
-  await place(page, "Buy", "0.001", "70000");
-  await expect(newest(page)).toContainText("Sent");
+  // The order must miss the block that was being proposed as the halt began, which takes a quarter of a second.
+  // It must also come before the others have been silent for 1.5 s, after which validators take no orders.
+  await page.waitForTimeout(700);
+  await page.keyboard.press("Enter");
+  const early = page.getByRole("list", { name: "Activity" }).getByRole("listitem").filter({ hasText: "Buy 0.00100" });
+  await expect(early).toContainText("Sent");
   await expect(page.getByRole("alert")).toContainText("No new block");
+  // A later one gets no receipt. The sizes of the position below show that it never trades.
+  await place(page, "Buy", "0.004", "70000");
+  await expect(newest(page)).toContainText(/Buy 0.00400.*(Refused|Unknown)/);
+  await expect(early).toContainText("Sent");
   expect(complaints).toEqual([]);
   for (const v of [2, 3]) devnet.signal(v, "SIGCONT");
-  await expect(newest(page)).toContainText(/Dropped.*cancel-only.*✓ Block/);
+  await expect(early).toContainText(/Dropped.*cancel-only.*✓ Block/);
   await expect(page.getByRole("alert")).toBeHidden();
   await expect(rows(page, "positions")).toContainText(["Long 0.01000"]);
   // Once blocks trade again, the same order fills.
