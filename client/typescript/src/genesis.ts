@@ -34,6 +34,8 @@ export interface Rules {
   maxLifetime: number;
   minOrderValue: Micros;
   minDeposit: Micros;
+  /** An account may have one open order for each so much of its equity. */
+  equityPerOrder: Micros;
 }
 
 /** The margins, in millionths, of the part of a position that is worth more than `above`. */
@@ -123,7 +125,7 @@ interface GenesisFile {
   markets: MarketFile[];
   eip712?: { chains?: string[] };
   rules: Record<"block_interval_us" | "nonce_behind_us" | "nonce_ahead_us" | "max_lifetime_blocks", number> &
-    Record<"min_order_value" | "min_deposit", string>;
+    Record<"min_order_value" | "min_deposit" | "equity_per_order", string>;
 }
 
 /** Reads a genesis file, which must come from someone you trust. It throws `bad_genesis`. */
@@ -144,6 +146,7 @@ export function parseGenesis(json: string): Genesis {
         maxLifetime: positive("max_lifetime_blocks", rules.max_lifetime_blocks),
         minOrderValue: parseMicros(rules.min_order_value),
         minDeposit: parseMicros(rules.min_deposit),
+        equityPerOrder: parseMicros(rules.equity_per_order),
       },
     };
   } catch (cause) {

@@ -1,9 +1,18 @@
 // What was sent from this tab, each from "sending" to its committed outcome.
 
-import { type Action, type Client, type ID, type Market, Refusal, type Result, type Ticket } from "@halyard-exchange/client";
+import {
+  type Action,
+  type Client,
+  type ID,
+  type Market,
+  Refusal,
+  type Result,
+  type Rules,
+  type Ticket,
+} from "@halyard-exchange/client";
 import { sizeOf, words } from "../parts/format";
 import { refresh } from "./poll";
-import { explain, problemOf } from "./problem";
+import { explainWithLimit, problemOf } from "./problem";
 import { Store } from "./store";
 
 const MAX_ENTRIES = 30;
@@ -75,7 +84,7 @@ function track(client: Client, ticket: Ticket, show: (progress: Progress) => voi
     });
   const settle = (result: Result) => {
     if (refused && result.inferred) return; // time has only borne the refusal out
-    show(describe(result, market));
+    show(describe(result, client.genesis.rules, market));
     // The cancel's entry says all that its order's would.
     if (action.kind === "cancel" && result.status === "cancelled")
       activity.set(activity.get().filter((entry) => entry.id !== action.order));
@@ -94,9 +103,11 @@ function track(client: Client, ticket: Ticket, show: (progress: Progress) => voi
   return received.then(() => (refused ? undefined : first));
 }
 
-function describe({ status, reason, filled, height }: Result, market: Market | undefined): Progress {
+function describe({ status, reason, filled, height }: Result, rules: Rules, market: Market | undefined): Progress {
   const partly = market && filled > 0n && status !== "filled";
-  const detail = [partly && `${sizeOf(market, filled)} filled.`, reason && explain(reason)].filter(Boolean).join(" ");
+  const detail = [partly && `${sizeOf(market, filled)} filled.`, reason && explainWithLimit(reason, rules, market)]
+    .filter(Boolean)
+    .join(" ");
   // A ticket does not tell when an exit that waited for its entry is armed, so one word serves for both.
   if (status === "waiting" || status === "armed") return { stage: "Placed", tone: "plain", height };
   if (NO_LONGER_NEEDED.includes(reason)) return { stage: "Ended", tone: "plain", detail, height };

@@ -1,5 +1,5 @@
-import { HalyardError } from "@halyard-exchange/client";
-import { words } from "../parts/format";
+import { HalyardError, type Market, type Rules } from "@halyard-exchange/client";
+import { money, shareOf, words } from "../parts/format";
 
 /** A failure, in words for a trader. */
 export interface Problem {
@@ -12,7 +12,7 @@ const REASONS: Record<string, string> = {
   unreachable: "No validator is answering.",
   insufficient_margin: "Not enough margin.",
   insufficient_funds: "That is more than the account has free.",
-  bad_amount: "An account must be left with the minimum deposit or with nothing, and a new account needs that minimum.",
+  rate_limited: "The account is sending too fast. Wait a few seconds.",
   too_many_keys: "An account has at most 16 trading keys. Revoke one on the Portfolio page.",
   key_not_allowed: "The key may not do that for this account. It may have been revoked.",
   stale_prices: "The index price is stale, so positions can only be reduced and no money leaves.",
@@ -41,6 +41,22 @@ const REASONS: Record<string, string> = {
 const DECLINED = 4001;
 
 export const explain = (code: string) => REASONS[code] ?? `${words(code)}.`;
+
+/** Is `explain` with this network's limit, for the reasons that have one. A block's outcome has only the code. */
+export function explainWithLimit(code: string, rules: Rules, market: Market | undefined): string {
+  const least = money(rules.minDeposit);
+  if (code === "too_many_orders")
+    return `An account may have one open order for each ${money(rules.equityPerOrder)} of its equity. Cancel some, or deposit more.`;
+  if (code === "below_minimum" && market)
+    return `An order, or each slice of a TWAP, must be worth ${money(rules.minOrderValue)}.`;
+  if (code === "below_minimum") return `An account must keep ${least}, unless it has no positions and is emptied.`;
+  if (code === "bad_amount")
+    return `A transfer must be to another account, and one that opens an account must be at least ${least}.`;
+  if (code === "outside_band" && market) return `${market.name} trades only within ${shareOf(market.band)} of its index.`;
+  if (code === "open_interest_cap" && market)
+    return `Open interest in ${market.name} is at its cap of ${money(market.openInterestCap)}. Positions can still be reduced.`;
+  return explain(code);
+}
 
 export function problemOf(error: unknown): Problem {
   if (!(error instanceof HalyardError)) {
