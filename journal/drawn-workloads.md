@@ -1,7 +1,10 @@
 # Twenty drawn workloads, and twenty more
 
 The aim was that 20 [drawn workloads](../docs/lab.md#drawn-workloads) which nobody had run all keep the limits on stale fills and cancels, and are
-normal within 10 s of their trouble. **It was missed.** Ten of the first 20 met every target. After two fixes, 11 of 20 other seeds did, and one of
+normal within 10 s of their trouble. In [the latest trial](#seeds-401-to-420-at-a0e8610) all 20 kept the limits, and **19 were normal in time.**
+One of those 19 failed afterwards, because a validator did not stop.
+
+The first two trials missed by far more. Ten of the first 20 met every target. After two fixes, 11 of 20 other seeds did, and one of
 those 20 broke the promise `trading`. No run gave a wrong answer, had a useful cancel refused, or used over 1 GiB in a validator.
 
 Every run had 4 validators on one core, as [the lab's guide](../docs/lab.md#overload) describes:
@@ -123,7 +126,7 @@ Only the first run broke the promise, and none of the nine was normal in time. S
 I considered waiving the level check for a cancel-only block, since nothing in it takes liquidity, and did not build it. A liar could arm a trigger in
 such a block while leaving out a maker's cancels, and fire it in the next with a cut that reads nothing.
 
-## What is left
+## What was left
 
 This is how things stood after seed 140. [Later work](short-blocks.md) took up the first four.
 
@@ -138,3 +141,84 @@ This is how things stood after seed 140. [Later work](short-blocks.md) took up t
   verify, and no cut committed for 14 s.
 - **A backlog can take over 10 s to drain** (102, 105, 113, 122, 126, 132, 135, 137), mostly for the reasons above.
 - **Books can stay thin after shed orders and a price jump** (3, 118, 133). Latency was normal, but over 1% of takers found no liquidity. I did not trace that further.
+
+## Before the third trial
+
+I learned on seeds 301 to 340. At e4819e5, 18 of the first 21 met every target. The code has become faster since the first trials, so scale 0.025
+starves it less than it did. I therefore also ran scale 0.04, and wrote workloads to provoke what the drawn ones only hinted at.
+[That found several faults](cancels-without-a-book.md), which were fixed. The last 21 runs before the trial, at scale 0.025, all met every target.
+
+### Thin books
+
+All three of those first misses (308, 313, 316) had takers that found no liquidity over 30 s after a price jump. I had blamed shed orders, and that was at best half right.
+The report now counts the ideal engine's misses too. For the last row I changed a copy of that engine.
+
+| Crossing orders that found nothing, in the last phase | 308 | 313 | 316 |
+|---|---|---|---|
+| Halyard at e4819e5 | 45 | 17 | 60 |
+| The ideal engine | 63 | 2 | 0 |
+| The ideal engine, if it takes no order and liquidates nobody while the fault lasts | no halt | 8 | 1 |
+| The same, until Halyard had resumed | no halt | 17 | 23 |
+
+Seed 308 shed nothing, and empties its own book at this scale. So does seed 118, with 42. In the other two, a halt covered the seconds after a jump.
+My reading is that the 3% of quotes which nobody pulls stay on the wrong side of the index, and that new post-only orders cross them until some taker comes.
+A quiet market at this scale sees few takers. A shorter recovery helps, and nothing in admission can cure it. The target was left as it is, so such a seed still misses.
+
+## Seeds 401 to 420, at a0e8610
+
+Each seed ran once, at scale 0.025, five at a time. The machine's load average was 24 to 50. A validator that will lie runs as the lab's own binary,
+so in 405, 408, 412 and 416 that one was not on the shared core.
+
+| Seed | Phases of trouble | Copies | Violations | Stale fills (whole run) | Useful cancels refused | Last phase: p99 of fills, of cancels (ms) | Normal within 10 s |
+|---|---|---|---|---|---|---|---|
+| 401 | 351k/s, fills, jump; pause; 194k/s, jump, pause | 1 | 0 | 0 | 0 | 671, 682 | yes |
+| 402 | tick, gossip cut; fills, `dust` flood, wipe | 2 | 0 | 0 | 0 | 765, 775 | yes |
+| 403 | 307k/s, jump, halt (pause); pause; 597k/s, fills, jump, gossip cut | 2 | 0 | 0 | 0 | 724, 733 | yes |
+| 404 | 462k/s, fills, tick, jump, crash; `bad_signature` flood, gossip delay; 415k/s | 3 | 0 | 0 | 0 | 838, 812 | yes |
+| 405 | 223k/s, halt (pause); 222k/s, fills, liar (`slow`, `vote_all`) | 2 | 0 | 0 | 0 | 779, 752 | yes |
+| 406 | tick, jump, wipe; 253k/s, tick, `bad_signature` flood, halt (pause) | 3 | 0 | 0 | 0 | 780, 720 | yes |
+| 407 | jump, `dust` flood, pause; pause; tick, halt (crash) | 2 | 0 | 0 | 0 | 827, 847 | yes |
+| 408 | 210k/s, fills, liar (`empty`, `junk_gossip`); 560k/s, jump, `dust` flood, gossip delay; 523k/s, fills, tick, `dust` flood, halt (crash) | 2 | 0 | 0 | 0 | 713, 714 | yes |
+| 409 | 494k/s, tick; 393k/s | 2 | 0 | 0 | 0 | 633, 659 | yes |
+| 410 | 591k/s, jump, `replay` flood, halt (crash); 265k/s; 399k/s, tick, jump, halt (pause) | 1 | 0 | 0 | 0 | 807, 802 | yes |
+| 411 | jump, pause; 398k/s, jump; 444k/s, fills, tick | 2 | 0 | 0 | 0 | 698, 679 | yes |
+| 412 | fills, jump, pause; liar (`censor`, `vote_all`) | 1 | 0 | 0 | 0 | 704, 693 | yes |
+| 413 | `replay` flood, gossip cut; 423k/s, jump | 3 | 0 | 0 | 0 | 735, 716 | yes |
+| 414 | 311k/s, tick, halt (crash); fills, `churn` flood, halt (pause); 313k/s, fills | 2 | 0 | 0 | 0 | 734, 742 | yes |
+| 415 | fills, `churn` flood, halt (pause); 455k/s, fills, `dust` flood | 3 | 0 | 0 | 0 | 756, 741 | yes |
+| 416 | 507k/s; 534k/s, fills, jump, `unfunded` flood, liar (`slow`, `vote_all`); 420k/s, fills, `dust` flood, wipe | 2 | 0 | 0 | 0 | 693, 700 | yes |
+| 417 | tick, jump, halt (pause); 306k/s, tick, jump, halt (pause); 353k/s, fills, jump, `dust` flood | 1 | 0 | 0 | 0 | 776, 766 | yes, but **the run failed** at its end |
+| 418 | 220k/s, fills, jump, halt (crash); jump, halt (pause); tick, pause | 2 | 0 | 0 | 0 | 799, 790 | **no:** 98.8% accepted |
+| 419 | fills, `unfunded` flood, halt (pause); 587k/s, jump, gossip delay | 2 | 0 | 0 | 0 | 749, 755 | yes |
+| 420 | 387k/s, halt (crash); 471k/s, tick, gossip delay; 542k/s | 2 | 0 | 0 | 0 | 797, 782 | yes |
+
+No stale fill was excused either, and no validator used over 823 MiB. None of these seeds happened to leave a book thin.
+
+- **Seed 418** refused 1.2% of its last phase's messages for want of margin, after two jumps of over 7%. Latency was normal. Such a refusal is right, but it has no
+  committed outcome, so the format does not count it as accepted. I left both the check and the target alone.
+- **Seed 417** met the targets, and then a validator was still running 20 s after SIGTERM. Its stacks showed that gossip's verification waited for a timer that had
+  already fired, without watching its context. That was fixed after the trial (`TestVerificationStopsAlthoughBatchesKeepComing`), and the seed was not run again.
+
+### Ten more, with less room
+
+Seeds 421 to 430 ran once each at scale 0.04, at d470ef6. None had a violation or a refused cancel, and all were normal in time. **Nine kept the limit on stale fills.**
+Eight had none, and seed 430 had one. Seed 428 had six, which was 0.30% of a phase.
+
+In 428 half of the validators restarted, and were frozen for 15 s a second later. The six cancels went to them meanwhile, and never got a receipt. I believe that those
+validators were still catching up 2 s after they woke, and so ended the streams. The lab's clients resend only their last 2 s, where the shipped ones resend a cancel until it has an outcome. It is not fixed.
+
+Two of 15 learning runs at that scale also missed, after the fixes to admission. Seed 306 had one stale fill in a phase of 921. Seed 312 fills the core
+before any trouble, and accepted only 94% afterwards.
+
+## A restart at the full peak
+
+`workloads/restart-at-peak.toml` has four validators at scale 1, with 3.1 million resting orders. They and the lab had 12 cores of a busy machine. The times run from the
+launch of the process until it votes with a book within two blocks of the chain, by samples that are a second apart.
+
+| Seed, and code | Restarted | Wiped | Worst phase's fill p99 |
+|---|---|---|---|
+| 14, e4819e5 | 12 s | 19 s | 0.9 s |
+| 15, a9f7d08 | 12 s | 26 s | 2.3 s |
+| 16, d470ef6 | 14 s | 14 s | 1.2 s |
+
+All six are within the 30 s that is wanted, and four within the aim of 15 s. It voted after 2 s, or 4 to 5 s when wiped. Every phase was sustained, with no violation.
