@@ -20,8 +20,10 @@ const (
 	// provenBusyPercent busy, which leaves the budget a quarter above what is being carried.
 	provenBusyPercent = utilisationPercent * 100 / 125
 
-	// The cores are full when they are fullPercent busy.
-	fullPercent = 95
+	// The cores are full when they are fullPercent busy. The matcher is full when a
+	// match takes matcherFullPercent of the time that its block's work took to arrive.
+	fullPercent        = 95
+	matcherFullPercent = 85
 
 	// committedMemory is the time over which the work that blocks take is averaged.
 	committedMemory = 8 * unit.Second
@@ -30,9 +32,9 @@ const (
 	// A cancel takes about four such intervals to be proven.
 	leastSlowBlock = 400 * unit.Millisecond
 
-	// However slow blocks are, matching may have leastMatchPercent of the time. Blocks
-	// that are slower than that explains are held up by something else, such as faulty proposers.
-	leastMatchPercent = 30
+	// However slow blocks are, matching may have leastMatchPercent of the time, which at most doubles their length.
+	// Blocks that are slower than that explains are held up by something else, such as faulty proposers.
+	leastMatchPercent = 50
 
 	// recentBlocks is how many blocks are judged together. A lost round makes one slow block, and the
 	// match of its backlog another, and those two should change nothing.
@@ -44,7 +46,8 @@ const (
 type Capacity struct {
 	Verifying, Matching, Machine Meter
 
-	slowBlock unit.Time
+	blockInterval unit.Time
+	slowBlock     unit.Time
 	// These describe the latest blocks, oldest first.
 	intervals [recentBlocks]unit.Time
 	matches   [recentBlocks]match
@@ -53,7 +56,7 @@ type Capacity struct {
 	// waited is about how long ago the last block came.
 	waited       unit.Time
 	coresAreFull bool
-	// isSwamped says that at the last reading the cores were full, a block was late, and the work had a part in that.
+	// isSwamped says that at the last reading the cores or the matcher were full, a block was late, and the work had a part in that.
 	isSwamped bool
 	// committed is the work a second that blocks have lately taken, while they traded.
 	committed unit.Work
@@ -66,7 +69,7 @@ type match struct {
 
 // NewCapacity is for a network whose blocks come at most one in each blockInterval.
 func NewCapacity(blockInterval unit.Time) *Capacity {
-	return &Capacity{slowBlock: max(leastSlowBlock, blockInterval*8/5)}
+	return &Capacity{blockInterval: blockInterval, slowBlock: max(leastSlowBlock, blockInterval*8/5)}
 }
 
 // Committed follows each block with a cut, and also the start, with no work.
@@ -111,8 +114,10 @@ func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool)
 	if isStarved {
 		return
 	}
-	c.isSwamped = c.coresAreFull && blockIsLate && c.matches[recentBlocks-1].took > c.lightMatch()
-	if c.isSwamped {
+	lastMatch := c.matches[recentBlocks-1].took
+	matcherIsFull := 100*lastMatch >= matcherFullPercent*c.intervals[recentBlocks-1]
+	c.isSwamped = (c.coresAreFull || matcherIsFull) && blockIsLate && lastMatch > c.lightMatch()
+	if c.isSwamped && c.coresAreFull {
 		// After a quiet time the capacity may be far too high, and averaging would take many seconds to bring it down.
 		c.Machine.capacity = min(c.Machine.capacity, max(work.PerSecond(busy)*3/2, 1))
 	}
@@ -124,7 +129,9 @@ func (c *Capacity) Ran(work unit.Work, busy, elapsed unit.Time, overloaded bool)
 		busy = min(busy, elapsed*provenBusyPercent/100)
 	}
 	// As an overload begins, the validator takes in more than its blocks keep up with. That must not raise the capacity.
-	if c.coresAreFull || blockIsLate {
+	// But late blocks alone must not hold it down, or it could only fall for as long as they were late.
+	outrunsBlocks := blockIsLate && 4*work > 5*c.committed.During(elapsed)
+	if c.coresAreFull || outrunsBlocks {
 		busy = max(busy, unit.Time(work)*unit.Second/unit.Time(max(c.Machine.capacity, 1)))
 	}
 	c.Machine.Observe(work, busy)
@@ -181,11 +188,24 @@ func (c *Capacity) Affordable(now unit.Time) unit.Work {
 		total.work += m.work
 		total.took += m.took
 	}
-	matchPercent := max(unit.Work(100*c.matchTime()/max(median(c.intervals), 1)), leastMatchPercent)
+	interval := max(median(c.intervals), 1)
+	if c.isSwamped {
+		interval = max(interval, c.intervals[recentBlocks-1], c.waited)
+	}
+	matchPercent := max(unit.Work(100*c.matchTime()/interval), leastMatchPercent)
 	forShortBlocks := total.work.PerSecond(total.took) * matchPercent / 100
 	// The reports that would lower the budget may be waiting in a backlog.
 	ownBudget := c.Measure(now) * utilisationPercent / 100
-	return max(min(forShortBlocks, ownBudget), 1)
+	return max(min(forShortBlocks, ownBudget), c.evidentlyAffordable(interval), 1)
+}
+
+// evidentlyAffordable is the work a second that the network can match quickly enough, judged by its blocks alone.
+//
+// This validator may be much slower than those for which blocks wait. Shedding its own traders' orders would
+// then help nobody. The others' matches cannot have taken longer than what the interval leaves after consensus.
+func (c *Capacity) evidentlyAffordable(interval unit.Time) unit.Work {
+	longestMatch := max(interval-c.blockInterval, c.lightMatch())
+	return c.committed * unit.Work(c.matchTime()) / unit.Work(longestMatch)
 }
 
 func median(times [recentBlocks]unit.Time) unit.Time {

@@ -146,7 +146,7 @@ func TestDearWorkIsHeldToShortBlocks(t *testing.T) {
 		if affordable := m.Affordable(m.now); affordable > 0 {
 			rate = min(rate, affordable)
 		}
-		if interval > 1200*unit.Millisecond || (block >= 30 && interval > 700*unit.Millisecond) {
+		if interval > unit.Second || (block >= 30 && interval > 700*unit.Millisecond) {
 			t.Fatalf("block %d took %v", block, interval.Duration())
 		}
 	}
@@ -173,5 +173,26 @@ func TestBlocksThatAreSlowForOtherReasonsShedNothing(t *testing.T) {
 	m.repeat(round{2 * unit.Second, 400 * unit.Millisecond, peak, peak, 50}, 30)
 	if affordable := m.Affordable(m.now); affordable != 0 && affordable < peak {
 		t.Errorf("only %d a second is affordable", affordable)
+	}
+}
+
+func TestASlowValidatorShedsNothingWhileTheOthersKeepBlocksShort(t *testing.T) {
+	m := newMachine(New(validators))
+	m.repeat(round{500 * unit.Millisecond, 450 * unit.Millisecond, peak, peak, 90}, 100)
+	if affordable := m.Affordable(m.now); affordable != 0 && affordable < peak {
+		t.Errorf("only %d a second is affordable", affordable)
+	}
+}
+
+func TestLateBlocksDoNotWalkTheCapacityDown(t *testing.T) {
+	m := newMachine(New(validators))
+	m.repeat(calm(peak, 55), 100)
+	busy := func(percent unit.Time) round {
+		return round{550 * unit.Millisecond, 160 * unit.Millisecond, peak, peak, percent}
+	}
+	before := m.repeat(busy(55), 30)
+	m.repeat(busy(90), 6) // a garbage collection, say
+	if after := m.repeat(busy(55), 30); after < before*9/10 {
+		t.Errorf("the capacity went from %d to %d", before, after)
 	}
 }
