@@ -96,6 +96,7 @@ The same for `peak-unbatched.toml`, over seconds 6 to 16:
 - **2 GiB is missed.** The book, the retained gossip and the headroom come to more. Retention would have to leave memory.
 - **Signatures set a floor.** At 12 µs, 120,000 a second are 1.4 cores before anything else. Lower needs either wider vector
   arithmetic, for which I would not write assembly that guards money, or that not every validator checks every signature.
+  [Both were built later](signatures.md).
 - **Huge pages for the whole heap.** Forcing them on one of two running validators saved it 5 to 11% of CPU against the other, on
   a starved machine, but took 20 s. Dropped.
 - **Disk** is unchanged. After 13 minutes a validator held 1,093 MiB of outcomes, 431 of blocks, 614 of
