@@ -44,10 +44,8 @@ The matcher's model follows 5. The lab's checker and the audit needed no change.
 - **Slices are cheap to keep out.** The documents gave $1.3 million for that. But slices get only the room that stops and placements leave, so 16,384 stops in
   each block will do, which is $82,000 on deposit (`TestStopsThatUseEveryStep…`). By reading, so will a block that is full of wash trades, for a few dollars of fees.
   Keeping room for slices would take it from stops. The documents now give these prices.
-- **An IOC stop can end just after cancel-only blocks.** Makers can cancel in them but not quote, so the first ordinary block may have no bid. The third review saw this by
-  reading, and `TestOnlyAStopThatMayRest…` now shows it. **So "nobody can end another's stop" does not hold against someone who can bring such blocks about.**
-  Holding every stop back for a few seconds more would cost most in a real crash. Leaving an unfilled stop armed for those seconds looks better, but the checker and the audit both
-  require it to fire, and there was no time to have such a change to them checked. It is not built.
+- **An IOC stop could end just after cancel-only blocks.** Makers can cancel in them but not quote, so the first ordinary block may have no bid. The third review saw this by
+  reading, and this one showed it with a test. It was fixed afterwards: [such a stop now stays armed for 5 s](reopening.md).
 - **One message still has all of an account's orders tested for margin.** Most of that time went to a sort that looked each order up at every comparison, and it now reads each once.
   With 190,000 orders at scattered prices, a block took 214, 225 and 217 ms before, and 83, 72 and 74 ms after
   (`go test ./internal/match -run none -bench Retest -benchtime 10x`, alternately, on a machine with more work than cores). The work still grows with the account's orders.

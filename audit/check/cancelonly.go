@@ -11,6 +11,7 @@ const (
 	longestAfterHalt = 20 * wire.Million
 	longestStretch   = 20 * wire.Million // under overload
 	overloadShare    = 10                // overload may have one part in so many of all time
+	reopeningTime    = 5 * wire.Million  // for which triggers wait for quotes, from the first ordinary block
 )
 
 // cancelOnlyTime follows the headers of the blocks that have a cut.
@@ -18,6 +19,9 @@ type cancelOnlyTime struct {
 	firstCut, lastCut int64
 	resumed           int64 // the time of the first cut after a halt, while blocks are cancel-only for that halt
 	stretch, total    int64 // how long they have been so for no halt: without a break, and in all
+
+	wasCancelOnly  bool // the last block was, leaving resets aside
+	reopeningUntil int64
 }
 
 // checkCancelOnly holds a block's kind to the rules: the first after a halt is cancel-only, such blocks stay within
@@ -41,6 +45,7 @@ func (c *checker) checkCancelOnly(b *block) {
 		c.endCancelOnly(b)
 		return
 	}
+	t.wasCancelOnly = true
 	c.expect(CancelOnly, len(b.fills) == 0, "height %d is cancel-only, yet has the fills %v", b.Height, b.fills)
 	if t.resumed != 0 && b.Time-t.resumed <= longestAfterHalt {
 		c.saw("blocks: cancel-only, after a halt")
@@ -57,11 +62,39 @@ func (c *checker) checkCancelOnly(b *block) {
 func (c *checker) endCancelOnly(b *block) {
 	t := &c.cancelOnly
 	t.stretch = 0
+	if t.wasCancelOnly && !b.Reset {
+		t.wasCancelOnly = false
+		t.reopeningUntil = b.Time + reopeningTime
+	}
 	if t.resumed != 0 && !b.Reset {
 		c.saw("waits: from the first cut after a halt, at %.0f s, an ordinary block took %.1f s",
 			c.second(t.resumed), float64(b.Time-t.resumed)/wire.Million)
 		t.resumed = 0
 	}
+}
+
+// mayWaitForQuotes reports whether o is a trigger that the last block must leave armed if it cannot fill it.
+func (c *checker) mayWaitForQuotes(o *action) bool {
+	reopening := !c.last.CancelOnly && c.last.Time < c.cancelOnly.reopeningUntil
+	return reopening && o.Trigger != 0 && !o.isTWAP() && o.Link != wire.Entry && o.rested == 0
+}
+
+// lacksQuotes reports whether the trigger o could neither trade nor rest in the last block, which had that index.
+func (c *checker) lacksQuotes(o *action, index int64) bool {
+	band := mulDiv(index, int64(c.market.Band), wire.Million)
+	inBand := func(price int64) bool { return o.Sell && price >= index-band || !o.Sell && price <= index+band }
+	if o.TimeInForce < wire.IOC && inBand(o.Price) {
+		return false
+	}
+	var offered int64
+	for _, other := range c.book {
+		mayHaveComeLater := other.Trigger != 0 && other.rested == c.last.Height
+		isQuote := other.onBook() && other.Sell != o.Sell && other.account != o.account && !mayHaveComeLater
+		if isQuote && o.accepts(other.Price) && inBand(other.Price) {
+			offered += other.shown()
+		}
+	}
+	return offered == 0 || o.TimeInForce == wire.FOK && offered < o.Size
 }
 
 // checkNothingTaken requires every fill of a cancel-only block, in any market, to be one that uses no quote.

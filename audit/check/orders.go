@@ -71,6 +71,7 @@ func (c *checker) fill(f wire.Fill, reports []report, leaving map[*action]bool) 
 func (c *checker) fillSide(f wire.Fill, o *action, sells bool, fee int64, rate wire.Decimal) {
 	h, owner := c.last.Height, c.accounts[o.account]
 	o.filled += f.Size
+	o.lastFill = h
 	if o.isTWAP() {
 		c.checkSlice(f, o)
 	}
@@ -101,8 +102,12 @@ func (c *checker) takeOutcome(r report, all []report) {
 	if !c.expect(Once, o.ended == 0 && (r.Status.Ends() || o.rested == 0), "height %d says %v once more of %v", h, r.Status, o) {
 		return
 	}
-	if o.Trigger != 0 && !o.isTWAP() && o.rested == 0 && (r.Status == wire.Resting || o.filled > 0 || r.Reason == noLiquidity) {
+	if o.Trigger != 0 && !o.isTWAP() && o.rested == 0 && (r.Status == wire.Resting || o.lastFill == h || r.Reason == noLiquidity) {
 		c.checkFired(o)
+	}
+	if c.mayWaitForQuotes(o) {
+		c.expect(Triggers, r.Reason != noLiquidity && r.Reason != outsideBand,
+			"height %d ends %v for reason %d, while the book is reopening", h, o, r.Reason)
 	}
 	switch r.Status {
 	case wire.Waiting:
@@ -110,7 +115,7 @@ func (c *checker) takeOutcome(r report, all []report) {
 		o.waited = h
 		c.book[o.name] = o
 	case wire.Armed:
-		cutShort := r.Filled > 0 // by a full block, which leaves it armed; or it is a TWAP, after a slice
+		cutShort := r.Filled > 0 // by a full block or a reopening book, which leaves it armed; or it is a TWAP, after a slice
 		c.expect(Outcomes, o.Trigger != 0 && (o.armed == 0 || cutShort), "height %d arms %v", h, o)
 		o.armed, c.book[o.name] = cmp.Or(o.armed, h), o
 	case wire.Resting:
@@ -261,6 +266,8 @@ func (c *checker) checkBook() {
 		case o.rested == 0 && c.last.CancelOnly:
 			// Triggers stay armed in such a block. checkCancelOnly bounds those blocks, and the next other one must fire them.
 			o.delayed = o.delayed || known && o.reachedBy(index)
+		case known && o.reachedBy(index) && c.mayWaitForQuotes(o) && c.lacksQuotes(o, index):
+			c.saw("triggers: waited for quotes, after cancel-only blocks")
 		case o.rested == 0 && known:
 			c.expect(Triggers, !o.reachedBy(index), "height %d, with the index at %d, did not fire %v", h, index, o)
 		case o.rested == 0:

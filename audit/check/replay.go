@@ -17,6 +17,7 @@ const (
 	noLiquidity        = 19
 	nothingToReduce    = 20
 	selfTrade          = 21
+	outsideBand        = 17
 	orderClosed        = 25
 	deadMan            = 27
 	positionClosed     = 42
@@ -43,6 +44,7 @@ type action struct {
 	read, armed, rested, ended int64
 	end                        wire.Status
 	filled                     int64
+	lastFill                   int64 // the height of its latest fill
 	cancelled                  int64 // the first height known to have read a cancel of it
 
 	waited    int64   // the height at which an exit began to wait for its entry

@@ -68,6 +68,7 @@ type Genesis struct {
 type Market struct {
 	Name              string
 	Tick, Lot, Price  Decimal
+	Band              Decimal
 	InitialMargin     Decimal `json:"initial_margin"`
 	MaintenanceMargin Decimal `json:"maintenance_margin"`
 	MinMargin         Decimal `json:"min_margin"`

@@ -16,6 +16,9 @@ const (
 	// part in spellShare of all time. Whoever keeps them backed up, trading goes on.
 	maxSpell   = 20 * unit.Second
 	spellShare = 10
+
+	// reopeningTime is how long makers have to quote again, from the first ordinary block after cancel-only ones.
+	reopeningTime = 5 * unit.Second
 )
 
 // Mode says whether a block is cancel-only, which means that nothing in it may take liquidity.
@@ -28,7 +31,13 @@ type Mode struct {
 	resumed unit.Time
 	// spellsUntil is when the cancel-only time so far will have been made up for by trading.
 	spellsUntil unit.Time
+	// reopeningUntil is when makers will have had their time to quote again, after the last cancel-only blocks.
+	reopeningUntil unit.Time
 }
+
+// Reopening reports whether a block of this mode and time is an ordinary one that comes soon after
+// cancel-only ones. Makers could not quote in those, so the book may still be empty.
+func (m Mode) Reopening(now unit.Time) bool { return !m.CancelOnly && now < m.reopeningUntil }
 
 // Next is the mode of a block that has the time now, and follows one of the time last.
 // Reports holds each validator's recent report, or nil if it has none.
@@ -56,7 +65,11 @@ func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, last, now unit.T
 	if protecting {
 		m.spellsUntil = spellsUntil
 	}
+	wasCancelOnly := m.CancelOnly
 	m.CancelOnly = protecting || m.resumed != 0
+	if wasCancelOnly && !m.CancelOnly {
+		m.reopeningUntil = now + reopeningTime
+	}
 	return m
 }
 
@@ -64,7 +77,8 @@ func (m Mode) Next(g *genesis.Genesis, reports []*block.Report, last, now unit.T
 func (m Mode) Append(b []byte) []byte {
 	b = wire.AppendBool(b, m.CancelOnly)
 	b = wire.AppendInt(b, m.resumed)
-	return wire.AppendInt(b, m.spellsUntil)
+	b = wire.AppendInt(b, m.spellsUntil)
+	return wire.AppendInt(b, m.reopeningUntil)
 }
 
 // ReadMode decodes a Mode.
@@ -73,5 +87,6 @@ func ReadMode(r *wire.Reader) Mode {
 	m.CancelOnly = r.Bool()
 	m.resumed = wire.Int[unit.Time](r)
 	m.spellsUntil = wire.Int[unit.Time](r)
+	m.reopeningUntil = wire.Int[unit.Time](r)
 	return m
 }

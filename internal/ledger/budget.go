@@ -13,6 +13,9 @@ func (h *head) Budget() budget.Budget { return h.budget }
 // CancelOnly reports whether nothing may take liquidity in this block.
 func (h *head) CancelOnly() bool { return h.mode.CancelOnly }
 
+// Reopening reports whether this block comes so soon after cancel-only ones that makers may not have quoted again.
+func (h *head) Reopening() bool { return h.mode.Reopening(h.time) }
+
 // recentReports is each validator's report, or nil if it has none that still counts.
 func (d *Draft) recentReports() []*block.Report {
 	reports := make([]*block.Report, len(d.genesis.Validators))

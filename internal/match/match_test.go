@@ -22,9 +22,9 @@ import (
 // the model's order, and its outcomes, ledger and book. Meanwhile it is
 // given blocks that never commit, has blocks stacked, and is restored from
 // checkpoints. The first fifth of the traffic is really signed, and its blocks must pass a voter.
-// Four more seeds mix in EIP-712 requests.
+// Four more seeds mix in EIP-712 requests, and two more have halts.
 func TestAgreesWithModel(t *testing.T) {
-	const seeds, walletSeeds = 10, 4
+	const seeds, walletSeeds, haltSeeds = 10, 4, 2
 	actions := 1_000_000
 	if raceDetector || testing.Short() {
 		actions /= 5
@@ -32,10 +32,13 @@ func TestAgreesWithModel(t *testing.T) {
 	var mu sync.Mutex
 	seen := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
-		for seed := range uint64(seeds + walletSeeds) {
+		for seed := range uint64(seeds + walletSeeds + haltSeeds) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				c := newComparison(t, seed, seed >= seeds)
+				if seed >= seeds+walletSeeds {
+					c.traffic.genesis.Rules.HaltGap = 2 * unit.Second
+				}
 				for c.seen["actions"] < actions/seeds {
 					c.traffic.signed = c.seen["actions"] < actions/seeds/5
 					c.block()
@@ -59,6 +62,7 @@ func TestAgreesWithModel(t *testing.T) {
 		"approved", "approved, and crossed", "unbacked", "cut", "inherited entry", "inherited exit", "dropped position_closed",
 		"dropped sibling_filled", "dropped entry_unfilled", "dropped exit_refused", "slice traded", "slice cut short", "TWAP filled",
 		"request fills", "API wallet fills", "modified by name fills", "requests shared", "lapsed", "refused expired",
+		"dropped cancel_only", "waits for quotes", "filled in part, and waits for quotes",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("the traffic never caused %q", what)

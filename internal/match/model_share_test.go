@@ -189,7 +189,11 @@ func (m *model) fire(o *modelOrder) bool {
 	if paid := m.triggerStep(o); !paid {
 		return false
 	}
-	if !slices.Contains(m.orders, o) || m.stranded(o.Market, o.Side.Opposite()) {
+	waits := m.mayWaitForQuotes(o) && !o.TimeInForce.Rests() && len(m.crossing(o.Market, o.Side, o.Price)) == 0
+	if waits {
+		m.seen["waits for quotes"]++
+	}
+	if waits || !slices.Contains(m.orders, o) || m.stranded(o.Market, o.Side.Opposite()) {
 		m.room.triggerSteps, m.reserves[who] = steps, reserve // it does not fire after all
 		return true
 	}

@@ -169,33 +169,3 @@ func TestCancelOnlyBlocksDoNotUseUpTheGraceBeforeDeleveraging(t *testing.T) {
 		t.Errorf("when a maker came back, the block made %+v", r.Fills)
 	}
 }
-
-// Makers can cancel in cancel-only blocks but not quote, so the first ordinary block may find an empty book.
-// docs/trading.md warns that an IOC stop then ends, and that one which may rest does not.
-func TestOnlyAStopThatMayRestOutlastsAnEmptyBookAfterCancelOnlyBlocks(t *testing.T) {
-	g := testkit.Genesis(4, 1, "maker")
-	g.Rules.HaltGap = 5 * unit.Second
-	addAccount(g, "long", 100_000, 100)
-	addAccount(g, "short", 100_000, -100)
-	v := newVenue(t, g)
-	order := envelope.Order{
-		Side: unit.Sell, ReduceOnly: true, Price: 97_000, Size: 50, Expiry: 1000, Trigger: envelope.Stop, TriggerPrice: 99_000,
-	}
-	mayRest := v.sign("long", testkit.Place(order))
-	order.TimeInForce = envelope.IOC
-	immediate := v.sign("long", testkit.Place(order))
-	v.commit(v.sign("maker", testkit.Place(bidAt(99_900))), mayRest, immediate)
-
-	v.time += 2 * g.Rules.HaltGap
-	v.index = 98_000
-	r := v.commit(v.sign("maker", envelope.Action{Kind: envelope.CancelAll}))
-	for r.Header.CancelOnly {
-		r = v.commit()
-	}
-	if got := v.outcome(r, immediate); got != "dropped no_liquidity" {
-		t.Errorf("the IOC stop is %q", got)
-	}
-	if got := v.outcome(r, mayRest); got != "resting" {
-		t.Errorf("the stop that may rest is %q", got)
-	}
-}

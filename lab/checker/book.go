@@ -92,6 +92,19 @@ func (b *book) best(m unit.Market, side unit.Side) *order {
 	return l.queue[0]
 }
 
+// offers reports whether a taker on that side would find so many lots within its limit.
+func (b *book) offers(m unit.Market, side unit.Side, limit unit.Ticks, lots unit.Lots) bool {
+	b.levels(m, side.Opposite()).Scan(func(_ unit.Ticks, l *level) bool {
+		for _, o := range l.queue {
+			if o.booked() && side.Accepts(limit, o.price) {
+				lots -= o.size - o.filled
+			}
+		}
+		return lots > 0
+	})
+	return lots <= 0
+}
+
 // meet notes that maker fills, and returns an order that was surely ahead of it, or nil.
 func (b *book) meet(maker *order) *order {
 	key, l, ok := b.levels(maker.market, maker.side).Min()

@@ -11,6 +11,7 @@ const (
 	longestSpell     = 20 * unit.Second
 	longestCharge    = 1250 * unit.Millisecond // the most for which one block counts
 	spellShare       = 10                      // spells may take one part in so many of all time
+	reopeningTime    = 5 * unit.Second         // for which triggers wait for quotes, from the first ordinary block
 )
 
 // cancelOnlyTime follows how long blocks have been cancel-only. Such a block has a cut, so checkStalls counts
@@ -21,6 +22,22 @@ type cancelOnlyTime struct {
 	resumed unit.Time // the time of the first cut after the last halt
 	// spent is the cancel-only time that no halt explains, less the share of time that has passed since.
 	spent unit.Time
+
+	wasCancelOnly  bool // the last block was
+	reopeningUntil unit.Time
+}
+
+// followReopening takes the header of each block that has a cut, in order. It reports whether
+// the block is an ordinary one in which triggers wait for quotes.
+func (t *cancelOnlyTime) followReopening(header *block.Header) bool {
+	if header.Reset {
+		return false // it matches nothing, and so does not end cancel-only blocks
+	}
+	if t.wasCancelOnly && !header.CancelOnly {
+		t.reopeningUntil = header.Time + reopeningTime
+	}
+	t.wasCancelOnly = header.CancelOnly
+	return !header.CancelOnly && header.Time < t.reopeningUntil
 }
 
 // checkCancelOnly takes the header of each block that has a cut, in order.

@@ -105,9 +105,13 @@ func (o *order) takesIntoBracket(next *order) bool {
 // checkTerms checks the rules on replacements, triggers and exits at the end of a block, when the
 // models of the orders and of the money have both taken it.
 func (r *replay) checkTerms(b *contents) {
+	reopening := r.cancelOnly.followReopening(&b.Header)
 	for _, report := range r.orders.reported {
 		if report.terms != nil {
 			r.followOutcome(b.height, report)
+		}
+		if reopening && report.mayWaitForQuotes() {
+			r.checkWaitedForQuotes(b.height, report)
 		}
 	}
 	hadRoom := !b.Header.CancelOnly && len(b.fills) < roomyBlock && !r.money.held && !b.Header.Reset && r.orders.book != nil
@@ -118,7 +122,8 @@ func (r *replay) checkTerms(b *contents) {
 		if w.isTWAP() {
 			r.checkTWAPEnds(b.height, w.order, hadRoom)
 		} else if w.hasTrigger() {
-			r.checkTrigger(b.height, w.order, hadRoom)
+			waitsForQuotes := reopening && w.mayWaitForQuotes() && r.lacksQuotes(w.order)
+			r.checkTrigger(b.height, w.order, hadRoom && !waitsForQuotes)
 		}
 		if w.reduceOnly && w.ended == 0 && r.orders.book != nil {
 			r.checkExitMayStay(b.height, w)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -28,7 +29,7 @@ func (o *order) isReached(index unit.Ticks) bool {
 
 // checkTrigger checks that o has met the book only if the index has reached its trigger since it was
 // armed, and that it does not stay armed once that has happened.
-func (r *replay) checkTrigger(h unit.Height, o *order, blockHadRoom bool) {
+func (r *replay) checkTrigger(h unit.Height, o *order, couldFire bool) {
 	if int(o.market) >= len(r.money.markets) {
 		return
 	}
@@ -41,12 +42,44 @@ func (r *replay) checkTrigger(h unit.Height, o *order, blockHadRoom bool) {
 		r.broke(Triggers, h,
 			"%v met the book, though the index, now %d, has not reached its trigger of %d", o, m.index, t.triggerPrice)
 	}
-	if isDue && o.ended == 0 && o.rested == 0 && blockHadRoom && !m.stale {
+	if isDue && o.ended == 0 && o.rested == 0 && couldFire && !m.stale {
 		t.overdue++
 		r.expect(Triggers, t.overdue != maxTriggerDelay+1, h,
 			"%v is still armed, though the index, %d, reached its trigger of %d at height %d",
 			o, m.index, t.triggerPrice, t.reached)
 	}
+}
+
+// mayWaitForQuotes reports whether o is of a kind that stays armed if a reopening book cannot fill it.
+func (o *order) mayWaitForQuotes() bool {
+	return o.hasTrigger() && !o.isTWAP() && !o.isEntry() && o.rested == 0
+}
+
+// checkWaitedForQuotes checks that a reopening book has not ended a trigger by failing to fill it.
+func (r *replay) checkWaitedForQuotes(h unit.Height, outcome report) {
+	unfilled := outcome.Reason == refusal.NoLiquidity || outcome.Reason == refusal.OutsideBand
+	r.expect(Triggers, !unfilled, h, "%v ended with %v while the book was reopening", outcome.order, outcome.Reason)
+}
+
+// lacksQuotes reports whether o could neither trade nor rest, if it fired into the book as the block left it.
+func (r *replay) lacksQuotes(o *order) bool {
+	if r.orders.book == nil || int(o.market) >= len(r.money.markets) {
+		return false
+	}
+	m := &r.money.markets[o.market]
+	bandEdge := m.index + unit.Ticks(o.side.Signed(1))*m.reach(m.Band)
+	limit := bandEdge
+	if o.side.Accepts(bandEdge, o.price) {
+		if o.timeInForce.Rests() {
+			return false
+		}
+		limit = o.price
+	}
+	needed := unit.Lots(1)
+	if o.timeInForce == envelope.FOK {
+		needed = o.size
+	}
+	return !r.orders.book.offers(o.market, o.side, limit, needed)
 }
 
 // A closedPosition names an account's long or short in one market.

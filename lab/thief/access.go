@@ -12,6 +12,9 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
+// reopeningTime is how long after cancel-only blocks a stop that finds no quote must stay armed.
+const reopeningTime = 5 * unit.Second
+
 // A stop is an honest trader's armed order.
 type stop struct {
 	match.OpenOrder
@@ -30,8 +33,13 @@ func (r *referee) armedStops() []stop {
 	return stops
 }
 
-// checkStops requires that each stop whose price the index has reached was offered to the book.
+// checkStops requires that each stop whose price the index has reached was offered to the book,
+// and that neither cancel-only blocks nor the empty book that they leave have ended it.
 func (r *referee) checkStops(stops []stop, result *match.Result) {
+	if r.state.CancelOnly() && !result.Header.CancelOnly {
+		r.reopened = result.Header.Time
+	}
+	reopening := result.Header.Time < r.reopened+reopeningTime
 	for _, s := range stops {
 		if s.Order.IsTWAP() {
 			r.checkTWAP(s, result)
@@ -54,10 +62,49 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 			continue
 		}
 		r.report.Seen["stop reached"]++
+		if reopening && (outcome.Reason == refusal.NoLiquidity || outcome.Reason == refusal.OutsideBand) {
+			r.breach(StopsFire, "the stop of %v ended with %v while the book was reopening", s.account, outcome.Reason)
+		}
+		if reopening && !told && !r.hadQuoteFor(s, result) {
+			r.report.Seen["stop that waits for quotes"]++
+			continue
+		}
 		if !told || outcome.Reason == refusal.BlockFull {
 			r.breach(StopsFire, "the stop of %v at %d did not fire at an index of %d", s.account, s.Order.TriggerPrice, index)
 		}
 	}
+}
+
+// hadQuoteFor reports whether the block left an order within a stop's limit and the band that was
+// there for the stop to take. One that a trigger put there may have come after the stop's turn.
+func (r *referee) hadQuoteFor(s stop, result *match.Result) bool {
+	o := &s.Order
+	bids, asks := r.matcher.Depth(o.Market, 1)
+	quotes := bids
+	if o.Side == unit.Buy {
+		quotes = asks
+	}
+	if len(quotes) == 0 {
+		return false
+	}
+	best := quotes[0].Price
+	index := result.State.Price(o.Market)
+	band := index * unit.Ticks(r.genesis.Markets[o.Market].Band) / unit.Million
+	inBand := unit.Ticks(o.Side.Signed(1))*(best-index) <= band
+	return inBand && o.Side.Accepts(o.Price, best) && !triggerRestedAt(result, o.Market, best)
+}
+
+// triggerRestedAt reports whether a trigger fired in the block, and came to rest at that price.
+func triggerRestedAt(result *match.Result, market unit.Market, price unit.Ticks) bool {
+	for _, statement := range result.Statements {
+		for i, outcome := range statement.Outcomes {
+			terms := result.Terms[int(statement.First)+i]
+			if outcome.Status == block.Resting && terms.Trigger.IsPrice() && terms.Market == market && terms.Price == price {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkCancelOnly requires that a cancel-only block fills no order.

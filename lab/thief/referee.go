@@ -40,6 +40,8 @@ type referee struct {
 	lastSolvent *ledger.State
 	// indexes are those of the blocks that may still count toward a volatility margin.
 	indexes []pastIndexes
+	// reopened is the time of the last ordinary block that followed a cancel-only one.
+	reopened unit.Time
 
 	// Whose resting orders the book has tested for margin since prices last moved.
 	testedAccounts map[unit.Address]bool

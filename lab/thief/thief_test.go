@@ -95,6 +95,7 @@ func TestLaterGamesHaveTWAPsSubaccountsAndCancelOnlyBlocks(t *testing.T) {
 	}
 	for _, what := range []string{
 		"slice of the gang's", "fill of a wallet's subaccount", "cancel-only block", "stop that waits in a cancel-only block",
+		"stop that waits for quotes",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("no game had a %s", what)
