@@ -53,7 +53,7 @@ The ledger's model has no cancel-only or settling blocks, so it does not test th
 
 These were seen by reading, and have no test:
 
-- Stops that wait through cancel-only blocks fire in the first ordinary one, when makers have had little time to quote again. An IOC stop that finds no bid ends.
+- Stops that wait through cancel-only blocks fire in the first ordinary one, when makers have had little time to quote again. An IOC stop that found no bid ended, until [a later fix](reopening.md).
 - A thief can still keep a liquidation from the book with small orders, and the grace runs meanwhile. Stopping it then would let the thief keep a pool due until it was bankrupt.
 - Giving back surpluses walks a chain of pools once for each pool on it. A long chain that a thief had arranged could make that quadratic, once for each real gap.
   Random webs and 24 rough chains did not show it: the slowest, of 20,000 pools and 47,727 fills, took 0.3 s.
