@@ -197,7 +197,13 @@ var corruptions = []corruption{
 		block: func(b *block) { b.CancelOnly = false },
 	},
 	{name: "takers trade straight after a halt", breaks: CancelOnly, block: func(b *block) { b.CancelOnly = false }},
-	{name: "an ordinary block turns takers away", breaks: FairDrops, block: func(b *block) { b.CancelOnly = false }},
+	{name: "an ordinary block turns takers away", breaks: FairDrops, block: func(b *block) {
+		for i, o := range b.outcomes {
+			if o.Reason == wouldCross && !b.CancelOnly {
+				b.outcomes[i].Reason = cancelOnly
+			}
+		}
+	}},
 	{name: "a guest trades in a cancel-only block", breaks: CancelOnly, block: func(b *block) {
 		b.CancelOnly = b.CancelOnly || len(b.fills) > 0 && b.Height%8 == 0
 	}},
