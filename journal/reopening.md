@@ -25,7 +25,17 @@ The review's suggestion needed three additions:
 The thief's referee, the lab's checker and the audit each work out the 5 s from the headers. Each excuses a due trigger only in that time, and only if the book had nothing for it
 within its limit and the band. Each now fails a trigger that ends unfilled in that time. The matcher's model has the rule, and two new seeds with halts. It had never met a cancel-only block before.
 
-RESULTS
+| Run | Result |
+|---|---|
+| The thief on the old rule, 5,000 blocks from seed 61000000 | An honest stop ended in 19 of 20 games |
+| The thief on the new rule, 40,000 blocks from 61000000 and 100,000 from 62000000 | None of 560 games failed. A stop waited for quotes 12,248 times |
+| `workloads/audit/halts.toml` with `--validators 4 --scale 0.005 --variety 4` | The lab's checker found no promise broken |
+| The same on 7 validators, with 12 guests for the audit | Neither checker found one broken. The audit saw a trigger wait for quotes 5 times |
+
+Both real runs missed the lab's target that the last phase is normal, with 93.5% accepted. That phase begins at the moment at which the partition ends. We did not run the old rule beside them.
+
+The audit's stored record, from a real run of the old rule, failed the new check: one stop had ended unfilled just after a halt. It was made anew from the same file and seed.
+The new record has no order that was dropped with `cancel_only`, so the test that needs one now forges it. That test still fails if the audit stops looking at the header.
 
 ## What remains
 
