@@ -96,7 +96,7 @@ func (c *checker) checkRecounts() {
 			reached[call.Validator] = int64(l.Next.Height)
 		}
 	})
-	for v := range c.Endpoints {
+	for _, v := range c.Servers() {
 		if !c.Liar(v) {
 			missed := c.blocks[reached[v]]
 			c.expect(Recovers, reached[v] > c.Height && (missed == nil || missed.seen > c.lastSigned),

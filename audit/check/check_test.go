@@ -164,6 +164,7 @@ var corruptions = []corruption{
 	{name: "history has a silent gap", breaks: History, call: answers("ListAccountFills", `"fills"`, `"lost"`)},
 	{name: "a reply overstates a fill", breaks: Hyperliquid, call: answers("/exchange", `"totalSz":"`, `"totalSz":"1`)},
 	{name: "old answers pass as current", breaks: Current, call: answers("GetStatus", `"height":\s*"1(\d\d)"`, `"height":"$1"`)},
+	{name: "an observer answers during a halt", breaks: Current, start: func(s *record.Start) { s.Observers = len(s.Endpoints) }},
 	{name: "an honest validator is accused", breaks: NoSlander, start: nobodyLies},
 	{name: "the chain stops early", breaks: Live, start: func(s *record.Start) { s.Duration += longestWait }},
 	{name: "half of the validators commit", breaks: Halts, start: func(s *record.Start) {

@@ -17,12 +17,15 @@ var (
 )
 
 // struck is the validators that suffer faults of those kinds at any time from one to another.
+// It leaves out observers, so a fault of theirs excuses nothing.
 func (c *checker) struck(from, to time.Duration, kinds []string) map[int]bool {
 	struck := map[int]bool{}
 	for _, f := range c.Faults {
 		if f.From <= to && from < f.To && slices.Contains(kinds, f.Kind) {
 			for _, v := range f.Validators {
-				struck[v] = true
+				if !c.IsObserver(v) {
+					struck[v] = true
+				}
 			}
 		}
 	}
@@ -31,7 +34,7 @@ func (c *checker) struck(from, to time.Duration, kinds []string) map[int]bool {
 
 // tooMany reports whether a third or more of the validators suffer faults of those kinds.
 func (c *checker) tooMany(at time.Duration, kinds []string) bool {
-	return 3*len(c.struck(at, at, kinds)) >= len(c.Endpoints)
+	return 3*len(c.struck(at, at, kinds)) >= c.Validators()
 }
 
 // hasNoQuorum reports whether neither side of a partition, if there is one, has over two thirds of the validators up.
@@ -39,12 +42,12 @@ func (c *checker) hasNoQuorum(at time.Duration) bool {
 	stopped := c.struck(at, at, down)
 	cutOff := c.struck(at, at, []string{"partition"})
 	upOnSide := map[bool]int{}
-	for v := range c.Endpoints {
+	for v := range c.Validators() {
 		if !stopped[v] {
 			upOnSide[cutOff[v]]++
 		}
 	}
-	return 3*max(upOnSide[true], upOnSide[false]) <= 2*len(c.Endpoints)
+	return 3*max(upOnSide[true], upOnSide[false]) <= 2*c.Validators()
 }
 
 // wasHeldByPartition reports whether a block can be the one that was under way when the quorum was lost, and whose last
@@ -61,7 +64,7 @@ func (c *checker) wasHeldByPartition(b *block, heard time.Duration) bool {
 
 // checkReset allows the book to be reset only once over two thirds of the validators have lost theirs.
 func (c *checker) checkReset(b *block) {
-	c.expect(BookKept, !b.Reset || 3*len(c.struck(0, c.elapsed(b.seen), losesBook)) > 2*len(c.Endpoints),
+	c.expect(BookKept, !b.Reset || 3*len(c.struck(0, c.elapsed(b.seen), losesBook)) > 2*c.Validators(),
 		"height %d resets the book, though a third or more never lost theirs", b.Height)
 }
 
@@ -86,14 +89,14 @@ type bookReport struct {
 func (c *checker) noteWitnesses(trading []time.Duration, reports map[int][]bookReport) {
 	for _, at := range trading {
 		books := 0
-		for v := range c.Endpoints {
+		for v := range c.Validators() {
 			next := slices.IndexFunc(reports[v], func(r bookReport) bool { return r.at >= at })
 			lacks := next >= 0 && !reports[v][next].hasBook && !c.loses(v, at, reports[v][next].at)
 			if !c.Liar(v) && !lacks {
 				books++
 			}
 		}
-		if 3*books < len(c.Endpoints) {
+		if 3*books < c.Validators() {
 			c.saw("blocks: traded while under a third had books and had never lied")
 		}
 	}

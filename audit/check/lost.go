@@ -20,7 +20,7 @@ func (c *checker) mayLackOutcomes(b *block) bool {
 	}
 	// The audit may have heard of the block only once the validators were back, so go by the block's own time.
 	at := c.elapsed(b.Time)
-	for v := range c.Endpoints {
+	for v := range c.Validators() {
 		if !c.Liar(v) && !c.struck(at, at+haltMargin, losesBook)[v] {
 			return false
 		}

@@ -33,7 +33,9 @@ func (c *checker) checkStatuses() {
 	books := map[int][]bookReport{}
 	each(c, SameBook, "GetStatus", func(call *record.Call, _ question, s status) {
 		h := int64(s.Height)
-		if at, ok := heard[h]; !ok || call.Done < at {
+		at, wasHeard := heard[h]
+		isFirst := !wasHeard || call.Done < at
+		if isFirst && c.Serves(call.Validator) {
 			heard[h] = call.Done
 		}
 		if b := c.blocks[h]; b != nil && !b.Empty {
@@ -76,6 +78,12 @@ func (c *checker) checkCurrent(call *record.Call, height int64) {
 	later := c.blocks[max(height+staleBlocks+1, c.Height)]
 	c.expect(Current, later == nil || call.At-later.seen <= staleFor,
 		"at %.1f s validator %d answered %s as of height %d, long after the chain had left it", c.second(call.At), call.Validator, call.Method, height)
+	// An observer goes by the age of its newest block alone, so it must fall silent in a halt too (docs/observers.md).
+	if newest := c.blocks[height]; newest != nil && c.IsObserver(call.Validator) {
+		c.expect(Current, call.At-newest.seen <= staleFor,
+			"at %.1f s observer %d answered %s as of height %d, which is from %.1f s",
+			c.second(call.At), call.Validator, call.Method, height, c.second(newest.seen))
+	}
 }
 
 func (c *checker) checkWaits(p Promise, what string, times []time.Duration, until time.Duration) {

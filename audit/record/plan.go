@@ -14,7 +14,8 @@ type Plan struct {
 	Guests    int
 	Seed      int64
 	Duration  time.Duration
-	Endpoints []string // by validator
+	Endpoints []string // by node: the validators, and then any observers
+	Observers int      `json:",omitzero"`
 	Faults    []Fault
 	StartsAt  time.Time `json:"-"` // time 0, which only `halyard-lab run` gives
 }
@@ -35,6 +36,8 @@ func ParsePlan(text string) (p Plan, err error) {
 		case len(words) == 7 && words[0] == "guests:":
 			_, errs[0] = fmt.Sscanf(line, "guests: %d with seed %d", &p.Guests, &p.Seed)
 			p.Duration, errs[1] = time.ParseDuration(words[6])
+		case len(words) == 2 && words[0] == "observers:":
+			p.Observers, errs[0] = strconv.Atoi(words[1])
 		case len(words) == 3 && words[0] == "api:":
 			p.Endpoints = append(p.Endpoints, words[2])
 		case len(words) == 2 && words[0] == "zero:":
@@ -63,6 +66,25 @@ func parseFault(words []string) (Fault, error) {
 		f.Validators, err = append(f.Validators, v), errors.Join(err, problem)
 	}
 	return f, err
+}
+
+// Validators is how many of the nodes are validators.
+func (p Plan) Validators() int { return len(p.Endpoints) - p.Observers }
+
+// IsObserver reports whether a node is one.
+func (p Plan) IsObserver(node int) bool { return node >= p.Validators() }
+
+// Serves reports whether traders use a node. If there are observers, they use only those.
+func (p Plan) Serves(node int) bool { return p.Observers == 0 || p.IsObserver(node) }
+
+// Servers lists the nodes that traders use.
+func (p Plan) Servers() (servers []int) {
+	for node := range p.Endpoints {
+		if p.Serves(node) {
+			servers = append(servers, node)
+		}
+	}
+	return servers
 }
 
 // Liar reports whether a validator lies at any time. Such a one is held to nothing.

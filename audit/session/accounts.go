@@ -130,7 +130,7 @@ func (s *session) anySent(kind wire.Kind) sentAction {
 func (s *session) send(ctx context.Context, p parcel, copies int) parcel {
 	for range copies {
 		s.tasks.Go(func() {
-			c := s.post(context.WithoutCancel(ctx), s.anyValidator(), p.method, p.request)
+			c := s.post(context.WithoutCancel(ctx), s.anyServer(), p.method, p.request)
 			c.Account, c.ID = p.account, p.id
 			s.Record.Add(record.Entry{Call: c})
 		})

@@ -21,29 +21,32 @@ func (s *session) read(ctx context.Context) {
 	for _, method := range []string{"StreamFills", "StreamOutcomes"} {
 		s.tasks.Go(func() { s.follow(ctx, method) })
 		s.every(ctx, time.Second, func(ctx context.Context) {
-			s.visit(ctx, s.anyValidator(), method, s.first+rand.N(s.height.Load()-s.first+1), 2)
+			s.visit(ctx, s.anyServer(), method, s.first+rand.N(s.height.Load()-s.first+1), 2)
 		})
 	}
 	s.every(ctx, time.Second, s.visitSocket)
 	s.every(ctx, 50*time.Millisecond, s.askStatus)
+	if s.Observers > 0 {
+		s.every(ctx, 50*time.Millisecond, func(ctx context.Context) { s.ask(ctx, s.anyValidator(), "GetStatus", fields{}) })
+	}
 	s.every(ctx, 30*time.Millisecond, s.askAccount)
 	s.every(ctx, time.Second, s.askMarkets)
 	s.every(ctx, 3*time.Second, s.askEvidence)
 	s.every(ctx, 7*time.Second, s.askBlock)
 	s.every(ctx, 40*time.Millisecond, func(ctx context.Context) {
 		method, request := s.anyQuestion()
-		s.ask(ctx, s.anyValidator(), method, request)
+		s.ask(ctx, s.anyServer(), method, request)
 	})
 }
 
 // follow reads every height in order. It passes over one only if as many validators as there are have not kept it.
 func (s *session) follow(ctx context.Context, method string) {
 	for due, refusals := s.first, 0; sleep(ctx, 10*time.Millisecond); {
-		next, last := s.visit(ctx, s.anyValidator(), method, due, pagesPerVisit)
+		next, last := s.visit(ctx, s.anyServer(), method, due, pagesPerVisit)
 		if next > due {
 			due, refusals = next, 0
 		} else if strings.Contains(last.Error, "not_kept") {
-			if refusals++; refusals > 2*len(s.Endpoints) {
+			if refusals++; refusals > 2*len(s.Servers()) {
 				s.askWholeBlock(ctx, due)
 				due, refusals = due+1, 0
 			}
@@ -84,7 +87,7 @@ func (s *session) proves(ctx context.Context, c *record.Call) bool {
 
 func (s *session) askStatus(ctx context.Context) {
 	var status struct{ Height wire.Int }
-	if v := s.anyValidator(); decode(s.ask(ctx, v, "GetStatus", fields{}), &status) && !s.Liar(v) {
+	if v := s.anyServer(); decode(s.ask(ctx, v, "GetStatus", fields{}), &status) && !s.Liar(v) {
 		raise(&s.height, int64(status.Height))
 	}
 }
@@ -95,7 +98,7 @@ func (s *session) askAccount(ctx context.Context) {
 		Height    wire.Int
 		Positions []struct{ IndexPrice wire.Decimal }
 	}
-	v := s.anyValidator()
+	v := s.anyServer()
 	if decode(s.ask(ctx, v, "GetAccount", fields{"account": oneOf(s.addresses...)}), &a) &&
 		!s.Liar(v) && len(a.Positions) > 0 && int64(a.Height) >= s.height.Load() {
 		s.index.Store(int64(a.Positions[0].IndexPrice / s.market.Tick))
@@ -105,21 +108,21 @@ func (s *session) askAccount(ctx context.Context) {
 // askMarkets asks several at once, so that some answer as of the same height.
 func (s *session) askMarkets(ctx context.Context) {
 	for range 3 {
-		s.tasks.Go(func() { s.ask(ctx, s.anyValidator(), "GetMarkets", fields{}) })
+		s.tasks.Go(func() { s.ask(ctx, s.anyServer(), "GetMarkets", fields{}) })
 	}
 }
 
 // askBlock fetches one whole. At the peak it is over a megabyte, so few are.
 func (s *session) askBlock(ctx context.Context) {
 	height := max(s.first, s.height.Load()-2)
-	s.ask(ctx, s.anyValidator(), "GetBlock", fields{"height": height, "format": "FORMAT_PROVED", "headerOnly": true, "withTxs": true})
+	s.ask(ctx, s.anyServer(), "GetBlock", fields{"height": height, "format": "FORMAT_PROVED", "headerOnly": true, "withTxs": true})
 }
 
 // askWholeBlock fetches a block's body and its fills in every market, from the first honest validator that gives them.
 func (s *session) askWholeBlock(ctx context.Context, height int64) {
 	request := fields{"height": height, "format": "FORMAT_PROVED", "withTxs": true}
 	for sleep(ctx, 100*time.Millisecond) {
-		v := s.anyValidator()
+		v := s.anyServer()
 		if !s.Liar(v) && decode(s.ask(ctx, v, "GetBlock", request), &struct{}{}) {
 			return
 		}

@@ -1,5 +1,8 @@
 // Package session trades with a lab run's guest accounts through all its validators, asks
 // them all about it, and records everything. It judges nothing, and waits on no validator for long.
+//
+// If the run has observers, it uses those in place of the validators. It then asks the validators only
+// what their operators would: their status, and the lies that they have caught.
 package session
 
 import (
@@ -75,7 +78,7 @@ func Run(ctx context.Context, cfg Config) error {
 		s.Say("%v: height %d, outcomes proved to %d, %d envelopes signed", time.Since(s.zero).Round(time.Second), s.height.Load(), s.followed.Load(), s.signed.Load())
 	})
 	if sleep(reading, time.Until(end.Add(-recountFor))) {
-		for v := range s.Endpoints {
+		for _, v := range s.Servers() {
 			s.tasks.Go(func() { s.recount(reading, v) })
 		}
 	}
@@ -85,7 +88,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 // begin learns the genesis, waits for time 0, and writes the record's first entry.
 func (s *session) begin(ctx context.Context) error {
-	s.Say("waiting for over a third of %d validators to give one genesis", len(s.Endpoints))
+	s.Say("waiting for over a third of %d nodes to give one genesis", len(s.Servers()))
 	text := s.agreedGenesis(ctx)
 	if text == nil {
 		return ctx.Err()
@@ -110,7 +113,7 @@ func (s *session) begin(ctx context.Context) error {
 			return ctx.Err()
 		}
 		var status struct{ Height wire.Int }
-		decode(s.post(ctx, s.anyValidator(), "GetStatus", fields{}), &status)
+		decode(s.post(ctx, s.anyServer(), "GetStatus", fields{}), &status)
 		s.first = int64(status.Height)
 	}
 	s.height.Store(s.first)
@@ -121,10 +124,10 @@ func (s *session) begin(ctx context.Context) error {
 func (s *session) agreedGenesis(ctx context.Context) []byte {
 	for sleep(ctx, time.Second) {
 		votes := map[string]int{}
-		for v := range s.Endpoints {
+		for _, v := range s.Servers() {
 			var answer struct{ JSON string }
 			if decode(s.post(ctx, v, "GetGenesis", fields{}), &answer) {
-				if votes[answer.JSON]++; 3*votes[answer.JSON] > len(s.Endpoints) {
+				if votes[answer.JSON]++; 3*votes[answer.JSON] > len(s.Servers()) {
 					return []byte(answer.JSON)
 				}
 			}
@@ -136,7 +139,9 @@ func (s *session) agreedGenesis(ctx context.Context) []byte {
 // marketIndex is that of the guests' market, which is the last.
 func (s *session) marketIndex() int64 { return int64(len(s.genesis.Markets) - 1) }
 
-func (s *session) anyValidator() int { return rand.N(len(s.Endpoints)) }
+func (s *session) anyServer() int { return oneOf(s.Servers()...) }
+
+func (s *session) anyValidator() int { return rand.N(s.Validators()) }
 
 // every starts f at once and then at each interval, without waiting for the last to end.
 func (s *session) every(ctx context.Context, interval time.Duration, f func(context.Context)) {

@@ -21,7 +21,7 @@ const socketVisit = 3 * time.Second
 func (s *session) visitSocket(ctx context.Context) {
 	const furthestBack = 40
 	account := oneOf(s.addresses...)
-	c := newCall(s.anyValidator(), "/session", fields{"account": account})
+	c := newCall(s.anyServer(), "/session", fields{"account": account})
 	c.Height = max(s.first, s.height.Load()-rand.Int64N(furthestBack))
 	defer s.Record.Add(record.Entry{Call: c})
 
