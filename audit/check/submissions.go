@@ -3,6 +3,7 @@ package check
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/audit/record"
 	"github.com/halyard-exchange/halyard/audit/wire"
@@ -73,7 +74,26 @@ func (c *checker) checkCancelPasses(cancel *action, call *record.Call) {
 	}
 	if r.refusal != "" {
 		c.saw("cancels: of open orders, answered %s", r.refusal)
+	} else {
+		c.noteCancelDelay(o, call)
 	}
 	c.expect(CancelsPass, r.refusal != "overloaded",
 		"at %.1f s validator %d answered %s to a cancel of %v", c.second(call.At), call.Validator, call.Response, o)
+}
+
+// noteCancelDelay counts the cancels that a node received, and that still let their order outlive a few blocks.
+// A receipt promises nothing, so this is only a figure. It shows how well observers make up for upstreams that fail.
+func (c *checker) noteCancelDelay(o *action, call *record.Call) {
+	const slow = 3 * time.Second
+	at := c.elapsed(call.Done)
+	nodeFails := slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
+		return f.From <= at+slow && at < f.To && slices.Contains(f.Validators, call.Validator)
+	})
+	if nodeFails || 3*len(c.struck(at-haltMargin, at+slow, absent)) >= c.Validators() {
+		return
+	}
+	c.saw("cancels: received by a sound node, while there was a quorum")
+	if o.ended == 0 || c.elapsed(c.blocks[o.ended].Time) > at+slow {
+		c.saw("cancels: received so at %.0f s, yet the order was open %v later", at.Seconds(), slow)
+	}
 }
