@@ -3,6 +3,7 @@ package check
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -219,6 +220,11 @@ var corruptions = []corruption{
 	}},
 	{name: "a cancel of an open order is shed", breaks: CancelsPass, call: refuseEveryEnvelope},
 	{name: "a refused envelope takes effect", breaks: Refusals, call: refuseEveryEnvelope},
+	{name: "a request that was not sent takes effect", breaks: Refusals, call: func(c *record.Call) {
+		if c.Method == "/exchange" {
+			c.Status = http.StatusServiceUnavailable
+		}
+	}},
 	{name: "an outcome names another envelope", breaks: Fingerprints, signed: func(e *record.Signed, _ *wire.Action) {
 		e.Fingerprint += "0"
 	}},

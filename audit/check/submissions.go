@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/json"
+	"net/http"
 	"slices"
 	"time"
 
@@ -31,7 +32,11 @@ func (c *checker) receiptOf(call *record.Call) (r receipt, ok bool) {
 // checkSubmissions holds what honest validators refused against docs/api.md#submitting.
 func (c *checker) checkSubmissions() {
 	for _, a := range c.actions {
-		if a.envelope.Wallet || a.envelope.Attack != "" {
+		if a.envelope.Attack != "" {
+			continue
+		}
+		if a.envelope.Wallet {
+			c.checkNothingSent(a)
 			continue
 		}
 		copies := c.actions[name{a.account, a.envelope.ID}].copies
@@ -56,6 +61,19 @@ func (c *checker) checkRefusals(a *action, copies []*record.Call) {
 	}
 	overtaken := a.end == wire.Cancelled && a.ended == a.read
 	c.expect(Refusals, a.read == 0 || overtaken, "every copy was refused, yet a block read %v", a)
+}
+
+// checkNothingSent requires that a wallet's request has no effect if /exchange answered every copy with
+// the status 503, which means that nothing was sent (docs/hyperliquid-server.md).
+func (c *checker) checkNothingSent(a *action) {
+	mayHavePassed := func(call *record.Call) bool {
+		return call.Status != http.StatusServiceUnavailable || c.Liar(call.Validator)
+	}
+	if len(a.copies) == 0 || slices.ContainsFunc(a.copies, mayHavePassed) {
+		return
+	}
+	overtaken := a.end == wire.Cancelled && a.ended == a.read
+	c.expect(Refusals, a.read == 0 || overtaken, "/exchange said of every copy that nothing was sent, yet a block read %v", a)
 }
 
 // checkCancelPasses requires that a cancel is not shed if its order was open, as of the height of the answer.
