@@ -56,7 +56,7 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 		outcome, told := lastOutcome(result, s.account, s.ID)
 		if result.Header.CancelOnly {
 			r.report.Seen["stop that waits in a cancel-only block"]++
-			if outcome.Reason == refusal.CancelOnly || outcome.Reason == refusal.NoLiquidity {
+			if slices.Contains([]refusal.Code{refusal.CancelOnly, refusal.NoLiquidity, refusal.BlockFull}, outcome.Reason) {
 				r.breach(StopsFire, "a cancel-only block ended the stop of %v", s.account)
 			}
 			continue
@@ -107,12 +107,22 @@ func triggerRestedAt(result *match.Result, market unit.Market, price unit.Ticks)
 	return false
 }
 
-// checkCancelOnly requires that a cancel-only block fills no order.
+// longestAfterHalt is how long blocks may stay cancel-only after a halt, in docs/trading.md.
+const longestAfterHalt = 20 * unit.Second
+
+// checkCancelOnly requires that a cancel-only block fills no order. Stops wait in such a block, so it must also have a cause.
 func (r *referee) checkCancelOnly(result *match.Result) {
+	if gap := r.genesis.Rules.HaltGap; gap > 0 && r.time-r.state.Time() > gap {
+		r.lastHalt = r.time
+	}
 	if !result.Header.CancelOnly {
 		return
 	}
 	r.report.Seen["cancel-only block"]++
+	followsHalt := r.time-r.lastHalt <= longestAfterHalt
+	if !followsHalt && r.weather.backedUpFor == 0 {
+		r.breach(StopsFire, "the block is cancel-only, though there was no halt and no cancels are backed up")
+	}
 	for _, fill := range result.Fills {
 		if fill.Kind != block.Deleverage {
 			r.breach(QuotesAreSafe, "it has the fill %+v", fill)

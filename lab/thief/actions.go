@@ -14,12 +14,20 @@ var kinds = []envelope.Kind{
 	envelope.GrantKey, envelope.RevokeKey, envelope.SetLeverage, envelope.MoveMargin, envelope.NameSubaccount,
 }
 
+// someKind draws one of the kinds. The last of them came with TWAPs, and the games of lower seeds do not know it.
+func (t *gang) someKind() envelope.Kind {
+	if t.hasTWAPs {
+		return pick(t.dice, kinds...)
+	}
+	return pick(t.dice, kinds[:len(kinds)-1]...)
+}
+
 // someAction draws an action of one kind. It is well formed, but it need not make sense.
 func (t *gang) someAction(member player, kind envelope.Kind) envelope.Action {
 	switch kind {
 	case envelope.Place:
 		order := t.someOrder(member)
-		if t.oneIn(6) {
+		if t.hasTWAPs && t.oneIn(6) {
 			order.Replaces = 0
 			order.SetSchedule(t.someSchedule())
 		}

@@ -36,6 +36,8 @@ type game struct {
 	height unit.Height
 	time   unit.Time
 
+	hasTWAPs bool // and all else that firstSeedWithTWAPs brings
+
 	lastID      unit.ID
 	lastDeposit uint64
 
@@ -65,6 +67,8 @@ func newGame(seed uint64) (*game, error) {
 	g := &game{
 		dice:   dice{rand.New(rand.NewPCG(seed, 0))},
 		report: Report{Breaches: map[Promise]string{}, Seen: map[string]int{}},
+
+		hasTWAPs: seed >= firstSeedWithTWAPs,
 	}
 	g.genesis = testkit.Genesis(4, 1+g.IntN(3))
 	g.genesis.Insurance = pick(g.dice, 0, 10_000*unit.USD, 1_000_000*unit.USD)
@@ -74,7 +78,7 @@ func newGame(seed uint64) (*game, error) {
 		}
 	}
 	g.weather = newWeather(g)
-	if seed >= firstSeedWithTWAPs {
+	if g.hasTWAPs {
 		g.weather.allowCancelOnlyBlocks()
 	}
 	g.honest = newHonest(g)

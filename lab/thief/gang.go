@@ -46,7 +46,7 @@ func newGang(g *game, seed uint64) *gang {
 		g.fund(t.walletAccount, g.dollars(wealth/4, wealth)),
 		player{address: t.members[0].address.Subaccount(1), key: t.members[0].key},
 	)
-	if seed >= firstSeedWithTWAPs {
+	if g.hasTWAPs {
 		t.members = append(t.members, t.walletSubaccount)
 	}
 	if g.oneIn(10) {
@@ -70,7 +70,7 @@ func newGang(g *game, seed uint64) *gang {
 	if seed >= firstSeedWithKeys {
 		known = append(known, t.quoteByKey)
 	}
-	if seed >= firstSeedWithTWAPs {
+	if g.hasTWAPs {
 		known = append(known, t.feedTWAP, t.blockSlices, t.shuffleSubaccounts, t.renewKey)
 	}
 	for _, move := range known {
@@ -256,7 +256,7 @@ func (t *gang) refill(member player) {
 
 // doAnything sends an action of any kind, sometimes through the member's trading key.
 func (t *gang) doAnything(member player) {
-	action := t.someAction(member, pick(t.dice, kinds...))
+	action := t.someAction(member, t.someKind())
 	if t.oneIn(4) {
 		member = delegateOf(member)
 	}
@@ -278,7 +278,7 @@ const crowdSize = 600
 // flood has the whole crowd send the same kind of action, many times each.
 func (t *gang) flood() {
 	t.report.Seen["flood"]++
-	kind := pick(t.dice, envelope.Place, pick(t.dice, kinds...))
+	kind := pick(t.dice, envelope.Place, t.someKind())
 	for range pick(t.dice, 1, 2) {
 		action := t.someAction(t.crowd[0], kind)
 		if kind == envelope.Place {

@@ -39,9 +39,13 @@ func (h *honest) play() []*envelope.Envelope {
 	if h.oneIn(10) {
 		h.act(h.saver, envelope.Withdraw, envelope.AccountAction{Amount: h.dollars(10, 500_000), Destination: "bank"})
 	}
+	moves := []func(player){h.openPosition, h.openPosition, h.isolate, h.leaveOrder, h.setStop, h.topUp, h.changeKeys}
+	if h.hasTWAPs {
+		moves = append(moves, h.startTWAP)
+	}
 	for _, holder := range h.holders {
 		if h.oneIn(4) {
-			pick(h.dice, h.openPosition, h.openPosition, h.isolate, h.leaveOrder, h.setStop, h.topUp, h.changeKeys, h.startTWAP)(holder)
+			pick(h.dice, moves...)(holder)
 		}
 	}
 	return h.take()

@@ -42,6 +42,8 @@ type referee struct {
 	indexes []pastIndexes
 	// reopened is the time of the last ordinary block that followed a cancel-only one.
 	reopened unit.Time
+	// lastHalt is the time of the newest block that came after a halt, or 0.
+	lastHalt unit.Time
 
 	// Whose resting orders the book has tested for margin since prices last moved.
 	testedAccounts map[unit.Address]bool

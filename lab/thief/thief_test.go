@@ -41,14 +41,14 @@ func (t *tally) add(seed uint64, report Report) {
 	}
 }
 
-func TestNoGangCanSteal(t *testing.T) {
-	games := max(*blocks/BlocksPerGame, 1)
+// playGames plays the games of consecutive seeds, reports each promise that they broke, and returns what they had in them.
+func playGames(t *testing.T, first uint64, games int) (seen map[string]int) {
 	total := &tally{seen: map[string]int{}, breaches: map[Promise]map[uint64]string{}}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range uint64(games) {
 		group.Go(func() error {
-			seed := *firstSeed + i
+			seed := first + i
 			report, err := Play(seed)
 			if err != nil {
 				t.Errorf("seed %d: %v", seed, err)
@@ -68,33 +68,30 @@ func TestNoGangCanSteal(t *testing.T) {
 	for _, what := range slices.Sorted(maps.Keys(total.seen)) {
 		t.Logf("%8d %s", total.seen[what], what)
 	}
+	return total.seen
+}
+
+func TestNoGangCanSteal(t *testing.T) {
+	games := max(*blocks/BlocksPerGame, 1)
+	seen := playGames(t, *firstSeed, games)
 	if games == 1 {
 		return
 	}
 	for _, what := range []string{
 		"trade", "liquidation", "deleverage", "haircut", "bankrupt member of the gang", "fill in a stale market",
-		"flood", "stop reached", "slice", "urgent action", "probe of the depth", "probe of an impact price",
+		"flood", "stop reached", "urgent action", "probe of the depth", "probe of an impact price",
 	} {
-		if total.seen[what] == 0 {
+		if seen[what] == 0 {
 			t.Errorf("no game had a %s", what)
 		}
 	}
 }
 
-// The search's first seeds are from before these moves. The last of these games once showed depth that could not fill.
+// The search's first seeds are from before these moves. The eighth of these games once showed depth that could not fill.
 func TestLaterGamesHaveTWAPsSubaccountsAndCancelOnlyBlocks(t *testing.T) {
-	seen := map[string]int{}
-	for seed := uint64(firstSeedWithTWAPs); seed < firstSeedWithTWAPs+8; seed++ {
-		report, err := Play(seed)
-		if err != nil || len(report.Breaches) > 0 {
-			t.Errorf("seed %d: %v, %v", seed, err, report.Breaches)
-		}
-		for what, count := range report.Seen {
-			seen[what] += count
-		}
-	}
+	seen := playGames(t, firstSeedWithTWAPs, 28)
 	for _, what := range []string{
-		"slice of the gang's", "fill of a wallet's subaccount", "cancel-only block", "stop that waits in a cancel-only block",
+		"slice", "slice of the gang's", "fill of a wallet's subaccount", "cancel-only block", "stop that waits in a cancel-only block",
 		"stop that waits for quotes",
 	} {
 		if seen[what] == 0 {
