@@ -170,10 +170,10 @@ func (c *checker) noteRace(o *action) {
 func (c *checker) fairDrop(r report, all []report) bool {
 	o, owner := r.action, c.accounts[r.account]
 	crosses := func(other *action) bool {
-		return other.Kind == wire.Place && other.Sell != o.Sell && o.accepts(other.Price)
+		return other.Kind == wire.Place && other.Sell != o.Sell && c.mayMeet(o, other.Price)
 	}
-	if o.isTWAP() && o.armed != 0 {
-		return o.slicesDue(c.last.Time) == o.Slices // and the last slice need not have taken all that it could
+	if o.isTWAP() && o.armed != 0 && (c.last.CancelOnly || o.slicesDue(c.last.Time) < o.Slices) {
+		return false // only its last slice ends it
 	}
 	switch r.Reason {
 	case keyNotAllowed:
@@ -181,8 +181,10 @@ func (c *checker) fairDrop(r report, all []report) bool {
 	case insufficientMargin:
 		return owner.equity(c.market.Value(o.Price)) < 10_000*wire.Million || owner.isolated
 	case selfTrade:
-		isOwnTaker := func(other report) bool { return other.account == o.account && crosses(other.action) }
-		return slices.ContainsFunc(all, isOwnTaker) || c.hasTWAPAgainst(o)
+		isOwnTaker := func(other report) bool {
+			return other.account == o.account && !other.isTWAP() && crosses(other.action)
+		}
+		return slices.ContainsFunc(all, isOwnTaker) || c.sliceMayHaveMet(o)
 	case wouldCross:
 		return o.TimeInForce == wire.PostOnly && o.rested == 0
 	case nothingToReduce:
@@ -202,6 +204,9 @@ func (c *checker) fairDrop(r report, all []report) bool {
 	case orderClosed:
 		return o.Target != 0 && o.rested == 0
 	case noLiquidity:
+		if o.isTWAP() && c.mayHaveStoppedShort(o) {
+			return true
+		}
 		for _, other := range c.book {
 			stays := !slices.ContainsFunc(all, func(x report) bool { return x.action == other })
 			if o.TimeInForce == wire.IOC && other.onBook() && stays && crosses(other) {
@@ -262,6 +267,9 @@ func (c *checker) checkBook() {
 		case o.isTWAP():
 			c.expect(Triggers, c.last.CancelOnly || o.slicesDue(c.last.Time) < o.Slices,
 				"height %d leaves %v open, though its last slice is due", h, o)
+			if c.takesSlice(o) {
+				o.slicesGone = o.slicesDue(c.last.Time)
+			}
 		case o.isWaiting(), o.armedLast && o.armed == h && o.rested == 0:
 		case o.rested == 0 && c.last.CancelOnly:
 			// Triggers stay armed in such a block. checkCancelOnly bounds those blocks, and the next other one must fire them.

@@ -55,6 +55,8 @@ type action struct {
 
 	arrival int   // its number among all orders that have rested
 	cut     int64 // lots that a reduce-only order has lost, for want of a position
+
+	slicesGone int64 // of a TWAP: how many were due in the last block that took one
 }
 
 func (a *action) String() string {

@@ -49,3 +49,40 @@ func TestARecordOfOnlyCancelOnlyBlocksIsCaught(t *testing.T) {
 		t.Errorf("want trading broken, got\n%v", v)
 	}
 }
+
+// Eve is due from block 2 on, and the book is empty. After a halt, blocks are cancel-only for a while.
+func TestTheGraceStandsStillInCancelOnlyBlocks(t *testing.T) {
+	t.Parallel()
+	play := func(haltGap unit.Time) *story {
+		s := blankStory(t, func(g *genesis.Genesis) {
+			g.Rules.HaltGap = haltGap
+			g.Rules.LiquidationGrace = 2
+		})
+		s.commit(100_000)
+		s.commit(96_000)
+		s.blocks = append(s.blocks, nil, nil)
+		for len(s.blocks) < 8 {
+			s.commit(96_000)
+		}
+		return s
+	}
+
+	halted := play(2 * interval)
+	if !halted.at(5).Header.CancelOnly || len(halted.at(6).Fills) != 0 || len(halted.at(7).Fills) == 0 {
+		t.Fatal("block 5 should be cancel-only, and block 7 should be the one to deleverage")
+	}
+	if v := must(halted.tell().judge()); v.Findings[OnlyDue].Violations+v.Findings[AllDue].Violations > 0 {
+		t.Errorf("the true record gets\n%v", v)
+	}
+
+	hasty := play(0)
+	hasty.at(5).Header.CancelOnly = true
+	if v := must(hasty.tell().judge()); v.Findings[OnlyDue].Violations == 0 {
+		t.Errorf("a deleveraging that counts the cancel-only block gets\n%v", v)
+	}
+
+	withoutFills(7)(halted)
+	if v := must(halted.tell().judge()); v.Findings[AllDue].Violations == 0 {
+		t.Errorf("a deleveraging that is left out gets\n%v", v)
+	}
+}

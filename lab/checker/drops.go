@@ -37,11 +37,10 @@ func (l *accounts) checkDrops(b *contents, reported []report) {
 		case r.Reason == refusal.SelfTrade:
 			// Its owner sent an order that crossed it, or was being liquidated into it.
 			fair = l.overdue[r.account.address] > 0 || slices.ContainsFunc(own, func(taker report) bool {
-				return taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
+				crosses := taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
+				return crosses && !taker.isTWAP()
 			})
-			fair = fair || r.account.hasTWAPAgainst(r.order, b.height)
-		case r.isTWAP():
-			continue // its price is no measure of what it would pay
+			fair = fair || l.sliceMayHaveMet(b, r)
 		case r.Reason == refusal.InsufficientMargin && !traded[r.account.address]: // so it stood all block as it does now
 			together := append(r.account.restingWith(r.order, b.height), m.approvedAndCrossed(r.order, own)...)
 			fair = !l.surelyCovers(l.account(r.account.address), together)
@@ -108,9 +107,10 @@ func (l *accounts) surelyCovers(a *account, orders []*order) bool {
 	var lots unit.Lots
 	var cost unit.Micros
 	for _, o := range orders {
-		fee := shareOf(m.value(max(o.price, m.index+m.reach(m.Band))), max(m.MakerFee, m.TakerFee))
+		limit := m.limitOf(o)
+		fee := shareOf(m.value(max(limit, m.index+m.reach(m.Band))), max(m.MakerFee, m.TakerFee))
 		lots += o.size - o.filled
-		cost += unit.Micros(o.size-o.filled) * (m.value(abs(o.price-m.index)) + fee)
+		cost += unit.Micros(o.size-o.filled) * (m.value(abs(limit-m.index)) + fee)
 	}
 	held := abs(a.positions[market].size)
 	_, initial := m.margins(held+lots, a.leverage(market))

@@ -222,14 +222,18 @@ func (s *orders) objection(o *order, outcome block.Outcome) string {
 		return "its owner sent no cancel until after the block had committed"
 	case status == block.Resting && o.lapsed(s.time):
 		return "it arrived after its expiresAfter"
-	case status == block.Expired && o.isOver(s.time):
-		return ""
-	case status == block.Expired && !s.isLastBlock(o, s.height, s.time) && (o.rested != 0 || !o.lapsed(s.time)):
+	case status == block.Expired && !s.mayExpire(o):
 		return "its time has not come"
 	case o.wasOpen() && s.isLastBlock(o, s.previous, s.before) && s.book != nil:
 		return "an earlier block should have expired it"
 	}
 	return ""
+}
+
+// mayExpire reports whether o's time has come in this block.
+func (s *orders) mayExpire(o *order) bool {
+	arrivedTooLate := o.rested == 0 && o.lapsed(s.time)
+	return s.isLastBlock(o, s.height, s.time) || arrivedTooLate || o.isOver(s.time)
 }
 
 func (s *orders) fill(sequence int, f *block.Fill) {
@@ -314,7 +318,7 @@ func (s *orders) checkTraded() {
 // block. It then rests the new orders, and checks the book that results.
 func (s *orders) checkBook(count uint64) {
 	for _, r := range s.reported {
-		if r.Reason != refusal.NoLiquidity || r.isTWAP() { // which takes only a slice, and only near the index
+		if r.Reason != refusal.NoLiquidity || r.isTWAP() { // see checkLastSlice
 			continue
 		}
 		if best := s.book.best(r.market, r.side.Opposite()); s.fails(Priority, best == nil || !r.side.Accepts(r.price, best.price)) {

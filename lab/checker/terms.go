@@ -28,6 +28,11 @@ type terms struct {
 	waited, armed, reached unit.Height
 	overdue                int       // blocks with room to spare that have left it armed, though due
 	traded                 unit.Lots // as far as the model of the money has got
+
+	// Of a TWAP: how many slices were due in the last block that had room, and how many more such blocks have passed
+	// since the first that found as many.
+	slicesGone uint16
+	sliceAge   int
 }
 
 // A bracket is one or two exits and, if they are attached to an order, that order.
@@ -112,6 +117,9 @@ func (r *replay) checkTerms(b *contents) {
 		}
 		if reopening && report.mayWaitForQuotes() {
 			r.checkWaitedForQuotes(b.height, report)
+		}
+		if report.isTWAP() && report.Reason == refusal.NoLiquidity {
+			r.checkLastSlice(b, report)
 		}
 	}
 	hadRoom := !b.Header.CancelOnly && len(b.fills) < roomyBlock && !r.money.held && !b.Header.Reset && r.orders.book != nil

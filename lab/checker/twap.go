@@ -8,8 +8,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// twapGrace is how long after its last slice was due a TWAP may still fill.
-const twapGrace = 60 * unit.Second
+const (
+	// twapGrace is how long after its last slice was due a TWAP may still fill.
+	twapGrace = 60 * unit.Second
+	// maxCatchUp is how many slices' worth one slice may ask for.
+	maxCatchUp = 3
+)
 
 func (o *order) isTWAP() bool { return o.terms != nil && o.terms.trigger == envelope.Clock }
 
@@ -22,6 +26,26 @@ func (o *order) sliceTime(k uint16) unit.Time {
 
 func (o *order) lastSliceTime() unit.Time { return o.sliceTime(o.schedule().Slices - 1) }
 
+// slicesDue is how many of a TWAP's slices have come due by a time.
+func (o *order) slicesDue(now unit.Time) (due uint16) {
+	for due < o.schedule().Slices && o.sliceTime(due) <= now {
+		due++
+	}
+	return due
+}
+
+// limitOf is the worst price at which o may trade at the present index. Only a TWAP's differs from its price.
+func (m *market) limitOf(o *order) unit.Ticks {
+	if !o.isTWAP() {
+		return o.price
+	}
+	reach := m.reach(o.schedule().Slippage)
+	if o.side == unit.Buy {
+		return min(o.price, m.index+reach)
+	}
+	return max(o.price, m.index-reach)
+}
+
 // isOver reports whether o is a TWAP that may no longer fill at that time.
 func (o *order) isOver(now unit.Time) bool { return o.isTWAP() && now > o.lastSliceTime()+twapGrace }
 
@@ -29,10 +53,7 @@ func (o *order) isOver(now unit.Time) bool { return o.isTWAP() && now > o.lastSl
 func (l *accounts) checkSlice(h unit.Height, sequence int, f *block.Fill, o *order) {
 	l.Effects[SliceFilled]++
 	s, m := o.schedule(), &l.markets[f.Market]
-	var due uint16
-	for due < s.Slices && o.sliceTime(due) <= l.time {
-		due++
-	}
+	due := o.slicesDue(l.time)
 	l.expect(Triggers, o.terms.traded*unit.Lots(s.Slices) <= o.size*unit.Lots(due), h,
 		"fill %d puts %v ahead of its schedule: %d of its %d slices are due", sequence, o, due, s.Slices)
 	l.expect(Triggers, unit.Ticks(o.side.Signed(1))*(f.Price-m.index) <= m.reach(s.Slippage), h,
@@ -43,6 +64,9 @@ func (l *accounts) checkSlice(h unit.Height, sequence int, f *block.Fill, o *ord
 
 // checkTWAPEnds checks that a TWAP does not stay open once its last slice is due.
 func (r *replay) checkTWAPEnds(h unit.Height, o *order, blockHadRoom bool) {
+	if blockHadRoom {
+		o.noteSlices(r.orders.time)
+	}
 	lastIsDue := r.orders.time >= o.lastSliceTime()
 	if lastIsDue && o.ended == 0 && blockHadRoom {
 		o.terms.overdue++
@@ -50,12 +74,55 @@ func (r *replay) checkTWAPEnds(h unit.Height, o *order, blockHadRoom bool) {
 	}
 }
 
-// hasTWAPAgainst reports whether t had a TWAP in this block whose slice could meet its own resting order.
+// mayTakeSlice reports whether a TWAP can have a slice that no earlier block was bound to take.
+// A slice may be as late as a trigger.
+func (o *order) mayTakeSlice(now unit.Time) bool {
+	return o.slicesDue(now) > o.terms.slicesGone || o.terms.sliceAge < maxTriggerDelay
+}
+
+// noteSlices follows a block that had room for a TWAP's slice.
+func (o *order) noteSlices(now unit.Time) {
+	o.terms.sliceAge++
+	if due := o.slicesDue(now); due > o.terms.slicesGone {
+		o.terms.slicesGone = due
+		o.terms.sliceAge = 0
+	}
+}
+
+// checkLastSlice checks a TWAP that was dropped for want of liquidity. Its last slice must have taken
+// the most that one may, or else all that lay within its limit.
+func (r *replay) checkLastSlice(b *contents, twap report) {
+	if r.orders.book == nil {
+		return
+	}
+	var taken unit.Lots
+	for _, f := range b.fills {
+		if f.Taker.Account == twap.account.address && f.Taker.Order == twap.id {
+			taken += f.Size
+		}
+	}
+	slices := unit.Lots(twap.schedule().Slices)
+	tookTheMost := taken >= maxCatchUp*((twap.size+slices-1)/slices)
+
+	best := r.orders.book.best(twap.market, twap.side.Opposite())
+	restedBeforeSlices := best != nil && (best.rested < b.height || !best.hasTrigger())
+	wasInReach := restedBeforeSlices && twap.side.Accepts(r.money.markets[twap.market].limitOf(twap.order), best.price)
+	r.expect(Priority, tookTheMost || !wasInReach, b.height, "%v found no liquidity, though %v was resting", twap.order, best)
+}
+
+// sliceMayHaveMet reports whether a slice of this block could have met a resting order of the same account.
 // Such a slice has no outcome unless it trades.
-func (t *trader) hasTWAPAgainst(resting *order, h unit.Height) bool {
-	for _, o := range t.orders {
-		running := o.isTWAP() && o.wasOpen() && (o.ended == 0 || o.ended == h)
-		if running && o.market == resting.market && o.side != resting.side {
+func (l *accounts) sliceMayHaveMet(b *contents, resting report) bool {
+	m := &l.markets[resting.market]
+	if b.Header.CancelOnly || m.stale {
+		return false
+	}
+	for _, o := range resting.account.orders {
+		if !o.isTWAP() || o.market != resting.market || o.side == resting.side {
+			continue
+		}
+		running := o.wasOpen() && o.ended == 0 || o.ended == b.height && o.end != block.Cancelled
+		if running && !o.isOver(l.time) && o.mayTakeSlice(l.time) && o.side.Accepts(m.limitOf(o.order), resting.price) {
 			return true
 		}
 	}
