@@ -48,6 +48,9 @@ Accounts are spread over all near upstreams by rendezvous hashing. With one upst
 - **That a receipt could be passed back and forgotten.** A trader whose validator crashes sees its connection fail, and resends. Behind an observer it sees nothing.
   The first run of `observer-faults.toml` lost 17 cancels so, and had 0.29% of stale fills. The observer now follows each envelope until a block takes it (650163b). The next run had none of either.
 - **That an observer which cannot prove that it is current should refuse everything.** In a halt that refused the cancels which matter most. It now forwards while an upstream claims no later block (8c80eef).
+- **That a doubt could be put in a refusal's text.** When no upstream answered, the observer said `overloaded`, and added that the order "may or may not have been received".
+  Bots read the code, which means that nothing was sent, so one could have traded twice. [The independent check](fault-audit.md) found it. An envelope that may have
+  arrived is now called received, which promises nothing, and one that cannot have is refused with `catching_up`.
 - **That every upstream should take orders.** Spares in other regions would then carry some accounts' orders round the world. They are now used only when no near one is up (9dcbcd2).
 - **That an observer could embed the validator's view of itself, and override a few methods.** A new method that needs gossip was inherited the same day, and the
   observer's gate panicked. The two now share only a type whose methods use neither gossip nor the engine (9a10094).

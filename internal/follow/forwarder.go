@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/gate"
@@ -33,8 +35,7 @@ const (
 
 var (
 	errQueueFull   = refusal.Errorf(refusal.Overloaded, "too much waits to be forwarded by this observer; try another")
-	errUnreachable = refusal.Errorf(refusal.Overloaded,
-		"this observer's upstreams did not answer, so it may or may not have been received; send it again elsewhere")
+	errUnreachable = refusal.Errorf(refusal.CatchingUp, "this observer cannot reach its upstreams; nothing was sent, so try another")
 )
 
 // A Forwarder passes traders' envelopes to the upstreams, and brings their verdicts back.
@@ -54,10 +55,22 @@ type parcel struct {
 	tried   []*upstream
 	verdict error
 	done    *sync.WaitGroup // nil if it is being sent again, as its trader has had a verdict
+
+	// inDoubtAt is the last upstream that may have received it and did not say so, or nil.
+	inDoubtAt *upstream
 }
 
+// settle gives the trader a verdict. A refusal tells a trader that it is safe to sign the
+// same again, so none is passed on once an upstream may have received the envelope.
 func (p *parcel) settle(verdict error) {
-	p.verdict = verdict
+	switch {
+	case p.inDoubtAt == nil || verdict == nil:
+		p.verdict = verdict
+	case refusal.CodeOf(verdict) == refusal.Replayed:
+		p.verdict = nil // The earlier try did arrive.
+	default:
+		p.verdict = gate.ErrInDoubt
+	}
 	if p.done != nil {
 		p.done.Done()
 	}
@@ -98,11 +111,20 @@ func (f *Forwarder) route(parcels []*parcel) {
 	for _, p := range parcels {
 		u := f.choose(p, standings)
 		if u == nil {
-			p.settle(errUnreachable)
+			f.giveUp(p, errUnreachable)
 		} else if err := f.queues[u.index].put(p); err != nil {
-			p.settle(err)
+			f.giveUp(p, err)
 		}
 	}
+}
+
+// giveUp settles a parcel that no upstream will answer for. If its trader will be told that it was
+// received, it is tracked like any other such envelope, and so is sent again when an upstream is up.
+func (f *Forwarder) giveUp(p *parcel, why error) {
+	if p.inDoubtAt != nil && p.done != nil {
+		f.tracker.sent(p.inDoubtAt, []*parcel{{Envelope: p.Envelope}}, verdicts{nil}, time.Now())
+	}
+	p.settle(why)
 }
 
 // choose uses rendezvous hashing among the untried upstreams with the best standing.
@@ -172,29 +194,49 @@ func (f *Forwarder) sendTo(ctx context.Context, u *upstream) {
 
 // send settles every parcel of a lot, or else none.
 func (f *Forwarder) send(ctx context.Context, u *upstream, lot []*parcel) error {
+	// Package http may itself repeat a call on another connection. Each try that got one may have arrived.
+	var unanswered atomic.Int32
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { unanswered.Add(1) }}
+	all, err := askVerdicts(httptrace.WithClientTrace(ctx, trace), u, lot)
+	if err == nil {
+		unanswered.Add(-1)
+	}
+	if unanswered.Load() > 0 {
+		for _, p := range lot {
+			p.inDoubtAt = u
+		}
+	}
+	if err != nil {
+		return err
+	}
+	isAnotherVerdict := func(verdict error) bool { return refusal.CodeOf(verdict) != refusal.CatchingUp }
+	if !slices.ContainsFunc(all, isAnotherVerdict) {
+		return errBehind
+	}
+	f.tracker.sent(u, lot, all, time.Now())
+	for i, p := range lot {
+		p.settle(all[i])
+	}
+	return nil
+}
+
+func askVerdicts(ctx context.Context, u *upstream, lot []*parcel) (verdicts, error) {
 	request := make(orders, len(lot))
 	for i, p := range lot {
 		request[i] = gate.Forwarded{Raw: p.Raw, CancelsOnly: p.CancelsOnly}
 	}
 	answer, err := u.call(ctx, ordersWait, "/orders", request.Append(nil), len(lot)*(maxDetailBytes+16))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	all, err := wire.Decode[verdicts](answer)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(*all) != len(lot) {
-		return errors.New("it gave the wrong number of verdicts")
+		return nil, errors.New("it gave the wrong number of verdicts")
 	}
-	if refusal.CodeOf((*all)[0]) == refusal.CatchingUp {
-		return errBehind
-	}
-	f.tracker.sent(u, lot, *all, time.Now())
-	for i, p := range lot {
-		p.settle((*all)[i])
-	}
-	return nil
+	return *all, nil
 }
 
 // Took says that the book has followed a block with that time, which took those envelopes.

@@ -4,10 +4,15 @@ package gate
 
 import (
 	"context"
+	"errors"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
+
+// ErrInDoubt is a Forwarder's verdict on an envelope that may or may not have reached a lane.
+// The trader is told that it was received, which promises nothing, and learns the rest from blocks.
+var ErrInDoubt = errors.New("the envelope may or may not have been received")
 
 // A Forwarder is a Node that has no lane of its own, and so passes envelopes to a node that does.
 // Its Publish only says whether it is willing to.
@@ -50,6 +55,9 @@ func (g *Gate) forward(ctx context.Context, candidates []candidate) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for i, c := range passed {
+		if errors.Is(verdicts[i], ErrInDoubt) {
+			continue // It is not remembered, so a copy will be forwarded.
+		}
 		if verdicts[i] != nil {
 			*c.verdict = verdicts[i]
 		}

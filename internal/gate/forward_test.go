@@ -33,6 +33,8 @@ func TestAnObserverPassesVerdictsBackAndRemembersOnlyWhatALaneTook(t *testing.T)
 	g, from := New(o), connection(t)
 	cancel := o.sign("ana", cancelAll).Raw
 	equal(t, "with no room upstream", admit(from, g, cancel), "overloaded")
+	o.verdict = ErrInDoubt
+	equal(t, "with no answer from upstream", admit(from, g, cancel), "received")
 	o.verdict = nil
 	equal(t, "sent again", admit(from, g, cancel), "received")
 	equal(t, "and once more", admit(from, g, cancel), "replayed")
@@ -40,7 +42,7 @@ func TestAnObserverPassesVerdictsBackAndRemembersOnlyWhatALaneTook(t *testing.T)
 	forged := o.sign("ana", cancelAll).Raw
 	forged[inSignature]++
 	equal(t, "a forgery", admit(from, g, forged), "bad_signature")
-	equal(t, "envelopes forwarded", o.forwarded, 2)
+	equal(t, "envelopes forwarded", o.forwarded, 3)
 
 	o.behind = true
 	equal(t, "while it is behind", admit(from, g, o.sign("ana", cancelAll).Raw), "catching_up")
