@@ -79,6 +79,19 @@ func (c *checker) mayWaitForQuotes(o *action) bool {
 	return reopening && o.Trigger != 0 && !o.isTWAP() && o.Link != wire.Entry && o.rested == 0
 }
 
+// waitingTriggerMayHaveMet reports whether a due trigger that a reopening book has left armed could have met
+// a resting order of the same account. Such a trigger has no outcome unless it trades.
+func (c *checker) waitingTriggerMayHaveMet(resting *action) bool {
+	index, known := c.index[c.last.Height]
+	for _, o := range c.book {
+		mayHaveFired := c.mayWaitForQuotes(o) && o.armed != 0 && (!known || o.reachedBy(index))
+		if mayHaveFired && o.account == resting.account && o.Sell != resting.Sell && o.accepts(resting.Price) {
+			return true
+		}
+	}
+	return false
+}
+
 // lacksQuotes reports whether the trigger o could neither trade nor rest in the last block, which had that index.
 func (c *checker) lacksQuotes(o *action, index int64) bool {
 	band := mulDiv(index, int64(c.market.Band), wire.Million)

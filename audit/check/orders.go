@@ -184,7 +184,7 @@ func (c *checker) fairDrop(r report, all []report) bool {
 		isOwnTaker := func(other report) bool {
 			return other.account == o.account && !other.isTWAP() && crosses(other.action)
 		}
-		return slices.ContainsFunc(all, isOwnTaker) || c.sliceMayHaveMet(o)
+		return slices.ContainsFunc(all, isOwnTaker) || c.sliceMayHaveMet(o) || c.waitingTriggerMayHaveMet(o)
 	case wouldCross:
 		return o.TimeInForce == wire.PostOnly && o.rested == 0
 	case nothingToReduce:

@@ -60,3 +60,29 @@ func checkerWith(orders ...*action) *checker {
 	}
 	return c
 }
+
+// The owner of a stop that sells down to 90 has a bid, which a block drops for self_trade.
+func TestOnlyAWaitingStopThatMeetsAnOrderExcusesASelfTrade(t *testing.T) {
+	for name, x := range map[string]struct {
+		index, bid, reopeningUntil int64
+		fair                       bool
+	}{
+		"the stop meets it":             {100, 90, 2, true},
+		"it is beyond the stop's limit": {100, 89, 2, false},
+		"the stop is not due":           {101, 90, 2, false},
+		"the book is not reopening":     {100, 90, 1, false},
+	} {
+		stop := &action{armed: 1, Action: wire.Action{
+			Kind: wire.Place, Sell: true, Size: 10, Price: 90, TimeInForce: wire.IOC, Trigger: wire.Stop, TriggerPrice: 100,
+		}}
+		bid := &action{rested: 1, Action: wire.Action{Kind: wire.Place, Size: 10, Price: x.bid}}
+		bid.id = 1
+		c := checkerWith(stop, bid)
+		c.last = &block{Block: &wire.Block{Height: 2, Time: 1}}
+		c.index[2] = x.index
+		c.cancelOnly.reopeningUntil = x.reopeningUntil
+		if fair := c.fairDrop(report{bid, wire.Outcome{Status: wire.Dropped, Reason: selfTrade}}, nil); fair != x.fair {
+			t.Errorf("%s: the drop is fair: %t", name, fair)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -48,5 +49,31 @@ func TestOnlyAReopeningBookThatCannotFillAStopLeavesItArmed(t *testing.T) {
 		if !strings.Contains(got, c.want) || c.want == "" && got != "" {
 			t.Errorf("%s: want %q, got %q", name, c.want, got)
 		}
+	}
+}
+
+// A stop that meets only its owner's order drops that order, stays armed, and has no outcome to show it.
+func TestOnlyAWaitingStopThatMeetsAnOrderExcusesASelfTrade(t *testing.T) {
+	for _, c := range []struct {
+		name           string
+		trigger, limit unit.Ticks
+		fair           bool
+	}{
+		{"the stop meets it", 101_000, 102_000, true},
+		{"it is beyond the stop's limit", 101_000, 101_999, false},
+		{"the stop is not due", 101_001, 102_000, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := blankStory(t, func(g *genesis.Genesis) { g.Rules.HaltGap = 2 * interval })
+			s.place("ben", "stop", envelope.Order{
+				Side: unit.Buy, Size: 10, Price: c.limit, TimeInForce: envelope.IOC, Trigger: envelope.Stop, TriggerPrice: c.trigger,
+			})
+			s.commit(100_000)
+			s.blocks = append(s.blocks, nil, nil)
+			s.commit(100_000) // 4 is cancel-only
+			s.place("ben", "ask", envelope.Order{Side: unit.Sell, Size: 10, Price: 102_000})
+			s.commit(101_000)
+			expectDropIsJudged(t, s, s.outcome(5, "ask"), refusal.SelfTrade, FairDrops, c.fair)
+		})
 	}
 }

@@ -99,8 +99,9 @@ func (r *replay) apply(b *contents) {
 		r.checkBody(b)
 		r.orders.apply(b)
 		r.money.apply(b, r.orders.book)
-		r.money.checkDrops(b, r.orders.reported)
-		r.checkTerms(b)
+		reopening := r.cancelOnly.followReopening(&b.Header)
+		r.money.checkDrops(b, r.orders.reported, reopening)
+		r.checkTerms(b, reopening)
 		r.checkCancelOnly(&b.Header)
 		r.Fills += len(b.fills)
 	}

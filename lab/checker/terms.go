@@ -109,8 +109,7 @@ func (o *order) takesIntoBracket(next *order) bool {
 
 // checkTerms checks the rules on replacements, triggers and exits at the end of a block, when the
 // models of the orders and of the money have both taken it.
-func (r *replay) checkTerms(b *contents) {
-	reopening := r.cancelOnly.followReopening(&b.Header)
+func (r *replay) checkTerms(b *contents, reopening bool) {
 	for _, report := range r.orders.reported {
 		if report.terms != nil {
 			r.followOutcome(b.height, report)

@@ -61,6 +61,16 @@ func (r *replay) checkWaitedForQuotes(h unit.Height, outcome report) {
 	r.expect(Triggers, !unfilled, h, "%v ended with %v while the book was reopening", outcome.order, outcome.Reason)
 }
 
+// waitingTriggerMayHaveMet reports whether a due trigger that a reopening book has left armed could have met
+// a resting order of the same account. Such a trigger has no outcome unless it trades.
+func (m *market) waitingTriggerMayHaveMet(resting report) bool {
+	return slices.ContainsFunc(resting.account.orders, func(o filed) bool {
+		staysArmed := o.mayWaitForQuotes() && o.terms.armed != 0 && o.ended == 0
+		crosses := o.market == resting.market && o.side != resting.side && o.side.Accepts(o.price, resting.price)
+		return staysArmed && crosses && o.isReached(m.index)
+	})
+}
+
 // lacksQuotes reports whether o could neither trade nor rest, if it fired into the book as the block left it.
 func (r *replay) lacksQuotes(o *order) bool {
 	if r.orders.book == nil || int(o.market) >= len(r.money.markets) {
