@@ -104,3 +104,15 @@ My reading of the log is that the block read a batch which only the liar and val
 of only one honest holder, and a crash can take that one away. That makes f+1 faults at once, but the harm outlasts them, so the adversary is right to fail.
 
 [Saving witnessed cuts](saving-witnessed-cuts.md) has the cures that were weighed, and the one that was built.
+
+## A height that nobody knew was open
+
+While checking that undone fixes are still found, a reader met a failure that had nothing to do with the undone fix: on 80ba154,
+`make adversary SEED=176 UNDO=4-cached-validation` ends in **a permanent halt**.
+
+The engine learnt that a height was open when CometBFT set its propose timeout. But if the whole block is already waiting when a height begins, CometBFT goes
+straight to the prevote and sets none. Three of four peers then still told a restarted validator that the height before was open. It could not
+learn what it might have signed, so it never voted, and the others needed its precommit.
+
+The engine now reads the open height between any two messages (fadff42). With that, the same history commits 1.1 s later. About 10 of 570 heights skip that step in
+the simulator, and none of 900 did on real processes. Over 6,000 earlier seeds had missed it.
