@@ -75,6 +75,10 @@ test("in a halt an order shows as sent, and does not trade on the quotes that th
   await place(page, "Buy", "0.01");
   await expect(newest(page)).toContainText("Filled");
   expect(complaints).toEqual([]);
+  // The bots may cancel all their quotes during the halt. This ask stays, so the order is sure to cross something.
+  devnet.halyard("keys new maker");
+  devnet.halyard("faucet 10000 maker");
+  devnet.halyard("order sell 0.01 BTC --price 69000");
   const refusals: Promise<string>[] = [];
   page.on("response", (response) => response.status() === 503 && refusals.push(response.text()));
   // Two of four cannot commit, so the order must wait in plain sight.
