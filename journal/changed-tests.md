@@ -161,6 +161,53 @@ The stricter `fair_drops` also judged 10,189 drops in a small run of `crash-day.
 The thief has a blind spot that is older than these changes. Its gang hardly ever rests an order by a trading key, so
 400 games passed under the old referee with a dead key's orders left in the book. The matcher's scripts catch that bug.
 
+## A fifth check
+
+Somebody who wrote none of them read the changes to tests, checkers, referees, models, planted bugs, the adversary and the audit from e4819e5
+to c6d4758. No workload file was changed, and no limit was raised. `TestDearWorkIsHeldToShortBlocks` has its limit of 1 s again.
+
+These had become weaker, and are strict again:
+
+| Test | What had been lost | What was done |
+|---|---|---|
+| The thief's games that once showed a defect (8d57b69) | TWAPs were added to every game, so each recorded seed played another game. With their fixes undone, seeds 1307233, 3530258 and 9100124 passed | Only seeds from 40,000,000 have TWAPs, and all three fail again. The tests play 28 of those later games, where they played 8 |
+| The thief's rule for stops (50d2fc8) | It excused a stop in any block that called itself cancel-only. A ledger that made blocks cancel-only for no cause failed 18 games of 20 before, and none after | Such a block must follow a halt or a backlog. That ledger fails 20 of 20 |
+| `fair_drops` for `self_trade`, in the lab and the audit (8d57b69) | Any TWAP on the other side excused the drop, at any price and at any time | A slice must be due, and the order must be within its limit and slippage |
+| `fair_drops` and `priority` for a TWAP's own end, in both (8d57b69) | The lab took any want of margin or of liquidity on trust. The audit took any reason once the last slice was due | Both hold a TWAP to the rules of other orders, at its slice's limit. A last slice may stop short only if it took the most that one may |
+| The lab's expiry (8d57b69) | A TWAP that was over was also excused from expiring on time | It is excused only from waiting for its expiry |
+
+In the lab, four doctored records passed before this change and are caught now. The audit's rules for dropping TWAPs had no test, and have one.
+
+Two tests raised false alarms, and were mended:
+
+| Test | What was wrong | What was done |
+|---|---|---|
+| The web's test of a halt (d70a700) | It failed once in five runs. Its second order makes the halt longer, so the bots may cancel all their quotes. The first order then rests, where the test wants it dropped | Another account leaves an ask for it to cross. With the halt 12 s longer, the old test fails in that way and the new one passes twice. No wait or assertion changed |
+| `fair_drops` for `self_trade`, after 255ad92 | A stop that waits for quotes can meet its owner's order and have no outcome. The lab called that drop unfair in one run of the audit's `drawn-4.toml`, with seed 4242 | Both checkers excuse it, if the book is reopening and the stop is due and crosses that order. Both sides are tested, and the same record now passes |
+
+The author of this check wrote those changes, so they await a reader of their own.
+
+These stand:
+
+| Test | Verdict |
+|---|---|
+| The timing of the web's test of a halt (d70a700) | The rule changed, and the first order keeps every assertion. The test fails if no block is cancel-only after the halt. On one core the receipt showed 71 to 103 ms after the wait, in three runs, of the 800 ms that there are. The second order comes after 6 s, so only `admission` tests the rule of 1.5 s |
+| The lab's `holdOverdue` (b2b00db) | It follows the documented rule exactly, but nothing tested it. `TestTheGraceStandsStillInCancelOnlyBlocks` now fails if the count runs on, and if it starts anew |
+| `triggers` while the book is reopening, in both checkers and the thief (255ad92) | The excuse lasts 5 s, and ending a stop in that time is a new breach. Of 28 games, the thief fails 23 if stops wait though they could fill, 24 if they never wait, and 2 if they wait for 10 s |
+| The audit's stored record (bc3f5f6) | It was made anew with the same file and seed, because the old one broke the new rule. It no longer shows a fair drop for `cancel_only` |
+| The adversary (dc0e753) | No rule or limit changed, but every seed has a new history. With fixes 1, 6 and 7 undone it found their defects at seeds 92, 33 and 47. It did not find defect 4 in 178 seeds, where it once needed 27 to 85. Defect 5 was not found in six minutes on three cores, and 2 and 3 were not tried |
+| The models, the planted patches, and the tests of the APIs and clients | They follow new rules, fields and lines. These were only read |
+
+One excuse is a little wider than the rule, and was left. A stop may wait if the block leaves no quote for it, even if a slice or a liquidation took the quotes after its turn.
+And seeds 1307341 and 1308105 pass with two parts of their fix undone, as they did at e4819e5.
+
+**A wrong guess, and a real halt.** With fix 4 undone, seed 176 failed, and I first counted that as finding defect 4. But none of its 572 checked blocks had a bad last commit.
+Three validators had prevoted with no propose step, and so went on answering the status poll for the height before. A fourth had restarted, and could never sign.
+Commit fadff42 mends that. Each failure with a fix undone has to be read.
+
+`TestNoDoubleVotesLeaveNoLastingCost` failed once on a busy machine, and was not changed. It then passed 32 runs under the race detector, three at a time on one core.
+The twelve blocks that it timed lost 7.9 s, which is about two timeouts for a proposal. The cause is not known.
+
 ## Releasing a lock
 
 `lockIsOutdated` is the only code of ours that unlocks CometBFT, so it had a second reading. It is CometBFT's own test,
