@@ -82,8 +82,14 @@ func (c *checker) mayWaitForQuotes(o *action) bool {
 // waitingTriggerMayHaveMet reports whether a due trigger that a reopening book has left armed could have met
 // a resting order of the same account. Such a trigger has no outcome unless it trades.
 func (c *checker) waitingTriggerMayHaveMet(resting *action) bool {
+	if resting.TimeInForce >= wire.IOC {
+		return false // it was never on the book
+	}
 	index, known := c.index[c.last.Height]
 	for _, o := range c.book {
+		if o.TimeInForce == wire.FOK {
+			continue // it is still armed, so it was killed, and that leaves the book as it was
+		}
 		mayHaveFired := c.mayWaitForQuotes(o) && o.armed != 0 && (!known || o.reachedBy(index))
 		if mayHaveFired && o.account == resting.account && o.Sell != resting.Sell && o.accepts(resting.Price) {
 			return true

@@ -65,18 +65,28 @@ func checkerWith(orders ...*action) *checker {
 func TestOnlyAWaitingStopThatMeetsAnOrderExcusesASelfTrade(t *testing.T) {
 	for name, x := range map[string]struct {
 		index, bid, reopeningUntil int64
+		stopIsFOK, bidIsIOC        bool
 		fair                       bool
 	}{
-		"the stop meets it":             {100, 90, 2, true},
-		"it is beyond the stop's limit": {100, 89, 2, false},
-		"the stop is not due":           {101, 90, 2, false},
-		"the book is not reopening":     {100, 90, 1, false},
+		"the stop meets it":             {index: 100, bid: 90, reopeningUntil: 2, fair: true},
+		"it is beyond the stop's limit": {index: 100, bid: 89, reopeningUntil: 2},
+		"the stop is not due":           {index: 101, bid: 90, reopeningUntil: 2},
+		"the book is not reopening":     {index: 100, bid: 90, reopeningUntil: 1},
+		"the stop is fill-or-kill":      {index: 100, bid: 90, reopeningUntil: 2, stopIsFOK: true},
+		"the bid cannot have rested":    {index: 100, bid: 90, reopeningUntil: 2, bidIsIOC: true},
 	} {
 		stop := &action{armed: 1, Action: wire.Action{
 			Kind: wire.Place, Sell: true, Size: 10, Price: 90, TimeInForce: wire.IOC, Trigger: wire.Stop, TriggerPrice: 100,
 		}}
 		bid := &action{rested: 1, Action: wire.Action{Kind: wire.Place, Size: 10, Price: x.bid}}
 		bid.id = 1
+		if x.stopIsFOK {
+			stop.TimeInForce = wire.FOK
+		}
+		if x.bidIsIOC {
+			bid.TimeInForce = wire.IOC
+			bid.rested = 0
+		}
 		c := checkerWith(stop, bid)
 		c.last = &block{Block: &wire.Block{Height: 2, Time: 1}}
 		c.index[2] = x.index

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -57,11 +58,15 @@ func TestOnlyAWaitingStopThatMeetsAnOrderExcusesASelfTrade(t *testing.T) {
 	for _, c := range []struct {
 		name           string
 		trigger, limit unit.Ticks
+		ask            envelope.TimeInForce
+		reset          bool
 		fair           bool
 	}{
-		{"the stop meets it", 101_000, 102_000, true},
-		{"it is beyond the stop's limit", 101_000, 101_999, false},
-		{"the stop is not due", 101_001, 102_000, false},
+		{"the stop meets it", 101_000, 102_000, envelope.PostOnly, false, true},
+		{"it is beyond the stop's limit", 101_000, 101_999, envelope.PostOnly, false, false},
+		{"the stop is not due", 101_001, 102_000, envelope.PostOnly, false, false},
+		{"the ask cannot have rested", 101_000, 102_000, envelope.IOC, false, false},
+		{"a reset has ended the stop", 101_000, 102_000, envelope.PostOnly, true, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := blankStory(t, func(g *genesis.Genesis) { g.Rules.HaltGap = 2 * interval })
@@ -69,11 +74,34 @@ func TestOnlyAWaitingStopThatMeetsAnOrderExcusesASelfTrade(t *testing.T) {
 				Side: unit.Buy, Size: 10, Price: c.limit, TimeInForce: envelope.IOC, Trigger: envelope.Stop, TriggerPrice: c.trigger,
 			})
 			s.commit(100_000)
+			if c.reset {
+				s.resetBook()
+			}
 			s.blocks = append(s.blocks, nil, nil)
-			s.commit(100_000) // 4 is cancel-only
-			s.place("ben", "ask", envelope.Order{Side: unit.Sell, Size: 10, Price: 102_000})
+			s.commit(100_000) // cancel-only
+			s.place("ben", "ask", envelope.Order{Side: unit.Sell, Size: 10, Price: 102_000, TimeInForce: c.ask})
 			s.commit(101_000)
-			expectDropIsJudged(t, s, s.outcome(5, "ask"), refusal.SelfTrade, FairDrops, c.fair)
+			expectDropIsJudged(t, s, s.outcome(len(s.blocks), "ask"), refusal.SelfTrade, FairDrops, c.fair)
 		})
 	}
+}
+
+func TestATWAPThatAResetEndedExcusesNoSelfTrade(t *testing.T) {
+	s := blankStory(t)
+	s.place("ben", "twap", buyingTWAP(100, 10, 5))
+	s.commit(100_000)
+	s.resetBook()
+	s.commit(100_000)
+	s.commit(100_000)
+	s.place("ben", "ask", envelope.Order{Side: unit.Sell, Size: 10, Price: 100_100})
+	s.commit(100_000)
+	expectDropIsJudged(t, s, s.outcome(len(s.blocks), "ask"), refusal.SelfTrade, FairDrops, false)
+}
+
+// resetBook adds a block that ends every order, with no outcome.
+func (s *story) resetBook() {
+	reset := s.state.Reset(unit.Height(len(s.blocks) + 1))
+	s.state = reset.State
+	s.blocks = append(s.blocks, &match.Result{Result: reset})
+	s.matcher = match.New(s.genesis)
 }

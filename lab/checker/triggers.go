@@ -63,9 +63,13 @@ func (r *replay) checkWaitedForQuotes(h unit.Height, outcome report) {
 
 // waitingTriggerMayHaveMet reports whether a due trigger that a reopening book has left armed could have met
 // a resting order of the same account. Such a trigger has no outcome unless it trades.
-func (m *market) waitingTriggerMayHaveMet(resting report) bool {
+// The last reset has ended every order whose ID is at most floor.
+func (m *market) waitingTriggerMayHaveMet(resting report, floor unit.ID) bool {
+	if !resting.timeInForce.Rests() {
+		return false
+	}
 	return slices.ContainsFunc(resting.account.orders, func(o filed) bool {
-		staysArmed := o.mayWaitForQuotes() && o.terms.armed != 0 && o.ended == 0
+		staysArmed := o.mayWaitForQuotes() && o.terms.armed != 0 && o.ended == 0 && o.id > floor
 		crosses := o.market == resting.market && o.side != resting.side && o.side.Accepts(o.price, resting.price)
 		return staysArmed && crosses && o.isReached(m.index)
 	})

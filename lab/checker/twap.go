@@ -112,13 +112,14 @@ func (r *replay) checkLastSlice(b *contents, twap report) {
 
 // sliceMayHaveMet reports whether a slice of this block could have met a resting order of the same account.
 // Such a slice has no outcome unless it trades.
-func (l *accounts) sliceMayHaveMet(b *contents, resting report) bool {
+// The last reset has ended every order whose ID is at most floor.
+func (l *accounts) sliceMayHaveMet(b *contents, resting report, floor unit.ID) bool {
 	m := &l.markets[resting.market]
 	if b.Header.CancelOnly || m.stale {
 		return false
 	}
 	for _, o := range resting.account.orders {
-		if !o.isTWAP() || o.market != resting.market || o.side == resting.side {
+		if !o.isTWAP() || o.id <= floor || o.market != resting.market || o.side == resting.side {
 			continue
 		}
 		running := o.wasOpen() && o.ended == 0 || o.ended == b.height && o.end != block.Cancelled
