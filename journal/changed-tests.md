@@ -185,7 +185,7 @@ Two tests raised false alarms, and were mended:
 | The web's test of a halt (d70a700) | It failed once in five runs. Its second order makes the halt longer, so the bots may cancel all their quotes. The first order then rests, where the test wants it dropped | Another account leaves an ask for it to cross. With the halt 12 s longer, the old test fails in that way and the new one passes twice. No wait or assertion changed |
 | `fair_drops` for `self_trade`, after 255ad92 | A stop that waits for quotes can meet its owner's order and have no outcome. The lab called that drop unfair in one run of the audit's `drawn-4.toml`, with seed 4242 | Both checkers excuse it, if the book is reopening and the stop is due and crosses that order. Both sides are tested, and the same record now passes |
 
-The author of this check wrote those changes, so they await a reader of their own.
+The author of this check wrote those changes. [A sixth check](#a-sixth-check) read the two false alarms' fixes, but not the stricter rules.
 
 These stand:
 
@@ -207,6 +207,31 @@ Commit fadff42 mends that. Each failure with a fix undone has to be read.
 
 `TestNoDoubleVotesLeaveNoLastingCost` failed once on a busy machine, and was not changed. It then passed 32 runs under the race detector, three at a time on one core.
 The twelve blocks that it timed lost 7.9 s, which is about two timeouts for a proposal. The cause is not known.
+
+## A sixth check
+
+Somebody who wrote none of them read the last changes to tests and checkers. No limit was raised, and no wait or seed was changed.
+
+| Change | Verdict |
+|---|---|
+| `fair_drops` for a waiting stop (5110ae1) | The alarm was false, but the excuse was too wide. Both checkers excused the drop of an IOC order, which was never on the book. The audit took a fill-or-kill stop for a cause, though a killed order drops nothing. The lab took a stop that a reset had ended, and likewise a TWAP. All are narrowed, and five new cases fail without that |
+| The web's test of a halt (0559da3) | It stands. The test gains an ask, so that there is always a quote which the order must not take. It was only read |
+| The audit through observers (ba4583b) | It stands. Without observers, every rule is as it was. With them, `live` and `trading` now excuse the validators' halts, which no observer can prevent, and no longer excuse the observers' own faults |
+| The count of slow cancels (ea8aa3c) | It is a figure, and judges nothing |
+| A 503 from `/exchange` (6d10bab) | It is a new rule, with a test. The same commit adds `bad_chunk` to the first lie of `relapses.toml`, because a run had never told that lie. No fault was removed |
+| `capacity_test.go` (cf5f42e) | It is stricter: the limit goes back from 1.2 s to 1 s, and there are two new tests |
+| `forward_test.go` (bf98cf0) | It is stricter. The count goes from 2 to 3 because the test sends one more envelope |
+
+With the narrower rules, the audit's record that raised the false alarm (`observers.toml`, seed 103113) passes, and so do three records of the lab.
+
+Two excuses are still wider than the rule. A waiting stop excuses the drop even if another account's better quote would have filled it first; `triggers` catches that
+in the audit at once, and in the lab only if the stop stays armed for three blocks. And `cancels_pass` forbids only `overloaded`. An observer that cannot reach its upstreams
+now says `catching_up` (bf98cf0), so it keeps that promise though it still refuses the cancel. The lab's target for useful cancels does count those.
+
+The last two fixes were read as well, and no mistake was found. Each leaves a case open, which was seen only by reading:
+
+- If CometBFT skips the propose step (fadff42), the round also has no `exit`. So `withheld` cannot move a restarted validator on from a prevote that it signed before, if the prevotes are split.
+- If one upstream leaves an envelope in doubt and the next refuses it (bf98cf0), the trader is told `received`, but the observer does not send it again.
 
 ## Releasing a lock
 
