@@ -167,3 +167,110 @@ The lab's clients were at most 21 ms late at p99. [The guarantees](../docs/guara
 than what it replaced. No assertion is removed or loosened, and the planted bugs are the same on new lines. Eleven faults put into the code, at least one for each
 added or tightened test, were all caught. One of them, folding IDs that can still arrive, passes the matcher's tests from before 1d98103. The quicker
 `TestAskingAfterAnyPauseGainsNothing` has one asker without debts in place of 19, and catches the same three faults as the slower. The lock in 31813c8 was only read.
+
+## The check of bf98cf0 and fadff42
+
+A reviewer who wrote none of Halyard, and none of its checkers, listed the promises from the requirements, the README and `docs/`.
+It then made 14 runs of [the audit](../audit/README.md) and three of the lab alone, two to five at a time on a shared machine of 32 cores, whose load often stood near 50.
+The lab's clients were at most 9 ms late at p99 in the 14. It changed no schedule, limit, checker or validator code.
+[The results](../audit/results.md) have each run's seed and each row's count. Four of the runs were on fadff42, and the rest on bf98cf0.
+
+**No answer was wrong, and nothing confirmed was lost. `trading` broke once, and is not fixed.** Two more runs failed by the checker's mistake.
+
+### The rehearsals on 80ba154
+
+An earlier reviewer wrote three schedules and ran each once. Those seeds were run again after the fix, with the same flags.
+
+| Schedule, seed | On 80ba154 | On bf98cf0 |
+|---|---|---|
+| `observers`, 90101 | **`cancels_pass` and `refusals` broke.** All 43 rows were exercised | Nothing broke |
+| `frozen-upstreams`, 90103 | **The same two broke.** 4.9% of fills were stale | Nothing broke. 1.0% were stale |
+| `relapses`, 90102 | `lies_told` failed, since `bad_chunk` was never told. It was then added to the schedule's first lie. No guest had a fill for 14.2 s, and 0.60% were stale | Nothing broke. 13.2 s, and 0.96% |
+
+When no upstream answered, an observer said `overloaded`, which means that nothing was sent. With every upstream frozen for 4 s, a move of margin and a mass cancel
+got only that answer, and both committed. In the two runs, 14 cancels of open orders were answered `overloaded`, and a trader's only copy of one request was answered `replayed`.
+Since bf98cf0, an envelope that may have arrived is called received. In six runs with observers, no guest's request took effect if every copy had been refused.
+
+**`cancels_pass` now passes partly because the refusal has another name.** A cancel that reached no upstream is refused with `catching_up`, which that row allows.
+The answer is true, but the cancel is still refused. See [the missed targets](#missed-targets).
+
+### The promises, and what covers each
+
+| Promise | From | Checked by | Verdict |
+|---|---|---|---|
+| A fill is saved only with over 2/3 of the signatures. All report the same fills, and none is reverted | Requirements | `committed`, `same_fills`, `no_fork`, `recovers` | Kept |
+| No fill exceeds the signed size or price, or follows a committed cancel or the expiry | Requirements | `within_order`, `cancels`, `expiry`, `signed` | Kept |
+| No fill makes collateral negative | Requirements | `solvent`; for liquidations, the lab | Kept |
+| Every validator settles a cancel race alike, and books do not drift | Requirements | `same_outcomes`, `same_book` | Kept, with races of about 100 quotes and not 5,000 |
+| A validator that has not seen an order still validates its block | Requirements | `laggards` | Kept, with at most three lagging |
+| Orders and cancels stay out of the ledger, and outcomes come only from blocks | Requirements | `only_fills`, `outcomes`, `once` | Kept. Nine blocks lost their outcomes when every validator was killed, as documented |
+| No false block commits, and price-time priority holds | Requirements | `lies_fail`, `priority`, `fair_drops`, and the lab | Kept |
+| With at most f faulty, blocks commit. With more crashed, the chain halts and does not fork | Requirements | `live`, `halts`, `no_fork` | Kept. The longest wait was 5.8 s |
+| With at most f faulty, trading goes on | Requirements | `trading` | **Broken once**, just after more than f had crashed |
+| A node with an old, empty or damaged disk catches up before it answers, and never signs twice | recovery | `current`, `recovers`, `no_slander` | Kept |
+| The book is reset only when over two thirds have lost it | README | `book_kept` | Kept |
+| A refused request has no effect, and an observer is never silently stale | api, observers | `refusals`, `current` | Kept, since bf98cf0 |
+| A validator "always takes a cancel" of an open order, even in a halt | trading | `cancels_pass` | **The document said too much.** A node that is not current refuses with `catching_up`, as 171 times here. It now says so |
+| Stops, exits, TWAPs, keys, isolated margin, fees and cancel-only blocks follow the rules | trading | The rows of those names, and `triggers` | Kept |
+| A withdrawal is paid in full, with one receipt. Money is conserved | trading, custody | `receipts`, `balances`; the lab's `conserved` | Kept |
+| Only accounts that are due are liquidated, and liars cannot move the index | guarantees | The lab alone | Kept, but no price was falsified |
+| History, depth and Hyperliquid's answers agree with the chain | api, hyperliquid-server | `history`, `open_orders`, `hyperliquid`, `order_status` | Kept |
+
+The audit's schedules never tell one lie that the requirements name, `overdraw`. So `false-fills`, `false-blocks` and `false-order` from [workloads/lies](../workloads/lies) were run on bf98cf0,
+with 13 validators, a scale of 0.02, and the seeds 100057, 117044 and 103537. None of the liars' 158 attempts committed, and there was no violation in 6,323 fills.
+Voters refused those that they read for their certificates, so these runs did not reach the voters' own checks of fills.
+
+**Nothing here covers** these promises:
+
+- Anything at 60 validators, at the peak or in an overload, and so the second in which 3 million orders must be rechecked.
+- That nothing is lost with the power, or that an observer believes no lying upstream's blocks. No upstream sent an observer a false block.
+- That Hyperliquid's WebSocket never skips a fill, and that the shipped clients resend a cancel until it is proved.
+- Subaccounts, client ids, funding, the hourly limit on withdrawals and remote signers.
+- The bound of 1.25 s on hiding a cancel, and the lies that only cost time.
+- The rare halt that fadff42 mends. No run on bf98cf0 met it, so these runs show only that the fix did no harm.
+
+### Too few books in touch
+
+In `relapses`, with seed 229586 on fadff42, no guest had a fill from 154.1 s to 182.2 s. For 15.2 s of that time, at most f of the ten validators were faulty.
+
+| Time | What happened |
+|---|---|
+| 154 s | Four validators crash, and lose their books. The chain halts |
+| 162 s | Three others are cut off |
+| 167 s | The four restart. Seven are now in touch, which is a quorum, but only three of them have a book |
+| 173 to 180 s | Heights 543 to 546 commit, and are empty. It takes four books to witness a cut or to vouch for a checkpoint, and seven validators without one to reset the book |
+| 178 s | The partition ends |
+| 180.5 to 182.2 s | Six cancel-only blocks commit, and then one that trades |
+
+**The stall lasts as long as the partition does.** The other two seeds resumed no sooner, at about 182.5 s. They passed, with 13.2 and 13.7 s, only because
+a block with fills was under way at the crash. It committed after the restart, and the wait was counted from there. So fadff42 is not the cause.
+
+[The guarantees](../docs/guarantees.md#the-promises) assume f+1 honest validators with current books, and they describe this stall.
+The requirements make no such exception. A cure would let one book be copied without f+1 vouchers, for example by putting a checkpoint's root in a header. That was not tried.
+
+### Two false alarms
+
+`fair_drops` broke once in `observers` (seed 103113) and once in `one-machine` (seed 207914). In the first, the first ordinary block after a halt dropped an ask for `self_trade`.
+Its owner had a buy stop that was due, with a limit at that very price. The stop met the ask, found nothing else, and stayed armed with no outcome, as it must while the book is reopening.
+The checker looked for the taker only among the block's outcomes. The validators were right.
+
+Another author closed the gap in both checkers, in 5110ae1, and this reviewer read that change. It excuses a drop only if the same account has an armed trigger that is due and crosses the order,
+and only while the book is reopening. Its tests have a case that must still fail for each of the last three conditions, in the audit, and for two of them in the lab.
+It is a little wider than the rule, since it also accepts a fill-or-kill trigger, which touches no order when it fails.
+The reviewer had drafted a fix that leaves those out, and both records pass under that too. All 14 records were then judged again by 5110ae1, and only `trading` stayed broken.
+
+### Missed targets
+
+The lab's default clients do not send a cancel again once it has been refused or received. The shipped clients do, and were not run.
+
+| Target | Missed in | Cause |
+|---|---|---|
+| At most 0.1% stale fills | `observers`, 103113: 9.8% | The four validators that crashed were all the upstreams of two observers. Those could pass on no cancel, and then were not current |
+| | The same run: 0.87%, with at most f faulty | Two liars dropped orders, and were the two near upstreams of one observer. It shunned both within 2 s |
+| | `frozen-upstreams`: 1.0, 2.9 and 3.6% | Every one of those cancels was refused with `catching_up`, by an observer whose upstreams had all been frozen |
+| | `relapses`: 0.96, 0.98 and 0.74% | From 164 to 167 s, no side had a third of the validators up. So none was current, and none took a cancel |
+| | `drawn-4`: 1.3%; `drawn-7`: 0.6% | The cancels were sent in halts that combined a crash with a partition. Most were received and never had an outcome. Why was not traced |
+| No useful cancel is refused | All six runs with observers: 13 to 99 in `frozen-upstreams`, and 454 to 893 in `observers` | `catching_up`, from observers that could reach no upstream |
+| The last phase is normal | `all-crash`: fill p99 was 2.6 s | Ordinary blocks resumed only about a second into that phase |
+
+With at most f faulty, fill p99 was 1.6 to 2.6 s. In one run it was 14.8 s, because orders sent at the end of that phase waited through the halt that followed.
