@@ -89,6 +89,6 @@ stopped trading for 6 to 14 s. So the margin at 19 down and 20 lagging is exactl
 
 ## What is left
 
-On 60 machines the whole file is now sustained, and six phases of seven meet their target (5c9ce8b, [one run](../docs/performance.md#with-faults)). The seventh is
+On 60 machines the whole file is now sustained, and six phases of seven meet their target (5c9ce8b, [one run](earlier-performance.md#with-faults)). The seventh is
 the restart, where one height took 3.1 s for a reason that the logs do not show. That set of machines was fast, and machines vary more than the code does:
 the same commit (a7791c3) had a p99 of 994 ms on one set of 60 and 1,601 on the next.

@@ -66,6 +66,8 @@ That is one run, and it includes that day's faster matcher.
   After a quiet 20 s, the longest gap was 0.8 s.
 - **Three blocks were too few to judge by.** A lost round makes two slow ones, and would have shed twice the peak. It is five now.
 
+Three of these rules were changed after [runs on 60 machines](twice-the-peak.md#three-changes-to-the-budget).
+
 ## The cancels that got no receipt
 
 [Drawn workloads](drawn-workloads.md) had left up to 91% of fills stale after a crash of half of four validators. With three copies, every draw of

@@ -50,7 +50,7 @@ These are µs for each signature on an idle EPYC **without** IFMA, timed alterna
 | 4,096 | 11.4, 9.9, 10.2 | 11.3, 7.6, 8.7 |
 
 A lone signature became about a tenth dearer. **The threefold gain needs IFMA,** which Intel has had since Ice Lake and AMD since Zen 4.
-All the machines of the runs in [docs/performance.md](../docs/performance.md) that were looked at have it.
+The rented machines on which I looked for it, a set of 26, all had it.
 
 The earlier entry said that I would not write assembly that guards money. I changed my mind because of the fallback above, and because so little of it was needed.
 [A separate review](signature-review.md) found no input that gets a wrong verdict.

@@ -1,11 +1,14 @@
-# Performance
+# Performance up to 0f70929
+
+This was the page on performance until the work on [twice the peak](twice-the-peak.md). "The present code" in it is 0f70929.
+[The current page](../docs/performance.md) has today's figures.
 
 **At the full peak, on 60 validators in five regions, a crossing order's proven fill takes about 0.9 s at the median and 1.4 s at p99 on slow
 hosts.** On fast ones, earlier code took 0.72 and 0.96 s. The targets are **missed** under overload, with copies, on a crash day, under
 faults, and with 150 validators. No run gave a wrong answer.
 
 [The next section but one](#since-the-budget-of-work) has the present code's figures. All the sections after it are from before the
-[budget of work](architecture.md#the-budget-of-work), and "the last code" in them and in the conditions means commit 5c9ce8b.
+[budget of work](../docs/architecture.md#the-budget-of-work), and "the last code" in them and in the conditions means commit 5c9ce8b.
 
 ## Conditions
 
@@ -13,12 +16,12 @@ One validator on each virtual machine of 4 AMD EPYC vCPUs and 16 GiB, twelve in 
 `workloads/peak.toml` between regions and about 1 ms within one. One 8-core load machine in each region. Scale 1.0, the default config,
 every signature and fill checked, durable writes on. Traffic goes through tunnels that use the machines' own cores and have a large MTU,
 bandwidth is not capped, and machines differ in speed by up to a factor of two. "Cores" and "MiB" are those of the worst validator that no
-fault touched. Times are in ms. Each report is in [results/](results), under the name in the first column.
+fault touched. Times are in ms. Each report is in [results/](../docs/results), under the name in the first column.
 
 **Without faults, the machines matter more than the commit.** They were rented several times, and their hosts are shared. On the *fast* sets a witness
 matched a block in about 85 ms; on the *slow* ones it took 160 to 200, and a few machines could not keep up at all. The last code had a set that seems fast, but no older
-commit ran on it, so **its gains below are not separated from the machines'**. The journal has alternating runs of [the matcher](../journal/parallel-matching.md) and
-[the proposer's fix](../journal/faults-at-the-peak.md#a-proposer-that-threw-its-own-block-away). The same short run, on the
+commit ran on it, so **its gains below are not separated from the machines'**. The journal has alternating runs of [the matcher](parallel-matching.md) and
+[the proposer's fix](faults-at-the-peak.md#a-proposer-that-threw-its-own-block-away). The same short run, on the
 same machines, before and after the second API, history and the work on faults:
 
 | Machines | a7791c3: fill p50, p99 | Later code | Reports |
@@ -28,9 +31,9 @@ same machines, before and after the second API, history and the work on faults:
 
 On one quiet machine with four validators, three alternating runs a side, the later code (0fbe9ba) was a little **slower**: p99 was 927, 887 and 941
 against 890, 861 and 884, with 6% less CPU and 16% more memory. Batches waited 20 ms longer to be verified. That has since been
-[won back](../journal/overload.md#the-20-ms-that-verification-had-lost); the memory has not.
+[won back](overload.md#the-20-ms-that-verification-had-lost); the memory has not.
 
-To repeat a row, run this on every machine ([lab.md](lab.md#across-machines)):
+To repeat a row, run this on every machine ([lab.md](../docs/lab.md#across-machines)):
 
 ```sh
 make build
@@ -56,10 +59,10 @@ These runs had slow hosts, which took about 65 ms for the lab's fixed piece of w
 | The mean changed by | | +3.1% | +0.1% | −0.1% | +5.7% |
 
 The median is a little worse in every pair. One run's p99 varies by far more than 5%, so five pairs show only that it has not moved much.
-An earlier version was 19% dearer in CPU, and [the journal](../journal/winning-back-the-peak.md) says how that was won back.
+An earlier version was 19% dearer in CPU, and [the journal](winning-back-the-peak.md) says how that was won back.
 
 **Under strain.** These are single runs of the code between 58fb2cd and 86b7b49. Each kept stale fills under 0.1% in every phase, refused no useful cancel, and stayed
-within 4 GiB. Each **misses** its targets for speed, and [the journal](../journal/work-budget.md#what-still-misses-and-why) says why.
+within 4 GiB. Each **misses** its targets for speed, and [the journal](work-budget.md#what-still-misses-and-why) says why.
 
 | Report | What is wanted | What was seen |
 |---|---|---|
@@ -75,7 +78,7 @@ within 4 GiB. Each **misses** its targets for speed, and [the journal](../journa
 | `faults6`: 0f70929, slow hosts (seed 1418) | 2 of 7 | 1 of 7 | 0.045% | 6.3 GiB | `recovers`: 10 s after the lies, 0.9 blocks a second had a cut, against 2.9 before the faults |
 
 In `faults6` no useful cancel was refused, and the worst phase accepted 81% of messages. But blocks did not become short again, and the last phase's median fill took 2.5 s.
-[The journal](../journal/work-budget.md#what-still-misses-and-why) has the causes that are known.
+[The journal](work-budget.md#what-still-misses-and-why) has the causes that are known.
 
 ## Without faults
 
@@ -95,7 +98,7 @@ The load was sustained in every row but the one marked, and the history checker 
 | `unbatched` | the same | cf3bd6f, fast | 831 | **1,296** | | 1,478 | 0.002% | 316, 774 | 2.90 | 3,206 |
 | `jump3` | `price-jump.toml`, in the jump | **5c9ce8b**, fast | 1,294 | **2,600** | 4,000; 2,000 | 2,709 | 0.000% | 395, 1,630 | 2.64 | 3,986 |
 | `jump` | the same; **not sustained** | cf3bd6f, fast | 2,545 | **7,705** | | never | 1.5% | 520, 2,676 | 2.85 | 3,661 |
-| `jump2` | the same, after [a fix](../journal/bugs.md) to load shedding | 277f304, fast | 1,108 | **3,680** | | 4,223 | 0.13% | 394, 1,747 | 2.94 | 3,480 |
+| `jump2` | the same, after [a fix](bugs.md) to load shedding | 277f304, fast | 1,108 | **3,680** | | 4,223 | 0.13% | 394, 1,747 | 2.94 | 3,480 |
 | `n150` | `peak.toml` on **150** validators, short run | 277f304, fast | 774 | **1,205** | 3,000; 2,000 | 1,291 | 0.005% | 307, 700 | 2.27 | 2,350 |
 | `n150-full` | the whole file, sealing every 100 ms as is now the default | 98d5d77, slower | 1,678 | **never** | | never | 4.2% | 500, 6,234 | 2.41 | 5,421 |
 
@@ -104,7 +107,7 @@ The load was sustained in every row but the one marked, and the history checker 
 - On the slow machines the fill target was met, but 2.5 cores and 4 GiB were **missed**, and so was 2 s for cancels in one run of two. A validator
   that falls behind sheds load: 433 cancels were refused in `peak6`. The aim of 2-core machines and 2 GiB is missed everywhere.
 - `peak4` and `n150-full` **miss**, and both decayed as they ran: machines that could not keep up had all the others write checkpoints, again and again.
-  [That was then limited](../journal/faults-at-the-peak.md) (8641db9), but 150 were not run again. A first try with 150, sealing every 25 ms, was
+  [That was then limited](faults-at-the-peak.md) (8641db9), but 150 were not run again. A first try with 150, sealing every 25 ms, was
   stopped after a minute with fills at 3.5 s.
 - The checker **failed** `n150-full`, with six violations: three validators leapt over the last height by a checkpoint, so their books could not be
   compared there. No book or fill differed.
@@ -114,7 +117,7 @@ The load was sustained in every row but the one marked, and the history checker 
 - **A wiped validator** at the peak voted after 4 s and had its book after 18 s (`power`; targets 60 and 120 s). The chain was only 200
   blocks long, too short for state sync.
 - **Hyperliquid's API**: with 2,000 sockets and 5,000 requests a second on one 4-core validator, ccxt had its committed answer in 614, 557 and
-  576 ms at p99 (target 800; [conditions](../journal/crowd-benchmark.md#on-separate-machines)).
+  576 ms at p99 (target 800; [conditions](crowd-benchmark.md#on-separate-machines)).
 
 ## Where the time goes
 
@@ -154,9 +157,9 @@ In `faults5` one height took 3.1 s just as the 19 came back, for a reason that w
 some seconds lanes shed load: 51 crossing orders and 2,375 cancels were refused. Fills were back to 1.4 s within 15 s.
 
 With 19 down and 20 lagging, a block needs 20 of the other 21 to match it, so the second slowest machine sets the pace. On the slow machines of `faults4`
-the worst phase accepted 84% of messages, with a median fill of 10.7 s. Two causes of that [have since been removed](../journal/faults-at-the-peak.md), but the last code has not
-run on slow machines. The liars of earlier runs may not have told `break_priority` ([why](../journal/audit.md#what-it-found)); those of `faults5` told every lie.
-[The audit's schedule](../journal/audit.md#poor-but-within-the-promises) is harsher, and met 4 s in only two phases of six.
+the worst phase accepted 84% of messages, with a median fill of 10.7 s. Two causes of that [have since been removed](faults-at-the-peak.md), but the last code has not
+run on slow machines. The liars of earlier runs may not have told `break_priority` ([why](audit.md#what-it-found)); those of `faults5` told every lie.
+[The audit's schedule](audit.md#poor-but-within-the-promises) is harsher, and met 4 s in only two phases of six.
 
 **Power loss** (`power`, `workloads/power-loss.toml`, unsynced writes dropped), no violation and no fill lost. With 19 down p99 was 3,430 and
 the load was sustained. After all 60 lost power, blocks stopped for 11.5 s, outage included; the book was reset, and trading went on. The
@@ -186,7 +189,7 @@ minute of overload p99 was 2,259, which **misses** the 2 s target; memory had re
 | MiB | 3,078 | 3,218 | 3,263 | 3,358 | 3,344 | 3,359 |
 | Live ledger records | 69,284 | 68,639 | 65,920 | 64,133 | 65,175 | 65,908 |
 
-These orders expire soon, and the run is from before [records were folded](../journal/order-records.md). Orders that live for weeks now leave
+These orders expire soon, and the run is from before [records were folded](order-records.md). Orders that live for weeks now leave
 at most two records for each that is open, and expired records stay a little longer.
 
 ## Beside the baseline and the bare engine
@@ -195,17 +198,17 @@ Short runs, one each, on the same machines.
 
 | | Fill p50 | Fill p99 | Block p50 | Cores | MiB |
 |---|---|---|---|---|---|
-| `baseline`: [901e050](../journal/baseline.md), with today's lab and its 250 ms least interval | 1,085 | 1,779 | 640 | 2.18 | 4,499 |
+| `baseline`: [901e050](baseline.md), with today's lab and its 250 ms least interval | 1,085 | 1,779 | 640 | 2.18 | 4,499 |
 | `direct`: cf3bd6f | 690 | 924 | 275 | 2.05 | 2,112 |
 | Ratio | 0.64 | 0.52 | 0.43 | 0.94 | 0.47 |
 
 Bare CometBFT with its own flooding, 20 peers each and random 256 KiB blocks, made a block every 331 ms on 0.36 cores, as seen at one
 validator over 25 s. Halyard's blocks at the peak are of about that size, by estimate, and come in 0.83 of the time, because votes and blocks go
-[straight to every peer](../journal/consensus-gossip.md).
+[straight to every peer](consensus-gossip.md).
 
-The other reports are of the designs compared in the journal: [`series`, `overlapped` and `overlapped-500ms`](../journal/overlapping-the-witness-round.md),
-[`relay`](../journal/spreading-batches.md), `faults-short1`, [the shorter schedule's first run](../journal/faults-at-the-peak.md), `outside` and `second-audit`, [the audits](../journal/audit.md), `faults-short2-unchecked.txt`, the shorter schedule above,
-and `faults-first`, the fault run that led to [majorities](../journal/passing-over-proposers.md).
+The other reports are of the designs compared in the journal: [`series`, `overlapped` and `overlapped-500ms`](overlapping-the-witness-round.md),
+[`relay`](spreading-batches.md), `faults-short1`, [the shorter schedule's first run](faults-at-the-peak.md), `outside` and `second-audit`, [the audits](audit.md), `faults-short2-unchecked.txt`, the shorter schedule above,
+and `faults-first`, the fault run that led to [majorities](passing-over-proposers.md).
 
 ## As the network grows
 
@@ -216,5 +219,5 @@ and `faults-first`, the fault run that led to [majorities](../journal/passing-ov
 | 150 (`n150`) | 2.27 | 8.2 | 1,205 |
 
 Cost hardly grows, because most of it is checking and matching the same orders. On paper, at 1,000 the first thing to break is direct push:
-the busiest origin would upload its lane 999 times, hundreds of MB/s ([relays](../journal/spreading-batches.md) are the remedy). Next come
+the busiest origin would upload its lane 999 times, hundreds of MB/s ([relays](spreading-batches.md) are the remedy). Next come
 2,000 vote signatures a block on CometBFT's one goroutine, adverts that grow with n² for each validator, and 5,000 connections each.
