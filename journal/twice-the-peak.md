@@ -56,7 +56,11 @@ After one slow block, the next can then need longer to match than a proposer is 
 **Nineteen stalling liars** at the peak left gaps of up to 7.4 s. Only 80% of messages were accepted, cancel p99 was 11.9 s, and a validator used 4,350 MiB.
 [At a hundredth of that load](proposer-deadlines.md#measured) the longest gap had been 2.7 s. A height with a stall took about 2 s at the median.
 My reading is that the deadline feeds on itself. It allows twice the median cut's time to read and match, each stall makes the next cut larger, and the liars use all of it.
-Honest proposers also ran out of time: 23 times one offered an empty block. A smaller cut after a stall should help here too.
+A smaller cut after a stall should help here too.
+
+**Faults at the peak** (fadff42) were sustained in five phases of seven. With 19 down, and as they came back, 96% and 97% of messages were accepted, so over 1% of takers never filled.
+On fast hosts (7a993b6) all seven had been sustained, with a p99 of at most 3.2 s and no violation. **The record of the slow run was not judged.** Two of the rented machines
+were lost just after the load ended, while validators' answers were being saved. I do not know whether they were taken back or ran out of memory.
 
 ## Separate clients on slow hosts
 

@@ -25,7 +25,8 @@ import (
 // Four more seeds mix in EIP-712 requests, and two more have halts.
 func TestAgreesWithModel(t *testing.T) {
 	const seeds, walletSeeds, haltSeeds = 10, 4, 2
-	actions := 1_000_000
+	const allActions = 1_000_000
+	actions := allActions
 	if raceDetector || testing.Short() {
 		actions /= 5
 	}
@@ -36,8 +37,10 @@ func TestAgreesWithModel(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				c := newComparison(t, seed, seed >= seeds)
+				actions := actions
 				if seed >= seeds+walletSeeds {
 					c.traffic.genesis.Rules.HaltGap = 2 * unit.Second
+					actions = allActions // In fewer, no stop both fills in part and waits for quotes.
 				}
 				for c.seen["actions"] < actions/seeds {
 					c.traffic.signed = c.seen["actions"] < actions/seeds/5
