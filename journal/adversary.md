@@ -116,3 +116,10 @@ learn what it might have signed, so it never voted, and the others needed its pr
 
 The engine now reads the open height between any two messages (fadff42). With that, the same history commits 1.1 s later. About 10 of 570 heights skip that step in
 the simulator, and none of 900 did on real processes. Over 6,000 earlier seeds had missed it.
+
+## On fadff42
+
+- **2,030 seeds between 70000 and 72099 passed, and none failed.** Two machines were lost, so 70 seeds of that range were not run.
+- With each fix undone, about 48 cores searched for 90 s. They found defect 3 at seed 80600, defect 4 at eight seeds, defect 5 at 83323 and 84814, and defect 6 at 83934.
+  The four seeds named here pass with the fixes in. **Defect 2 was not found.** Defect 1 was found at seed 92, on bf98cf0.
+- `reencode.toml` and `relay-height.toml` kept every promise on 16 validators, with the seeds 7210 to 7214. They were not run on 60.
