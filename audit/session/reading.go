@@ -46,7 +46,8 @@ func (s *session) follow(ctx context.Context, method string) {
 		if next > due {
 			due, refusals = next, 0
 		} else if strings.Contains(last.Error, "not_kept") {
-			if refusals++; refusals > 2*len(s.Servers()) {
+			refusals++
+			if refusals > 2*len(s.Servers()) {
 				s.askWholeBlock(ctx, due)
 				due, refusals = due+1, 0
 			}

@@ -127,7 +127,8 @@ func (s *session) agreedGenesis(ctx context.Context) []byte {
 		for _, v := range s.Servers() {
 			var answer struct{ JSON string }
 			if decode(s.post(ctx, v, "GetGenesis", fields{}), &answer) {
-				if votes[answer.JSON]++; 3*votes[answer.JSON] > len(s.Servers()) {
+				votes[answer.JSON]++
+				if 3*votes[answer.JSON] > len(s.Servers()) {
 					return []byte(answer.JSON)
 				}
 			}
