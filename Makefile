@@ -21,6 +21,10 @@ NETWORK_PACKAGES = cmd/halyard-lab lab/planted internal/engine cmd/halyard inter
 NETWORK_TESTS = $(NETWORK_PACKAGES:%=test-%)
 OTHER_PACKAGES = $(filter-out $(shell $(GO) list $(NETWORK_PACKAGES:%=./%)),$(shell $(GO) list ./...))
 
+# The tests in files named *_slow_test.go take long, or need cores to themselves. "make regressions" runs them, and "make test" does not.
+LIST_SLOW_TESTS = grep -ro --exclude-dir=node_modules --include='*_slow_test.go' '^func Test[A-Za-z0-9_]*' . | sed 's|/[^/]*:func | |' | sort
+SKIP_SLOW = -skip '^($(shell $(LIST_SLOW_TESTS) | cut -d ' ' -f 2 | paste -s -d '|' -))$$'
+
 # What follows this on a line has a temporary folder of its own, which goes even after a Ctrl-C or a panic.
 TIDILY = TMPDIR=$$(mktemp -d) && export TMPDIR && trap 'rm -rf "$$TMPDIR"' EXIT && trap 'exit 130' INT TERM HUP &&
 
@@ -33,7 +37,7 @@ HAVE_NODE = command -v npm >/dev/null && \
 	node -e 'const [major, minor] = process.versions.node.split("."); process.exit(major * 100 + +minor < 2019 ? 1 : 0)'
 NPM_RUN = for package in $(NODE_PACKAGES); do (cd $$package && npm run --if-present $(1)) || exit 1; done
 
-.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
+.PHONY: $(NETWORK_TESTS) test-long test-book test-thefts test-sim test-node node-packages generate help build web devnet test regressions faults model thief planted sim sim-plants adversary adversary-undone test-adversary fuzz lint clean go
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-11s %s\n", $$1, $$2 }' Makefile
@@ -53,20 +57,20 @@ $(WEB_APP): web/node_modules/.installed $(TS_CLIENT) web/index.html web/vite.con
 
 test: lint ## Lint, run every test under the race detector, the book's model at full length, and short runs of the simulator and the adversary
 	@echo $(GO) test -race ...
-	@$(GO) test -race -timeout 20m $(OTHER_PACKAGES)
+	@$(GO) test -race -timeout 20m $(SKIP_SLOW) $(OTHER_PACKAGES)
 	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
 
 # Each of these gets eight cores, or else the machine to itself.
 test-long: $(firstword $(NETWORK_TESTS)) test-node $(NETWORK_TESTS) test-sim test-adversary test-thefts test-book
 
 $(NETWORK_TESTS): test-%:
-	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 ./$*
+	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 $(SKIP_SLOW) ./$*
 
 test-thefts: build
 	@$(TIDILY) HALYARD=$(CURDIR)/bin/halyard $(GO) test -count 1 -run TestAuditOnFourValidators ./internal/devnet
 
 test-book:
-	$(GO) test ./internal/match
+	@$(GO) test $(SKIP_SLOW) ./internal/match
 
 test-sim: SIM = $(MAKE) --no-print-directory sim JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
 test-sim:
@@ -78,6 +82,9 @@ test-adversary:
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard
 	@$(TIDILY) $(call NPM_RUN,test)
+
+regressions: build ## Run the slow tests of past and open bugs, each in a process of its own with four cores
+	@$(TIDILY) $(LIST_SLOW_TESTS) | HALYARD=$(CURDIR)/bin/halyard GO=$(GO) xargs -r -n 2 -P $$((($(JOBS) + 3) / 4)) lab/regression.sh
 
 faults: build ## Run VALIDATORS processes through lag, crashes and lies, and check every promise; 60 need about 24 cores and 5 GB of disk
 	bin/halyard-lab run workloads/faults-in-brief.toml --validators $(VALIDATORS) --out out/faults

@@ -1,0 +1,76 @@
+// Package durable changes files and folders so that a power cut cannot undo or tear the change once the call has returned.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// WriteFile replaces a file's contents. After a crash the file has either all of its old contents or all of the new.
+func WriteFile(path string, data []byte, mode fs.FileMode) error {
+	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".draft-*")
+	if err != nil {
+		return err
+	}
+	err = errors.Join(fill(draft, data, mode), draft.Close())
+	if err == nil {
+		err = Rename(draft.Name(), path)
+	}
+	if err != nil {
+		os.Remove(draft.Name())
+	}
+	return err
+}
+
+func fill(file *os.File, data []byte, mode fs.FileMode) error {
+	if err := file.Chmod(mode); err != nil {
+		return err
+	}
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// Rename moves a file or a folder, and syncs the folders that it left and entered.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	if err := SyncDir(filepath.Dir(to)); err != nil {
+		return err
+	}
+	if filepath.Dir(from) == filepath.Dir(to) {
+		return nil
+	}
+	return SyncDir(filepath.Dir(from))
+}
+
+// MkdirAll makes a folder and any parents that it lacks, and syncs the parent of each that is new.
+func MkdirAll(path string, mode fs.FileMode) error {
+	path = filepath.Clean(path)
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return nil
+	}
+	parent := filepath.Dir(path)
+	if parent != path {
+		if err := MkdirAll(parent, mode); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return SyncDir(parent)
+}
+
+// SyncDir makes the names in a folder durable: those that were made, renamed or removed.
+func SyncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
