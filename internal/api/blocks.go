@@ -84,9 +84,10 @@ func (x *exchange) GetFill(ctx context.Context, request *connect.Request[pb.GetF
 
 func (x *exchange) GetWithdrawal(ctx context.Context, request *connect.Request[pb.GetWithdrawalRequest]) (*connect.Response[pb.GetWithdrawalResponse], error) {
 	return query(ctx, x, func() (*pb.GetWithdrawalResponse, error) {
+		height := x.archive.Height()
 		record, index, err := x.findWithdrawal(request.Msg)
 		if errors.Is(err, archive.ErrNoWithdrawal) {
-			return nil, refusal.Errorf(refusal.NotKept, "this validator has no such withdrawal up to height %d", x.archive.Height())
+			return nil, &refusalAt{refusal.Errorf(refusal.NotKept, "this validator has no such withdrawal up to height %d", height), height}
 		} else if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/archive"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // translator gives every error that leaves a handler its refusal code, so that
@@ -50,13 +51,25 @@ func (t translator) translate(call connect.Spec, err error) error {
 	return connect.NewError(connect.CodeInternal, errors.New("the validator failed; its log says why"))
 }
 
+// refusalAt is a refusal that tells of the present, with the height at which it was true.
+type refusalAt struct {
+	error
+	height unit.Height
+}
+
+func (r *refusalAt) Unwrap() error { return r.error }
+
 // refusalMessage is what a client is told of err, or nil if err is no refusal.
 func refusalMessage(err error) *pb.Refusal {
 	refuse := func(code refusal.Code, detail string) *pb.Refusal {
 		return &pb.Refusal{Code: code.String(), Detail: detail, Retryable: code.Retryable()}
 	}
 	if e, ok := errors.AsType[*refusal.Error](err); ok {
-		return refuse(e.Code, e.Detail)
+		message := refuse(e.Code, e.Detail)
+		if at, ok := errors.AsType[*refusalAt](err); ok {
+			message.Height = uint64(at.height)
+		}
+		return message
 	}
 	if e, ok := errors.AsType[*archive.NotKeptError](err); ok {
 		message := refuse(refusal.NotKept, e.Error())

@@ -106,7 +106,7 @@ func (x *exchange) ListOrders(ctx context.Context, request *connect.Request[pb.A
 	})
 }
 
-// errMayHaveEnded stands in for an open order, which has no height to tell how old the news is.
+// errMayHaveEnded stands in for an order that is open in a book which is behind.
 var errMayHaveEnded = refusal.Errorf(refusal.CatchingUp, "this validator's book is behind its blocks, and the order may have ended since; ask another")
 
 func (x *exchange) GetOrder(ctx context.Context, request *connect.Request[pb.GetOrderRequest]) (*connect.Response[pb.GetOrderResponse], error) {
@@ -115,16 +115,21 @@ func (x *exchange) GetOrder(ctx context.Context, request *connect.Request[pb.Get
 		return nil, err
 	}
 	return queryNow(ctx, x, func() (*pb.GetOrderResponse, error) {
-		// Taken first: a book that catches up during the search may have been read before it did.
+		// These are taken first: a book that catches up during the search may have been read before it did.
 		lag := x.node.BookLag()
+		height, bookHeight := x.archive.Height(), x.archive.BookHeight()
 		order, found, err := x.findOrder(ctx, account, request.Msg)
-		if !found {
-			return new(pb.GetOrderResponse), err
-		}
-		if !order.Status.Ends() && lag >= maxBookLag {
+		switch {
+		case !found:
+			return &pb.GetOrderResponse{Height: uint64(height)}, err
+		case order.Status.Ends():
+			height = max(height, order.Height)
+		case lag >= maxBookLag:
 			return nil, errMayHaveEnded
+		default:
+			height = bookHeight
 		}
-		return &pb.GetOrderResponse{Order: x.describePastOrder(&order)}, nil
+		return &pb.GetOrderResponse{Order: x.describePastOrder(&order), Height: uint64(height)}, nil
 	})
 }
 

@@ -124,7 +124,8 @@ func (x *exchange) GetAccount(ctx context.Context, request *connect.Request[pb.G
 		if view, ok := state.View(address); ok {
 			return describeAccount(state, height, &view), nil
 		}
-		return nil, refusal.Errorf(refusal.UnknownAccount, "there is no account %v at height %d: a deposit opens one", address, height)
+		unknown := refusal.Errorf(refusal.UnknownAccount, "there is no account %v at height %d: a deposit opens one", address, height)
+		return nil, &refusalAt{unknown, height}
 	})
 }
 

@@ -98,7 +98,10 @@ type Refusal struct {
 	// The very same request may succeed later, or at another validator.
 	Retryable bool `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
 	// With `not_kept`: the next height that this validator does have, or 0.
-	KeptFrom      uint64 `protobuf:"varint,4,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
+	KeptFrom uint64 `protobuf:"varint,4,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
+	// If the refusal tells of the present, as `unknown_account` from GetAccount
+	// does: the height at which it was true. Otherwise 0.
+	Height        uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +160,13 @@ func (x *Refusal) GetRetryable() bool {
 func (x *Refusal) GetKeptFrom() uint64 {
 	if x != nil {
 		return x.KeptFrom
+	}
+	return 0
+}
+
+func (x *Refusal) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
 	}
 	return 0
 }
@@ -6095,7 +6105,9 @@ func (x *GetOrderRequest) GetClientId() string {
 type GetOrderResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if no block so far has had it. It may still be on its way.
-	Order         *Order `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	Order *Order `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	// The answer takes in every block up to this one.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6135,6 +6147,13 @@ func (x *GetOrderResponse) GetOrder() *Order {
 		return x.Order
 	}
 	return nil
+}
+
+func (x *GetOrderResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 type ListCandlesRequest struct {
@@ -6926,12 +6945,13 @@ var File_halyard_v1_exchange_proto protoreflect.FileDescriptor
 const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\n" +
 	"\x19halyard/v1/exchange.proto\x12\n" +
-	"halyard.v1\"p\n" +
+	"halyard.v1\"\x88\x01\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x1b\n" +
-	"\tkept_from\x18\x04 \x01(\x04R\bkeptFrom\"-\n" +
+	"\tkept_from\x18\x04 \x01(\x04R\bkeptFrom\x12\x16\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06height\"-\n" +
 	"\rSubmitRequest\x12\x1c\n" +
 	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"Y\n" +
 	"\x0eSubmitResponse\x12/\n" +
@@ -7438,9 +7458,10 @@ const file_halyard_v1_exchange_proto_rawDesc = "" +
 	"\x0fGetOrderRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1b\n" +
-	"\tclient_id\x18\x03 \x01(\tR\bclientId\";\n" +
+	"\tclient_id\x18\x03 \x01(\tR\bclientId\"S\n" +
 	"\x10GetOrderResponse\x12'\n" +
-	"\x05order\x18\x01 \x01(\v2\x11.halyard.v1.OrderR\x05order\"\x80\x01\n" +
+	"\x05order\x18\x01 \x01(\v2\x11.halyard.v1.OrderR\x05order\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\x80\x01\n" +
 	"\x12ListCandlesRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\rR\x0fintervalSeconds\x12'\n" +
