@@ -127,7 +127,7 @@ func (x *exchange) mayReceive(to unit.Address, amount num) bool {
 
 func (x *exchange) receive(to unit.Address, amount num) {
 	if x.accounts[to] == nil {
-		x.open(to)
+		x.open(to).oldestOrder = x.time - x.g.Rules.NonceBehind
 	}
 	if x.nearlyEmpty(x.accounts[to]) {
 		x.accounts[to].allowance = x.time

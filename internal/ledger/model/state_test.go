@@ -72,6 +72,7 @@ type account struct {
 	positions      []position // by market
 	keys           map[unit.Address]unit.Time
 	overdue        uint32
+	oldestOrder    unit.Time // one that was signed earlier could not have arrived since the account was opened
 	allowance      unit.Time // its own holds what has been earned since then
 	beganPoor      bool      // it was nearly empty at the start of this block
 	emptied        bool      // in this block, by a withdrawal or transfer

@@ -110,6 +110,8 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 		return nil, "too little"
 	case !x.inForce(o.Expiry):
 		return nil, "expiry"
+	case e.ID().Time() < a.oldestOrder:
+		return nil, "older than its account"
 	case lots < 1 || lots > x.left(e):
 		return nil, "size"
 	case signed(o.Side, of(o.Price).sub(of(price))).sign() < 0:
