@@ -390,7 +390,8 @@ func (o *outbox) busy(p *parcel, code refusal.Code, now time.Time) {
 }
 
 func saysBusy(code refusal.Code) bool {
-	return code == refusal.Overloaded || code == refusal.PlacementsShed || code == refusal.RateLimited
+	return code == refusal.Overloaded || code == refusal.PlacementsShed || code == refusal.RateLimited ||
+		code == refusal.UnknownOutcome
 }
 
 // cancelPause is the wait after that many validators in a row have turned a cancel down.
@@ -406,6 +407,9 @@ func jittered(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 
 // mayHaveArrived is false if a call that failed was refused, or never left this machine.
 func mayHaveArrived(err error) bool {
+	if refusal.CodeOf(err) == refusal.UnknownOutcome {
+		return true
+	}
 	op, ok := errors.AsType[*net.OpError](err)
 	return refusal.CodeOf(err) == refusal.None && !(ok && op.Op == "dial")
 }

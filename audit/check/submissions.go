@@ -54,7 +54,7 @@ func (c *checker) checkRefusals(a *action, copies []*record.Call) {
 	isCancel := a.Kind != wire.Place && a.Kind < wire.Deposit
 	mayHavePassed := func(call *record.Call) bool {
 		r, ok := c.receiptOf(call)
-		return !ok || r.refusal == "" || r.refusal == "placements_shed" && isCancel
+		return !ok || r.refusal == "" || r.refusal == "unknown_outcome" || r.refusal == "placements_shed" && isCancel
 	}
 	if len(copies) == 0 || slices.ContainsFunc(copies, mayHavePassed) {
 		return

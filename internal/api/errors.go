@@ -96,7 +96,7 @@ func connectError(message *pb.Refusal) *connect.Error {
 	switch code, _ := refusal.Parse(message.Code); code {
 	case refusal.UnknownAccount, refusal.UnknownMarket, refusal.NotKept:
 		status = connect.CodeNotFound
-	case refusal.Overloaded, refusal.PlacementsShed, refusal.CatchingUp:
+	case refusal.Overloaded, refusal.PlacementsShed, refusal.CatchingUp, refusal.UnknownOutcome:
 		status = connect.CodeUnavailable
 	case refusal.TooLarge:
 		status = connect.CodeResourceExhausted

@@ -81,7 +81,11 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 		var refused streak
 		for first := range queue {
 			if !x.awaitCurrent(ctx) {
-				// The client should move, and send all that is unanswered again.
+				// The client should move, and send all that is unanswered again. The cancels are taken all the same.
+				x.answer(ctx, first)
+				for more := len(queue); more > 0; more-- {
+					x.answer(ctx, <-queue)
+				}
 				from.stopReading()
 				return gate.ErrCatchingUp
 			}
@@ -150,7 +154,7 @@ func (s *streak) count(verdicts []error) {
 func excusable(verdict error) bool {
 	code := refusal.CodeOf(verdict)
 	busy := code == refusal.Overloaded && !errors.Is(verdict, admission.ErrNoRoom)
-	return busy || code == refusal.Replayed
+	return busy || code == refusal.Replayed || code == refusal.UnknownOutcome
 }
 
 func (s streak) pause() time.Duration {

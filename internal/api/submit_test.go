@@ -72,7 +72,7 @@ func TestAResendIsAReplayOnlyIfTheFirstWasReceived(t *testing.T) {
 	v := start(t, nil)
 	c, raw := v.client(), v.sign("ana", cancelAll).Raw
 	v.Behind.Store(true)
-	equal(t, "while behind", submit(t, c, raw), "catching_up")
+	equal(t, "while behind", submit(t, c, raw), "unknown_outcome")
 	v.Behind.Store(false)
 	v.LaneFull.Store(true)
 	equal(t, "with the lane full", submit(t, c, raw, raw), "overloaded overloaded")

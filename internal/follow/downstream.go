@@ -54,7 +54,7 @@ type downstream struct {
 	// ordering does the same for its requests with orders.
 	ordering chan struct{}
 
-	endStream atomic.Pointer[context.CancelFunc] // ends its stream of blocks
+	blockStream, ledgerDownload soleCall
 
 	// These belong to the lock of downstreams.
 	calls    int
@@ -81,10 +81,15 @@ func newDownstream(key unit.Key, admitted bool) *downstream {
 	return d
 }
 
-// beginStream ends the observer's last stream of blocks, and returns the context of its next.
-func (d *downstream) beginStream(ctx context.Context) context.Context {
+// A soleCall is a kind of call of which an observer has one at a time.
+type soleCall struct {
+	end atomic.Pointer[context.CancelFunc]
+}
+
+// begin ends the last such call, and returns the context of the next.
+func (s *soleCall) begin(ctx context.Context) context.Context {
 	ctx, end := context.WithCancel(ctx)
-	if endLast := d.endStream.Swap(&end); endLast != nil {
+	if endLast := s.end.Swap(&end); endLast != nil {
 		(*endLast)()
 	}
 	return ctx

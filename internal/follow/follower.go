@@ -37,6 +37,8 @@ const (
 	// to longestBlockWait: the chain may have halted, or the observer's own link may be slow.
 	blockWait        = 1500 * time.Millisecond
 	longestBlockWait = 12 * time.Second
+	// An upstream that has not made the observer current for behindWait is left for another, however fast it gains.
+	behindWait = 5 * time.Second
 	// redialPause is the wait once every upstream has failed in turn.
 	redialPause = 200 * time.Millisecond
 
@@ -47,10 +49,12 @@ const (
 	restFactor = 9
 
 	// A ledger may be maxLedgerBytes, and must come at leastLedgerPace bytes a second after ledgerWait.
-	maxLedgerBytes  = 512 << 20
-	ledgerWait      = 5 * time.Second
-	leastLedgerPace = 1 << 20
-	jumpRetry       = 10 * time.Second
+	// While another upstream is up, all of it must come within ledgerWait, which doubles after every two that have not.
+	maxLedgerBytes    = 512 << 20
+	ledgerWait        = 5 * time.Second
+	leastLedgerPace   = 1 << 20
+	longestLedgerWait = ledgerWait + maxLedgerBytes/leastLedgerPace*time.Second
+	jumpRetry         = 10 * time.Second
 )
 
 // FollowerConfig connects a Follower.
@@ -76,6 +80,8 @@ type Follower struct {
 	cfg     FollowerConfig
 	guesses *watch.Value[*guess] // the newest cut to match ahead of its commit
 	jumps   *rate.Limiter
+	// slowLedgers counts the ledgers that were given up for their time. It belongs to Run.
+	slowLedgers int
 
 	mu           sync.Mutex
 	matched      *ledger.Result // of the last guess
@@ -102,7 +108,12 @@ func NewFollower(cfg FollowerConfig) *Follower {
 func (f *Follower) Behind() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return time.Now().After(f.currentUntil)
+	return !f.isCurrent(time.Now())
+}
+
+// isCurrent needs the lock. It looks at the wall clock too, since the monotonic one stops while a machine sleeps.
+func (f *Follower) isCurrent(now time.Time) bool {
+	return now.Before(f.currentUntil) && now.Round(0).Before(f.currentUntil)
 }
 
 // Delay is how long after its votes the newest block was applied.
@@ -117,7 +128,10 @@ func (f *Follower) applied(voted time.Time) {
 	defer f.mu.Unlock()
 	now := time.Now()
 	f.delay = now.Sub(voted)
-	if f.delay.Abs() < freshFor || now.Before(f.currentUntil) {
+	switch {
+	case f.delay < -freshFor: // The clock is wrong, so it cannot show that the observer is current.
+		f.currentUntil = time.Time{}
+	case f.delay < freshFor || f.isCurrent(now):
 		f.currentUntil = now.Add(currentFor - max(f.delay, 0))
 	}
 }
@@ -204,6 +218,7 @@ func (f *Follower) follow(ctx context.Context, u *upstream, wait time.Duration) 
 	defer response.Body.Close()
 	frames := bufio.NewReader(response.Body)
 	pace := newPace(time.Now())
+	lastCurrent := time.Now()
 	for previews := 0; ; {
 		kind, message, err := readFrame(frames)
 		if err != nil {
@@ -226,6 +241,12 @@ func (f *Follower) follow(ctx context.Context, u *upstream, wait time.Duration) 
 		}
 		if pace.tooSlow(voted, time.Now()) && f.cfg.Upstreams.hasOther(u) {
 			return errors.New("its blocks come late")
+		}
+		if !f.Behind() {
+			lastCurrent = time.Now()
+		}
+		if time.Since(lastCurrent) > behindWait && f.cfg.Upstreams.hasOther(u) {
+			return errors.New("the observer stays behind")
 		}
 		if f.cfg.Upstreams.hasBetter(u) {
 			return errors.New("another is nearer, or in better standing")
@@ -400,6 +421,18 @@ func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Heig
 	defer cancel()
 	timer := time.AfterFunc(ledgerWait, cancel)
 	defer timer.Stop()
+	// A ledger can be checked only once it is whole, so a liar could drip a long one for minutes.
+	allowed := ledgerWait << (f.slowLedgers / 2)
+	turn := time.AfterFunc(allowed, func() {
+		if f.cfg.Upstreams.hasOther(u) {
+			cancel()
+		}
+	})
+	defer func() {
+		if ranOut := !turn.Stop(); ranOut && allowed < longestLedgerWait {
+			f.slowLedgers++
+		}
+	}()
 	response, err := u.open(ctx, "/ledger", nil)
 	if err != nil {
 		return snapshot, err
@@ -438,7 +471,7 @@ func (f *Follower) fetchLedger(ctx context.Context, u *upstream, above unit.Heig
 	return snapshot, nil
 }
 
-// A pacedReader puts a timer off for as long as bytes come at leastLedgerPace.
+// A pacedReader puts a timer off for as long as bytes come at leastLedgerPace. At most ledgerWait can be saved up.
 type pacedReader struct {
 	io.Reader
 	timer    *time.Timer
@@ -448,6 +481,9 @@ type pacedReader struct {
 func (r *pacedReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	r.deadline = r.deadline.Add(time.Duration(n) * time.Second / leastLedgerPace)
+	if latest := time.Now().Add(ledgerWait); r.deadline.After(latest) {
+		r.deadline = latest
+	}
 	r.timer.Reset(time.Until(r.deadline))
 	return n, err
 }

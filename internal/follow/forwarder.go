@@ -38,7 +38,7 @@ var (
 	errUnreachable = refusal.Errorf(refusal.CatchingUp, "this observer cannot reach its upstreams; nothing was sent, so try another")
 )
 
-// A Forwarder passes traders' envelopes to the upstreams, and brings their verdicts back.
+// A Forwarder passes traders' envelopes to the upstreams, and keeps each cancel until a block has taken it.
 //
 // It spreads the accounts over all upstreams that are up, so that no lane carries a whole observer's load. An account
 // keeps to one upstream for as long as that is up, so its envelopes stay in order. It is safe for concurrent use.
@@ -52,28 +52,38 @@ type Forwarder struct {
 // A parcel is an envelope on its way.
 type parcel struct {
 	*envelope.Envelope
-	tried   []*upstream
+	avoid   []*upstream // it is offered to none of these
+	tries   int         // calls that have failed
 	verdict error
 	done    *sync.WaitGroup // nil if it is being sent again, as its trader has had a verdict
+	resent  bool
 
-	// inDoubtAt is the last upstream that may have received it and did not say so, or nil.
-	inDoubtAt *upstream
+	mayHaveLeft bool // an upstream may have been given it
 }
 
-// settle gives the trader a verdict. A refusal tells a trader that it is safe to sign the
-// same again, so none is passed on once an upstream may have received the envelope.
+// settle gives the trader a verdict. A refusal tells a trader that it is safe to sign the same again,
+// so none is given once the envelope may have left: an upstream that refuses it may be lying.
 func (p *parcel) settle(verdict error) {
 	switch {
-	case p.inDoubtAt == nil || verdict == nil:
-		p.verdict = verdict
-	case refusal.CodeOf(verdict) == refusal.Replayed:
-		p.verdict = nil // The earlier try did arrive.
+	case hasIt(verdict):
+		p.answer(nil)
+	case p.mayHaveLeft:
+		p.answer(gate.InDoubtAfter(verdict))
 	default:
-		p.verdict = gate.ErrInDoubt
+		p.answer(verdict)
 	}
+}
+
+func (p *parcel) answer(verdict error) {
+	p.verdict = verdict
 	if p.done != nil {
 		p.done.Done()
 	}
+}
+
+// hasIt reports whether an upstream's verdict says that it has the whole envelope.
+func hasIt(verdict error) bool {
+	return verdict == nil || refusal.CodeOf(verdict) == refusal.Replayed
 }
 
 // NewForwarder sends nothing until Run.
@@ -85,7 +95,7 @@ func NewForwarder(ups *Upstreams) *Forwarder {
 	return f
 }
 
-// Forward returns an upstream's verdict on each envelope. It takes a few seconds at the most.
+// Forward is that of gate.Forwarder. It takes a few seconds at the most.
 func (f *Forwarder) Forward(_ context.Context, envelopes []*envelope.Envelope) []error {
 	var done sync.WaitGroup
 	done.Add(len(envelopes))
@@ -118,19 +128,20 @@ func (f *Forwarder) route(parcels []*parcel) {
 	}
 }
 
-// giveUp settles a parcel that no upstream will answer for. If its trader will be told that it was
-// received, it is tracked like any other such envelope, and so is sent again when an upstream is up.
+// giveUp settles a parcel that no upstream will answer for. Its cancels are kept until one does.
 func (f *Forwarder) giveUp(p *parcel, why error) {
-	if p.inDoubtAt != nil && p.done != nil {
-		f.tracker.sent(p.inDoubtAt, []*parcel{{Envelope: p.Envelope}}, verdicts{nil}, time.Now())
+	kept := p.HasCancel() && !p.resent && f.tracker.hold(p, time.Now())
+	if !kept && !p.mayHaveLeft {
+		p.settle(why)
+		return
 	}
-	p.settle(why)
+	p.answer(gate.ErrInDoubt)
 }
 
-// choose uses rendezvous hashing among the untried upstreams with the best standing.
+// choose uses rendezvous hashing among the upstreams that are not to be avoided and have the best standing.
 // So when one of them comes or goes, only its own accounts move.
 func (f *Forwarder) choose(p *parcel, standings []standing) (best *upstream) {
-	if len(p.tried) >= maxTries {
+	if p.tries >= maxTries {
 		return nil
 	}
 	type pair struct {
@@ -139,7 +150,7 @@ func (f *Forwarder) choose(p *parcel, standings []standing) (best *upstream) {
 	}
 	var bestScore uint64
 	for i, u := range f.ups.all {
-		if slices.Contains(p.tried, u) {
+		if slices.Contains(p.avoid, u) {
 			continue
 		}
 		score := uint64(standings[i])<<62 | maphash.Comparable(f.seed, pair{p.Account, i})>>2
@@ -184,7 +195,8 @@ func (f *Forwarder) sendTo(ctx context.Context, u *upstream) {
 			}
 			stranded := append(lot, q.takeAll()...)
 			for _, p := range stranded {
-				p.tried = append(p.tried, u)
+				p.avoid = append(p.avoid, u)
+				p.tries++
 			}
 			f.route(stranded)
 		}
@@ -194,23 +206,17 @@ func (f *Forwarder) sendTo(ctx context.Context, u *upstream) {
 
 // send settles every parcel of a lot, or else none.
 func (f *Forwarder) send(ctx context.Context, u *upstream, lot []*parcel) error {
-	// Package http may itself repeat a call on another connection. Each try that got one may have arrived.
-	var unanswered atomic.Int32
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { unanswered.Add(1) }}
+	var connected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
 	all, err := askVerdicts(httptrace.WithClientTrace(ctx, trace), u, lot)
-	if err == nil {
-		unanswered.Add(-1)
-	}
-	if unanswered.Load() > 0 {
-		for _, p := range lot {
-			p.inDoubtAt = u
-		}
+	for _, p := range lot {
+		p.mayHaveLeft = p.mayHaveLeft || connected.Load()
 	}
 	if err != nil {
 		return err
 	}
-	isAnotherVerdict := func(verdict error) bool { return refusal.CodeOf(verdict) != refusal.CatchingUp }
-	if !slices.ContainsFunc(all, isAnotherVerdict) {
+	saysBehind := func(verdict error) bool { return refusal.CodeOf(verdict) == refusal.CatchingUp }
+	if slices.ContainsFunc(all, saysBehind) {
 		return errBehind
 	}
 	f.tracker.sent(u, lot, all, time.Now())

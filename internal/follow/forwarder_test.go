@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/gate"
@@ -73,11 +74,16 @@ func TestAnOrderThatMayHaveArrivedIsNeverRefused(t *testing.T) {
 }
 
 func TestAnOrderThatCannotHaveArrivedIsRefused(t *testing.T) {
-	noRoom := refusal.Errorf(refusal.Overloaded, "no room")
 	if got := forwardThrough(t, nil, nil); refusal.CodeOf(got) != refusal.CatchingUp {
 		t.Errorf("with nobody listening, the verdict is %v", got)
 	}
-	if got := forwardThrough(t, answerWith(gate.ErrCatchingUp), answerWith(noRoom)); refusal.CodeOf(got) != refusal.Overloaded {
+}
+
+// An upstream that lies can refuse an order and carry it all the same.
+func TestAnUpstreamsRefusalIsOnlyQuoted(t *testing.T) {
+	noRoom := refusal.Errorf(refusal.Overloaded, "no room")
+	got := forwardThrough(t, answerWith(gate.ErrCatchingUp), answerWith(noRoom))
+	if refusal.CodeOf(got) != refusal.UnknownOutcome || !strings.Contains(got.Error(), noRoom.Error()) {
 		t.Errorf("after two refusals, the verdict is %v", got)
 	}
 }

@@ -18,7 +18,8 @@ type pace struct {
 	began       time.Time     // the present window
 	blocks      int           // in that window
 	late        int           // of those
-	first, last time.Duration // the delays of the first of them and of the newest
+	first, last time.Duration // the delays of the block before them, if there was one, and of the newest
+	continues   bool          // there was an earlier window
 }
 
 func newPace(now time.Time) *pace { return &pace{began: now} }
@@ -27,7 +28,7 @@ func newPace(now time.Time) *pace { return &pace{began: now} }
 // unless they were becoming less so.
 func (p *pace) tooSlow(voted, now time.Time) bool {
 	p.last = now.Sub(voted)
-	if p.blocks == 0 {
+	if p.blocks == 0 && !p.continues {
 		p.first = p.last
 	}
 	p.blocks++
@@ -38,6 +39,6 @@ func (p *pace) tooSlow(voted, now time.Time) bool {
 		return false
 	}
 	slow := 2*p.late > p.blocks && p.first-p.last < leastGain
-	*p = pace{began: now}
+	*p = pace{began: now, first: p.last, continues: true}
 	return slow
 }

@@ -252,7 +252,7 @@ func (c *call) replyLarge(build func() ([]byte, error)) error {
 // streamBlocks sends the blocks from a height on, and between two of them the previews of the second.
 // An observer has one such stream, so a new one ends the last.
 func (s *Server) streamBlocks(c *call) error {
-	c.ctx = c.from.beginStream(c.ctx)
+	c.ctx = c.from.blockStream.begin(c.ctx)
 	var previewed *Preview
 	for next := unit.Height(c.number); s.downstreams.stillAdmits(c.from); {
 		head, advanced := s.Head.Watch()
@@ -323,10 +323,12 @@ func (s *Server) serveBatches(c *call) error {
 }
 
 // serveLedger sends the newest block, and then the ledger after it.
+// An old ledger takes much memory, so a new request ends the observer's last.
 func (s *Server) serveLedger(c *call) error {
 	if !c.from.ledgers.Allow() {
 		return errNotYet
 	}
+	c.ctx = c.from.ledgerDownload.begin(c.ctx)
 	head := s.Head.Load()
 	if err := s.sendBlock(c, head.Height); err != nil {
 		return err

@@ -10,26 +10,25 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 )
 
-// ErrInDoubt is a Forwarder's verdict on an envelope that may or may not have reached a lane.
-// The trader is told that it was received, which promises nothing, and learns the rest from blocks.
-var ErrInDoubt = errors.New("the envelope may or may not have been received")
+// ErrInDoubt is a Forwarder's verdict on an envelope that may or may not reach a lane. The trader learns the rest from blocks.
+var ErrInDoubt = refusal.Errorf(refusal.UnknownOutcome, "no upstream has confirmed the envelope, but it may yet take effect; send the same bytes to another node")
+
+// InDoubtAfter is ErrInDoubt for an envelope that an upstream has been given, and says that it has refused.
+// An upstream that lies can carry the envelope all the same, so its refusal is only quoted.
+func InDoubtAfter(refused error) error {
+	const text = "the envelope may yet take effect, although an upstream says: %v"
+	return errors.Join(refusal.Errorf(refusal.UnknownOutcome, text, refused), ErrInDoubt)
+}
 
 // A Forwarder is a Node that has no lane of its own, and so passes envelopes to a node that does.
 // Its Publish only says whether it is willing to.
 type Forwarder interface {
-	// Forward sends verified envelopes on, and waits for the other node's verdict on each.
+	// Forward sends verified envelopes on. For each it returns nil if an upstream says that it has it,
+	// ErrInDoubt if it may have reached one, and otherwise why it was sent to none.
 	Forward(context.Context, []*envelope.Envelope) []error
-	// KeepsUp reports whether an upstream is current and claims no later block, as in a halt. The observer
-	// cannot prove that, so it answers no query about the present. But it must go on passing cancels.
-	KeepsUp() bool
 }
 
-// Closed reports whether the gate refuses everything, with ErrCatchingUp.
-func (g *Gate) Closed() bool {
-	return g.node.CatchingUp() && (g.forwarder == nil || !g.forwarder.KeepsUp())
-}
-
-// forward replaces the verdicts of the candidates that passed this gate by those of the next one.
+// forward replaces the verdicts of the candidates that passed this gate by those of the Forwarder.
 // It does nothing on a validator.
 func (g *Gate) forward(ctx context.Context, candidates []candidate) {
 	if g.forwarder == nil {
@@ -37,6 +36,7 @@ func (g *Gate) forward(ctx context.Context, candidates []candidate) {
 	}
 	var passed []candidate
 	var envelopes []*envelope.Envelope
+	places := map[fingerprint]int{} // in envelopes, where copies share one place
 	for _, c := range candidates {
 		if !TookCancels(*c.verdict) {
 			continue
@@ -45,7 +45,10 @@ func (g *Gate) forward(ctx context.Context, candidates []candidate) {
 			c.Envelope = c.WithoutPlacements()
 		}
 		passed = append(passed, c)
-		envelopes = append(envelopes, c.Envelope)
+		if _, isCopy := places[c.key()]; !isCopy {
+			places[c.key()] = len(envelopes)
+			envelopes = append(envelopes, c.Envelope)
+		}
 	}
 	if len(passed) == 0 {
 		return
@@ -54,15 +57,12 @@ func (g *Gate) forward(ctx context.Context, candidates []candidate) {
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for i, c := range passed {
-		if errors.Is(verdicts[i], ErrInDoubt) {
-			continue // It is not remembered, so a copy will be forwarded.
-		}
-		if verdicts[i] != nil {
-			*c.verdict = verdicts[i]
+	for _, c := range passed {
+		if verdict := verdicts[places[c.key()]]; verdict != nil {
+			*c.verdict = verdict
 		}
 		// An envelope is remembered only once a lane has all of it, so that any other can be sent again.
-		if !c.refused() || refusal.CodeOf(*c.verdict) == refusal.Replayed {
+		if !c.refused() {
 			g.recent.add(c.fingerprint)
 		}
 	}

@@ -34,7 +34,7 @@ func TestAnObserverPassesVerdictsBackAndRemembersOnlyWhatALaneTook(t *testing.T)
 	cancel := o.sign("ana", cancelAll).Raw
 	equal(t, "with no room upstream", admit(from, g, cancel), "overloaded")
 	o.verdict = ErrInDoubt
-	equal(t, "with no answer from upstream", admit(from, g, cancel), "received")
+	equal(t, "with no answer from upstream", admit(from, g, cancel), "unknown_outcome")
 	o.verdict = nil
 	equal(t, "sent again", admit(from, g, cancel), "received")
 	equal(t, "and once more", admit(from, g, cancel), "replayed")
@@ -45,7 +45,8 @@ func TestAnObserverPassesVerdictsBackAndRemembersOnlyWhatALaneTook(t *testing.T)
 	equal(t, "envelopes forwarded", o.forwarded, 3)
 
 	o.behind = true
-	equal(t, "while it is behind", admit(from, g, o.sign("ana", cancelAll).Raw), "catching_up")
+	equal(t, "a cancel while it is behind", admit(from, g, o.sign("ana", cancelAll).Raw), "unknown_outcome")
+	equal(t, "envelopes forwarded", o.forwarded, 4)
 	o.keepsUp = true
 	equal(t, "while the chain is halted", admit(from, g, o.sign("ana", cancelAll).Raw), "received")
 }

@@ -63,8 +63,11 @@ type Gate struct {
 
 	// mu makes remembering and publishing one step. Otherwise a resend could be
 	// called a replay of an envelope that the lane then refused.
-	mu      sync.Mutex
-	recent  *recent
+	mu     sync.Mutex
+	recent *recent
+	// charged has the keys of envelopes that were charged to their accounts, and are not in recent. Anyone who has
+	// seen an envelope can send it again, so it is charged only once.
+	charged *recent
 	limiter *limiter
 }
 
@@ -78,7 +81,8 @@ func New(node Node) *Gate {
 		keeper:    keeper,
 
 		node: node, verifier: newVerifier(state.Genesis()), doubt: rate.NewLimiter(doubtedRate, doubtedBurst),
-		recent: newRecent(recentEnvelopes), limiter: newLimiter(), recoveries: newRecoveryCores(),
+		recent: newRecent(recentEnvelopes), charged: newRecent(chargedEnvelopes),
+		limiter: newLimiter(), recoveries: newRecoveryCores(),
 	}
 }
 
@@ -90,6 +94,8 @@ type candidate struct {
 	late        bool // older than the nonce window, which only a cancel survives
 	doubted     bool // its caller had no credit for it
 	verdict     *error
+
+	cancelsPaid, othersPaid bool // by an earlier copy
 }
 
 func newCandidate(e *envelope.Envelope, state *ledger.State, now unit.Time, verdict *error) candidate {
@@ -99,12 +105,34 @@ func newCandidate(e *envelope.Envelope, state *ledger.State, now unit.Time, verd
 	}
 }
 
+// key tells an envelope from the same one without its placements.
+func (c candidate) key() fingerprint {
+	if c.CancelsOnly {
+		return c.fingerprint.ofCancels()
+	}
+	return c.fingerprint
+}
+
 // charges is what the envelope takes from its account's allowance of cancels, and from that of other actions.
 func (c candidate) charges() (cancels, others int) {
+	cancels, others = c.cancels, c.Weight()-c.cancels
 	if c.CancelsOnly {
-		return max(c.cancels, 1), 0
+		cancels, others = max(c.cancels, 1), 0
 	}
-	return c.cancels, c.Weight() - c.cancels
+	if c.cancelsPaid {
+		cancels = 0
+	}
+	if c.othersPaid {
+		others = 0
+	}
+	return cancels, others
+}
+
+// credit notes what earlier copies of a candidate have paid. It needs the lock.
+func (g *Gate) credit(c candidate) candidate {
+	c.othersPaid = g.charged.has(c.fingerprint)
+	c.cancelsPaid = c.othersPaid || g.charged.has(c.fingerprint.ofCancels())
+	return c
 }
 
 func (c candidate) refused() bool { return *c.verdict != nil }
@@ -128,16 +156,16 @@ func (g *Gate) Admit(ctx context.Context, raws [][]byte) ([]error, unit.Height) 
 
 // AdmitForwarded is Admit for what an observer passes on. It takes the observer's word for nothing.
 func (g *Gate) AdmitForwarded(ctx context.Context, raws []Forwarded) ([]error, unit.Height) {
-	state, height := g.node.Ledger()
-	if g.Closed() {
-		return slices.Repeat([]error{ErrCatchingUp}, len(raws)), height
-	}
+	v := g.view()
 	verdicts := make([]error, 0, len(raws))
 	for turn := range slices.Chunk(raws, g.verifier.turnSize()) {
-		verdicts = append(verdicts, g.admit(ctx, turn, state, height)...)
+		verdicts = append(verdicts, g.admit(ctx, turn, v)...)
+	}
+	for i := range verdicts {
+		verdicts[i] = v.qualify(verdicts[i])
 	}
 	countVerdicts(verdicts...)
-	return verdicts, height
+	return verdicts, v.height
 }
 
 // TookCancels reports whether an envelope with that verdict had its cancels received, if it has any.
@@ -145,16 +173,23 @@ func TookCancels(verdict error) bool {
 	return verdict == nil || refusal.CodeOf(verdict) == refusal.PlacementsShed
 }
 
-func (g *Gate) admit(ctx context.Context, raws []Forwarded, state *ledger.State, height unit.Height) []error {
+func (g *Gate) admit(ctx context.Context, raws []Forwarded, v view) []error {
+	state := v.state
 	from := callerOf(ctx)
 	now := unit.TimeOf(time.Now())
 	verdicts, candidates := make([]error, len(raws)), make([]candidate, 0, len(raws))
 	for i, raw := range raws {
-		if e, err := raw.decode(); err != nil {
+		e, err := raw.decode()
+		if err != nil {
 			verdicts[i] = err
-		} else {
-			candidates = append(candidates, newCandidate(e, state, now, &verdicts[i]))
+			continue
 		}
+		c, err := v.narrow(newCandidate(e, state, now, &verdicts[i]))
+		if err != nil {
+			verdicts[i] = err
+			continue
+		}
+		candidates = append(candidates, c)
 	}
 	// Replays come before the ledger's checks, which a first copy that has since
 	// filled might fail: its sender must not be told that it came to nothing.
@@ -168,7 +203,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, state *ledger.State,
 			if deposits && c.cancels > 0 && !c.DepositsAttested(state.Genesis()) {
 				return errForgedDeposit
 			}
-			return state.Admit(c.Envelope, height, now)
+			return v.check(c, now)
 		}
 	}
 	candidates = sift(candidates, ledgerCheck(false))
@@ -179,7 +214,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, state *ledger.State,
 	staked := g.stake(from, candidates)
 	candidates = g.verifier.sift(slices.Clone(staked))
 	candidates = sift(candidates, ledgerCheck(true))
-	g.siftLocked(candidates, func(c candidate) error { return g.publish(c, state) })
+	g.siftLocked(candidates, func(c candidate) error { return g.publish(c, v) })
 	for _, c := range staked {
 		from.settle(c)
 	}
@@ -192,7 +227,7 @@ func (g *Gate) admit(ctx context.Context, raws []Forwarded, state *ledger.State,
 func (g *Gate) checkRoom(c candidate) error {
 	if allowance, known := g.limiter.accounts.Peek(c.Account); known && !c.late {
 		var err error
-		if c, err = allowance.fit(c, time.Now()); err != nil {
+		if c, err = allowance.fit(g.credit(c), time.Now()); err != nil {
 			return err
 		}
 	}
@@ -231,16 +266,16 @@ func (g *Gate) checkNew(c candidate) error {
 	return nil
 }
 
-func (g *Gate) publish(c candidate, state *ledger.State) error {
+func (g *Gate) publish(c candidate, v view) error {
 	if err := g.checkNew(c); err != nil { // a copy may have passed meanwhile
 		return err
 	}
 	now := time.Now()
 	allowance := g.limiter.latecomers
 	if !c.late {
-		allowance = g.limiter.allowance(state, c.Account, now)
+		allowance = g.limiter.allowance(v.state, c.Account, now)
 	}
-	c, err := allowance.fit(c, now)
+	c, err := allowance.fit(g.credit(c), now)
 	if err != nil {
 		return err
 	}
@@ -252,12 +287,15 @@ func (g *Gate) publish(c candidate, state *ledger.State) error {
 		// The envelope is not remembered, so that it can be sent again for the sake of the rest.
 		c.Envelope = c.WithoutPlacements()
 		allowance.spend(c, now)
+		g.charged.add(c.key())
 		return admission.ErrPlacementsShed
 	}
 	milestone.Admitted.Passed(c.Nonce.Time())
 	allowance.spend(c, now)
-	if g.forwarder == nil {
+	if g.forwarder == nil && !v.closed {
 		g.recent.add(c.fingerprint)
+	} else {
+		g.charged.add(c.key()) // It is not yet sure to reach a lane, so it can be sent again.
 	}
 	return nil
 }

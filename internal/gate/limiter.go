@@ -99,7 +99,7 @@ func bursts(openOrders, perSecond int) (others, cancels int) {
 // coversKey reports whether c is one change of a key, and the allowance for those has room.
 func (a *allowance) coversKey(c candidate, now time.Time) bool {
 	kind := c.Actions[0].Kind
-	return len(c.Actions) == 1 && (kind == envelope.GrantKey || kind == envelope.RevokeKey) && a.keys.TokensAt(now) >= 1
+	return !c.othersPaid && len(c.Actions) == 1 && (kind == envelope.GrantKey || kind == envelope.RevokeKey) && a.keys.TokensAt(now) >= 1
 }
 
 // fit returns as much of c as the allowance covers: all of it, or else its cancels.

@@ -7,12 +7,21 @@ import "github.com/halyard-exchange/halyard/protocol/unit"
 // received again, and the book, which takes each ID once, ignores it.
 const recentEnvelopes = 1 << 18
 
+// chargedEnvelopes is how many envelopes that may be sent again are sure not to be charged again.
+const chargedEnvelopes = 1 << 16
+
 // fingerprint is enough of an envelope's hash that nobody can forge a match.
 type fingerprint [16]byte
 
 func fingerprintOf(raw []byte) fingerprint {
 	hash := unit.Sum(raw)
 	return fingerprint(hash[:])
+}
+
+// ofCancels names the cancels of the envelope, apart from the rest.
+func (f fingerprint) ofCancels() fingerprint {
+	f[0] ^= 1
+	return f
 }
 
 // recent remembers between size and twice size of the latest fingerprints.

@@ -38,28 +38,31 @@ func (cores recoveryCores) run(ctx context.Context, open func() (*envelope.Envel
 // before it, so a replay or any other refusal loses its credit as a forgery does.
 func (g *Gate) AdmitRecovered(ctx context.Context, open func() (*envelope.Envelope, error)) (err error) {
 	defer func() { countVerdicts(err) }()
-	if g.Closed() {
-		return ErrCatchingUp
-	}
+	v := g.view()
 	from := callerOf(ctx)
 	doubted := !from.stake()
 	if doubted && !g.doubt.AllowN(time.Now(), recoveryDoubt) {
 		return errDoubted
 	}
 	e, err := g.recoveries.run(ctx, open)
+	if err != nil && !v.current {
+		return ErrCatchingUp // An old ledger may not know the signer.
+	}
 	if err != nil {
 		return err
 	}
-	state, height := g.node.Ledger()
 	now := unit.TimeOf(time.Now())
-	c := newCandidate(e, state, now, &err)
+	c, err := v.narrow(newCandidate(e, v.state, now, &err))
+	if err != nil {
+		return err
+	}
 	c.doubted = doubted
 	passed := g.siftLocked([]candidate{c}, g.checkNew)
-	passed = sift(passed, func(c candidate) error { return state.Admit(c.Envelope, height, now) })
-	g.siftLocked(passed, func(c candidate) error { return g.publish(c, state) })
+	passed = sift(passed, func(c candidate) error { return v.check(c, now) })
+	g.siftLocked(passed, func(c candidate) error { return g.publish(c, v) })
 	if TookCancels(err) {
 		from.settle(c)
 	}
 	g.forward(ctx, []candidate{c})
-	return err
+	return v.qualify(err)
 }

@@ -69,6 +69,8 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		switch {
+		case inDoubt(err):
+			return s.awaitInDoubt(ctx, e, t, err)
 		case err != nil:
 			return byItem(e, s.explainRefusal(ctx, e, err))
 		case t == nil:
@@ -119,10 +121,30 @@ func (s *Server) admit(ctx context.Context, r *hyperliquid.Request, noRoom error
 		}
 		return e.WithoutPlacements(), nil
 	})
-	if err != nil && t != nil {
+	if err != nil && !inDoubt(err) && t != nil {
 		s.answers.withdraw(t)
 	}
 	return e, t, err
+}
+
+// inDoubt reports whether the gate cannot say if a request will reach a block.
+func inDoubt(verdict error) bool { return refusal.CodeOf(verdict) == refusal.UnknownOutcome }
+
+// awaitInDoubt leaves it to the blocks to say what became of such a request, if this node can expect to see them.
+func (s *Server) awaitInDoubt(ctx context.Context, e *envelope.Envelope, t *ticket, verdict error) (*success, error) {
+	doubt, _ := errors.AsType[*refusal.Error](verdict)
+	if t == nil {
+		return nil, unknown(e, doubt.Detail)
+	}
+	if s.checkCurrent() != nil {
+		s.answers.withdraw(t)
+		return nil, unknown(e, doubt.Detail)
+	}
+	reply, err := s.await(ctx, t)
+	if f, failed := errors.AsType[*failure](err); failed && f.Code == unknownOutcome {
+		return nil, unknown(e, doubt.Detail)
+	}
+	return reply, err
 }
 
 // checkCurrent refuses unless this validator's blocks and book are both up to date.

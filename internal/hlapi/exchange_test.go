@@ -258,7 +258,11 @@ func TestAValidatorThatCannotAnswerTakesOnlyCancels(t *testing.T) {
 	v.Lag.Store(0)
 	v.about(ana, "openOrders").has("#", 0)
 	v.Behind.Store(true)
-	v.post("/exchange", v.sign(ana, cancel(ask.ID(0))).json).is(http.StatusServiceUnavailable)
+	v.post("/exchange", v.sign(ana, buy(1, 990)).json).is(http.StatusServiceUnavailable)
+	v.post("/exchange", v.sign(ana, cancel(ask.ID(0))).json).is(http.StatusGatewayTimeout).has("code", "unknown_outcome")
+	if taken := v.Gossiped(); taken != 1 {
+		t.Errorf("while it was behind, the validator took %d requests, and not just the cancel", taken)
+	}
 }
 
 func TestACancelIsAnsweredFromAPeersStatementsAndAnOrderOnlyFromTheBook(t *testing.T) {

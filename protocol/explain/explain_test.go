@@ -13,7 +13,7 @@ import (
 // notOfBlocks are the codes that no outcome has. Whoever refuses with one of them gives its own words.
 var notOfBlocks = map[string]bool{
 	"malformed": true, "too_large": true, "bad_signature": true, "off_tick": true,
-	"reserved": true, "overloaded": true, "catching_up": true, "not_kept": true,
+	"reserved": true, "overloaded": true, "catching_up": true, "not_kept": true, "unknown_outcome": true,
 }
 
 func TestEveryCodeOfABlockIsExplained(t *testing.T) {

@@ -66,6 +66,7 @@ const (
 	Settling
 	CancelOnly
 	PlacementsShed
+	UnknownOutcome // not a no: the node cannot say whether the envelope will reach a block
 )
 
 var names = [...]string{
@@ -86,7 +87,7 @@ var names = [...]string{
 	ExitRefused:     "exit_refused",
 	OpenInterestCap: "open_interest_cap", WithdrawalsPaused: "withdrawals_paused",
 	WithdrawalLimit: "withdrawal_limit", Settling: "settling",
-	CancelOnly: "cancel_only", PlacementsShed: "placements_shed",
+	CancelOnly: "cancel_only", PlacementsShed: "placements_shed", UnknownOutcome: "unknown_outcome",
 }
 
 func (c Code) String() string {
@@ -109,7 +110,7 @@ func Parse(name string) (Code, bool) {
 // Retryable reports whether the fault lies with the validator that answered,
 // so that the very same request may succeed later or at another.
 func (c Code) Retryable() bool {
-	return c == Overloaded || c == PlacementsShed || c == CatchingUp || c == NotKept
+	return c == Overloaded || c == PlacementsShed || c == CatchingUp || c == NotKept || c == UnknownOutcome
 }
 
 // Error is a refusal: a code for a bot, and for a person what would work.

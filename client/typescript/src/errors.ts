@@ -52,9 +52,10 @@ export const REASONS: readonly string[] = [
   "settling",
   "cancel_only",
   "placements_shed",
+  "unknown_outcome",
 ];
 
-const RETRYABLE = ["overloaded", "placements_shed", "catching_up", "not_kept"];
+const RETRYABLE = ["overloaded", "placements_shed", "catching_up", "not_kept", "unknown_outcome"];
 
 /**
  * A failure with a stable code for a bot, and a detail for a person. Beside the refusal codes, there are:

@@ -21,7 +21,7 @@ const PROMPT_TRIES = 3;
 const FIRST_PAUSE = 100 * MILLISECOND;
 const PAUSE_DOUBLINGS = 4;
 
-const BUSY = ["overloaded", "placements_shed", "rate_limited"];
+const BUSY = ["overloaded", "placements_shed", "rate_limited", "unknown_outcome"];
 
 /** An envelope that is sent until its actions have their first outcomes. */
 export interface Parcel {
@@ -176,7 +176,7 @@ export class Outbox {
     p.failures++;
     p.awaitedBy = undefined;
     // Fetch does not say whether a request that failed had left this machine.
-    if (!(error instanceof Refusal)) {
+    if (!(error instanceof Refusal) || error.code === "unknown_outcome") {
       p.mayHaveArrived = true;
       p.mayHaveActed ||= p.refusals === 0;
     }

@@ -1,0 +1,23 @@
+# Bug 46: An observer that read slowly held gigabytes at its upstream
+
+**Status: fixed.**
+
+## How it showed
+
+A downstream asked for the ledger every 5 s, and read each answer just fast enough not to be dropped. Each of up to 63 calls kept the ledger of its own height in memory.
+
+## Cause
+
+`serveLedger` limited how often a download began, and not how many were under way.
+
+## Fix
+
+A new request for the ledger ends the downstream's last, as a new stream of blocks does (`soleCall`). The ended call lets go within the 10 s of one write.
+
+## Cost
+
+None for an honest observer, which fetches one ledger at a time.
+
+## Tests
+
+`TestADownstreamThatReadsSlowlyHoldsFewOldLedgers` in `internal/follow`.
