@@ -27,7 +27,7 @@ var (
 
 	ErrPlacementsShed = refusal.Errorf(refusal.PlacementsShed,
 		"the cancels were received, but there is no room for the rest of the envelope: "+
-			"wait a second and sign the rest again, or send it to another validator")
+			"send the same bytes again in a second, or to another validator; do not sign the rest again, since it may yet be placed")
 
 	errStalled = refusal.Errorf(refusal.Overloaded,
 		"blocks are not taking what this validator has passed on, so it takes only cancels of open orders until one does")

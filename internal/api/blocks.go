@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
-	"github.com/halyard-exchange/halyard/internal/gate"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -30,8 +29,10 @@ func (x *exchange) GetBlock(ctx context.Context, request *connect.Request[pb.Get
 	if err != nil {
 		return nil, err
 	}
-	if request.Msg.Height == 0 && x.node.CatchingUp() { // the newest block is not here
-		return nil, gate.ErrCatchingUp
+	if request.Msg.Height == 0 { // which means the newest
+		if _, err := x.confirmCurrent(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return query(ctx, x, func() (*pb.GetBlockResponse, error) {
 		height := cmp.Or(unit.Height(request.Msg.Height), x.archive.Height(), 1)
@@ -117,9 +118,13 @@ func (x *exchange) ListFills(ctx context.Context, request *connect.Request[pb.Fi
 	if err != nil {
 		return nil, err
 	}
+	span, err := x.spanFrom(ctx, request.Msg.From, x.archive.AwaitBlock)
+	if err != nil {
+		return nil, err
+	}
 	return query(ctx, x, func() (*pb.ListFillsResponse, error) {
-		l, err := list(x, request.Msg.From, s.fillPages, func(p *pb.FillsPage) bool { return len(p.Fills)+len(p.Leaves) > 0 })
-		return &pb.ListFillsResponse{Pages: l.pages, Next: l.next.message(), More: l.more}, err
+		l, err := list(span, s.fillPages, func(p *pb.FillsPage) bool { return len(p.Fills)+len(p.Leaves) > 0 })
+		return &pb.ListFillsResponse{Pages: l.pages, Next: l.next.message(), More: span.remains(l.next)}, err
 	})
 }
 
@@ -128,10 +133,45 @@ func (x *exchange) ListOutcomes(ctx context.Context, request *connect.Request[pb
 	if err != nil {
 		return nil, err
 	}
+	span, err := x.spanFrom(ctx, request.Msg.From, x.awaitOutcomes)
+	if err != nil {
+		return nil, err
+	}
 	return query(ctx, x, func() (*pb.ListOutcomesResponse, error) {
-		l, err := list(x, request.Msg.From, s.outcomePages, func(p *pb.OutcomesPage) bool { return len(p.Outcomes)+len(p.Leaves) > 0 })
-		return &pb.ListOutcomesResponse{Pages: l.pages, Next: l.next.message(), More: l.more}, err
+		l, err := list(span, s.outcomePages, func(p *pb.OutcomesPage) bool { return len(p.Outcomes)+len(p.Leaves) > 0 })
+		return &pb.ListOutcomesResponse{Pages: l.pages, Next: l.next.message(), More: span.remains(l.next)}, err
 	})
+}
+
+// A span is the blocks that a list is to cover: from a cursor to the present.
+type span struct {
+	start   cursor
+	present unit.Height
+	// behind says that the validator is catching up, so that present is only the newest block that it has.
+	behind bool
+}
+
+// remains reports whether committed blocks may be left to read from a cursor on.
+func (s span) remains(next cursor) bool { return s.behind || next.height <= s.present }
+
+// spanFrom refuses unless the list can either give some of its span, or say truly that there is none.
+// await waits for what the list needs of a block.
+func (x *exchange) spanFrom(ctx context.Context, from *pb.Cursor, await func(context.Context, unit.Height) error) (span, error) {
+	present, notCurrent := x.confirmCurrent(ctx)
+	s := span{start: cursor{unit.Height(from.GetHeight()), from.GetSequence()}, present: present}
+	if notCurrent != nil {
+		s.present, s.behind = x.archive.Height(), true
+		if s.start.height == 0 || s.start.height > s.present {
+			return s, notCurrent
+		}
+	}
+	if s.start.height == 0 {
+		s.start = cursor{height: max(present, listedHeights) - listedHeights + 1}
+	}
+	if s.start.height > s.present {
+		return s, nil
+	}
+	return s, await(ctx, s.start.height)
 }
 
 type page interface {
@@ -143,29 +183,17 @@ type page interface {
 type listing[P page] struct {
 	pages []P
 	next  cursor
-	more  bool
 }
 
 // list reads the pages that a stream would send without waiting, and keeps the
 // useful ones. It stops before a gap; a call that starts in one is refused.
-func list[P page](x *exchange, from *pb.Cursor, pagesAt func(cursor) (iter.Seq[P], error), useful func(P) bool) (listing[P], error) {
-	start := cursor{unit.Height(from.GetHeight()), from.GetSequence()}
-	anywhere := start.height == 0
-	if anywhere {
-		start = cursor{height: max(x.archive.Height(), listedHeights) - listedHeights + 1}
-	}
-	l, size := listing[P]{next: start, more: true}, 0
-	for deadline := time.Now().Add(listTime); l.next == start || time.Now().Before(deadline); {
+func list[P page](s span, pagesAt func(cursor) (iter.Seq[P], error), useful func(P) bool) (listing[P], error) {
+	l, size := listing[P]{next: s.start}, 0
+	for deadline := time.Now().Add(listTime); l.next == s.start || time.Now().Before(deadline); {
 		pages, err := pagesAt(l.next)
-		gap, notKept := errors.AsType[*archive.NotKeptError](err)
+		_, notKept := errors.AsType[*archive.NotKeptError](err)
 		switch {
-		case errors.Is(err, archive.ErrNotYet):
-			l.more = false
-			return l, nil
-		case notKept && anywhere && len(l.pages) == 0:
-			l.next = cursor{height: gap.KeptFrom}
-			continue
-		case notKept && l.next != start:
+		case errors.Is(err, archive.ErrNotYet), notKept && l.next != s.start:
 			return l, nil
 		case err != nil:
 			return l, err

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"math"
 	"strings"
 
@@ -106,30 +107,25 @@ func (x *exchange) ListOrders(ctx context.Context, request *connect.Request[pb.A
 	})
 }
 
-// errMayHaveEnded stands in for an order that is open in a book which is behind.
-var errMayHaveEnded = refusal.Errorf(refusal.CatchingUp, "this validator's book is behind its blocks, and the order may have ended since; ask another")
-
 func (x *exchange) GetOrder(ctx context.Context, request *connect.Request[pb.GetOrderRequest]) (*connect.Response[pb.GetOrderResponse], error) {
 	account, err := parseAddress(request.Msg.Account)
 	if err != nil {
 		return nil, err
 	}
-	return queryNow(ctx, x, func() (*pb.GetOrderResponse, error) {
-		// These are taken first: a book that catches up during the search may have been read before it did.
-		lag := x.node.BookLag()
-		height, bookHeight := x.archive.Height(), x.archive.BookHeight()
+	height, noBook := x.confirmBook(ctx)
+	if noBook != nil && !errors.Is(noBook, errBookBehind) {
+		return nil, noBook
+	}
+	return query(ctx, x, func() (*pb.GetOrderResponse, error) {
 		order, found, err := x.findOrder(ctx, account, request.Msg)
+		isFinal := found && order.Status.Ends() && request.Msg.Id != 0 // a client ID may since have been used again
 		switch {
+		case noBook != nil && !isFinal:
+			return nil, noBook
 		case !found:
 			return &pb.GetOrderResponse{Height: uint64(height)}, err
-		case order.Status.Ends():
-			height = max(height, order.Height)
-		case lag >= maxBookLag:
-			return nil, errMayHaveEnded
-		default:
-			height = bookHeight
 		}
-		return &pb.GetOrderResponse{Order: x.describePastOrder(&order), Height: uint64(height)}, nil
+		return &pb.GetOrderResponse{Order: x.describePastOrder(&order), Height: uint64(max(height, order.Height))}, nil
 	})
 }
 

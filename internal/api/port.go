@@ -6,6 +6,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Port is all that a validator serves to strangers: the Exchange service, and
@@ -28,6 +29,17 @@ func (p *Port) HandleUpgrade(pattern string, handler http.Handler) { p.all.Handl
 
 // UpgradeLimit is how many connections may be taken over, beside the port's own.
 func UpgradeLimit() int64 { return connectionLimit() / 2 }
+
+// ConfirmCurrent must come before each answer about the present. It returns the
+// height that the answer must take in, or refuses with catching_up.
+func (p *Port) ConfirmCurrent(ctx context.Context) (unit.Height, error) {
+	return p.exchange.confirmCurrent(ctx)
+}
+
+// ConfirmBook is ConfirmCurrent for an answer that reads the book.
+func (p *Port) ConfirmBook(ctx context.Context) (unit.Height, error) {
+	return p.exchange.confirmBook(ctx)
+}
 
 // Query runs a costly read when its turn comes, or refuses as overloaded.
 func (p *Port) Query(ctx context.Context, read func() error) error {

@@ -7,7 +7,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -32,15 +31,6 @@ func query[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*c
 		return nil, err
 	}
 	return connect.NewResponse(response), nil
-}
-
-// queryNow is a query about the present, which a validator that is behind cannot
-// answer. The past, being final, it can serve as far as it has it.
-func queryNow[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
-	if x.node.CatchingUp() {
-		return nil, gate.ErrCatchingUp
-	}
-	return query(ctx, x, read)
 }
 
 func (x *exchange) GetGenesis(ctx context.Context, _ *connect.Request[pb.GetGenesisRequest]) (*connect.Response[pb.GetGenesisResponse], error) {
@@ -75,9 +65,9 @@ func milestones() (all []*pb.Milestone) {
 	return all
 }
 
-func (x *exchange) GetMarkets(context.Context, *connect.Request[pb.GetMarketsRequest]) (*connect.Response[pb.GetMarketsResponse], error) {
-	if x.node.CatchingUp() {
-		return nil, gate.ErrCatchingUp
+func (x *exchange) GetMarkets(ctx context.Context, _ *connect.Request[pb.GetMarketsRequest]) (*connect.Response[pb.GetMarketsResponse], error) {
+	if _, err := x.confirmCurrent(ctx); err != nil {
+		return nil, err
 	}
 	state, height := x.node.Ledger()
 	funds := state.Funds()

@@ -47,7 +47,7 @@ type session struct {
 }
 
 // newSession reads a session's parameters from its URL.
-func (x *exchange) newSession(query url.Values) (*session, error) {
+func (x *exchange) newSession(ctx context.Context, query url.Values) (*session, error) {
 	account, err := parseAddress(query.Get("account"))
 	if err != nil {
 		return nil, err
@@ -66,7 +66,10 @@ func (x *exchange) newSession(query url.Values) (*session, error) {
 	s.filter = filter{accounts: map[unit.Address]bool{account: true}, complete: true}
 	s.render = renderer{genesis: x.genesis, leaves: true, proofs: true}
 	if from == 0 {
-		s.nextBlock = x.archive.Height() + 1
+		s.nextBlock, err = x.nextBlock(ctx)
+		if err != nil {
+			return nil, err
+		}
 	}
 	s.nextStatement = s.nextBlock
 	if quietMS != 0 {
@@ -90,7 +93,7 @@ func parseNumber(query url.Values, name string) (uint64, error) {
 
 // serveSession runs a session until either of its directions fails.
 func (x *exchange) serveSession(ctx context.Context, conn connect.StreamingHandlerConn, socket *socket) error {
-	s, err := x.newSession(conn.Peer().Query)
+	s, err := x.newSession(ctx, conn.Peer().Query)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (x *exchange) StreamDepth(ctx context.Context, request *connect.Request[pb.
 // maxBookLag is how long after a commit a subscriber is kept waiting for the book.
 const maxBookLag = 2 * time.Second
 
-var errBookBehind = refusal.Errorf(refusal.CatchingUp, "this validator's book is missing or behind its blocks; resume at another")
+var errBookBehind = refusal.Errorf(refusal.CatchingUp, "this validator's book is missing or behind its blocks; go to another")
 
 // awaitBook waits for what a block did to the book, but refuses once the book
 // lags: the block's witnesses have that already, so the subscriber should move.
@@ -121,7 +121,11 @@ func follow[P any](
 
 	at := cursor{unit.Height(from.GetHeight()), from.GetSequence()}
 	if at.height == 0 {
-		at = cursor{height: x.archive.Height() + 1}
+		next, err := x.nextBlock(ctx)
+		if err != nil {
+			return err
+		}
+		at = cursor{height: next}
 	}
 	// The headers go now, so a client that has them knows that its start is fixed.
 	call := prolong(ctx, x.stallTimeout)

@@ -54,6 +54,11 @@ func (a *Archive) BookHeight() unit.Height {
 	return head
 }
 
+// AwaitBookHeight waits until BookHeight has reached h.
+func (a *Archive) AwaitBookHeight(ctx context.Context, h unit.Height) error {
+	return a.books.await(ctx, h, a.closing)
+}
+
 // Book returns what the block of record r did to the book, ErrNotYet or a
 // *NotKeptError.
 func (a *Archive) Book(r *Record) (*Book, error) {

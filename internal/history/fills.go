@@ -46,6 +46,9 @@ func (f *Fill) Side() unit.Side {
 	return f.TakerSide.Opposite()
 }
 
+// mayBeSlice reports whether this validator cannot tell if the fill was of a TWAP.
+func (f *Fill) mayBeSlice() bool { return !f.Detailed && f.Taker && f.Kind == block.Trade }
+
 // Fills lists an account's fills.
 func (x *Index) Fills(ctx context.Context, account unit.Address, p Page) (List[Fill], error) {
 	return x.listFills(ctx, series{accountFills, account}, p)
@@ -100,7 +103,7 @@ func (g *segment) addFill(f *Fill) {
 		b = f.Effect.Append(b)
 	}
 	g.add(g.chunk(series{accountFills, f.Account}), at, b)
-	if f.Slice {
+	if f.Slice || f.mayBeSlice() {
 		g.add(g.chunk(series{sliceFills, f.Account}), at, b)
 	}
 }

@@ -44,9 +44,9 @@ func (x *Index) Order(ctx context.Context, account unit.Address, id unit.ID) (Or
 	return x.find(ctx, account, w, func(o *block.Outcome) bool { return o.ID == id })
 }
 
-// OrderByClientID is Order for a name that the trader gave. Of several with
-// that name it gives the newest that is open, or else the last to end that this
-// validator has. Once any history is pruned, it can no longer report false.
+// OrderByClientID is Order for a name that the trader gave. Of several with that
+// name it gives the newest that is open, or else the last to end. It refuses if a
+// later one could have ended in a gap. Once any history is pruned, it can no longer report false.
 func (x *Index) OrderByClientID(ctx context.Context, account unit.Address, name unit.ClientID) (Order, bool, error) {
 	if name == (unit.ClientID{}) {
 		return Order{}, false, nil
@@ -69,11 +69,19 @@ func (x *Index) find(ctx context.Context, account unit.Address, w window, wanted
 	}
 	var found *Order
 	err := x.orders.read(ctx, endOfTime, ordersOf(account), func(v *view) (err error) {
-		if found, err = x.search(v, account, w, wanted); found != nil || err != nil {
+		found, err = x.search(v, account, w, wanted)
+		if err != nil {
 			return err
 		}
 		v.trailing = height < head || v.height < height
-		return cmp.Or(noBook, doubt(v.gaps(w, ordersOf(account))))
+		switch {
+		case found == nil:
+			return cmp.Or(noBook, doubt(v.gaps(w, ordersOf(account))))
+		case w.oldest: // the search is for an ID, which only one order has
+			return nil
+		}
+		w.stopAt(found.Time)
+		return cmp.Or(noBook, doubtLast(found, v.gaps(w, ordersOf(account))))
 	})
 	if found == nil || err != nil {
 		return Order{}, false, err
@@ -107,7 +115,8 @@ func (x *Index) search(v *view, account unit.Address, w window, wanted func(*blo
 			w.stopAt(found.Time)
 		}
 	}
-	if gaveUp && found == nil && err == nil {
+	missedLater := !w.oldest && gaveUp // of several with one name, the last may lie in what was not searched
+	if err == nil && (missedLater || gaveUp && found == nil) {
 		err = refusal.Errorf(refusal.NotKept, "the account has too many orders to search for this one; list them around the time that it ended")
 	}
 	return found, err
@@ -131,6 +140,22 @@ func doubt(gaps []Gap) error {
 	default:
 		return refusal.Errorf(refusal.NotKept, "the order is not open, and this validator cannot tell whether it ever was: its history has a gap (%v)", g.Cause)
 	}
+}
+
+// doubtLast says why the last order of its name that was found might not be the last. gaps are those since it ended.
+func doubtLast(found *Order, gaps []Gap) error {
+	for _, g := range slices.Backward(gaps) {
+		switch {
+		case g.Cause == Trailing:
+			return doubt([]Gap{g})
+		case g.Cause == UnfilledPruned && found.Reason != refusal.Replaced:
+			// Orders that never filled are kept for a shorter time, and nothing suggests that there was one.
+		default:
+			return refusal.Errorf(refusal.NotKept, "a later order may have had that client ID: this validator's history has a gap (%v) "+
+				"after the last that it knows; ask another, or ask by the order's ID", g.Cause)
+		}
+	}
+	return nil
 }
 
 func (x *Index) readOrders(r *archive.Record) (func(*segment), error) {

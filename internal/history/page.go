@@ -50,6 +50,7 @@ type List[T any] struct {
 // A window is a Page made ready for use.
 type window struct {
 	from, to unit.Time
+	end      unit.Time // as the caller named it, or 0 if the span runs to whatever the newest block is
 	oldest   bool
 	limit    int
 	after    *Place
@@ -63,6 +64,7 @@ func cursorOf(p Place) []byte {
 
 func (p Page) window() (window, error) {
 	w := window{from: p.From, to: cmp.Or(p.To, endOfTime), oldest: p.Oldest, limit: min(cmp.Or(p.Limit, DefaultLimit), MaxLimit)}
+	w.end = p.To
 	switch {
 	case w.from < 0 || w.to < w.from || w.limit < 0:
 		return w, refusal.Errorf(refusal.BadRequest, "times and the limit must not be negative, nor the end before the start")
@@ -167,7 +169,10 @@ func (s *stream) view(wanted []series) (v *view, err error) {
 	return v, err
 }
 
-// gaps lists those of the series that overlap w.
+// gaps lists those of the series that overlap w. It is the one test of whether this node covers a span.
+//
+// A span with an end is whole only once a block of its last time, or a later one, has been read.
+// Until then another block may yet fall in it, or has done so at other nodes.
 func (v *view) gaps(w window, wanted []series) (gaps []Gap) {
 	for _, s := range wanted {
 		if t := s.kind.table(); v.first != 0 && v.floors.of(t) > v.first {
@@ -175,13 +180,24 @@ func (v *view) gaps(w window, wanted []series) (gaps []Gap) {
 		}
 	}
 	for _, h := range v.holes {
-		gaps = append(gaps, h.Gap)
+		if h.To >= v.oldestKept(wanted) { // otherwise no node would keep what it missed
+			gaps = append(gaps, h.Gap)
+		}
 	}
-	if v.trailing {
+	if v.trailing || v.time < w.end {
 		gaps = append(gaps, Gap{v.time + 1, endOfTime, Trailing})
 	}
 	gaps = slices.DeleteFunc(gaps, func(g Gap) bool { return max(g.From, w.from) > min(g.To, w.to) })
 	return slices.Compact(gaps)
+}
+
+// oldestKept is the time before which all of the series have been pruned.
+func (v *view) oldestKept(wanted []series) unit.Time {
+	oldest := endOfTime
+	for _, s := range wanted {
+		oldest = min(oldest, v.floors.of(s.kind.table()))
+	}
+	return oldest
 }
 
 // scan visits the entries of a series that are in w, in its order, until visit

@@ -22,6 +22,9 @@ type Place struct {
 	Sequence uint32
 }
 
+// Where lets a caller find the place of any kind of item.
+func (p Place) Where() Place { return p }
+
 // before compares times rather than heights. They agree, since blocks that did
 // anything have rising times.
 func (p Place) before(q Place) bool {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -16,7 +17,16 @@ func (x *Index) TWAPs(ctx context.Context, account unit.Address, p Page) (List[O
 	return list(ctx, x.orders, p, decode, series{twapOrders, account})
 }
 
-// SliceFills lists the fills of an account's TWAP orders. It leaves out those that are not Detailed.
+// SliceFills lists the fills of an account's TWAP orders. A fill of which this validator
+// cannot tell whether it was one makes a gap, for that account alone.
 func (x *Index) SliceFills(ctx context.Context, account unit.Address, p Page) (List[Fill], error) {
-	return x.listFills(ctx, series{sliceFills, account}, p)
+	l, err := x.listFills(ctx, series{sliceFills, account}, p)
+	for i := range l.Items {
+		if f := &l.Items[i]; !f.Slice {
+			l.Gaps = append(l.Gaps, Gap{f.Time, f.Time, Missed})
+		}
+	}
+	l.Items = slices.DeleteFunc(l.Items, func(f Fill) bool { return !f.Slice })
+	l.Gaps = slices.Compact(l.Gaps)
+	return l, err
 }

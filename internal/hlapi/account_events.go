@@ -19,20 +19,12 @@ func snapshot(field string, t topic, items any) object {
 	return object{"user": t.user, "isSnapshot": true, field: items}
 }
 
-// latestUpTo turns a list with the newest first into a backlog: oldest first, and with nothing after a height.
-func latestUpTo[T any](upTo unit.Height, list history.List[T], heightOf func(T) unit.Height) []T {
-	items := slices.DeleteFunc(list.Items, func(item T) bool { return heightOf(item) > upTo })
-	slices.Reverse(items)
-	return items
-}
-
 func (s *Server) fundingEvents(h *happenings, t topic) ([]any, error) {
 	return inMessages(h.block.FundingPayments(t.user), s.describeFunding, under[object]("fundings", t)), nil
 }
 
 func (s *Server) fundingBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
-	list, err := s.History.FundingPayments(ctx, t.user, history.Page{Limit: backlogItems})
-	payments := latestUpTo(upTo, list, func(p history.FundingPayment) unit.Height { return p.Height })
+	payments, err := backlogOf(ctx, s.History.FundingPayments, t.user, upTo)
 	return snapshot("fundings", t, each(payments, s.describeFunding)), err
 }
 
@@ -43,8 +35,7 @@ func (s *Server) transferEvents(h *happenings, t topic) ([]any, error) {
 }
 
 func (s *Server) transferBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
-	list, err := s.History.Transfers(ctx, t.user, history.Page{Limit: backlogItems})
-	transfers := latestUpTo(upTo, list, func(t history.Transfer) unit.Height { return t.Height })
+	transfers, err := backlogOf(ctx, s.History.Transfers, t.user, upTo)
 	return snapshot(ledgerUpdatesField, t, each(transfers, describeTransfer)), err
 }
 
@@ -64,11 +55,8 @@ func (s *Server) orderHistoryBacklog(ctx context.Context, t topic, upTo unit.Hei
 	}
 	open = open[:min(len(open), backlogItems)]
 	slices.Reverse(open)
-	list, err := s.History.Orders(ctx, t.user, history.Page{Limit: backlogItems})
-	if err == nil && list.Height < upTo {
-		err = errNoHistory
-	}
-	ended := withTerms(latestUpTo(upTo, list, func(o history.Order) unit.Height { return o.Height }))
+	ended, err := backlogOf(ctx, s.History.Orders, t.user, upTo)
+	ended = withTerms(ended)
 	// The book may not have reached upTo when it was read.
 	open = slices.DeleteFunc(open, func(o openOrder) bool {
 		return slices.ContainsFunc(ended, func(e history.Order) bool { return e.ID == o.ID })

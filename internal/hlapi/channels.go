@@ -209,16 +209,14 @@ const (
 )
 
 func (s *Server) tradeBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
-	trades, err := s.History.Trades(ctx, t.market, history.Page{Limit: backlogItems})
-	items := latestUpTo(upTo, trades, func(t history.Trade) unit.Height { return t.Height })
-	if len(items) == 0 {
+	trades, err := backlogOf(ctx, s.History.Trades, t.market, upTo)
+	if len(trades) == 0 {
 		return nil, err
 	}
-	return each(items, s.describeTrade), err
+	return each(trades, s.describeTrade), err
 }
 
 func (s *Server) fillBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
-	fills, err := s.History.Fills(ctx, t.user, history.Page{Limit: backlogItems})
-	items := latestUpTo(upTo, fills, func(f history.Fill) unit.Height { return f.Height })
-	return snapshot("fills", t, each(groupFills(items, t.aggregate), s.describeGroup)), err
+	fills, err := backlogOf(ctx, s.History.Fills, t.user, upTo)
+	return snapshot("fills", t, each(groupFills(fills, t.aggregate), s.describeGroup)), err
 }

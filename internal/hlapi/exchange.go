@@ -20,13 +20,12 @@ import (
 // request may well be a resend, whose order could have ended.
 const earlyAge = time.Second
 
-var (
-	errNotSent = errors.New("the request needs no block")
+var errNotSent = errors.New("the request needs no block")
 
-	errModificationShed = refuse(refusal.PlacementsShed, "placements_shed: this validator can take no new orders just now, "+
-		"so it sent on only the cancel in each modification. Expect the old order to be canceled and the new one not to be placed; "+
-		"a trigger order is left as it was. Check your open orders, and place the new one again as an order.")
-)
+// whyShed explains a modification of which the gate took only the cancels. The whole signed
+// request is gossiped, so its outcome is unknown: any validator could still carry the new orders.
+const whyShed = "this validator can take no new orders just now (placements_shed), so it asked only for the cancel in each modification. " +
+	"Expect to lose the old order, unless it has a trigger; but other validators have the request, and may place the new one"
 
 // success is the answer to a request that got as far as its items.
 type success struct {
@@ -215,8 +214,13 @@ func (s *Server) describeResults(e *envelope.Envelope, results []result) (*succe
 		return twapAnswer(e, results[0].problem(x, 0), results[0].height), nil
 	case eip712.Cancel, eip712.CancelByCloid:
 		reply.Response.Type = "cancel"
-	default: // it has one action, and fails as a whole
-		if f := results[0].problem(x, 0); f != nil {
+	default: // it has one action, and fails as a whole if that changed nothing
+		f := results[0].problem(x, 0)
+		if f != nil && results[0].replaced != 0 { // a modification that was carried out in part
+			reply.Response.Type = "order"
+			break
+		}
+		if f != nil {
 			return nil, f
 		}
 		if e.Request.Type == eip712.CreateSubAccount {
@@ -261,7 +265,7 @@ func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err e
 	}
 	code := refusal.CodeOf(err)
 	if code == refusal.PlacementsShed {
-		return errModificationShed
+		return unknown(e, whyShed)
 	}
 	if e == nil || code.Retryable() {
 		return err

@@ -305,8 +305,8 @@ func TestTheCancelOfAModificationIsSentOnInAHalt(t *testing.T) {
 	v := newChain(t).serve(func(s *Server) { s.times.silence = -time.Hour })
 	old := v.rest(ana, sell(1, 1001))
 	edit := v.sign(ana, sell(1, 1002, func(o *envelope.Order) { o.Replaces = old.ID(0) }))
-	v.post("/exchange", edit.json).is(http.StatusServiceUnavailable).
-		has("code", "placements_shed", "response", "placements_shed: this validator can take no new orders…")
+	v.post("/exchange", edit.json).is(http.StatusGatewayTimeout).
+		has("code", "unknown_outcome", "response", "Outcome unknown: this validator can take no new orders…")
 	v.commit()
 	v.serve().about(ana, "openOrders").has("#", 0)
 }

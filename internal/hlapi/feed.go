@@ -1,6 +1,7 @@
 package hlapi
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -62,17 +63,7 @@ func newFeed(s *Server) *feed {
 // subscribe sends the acknowledgement, then a snapshot, then all that follows it.
 func (f *feed) subscribe(ctx context.Context, k *socket, t topic, ack []byte) error {
 	c := channels[t.kind]
-	p, err := f.now()
-	if err == nil {
-		err = f.checkBook()
-	}
-	var state any
-	if err == nil && c.state != nil {
-		err = f.Port.Query(ctx, func() (err error) {
-			state, err = c.state(f.Server, p, t)
-			return err
-		})
-	}
+	state, err := f.prepare(ctx, t)
 	if err != nil {
 		return err
 	}
@@ -98,6 +89,32 @@ func (f *feed) subscribe(ctx context.Context, k *socket, t topic, ack []byte) er
 		k.queue(l)
 	}
 	return nil
+}
+
+// prepare refuses a subscription that this validator cannot serve whole. It returns the topic's state, if it has one.
+func (f *feed) prepare(ctx context.Context, t topic) (state any, err error) {
+	c, confirm := channels[t.kind], f.Port.ConfirmCurrent
+	if c.state != nil {
+		confirm = f.Port.ConfirmBook
+	}
+	if _, err := confirm(ctx); err != nil {
+		return nil, err
+	}
+	p, err := f.now()
+	if err = cmp.Or(err, f.checkBook()); err != nil {
+		return nil, err
+	}
+	switch {
+	case c.state != nil:
+		err = f.Port.Query(ctx, func() (err error) {
+			state, err = c.state(f.Server, p, t)
+			return err
+		})
+	case c.backlog != nil:
+		// The snapshot is tried now, since to fail after the acknowledgement would end the socket's other subscriptions too.
+		_, err = f.backlog(ctx, t, min(p.height, f.Archive.BookHeight()))
+	}
+	return state, err
 }
 
 // backlog is the snapshot of a channel of events: the latest up to a height.
@@ -134,7 +151,8 @@ func (f *feed) join(k *socket, t topic) error {
 		f.audiences[t] = a
 	}
 	if f.subscriptions++; f.subscriptions == 1 {
-		f.height = max(f.height, f.Archive.Height())
+		// The subscriber may yet read the book as it is now, so it is owed all that the book has still to follow.
+		f.height = max(f.height, min(f.Archive.Height(), f.Archive.BookHeight()))
 		signal(f.wake)
 	}
 	a.members[k], a.joined, k.topics[t] = f.height, true, struct{}{}

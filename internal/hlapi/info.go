@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A query is the body of POST /info, or a subscription. Other fields are ignored.
@@ -50,6 +51,7 @@ type request struct {
 	present
 	topic
 	*query
+	confirmed unit.Height // the answer must take in every block up to this one
 }
 
 // A reply says how to answer one type of query.
@@ -80,15 +82,15 @@ var replies = map[string]reply{
 	"allPerpMetas":     cheap(0, func(s *Server, _ request) any { return []any{s.encodedMeta()} }),
 	"userFees":         cheap(0, func(s *Server, _ request) any { return s.userFees() }),
 	"exchangeStatus":   cheap(0, func(_ *Server, r request) any { return object{"time": millis(r.time), "specialStatuses": nil} }),
-	"metaAndAssetCtxs": shared(0, (*Server).metaAndAssetContexts),
-	"allMids":          shared(0, (*Server).allMids),
-	"l2Book":           shared(aCoin|aRounding, (*Server).l2Book),
+	"metaAndAssetCtxs": shared(theBook, (*Server).metaAndAssetContexts),
+	"allMids":          shared(theBook, (*Server).allMids),
+	"l2Book":           shared(aCoin|aRounding|theBook, (*Server).l2Book),
 
 	"marginTable":            {0, false, (*Server).marginTable},
 	"predictedFundings":      shared(0, (*Server).predictedFundings),
 	"perpsAtOpenInterestCap": cheap(0, func(s *Server, r request) any { return s.atOpenInterestCap(r.present) }),
 
-	"webData2":         {aUser, true, (*Server).askWebData2},
+	"webData2":         {aUser | theBook, true, (*Server).askWebData2},
 	"userRateLimit":    {aUser, true, (*Server).userRateLimit},
 	"referral":         {aUser, true, (*Server).referral},
 	"preTransferCheck": ofAccount(0, (*Server).preTransferCheck),
@@ -100,21 +102,21 @@ var replies = map[string]reply{
 	"subAccounts2":       ofAccount(0, (*Server).subAccounts2),
 	"userRole":           ofAccount(0, func(_ *Server, r request) any { return userRole(r.present, r.user) }),
 
-	"openOrders":                  {aUser, true, (*Server).openOrders},
-	"frontendOpenOrders":          {aUser, true, (*Server).frontendOpenOrders},
-	"orderStatus":                 {aUser, true, (*Server).orderStatus},
-	"historicalOrders":            {aUser, true, (*Server).historicalOrders},
+	"openOrders":                  {aUser | theBook, true, (*Server).openOrders},
+	"frontendOpenOrders":          {aUser | theBook, true, (*Server).frontendOpenOrders},
+	"orderStatus":                 {aUser | theBook, true, (*Server).orderStatus},
+	"historicalOrders":            {aUser | theBook, true, (*Server).historicalOrders},
 	"userFills":                   {aUser | anAggregation, true, (*Server).userFills},
-	"userFillsByTime":             {aUser | anAggregation, true, (*Server).userFillsByTime},
-	"twapHistory":                 {aUser, true, (*Server).twapHistory},
+	"userFillsByTime":             {aUser | anAggregation | aSpan, true, (*Server).userFillsByTime},
+	"twapHistory":                 {aUser | theBook, true, (*Server).twapHistory},
 	"userTwapSliceFills":          {aUser, true, (*Server).userTwapSliceFills},
-	"userTwapSliceFillsByTime":    {aUser, true, (*Server).userTwapSliceFillsByTime},
+	"userTwapSliceFillsByTime":    {aUser | aSpan, true, (*Server).userTwapSliceFillsByTime},
 	"recentTrades":                {aCoin, true, (*Server).recentTrades},
-	"candleSnapshot":              {aCoin | anInterval, true, (*Server).candles},
-	"fundingHistory":              {aCoin, true, (*Server).fundingHistory},
+	"candleSnapshot":              {aCoin | anInterval | aSpan, true, (*Server).candles},
+	"fundingHistory":              {aCoin | aSpan, true, (*Server).fundingHistory},
 	"portfolio":                   {aUser, true, (*Server).portfolio},
-	"userFunding":                 {aUser, true, (*Server).userFunding},
-	"userNonFundingLedgerUpdates": {aUser, true, (*Server).ledgerUpdates},
+	"userFunding":                 {aUser | aSpan, true, (*Server).userFunding},
+	"userNonFundingLedgerUpdates": {aUser | aSpan, true, (*Server).ledgerUpdates},
 }
 
 func (s *Server) info(ctx context.Context, body []byte) (json.RawMessage, error) {
@@ -135,6 +137,9 @@ func (s *Server) ask(ctx context.Context, q *query) (text json.RawMessage, err e
 	}
 	r := request{query: q}
 	if r.topic, err = s.topicOf(q, how.takes); err != nil {
+		return nil, err
+	}
+	if r.confirmed, err = s.confirm(ctx, q, how.takes); err != nil {
 		return nil, err
 	}
 	answer := func() (err error) {

@@ -174,8 +174,8 @@ func (s *Server) historicalOrders(ctx context.Context, r request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	list, err := s.History.Orders(ctx, r.user, history.Page{Limit: maxListed})
-	finished, err := whole(s, r, list, err)
+	r.confirmed = max(r.confirmed, s.Archive.BookHeight()) // the history must have whatever has left the book
+	finished, err := latest(ctx, s.History.Orders, r.user, maxListed, r)
 	ended := map[unit.ID]bool{}
 	for i := range finished {
 		ended[finished[i].ID] = true

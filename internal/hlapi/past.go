@@ -10,45 +10,29 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// The most in one reply. A client goes on from the time of the last that it got.
+// The most in one reply, but see inSpan.
 const (
 	maxListed  = 2000
 	maxCandles = history.MaxLimit
 )
 
+func fromMillis(millis uint64) unit.Time {
+	return unit.Time(min(millis, uint64(unit.MaxID)/1000)) * unit.Millisecond
+}
+
+// end is the last moment of the span, or 0 if it has none.
+func (p span) end() unit.Time {
+	if p.End == 0 {
+		return 0
+	}
+	return fromMillis(p.End) + unit.Millisecond - 1
+}
+
 func (p span) page(limit int, oldest bool) history.Page {
-	micros := func(millis uint64) unit.Time {
-		return unit.Time(min(millis, uint64(unit.MaxID)/1000)) * unit.Millisecond
-	}
-	page := history.Page{From: micros(p.Start), Limit: limit, Oldest: oldest}
-	if p.End != 0 {
-		page.To = micros(p.End) + unit.Millisecond - 1
-	}
-	return page
-}
-
-// checkGaps refuses what would mislead, as these replies have no place to name a
-// gap. Its end must be up to date. If it claims to run from some start, it must
-// also lack nothing since then, but for what is too old to be kept.
-func (s *Server) checkGaps(p present, gaps []history.Gap, fromStart bool) error {
-	for _, gap := range gaps {
-		if gap.Cause == history.Trailing && (p.state.Time()-gap.From).Duration() > s.times.trail {
-			return errNoHistory
-		}
-		if gap.Cause == history.Missed && fromStart {
-			return refusal.Errorf(refusal.NotKept, "this validator's history has a gap from %d; ask another, or for a later time", millis(gap.From))
-		}
-	}
-	return nil
-}
-
-// whole is a list's items, if they answer the request.
-func whole[T any](s *Server, r request, list history.List[T], err error) ([]T, error) {
-	return list.Items, cmp.Or(err, s.checkGaps(r.present, list.Gaps, r.Start != 0))
+	return history.Page{From: fromMillis(p.Start), To: p.end(), Limit: limit, Oldest: oldest}
 }
 
 // each is never nil, which JSON would write as null.
@@ -89,8 +73,7 @@ func (s *Server) describeTrade(t *history.Trade) trade {
 }
 
 func (s *Server) recentTrades(ctx context.Context, r request) (any, error) {
-	list, err := s.History.Trades(ctx, r.market, history.Page{Limit: backlogItems})
-	trades, err := whole(s, r, list, err)
+	trades, err := latest(ctx, s.History.Trades, r.market, backlogItems, r)
 	return each(trades, s.describeTrade), err
 }
 
@@ -170,21 +153,14 @@ func direction(f *history.Fill) string {
 	return from + " > " + towards
 }
 
-func (s *Server) fills(ctx context.Context, r request, page history.Page) (any, error) {
-	list, err := s.History.Fills(ctx, r.user, page)
-	if err == nil && list.Height < r.height && page.To == 0 { // it may lack a fill of which the trader has been told
-		err = errNoHistory
-	}
-	fills, err := whole(s, r, list, err)
+func (s *Server) userFills(ctx context.Context, r request) (any, error) {
+	fills, err := latest(ctx, s.History.Fills, r.user, maxListed, r)
 	return each(groupFills(fills, r.aggregate), s.describeGroup), err
 }
 
-func (s *Server) userFills(ctx context.Context, r request) (any, error) {
-	return s.fills(ctx, r, history.Page{Limit: maxListed})
-}
-
 func (s *Server) userFillsByTime(ctx context.Context, r request) (any, error) {
-	return s.fills(ctx, r, r.page(maxListed, true))
+	fills, err := inSpan(ctx, s.History.Fills, r.user, r)
+	return each(groupFills(fills, r.aggregate), s.describeGroup), err
 }
 
 type candle struct {
@@ -211,9 +187,9 @@ func (s *Server) describeCandle(t topic, c *history.Candle) candle {
 // candles lists the latest in the span, oldest first.
 func (s *Server) candles(ctx context.Context, r request) (any, error) {
 	list, err := s.History.Candles(ctx, r.market, intervals[r.interval], r.page(maxCandles, false))
-	candles, err := whole(s, r, list, err)
-	slices.Reverse(candles)
-	return each(candles, func(c *history.Candle) candle { return s.describeCandle(r.topic, c) }), err
+	slices.Reverse(list.Items)
+	candles := each(list.Items, func(c *history.Candle) candle { return s.describeCandle(r.topic, c) })
+	return candles, cmp.Or(err, checkCovered(list, r.confirmed))
 }
 
 // day is a market's last 24 hours.
@@ -237,15 +213,15 @@ func (s *Server) day(p present, market unit.Market) day {
 		sum = days.Items[market]
 	}
 	m := &s.genesis.Markets[market]
+	recentEnough := max(p.height, maxTrailingBlocks) - maxTrailingBlocks
 	return day{
 		PrevDayPx: px(m, cmp.Or(sum.Open, p.state.Price(market))), DayNtlVlm: dollars(sum.Value), DayBaseVlm: sz(m, sum.Volume),
-		Partial: err != nil || s.checkGaps(p, days.Gaps, true) != nil,
+		Partial: err != nil || checkCovered(days, recentEnough) != nil,
 	}
 }
 
 func (s *Server) fundingHistory(ctx context.Context, r request) (any, error) {
-	list, err := s.History.FundingRates(ctx, r.market, r.page(maxListed, true))
-	rates, err := whole(s, r, list, err)
+	rates, err := inSpan(ctx, s.History.FundingRates, r.market, r)
 	return each(rates, func(f *history.FundingRate) object {
 		return object{
 			"coin": s.coin(f.Market), "fundingRate": ratio(f.Rate),
@@ -263,14 +239,12 @@ func (s *Server) describeFunding(f *history.FundingPayment) object {
 }
 
 func (s *Server) userFunding(ctx context.Context, r request) (any, error) {
-	list, err := s.History.FundingPayments(ctx, r.user, r.page(maxListed, true))
-	payments, err := whole(s, r, list, err)
+	payments, err := inSpan(ctx, s.History.FundingPayments, r.user, r)
 	return each(payments, func(f *history.FundingPayment) object { return ledgerEntry(f.Place, s.describeFunding(f)) }), err
 }
 
 func (s *Server) ledgerUpdates(ctx context.Context, r request) (any, error) {
-	list, err := s.History.Transfers(ctx, r.user, r.page(maxListed, true))
-	transfers, err := whole(s, r, list, err)
+	transfers, err := inSpan(ctx, s.History.Transfers, r.user, r)
 	return each(transfers, describeTransfer), err
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -33,20 +34,28 @@ type memo struct {
 // now refuses if the validator is behind. One that is cut off does not know
 // that it is, so the age of its newest block counts too.
 func (s *Server) now() (present, error) {
-	newest, err := s.Archive.Block(s.Archive.Height())
+	state, height := s.Node.Ledger()
+	newest, err := s.blockOf(height)
 	if err != nil || s.Node.CatchingUp() {
 		return present{}, gate.ErrCatchingUp
 	}
 	if age := time.Since(newest.Time.Clock()); age > s.times.silence {
 		return present{}, refusal.Errorf(refusal.CatchingUp, "this validator has seen no block for %v; try another", age.Round(time.Second))
 	}
-	state, height := s.Node.Ledger()
 	book, m := s.Archive.BookHeight(), s.memo.Load()
 	if m == nil || m.ledger != height || m.book < book {
 		m = &memo{ledger: height, book: book}
 		s.memo.Store(m) // of two that race, either is right for those who match it
 	}
 	return present{state, height, newest.Time, m}, nil
+}
+
+// blockOf is the record of the ledger's height, which the archive gets a moment after the ledger.
+func (s *Server) blockOf(height unit.Height) (*archive.Record, error) {
+	if err := s.Archive.AwaitBlock(s.stopped, height); err != nil {
+		return nil, err
+	}
+	return s.Archive.Block(height)
 }
 
 // checkBook refuses unless the book keeps pace with the blocks.

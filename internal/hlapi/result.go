@@ -23,6 +23,8 @@ type result struct {
 	// foreign says that the outcome under this ID is not this request's doing:
 	// an earlier copy, or another request with its nonce, used the ID first.
 	foreign bool
+	// replaced is the order that the action named to be replaced, if that block cancelled it.
+	replaced unit.ID
 }
 
 // traded sums an order's fills.
@@ -45,6 +47,7 @@ type news struct {
 	firsts    map[action]*block.Outcome // the outcomes that name their envelope
 	terms     map[unit.ID]*match.Terms
 	cancelled map[unit.ClientID]unit.ID // the lowest order that a cancel ended, by name
+	replaced  map[unit.ClientID]unit.ID // the last order that a modification ended, by name
 	traded    map[unit.ID]traded
 }
 
@@ -52,7 +55,7 @@ func newNews(g *genesis.Genesis, record *archive.Record, s *block.Statement, ter
 	n := &news{
 		height: record.Height, account: s.Account, last: make(map[unit.ID]*block.Outcome, len(s.Outcomes)),
 		terms: make(map[unit.ID]*match.Terms, len(s.Outcomes)), cancelled: map[unit.ClientID]unit.ID{}, traded: map[unit.ID]traded{},
-		firsts: make(map[action]*block.Outcome, len(s.Outcomes)),
+		firsts: make(map[action]*block.Outcome, len(s.Outcomes)), replaced: map[unit.ClientID]unit.ID{},
 	}
 	for i := range s.Outcomes {
 		o := &s.Outcomes[i]
@@ -61,6 +64,9 @@ func newNews(g *genesis.Genesis, record *archive.Record, s *block.Statement, ter
 		}
 		if !o.Envelope.IsZero() {
 			n.firsts[action{o.Envelope, o.ID}] = o
+		}
+		if wasReplaced(o) {
+			n.replaced[o.ClientID] = o.ID
 		}
 		if cancelledForGood(o) && o.ClientID != (unit.ClientID{}) {
 			if lowest, ok := n.cancelled[o.ClientID]; !ok || o.ID < lowest {
@@ -85,6 +91,21 @@ func cancelledForGood(o *block.Outcome) bool {
 	return o != nil && o.Status == block.Cancelled && o.Reason != refusal.Replaced
 }
 
+func wasReplaced(o *block.Outcome) bool {
+	return o != nil && o.Status == block.Cancelled && o.Reason == refusal.Replaced
+}
+
+// replacedBy is the order that action i of e names to be replaced, if the block cancelled it so. Otherwise it is 0.
+func (n *news) replacedBy(e *envelope.Envelope, i int) unit.ID {
+	if name, byName := e.ReplacedName(i); byName {
+		return n.replaced[name]
+	}
+	if old := e.Actions[i].Order.Replaces; wasReplaced(n.last[old]) {
+		return old
+	}
+	return 0
+}
+
 // decide adds to an envelope's results, and reports whether no later block can.
 // That is so once all are in, or once an outcome has named the envelope.
 func (n *news) decide(e *envelope.Envelope, results []result) (final bool) {
@@ -106,7 +127,7 @@ func (n *news) decide(e *envelope.Envelope, results []result) (final bool) {
 func (n *news) resultOf(e *envelope.Envelope, i int, here bool) result {
 	id, a := e.ID(i), &e.Actions[i]
 	first, last := n.firsts[action{e.Fingerprint, id}], n.last[id]
-	r := result{decided: true, height: n.height}
+	r := result{decided: true, height: n.height, replaced: n.replacedBy(e, i)}
 	switch {
 	case first != nil && a.Kind == envelope.Place:
 		r.Outcome = *last
@@ -150,6 +171,8 @@ type itemStatus struct {
 	Filled  *placed `json:"filled,omitempty"`
 	Error   string  `json:"error,omitempty"`
 	Code    string  `json:"code,omitempty"`
+	// Canceled is Halyard's own: the old order that a modification ended, although its new one failed.
+	Canceled unit.ID `json:"canceled,omitempty"`
 }
 
 type placed struct {
@@ -187,7 +210,11 @@ func (r *result) status(x *explainer, i int) any {
 	e := x.request
 	a := &e.Actions[i]
 	if f := r.problem(x, i); f != nil {
-		return itemStatus{Error: f.Response, Code: f.Code}
+		status := itemStatus{Error: f.Response, Code: f.Code, Canceled: r.replaced}
+		if r.replaced != 0 {
+			status.Error += fmt.Sprintf(" (The old order %d has been canceled all the same.)", r.replaced)
+		}
+		return status
 	} else if a.Kind != envelope.Place {
 		return "success"
 	}

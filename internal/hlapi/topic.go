@@ -25,6 +25,9 @@ const (
 	anInterval
 	aRounding
 	anAggregation
+	// These two are no fields of a query. They say what its answer must wait for.
+	theBook
+	aSpan
 )
 
 const (

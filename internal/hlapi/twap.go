@@ -169,15 +169,12 @@ func (s *Server) describeTWAPEvents(ctx context.Context, user unit.Address, twap
 
 // pastTWAPEvents lists starts and ends up to a height, newest first. It reads the book
 // before the history, so that a TWAP which ends meanwhile is not lost.
-func (s *Server) pastTWAPEvents(ctx context.Context, p present, user unit.Address, upTo unit.Height) ([]twapEvent, error) {
+func (s *Server) pastTWAPEvents(ctx context.Context, user unit.Address, upTo unit.Height) ([]twapEvent, error) {
 	running, err := s.runningTWAPs(user)
 	if err != nil {
 		return nil, err
 	}
-	ended, err := s.History.TWAPs(ctx, user, history.Page{Limit: maxTWAPs})
-	if err == nil {
-		err = s.checkGaps(p, ended.Gaps, false)
-	}
+	ended, err := whole(ctx, s.History.TWAPs, user, history.Page{Limit: maxTWAPs}, s.Archive.BookHeight())
 	if err != nil {
 		return nil, err
 	}
@@ -197,15 +194,11 @@ func (s *Server) pastTWAPEvents(ctx context.Context, p present, user unit.Addres
 }
 
 func (s *Server) twapHistory(ctx context.Context, r request) (any, error) {
-	return s.pastTWAPEvents(ctx, r.present, r.user, math.MaxUint64)
+	return s.pastTWAPEvents(ctx, r.user, math.MaxUint64)
 }
 
 func (s *Server) twapHistoryBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
-	p, err := s.now()
-	if err != nil {
-		return nil, err
-	}
-	events, err := s.pastTWAPEvents(ctx, p, t.user, upTo)
+	events, err := s.pastTWAPEvents(ctx, t.user, upTo)
 	slices.Reverse(events)
 	return object{"user": t.user, "isSnapshot": true, "history": events}, err
 }
@@ -250,18 +243,14 @@ func (s *Server) describeSliceFill(f *history.Fill) sliceFill {
 	return sliceFill{s.describeFill(f), f.Order}
 }
 
-func (s *Server) sliceFills(ctx context.Context, r request, page history.Page) (any, error) {
-	list, err := s.History.SliceFills(ctx, r.user, page)
-	fills, err := whole(s, r, list, err)
+func (s *Server) userTwapSliceFills(ctx context.Context, r request) (any, error) {
+	fills, err := latest(ctx, s.History.SliceFills, r.user, maxListed, r)
 	return each(fills, s.describeSliceFill), err
 }
 
-func (s *Server) userTwapSliceFills(ctx context.Context, r request) (any, error) {
-	return s.sliceFills(ctx, r, history.Page{Limit: maxListed})
-}
-
 func (s *Server) userTwapSliceFillsByTime(ctx context.Context, r request) (any, error) {
-	return s.sliceFills(ctx, r, r.page(maxListed, true))
+	fills, err := inSpan(ctx, s.History.SliceFills, r.user, r)
+	return each(fills, s.describeSliceFill), err
 }
 
 func (s *Server) sliceFillEvents(h *happenings, t topic) ([]any, error) {
@@ -271,8 +260,6 @@ func (s *Server) sliceFillEvents(h *happenings, t topic) ([]any, error) {
 }
 
 func (s *Server) sliceFillBacklog(ctx context.Context, t topic, upTo unit.Height) (any, error) {
-	fills, err := s.History.SliceFills(ctx, t.user, history.Page{Limit: backlogItems})
-	items := slices.DeleteFunc(fills.Items, func(f history.Fill) bool { return f.Height > upTo })
-	slices.Reverse(items)
-	return object{"user": t.user, "isSnapshot": true, "twapSliceFills": each(items, s.describeSliceFill)}, err
+	fills, err := backlogOf(ctx, s.History.SliceFills, t.user, upTo)
+	return snapshot("twapSliceFills", t, each(fills, s.describeSliceFill)), err
 }

@@ -71,7 +71,12 @@ func (r *Result) Notes(parent *State) *Notes {
 	}
 	for i := range r.State.markets {
 		m := &r.State.markets[i]
-		n.Funding = append(n.Funding, FundingPaid{m.index, m.funding.last, m.funding.total.Sub(parent.markets[i].funding.total).Micros()})
+		paid := FundingPaid{Price: m.index}
+		if !m.stale { // a stale market pays nothing, and its last premium is that of an earlier payment
+			paid.Premium = m.funding.last
+			paid.PerLot = m.funding.total.Sub(parent.markets[i].funding.total).Micros()
+		}
+		n.Funding = append(n.Funding, paid)
 	}
 	n.Holders = parent.holders(n.Funding) // funding is paid before any of the block's fills
 	return n

@@ -174,5 +174,5 @@ var withoutLimits = map[refusal.Code]string{
 	refusal.ExitRefused:       "one of the exits that were attached to it could not be placed; mend that one, and send them all again",
 	refusal.Settling:          "the exchange was closing bankrupt accounts, and no money could move; sign it again",
 	refusal.CancelOnly:        "it would have traded in a block that was cancel-only, so that makers' cancels could catch up; nothing filled, so sign it again",
-	refusal.PlacementsShed:    "the exchange was busy, so it cancelled the old order and had no room for the new; place that again",
+	refusal.PlacementsShed:    "the exchange was busy, so it cancelled the old order and had no room for the new; check your open orders before you place that again",
 }

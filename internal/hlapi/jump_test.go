@@ -1,0 +1,69 @@
+package hlapi
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/coder/websocket"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// afterJumpingOverBlocks is a validator that has a fill and a transfer from before a state sync and after it,
+// and knows that it lacks the blocks between.
+func afterJumpingOverBlocks(t *testing.T) *validator {
+	c := newChain(t)
+	act := func() {
+		c.rest(ana, sell(1, 1001))
+		c.rest(ben, buy(1, 1001))
+		c.rest(ben, envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: ana.Address(), Amount: 20 * unit.USD}})
+	}
+	act()
+	state, height := c.Ledger()
+	if err := c.Archive.Jump(state, height+300); err != nil {
+		t.Fatal(err)
+	}
+	c.Restart()
+	c.run(c.OpenHistory().Run)
+	act()
+	return c.serve()
+}
+
+func TestAListFromAStartTimeOfZeroIsWholeOrRefused(t *testing.T) {
+	v := afterJumpingOverBlocks(t)
+	for _, start := range []string{"1", "0"} { // the first is the control
+		t.Run("from "+start, func(t *testing.T) {
+			for _, kind := range []string{"userFillsByTime", "userNonFundingLedgerUpdates", "userFunding"} {
+				if r := v.about(ana, kind, `,"startTime":`, start); r.status != http.StatusServiceUnavailable {
+					t.Errorf("%s: HTTP %d with %s items, although 300 blocks of the span are missing", kind, r.status, r.at("#"))
+				}
+			}
+			r := v.info(`{"type":"candleSnapshot","req":{"coin":"M0","interval":"1h","startTime":%s}}`, start)
+			if r.status != http.StatusServiceUnavailable {
+				t.Errorf("candleSnapshot: HTTP %d with %s", r.status, r.text)
+			}
+		})
+	}
+}
+
+// A fix may refuse, or give only what came after the gap. It may not join the two sides as if nothing lay between.
+func TestTheLatestFillsAndPaymentsDoNotSilentlySpanAGap(t *testing.T) {
+	v := afterJumpingOverBlocks(t)
+	if r := v.about(ana, "userFills"); r.status == http.StatusOK && r.at("#") == "2" {
+		t.Error("userFills gives the fills from both sides of 300 missing blocks, and no sign of those")
+	}
+	for kind, field := range map[string]string{"userFills": "fills", "userNonFundingLedgerUpdates": ledgerUpdatesField} {
+		c := v.dial().say(`{"method":"subscribe","subscription":{"type":%q,"user":"%v"}}`, kind, ana.Address())
+		for range 2 { // the acknowledgement, and the snapshot
+			text, err := c.read()
+			r := reading{t: t, text: text}
+			if websocket.CloseStatus(err) != -1 || r.at("channel") == "error" {
+				break
+			}
+			if r.at("data."+field+".#") == "2" {
+				t.Errorf("the snapshot of %s has the items from both sides of 300 missing blocks, and no sign of those", kind)
+			}
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package hlapi
+
+import (
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/eip712"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/hyperliquid"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// docs/hyperliquid-server.md: HTTP 200 with the status "err" and a refusal's code means "this request changed nothing".
+func TestAModifyThatIsSaidToHaveChangedNothingLeavesTheOldOrder(t *testing.T) {
+	for name, c := range map[string]struct {
+		replacement envelope.Action
+		target      func(old unit.ID) unit.ID
+	}{
+		"control: the old order is not named": {buy(1, 995), func(old unit.ID) unit.ID { return old - 2*3600e6 }},
+		"a post-only order that would cross":  {buy(1, 1002, postOnly), func(old unit.ID) unit.ID { return old }},
+		"too little margin":                   {buy(5000, 995), func(old unit.ID) unit.ID { return old }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newChain(t).serve()
+			v.rest(ben, sell(1, 1001))
+			old := v.rest(ana, buy(1, 990))
+			v.about(ana, "openOrders").has("#", 1)
+
+			order := c.replacement.Order
+			order.Replaces = c.target(old.Nonce)
+			m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), testkit.Place(order)))
+			m.Type = eip712.Modify
+			answer := v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()})
+
+			changedNothing := answer.status == 200 && answer.at("status") == "err" && answer.at("code") != "replayed"
+			if open := v.about(ana, "openOrders"); changedNothing && open.at("#") != "1" {
+				t.Errorf("the answer %s means that nothing changed, but the old order is gone: the open orders are %s", answer.text, open.text)
+			}
+		})
+	}
+}
+
+func TestAModificationThatIsCarriedOutInPartNamesTheOrderThatItCanceled(t *testing.T) {
+	for _, kind := range []eip712.Type{eip712.Modify, eip712.BatchModify} {
+		v := newChain(t).serve()
+		v.rest(ben, sell(1, 1001))
+		old := v.rest(ana, buy(1, 990))
+		crossing := buy(1, 1002, postOnly, func(o *envelope.Order) { o.Replaces = old.Nonce })
+		m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), crossing))
+		m.Type = kind
+		v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()}).
+			has("status", "ok", "response.type", "order", first+".code", "would_cross", first+".canceled", old.Nonce)
+	}
+}
+
+// docs/hyperliquid-server.md: the status err with any code but replayed means "this request changed nothing".
+func TestAModifyThatIsAnsweredErrLeavesTheOldOrder(t *testing.T) {
+	for name, price := range map[string]int64{"the new quote rests": 991, "the new quote would cross": 1001} { // the first is the control
+		t.Run(name, func(t *testing.T) {
+			v := newChain(t).serve()
+			v.rest(ben, sell(1, 1001))
+			old := v.rest(ana, buy(1, 990, postOnly))
+			edit := buy(1, price, postOnly, func(o *envelope.Order) { o.Replaces = old.ID(0) })
+			m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(unit.Time(v.nonce.Add(1))*unit.Millisecond), edit))
+			m.Type = eip712.Modify // and not batchModify, which answers item by item
+			answer := v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()})
+			if open := v.about(ana, "openOrders").at("#"); answer.at("status") == "err" && open != "1" {
+				t.Errorf("the old order is gone (%s are open), and the answer was %s", open, answer.text)
+			}
+		})
+	}
+}
