@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/census"
@@ -78,6 +77,10 @@ const (
 	// Others wait their turn for up to queryWait.
 	maxQueries = 4
 	queryWait  = 5 * time.Second
+	// maxReplays bounds the streams and sessions that read an old block from the disk at once, and maxRenders
+	// the streams that make a page of much of a new block. Others wait for as long as it takes.
+	maxReplays = 2
+	maxRenders = 4
 )
 
 // maxRequestBytes bounds one message: the largest submission, in JSON's base64.
@@ -93,8 +96,9 @@ type exchange struct {
 	// genesisResponse is built once: with its accounts, a genesis is megabytes.
 	genesisResponse func() (*pb.GetGenesisResponse, error)
 
-	followed, queries      *semaphore.Weighted
-	stallTimeout, maxPause time.Duration
+	followed                  *Bound
+	queries, replays, renders *turns
+	stallTimeout, maxPause    time.Duration
 
 	patience patience
 }
@@ -105,7 +109,8 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 	x := &exchange{
 		node: node, archive: archive, genesis: g, gate: gate.New(node), waker: newWaker(archive),
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
-		followed:        semaphore.NewWeighted(maxFollowed), queries: semaphore.NewWeighted(maxQueries),
+		followed:        NewBound(maxFollowed),
+		queries:         newTurns(maxQueries), replays: newTurns(maxReplays), renders: newTurns(maxRenders),
 		stallTimeout: stallTimeout, maxPause: maxPause,
 	}
 	if node.CatchingUp() {

@@ -17,7 +17,7 @@ import (
 
 // A bound on each message is not enough: thousands of callers who each stop
 // halfway through a large one would take the validator's memory, and with it
-// its vote. So the bytes that calls hold come out of one budget.
+// its vote. So the bytes that calls hold come out of one budget, which is a Bound.
 const (
 	maxConnections = 1 << 13
 	maxCalls       = 1 << 15 // in progress, streams included
@@ -75,14 +75,14 @@ func keepCounting(ctx context.Context) (done func()) {
 
 // metered runs each call on a meter of its own, within the given bounds.
 func metered(calls, bytes int64, next http.Handler) http.Handler {
-	slots, budget, refuser := semaphore.NewWeighted(calls), semaphore.NewWeighted(bytes), connect.NewErrorWriter()
+	slots, budget, refuser := semaphore.NewWeighted(calls), NewBound(bytes), connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !slots.TryAcquire(1) {
 			_ = refuser.Write(w, r, connectError(refusalMessage(errBusy))) // fails only if the caller has gone
 			return
 		}
 		defer slots.Release(1)
-		m := &meter{ResponseWriter: w, ReadCloser: r.Body, controller: http.NewResponseController(w), budget: budget}
+		m := &meter{ResponseWriter: w, ReadCloser: r.Body, controller: http.NewResponseController(w), budget: budget.ShareOf(r.Context())}
 		defer func() { m.hold(-m.held) }()
 		r = r.WithContext(context.WithValue(r.Context(), meterKey{}, m))
 		r.Body = m
@@ -101,7 +101,7 @@ type meter struct {
 	http.ResponseWriter
 	io.ReadCloser
 	controller *http.ResponseController
-	budget     *semaphore.Weighted
+	budget     Share
 
 	unclaimed int64 // the reader's: read since the last claim
 	cutShort  bool  // the writer's: part of the response was left out

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/netip"
@@ -59,7 +60,8 @@ type Limits struct {
 }
 
 // A Door holds each address to its Limits, so that one machine cannot take all
-// the connections or calls that the server has. Many machines still can.
+// the connections or calls that the server has. It also names the address to each
+// Bound behind it. Many machines can still take everything.
 type Door struct {
 	limits Limits
 
@@ -141,7 +143,7 @@ func (d *Door) Handler(next http.Handler) http.Handler {
 			return
 		}
 		defer d.locked(func() { leave(who, d.calls) })
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), visitorKey{}, who)))
 	})
 }
 

@@ -31,7 +31,7 @@ func (c cursor) message() *pb.Cursor {
 
 // subscription is what one call wants of each block. Each of its ...Pages
 // methods gives one page or more, of the rest of the height at a cursor. A page
-// is built only when the last has been sent.
+// is built only when it is asked for.
 type subscription struct {
 	archive *archive.Archive
 	filter  filter

@@ -18,15 +18,13 @@ import (
 // query runs a costly read when its turn comes, so that readers cannot take the
 // cores that consensus needs.
 func query[R any](ctx context.Context, x *exchange, read func() (*R, error)) (*connect.Response[R], error) {
-	if !x.queries.TryAcquire(1) {
-		wait, cancel := context.WithTimeout(ctx, queryWait)
-		defer cancel()
-		if x.queries.Acquire(wait, 1) != nil {
-			return nil, cmp.Or(ctx.Err(), refusal.Errorf(refusal.Overloaded, "too many queries are waiting; try another validator"))
-		}
+	wait, cancel := context.WithTimeout(ctx, queryWait)
+	defer cancel()
+	var response *R
+	var err error
+	if !x.queries.run(wait, func() { response, err = read() }) {
+		return nil, cmp.Or(ctx.Err(), refusal.Errorf(refusal.Overloaded, "too many queries are waiting; try another validator"))
 	}
-	defer x.queries.Release(1)
-	response, err := read()
 	if err != nil {
 		return nil, err
 	}

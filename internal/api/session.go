@@ -125,7 +125,12 @@ func (x *exchange) sendUpdates(ctx context.Context, s *session, conn connect.Str
 
 	var quietUntil time.Time
 	for {
-		update, more, failure := s.nextUpdate()
+		var update *pb.SessionUpdate
+		var more bool
+		var failure error
+		if !x.inTurn(ctx, s.nextStatement, s.filter, func() { update, more, failure = s.nextUpdate() }) {
+			return context.Cause(ctx)
+		}
 		if len(update.Blocks) > 0 || len(update.Statements) > 0 {
 			if err := conn.Send(update); err != nil {
 				return err

@@ -122,6 +122,7 @@ func (s *socket) Send(message any) error {
 		*buffer = data
 	}
 	if size := int64(len(data)); size > freeBytes {
+		size += memoryOf(message.(proto.Message))
 		if !s.meter.hold(size) {
 			return errBusy
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -108,16 +109,17 @@ func (x *exchange) subscribeToOutcomes(request *pb.OutcomesRequest) (subscriptio
 
 // follow sends the pages of each height in turn, until the call ends. History
 // and live blocks take this one path, so there is no seam at which a page could
-// be lost or repeated, and all that a subscriber holds is its cursor.
+// be lost or repeated, and all that a subscriber holds is its cursor and one page.
 func follow[P any](
 	ctx context.Context, x *exchange, stream *connect.ServerStream[P], s subscription, from *pb.Cursor,
 	await func(context.Context, unit.Height) error, pagesAt func(cursor) (iter.Seq[*P], error),
 ) error {
 	accounts := int64(len(s.filter.accounts))
-	if !x.followed.TryAcquire(accounts) {
-		return refusal.Errorf(refusal.Overloaded, "this validator's streams already follow too many accounts; try another")
+	followed := x.followed.ShareOf(ctx)
+	if !followed.TryAcquire(accounts) {
+		return refusal.Errorf(refusal.Overloaded, "this validator's streams, or this address's, already follow too many accounts; try another")
 	}
-	defer x.followed.Release(accounts)
+	defer followed.Release(accounts)
 
 	at := cursor{unit.Height(from.GetHeight()), from.GetSequence()}
 	if at.height == 0 {
@@ -133,18 +135,86 @@ func follow[P any](
 	if err := send[P](call, stream, nil); err != nil {
 		return err
 	}
-	for ; ; at = at.nextHeight() {
+	for isFirst := true; ; {
 		if err := await(ctx, at.height); err != nil {
 			return err
 		}
-		pages, err := pagesAt(at)
+		var page *P
+		var err error
+		if !x.inTurn(ctx, at.height, s.filter, func() { page, err = firstPage(pagesAt, at) }) {
+			return ctx.Err()
+		}
 		if err != nil {
 			return err
 		}
-		for page := range pages {
-			if err := send(call, stream, page); err != nil {
-				return err
-			}
+		next := placeInHeight(page, at, isFirst)
+		if err := sendCharged(call, stream, page); err != nil {
+			return err
 		}
+		at, isFirst = next, next.height != at.height
 	}
+}
+
+// firstPage keeps nothing of the block, which takes far more memory than a page, and a send may wait long.
+func firstPage[P any](pagesAt func(cursor) (iter.Seq[*P], error), at cursor) (first *P, err error) {
+	pages, err := pagesAt(at)
+	if err != nil {
+		return nil, err
+	}
+	for first = range pages {
+		break
+	}
+	return first, nil
+}
+
+// placeInHeight takes the block's description off a page unless it is the first of its height, and returns the cursor after the page.
+func placeInHeight(page any, at cursor, isFirst bool) cursor {
+	var header **pb.Block
+	var next *pb.Cursor
+	switch p := page.(type) {
+	case *pb.FillsPage:
+		header, next = &p.Block, p.Next
+	case *pb.OutcomesPage:
+		header, next = &p.Block, p.Next
+	case *pb.DepthPage:
+		header, next = &p.Block, p.Next
+	default: // a block is always one page
+		return at.nextHeight()
+	}
+	if !isFirst {
+		*header = nil
+	}
+	return cursor{unit.Height(next.Height), next.Sequence}
+}
+
+const (
+	// recentHeights is how many of the newest blocks the archive holds in memory, with their outcomes.
+	recentHeights = 8
+	// fewAccounts is how many a filter may name and still cost next to nothing in a recent block.
+	fewAccounts = 64
+)
+
+// inTurn runs a stream's or a session's read of a height, in its turn if it is costly. It reports false if ctx ends first.
+func (x *exchange) inTurn(ctx context.Context, height unit.Height, f filter, read func()) bool {
+	switch {
+	case height+recentHeights <= x.archive.Height():
+		return x.replays.run(ctx, read)
+	case len(f.accounts) == 0 || len(f.accounts) > fewAccounts:
+		return x.renders.run(ctx, read)
+	}
+	read()
+	return true
+}
+
+// memoryOf is about what a message takes as Go values. Its encoding is charged apart, as it is written.
+func memoryOf(message proto.Message) int64 { return 2 * int64(proto.Size(message)) }
+
+// sendCharged charges a page to the budget of bytes for as long as its send waits.
+func sendCharged[P any](call longCall, stream *connect.ServerStream[P], page *P) error {
+	size := memoryOf(any(page).(proto.Message))
+	if !call.hold(size) {
+		return errBusy
+	}
+	defer call.release(size)
+	return send(call, stream, page)
 }

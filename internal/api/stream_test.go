@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/halyard-exchange/halyard/client"
@@ -408,7 +407,7 @@ func TestStreamsOutliveTheServersTimeouts(t *testing.T) {
 func TestFollowedAccountsAreBounded(t *testing.T) {
 	ended := make(chan struct{}, 3)
 	v := start(t, func(x *exchange, server *http.Server) {
-		x.followed = semaphore.NewWeighted(3)
+		x.followed = NewBound(3)
 		server.Handler = then(server.Handler, func() { ended <- struct{}{} })
 	})
 	v.Apply(nil)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -101,6 +102,7 @@ func (a *Archive) readBlock(h unit.Height) (*Record, error) {
 func DecodeRecord(h unit.Height, encoded []byte) (*Record, error) {
 	record, r := &Record{Height: h}, wire.NewReader(encoded)
 	record.Proposer, record.Time, record.Commit = wire.Uint[unit.Validator](r), wire.Int[unit.Time](r), r.Bytes(math.MaxInt32)
+	record.Commit = bytes.Clone(record.Commit) // so that a page which holds it does not hold all that was encoded
 	if r.Bool() {
 		record.Header.Read(r)
 		record.RawHeader = record.Header.Append(nil)

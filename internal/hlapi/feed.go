@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -27,7 +28,7 @@ const accountsBudget = 25 * time.Millisecond
 
 var (
 	errSocketFull = refusal.Errorf(refusal.BadRequest, "a socket may have %d subscriptions, for %d users", maxSocketTopics, maxSocketUsers)
-	errFeedFull   = refusal.Errorf(refusal.Overloaded, "this validator holds all the subscriptions that it can; try another")
+	errFeedFull   = refusal.Errorf(refusal.Overloaded, "this validator holds all the subscriptions that it can, in all or for one address; try another")
 	errFeedBroken = refusal.Errorf(refusal.CatchingUp, "this validator cannot keep the feed whole; subscribe at another")
 )
 
@@ -38,6 +39,9 @@ var (
 type feed struct {
 	*Server
 	wake chan struct{}
+	// Each subscription takes one of places. One that starts an audience also takes one of
+	// topicPlaces, until the audience ends: those who join a topic later cost no more encoding.
+	places, topicPlaces *api.Bound
 
 	mu            sync.Mutex
 	audiences     map[topic]*audience
@@ -48,6 +52,7 @@ type feed struct {
 // An audience is the subscribers of one topic.
 type audience struct {
 	topic   topic
+	founder api.Share               // of the address that holds its place among the topics
 	members map[*socket]unit.Height // each gets the blocks after its height
 	joined  bool                    // by someone, since the last block
 
@@ -57,7 +62,10 @@ type audience struct {
 }
 
 func newFeed(s *Server) *feed {
-	return &feed{Server: s, wake: make(chan struct{}, 1), audiences: map[topic]*audience{}}
+	return &feed{
+		Server: s, wake: make(chan struct{}, 1), audiences: map[topic]*audience{},
+		places: api.NewBound(maxSubscriptions), topicPlaces: api.NewBound(maxTopics),
+	}
 }
 
 // subscribe sends the acknowledgement, then a snapshot, then all that follows it.
@@ -140,14 +148,19 @@ func (f *feed) join(k *socket, t topic) error {
 	for held := range k.topics {
 		users[held.user] = true
 	}
-	a := f.audiences[t]
-	switch {
-	case len(k.topics) == maxSocketTopics || len(users) > 1+maxSocketUsers:
+	if len(k.topics) == maxSocketTopics || len(users) > 1+maxSocketUsers {
 		return errSocketFull
-	case f.subscriptions == maxSubscriptions || (a == nil && len(f.audiences) == maxTopics):
+	}
+	if !k.subscriptions.TryAcquire(1) {
 		return errFeedFull
-	case a == nil:
-		a = &audience{topic: t, members: map[*socket]unit.Height{}}
+	}
+	a := f.audiences[t]
+	if a == nil {
+		if !k.newTopics.TryAcquire(1) {
+			k.subscriptions.Release(1)
+			return errFeedFull
+		}
+		a = &audience{topic: t, founder: k.newTopics, members: map[*socket]unit.Height{}}
 		f.audiences[t] = a
 	}
 	if f.subscriptions++; f.subscriptions == 1 {
@@ -180,7 +193,10 @@ func (f *feed) part(k *socket, t topic) {
 	a := f.audiences[t]
 	delete(k.topics, t)
 	delete(a.members, k)
-	if f.subscriptions--; len(a.members) == 0 {
+	k.subscriptions.Release(1)
+	f.subscriptions--
+	if len(a.members) == 0 {
+		a.founder.Release(1)
 		delete(f.audiences, t)
 	}
 }

@@ -47,7 +47,11 @@ func FuzzSocket(f *testing.F) {
 	f.Add([]byte(`{"method":"post","id":1,"request":{"type":"info","payload":{"type":"meta"}}}`))
 	f.Add([]byte(`{"method":"unsubscribe"}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		k := &socket{Server: v.server, outbox: newOutbox(v.server.queued), posts: semaphore.NewWeighted(1), topics: map[topic]struct{}{}}
+		k := &socket{
+			Server: v.server, outbox: newOutbox(v.server.queued.ShareOf(t.Context())),
+			subscriptions: v.server.feed.places.ShareOf(t.Context()), newTopics: v.server.feed.topicPlaces.ShareOf(t.Context()),
+			posts: semaphore.NewWeighted(1), topics: map[topic]struct{}{},
+		}
 		ctx, end := context.WithCancelCause(t.Context())
 		k.end = end
 		defer k.outbox.close()

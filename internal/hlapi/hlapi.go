@@ -71,9 +71,10 @@ type Server struct {
 	feed    *feed
 	lookups *rate.Limiter // of orders whose request may be a replay
 
-	sockets, queued *semaphore.Weighted
-	stopped         context.Context
-	stop            context.CancelFunc
+	sockets *semaphore.Weighted
+	queued  *api.Bound // bytes
+	stopped context.Context
+	stop    context.CancelFunc
 }
 
 // timeouts are fields so that tests need not sit them out.
@@ -98,7 +99,7 @@ func New(cfg Config) *Server {
 	s := &Server{
 		Config: cfg, genesis: state.Genesis(), markets: map[string]unit.Market{}, times: defaultTimeouts,
 		answers: newAnswers(cfg.Archive, state.Genesis()), lookups: rate.NewLimiter(lookupRate, lookupRate),
-		sockets: semaphore.NewWeighted(api.UpgradeLimit()), queued: semaphore.NewWeighted(maxQueuedBytes),
+		sockets: semaphore.NewWeighted(api.UpgradeLimit()), queued: api.NewBound(maxQueuedBytes),
 	}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.feed = newFeed(s)

@@ -3,7 +3,7 @@ package hlapi
 import (
 	"sync"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/halyard-exchange/halyard/internal/api"
 )
 
 // Bounds on what waits to be written. A socket that would break one is closed,
@@ -29,7 +29,7 @@ func (l letter) weight() int64 { return int64(len(l.text)) + letterBytes }
 
 // outbox is one socket's queue. Putting never waits.
 type outbox struct {
-	budget *semaphore.Weighted
+	budget api.Share
 	ready  chan struct{}
 
 	mu      sync.Mutex
@@ -38,7 +38,7 @@ type outbox struct {
 	closed  bool
 }
 
-func newOutbox(budget *semaphore.Weighted) *outbox {
+func newOutbox(budget api.Share) *outbox {
 	return &outbox{budget: budget, ready: make(chan struct{}, 1)}
 }
 

@@ -54,6 +54,8 @@ type socket struct {
 	posts  *semaphore.Weighted
 	work   sync.WaitGroup
 
+	subscriptions, newTopics api.Share // of its address
+
 	// These belong to the feed's lock.
 	topics map[topic]struct{}
 	served unit.Height // the last block that brought it a message
@@ -67,7 +69,8 @@ func (s *Server) upgrade(early bool) http.Handler {
 		}
 		defer s.sockets.Release(1)
 		k := &socket{
-			Server: s, early: early, cork: api.NewCork(w, s.times.stall), outbox: newOutbox(s.queued),
+			Server: s, early: early, cork: api.NewCork(w, s.times.stall), outbox: newOutbox(s.queued.ShareOf(r.Context())),
+			subscriptions: s.feed.places.ShareOf(r.Context()), newTopics: s.feed.topicPlaces.ShareOf(r.Context()),
 			chat: rate.NewLimiter(chatRate, chatBurst), shed: rate.NewLimiter(shedRate, shedRate),
 			posts: semaphore.NewWeighted(maxPosts), topics: map[topic]struct{}{},
 		}

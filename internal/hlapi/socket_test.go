@@ -15,6 +15,7 @@ import (
 	"github.com/coder/websocket"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -233,11 +234,11 @@ func TestASlowReaderLosesOnlyItsOwnSocket(t *testing.T) {
 	quick.next().has("channel", "trades")
 	_ = errors.Join(quick.conn.CloseNow(), slow.conn.CloseNow())
 	v.holdsNothing()
-	eventually(t, "all bytes are given back", func() bool { return v.server.queued.TryAcquire(maxQueuedBytes) })
+	eventually(t, "all bytes are given back", func() bool { return v.server.queued.ShareOf(t.Context()).TryAcquire(maxQueuedBytes) })
 }
 
 func TestASpentBudgetLeavesRoomForThoseWhoKeepPace(t *testing.T) {
-	budget := semaphore.NewWeighted(freeBytes)
+	budget := api.NewBound(freeBytes).ShareOf(t.Context())
 	slow, quick, half := newOutbox(budget), newOutbox(budget), letter{text: make([]byte, freeBytes/2-letterBytes)}
 	for i := range 5 {
 		if got := slow.put(half); got != (i < 4) {
