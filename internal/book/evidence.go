@@ -122,6 +122,23 @@ func (b *Book) KeepInBracket(a *Account, name unit.ClientID, bracket unit.ID, ev
 	return s
 }
 
+// KeepAgain is KeepInBracket with the labels and the evidence of an order that is about to be removed and
+// added again. The copy shares what the original does. It may overwrite scratch.
+func (b *Book) KeepAgain(h Handle, scratch *[]byte) Evidence {
+	rec := b.orders.at(ref(h))
+	old := rec.evidence
+	var ends Ends
+	if old.common.length > 0 {
+		b.sectionOf(rec.account).common = old.common
+		ends = Ends{Front: int(old.front), Back: int(old.common.length-old.front) - 1}
+		if old.prefixed {
+			ends.Front += len(prefix{})
+		}
+	}
+	*scratch = b.AppendEvidence((*scratch)[:0], h)
+	return b.KeepInBracket(b.owner(rec.account), b.ClientID(h), b.Bracket(h), *scratch, ends)
+}
+
 // share returns a common string with those ends: the latest, if it has them.
 func (b *Book) share(s *section, front, back []byte) span {
 	length := 1 + len(front) + len(back)

@@ -131,7 +131,7 @@ func (d *frameDecoder) readFrame(f *frame, r *wire.Reader) {
 	case orderFrame:
 		f.order.ID = d.readID(r)
 		d.readOrder(f, r)
-	case markFrame:
+	case markFrame, deferredFrame:
 		f.note = readNote(r)
 	case deadlineFrame:
 		f.note = readNote(r)

@@ -77,6 +77,8 @@ func (s *restorer) apply(f *frame) {
 		s.book.marks.set(f.note)
 	case deadlineFrame:
 		s.book.deadlines.set(f.note)
+	case deferredFrame:
+		s.book.deferred.set(f.note)
 	}
 }
 

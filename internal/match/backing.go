@@ -12,7 +12,7 @@ import (
 )
 
 // The depth that validators serve is the book itself. So the book must hold only orders
-// that could really fill. When a block ends:
+// that could really fill. When a block ends, unless it had no room for all reviews:
 //
 //   - Every order may fill in the next block, and was signed by a key that may still trade.
 //   - An account that traded or moved money has the margin for all its orders on any one
@@ -113,9 +113,10 @@ func (r *run) tidyAccounts() {
 	}
 	r.byShard(func(d *desk) {
 		r.expireLastChances(d)
-		r.trim(d)
-		r.dropUnfillable(d)
+		r.listReviews(d)
 	})
+	r.chooseReviews()
+	r.byShard(r.reviewAt)
 	for i := range r.desks { // a cut changes a ladder, which the shards have in common
 		for _, c := range r.desks[i].cuts {
 			r.book.Cut(c.order, c.lots)
@@ -123,17 +124,78 @@ func (r *run) tidyAccounts() {
 	}
 }
 
-func (r *run) dropUnfillable(d *desk) {
+// listReviews lists the accounts whose orders must be gone through one by one, which is a review.
+func (r *run) listReviews(d *desk) {
+	d.chosen = nil
 	for _, t := range d.roster {
+		r.disarmIfEmptied(t)
+		if r.needsReview(t) {
+			d.toReview = append(d.toReview, t)
+		}
+	}
+}
+
+// needsReview looks only at the totals of a trader's orders.
+func (r *run) needsReview(t *trader) bool {
+	touched := t.mayBePoorer || t.positionsChanged || t.nearItsMargin
+	switch {
+	case t.OpenCount() == 0:
+		return false
+	case t.keysChanged, t.mayBePoorer && r.excessOrders(t) > 0:
+		return true
+	case !touched && !t.restedReduceOnly:
+		return false
+	}
+	for market := range t.MarketsUsed() {
+		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
+			if touched && r.mayBeUnbacked(t, market, side) || r.exceedsPosition(t, market, side) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// chooseReviews picks the accounts that this block reviews, and defers the others. Those that have waited longest
+// go first, and then those with the fewest orders. To wait is safe, since the ledger checks the key and the margin
+// behind every fill. An account with dead orders waits too, or they would take the place of live ones.
+func (r *run) chooseReviews() {
+	var traders []*trader
+	for i := range r.desks {
+		traders = append(traders, r.desks[i].toReview...)
+	}
+	dueSince := func(t *trader) unit.Time { return cmp.Or(t.reviewDueSince, r.time) }
+	slices.SortFunc(traders, func(x, y *trader) int {
+		return cmp.Or(cmp.Compare(dueSince(x), dueSince(y)), cmp.Compare(x.OpenCount(), y.OpenCount()), byAddress(x, y))
+	})
+	orders := 0
+	for _, t := range traders {
+		if orders < r.room.reviews && t.sweep == nil {
+			orders += t.OpenCount()
+			t.desk.chosen = append(t.desk.chosen, t)
+			continue
+		}
+		r.book.Defer(t.Account, book.Review, unit.ID(dueSince(t)))
+		if t.keysChanged {
+			r.book.Defer(t.Account, book.LostKey, unit.ID(dueSince(t)))
+		}
+	}
+	r.enlargeCrew(orders)
+}
+
+// reviewAt drops, from the accounts that were chosen, the orders that are too many or could not fill.
+func (r *run) reviewAt(d *desk) {
+	r.trim(d)
+	for _, t := range d.chosen {
 		if t.keysChanged {
 			r.dropUnsigned(t)
 		}
 		if t.mayBePoorer || t.positionsChanged || t.nearItsMargin {
 			r.dropUnbacked(t)
 		}
-		if t.mayBePoorer || t.positionsChanged || t.restedReduceOnly {
-			r.fitReduceOnly(t)
-		}
+		r.fitReduceOnly(t)
+	}
+	for _, t := range d.roster {
 		r.watchKeys(t)
 	}
 }
@@ -168,11 +230,7 @@ func (r *run) dropUnbacked(t *trader) {
 	var doubtful map[ladderName][]book.Handle
 	for market := range t.MarketsUsed() {
 		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
-			resting := t.Resting(market, side).Untied
-			if resting == 0 {
-				continue
-			}
-			if best, _ := r.book.BestPrice(market, book.LadderOf(side)); r.backsAt(t, market, side, best, resting) {
+			if !r.mayBeUnbacked(t, market, side) {
 				continue
 			}
 			if doubtful == nil {
@@ -198,6 +256,16 @@ func (r *run) dropUnbacked(t *trader) {
 			}
 		}
 	}
+}
+
+// mayBeUnbacked reports whether a trader's orders on one side must be tried one by one.
+func (r *run) mayBeUnbacked(t *trader, market unit.Market, side unit.Side) bool {
+	resting := t.Resting(market, side).Untied
+	if resting == 0 {
+		return false
+	}
+	best, _ := r.book.BestPrice(market, book.LadderOf(side))
+	return !r.backsAt(t, market, side, best, resting)
 }
 
 type ladderName struct {
@@ -246,15 +314,22 @@ func (r *run) sortByPriority(orders []book.Handle, side unit.Side) {
 func (r *run) fitReduceOnly(t *trader) {
 	for market := range t.MarketsUsed() {
 		for _, side := range []unit.Side{unit.Buy, unit.Sell} {
-			resting := t.Resting(market, side).Tied
-			if resting == 0 {
-				continue
-			}
-			if held := max(0, -side.Signed(r.funds(t).Position(market))); resting > held {
-				r.fitSide(t, market, side, held)
+			if r.exceedsPosition(t, market, side) {
+				r.fitSide(t, market, side, r.reducible(t, market, side))
 			}
 		}
 	}
+}
+
+// exceedsPosition reports whether a trader's resting reduce-only orders on one side add up to more than they could reduce.
+func (r *run) exceedsPosition(t *trader, market unit.Market, side unit.Side) bool {
+	resting := t.Resting(market, side).Tied
+	return resting > 0 && resting > r.reducible(t, market, side)
+}
+
+// reducible is the size of the trader's position, if that side reduces it.
+func (r *run) reducible(t *trader, market unit.Market, side unit.Side) unit.Lots {
+	return max(0, -side.Signed(r.funds(t).Position(market)))
 }
 
 // fitSide gives the lots that are held to the orders that would fill first.

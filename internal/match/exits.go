@@ -1,7 +1,6 @@
 package match
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -178,12 +177,23 @@ func (r *run) settleExits() {
 	r.settledPositions += len(closed)
 	slices.SortStableFunc(closed, func(x, y ledger.ClosedPosition) int { return cmp.Compare(x.Market, y.Market) })
 	for _, position := range closed {
-		t := r.trader(position.Account)
-		for _, h := range t.TiedToPosition(position.Market, book.PositionClosedBy(position.ClosingSide)) {
-			r.end(t, h, block.Dropped, refusal.PositionClosed)
-		}
+		r.endWithPosition(r.trader(position.Account), position.Market, book.PositionClosedBy(position.ClosingSide))
 	}
 	r.unsettled = false
+}
+
+// endWithPosition ends the orders that are tied to a position which has been closed.
+// If the block has no more room for that, they are dead until they are swept.
+func (r *run) endWithPosition(t *trader, market unit.Market, position book.Position) {
+	if r.room.tied > 0 {
+		for _, h := range t.TiedToPosition(market, position) {
+			r.end(t, h, block.Dropped, refusal.PositionClosed)
+			r.room.tied--
+		}
+	} else if t.OpenCount() > 0 {
+		t.kill(book.Closed(market, position), unit.ID(r.book.Arrivals()+1))
+		r.mayHoldDeadOrders = true
+	}
 }
 
 // takeFilledInBrackets empties the desks' notes. It sorts them by account, since the
@@ -195,10 +205,7 @@ func (r *run) takeFilledInBrackets() (notes []bracketNote) {
 			d.filledInBrackets = nil
 		}
 	}
-	slices.SortStableFunc(notes, func(x, y bracketNote) int {
-		first, second := x.trader.Address(), y.trader.Address()
-		return bytes.Compare(first[:], second[:])
-	})
+	slices.SortStableFunc(notes, func(x, y bracketNote) int { return byAddress(x.trader, y.trader) })
 	return notes
 }
 
@@ -206,21 +213,32 @@ func (r *run) takeFilledInBrackets() (notes []bracketNote) {
 // for them: it may only have closed an opposite one.
 func (r *run) armExits(t *trader, bracket unit.ID) {
 	for _, h := range t.InBracket(bracket) {
-		if o, _ := r.book.Order(h); o.Ladder != book.Dormant {
-			continue
+		if o, _ := r.book.Order(h); o.Ladder == book.Dormant && !r.isDead(h) {
+			r.armExit(t, h)
 		}
-		p := r.recall(h)
-		r.book.Remove(h)
-		out := block.Outcome{ID: p.id, ClientID: p.order.ClientID}
-		if r.tradable(t, &p.order, p.order.Size) > 0 {
-			out.Status = r.add(p, triggerLadder(&p.order), p.order.TriggerPrice, p.order.Size)
-			r.wokenExits = append(r.wokenExits, subject{t, p.id})
-		} else {
-			out.Status = block.Dropped
-			out.Reason = refusal.NothingToReduce
-		}
-		r.report(t, out, TermsOf(&p.order))
 	}
+}
+
+// armExit moves an exit to the ladder of its trigger. A block may arm two for each entry
+// that expires, so it does not decode the exit's evidence, which may be a whole request.
+func (r *run) armExit(t *trader, h book.Handle) {
+	o, _ := r.book.Order(h)
+	terms := termsAt(r.book, h, &o, &r.evidence)
+	signed := envelope.Order{Market: o.Market, Side: terms.Side, ReduceOnly: terms.ReduceOnly, Trigger: terms.Trigger}
+	out := block.Outcome{ID: o.ID, ClientID: r.book.ClientID(h), Status: block.Armed}
+	if r.tradable(t, &signed, o.Size) > 0 {
+		o.Ladder = triggerLadder(&signed)
+		o.TiedTo = positionOf(&signed, o.Ladder)
+		evidence := r.book.KeepAgain(h, &r.evidence)
+		r.book.Remove(h)
+		r.book.Add(t.Account, o, evidence)
+		r.wokenExits = append(r.wokenExits, subject{t, o.ID})
+	} else {
+		r.book.Remove(h)
+		out.Status = block.Dropped
+		out.Reason = refusal.NothingToReduce
+	}
+	r.report(t, out, terms)
 }
 
 // dropSiblings ends the other exit of a bracket in which one has filled. An exit of the

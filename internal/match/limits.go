@@ -20,6 +20,15 @@ type limits struct {
 	// expiries is how many orders are swept out. Any others go in the next
 	// blocks, or when a taker meets them; none can fill.
 	expiries int
+	// sweeps is how many orders are swept out after wide cancels and dead-man switches, and tied how
+	// many with the positions that the block closes. The account that uses up either room is
+	// swept in full. Any others stay in the book, dead: see sweep.go.
+	sweeps, tied int
+	// namesakes is how many orders one cancel by client ID ends in its turn. It leaves any others to a sweep.
+	namesakes int
+	// reviews is how many open orders the accounts that are reviewed may have in all.
+	// The account that uses that up is reviewed too, and any others wait.
+	reviews int
 	// stranded is how many orders are dropped because the index has left them
 	// beyond the band. Their side of a market trades again when all are gone.
 	stranded int
@@ -48,6 +57,10 @@ var blockLimits = limits{
 	steps:        2048,
 	wasted:       1 << 14,
 	expiries:     1 << 17,
+	sweeps:       1 << 17,
+	tied:         1 << 17,
+	namesakes:    64,
+	reviews:      1 << 17,
 	stranded:     1 << 17,
 	evictions:    4096,
 	dueTriggers:  1 << 18,

@@ -101,6 +101,9 @@ func newComparison(t *testing.T, seed uint64, wallets bool) *comparison {
 	g, bounds := traffic.genesis, blockLimits
 	if seed%2 == 1 {
 		bounds = limits{trades: 30, steps: 4, wasted: 6, expiries: 8, stranded: 3, evictions: 1, dueTriggers: 9, triggerSteps: 7, dueSlices: 5, sliceSteps: 5, actions: 2, strangers: 1}
+		// The model defers no work. TestDeferredWorkIsDoneAndDeadOrdersNeverFill has these bounds small.
+		bounds.sweeps, bounds.tied = blockLimits.sweeps, blockLimits.tied
+		bounds.namesakes, bounds.reviews = blockLimits.namesakes, blockLimits.reviews
 	}
 	c := &comparison{
 		T: t, traffic: traffic, model: &model{genesis: g, limits: bounds, people: map[unit.Address]*person{}},

@@ -51,9 +51,12 @@ func (r *run) answer(t *trader, e *envelope.Envelope, id unit.ID, code refusal.C
 	r.report(t, out, Terms{})
 }
 
-// end removes a resting order and tells its owner why.
+// end removes a resting order and tells its owner why. An order that was dead already is told what it died of.
 func (r *run) end(t *trader, h book.Handle, status block.Status, reason refusal.Code) {
 	o, _ := r.book.Order(h)
+	if cause, dead := r.deathOf(t, h, book.Listing{ID: o.ID, Market: o.Market}); dead {
+		status, reason = cause.status, cause.reason
+	}
 	filled := o.Filled()
 	if status == block.Filled {
 		filled = o.Size

@@ -90,19 +90,12 @@ func (l liquidation) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots
 
 // trim drops the newest orders of accounts that have paid or traded away the
 // equity behind them. Otherwise one deposit, passed from account to account,
-// could fill the book. An emptied account loses its dead-man switch, which
-// could otherwise be left behind in the same way, for as long as an order.
+// could fill the book.
 func (r *run) trim(d *desk) {
 	var drops []drop
-	for _, t := range d.roster {
-		if !t.mayBePoorer {
-			continue
-		}
-		if r.funds(t).Equity() == 0 {
-			r.book.SetDeadline(t.Account, book.DeadMan, 0)
-		}
-		excess := t.OpenCount() - r.funds(t).MaxOpenOrders()
-		if excess <= 0 {
+	for _, t := range d.chosen {
+		excess := r.excessOrders(t)
+		if !t.mayBePoorer || excess <= 0 {
 			continue
 		}
 		drops = append(drops, r.mostExpendable(t, excess)...)
@@ -112,6 +105,22 @@ func (r *run) trim(d *desk) {
 		}
 	}
 	r.endAll(d, drops, block.Dropped, refusal.TooManyOrders)
+}
+
+// excessOrders is how far a trader is over its limit of open orders. An account that has been closed may have none.
+func (r *run) excessOrders(t *trader) int {
+	if r.funds(t) == nil {
+		return t.OpenCount()
+	}
+	return t.OpenCount() - t.funds.MaxOpenOrders()
+}
+
+// disarmIfEmptied takes the dead-man switch from an account that has paid or traded all its equity away.
+// Otherwise one deposit, passed from account to account, could leave a switch in each.
+func (r *run) disarmIfEmptied(t *trader) {
+	if t.mayBePoorer && r.funds(t) != nil && t.funds.Equity() == 0 {
+		r.book.SetDeadline(t.Account, book.DeadMan, 0)
+	}
 }
 
 // mostExpendable lists a trader's newest open orders, in order of ID. It takes one that waits for a trigger or
