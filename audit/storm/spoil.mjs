@@ -1,0 +1,208 @@
+// Negative controls for the storm. Each spoils a copy of a record, and the verdict must then break that promise in a new way.
+import v8 from "node:v8";
+import { verdict } from "./verdict.mjs";
+
+const asked = (r, name, has) =>
+  r.questions.find((q) => (q.query.type ?? q.method) === name && q.answer && q.status !== 503 && has(q.answer, q));
+const whole = (list) => (a, q) => a[list]?.length > 3 && a.coverage.gaps.length === 0 && !q.query.range.after;
+const traded = (r) => {
+  for (const block of r.blocks.values())
+    for (const fill of block.fills) {
+      const order = r.requests
+        .flatMap((x) => x.actions)
+        .find((a) => a.id === fill.maker.order && a.account === fill.maker.account);
+      if (r.statements.has(block.height)) return { block, fill, order };
+    }
+};
+const paid = (r, wallet) =>
+  r.requests.find(
+    (x) =>
+      Boolean(x.body) === wallet &&
+      x.actions[0].kind === "transfer" &&
+      x.attempts.length === 1 &&
+      [...r.bodies.values()].some((b) => b.includes(x.mark)),
+  );
+
+const SPOILERS = [
+  [
+    2,
+    "another block at one node",
+    (r) => {
+      r.sightings.findLast((s) => s.list === "fills").hash = "other";
+    },
+  ],
+  [
+    3,
+    "a node lacks a fill at the end",
+    (r) => {
+      r.rereads[0].reached = 1;
+    },
+  ],
+  [
+    7,
+    "an overfill",
+    (r) => {
+      const { fill, order } = traded(r);
+      order.size = Number(fill.size) - 1;
+    },
+  ],
+  [
+    9,
+    "a fill after expiry",
+    (r) => {
+      const { block, order } = traded(r);
+      order.expiry = block.height - 1;
+    },
+  ],
+  [
+    12,
+    "a wrong balance",
+    (r) => {
+      asked(r, "GetAccount", () => true).answer.balance = "1";
+    },
+  ],
+  [
+    14,
+    "a level is missing",
+    (r) => {
+      asked(r, "GetDepth", (a) => a.bids?.length).answer.bids.pop();
+    },
+  ],
+  [
+    22,
+    "a refused transfer is made",
+    (r) => {
+      paid(r, false).attempts[0].code = "overloaded";
+    },
+  ],
+  [
+    84,
+    "a refused usdSend is made",
+    (r) => {
+      Object.assign(paid(r, true).attempts[0], { code: "catching_up", answer: { status: "unavailable" } });
+    },
+  ],
+  [
+    34,
+    "a transfer is made twice",
+    (r) => {
+      const { mark } = paid(r, false),
+        [h] = [...r.bodies].find(([, b]) => b.includes(mark)),
+        k = [...r.bodies.keys()].find((x) => x > h);
+      r.bodies.set(k, Buffer.concat([r.bodies.get(k), mark]));
+    },
+  ],
+  [
+    35,
+    "a receipt is cut",
+    (r) => {
+      [...r.withdrawals.values()][0][0].amount--;
+    },
+  ],
+  [
+    32,
+    "the command denies a payment",
+    (r) => {
+      Object.assign(
+        r.commands.find((c) => c.ok),
+        { ok: false, said: "refused" },
+      );
+    },
+  ],
+  [
+    63,
+    "a stale status",
+    (r) => {
+      r.questions.findLast((q) => q.method === "GetStatus" && q.answer && !q.answer.catchingUp).answer.height = "2";
+    },
+  ],
+  [
+    67,
+    "a stream drops a fill",
+    (r) => {
+      r.roams[0].legs
+        .flatMap((l) => l.pages)
+        .find((p) => p.items.length)
+        .items.pop();
+    },
+  ],
+  [
+    68,
+    "a session drops a fill",
+    (r) => {
+      r.sessions
+        .flatMap((s) => s.blocks)
+        .find((b) => b.fills.length)
+        .fills.pop();
+    },
+  ],
+  [
+    70,
+    "a change of depth is wrong",
+    (r) => {
+      r.roams[2].legs
+        .flatMap((l) => l.pages)
+        .find((p) => p.items.length)
+        .items.at(-1).size = "77";
+    },
+  ],
+  [
+    72,
+    "history drops a fill",
+    (r) => {
+      asked(r, "ListAccountFills", whole("fills")).answer.fills.splice(1, 1);
+    },
+  ],
+  [
+    73,
+    "history drops an order",
+    (r) => {
+      asked(r, "ListOrders", whole("orders")).answer.orders.splice(1, 1);
+    },
+  ],
+  [
+    74,
+    "a wrong candle",
+    (r) => {
+      asked(r, "ListCandles", whole("candles")).answer.candles[1].trades = "999";
+    },
+  ],
+  [
+    76,
+    "an order is denied",
+    (r) => {
+      asked(r, "GetOrder", (a, q) => a.order?.time > 0 && q.sentAt * 1000 - a.order.time > 6e6).answer.order = null;
+    },
+  ],
+  [
+    83,
+    "a wrong size in a reply",
+    (r) => {
+      r.requests
+        .flatMap((x) => x.attempts)
+        .map((t) => t.answer?.response?.data?.statuses?.[0])
+        .find((s) => s?.filled).filled.totalSz = "77";
+    },
+  ],
+  [
+    87,
+    "a socket skips a trade",
+    (r) => {
+      const m = r.feeds.map((f) => f.messages.filter((x) => x.channel === "trades")).find((x) => x.length > 9);
+      m[4].data = m[5].data;
+    },
+  ],
+];
+
+// controls gives the names of the spoilings that went unnoticed, and how many were tried.
+export function controls(saved) {
+  const count = (result, promise) =>
+      Object.entries(result.broken).reduce((sum, [rule, b]) => sum + (rule.startsWith(`P${promise} `) ? b.count : 0), 0),
+    before = verdict(v8.deserialize(saved));
+  const missed = SPOILERS.filter(([promise, , spoil]) => {
+    const copy = v8.deserialize(Buffer.from(saved));
+    spoil(copy);
+    return count(verdict(copy), promise) <= count(before, promise);
+  });
+  return { tried: SPOILERS.length, missed: missed.map(([, name]) => name) };
+}

@@ -1,0 +1,837 @@
+// The storm's verdict, as a pure function of its record. The numbers are those of the list of promises.
+import { floor, lotValue, share } from "./judge.mjs";
+import { answers } from "./answers.mjs";
+import { DEADLINE, ENTRY_EXIT, FOK, IOC, POST_ONLY, STOP, micros } from "./wire.mjs";
+
+export const ENDS = ["filled", "cancelled", "expired", "dropped"],
+  MONEY = ["transfer", "open_subaccount", "withdrawal", "deposit"];
+const abs = (n) => (n < 0n ? -n : n),
+  isCancel = (a) => a.kind.startsWith("cancel") && a.kind !== "cancel_after";
+
+export function verdict(record) {
+  const cases = {},
+    broken = {},
+    figures = {};
+  const fail = (promise, rule, detail) => {
+    const b = (broken[`P${promise} ${rule}`] ??= { count: 0, first: [] });
+    if (b.count++ < 4) b.first.push(detail);
+  };
+  const j = {
+    record,
+    fail,
+    when: (ms) => `${((ms - record.began) / 1000).toFixed(1)} s`,
+    figure(name, n = 1) {
+      figures[name] = (figures[name] ?? 0) + n;
+    },
+    most(name, n) {
+      figures[name] = Math.max(figures[name] ?? 0, n);
+    },
+    check(promise, ok, rule, detail) {
+      cases[promise] = (cases[promise] ?? 0) + 1;
+      if (!ok) fail(promise, rule, detail());
+      return ok;
+    },
+  };
+  for (const { promise, rule, detail } of record.notes) fail(promise, rule, detail);
+  for (const step of [chain, replay, effects, receipts, progress, answers]) step(j);
+  return { flags: record.flags, cases, broken, figures };
+}
+
+export function report({ cases, broken, figures }) {
+  for (const [rule, { count, first }] of Object.entries(broken))
+    console.log(`BROKEN: ${rule} (${count} times)\n${first.map((d) => `    ${d}`).join("\n")}`);
+  console.log(
+    `cases: ${Object.entries(cases)
+      .map(([p, n]) => `P${p} ${n}`)
+      .join(", ")}`,
+  );
+  console.log(
+    `figures: ${Object.entries(figures)
+      .map(([name, n]) => `${name}: ${n}`)
+      .join("; ")}`,
+  );
+  console.log(Object.keys(broken).length ? `FAILED: ${Object.keys(broken).length} rules were broken` : "PASSED");
+  return Object.keys(broken).length ? 1 : 0;
+}
+
+function chain(j) {
+  const { record, check } = j;
+  j.blocks = [];
+  for (let h = 1; h <= record.top && record.blocks.has(h); h++) j.blocks.push(record.blocks.get(h));
+  check(3, j.blocks.length >= record.lastHeight, "a height is gone", () => `no node serves height ${j.blocks.length + 1}`);
+  j.blocks.forEach(
+    (b, i) => i && check(4, b.previous === j.blocks[i - 1].hash, "fork", () => `block ${b.height} does not follow block ${i}`),
+  );
+  for (const s of record.sightings) {
+    check(1, true);
+    check(
+      s.list === "fills" ? 2 : 20,
+      s.hash === (record.blocks.get(s.height) ?? s).hash,
+      "another block",
+      () => `node ${s.node} at height ${s.height}`,
+    );
+    if (record.nodes[s.node].observer) check(79, true);
+  }
+  for (const r of record.rereads)
+    for (const p of [3, 48])
+      check(
+        p,
+        r.reached >= record.lastHeight,
+        "fills not served at the end",
+        () => `node ${r.node} serves ${r.reached} of ${record.lastHeight}: ${r.why}`,
+      );
+  // A block was committed no later than any block after it was seen.
+  for (let i = j.blocks.length - 2; i >= 0; i--) j.blocks[i].seenAt = Math.min(j.blocks[i].seenAt, j.blocks[i + 1].seenAt);
+  j.heightAt = (ms) => j.blocks.findLast((b) => b.seenAt <= ms)?.height ?? 0;
+  j.figure("blocks", j.blocks.length);
+
+  // faulty(node, from, to) says whether the node was down, paused or cut off at any time in the span.
+  j.spells = [];
+  const validators = record.nodes.flatMap((x, v) => (x.observer ? [] : [v]));
+  for (const { at, what, nodes } of record.faults) {
+    // If those cut off together are a quorum, it is the others that are cut off.
+    const quorum =
+      ["cut", "join"].includes(what) && 3 * nodes.filter((v) => validators.includes(v)).length > 2 * validators.length;
+    for (const node of quorum ? [...record.nodes.keys()].filter((v) => !nodes.includes(v)) : nodes) {
+      const ends = { start: ["down", "pause"], resume: ["pause"], join: ["cut"] }[what],
+        kind = ["pause", "cut"].includes(what) ? what : "down";
+      if (ends)
+        j.spells.forEach((s) => {
+          if (s.node === node && s.to === Infinity && ends.includes(s.kind)) s.to = at;
+        });
+      else j.spells.push({ node, kind, what, from: at, to: Infinity });
+    }
+  }
+  j.faulty = (node, from, to = from) => j.spells.some((s) => s.node === node && s.from <= to && s.to > from);
+  j.about = (node, ms) => {
+    const s = j.spells.findLast((x) => x.node === node && x.from <= ms);
+    return `${record.nodes[node].observer ? "observer" : "validator"} ${node} at ${j.when(ms)}${s ? ` (${s.what} ${j.when(s.from)} to ${j.when(s.to)})` : ""}`;
+  };
+}
+
+// replay goes through the blocks, and leaves on each action what became of it, and on each account its states.
+function replay(j) {
+  const { record, check } = j,
+    { markets, rules } = record.genesis;
+  j.actions = new Map(
+    record.requests.flatMap((r) =>
+      r.actions.map((a) => [`${a.account}:${a.id}`, Object.assign(a, { outcomes: [], fills: [], done: [] })]),
+    ),
+  );
+  j.accounts = new Map();
+  const accountOf = (address) =>
+    j.accounts.get(address) ??
+    j.accounts
+      .set(address, {
+        address,
+        balance: 0n,
+        positions: markets.map(() => ({ size: 0n, cost: 0n })),
+        states: [],
+        fills: [],
+        ended: [],
+        payments: [],
+        orders: [],
+        open: new Set(),
+        sweeps: [],
+        revoked: new Set(),
+      })
+      .get(address);
+  const save = (account, height) =>
+    account.states.push({ height, balance: account.balance, positions: account.positions.map((p) => ({ ...p })) });
+  for (const a of record.genesis.accounts) {
+    accountOf(a.address.slice(2)).balance = micros(a.collateral);
+    save(accountOf(a.address.slice(2)), 0);
+  }
+  const cancelsOf = new Map(),
+    payments = record.requests.filter((r) => MONEY.includes(r.actions[0].kind) || r.actions[0].kind === "revoke"),
+    credited = new Map();
+  for (const a of j.actions.values()) {
+    const key = a.kind === "cancel_name" ? a.name : `${a.account}:${a.target ?? a.replaces}`;
+    if (a.kind === "place") accountOf(a.account).orders.push(a);
+    if (a.kind === "cancel_name" || a.target || a.replaces) cancelsOf.set(key, [...(cancelsOf.get(key) ?? []), a]);
+  }
+  j.cancelsOf = (o) => [...(cancelsOf.get(`${o.account}:${o.id}`) ?? []), ...(cancelsOf.get(o.name) ?? [])];
+  const reaches = (sweep, o) =>
+    o.id < sweep.id &&
+    (sweep.kind === "cancel_all" || (sweep.kind === "cancel_market" ? sweep.market === o.market : sweep.name === o.name));
+  const totalOf = (o) => o.fills.reduce((sum, f) => sum + f.size, 0n),
+    open = new Set();
+  let floorID = 0,
+    dark = false,
+    withdrawals = 0,
+    lastTime = 0,
+    reopened = 0,
+    cancelOnlySince = 0,
+    custody = [...j.accounts.values()].reduce((sum, a) => sum + a.balance, 0n);
+
+  for (const block of j.blocks) {
+    const { height, header, fills } = block;
+    Object.assign(block, { dark, custody });
+    if (!header) continue;
+    const time = header.time,
+      index = record.indexes.get(height),
+      body = record.bodies.get(height),
+      touched = new Set(),
+      at = `block ${height} (${j.when(block.seenAt)})`;
+    const lost = header.statements.count > 0 && !record.statements.has(height),
+      outcomes = (record.statements.get(height) ?? []).flat();
+    block.outcomes = outcomes;
+    if (header.reset) {
+      j.figure("resets");
+      for (const o of open) {
+        o.gone = height;
+        accountOf(o.account).open.delete(o);
+      }
+      open.clear();
+      for (const a of j.accounts.values()) if (a.deadMan) a.deadMan.reset = height;
+      [dark, floorID] = [false, time + rules.nonce_ahead_us];
+    }
+    block.dark = dark ||= lost;
+    if (lost) j.figure("blocks whose outcomes no node has");
+    if (!body) j.figure("blocks whose body no node has");
+    if (header.statements.count)
+      check(28, !lost, "outcomes that no node has", () => `${at}: ${header.statements.count} statements`);
+    if (header.statements.count && !lost && record.kept)
+      check(
+        71,
+        record.kept.has(height),
+        "outcomes that were served are gone from every node",
+        () => `${at}: ${outcomes.length} outcomes`,
+      );
+    if (header.cancelOnly) {
+      cancelOnlySince ||= time;
+      check(
+        53,
+        fills.every((f) => f.kind === 2) && time - cancelOnlySince < 25e6,
+        "cancel-only block",
+        () => `${at}: ${fills.length} fills, ${(time - cancelOnlySince) / 1e6} s into the stretch`,
+      );
+    } else if (!header.reset) {
+      if (lastTime && time - lastTime > rules.halt_gap_us)
+        check(52, false, "no cancel-only block after a halt", () => `${at}, ${(time - lastTime) / 1e6} s after the last cut`);
+      if (cancelOnlySince) {
+        check(52, true);
+        [reopened, cancelOnlySince] = [time, 0];
+      }
+    }
+    lastTime = time;
+
+    // Account actions. A block's body carries the signatures of those that succeeded.
+    for (const r of payments) {
+      const [a] = r.actions,
+        said = outcomes.find((o) => o.id === a.id && o.account === a.account);
+      if (r.at > block.seenAt || (!said && r.at < block.seenAt - 120_000)) continue;
+      const applied = body ? body.includes(r.mark) : said?.status === "done";
+      if (body && said)
+        check(
+          21,
+          applied === (said.status === "done"),
+          "the body and the outcome disagree",
+          () => `${at}: ${a.kind} ${a.id} is ${said.status}`,
+        );
+      if (!applied) continue;
+      a.done.push(height);
+      check(26, a.id >= time - rules.nonce_behind_us && a.id > floorID, "too late", () => `${at}: ${a.kind} ${a.id}`);
+      if (a.kind === "revoke") {
+        accountOf(a.account).revoked.add(a.key);
+        continue;
+      }
+      check(
+        { withdrawal: 35, deposit: 37 }[a.kind] ?? 34,
+        a.done.length === 1 && !(a.number && credited.has(a.number)),
+        "twice",
+        () => `${at}: ${a.kind} ${a.id}`,
+      );
+      if (!dark) check(28, Boolean(said), "a payment with no outcome", () => `${at}: ${a.kind} ${a.id}`);
+      else if (!said) j.figure("payments made whose outcomes no node has");
+      if (a.number) credited.set(a.number, height);
+      custody += a.kind === "deposit" ? a.amount : a.kind === "withdrawal" ? -a.amount : 0n;
+      for (const [address, change] of [
+        [a.kind !== "deposit" && a.account, -a.amount],
+        [a.to, a.amount],
+      ]) {
+        if (!address) continue;
+        accountOf(address).balance += change;
+        accountOf(address).payments.push({ height, time, action: a });
+        touched.add(accountOf(address));
+      }
+      if (a.kind === "withdrawal") {
+        const mine = (record.withdrawals.get(height) ?? []).filter((w) => w.account === a.account && w.id === a.id);
+        check(
+          35,
+          mine.length === 1 && mine[0].amount === a.amount && mine[0].destination.toLowerCase() === a.destination,
+          "receipt",
+          () => `${at}: withdrawal ${a.id} has ${mine.length} receipts`,
+        );
+      }
+    }
+    block.custody = custody;
+    for (const w of record.withdrawals.get(height) ?? [])
+      check(
+        35,
+        w.number === ++withdrawals && j.actions.get(`${w.account}:${w.id}`)?.done.includes(height),
+        "number",
+        () => `${at}: receipt ${w.number}`,
+      );
+
+    // Cancels come before the block's fills.
+    const cancelled = new Set();
+    for (const o of outcomes) {
+      const a = j.actions.get(`${o.account}:${o.id}`),
+        account = accountOf(o.account);
+      if (
+        record.typists?.includes(o.account) ||
+        !check(17, Boolean(a), "an outcome of nothing that was signed", () => `${at}: ${o.account}:${o.id} ${o.status}`)
+      )
+        continue;
+      if (o.status === "cancelled") cancelled.add(a);
+      if (o.status === "done" && ["cancel_all", "cancel_market", "cancel_name"].includes(a.kind)) account.sweeps.push(a);
+      if (o.status === "done" && a.kind === "cancel_after" && !(account.deadMan?.id > a.id))
+        account.deadMan = { id: a.id, deadline: a.deadline, height };
+    }
+
+    const before = [...open];
+    fills.forEach((fill, sequence) => {
+      const spec = markets[fill.market],
+        value = lotValue(spec, fill.price),
+        where = () => `fill ${height}/${sequence}`;
+      Object.assign(fill, { height, sequence, time });
+      j.figure("fills");
+      for (const [party, side, rate] of [
+        [fill.maker, 1 - fill.takerSide, "maker_fee"],
+        [fill.taker, fill.takerSide, "taker_fee"],
+      ]) {
+        const account = accountOf(party.account),
+          o = j.actions.get(`${party.account}:${party.order}`),
+          position = account.positions[fill.market],
+          { size, cost } = position;
+        const change = side ? -fill.size : fill.size,
+          next = size + change,
+          paid = cost + change * value,
+          reduces = size * change < 0n && abs(change) <= abs(size);
+        Object.assign(position, {
+          size: next,
+          cost: reduces ? floor(cost * abs(next), abs(size)) : size * next < 0n ? next * value : paid,
+        });
+        account.balance += position.cost - paid - party.fee;
+        account.fills.push({ ...fill, side, order: o, start: size, pnl: position.cost - paid, fee: party.fee });
+        touched.add(account);
+        if (index)
+          check(
+            11,
+            account.positions.reduce((sum, p, m) => sum + p.size * lotValue(markets[m], index[m]) - p.cost, account.balance) >=
+              0n,
+            "negative equity",
+            where,
+          );
+        if (!check(6, o?.kind === "place" && o.market === fill.market && o.side === side, "not signed", where)) continue;
+        o.fills.push(fill);
+        check(12, party.fee === share(fill.size * value, spec[rate]), "fee", where);
+        check(7, totalOf(o) <= o.size && (side ? fill.price >= o.price : fill.price <= o.price), "beyond size or limit", where);
+        check(9, (o.expiry >= DEADLINE ? time : height) <= o.expiry, "after expiry", where);
+        check(
+          8,
+          !cancelled.has(o) && o.end?.status !== "cancelled" && !account.sweeps.some((s) => reaches(s, o)),
+          "after its cancel",
+          where,
+        );
+        check(19, !o.end, "after its end", where);
+        if (floorID) check(27, o.id > floorID, "from before a reset", where);
+        check(
+          18,
+          (party === fill.maker ? o.style < IOC && fill.price === BigInt(o.price) : o.style !== POST_ONLY) &&
+            (!o.reduceOnly || reduces) &&
+            fill.maker.account !== fill.taker.account,
+          "terms",
+          where,
+        );
+        if (account.revoked.size) check(16, !account.revoked.has(record.requests[o.request].signer), "a revoked key", where);
+        if (o.trigger && index)
+          check(
+            54,
+            (o.trigger === STOP) === (side === 0) ? index[o.market] >= o.triggerPrice : index[o.market] <= o.triggerPrice,
+            "not triggered",
+            where,
+          );
+        if (o.link === ENTRY_EXIT) {
+          const [entry, ...exits] = record.requests[o.request].actions;
+          check(56, entry.fills.length > 0 && !exits.some((x) => x !== o && totalOf(x) === BigInt(x.size)), "exit", where);
+        }
+        if (o.twap && index) {
+          const due = Math.min(o.twap.slices, 1 + Math.floor((time - o.id) / 1e6 / o.twap.seconds)),
+            slip = (index[o.market] * BigInt(o.twap.slippage)) / 1_000_000n;
+          check(
+            57,
+            totalOf(o) <= Math.floor((o.size * due) / o.twap.slices) &&
+              (side ? index[o.market] - fill.price : fill.price - index[o.market]) <= slip,
+            "slice",
+            where,
+          );
+        }
+      }
+    });
+    for (const account of touched) save(account, height);
+
+    for (const o of outcomes) {
+      const a = j.actions.get(`${o.account}:${o.id}`),
+        account = accountOf(o.account),
+        where = () => `${at}: ${a.kind} ${a.id} is ${o.status} (${o.reason})`;
+      if (!a) continue;
+      const r = record.requests[a.request],
+        first = a.outcomes.length === 0;
+      a.outcomes.push(Object.assign(o, { height, time }));
+      if (o.envelope) {
+        if (r.fingerprint) check(31, o.envelope === r.fingerprint, "fingerprint", where);
+        check(a.kind === "place" ? 33 : 21, first, "taken twice", where);
+        if (!isCancel(a)) check(26, a.id >= time - rules.nonce_behind_us && a.id > floorID, "too late", where);
+      }
+      if (a.kind !== "place") continue;
+      check(19, !a.end && o.filled <= totalOf(a), "ended twice, or a false total", where);
+      if (first && a.replaces && !ENDS.includes(o.status)) {
+        const old = j.actions.get(`${a.account}:${a.replaces}`);
+        check(58, cancelled.has(old), "a replacement that ended nothing", where);
+      }
+      if (!ENDS.includes(o.status)) {
+        a.since ??= height;
+        if (o.status === "resting") a.rests ??= height;
+        if (o.status === "armed") a.armed ??= height;
+        open.add(a);
+        account.open.add(a);
+        continue;
+      }
+      a.end = o;
+      account.ended.push(a);
+      open.delete(a);
+      account.open.delete(a);
+      check(
+        19,
+        o.filled === totalOf(a) &&
+          (a.reduceOnly || (o.status === "filled") === (o.filled === BigInt(a.size))) &&
+          (a.style !== FOK || [0n, BigInt(a.size)].includes(o.filled)),
+        "false total",
+        where,
+      );
+      if (o.status === "cancelled" && o.reason !== 27)
+        check(
+          60,
+          j.cancelsOf(a).length > 0 ||
+            [...j.actions.values()].some((s) => s.account === a.account && /all|market/.test(s.kind) && reaches(s, a)),
+          "cancelled unasked",
+          where,
+        );
+      if (a.trigger && a.armed && !a.link)
+        check(
+          55,
+          ![24, 50].includes(o.reason) && !([17, 19].includes(o.reason) && time < reopened + 5e6),
+          "a stop was ended",
+          where,
+        );
+      if (a.trigger && o.reason === 19)
+        j.figure(
+          time < reopened + 15e6
+            ? "stops ended for want of quotes within 15 s of a reopening"
+            : "stops ended for want of quotes otherwise",
+        );
+    }
+    if (dark) continue;
+
+    check(
+      29,
+      header.bookOrders === open.size,
+      "the count of open orders",
+      () => `${at} counts ${header.bookOrders}, and the outcomes ${open.size}`,
+    );
+    for (const fill of fills) {
+      const maker = j.actions.get(`${fill.maker.account}:${fill.maker.order}`);
+      const passed =
+        maker &&
+        before.find(
+          (o) =>
+            !o.end &&
+            o.rests < height &&
+            o.market === maker.market &&
+            o.side === maker.side &&
+            (o.price === maker.price
+              ? o.rests < (maker.rests ?? height)
+              : o.side
+                ? o.price < maker.price
+                : o.price > maker.price),
+        );
+      check(10, !passed, "priority", () => `fill ${height}/${fill.sequence} passed over ${passed.id}`);
+    }
+    for (const o of open) {
+      const account = accountOf(o.account);
+      if (account.sweeps.length)
+        check(60, !account.sweeps.slice(-30).some((s) => reaches(s, o)), "still open", () => `${at}: order ${o.id}`);
+      if (o.trigger && o.armed < height && index && !header.cancelOnly && time >= reopened + 5e6) {
+        check(
+          54,
+          !((o.trigger === STOP) === (o.side === 0) ? index[o.market] >= o.triggerPrice : index[o.market] <= o.triggerPrice),
+          "due, and still armed",
+          () => `${at}: order ${o.id}`,
+        );
+      }
+      if (o.link === ENTRY_EXIT && o.armed)
+        check(
+          56,
+          account.positions[o.market].size * (o.side ? 1n : -1n) > 0n,
+          "an exit outlives its position",
+          () => `${at}: order ${o.id}`,
+        );
+    }
+    for (const account of j.accounts.values()) {
+      const set = account.deadMan;
+      if (!set || time < set.deadline || header.reset) continue;
+      const left = [...account.open].filter((o) => o.id < set.deadline);
+      check(
+        59,
+        left.length === 0,
+        set.reset ? "a dead-man switch did not fire after a reset" : "a dead-man switch did not fire",
+        () => `${at}: ${left.length} orders stay; the switch was set in block ${set.height}`,
+      );
+      account.deadMan = null;
+    }
+  }
+  j.credited = credited;
+  j.tookEffect = (a) =>
+    a.done.length > 0 ||
+    a.fills.length > 0 ||
+    a.outcomes.some((o) => o.envelope && o.status !== "refused" && (a.kind !== "place" || !ENDS.includes(o.status)));
+}
+
+// effects holds each request's fate against what its sender was told.
+function effects(j) {
+  const { record, check } = j,
+    SENT_ON = ["received", "ok", "replayed", "unknown_outcome", undefined];
+  for (const r of record.requests) {
+    const tell = () =>
+      `${r.actions.map((a) => a.kind)} ${r.id}: ${r.attempts.map((t) => `${j.about(t.node, t.sentAt)} by ${t.via} said ${t.code ?? t.error} after ${t.doneAt - t.sentAt} ms`).join("; ")}; ` +
+      `outcomes ${r.actions.map((a) => a.outcomes.map((o) => `${o.status}/${o.reason}@${o.height}`))}`;
+    const codes = r.attempts.map((t) => t.code),
+      [first] = r.attempts,
+      viaObserver = r.attempts.some((t) => record.nodes[t.node].observer);
+    for (const t of r.attempts) j.figure(`${r.body ? "exchange" : "submit"} said ${t.code ?? "nothing"}`);
+    if (!codes.some((c) => SENT_ON.includes(c)) && codes.some((c) => c !== "unreachable")) {
+      const shed = codes.includes("placements_shed"),
+        judged = r.actions.filter((a) => !shed || !isCancel(a));
+      const none = judged.every((a) =>
+        r.body ? !j.tookEffect(a) : !a.done.length && !a.fills.length && !a.outcomes.some((o) => o.envelope),
+      );
+      const modify = r.body?.action.type === "modify" && r.attempts.some((t) => / in block /.test(t.answer?.response));
+      check(
+        r.body ? 84 : shed ? 23 : 22,
+        none,
+        modify ? "a modify is answered err, and removed its order" : "refused, and took effect",
+        tell,
+      );
+      if (viaObserver && !modify) check(80, none, "refused, and took effect", tell);
+      if (!r.body && first.via === "socket") check(69, none, "refused, and took effect", tell);
+      for (const a of r.body && !shed ? r.actions : []) {
+        const target = j.actions.get(`${a.account}:${a.target ?? a.of ?? a.replaces}`);
+        if (target?.end?.status === "cancelled" && j.cancelsOf(target).length === 1)
+          check(
+            84,
+            false,
+            a.replaces ? "a modify is answered err, and removed its order" : "refused, and cancelled its order",
+            tell,
+          );
+      }
+    }
+    const alone = !r.attempts.some((t) => t !== first && t.sentAt <= first.doneAt),
+      [a] = r.actions;
+    if (alone && a.kind !== "deposit") check(24, first.code !== "replayed", "a first copy is called replayed", tell);
+    if (a.kind === "deposit" && alone && first.code === "replayed")
+      check(37, j.credited.has(a.number), "replayed, and not credited", tell);
+    if (
+      first.code &&
+      first.code !== "unreachable" &&
+      j.accounts.get(r.account)?.states[0]?.height === 0 &&
+      (!r.signer || r.signer === r.account)
+    ) {
+      check(
+        25,
+        ![
+          "unknown_account",
+          "key_not_allowed",
+          "nonce_too_new",
+          "expiry_too_far",
+          "bad_signature",
+          "malformed",
+          "bad_deposit",
+          "bad_request",
+        ].includes(first.code),
+        `a false ${first.code}`,
+        () => `${tell()} ${first.detail ?? first.answer?.response}`,
+      );
+    }
+    const target = a.kind === "cancel" && j.actions.get(`${a.account}:${a.target}`);
+    if (
+      target?.since <= j.heightAt(first.sentAt) &&
+      !(target.end?.height <= j.heightAt(first.doneAt) + 2) &&
+      first.code &&
+      first.code !== "unreachable" &&
+      first.code !== "catching_up" &&
+      !target.gone
+    ) {
+      check(50, !["overloaded", "rate_limited"].includes(first.code), "a cancel of an open order was shed", tell);
+    }
+    // A cancel that a node received, and that node was never killed, must end its order within 12 blocks in which that node is well.
+    const receipt = r.attempts.find((t) => t.code === "received");
+    if (target?.since && receipt) {
+      const observer = record.nodes[receipt.node].observer,
+        relied = [receipt.node, ...(record.nodes[receipt.node].followed ?? [])],
+        from = Math.max(target.since, j.heightAt(receipt.doneAt));
+      const last = j.blocks
+        .slice(from, from + 400)
+        .filter((b) => b.header && !relied.some((v) => j.faulty(v, b.seenAt - 1000, b.seenAt)))[11];
+      if (
+        last &&
+        !last.dark &&
+        !(target.gone <= last.height) &&
+        !j.spells.some((s) => relied.includes(s.node) && s.kind === "down" && s.from < last.seenAt && s.to > receipt.sentAt)
+      ) {
+        check(
+          observer ? 81 : 51,
+          target.end?.height <= last.height,
+          `a received cancel was lost by a running ${observer ? "observer" : "validator"}`,
+          () =>
+            `${tell()}; the order: ${record.requests[target.request].attempts.map((t) => `${j.about(t.node, t.sentAt)} ${t.code}`)}, ` +
+            `${target.outcomes.map((o) => `${o.status}@${o.height} (${j.when(j.blocks[o.height - 1].seenAt)})`)}`,
+        );
+      }
+    }
+    if (first.code === "received" && record.nodes[first.node].observer && first.doneAt - first.sentAt >= 1000)
+      j.figure(
+        `an observer in doubt said received, and ${r.actions.some((x) => x.outcomes.length) || target?.end?.status === "cancelled" ? "a block took it" : "no block took it"}`,
+      );
+    // What a node received, while it and enough others then stayed well, must reach a block.
+    if (
+      first.code === "received" &&
+      record.nodes[first.node].observer &&
+      first.sentAt < record.loadTo &&
+      !j.spells.some((s) => s.node === first.node && s.from < first.doneAt + 12_000 && s.to > first.sentAt)
+    ) {
+      const well = (v) => !j.faulty(v, first.sentAt - 5000, first.doneAt + 12_000),
+        validators = record.nodes.flatMap((x, v) => (x.observer ? [] : [v]));
+      if (
+        record.nodes[first.node].followed.some(well) &&
+        3 * validators.filter(well).length > 2 * validators.length &&
+        MONEY.includes(a.kind) &&
+        a.kind !== "deposit"
+      )
+        check(81, a.outcomes.length > 0, "received, and lost", tell);
+    }
+    if (r.body) for (const t of r.attempts) if (t.answer) replies(j, r, t, tell);
+  }
+
+  // A fill is stale if a node had received the maker's cancel well before the taker was signed.
+  for (const block of j.blocks) {
+    for (const fill of block.fills) {
+      const maker = j.actions.get(`${fill.maker.account}:${fill.maker.order}`),
+        taker = j.actions.get(`${fill.taker.account}:${fill.taker.order}`);
+      if (!maker || !taker) continue;
+      const takerAt = taker.trigger || taker.twap ? fill.time / 1000 : record.requests[taker.request].at;
+      const early = j
+        .cancelsOf(maker)
+        .flatMap((c) => record.requests[c.request].attempts)
+        .filter((t) => t.sentAt < takerAt - 1500);
+      const taken = early.filter((t) => t.code === "received" && t.doneAt < takerAt - 1500),
+        kept = taken.find((t) => !record.nodes[t.node].observer && !j.faulty(t.node, t.sentAt - 4000, block.seenAt));
+      if (early.length) j.figure("fills of a quote whose cancel was sent 1.5 s before the taker");
+      if (taken.length) j.figure("of those, with a cancel that was received");
+      if (j.cancelsOf(maker).length)
+        check(
+          51,
+          !kept,
+          "a received cancel was passed over",
+          () =>
+            `fill ${block.height}/${fill.sequence} (${j.when(block.seenAt)}): ${j.about(kept.node, kept.doneAt)} received the cancel ${Math.round(takerAt - kept.doneAt)} ms before the ${taker.trigger ? "trigger" : taker.twap ? "slice" : "taker"}`,
+        );
+    }
+  }
+}
+
+// replies judges one answer of Hyperliquid's /exchange.
+function replies(j, r, t, tell) {
+  const { check } = j,
+    { answer } = t,
+    height = answer.height,
+    said = () => `${tell()}; the reply was ${JSON.stringify(answer).slice(0, 400)}`;
+  const earlier = r.actions.some(
+    (a) => j.tookEffect(a) && (a.done[0] ?? a.outcomes[0]?.height ?? a.fills[0].height) <= j.heightAt(t.sentAt),
+  );
+  if (earlier && !r.actions.some(isCancel)) {
+    const codes = answer.status === "ok" ? (answer.response.data?.statuses ?? []).map((s) => s.code) : [answer.code],
+      text = JSON.stringify(answer);
+    check(
+      85,
+      codes.every((c) =>
+        [undefined, "replayed", "unknown_outcome", "catching_up", "overloaded", "placements_shed"].includes(c),
+      ) || /may have taken effect/.test(text),
+      "a repeat is refused as if nothing had happened",
+      said,
+    );
+  }
+  if (answer.status !== "ok" || height > j.blocks.length) return;
+  const statuses = answer.response.data?.statuses;
+  if (!statuses)
+    return void check(
+      83,
+      r.actions[0].kind === "place" ? j.tookEffect(r.actions[0]) : r.actions[0].done.includes(height),
+      "ok, and not done",
+      said,
+    );
+  statuses.forEach((s, i) => {
+    const a = r.actions[i],
+      sum = (fills) => fills.reduce((total, f) => total + f.size, 0n) * micros(j.record.genesis.markets[a.market].lot);
+    if (["replayed", "unknown_outcome"].includes(s.code)) return;
+    if (isCancel(a)) {
+      const order = j.actions.get(`${a.account}:${a.target ?? a.of}`);
+      if (s === "success")
+        check(83, order.end?.status === "cancelled" || j.blocks[height - 1].dark, "success, and not cancelled", said);
+      if (s === "success" || s.code === "order_closed")
+        check(
+          86,
+          !order.fills.some((f) => f.height >= height) &&
+            !(order.since && !order.gone && !(order.end?.height <= height) && !j.blocks[height - 1].dark),
+          "the order lived on after its cancel was answered",
+          said,
+        );
+    } else if (s.resting)
+      check(
+        83,
+        s.resting.oid === a.id && (a.since === height || j.blocks[height - 1].dark) && !(a.end?.height <= height),
+        "resting",
+        said,
+      );
+    else if (s.filled)
+      check(
+        83,
+        s.filled.oid === a.id &&
+          micros(s.filled.totalSz) === sum(a.fills) &&
+          (a.end?.height === height || j.blocks[height - 1].dark),
+        "filled",
+        said,
+      );
+    else if (r.attempts.length === 1 || height)
+      check(83, a.fills.length === 0 && !(a.since && !(a.end?.height <= height)), "an error, and the order lived", said);
+  });
+}
+
+// receipts: at the end, payments must still be known.
+function receipts(j) {
+  const { record, check } = j,
+    final = record.questions.filter((q) => q.final);
+  const listed = new Set(
+    final
+      .filter((q) => q.method === "ListTransfers")
+      .flatMap((q) => (q.answer?.transfers ?? []).map((t) => `${t.id}:${micros(t.amount)}`)),
+  );
+  for (const a of j.actions.values()) {
+    if (!a.done.length || !MONEY.includes(a.kind)) continue;
+    check(
+      38,
+      listed.has(`${a.id}:${a.amount}`),
+      a.outcomes.length ? "a payment is in no node's history" : "a payment has no outcome and is in no node's history",
+      () => `${a.kind} ${a.id} of block ${a.done}`,
+    );
+  }
+  const typed = final.filter((q) => q.method === "ListTransfers").flatMap((q) => q.answer?.transfers ?? []),
+    outcomes = j.blocks.flatMap((b) => (b.outcomes ?? []).filter((o) => record.typists?.includes(o.account)));
+  for (const c of record.commands ?? []) {
+    const ids = new Set([
+      ...typed.filter((t) => micros(t.amount) === c.amount).map((t) => Number(t.id)),
+      ...outcomes
+        .filter((o) => o.account === c.account && o.status === "done" && o.id >= c.sentAt * 1000 && o.id <= c.doneAt * 1000)
+        .map((o) => o.id),
+    ]);
+    const unknown = !c.ok && /timeout|no_outcome/.test(c.said);
+    j.figure(
+      `the command said ${
+        c.ok
+          ? "done"
+          : c.said
+              .match(/"code": "(\w+)"|error: (\w+)/)
+              ?.slice(1)
+              .find(Boolean)
+      }`,
+    );
+    check(
+      32,
+      unknown ? ids.size <= 1 : ids.size === Number(c.ok),
+      "the command was wrong",
+      () => `from ${j.when(c.sentAt)} to ${j.when(c.doneAt)} it paid ${ids.size} times, and said ${c.said}`,
+    );
+  }
+  for (const q of final.filter((x) => x.method === "ListLies"))
+    check(5, !q.answer?.lies?.length, "an honest validator was caught", () => `node ${q.node}: ${JSON.stringify(q.answer.lies)}`);
+  for (const s of j.spells)
+    if (s.kind === "down") {
+      check(record.nodes[s.node].observer ? 82 : 43, true);
+      check(45, true);
+      if (s.what !== "kill") check(44, true);
+    }
+}
+
+function progress(j) {
+  const { record, check } = j,
+    validators = record.nodes.flatMap((x, v) => (x.observer ? [] : [v])),
+    f = Math.floor((validators.length - 1) / 3);
+  const times = [
+      ...new Set([
+        record.loadFrom,
+        ...record.faults.map((x) => x.at).filter((t) => t > record.loadFrom && t < record.loadTo),
+        record.loadTo,
+      ]),
+    ],
+    spans = [];
+  for (const [i, from] of times.slice(0, -1).entries()) {
+    const count = validators.filter((v) => j.faulty(v, from)).length,
+      well = count <= f,
+      last = spans.at(-1);
+    const halted = 3 * (validators.length - count) <= 2 * validators.length;
+    if (last?.well === well && last.halted === halted) last.to = times[i + 1];
+    else spans.push({ well, halted, from, to: times[i + 1] });
+  }
+  const longest = (from, to, list) => {
+    const t = [from, ...list.map((b) => b.seenAt).filter((x) => x > from && x < to), to];
+    return t
+      .slice(1)
+      .map((x, i) => [x - t[i], t[i]])
+      .sort((a, b) => b[0] - a[0])[0];
+  };
+  for (const [i, { well, halted, from, to }] of spans.entries()) {
+    if (halted && to - from > 2000)
+      check(
+        41,
+        j.blocks.filter((b) => b.seenAt > from + 1500 && b.seenAt < to).length <= 1,
+        "blocks without a quorum",
+        () => `${j.when(from)} to ${j.when(to)}`,
+      );
+    if (!well) continue;
+    const [gap, gapAt] = longest(from, to, j.blocks),
+      [idle, idleAt] = longest(
+        from,
+        to,
+        j.blocks.filter((b) => b.fills.length),
+      );
+    j.most("longest wait for a block with at most f faulty, ms", gap);
+    j.most("longest wait for a fill with at most f faulty, ms", idle);
+    check(39, gap <= (gapAt === from && i ? 20_000 : 10_000), "no block", () => `for ${gap} ms from ${j.when(gapAt)}`);
+    check(40, idle <= 30_000, "no trading with at most f faulty", () => `for ${idle} ms from ${j.when(idleAt)}`);
+    if (i) check(42, idle <= 60_000, "trading did not resume", () => `for ${idle} ms from ${j.when(idleAt)}`);
+  }
+  for (const block of j.blocks.filter((b) => b.header?.reset)) {
+    const lastCut = j.blocks.findLast((b) => b.height < block.height && b.header),
+      holders = validators.filter((v) => {
+        const s = record.statuses.findLast((x) => x.node === v && x.at < (lastCut?.seenAt ?? 0) + 500);
+        return s?.book && !j.spells.some((x) => x.node === v && x.kind === "down" && x.from > s.at && x.from < block.seenAt);
+      });
+    check(
+      30,
+      3 * holders.length < validators.length,
+      "a reset while a third had books",
+      () => `block ${block.height} (${j.when(block.seenAt)}): validators ${holders}`,
+    );
+  }
+}
