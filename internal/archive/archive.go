@@ -144,6 +144,7 @@ const (
 	blockSpace        = 'b' // + height
 	notesSpace        = 'n' // + height
 	txsSpace          = 't' // + height
+	stepSpace         = 'c' // + height
 	gapSpace          = 'g' // + first height: the last
 	withdrawalSpace   = 'w' // + number: a height
 	withdrawalIDSpace = 'i' // + account + ID: a number

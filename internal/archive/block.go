@@ -41,6 +41,7 @@ type Record struct {
 	Index           block.Index
 
 	notes func() *ledger.Notes // nil if the record was read back
+	step  *Step                // nil likewise, and if the block is empty
 	txs   [][]byte             // nil likewise, and unless they are kept
 
 	fillTree, withdrawalTree lazy[merkle.Tree]
@@ -60,6 +61,7 @@ func (a *Archive) PublishBlock(b Block) {
 		record.Time, record.CertificateHash = record.Header.Time, unit.Sum(b.Txs[block.TxCount-1])
 		record.Fills, record.Withdrawals = b.Result.Fills, b.Result.Withdrawals
 		record.Index = b.Result.Index
+		record.step = stepOf(b)
 		if tree := b.Result.FillTree; tree.Len() > 0 {
 			record.fillTree.get(func() merkle.Tree { return tree }) // so that no reader builds it again
 		}
@@ -136,6 +138,7 @@ func (r *Record) put(b *batch) {
 	b.put(numbered(blockSpace, r.Height), r.encode())
 	r.indexWithdrawals(b)
 	r.putTxs(b)
+	r.putStep(b)
 	if r.notes != nil {
 		b.put(numbered(notesSpace, r.Height), r.notes().Append(nil))
 	}

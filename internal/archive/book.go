@@ -35,10 +35,25 @@ func (a *Archive) PublishBook(h unit.Height, statements []block.Statement, terms
 	a.writeLater(unwritten{book: book})
 }
 
-// unwritten is one or the other, on its way to the disk.
+// SyncBooks returns once all that PublishBook has been given is on disk.
+func (a *Archive) SyncBooks() error {
+	synced := make(chan struct{})
+	a.writeLater(unwritten{synced: synced})
+	select {
+	case <-synced:
+	case <-a.closing:
+		return ErrClosed
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.failure
+}
+
+// unwritten is one of these three, on its way to the disk.
 type unwritten struct {
 	book    *Book
 	fetched *Outcomes
+	synced  chan struct{} // to be closed once all before it has been written
 }
 
 func (a *Archive) writeLater(u unwritten) {
@@ -129,7 +144,7 @@ func (a *Archive) writeBooks() {
 		for _, u := range queued {
 			if u.book != nil {
 				a.books.stored(u.book.Height)
-			} else {
+			} else if u.fetched != nil {
 				a.fetched.storedOne(u.fetched.Height)
 			}
 		}
@@ -142,11 +157,19 @@ func (a *Archive) writeBooks() {
 			a.failure = fmt.Errorf("archive: write outcomes: %w", err)
 			a.mu.Unlock()
 		}
+		for _, u := range queued {
+			if u.synced != nil {
+				close(u.synced)
+			}
+		}
 	}
 }
 
 // put returns scratch, for the next to use.
 func (u unwritten) put(b *batch, now unit.Time, scratch []byte) []byte {
+	if u.synced != nil {
+		return scratch
+	}
 	if o := u.fetched; o != nil {
 		b.put(partKey(fetchedSpace, o.Height, stampPart), wire.AppendInt(nil, now))
 		b.put(partKey(fetchedSpace, o.Height, statementsPart), o.bytes())

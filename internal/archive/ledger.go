@@ -95,6 +95,9 @@ func (a *Archive) save(prev, next *ledger.State, height unit.Height) error {
 	if err != nil {
 		return fmt.Errorf("archive: save the ledger: %w", err)
 	}
+	if err := a.pruneSteps(records); err != nil {
+		return fmt.Errorf("archive: drop old steps: %w", err)
+	}
 	a.blocks.stored(height)
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -56,3 +56,13 @@ func (r ration) take(peer unit.Validator, bytes int, now time.Time) bool {
 	}
 	return r[peer].allowance.AllowN(now, bytes)
 }
+
+// charge spends so many bytes of a peer's share, and leaves it in debt if that does not cover them.
+func (r ration) charge(peer unit.Validator, bytes int, now time.Time) {
+	r.ask(peer, now)
+	r[peer].allowance.ReserveN(now, bytes)
+}
+
+func (r ration) hasCredit(peer unit.Validator, now time.Time) bool {
+	return r[peer].allowance.TokensAt(now) > 0
+}

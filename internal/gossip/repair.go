@@ -81,7 +81,9 @@ func (g *Gossip) pull() {
 	defer g.mu.Unlock()
 	r := round{g, g.now(), g.repair.latency(), map[unit.Validator][]lane.Want{}}
 	for _, gap := range g.store.AppendGaps(nil) {
-		r.fillGap(gap, g.cfg.Self)
+		if !g.awaitsReload(gap) {
+			r.fillGap(gap, g.cfg.Self)
+		}
 	}
 	for _, reader := range g.readers {
 		for _, gap := range reader.walk.AppendGaps(nil) {

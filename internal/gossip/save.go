@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"iter"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/lane"
@@ -12,6 +11,12 @@ import (
 // Save, after a Read of the same cuts, begins to write the batches between them to disk. A witness
 // must not sign until the function that Save returns has returned nil; see package cutlog.
 func (g *Gossip) Save(height unit.Height, from, to block.Cut) (wait func() error) {
+	return g.SaveCommitted(height, from, to)
+}
+
+// SaveCommitted is Save for a block that the book is about to follow. It writes nothing that a witness has saved.
+// It fails with lane.ErrNotHeld if the batches have been dropped since they were read.
+func (g *Gossip) SaveCommitted(height unit.Height, from, to block.Cut) (wait func() error) {
 	found, err := g.BatchesBetween(from, to)
 	batches := make([]*lane.Batch, len(found))
 	for i := range found {
@@ -25,12 +30,4 @@ func (g *Gossip) Save(height unit.Height, from, to block.Cut) (wait func() error
 		saving.Wait()
 		return err
 	}
-}
-
-// find yields what the store has of want, or failing that what was saved before the last start.
-func (g *Gossip) find(want lane.Want) iter.Seq[*lane.Batch] {
-	for range g.store.Find(want) {
-		return g.store.Find(want)
-	}
-	return g.cfg.Cuts.Find(want)
 }

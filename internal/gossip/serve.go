@@ -33,6 +33,7 @@ func (g *Gossip) onPull(from unit.Validator, p *pull) {
 		for _, b := range g.answer(from, p.wants) {
 			g.cfg.Orders.Send(int(from), mesh.KindRelay, b.Raw)
 		}
+		g.answerFromDisk(from, p.wants)
 	}
 	g.cfg.Orders.Send(int(from), mesh.KindServed, (&served{p.sent}).Append(nil))
 }
@@ -47,7 +48,7 @@ func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.B
 	now, allowance := time.Now(), g.peers[to].allowance
 	room, size := min(maxAnswerBytes, int(allowance.TokensAt(now))), 0
 	for _, want := range wants {
-		for b := range g.find(want) {
+		for b := range g.store.Find(want) {
 			if size >= room {
 				break
 			}

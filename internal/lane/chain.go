@@ -71,3 +71,11 @@ func Link(from, to block.Cut, raws [][]byte) ([]*Batch, error) {
 	}
 	return batches, nil
 }
+
+// Recall is Commit for a caller that leaves out the blocks which did not move the cut, and no others.
+func (s *Store) Recall(height unit.Height, cut block.Cut, now unit.Time) {
+	if s.started {
+		s.height = max(s.height, height-1)
+	}
+	s.Commit(height, cut, now)
+}

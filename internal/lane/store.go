@@ -13,6 +13,7 @@ const (
 	Own     Route = iota // from this validator's Writer
 	Direct               // pushed by its origin, or forwarded on its behalf
 	Relayed              // pulled, or passed on by a witness
+	Saved                // read back from this validator's disk
 )
 
 // maxDecodedWork is the loose work beyond which batches are held only as they

@@ -16,7 +16,7 @@ import (
 const (
 	archiveDir    = "archive"
 	engineDir     = "engine"
-	cutsDir       = "cuts"
+	bookDir       = "book"
 	historyDir    = "history"
 	damagedPrefix = "damaged-" // and a time; it holds the first two as they were
 )

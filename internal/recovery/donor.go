@@ -31,7 +31,8 @@ func (d *donor) onWant(from unit.Validator, w *want) {
 }
 
 func (d *donor) offer(to unit.Validator) {
-	o := offer{d.Replica.Position.Load().HasBook, d.checkpoints()}
+	at := d.Replica.Position.Load()
+	o := offer{at.HasBook || at.Restoring, d.checkpoints()}
 	d.Control.Send(int(to), mesh.KindOffer, o.Append(nil))
 }
 

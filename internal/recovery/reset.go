@@ -35,7 +35,7 @@ func newResets(cfg Config) *resets {
 // sign gives this validator's word, for the ledger as it stands.
 func (r *resets) sign() {
 	state := r.cfg.Head.Load().State
-	if replica.StartsEmpty(state) || r.cfg.Replica.Position.Load().HasBook {
+	if at := r.cfg.Replica.Position.Load(); replica.StartsEmpty(state) || at.HasBook || at.Restoring {
 		return // a reset has just been committed
 	}
 	root := state.Root()

@@ -58,7 +58,7 @@ func (s *seeker) run(ctx context.Context, syncing func() bool) error {
 	for ctx.Err() == nil {
 		if !s.needed() {
 			awhile, cancel := context.WithTimeout(ctx, askEvery)
-			_, _ = s.Replica.Position.Await(awhile, func(p replica.Position) bool { return !p.HasBook })
+			_, _ = s.Replica.Position.Await(awhile, func(p replica.Position) bool { return !p.HasBook && !p.Restoring })
 			cancel()
 			continue
 		}
@@ -76,9 +76,9 @@ func (s *seeker) run(ctx context.Context, syncing func() bool) error {
 
 // needed reports whether to seek a checkpoint. The seeker calls it about twice a second, and so watches the lag.
 func (s *seeker) needed() bool {
-	if !s.Replica.Position.Load().HasBook {
+	if at := s.Replica.Position.Load(); !at.HasBook {
 		s.trend = trend{}
-		return true
+		return !at.Restoring
 	}
 	lag, now := s.Replica.Lag(), time.Now()
 	s.trend.observe(lag, now)

@@ -1,18 +1,22 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Bounds on the backlog. A book that trails by more than maxBacklog is lost.
+// Bounds on the backlog.
 const (
-	maxBacklog = 2048
+	// A book that trails by more than maxBacklog blocks is lost. Empty ones do not count,
+	// since they are all that is committed while every book waits.
+	maxBacklog = archive.KeptSteps
 	// keptStates is how far back a book can be adopted. States share all that
 	// did not change between them.
 	keptStates = 64
@@ -33,23 +37,51 @@ type step struct {
 // consensus never waits for a match.
 type backlog struct {
 	first  unit.Height
+	began  time.Time
 	newest *watch.Value[unit.Height]
 
-	mu     sync.Mutex
-	steps  map[unit.Height]step
-	passed unit.Height // by the book, so that the ledgers before it are not kept
+	mu    sync.Mutex
+	steps map[unit.Height]step
+	// Every block above floor is known. One that is not in steps was empty.
+	floor  unit.Height
+	full   []unit.Height // of the steps that are not empty, in order
+	passed unit.Height   // by the book, so that the ledgers before it are not kept
 }
 
 // newBacklog begins after the block of that height, of which it knows only the ledger.
 func newBacklog(height unit.Height, after *ledger.State) *backlog {
-	return &backlog{first: height, newest: watch.New(height), steps: map[unit.Height]step{height: {after: after}}}
+	return &backlog{
+		first: height, began: time.Now(), newest: watch.New(height), steps: map[unit.Height]step{height: {after: after}}, floor: height,
+	}
+}
+
+// recall extends a new backlog back to the block of that height. It is given all the blocks since that were not empty.
+func (b *backlog) recall(height unit.Height, since []archive.Step) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.floor = height
+	for _, s := range since {
+		committed := s.Header.Time.Clock() // near enough
+		b.steps[s.Header.Height] = step{committed, s.Proposer, &s.Header, s.Cut, b.steps[s.Header.Height].after}
+		b.full = append(b.full, s.Header.Height)
+	}
 }
 
 func (b *backlog) add(height unit.Height, s step) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.steps[height] = s
-	delete(b.steps, height-maxBacklog)
+	if b.steps[height-maxBacklog].header == nil {
+		delete(b.steps, height-maxBacklog)
+	}
+	if s.header != nil {
+		b.full = append(b.full, height)
+	}
+	if len(b.full) > maxBacklog {
+		b.floor = b.full[0]
+		b.full = b.full[1:]
+		delete(b.steps, b.floor)
+	}
 	if old, ok := b.steps[height-keptStates]; ok {
 		old.after = nil
 		b.steps[height-keptStates] = old
@@ -82,6 +114,22 @@ func (b *backlog) oldestState() unit.Height {
 func (b *backlog) get(height unit.Height) (step, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	s, ok := b.steps[height]
-	return s, ok
+	s, listed := b.steps[height]
+	if s.committed.IsZero() {
+		s.committed = b.began
+	}
+	return s, listed || (b.floor < height && height <= b.newest.Load())
+}
+
+// lastOldEmpty is given the height of an empty block. If that is too old to be listed, it returns
+// the last of the run of such blocks, which may be very long. Otherwise it returns the same height.
+func (b *backlog) lastOldEmpty(height unit.Height) unit.Height {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	newest := b.newest.Load()
+	last := max(b.first, newest-min(newest, maxBacklog))
+	if next, _ := slices.BinarySearch(b.full, height); next < len(b.full) {
+		last = min(last, b.full[next]-1)
+	}
+	return max(last, height)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -18,24 +19,20 @@ import (
 // capture is a wish for the book as it will be at a height.
 type capture struct {
 	height unit.Height
-	taken  chan *match.Checkpoint // receives once: nil if the book skipped the height
+	taken  chan *captured // receives once: nil if the book skipped the height
+}
+
+// captured is the book and the ledger of one height.
+type captured struct {
+	*match.Checkpoint
+	state *ledger.State
 }
 
 // WriteCheckpoint waits for the book to reach a height that it has not yet
 // passed, and writes the whole book as it is there. Every honest validator
 // writes the same bytes. Matching goes on meanwhile.
 func (r *Replica) WriteCheckpoint(ctx context.Context, height unit.Height, w io.Writer) error {
-	c := capture{height, make(chan *match.Checkpoint, 1)}
-	r.mu.Lock()
-	r.captures = append(r.captures, c)
-	if at := r.Position.Load(); at.HasBook {
-		r.serveCaptures(at.Height)
-		r.announce(at.Height)
-	}
-	r.mu.Unlock()
-
-	defer context.AfterFunc(ctx, func() { r.withdraw(c) })()
-	checkpoint := <-c.taken
+	checkpoint := r.capture(ctx, height)
 	if checkpoint == nil {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -45,6 +42,21 @@ func (r *Replica) WriteCheckpoint(ctx context.Context, height unit.Height, w io.
 	defer checkpoint.Release()
 	_, err := checkpoint.WriteTo(w)
 	return err
+}
+
+// capture waits for the book to reach a height. It returns nil if the book passes over it, or ctx ends first.
+func (r *Replica) capture(ctx context.Context, height unit.Height) *captured {
+	c := capture{height, make(chan *captured, 1)}
+	r.mu.Lock()
+	r.captures = append(r.captures, c)
+	if at := r.Position.Load(); at.HasBook {
+		r.serveCaptures(at.Height)
+		r.announce(at.Height)
+	}
+	r.mu.Unlock()
+
+	defer context.AfterFunc(ctx, func() { r.withdraw(c) })()
+	return <-c.taken
 }
 
 // withdraw answers c with nothing, unless it has been answered.
@@ -67,7 +79,7 @@ func (r *Replica) serveCaptures(height unit.Height) {
 		switch {
 		case c.height == height:
 			r.trials = nil // taking a checkpoint undoes them
-			c.taken <- r.matcher.Checkpoint()
+			c.taken <- &captured{r.matcher.Checkpoint(), r.state}
 		case c.height < height:
 			c.taken <- nil
 		}
@@ -119,9 +131,10 @@ func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
 		checkpoint = file
 	}
 	var matcher *match.Matcher
-	var err error
-	adopted := r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID)) {
-		matcher, err = match.RestoreListing(s.after.Genesis(), checkpoint, add)
+	var adopted func(unit.Time)
+	err := r.saveAsRead(height, s.after, checkpoint, func(book io.Reader) (err error) {
+		matcher, adopted, err = r.readBook(s.after.Genesis(), book)
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("restoring the book of height %d: %w", height, err)
@@ -131,9 +144,18 @@ func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
 	if r.matcher == nil || r.Position.Load().Height < height {
 		r.matcher, r.trials = matcher, nil
 		adopted(s.after.Time())
+		r.beginPeriod()
 		r.arrive(height, s.after)
 	}
 	return nil
+}
+
+// readBook makes a matcher from a checkpoint. If that becomes the book, the caller calls adopted, for the sake of admission.
+func (r *Replica) readBook(g *genesis.Genesis, checkpoint io.Reader) (matcher *match.Matcher, adopted func(cutTime unit.Time), err error) {
+	adopted = r.cfg.Lanes.Summarise(func(add func(unit.Address, unit.ID, unit.ClientID)) {
+		matcher, err = match.RestoreListing(g, checkpoint, add)
+	})
+	return matcher, adopted, err
 }
 
 // spool copies r to a file, and returns that for reading. The file has no name, so even a crash frees it.

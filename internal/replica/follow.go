@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -33,6 +36,7 @@ func (r *Replica) Committed(height unit.Height, proposer unit.Validator, result 
 			r.reset(height, after)
 		}
 	}
+	r.meetSavedBook(height, after)
 	r.backlog.add(height, s)
 }
 
@@ -49,24 +53,38 @@ func (r *Replica) Lag() time.Duration {
 	return 0
 }
 
-// reset replaces whatever book there is, however far behind, with an empty one.
 func (r *Replica) reset(height unit.Height, after *ledger.State) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.cfg.Logger.Warn("the book was reset: no resting order survived", "height", height)
-	r.cfg.Publish(height, nil, nil, nil)
 	r.startEmpty(height, after)
+	r.cfg.Publish(height, nil, nil, nil) // Only now has the old book published its last.
 }
 
-// Follow applies committed blocks to the book until ctx ends or the book drifts.
+// Follow applies committed blocks to the book, and keeps it on disk, until ctx ends, the book drifts or the disk fails.
 func (r *Replica) Follow(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.followBlocks(ctx) })
+	if r.cfg.Disk != nil {
+		group.Go(func() error { return r.saveCheckpoints(ctx) })
+		group.Go(func() error { return r.awaitFailure(ctx) })
+	}
+	return group.Wait()
+}
+
+func (r *Replica) followBlocks(ctx context.Context) error {
 	for {
+		if err := r.awaitSlowDisk(ctx); err != nil {
+			return err
+		}
 		if _, err := r.adopting.Await(ctx, func(adopting bool) bool { return !adopting }); err != nil {
 			return err
 		}
-		at, err := r.Position.Await(ctx, func(p Position) bool { return p.HasBook })
+		at, err := r.Position.Await(ctx, func(p Position) bool { return p.HasBook || p.Restoring })
 		if err != nil {
 			return err
+		}
+		if at.Restoring {
+			r.restore(at.Height)
+			continue
 		}
 		if _, err := r.backlog.newest.Await(ctx, func(h unit.Height) bool { return h > at.Height }); err != nil {
 			return err
@@ -84,8 +102,16 @@ func (r *Replica) follow(ctx context.Context, height unit.Height) error {
 		r.lose(height, "it trails the ledger too far")
 		return nil
 	}
-	from, needed := r.followWithoutGossip(height, s)
-	if !needed {
+	if s.header == nil {
+		r.followEmpty(height)
+		return nil
+	}
+	from, tried, ok := r.prepare(s)
+	if !ok {
+		return nil
+	}
+	if tried && r.saveCut(s, from)() == nil { // As a witness it has nearly always saved the cut already.
+		r.commitIfTried(s)
 		return nil
 	}
 	attempt, cancel := context.WithTimeout(ctx, patience)
@@ -93,7 +119,7 @@ func (r *Replica) follow(ctx context.Context, height unit.Height) error {
 	span, err := r.cfg.Lanes.Read(attempt, from, s.cut, s.proposer)
 	switch {
 	case err == nil:
-		return r.followWith(s, InputOf(height, s.header.Time, s.cut, span))
+		return r.followWith(s, from, InputOf(height, s.header.Time, s.cut, span))
 	case attempt.Err() == nil:
 		return fmt.Errorf("reading the cut of committed block %d: %w", height, err)
 	case r.cfg.Lanes.Forgotten(height):
@@ -102,40 +128,71 @@ func (r *Replica) follow(ctx context.Context, height unit.Height) error {
 	return ctx.Err()
 }
 
-// followWithoutGossip follows a block that is empty or has been tried already.
-// For any other it returns the cut from which gossip is needed.
-func (r *Replica) followWithoutGossip(height unit.Height, s step) (from block.Cut, needed bool) {
+func (r *Replica) followEmpty(height unit.Height) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch {
-	case !r.Position.Load().At(height - 1): // a reset came first
-	case s.header == nil:
-		r.matcher.Undo()
-		r.trials = nil
-		r.cfg.Publish(height, nil, nil, nil)
-		r.arrive(height, r.state)
-	case r.tried(s):
-		r.commit(s)
-	default:
-		return r.state.Cut(), true
+	if !r.Position.Load().At(height - 1) {
+		return // a reset came first
 	}
-	return nil, false
+	height = r.backlog.lastOldEmpty(height)
+	r.matcher.Undo()
+	r.trials = nil
+	r.cfg.Publish(height, nil, nil, nil)
+	r.arrive(height, r.state)
 }
 
-func (r *Replica) followWith(s step, in match.Input) error {
+// prepare returns the cut that s follows, and whether s has been tried already. It is not ok if the book is not at the block before.
+func (r *Replica) prepare(s step) (from block.Cut, tried, ok bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if !r.Position.Load().At(s.header.Height - 1) {
+		return nil, false, false
+	}
+	return r.state.Cut(), r.tried(s), true
+}
+
+// followWith matches a block while its cut is saved, and commits it once both are done.
+func (r *Replica) followWith(s step, from block.Cut, in match.Input) error {
+	awaitSaved := r.saveCut(s, from)
+	driftErr := r.repeatMatch(s, in)
+	saveErr := awaitSaved()
+	switch {
+	case driftErr != nil && in.Height <= r.saving.replaysTo:
+		r.distrustSavedBook(driftErr)
+		r.lose(in.Height, "the saved one does not give the committed block")
+	case driftErr != nil:
+		return driftErr
+	case errors.Is(saveErr, lane.ErrNotHeld):
+		// Gossip has dropped the batches since they were read, so the next attempt must fetch them again.
+	case saveErr != nil:
+		return fmt.Errorf("following block %d: %w", in.Height, saveErr)
+	default:
+		r.commitIfTried(s)
+	}
+	return nil
+}
+
+// repeatMatch leaves the matcher holding the match of s, unless the book has moved or drifted.
+func (r *Replica) repeatMatch(s step, in match.Input) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.Position.Load().At(in.Height - 1) {
+	if !r.Position.Load().At(in.Height-1) || r.tried(s) {
 		return nil
 	}
-	if !r.tried(s) {
-		r.trials = []trial{r.try(r.matcher.Run, r.state, in)}
-	}
+	r.trials = []trial{r.try(r.matcher.Run, r.state, in)}
 	if !r.tried(s) {
 		return fmt.Errorf("%w: block %d is %+v, but this book gives %+v", ErrDrift, in.Height, *s.header, r.trials[0].Header)
 	}
-	r.commit(s)
 	return nil
+}
+
+// commitIfTried does nothing if the book has moved, or has tried another block, while the cut was being saved.
+func (r *Replica) commitIfTried(s step) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.Position.Load().At(s.header.Height-1) && r.tried(s) {
+		r.commit(s)
+	}
 }
 
 // tried reports whether the matcher holds exactly the match of s.
@@ -151,6 +208,7 @@ func (r *Replica) commit(s step) {
 	if state == nil {
 		state = trial.State
 	}
+	r.noteProgress(trial.Witnessed(), state)
 	r.arrive(s.header.Height, state)
 }
 

@@ -6,7 +6,10 @@
 // of every committed block and must arrive at the same header, so a book that
 // drifts is found in the very block where it does.
 //
-// A replica may have no book: after a restart, or once it trails further than
+// A validator's book moves only to heights that it could reach again from its own disk; see disk.go.
+// So after a restart it is a book that trails, at the height of its last checkpoint.
+//
+// A replica may have no book: if its disk has none, or once it trails further than
 // its peers keep gossip. It then waits to Adopt a checkpoint, or for a reset.
 package replica
 
@@ -39,6 +42,7 @@ type Config struct {
 	Lanes Lanes
 	// Publish receives what each followed block did to the book, in order.
 	Publish func(height unit.Height, statements []block.Statement, terms []match.Terms, depth []block.Level)
+	Disk    *Disk  // nil if the book is not to outlive the process, as an observer's need not
 	Dir     string // for a checkpoint on its way in
 	Logger  *slog.Logger
 }
@@ -46,8 +50,10 @@ type Config struct {
 // Position is how far the book has come.
 type Position struct {
 	HasBook bool
-	Height  unit.Height
-	Book    block.BookSummary
+	// Restoring says that there is no book yet, but one is being read from this validator's own disk.
+	Restoring bool
+	Height    unit.Height
+	Book      block.BookSummary
 	// Next is the ledger after the block that is being tried at Height+1, if any,
 	// unless a checkpoint of it is awaited: taking that would undo whatever built on it.
 	Next *ledger.State
@@ -68,6 +74,7 @@ type Replica struct {
 	cfg      Config
 	backlog  *backlog
 	adopting *watch.Value[bool]
+	saving   saving
 
 	mu       sync.RWMutex
 	matcher  *match.Matcher // nil with no book
@@ -76,10 +83,11 @@ type Replica struct {
 	captures []capture
 }
 
-// New starts from the ledger at that height. The book lived in memory, so
-// there is one only if the ledger shows that it was empty.
+// New starts from the ledger at that height. There is a book at once only if the
+// ledger shows that it is empty. One that is on the disk is read by Follow.
 func New(cfg Config, height unit.Height, state *ledger.State) *Replica {
 	r := &Replica{Position: watch.New(Position{Height: height}), cfg: cfg, backlog: newBacklog(height, state), adopting: watch.New(false)}
+	r.findSavedBook(height, state)
 	if StartsEmpty(state) {
 		r.startEmpty(height, state)
 	}

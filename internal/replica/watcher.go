@@ -45,11 +45,18 @@ func (r *Replica) try(run func(*ledger.State, match.Input) *match.Result, parent
 	return trial{result, in.Envelopes}
 }
 
-// startEmpty gives the validator an empty book at that height.
+// startEmpty replaces whatever book there is, however far behind, with an empty one at that height.
 func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
-	r.matcher = match.New(state.Genesis())
+	matcher := match.New(state.Genesis())
+	if !r.saveEmpty(height, state, matcher) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.matcher = matcher
 	r.trials = nil
 	adopted := r.cfg.Lanes.Summarise(func(func(unit.Address, unit.ID, unit.ClientID)) {})
 	adopted(state.Time())
+	r.beginPeriod()
 	r.arrive(height, state)
 }

@@ -1,0 +1,103 @@
+package archive
+
+// This file keeps what a book needs of recent blocks. The ledger never waits for the book, so after a restart the
+// saved book is mostly older than the saved ledger. The steps between them are written in one piece with the ledger.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// KeptSteps is how many of the newest steps are kept at least, whatever KeepBlocks is.
+	KeptSteps = 2048
+	// pruneStepsEvery is how many heights pass before older ones are dropped.
+	pruneStepsEvery = 256
+)
+
+// A Step is what a book needs, beside the batches, to follow a committed block that is not empty.
+type Step struct {
+	Proposer unit.Validator
+	Header   block.Header
+	Cut      block.Cut
+	Usage    []block.Usage
+}
+
+func stepOf(b Block) *Step {
+	return &Step{Proposer: b.Proposer, Header: b.Result.Header, Cut: b.Result.Body.Cut, Usage: slices.Clone(b.Result.Witnessed())}
+}
+
+// Append encodes s.
+func (s *Step) Append(b []byte) []byte {
+	b = s.Header.Append(wire.AppendUint(b, s.Proposer))
+	return wire.AppendList(wire.AppendList(b, s.Cut), s.Usage)
+}
+
+// Read decodes s.
+func (s *Step) Read(r *wire.Reader) {
+	s.Proposer = wire.Uint[unit.Validator](r)
+	s.Header.Read(r)
+	s.Cut = wire.List[block.Tip](r, genesis.MaxValidators)
+	s.Usage = wire.List[block.Usage](r, genesis.MaxValidators)
+}
+
+func (r *Record) putStep(b *batch) {
+	if r.step != nil {
+		b.put(numbered(stepSpace, r.Height), r.step.Append(nil))
+	}
+}
+
+// StepsBetween lists the saved steps after a height. It reports whether they are whole: that is, whether they lead
+// from the ledger whose root is from to the one whose root is to, and keep the book. They do not if the first is of
+// another chain, or if a block between was a reset, or was jumped over and not empty, or is too old to be kept.
+func (a *Archive) StepsBetween(height unit.Height, from, to unit.Hash) (steps []Step, whole bool, err error) {
+	scanErr := a.ledgerStore.scan(stepSpace, func(it *pebble.Iterator) {
+		for it.SeekGE(numbered(stepSpace, height+1)); it.Valid() && err == nil; it.Next() {
+			var s Step
+			r := wire.NewReader(it.Value())
+			s.Read(r)
+			err = r.Close()
+			steps = append(steps, s)
+		}
+	})
+	if err := errors.Join(scanErr, err); err != nil {
+		return nil, false, fmt.Errorf("archive: the steps after block %d: %w", height, err)
+	}
+	root := from
+	for _, s := range steps {
+		if s.Header.Parent != root || s.Header.Reset {
+			return nil, false, nil
+		}
+		root = s.Header.Ledger
+	}
+	return steps, root == to, nil
+}
+
+// pruneSteps drops all but the newest KeptSteps, if it is time for that now that these records are saved.
+func (a *Archive) pruneSteps(saved []*Record) error {
+	if !slices.ContainsFunc(saved, func(r *Record) bool { return r.Height%pruneStepsEvery == 0 }) {
+		return nil
+	}
+	var lastOld unit.Height
+	err := a.ledgerStore.scan(stepSpace, func(it *pebble.Iterator) {
+		it.Last()
+		for kept := 0; it.Valid() && kept < KeptSteps; kept++ {
+			it.Prev()
+		}
+		if it.Valid() {
+			lastOld = heightOf(it.Key())
+		}
+	})
+	if err != nil || lastOld == 0 {
+		return err
+	}
+	return a.ledgerStore.write(func(b *batch) { b.deleteRange([]byte{stepSpace}, numbered(stepSpace, lastOld+1)) })
+}
