@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -94,8 +95,40 @@ func TestAClientLearnsThatTheBookWasLost(t *testing.T) {
 		t.Fatalf("before the crash: %+v, %v", r, err)
 	}
 	n.killAll()
+	for i := range n.nodes {
+		must(t, os.RemoveAll(filepath.Join(config.HomeOf(n.dir, i), "data", "book")))
+	}
 	n.start()
 	if r, err := tickets[0].Wait(ctx); err != nil || r.Status != block.Dropped || r.Reason != refusal.BookReset {
+		t.Errorf("after the crash: %+v, %v", r, err)
+	}
+}
+
+func TestAnOrderFillsAfterEveryValidatorWasKilled(t *testing.T) {
+	n := newNetwork(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	bid := envelope.Order{Side: unit.Buy, Price: 64_000 * ticksPerDollar, Size: 100}
+	tickets, err := n.connect("alice").Send(ctx, client.Place(bid))
+	must(t, err)
+	if r, err := tickets[0].First(ctx); err != nil || r.Status != block.Resting {
+		t.Fatalf("before the crash: %+v, %v", r, err)
+	}
+	n.killAll()
+	n.start()
+
+	// Nothing may take liquidity in the first blocks after a halt, so the seller may have to try again.
+	bob := n.connect("bob")
+	offer := envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: bid.Price, Size: bid.Size}
+	n.await("a fill", func() bool {
+		sent, err := bob.Send(ctx, client.Place(offer))
+		if err != nil {
+			return false
+		}
+		r, err := sent[0].Wait(ctx)
+		return err == nil && r.Status == block.Filled
+	})
+	if r, err := tickets[0].Wait(ctx); err != nil || r.Status != block.Filled {
 		t.Errorf("after the crash: %+v, %v", r, err)
 	}
 }

@@ -114,6 +114,9 @@ func (j *judge) reset(height unit.Height, certificate block.Certificate) {
 	if j.withinF {
 		j.fail("block %d resets the book, though no more than f have failed", height)
 	}
+	if !j.anyBookWasLost() {
+		j.fail("block %d resets the book, though every honest validator has kept its disk", height)
+	}
 	live := j.power(func(m *machine) bool {
 		signed := slices.ContainsFunc(certificate, func(e block.Endorsement) bool { return e.Validator == m.id })
 		wiped := m.wipedAt > 0 && m.wipedAt+1 >= height // a round may begin a block early
@@ -125,6 +128,24 @@ func (j *judge) reset(height unit.Height, certificate block.Certificate) {
 	for _, o := range j.orders {
 		if o.arrived != 0 {
 			o.kill(height, "the reset")
+		}
+	}
+}
+
+func (j *judge) anyBookWasLost() bool {
+	return slices.ContainsFunc(j.machines, func(m *machine) bool { return m.liar == nil && m.lostBook })
+}
+
+// requireOutcomes checks that, unless a disk was lost, some honest validator serves the outcomes of every block up to that height.
+func (j *judge) requireOutcomes(last unit.Height) {
+	if j.anyBookWasLost() {
+		return
+	}
+	j.count("networks that kept every disk")
+	for height := unit.Height(1); height <= last; height++ {
+		serves := func(m *machine) bool { return m.liar == nil && m.process.Archive.HasOutcomes(height) }
+		if j.heights[height].statements.Count > 0 && !slices.ContainsFunc(j.machines, serves) {
+			j.fail("no honest validator has the outcomes of block %d, though each has kept its disk", height)
 		}
 	}
 }

@@ -115,4 +115,5 @@ func (j *judge) compareBooks() {
 	if writing.Wait(); len(books) != 1 {
 		j.fail("books differ at height %d: %v", height, books)
 	}
+	j.requireOutcomes(height)
 }

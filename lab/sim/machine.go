@@ -31,6 +31,8 @@ type machine struct {
 	saved   int // the height that the validator has said is durable
 	clock   clock
 	wipedAt unit.Height // the open one when it last lost its disk, or 0
+	// lostBook says that a fault has at some time taken its saved book.
+	lostBook bool
 
 	paused bool
 	doomed bool // it will crash in its next sync
@@ -87,8 +89,18 @@ func (m *machine) crash() {
 	m.change()
 }
 
+// loseBook is a crash that also takes the checkpoint of the saved book. The batches that it witnessed stay.
+func (m *machine) loseBook() {
+	m.crash()
+	m.lostBook = true
+	if err := m.disk.RemoveAll(m.disk.PathJoin(m.String(), "book", "checkpoint")); err != nil {
+		m.fail("removing %v's book: %v", m, err)
+	}
+}
+
 func (m *machine) wipe() {
 	m.crash()
+	m.lostBook = true
 	m.wipedAt = unit.Height(len(m.judge.heights))
 	m.disk, m.stored, m.saved = vfs.NewCrashableMem(), 0, 0
 	if err := os.RemoveAll(m.String()); err != nil {

@@ -37,6 +37,7 @@ func (w *world) faults() []fault {
 		{"pause", func(m *machine) { m.paused = true }, func(m *machine) { m.paused = false }},
 		{"crash", (*machine).crash, (*machine).start},
 		{"crash in a write", func(m *machine) { m.doomed = true }, func(m *machine) { m.doomed = false; m.start() }},
+		{"lost book", (*machine).loseBook, (*machine).start},
 		{"wipe", (*machine).wipe, (*machine).start},
 		{"clock skew", func(m *machine) { m.clock.steer(between(-4*time.Second, 4*time.Second)) }, func(m *machine) { m.clock.steer(ordinarySkew()) }},
 	}
