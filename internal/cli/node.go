@@ -54,7 +54,7 @@ func runNode(ctx context.Context, home *config.Home, logger *slog.Logger) error 
 	defer context.AfterFunc(ctx, func() { logger.Info("stopping") })()
 	err := node.Run(ctx, node.Config{
 		Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey,
-		Settings: home.Settings(), Dir: home.DataDir(), Version: version(), Logger: logger, CPU: cputime.Read,
+		Settings: home.Settings(), Dir: home.DataDir(), Record: home.Record(), Version: version(), Logger: logger, CPU: cputime.Read,
 		ReloadPrices: home.ReloadPrices, ReloadFollow: home.ReloadFollow,
 	})
 	if err == nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/health"
 	"github.com/halyard-exchange/halyard/internal/remotesigner"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 )
@@ -28,7 +29,7 @@ var errNotReady = errors.New("not_ready")
 func operatorCommands() []*cobra.Command {
 	return []*cobra.Command{
 		devnetCommand(), initCommand(), enrolCommand(), genesisCommand(), joinCommand(), checkCommand(), pricesCommand(),
-		nodeCommand(), signerCommand(), reindexCommand(),
+		nodeCommand(), signerCommand(), goAheadCommand(), reindexCommand(),
 	}
 }
 
@@ -109,7 +110,7 @@ one's signer.listen, and over TCP signs only for the node key that genesis names
 			}
 			return remotesigner.Serve(cmd.Context(), remotesigner.ServeConfig{
 				Address: address, ChainID: g.ChainID, Key: key, NodeKey: g.Validators[self].Node(),
-				Record: filepath.Join(dir, "last-signature.json"), Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
+				Record: filepath.Join(dir, signrecord.FileName), Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 			})
 		},
 	}

@@ -6,6 +6,8 @@
 //	node.key       its secret node key, if genesis gives it one; an observer has only this key
 //	card.json      what it published in order to be in genesis, if it enrolled
 //	data/          all that it stores while it runs
+//
+// Beside the keys, last-signature.json holds what the consensus key has signed.
 package config
 
 import (

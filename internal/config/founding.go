@@ -32,7 +32,7 @@ func Enrol(dir string, claims Claims, c Config) (Card, error) {
 		return card, err
 	}
 	return card, errors.Join(
-		WriteKey(filepath.Join(dir, KeyFile), consensus), WriteKey(filepath.Join(dir, NodeKeyFile), node),
+		writeNewConsensusKey(dir, consensus), WriteKey(filepath.Join(dir, NodeKeyFile), node),
 		WriteConfig(dir, c), writeJSON(filepath.Join(dir, CardFile), card),
 	)
 }

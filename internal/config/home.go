@@ -13,6 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/halyard-exchange/halyard/internal/feed"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -41,6 +42,9 @@ type Home struct {
 
 // DataDir is where the validator stores things.
 func (h *Home) DataDir() string { return filepath.Join(h.Dir, dataFolder) }
+
+// Record is the file that holds what the validator has signed. It is beside the keys, so that it outlives the data.
+func (h *Home) Record() string { return filepath.Join(h.Dir, signrecord.FileName) }
 
 // Load reads the home folder dir.
 func Load(dir string) (h *Home, err error) {
@@ -134,7 +138,7 @@ func (h *Home) complete() (err error) {
 	return err
 }
 
-// Write makes a new home folder. It never replaces a key.
+// Write makes a new home folder. The key must never have signed on that network. It never replaces a key.
 func Write(dir string, c Config, g *genesis.Genesis, key ed25519.PrivateKey) error {
 	if err := g.Validate(); err != nil {
 		return err
@@ -145,10 +149,19 @@ func Write(dir string, c Config, g *genesis.Genesis, key ed25519.PrivateKey) err
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := WriteKey(filepath.Join(dir, KeyFile), key); err != nil {
+	if err := writeNewConsensusKey(dir, key); err != nil {
 		return err
 	}
 	return errors.Join(WriteGenesis(filepath.Join(dir, GenesisFile), g), WriteConfig(dir, c))
+}
+
+// writeNewConsensusKey also begins the key's record of signatures. This is the one moment at which it is certain that
+// the key has signed nothing, so a new network needs no go-ahead.
+func writeNewConsensusKey(dir string, key ed25519.PrivateKey) error {
+	if err := WriteKey(filepath.Join(dir, KeyFile), key); err != nil {
+		return err
+	}
+	return signrecord.Create(filepath.Join(dir, signrecord.FileName))
 }
 
 // WriteConfig replaces the config of the home folder dir.

@@ -184,7 +184,6 @@ func (d *direct) sendToAll(e p2p.Envelope) {
 }
 
 func (d *direct) sendVote(vote cmtproto.Vote) {
-	vote.ExtensionSignature = nil // FilePV adds one even though extensions are off
 	d.sendToAll(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: &vote}})
 }
 

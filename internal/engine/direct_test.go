@@ -11,6 +11,8 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 )
 
 // With 1 down, every vote counts, and 0 and 3 can hear each other only through 2.
@@ -92,7 +94,7 @@ func fakeMesh(t *testing.T, n int, down ...int) (mesh []*direct, received [][]me
 		state := firstState(t, cfg)
 		e := &Engine{cfg: cfg, self: self, schedule: newSchedule(state, newRoster(cfg.Validators)), signer: new(signer)}
 		e.seen = newSeenVotes(make([]types.Address, n), cfg.peerPowers(self))
-		e.poll = newStatusPoll(cfg, self, 0, pollNeeds{})
+		e.poll = newStatusPoll(cfg, self, 0, signrecord.Record{}, pollNeeds{})
 		e.blocks = e.newBlockIntake()
 		e.direct = newDirect(e)
 		mesh = append(mesh, e.direct)

@@ -3,8 +3,6 @@ package engine
 import (
 	"errors"
 	"net"
-	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"sync/atomic"
@@ -188,8 +186,4 @@ func TestStartRefuses(t *testing.T) {
 	refuses("other validators", &chainApp{}, func(c *Config) { c.Validators = []Validator{{PubKey: c.Validators[0].PubKey, Power: 5}} })
 	refuses("do not list each", &chainApp{}, func(c *Config) { c.Turns = []int{1} })
 	refuses("AppHash", &chainApp{durable: 1, roots: [][32]byte{{1}}, blocks: []Decided{{}}}, func(*Config) {})
-	if err := os.Remove(filepath.Join(good.Dir, lastSignatureFile)); err != nil {
-		t.Fatal(err)
-	}
-	refuses("could sign twice", &chainApp{}, func(*Config) {})
 }

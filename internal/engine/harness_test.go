@@ -8,15 +8,20 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ports"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 )
 
 // patience bounds every wait. It is far above what a loaded laptop needs.
 const patience = 90 * time.Second
+
+// lastSignatureFile is in a validator's folder here, so a validator that loses its disk loses its record too.
+const lastSignatureFile = signrecord.FileName
 
 // chainApp hashes the blocks it is given into a chain.
 type chainApp struct {
@@ -147,6 +152,9 @@ func newNetwork(t *testing.T, n int) *network {
 	for i := range n {
 		w.configs = append(w.configs, testConfig(t.TempDir(), i, addresses))
 		w.apps = append(w.apps, &chainApp{pace: 50 * time.Millisecond})
+		if err := signrecord.Create(filepath.Join(w.configs[i].Dir, lastSignatureFile)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	return w
 }

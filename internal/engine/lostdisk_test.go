@@ -23,6 +23,20 @@ func (d *doubleVotes) Caught(lie conduct.Lie) {
 	}
 }
 
+// goAhead is an operator who knows that a validator which is down has seen nothing. The validator must be waiting for it.
+func (w *network) goAhead(v, height int) {
+	w.t.Helper()
+	await(w.t, "the validator to wait for just one peer", func() bool {
+		return w.apps[v].height() == height && len(w.engines[v].Progress().Unheard) == 1
+	})
+	if w.engines[v].Voting() {
+		w.t.Error("it votes without a go-ahead")
+	}
+	if err := w.engines[v].GoAhead(uint64(height)); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
 // Validator 1 is down, so every vote counts. While 0 is held up, 3 prevotes the
 // block, loses its disk, and comes back of a mind to prevote nil.
 func TestLostDiskInMidHeightSignsNothingTwice(t *testing.T) {
@@ -72,6 +86,7 @@ func TestLostDiskInMidHeightSignsNothingTwice(t *testing.T) {
 				return nil
 			}
 			w.start(3)
+			w.goAhead(3, int(held.Load())-1)
 			await(t, "validator 3 to be asked for that vote again", func() bool {
 				return w.engines[3].Voting() && w.engines[3].signer.votedAt(position{height: held.Load()})
 			})

@@ -6,6 +6,7 @@ import (
 	gogotypes "github.com/cosmos/gogoproto/types"
 
 	"github.com/halyard-exchange/halyard/internal/engine/intake"
+	"github.com/halyard-exchange/halyard/internal/signguard"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -47,12 +48,13 @@ type answer struct {
 	Commit       *cmtproto.Commit // of Height, if that is news to the asker
 	Open         int64            // the height whose votes it has looked through, or 0
 	SignsFrom    int64
+	Disk         signguard.Disk
 	Votes        []*cmtproto.Vote
 	Proposal     *cmtproto.Proposal
 }
 
 func (a *answer) Append(b []byte) []byte {
-	for _, n := range []int64{a.Asked, a.Base, a.Height, a.Open, a.SignsFrom} {
+	for _, n := range []int64{a.Asked, a.Base, a.Height, a.Open, a.SignsFrom, int64(a.Disk)} {
 		b = wire.AppendInt(b, n)
 	}
 	b = wire.AppendUint(appendProto(appendProto(b, a.Commit), a.Proposal), uint64(len(a.Votes)))
@@ -66,6 +68,7 @@ func (a *answer) Read(r *wire.Reader) {
 	for _, n := range []*int64{&a.Asked, &a.Base, &a.Height, &a.Open, &a.SignsFrom} {
 		*n = wire.Int[int64](r)
 	}
+	a.Disk = signguard.Disk(wire.Int[int64](r))
 	a.Commit = readCommit(r)
 	a.Proposal = readProto[cmtproto.Proposal](r, maxSignedBytes)
 	for range r.Count(maxHandedBack) {

@@ -10,12 +10,15 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime/pprof"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 )
 
 // specVariable turns the test binary into one validator.
@@ -105,6 +108,9 @@ func newFleet(t testing.TB, n int, common spec) *fleet {
 	common.Addresses = freeAddresses(t, n)
 	for common.Self = range n {
 		common.Dir = t.TempDir()
+		if err := signrecord.Create(filepath.Join(common.Dir, lastSignatureFile)); err != nil {
+			t.Fatal(err)
+		}
 		f.specs = append(f.specs, common)
 	}
 	return f

@@ -9,12 +9,19 @@ type Progress struct {
 	SitsOutTo uint64
 	// AwaitsStatusPoll says that too few peers have answered for it to know that height.
 	AwaitsStatusPoll bool
-	HasKey           bool // false while its remote signer is away
+	// Unheard lists the peers for which it waits because it may have forgotten what it signed. A go-ahead ends the wait.
+	Unheard []int
+	// SignedAt is the height of its last signature, if it lacks blocks below that. It is otherwise 0.
+	SignedAt uint64
+
+	HasKey        bool // false while its remote signer is away
+	SignerRefuses bool // its remote signer has refused the last vote that it was asked for
 }
 
 // Progress never waits for consensus.
 func (e *Engine) Progress() Progress {
 	progress := e.poll.progress()
-	progress.HasKey = e.signer.ready()
+	progress.HasKey = e.signer.connected()
+	progress.SignerRefuses = e.signer.refused.Load()
 	return progress
 }

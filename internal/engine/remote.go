@@ -1,15 +1,13 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
 
-	"github.com/halyard-exchange/halyard/internal/engine/comet"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/internal/watch"
 )
 
@@ -23,70 +21,53 @@ type RemoteSigner interface {
 	SignProposal(*cmtproto.Proposal) error
 }
 
+// A recordKeeper is a RemoteSigner that can show its own record. That makes up for the loss of the validator's.
+type recordKeeper interface {
+	Record() (signrecord.Record, error)
+}
+
 // makeUpEvery is how soon after a remote signer returns its missed votes are cast.
 const makeUpEvery = 100 * time.Millisecond
 
 // maxMissed has room for one round's prevote and precommit. Votes of earlier rounds are no longer needed.
 const maxMissed = 2
 
-// ready reports whether there is a key to sign with.
-func (s *signer) ready() bool { return s.remote == nil || s.remote.Connected() }
+// connected reports whether there is a key to sign with.
+func (s *signer) connected() bool { return s.remote == nil || s.remote.Connected() }
+
+// ready reports whether a vote would be signed, as far as the last one shows.
+func (s *signer) ready() bool { return s.connected() && !s.refused.Load() }
 
 // signVoteRemotely needs s.mu.
 func (s *signer) signVoteRemotely(vote *cmtproto.Vote) error {
-	step := comet.PrevoteStep
-	if vote.Type == cmtproto.PrecommitType {
-		step = comet.PrecommitStep
-	}
 	var remoteErr error
-	err := s.onRecord(roundOf(vote), step, func() (message, signature []byte, err error) {
+	err := s.record.SignVote(vote, func() error {
 		remoteErr = s.remote.SignVote(vote)
-		return types.VoteSignBytes(s.chainID, vote), vote.Signature, remoteErr
+		s.refused.Store(errors.Is(remoteErr, signrecord.ErrRefused))
+		return remoteErr
 	})
 	// The signer may have reconnected since it failed, so the vote is kept whether or not it is there now.
 	if remoteErr != nil {
 		s.missed = append(s.missed[max(0, len(s.missed)+1-maxMissed):], *vote)
 	}
-	if err != nil && !s.ready() {
+	if err != nil && !s.connected() {
 		return errSittingOut
 	}
 	return err
 }
 
-// signProposalRemotely needs s.mu.
-func (s *signer) signProposalRemotely(proposal *cmtproto.Proposal) error {
-	return s.onRecord(roundOf(proposal), comet.ProposeStep, func() (message, signature []byte, err error) {
-		err = s.remote.SignProposal(proposal)
-		return types.ProposalSignBytes(s.chainID, proposal), proposal.Signature, err
-	})
-}
-
-// onRecord holds a signature from elsewhere to FilePV's rule, and records it.
-func (s *signer) onRecord(at position, step int8, sign func() (message, signature []byte, err error)) error {
-	last := &s.LastSignState
-	again, err := last.CheckHRS(at.height, at.round, step)
-	if err != nil {
-		return err
-	}
-	message, signature, err := sign()
-	if err != nil {
-		return err
-	}
-	if again && !bytes.Equal(message, last.SignBytes) {
-		return errors.New("the remote signer has forgotten what it signed at this step")
-	}
-	last.Height, last.Round, last.Step, last.SignBytes, last.Signature = at.height, at.round, step, message, signature
-	last.Save()
-	return nil
-}
-
-// makeUp casts the votes that were asked for while the remote signer was away.
+// makeUp casts the votes that the remote signer did not sign when they were asked for.
 // CometBFT asks for each only once, and a round that needs one waits for ever.
 // To the peers it is a vote that was slow to arrive.
 func (s *signer) makeUp(ctx context.Context) {
+	consulted := false
 	for watch.Sleep(ctx, makeUpEvery) == nil {
-		if !s.ready() {
+		if !s.connected() {
+			consulted = false
 			continue
+		}
+		if !consulted || s.refused.Load() {
+			consulted = s.consultRemote()
 		}
 		s.mu.Lock()
 		missed := s.missed
@@ -94,6 +75,53 @@ func (s *signer) makeUp(ctx context.Context) {
 		s.mu.Unlock()
 		for _, vote := range missed {
 			s.signAndCast(vote)
+			s.retrieveNil(vote)
 		}
+	}
+}
+
+// consultRemote takes over what the remote signer has on record, and reports whether it could. The signer may have
+// signed a vote that nobody else heard, and it signs no other at that step.
+func (s *signer) consultRemote() bool {
+	keeper, keepsRecord := s.remote.(recordKeeper)
+	if !keepsRecord {
+		return true
+	}
+	theirs, err := keeper.Record()
+	if err != nil {
+		return false
+	}
+	s.mu.Lock()
+	ownLast := s.record.Record().Last()
+	err = s.stopIfUnsaved(s.record.Adopt(theirs))
+	s.mu.Unlock()
+	if err != nil {
+		return false
+	}
+	s.remember(theirs)
+	for _, vote := range []*cmtproto.Vote{theirs.Prevote, theirs.Precommit} {
+		if signrecord.VoteStep(vote).After(ownLast) {
+			s.cast(*vote)
+		}
+	}
+	if theirs.Last().After(ownLast) {
+		s.refused.Store(false) // That explains any refusal, and there will be no more.
+	}
+	return true
+}
+
+// retrieveNil asks for nil in place of a vote that has just been refused. A signer that shows no record may have
+// signed nil at that step, for a validator that was cut off, and then it repeats its signature.
+func (s *signer) retrieveNil(vote cmtproto.Vote) {
+	if !s.refused.Load() || len(vote.BlockID.Hash) == 0 {
+		return
+	}
+	vote.BlockID = cmtproto.BlockID{}
+	s.mu.Lock()
+	err := s.stopIfUnsaved(s.record.SignVote(&vote, func() error { return s.remote.SignVote(&vote) }))
+	s.mu.Unlock()
+	if err == nil {
+		s.refused.Store(false)
+		s.cast(vote)
 	}
 }

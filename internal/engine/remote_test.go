@@ -48,7 +48,7 @@ func TestTheRecordHoldsARemoteSignerToo(t *testing.T) {
 		{cmtproto.PrevoteType, 5, 'a', true}, {cmtproto.PrevoteType, 5, 'a', true}, {cmtproto.PrevoteType, 5, 'b', false},
 		{cmtproto.PrecommitType, 5, 'b', true}, {cmtproto.PrevoteType, 5, 'a', false}, {cmtproto.PrecommitType, 4, 'a', false},
 	} {
-		if e.signer, err = openSigner(e.cfg, 0, false, signerNeeds{}); err != nil { // a restart
+		if e.signer, err = openSigner(e.cfg, 0, signerNeeds{}); err != nil { // a restart
 			t.Fatal(err)
 		}
 		hash := bytes.Repeat([]byte{step.block}, 32)

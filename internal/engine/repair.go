@@ -24,6 +24,9 @@ const (
 	maxHelpers = 3
 	tenure     = 2 * time.Second // after which a helper makes way for the next
 	lease      = time.Second     // how long a helper goes on after it was last asked
+	// rest is how long a helper that did not help is left alone. Its lease runs out meanwhile, and with it its record
+	// of what it has sent. Otherwise, among few peers, a message that was lost would never be sent again.
+	rest = lease + 2*repairTick
 )
 
 // repair runs CometBFT's own gossip on demand.
@@ -42,6 +45,7 @@ type repair struct {
 	stepped    time.Time
 	firstHeard time.Time // since stepped; zero if nothing has come
 	helpers    []helper
+	restsUntil map[*link]time.Time
 	next       int // the validator to ask next
 }
 
@@ -51,7 +55,9 @@ type helper struct {
 	height int64 // ours when we asked
 }
 
-func newRepair(d *direct) *repair { return &repair{direct: d, next: rand.IntN(len(d.links))} }
+func newRepair(d *direct) *repair {
+	return &repair{direct: d, restsUntil: map[*link]time.Time{}, next: rand.IntN(len(d.links))}
+}
 
 // announce is called from a new goroutine each time, so in no certain order.
 func (r *repair) announce(e p2p.Envelope) {
@@ -108,6 +114,11 @@ func (r *repair) tick(now time.Time, awaited bool) {
 		return
 	}
 	stuck := awaited || now.Sub(r.stepped) > idlePatience || !r.firstHeard.IsZero() && now.Sub(r.firstHeard) > busyPatience
+	for _, h := range r.helpers {
+		if now.Sub(h.since) > tenure && r.stepped.Before(h.since) {
+			r.restsUntil[h.link] = now.Add(rest)
+		}
+	}
 	r.helpers = slices.DeleteFunc(r.helpers, func(h helper) bool {
 		return now.Sub(h.since) > tenure || h.connected() == nil || h.height < r.step.Height && !stuck
 	})
@@ -124,7 +135,8 @@ func (r *repair) askNext(now time.Time) {
 	for range links {
 		l := &links[r.next]
 		r.next = (r.next + 1) % len(links)
-		if l.connected() == nil || slices.ContainsFunc(r.helpers, func(h helper) bool { return h.link == l }) {
+		helping := slices.ContainsFunc(r.helpers, func(h helper) bool { return h.link == l })
+		if l.connected() == nil || helping || now.Before(r.restsUntil[l]) {
 			continue
 		}
 		r.helpers = append(r.helpers, helper{l, now, r.step.Height})

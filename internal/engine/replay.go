@@ -29,7 +29,7 @@ func (e *Engine) prepareLog(height int64) error {
 		Key:      cmted25519.PubKey(e.cfg.Validators[e.self].PubKey),
 		Rules:    e.rules(),
 		Logger:   e.cfg.Logger,
-		LastVote: comet.RecordedVote(e.signer.LastSignState),
+		Recorded: e.signer.recorded().Votes(),
 	}
 	all, salvaged, err := e.log.Prepare()
 	if err != nil {
@@ -40,6 +40,9 @@ func (e *Engine) prepareLog(height int64) error {
 	}
 	e.poll.recall(all.Votes())
 	restoreLock(e.state, salvaged)
+	for _, vote := range e.log.SecondVotes() {
+		comet.CountSecondVotes(e.state, vote)
+	}
 	return nil
 }
 

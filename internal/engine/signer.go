@@ -1,42 +1,38 @@
 package engine
 
 import (
+	"crypto/ed25519"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
-	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-)
+	"github.com/cometbft/cometbft/types"
 
-const lastSignatureFile = "last-signature.json"
+	"github.com/halyard-exchange/halyard/internal/durable"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
+)
 
 var errSittingOut = errors.New("this validator is sitting out")
 
-// A signer never signs two things for one step, even across a loss of power.
-// CometBFT's FilePV has the rule, but it renames its record into place without
-// syncing the folder, so the record could be lost after the signature had left.
+// A signer never signs two things for one step, even across a loss of power. Its record sees to that.
 // If the record itself is lost or old, the sign guard takes its place.
 type signer struct {
-	*privval.FilePV
 	signerNeeds
 	chainID string
-	dir     string
 	key     cmted25519.PubKey
+	private ed25519.PrivateKey // not used if there is a remote signer
 
 	voted    atomic.Pointer[position] // where CometBFT last asked for a vote
 	declined atomic.Pointer[position] // the last turn to propose that we let go
-	mu       sync.Mutex               // for FilePV and missed
+	mu       sync.Mutex               // for record and missed
+	record   *signrecord.File
 
-	remote RemoteSigner    // if set, FilePV only keeps the record, and its key is never used
-	missed []cmtproto.Vote // the last that were asked for while remote was away
+	remote  RemoteSigner    // nil if the key is here
+	missed  []cmtproto.Vote // the last that remote was asked for and did not sign
+	refused atomic.Bool     // remote would not sign the last vote
 }
 
 // signerNeeds is all that the signer uses of the rest of the engine.
@@ -49,37 +45,32 @@ type signerNeeds struct {
 	afterVote  func(*cmtproto.Vote)
 	// withheld is called in place of afterVote if the guard did not admit the vote.
 	withheld func(*cmtproto.Vote)
+	// remember tells the sign guard what the remote signer has on record.
+	remember func(signrecord.Record)
 	// cast sends a vote that was signed later than CometBFT asked for it.
 	cast func(cmtproto.Vote)
 	// fail stops the engine.
 	fail func(error)
 }
 
-// openSigner reads the record of the last signature, which must exist if the validator has any block.
-func openSigner(cfg Config, self int, hasBlocks bool, needs signerNeeds) (*signer, error) {
-	path := filepath.Join(cfg.Dir, lastSignatureFile)
-	s := &signer{
-		FilePV:      privval.NewFilePV(cmted25519.PrivKey(cfg.ConsensusKey), "", path),
+// openSigner reads the record of signatures.
+func openSigner(cfg Config, self int, needs signerNeeds) (*signer, error) {
+	record, err := signrecord.Open(cfg.Record, cfg.ChainID)
+	if err != nil {
+		return nil, err
+	}
+	if record.Loss != nil {
+		cfg.Logger.Warn("the record of signatures cannot be relied on: learning from the peers what this validator may sign",
+			"file", cfg.Record, "why", record.Loss)
+	}
+	return &signer{
 		signerNeeds: needs,
 		chainID:     cfg.ChainID,
-		dir:         cfg.Dir,
 		key:         cmted25519.PubKey(cfg.Validators[self].PubKey),
+		private:     cfg.ConsensusKey,
+		record:      record,
 		remote:      cfg.Remote,
-	}
-	record, err := os.ReadFile(path)
-	switch {
-	case err == nil:
-		if err := cmtjson.Unmarshal(record, &s.LastSignState); err != nil {
-			return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
-		}
-		return s, nil
-	case !errors.Is(err, fs.ErrNotExist):
-		return nil, err
-	case hasBlocks:
-		return nil, fmt.Errorf("%w: %s is missing: without it this validator could sign twice", ErrDamaged, path)
-	}
-	s.LastSignState.Save()
-	return s, errors.Join(syncDir(s.dir), syncDir(filepath.Dir(s.dir)))
+	}, nil
 }
 
 // GetPubKey is asked at every height, and does not need the remote signer.
@@ -87,8 +78,7 @@ func (s *signer) GetPubKey() (crypto.PubKey, error) {
 	return s.key, nil
 }
 
-// SignVote also sends the vote. CometBFT has synced its log before it asks, so
-// after a crash it will recover the lock that this vote implies.
+// SignVote also sends the vote. The lock that it implies is on record by then.
 func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 	s.voted.Store(&position{vote.Height, vote.Round})
 	s.beforeVote()
@@ -108,9 +98,12 @@ func (s *signer) sign(vote *cmtproto.Vote) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.remote != nil {
-		return s.durably(s.signVoteRemotely(vote))
+		return s.stopIfUnsaved(s.signVoteRemotely(vote))
 	}
-	return s.durably(s.FilePV.SignVote(s.chainID, vote))
+	return s.stopIfUnsaved(s.record.SignVote(vote, func() error {
+		vote.Signature = ed25519.Sign(s.private, types.VoteSignBytes(s.chainID, vote))
+		return nil
+	}))
 }
 
 // signAndCast signs a vote that CometBFT asked for earlier, unless a later step has been signed meanwhile.
@@ -120,11 +113,26 @@ func (s *signer) signAndCast(vote cmtproto.Vote) {
 	}
 }
 
-// last is the position of the last signature on record.
-func (s *signer) last() position {
+// recorded returns what is on record.
+func (s *signer) recorded() signrecord.Record {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return position{s.LastSignState.Height, s.LastSignState.Round}
+	return s.record.Record()
+}
+
+// saveDoubt writes into the record the last height at which it may lack a signature.
+func (s *signer) saveDoubt(forgotTo int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.record.SetForgotTo(forgotTo); err != nil {
+		s.fail(err)
+	}
+}
+
+// last is the position of the last signature on record.
+func (s *signer) last() position {
+	last := s.recorded().Last()
+	return position{last.Height, last.Round}
 }
 
 func (s *signer) declinedAt(p position) bool {
@@ -144,29 +152,21 @@ func (s *signer) SignProposal(chainID string, proposal *cmtproto.Proposal) error
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.remote != nil {
-		return s.durably(s.signProposalRemotely(proposal))
-	}
-	return s.durably(s.FilePV.SignProposal(chainID, proposal))
+	return s.stopIfUnsaved(s.record.SignProposal(proposal, func() error {
+		if s.remote != nil {
+			return s.remote.SignProposal(proposal)
+		}
+		proposal.Signature = ed25519.Sign(s.private, types.ProposalSignBytes(chainID, proposal))
+		return nil
+	}))
 }
 
-// durably completes a signature whose outcome so far is refusal.
-func (s *signer) durably(refusal error) error {
-	if refusal != nil {
-		return refusal
-	}
-	if err := syncDir(s.dir); err != nil {
-		err = fmt.Errorf("recording a signature: %w", err)
+// stopIfUnsaved stops the engine if err shows that the record could not be written. It returns err.
+func (s *signer) stopIfUnsaved(err error) error {
+	if errors.Is(err, signrecord.ErrNotSaved) {
 		s.fail(err)
-		return err
 	}
-	return nil
+	return err
 }
 
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func syncDir(path string) error { return durable.SyncDir(path) }

@@ -13,7 +13,7 @@ func TestSignerRemembersAcrossRestarts(t *testing.T) {
 	e := &Engine{cfg: testConfig(t.TempDir(), 0, []string{""}).withDefaults()}
 	var err error
 	restartAndVote := func(height int64, block byte) ([]byte, error) {
-		if e.signer, err = openSigner(e.cfg, 0, false, signerNeeds{}); err != nil {
+		if e.signer, err = openSigner(e.cfg, 0, signerNeeds{}); err != nil {
 			t.Fatal(err)
 		}
 		hash := bytes.Repeat([]byte{block}, 32)

@@ -12,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/signguard"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/internal/watch"
 )
 
@@ -56,6 +57,8 @@ type pollNeeds struct {
 	reachable func(validator int) bool
 	// cast sends a vote that is signed already, and signAndCast signs it first.
 	cast, signAndCast func(cmtproto.Vote)
+	// saveDoubt writes into the record the last height at which it may lack a signature.
+	saveDoubt func(forgotTo int64)
 	// reviewed is called whenever there may be news of blocks to fetch.
 	reviewed func()
 }
@@ -68,13 +71,14 @@ type polledPeer struct {
 	answered  bool      // since this start
 }
 
-func newStatusPoll(cfg Config, self int, applied int64, needs pollNeeds) *statusPoll {
+func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record, needs pollNeeds) *statusPoll {
 	now := time.Now()
 	powers := cfg.peerPowers(self)
 	guarded := signguard.Config{
 		ChainID:   cfg.ChainID,
 		Key:       cfg.Validators[self].PubKey,
 		Powers:    powers,
+		Record:    record,
 		LostChain: cfg.LostChain,
 	}
 	p := &statusPoll{
@@ -88,6 +92,7 @@ func newStatusPoll(cfg Config, self int, applied int64, needs pollNeeds) *status
 		status:    signguard.NewSyncStatus(powers, applied),
 		peers:     make([]polledPeer, len(cfg.Validators)),
 	}
+	p.status.SetDisk(p.guard.Disk())
 	p.BaseReactor = *p2p.NewBaseReactor("status poll", p)
 	return p
 }
@@ -136,7 +141,7 @@ func (p *statusPoll) admit(from int, q *question) bool {
 
 func (p *statusPoll) answer(to int, q *question) *answer {
 	p.mu.Lock()
-	a := &answer{Asked: q.Asked, SignsFrom: p.guard.SignsFrom()}
+	a := &answer{Asked: q.Asked, SignsFrom: p.guard.SignsFrom(), Disk: p.guard.Disk()}
 	p.mu.Unlock()
 	a.Base, a.Height = p.blocks.Base(), p.blocks.Height()
 	if a.Height > max(q.Proven, 0) {
@@ -174,14 +179,15 @@ func (p *statusPoll) hear(from int, a *answer) {
 		}
 	}
 	asked := p.began.Add(min(time.Duration(a.Asked), time.Since(p.began)))
-	p.status.Hear(from, signguard.PeerStatus{Asked: asked, Base: a.Base, Height: a.Height})
+	p.status.Hear(from, signguard.PeerStatus{Asked: asked, Base: a.Base, Height: a.Height, Disk: a.Disk})
 	p.guard.Hear(from, a.forGuard())
+	p.status.SetDisk(p.guard.Disk())
 	p.poke()
 }
 
 // forGuard is the part of an answer that concerns signing.
 func (a *answer) forGuard() signguard.Answer {
-	return signguard.Answer{Open: a.Open, SignsFrom: a.SignsFrom, Votes: a.Votes, Proposal: a.Proposal}
+	return signguard.Answer{Open: a.Open, SignsFrom: a.SignsFrom, Disk: a.Disk, Votes: a.Votes, Proposal: a.Proposal}
 }
 
 func (p *statusPoll) poke() {
@@ -196,6 +202,7 @@ func (p *statusPoll) reach(height int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.guard.Enter(height, time.Now())
+	p.status.SetDisk(p.guard.Disk())
 }
 
 // recall tells the guard of votes that this validator's own disk shows it to have signed.
@@ -205,6 +212,25 @@ func (p *statusPoll) recall(votes []*cmtproto.Vote) {
 	for _, vote := range votes {
 		p.guard.Recall(vote)
 	}
+}
+
+// remember tells the guard what the remote signer has on record.
+func (p *statusPoll) remember(record signrecord.Record) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.guard.Remember(record)
+	p.status.SetDisk(p.guard.Disk())
+	p.poke()
+}
+
+// goAhead passes on an operator's go-ahead.
+func (p *statusPoll) goAhead(height int64) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	err := p.guard.GoAhead(height)
+	p.status.SetDisk(p.guard.Disk())
+	p.poke()
+	return err
 }
 
 // applied notes that the app has a block, and when the votes for it were cast.
@@ -255,8 +281,10 @@ func (p *statusPoll) review() {
 			"height", p.guard.Open(), "votes", len(handedBack), "locked", p.guard.Locked())
 	}
 	due := p.guard.Release(p.seen.polka(p.guard.Open()))
+	forgotTo := p.guard.ForgotTo()
 	p.mu.Unlock()
 
+	p.saveDoubt(forgotTo)
 	for _, vote := range handedBack { // perhaps only some peers got it the first time
 		p.cast(vote)
 	}
@@ -267,8 +295,8 @@ func (p *statusPoll) review() {
 
 // awaitsFirstAnswers reports whether it is too soon after the start to conclude anything without some peer's answer.
 //
-// A quorum's answers are enough while at most f validators have lost their disks. After a disaster, the first quorum
-// to answer may all have, and the peer that knows how far the chain had come may be only a moment slower.
+// This matters only if many machines were rolled back to snapshots, which leave their records looking intact. The peer
+// that can show them to be old may be only a moment slower than the first quorum.
 // It needs p.mu.
 func (p *statusPoll) awaitsFirstAnswers(now time.Time) bool {
 	allAnswered := p.powers.All(func(peer int) bool { return p.peers[peer].answered })
@@ -292,7 +320,11 @@ func (p *statusPoll) admitVote(vote *cmtproto.Vote) bool {
 		p.guard.Postpone(*vote)
 		p.poke()
 	}
-	return p.guard.MayVote(vote.Height)
+	admitted := p.guard.MayVote(vote.Height)
+	if admitted {
+		p.guard.Signing(vote)
+	}
+	return admitted
 }
 
 // mayPropose reports whether to sign a proposal now.
@@ -359,7 +391,7 @@ func (p *statusPoll) survey(height int64) (proven int64, holders []int) {
 	return p.status.Proven(), p.status.Holders(height)
 }
 
-// progress fills in all of a Progress but HasKey.
+// progress fills in all of a Progress but what concerns the remote signer.
 func (p *statusPoll) progress() Progress {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -367,6 +399,10 @@ func (p *statusPoll) progress() Progress {
 	voting := progress.Current && !p.guard.SittingOut()
 	if voting || !p.guard.InDoubt(p.guard.Open()) {
 		return progress
+	}
+	progress.Unheard = p.guard.Unheard()
+	if p.guard.Disk() == signguard.Outdated {
+		progress.SignedAt = uint64(p.guard.LastSigned())
 	}
 	last, settled := p.guard.LastInDoubt()
 	if settled {

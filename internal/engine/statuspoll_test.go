@@ -12,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/signguard"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
@@ -45,7 +46,7 @@ func TestOnlyAPeersOwnVotesShowItsHeight(t *testing.T) {
 
 func TestAPeerThatTheChainNeedsIsNotSkippedForSittingOut(t *testing.T) {
 	const height, restarted, other = 20, 1, 2
-	poll := newStatusPoll(testConfig("", 0, make([]string, 4)), 0, 9, pollNeeds{})
+	poll := newStatusPoll(testConfig("", 0, make([]string, 4)), 0, 9, signrecord.Record{}, pollNeeds{})
 	for peer := 1; peer < 4; peer++ {
 		poll.guard.Hear(peer, signguard.Answer{})
 	}
@@ -75,7 +76,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add((&sentBlock{Commit: &cmtproto.Commit{Height: 1}, Block: []byte("block")}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if a, err := wire.Decode[answer](b); err == nil {
-			guard := newStatusPoll(cfg, 0, 9, pollNeeds{}).guard
+			guard := newStatusPoll(cfg, 0, 9, signrecord.Record{}, pollNeeds{}).guard
 			guard.Hear(1, a.forGuard())
 			for _, believed := range guard.HandedBack() {
 				if !bytes.Equal(types.VoteSignBytes(cfg.ChainID, &believed), signed) {
@@ -90,7 +91,8 @@ func FuzzMessages(f *testing.F) {
 
 func TestARestartWaitsAMomentForThePeerThatKeptItsDisk(t *testing.T) {
 	needs := pollNeeds{seen: newSeenVotes(nil, signguard.PeerPowers{}), reachable: func(int) bool { return true }}
-	poll := newStatusPoll(testConfig("", 0, make([]string, 4)), 0, 2, needs)
+	needs.saveDoubt = func(int64) {}
+	poll := newStatusPoll(testConfig("", 0, make([]string, 4)), 0, 2, signrecord.Record{}, needs)
 	poll.began = time.Now().Add(time.Hour) // so that the moment does not pass, however slow the machine
 	for _, wiped := range []int{1, 2} {
 		poll.peers[wiped].owed = 1

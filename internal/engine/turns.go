@@ -302,17 +302,24 @@ func (e *Engine) voted(vote *cmtproto.Vote) {
 }
 
 // withheld is told that CometBFT has asked for a vote that will not be signed now.
-//
-// CometBFT leaves the prevote step only when a prevote arrives, and it counts on its own to be one. After a restart,
-// its own may have been signed before and have arrived already, with all the others. It would then wait for ever.
 func (e *Engine) withheld(vote *cmtproto.Vote) {
-	x := e.exit.Load()
-	counted := e.seen.counted(vote.Height)
-	if vote.Type != cmtproto.PrevoteType || x == nil || x.at != roundOf(vote) || counted == nil {
+	if vote.Type == cmtproto.PrevoteType {
+		e.withheldPrevote.Store(&position{vote.Height, vote.Round})
+	}
+}
+
+// leavePrevoteStep is called between messages while CometBFT is in the prevote step.
+//
+// CometBFT leaves that step only when a prevote arrives, and it counts on its own to be one. After a restart,
+// its own may have been signed before and have arrived already, with all the others. It would then wait for ever.
+func (e *Engine) leavePrevoteStep(at position) {
+	withheld, x := e.withheldPrevote.Load(), e.exit.Load()
+	if withheld == nil || *withheld != at || x == nil || x.at != at {
 		return
 	}
-	prevotes := counted.Prevotes(vote.Round)
+	prevotes := e.seen.counted(at.height).Prevotes(at.round)
 	if prevotes.HasTwoThirdsAny() && prevotes.GetByAddress(e.addresses[e.self]) != nil {
+		e.withheldPrevote.Store(nil)
 		x.precommit()
 	}
 }

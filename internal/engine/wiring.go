@@ -10,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/engine/comet"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 )
 
 // signerNeeds may be called before the other parts exist, as its functions look them up when they run.
@@ -23,6 +24,7 @@ func (e *Engine) signerNeeds() signerNeeds {
 			e.voted(vote)
 		},
 		withheld: e.withheld,
+		remember: func(record signrecord.Record) { e.poll.remember(record) },
 		cast:     e.cast,
 		fail:     e.fail,
 	}
@@ -37,6 +39,7 @@ func (e *Engine) pollNeeds() pollNeeds {
 		reachable:   e.reachable,
 		cast:        e.cast,
 		signAndCast: e.signer.signAndCast,
+		saveDoubt:   e.signer.saveDoubt,
 		reviewed:    func() { e.fetcher.poke() },
 	}
 }

@@ -45,6 +45,13 @@ type Ledger struct {
 	SignerAway       bool          `json:"signer_away"`
 	Fetched          Progress      `json:"fetched"` // of a recent ledger, in state sync
 	StaleMarkets     int           `json:"stale_markets"`
+
+	Root string `json:"root"` // of the ledger at Height
+	// Unheard names the peers for which it waits because it may have forgotten what it signed. A go-ahead ends the wait.
+	Unheard []string `json:"unheard,omitempty"`
+	// SignedAt is the height of its last signature, if it lacks blocks below that.
+	SignedAt      unit.Height `json:"signed_at,omitempty"`
+	SignerRefuses bool        `json:"signer_refuses"`
 }
 
 // Book is all that decides whether the validator witnesses.
@@ -146,10 +153,17 @@ func (r *Report) WhyNotVoting() string {
 		return ""
 	case l.SignerAway:
 		return "its remote signer is not connected"
+	case l.SignerRefuses:
+		return "its remote signer refuses to sign: read the signer's log"
 	case l.Fetched.Total > 0:
 		return fmt.Sprintf("it is fetching a recent ledger, and has %d of %d chunks", l.Fetched.Done, l.Fetched.Total)
 	case l.Proven > l.Height+1:
 		return fmt.Sprintf("it is catching up: at block %d of %d, with %d to go", l.Height, l.Proven, l.Proven-l.Height)
+	case l.SignedAt > 0:
+		return fmt.Sprintf("it has signed at height %d, but has blocks only up to %d: it waits for a peer that has the rest", l.SignedAt, l.Height)
+	case len(l.Unheard) > 0:
+		return fmt.Sprintf("it may have forgotten what it signed, and waits to hear from %s. If they are gone for good, it needs a go-ahead: "+
+			"see docs/operating.md. Its newest block is %d, with the root %s", strings.Join(l.Unheard, ", "), l.Height, l.Root)
 	case l.AwaitsStatusPoll, !l.Current:
 		return fmt.Sprintf("it must hear from over two thirds of the network where the chain is, and reaches %d of its %d peers", n.Peers, n.Validators-1)
 	case l.SitsOutTo > l.Height:

@@ -56,6 +56,7 @@ type Config struct {
 	Key, ConsensusKey ed25519.PrivateKey
 	Settings          config.Config
 	Dir               string // for all that it stores
+	Record            string // the file that holds what it has signed; by default it is in Dir
 	Version           string // of the binary, as other operators are told it
 	Logger            *slog.Logger
 	Taps              Taps
@@ -221,6 +222,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.census.Run(ctx, running.bulletin) })
 	group.Go(func() error { return n.history.Run(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })
+	group.Go(func() error { return n.takeGoAheads(ctx, consensus) })
 	group.Go(func() error { return n.seekJump(ctx, consensus) })
 	group.Go(func() error { return n.backfill.Fill(ctx, consensus.Verify) })
 	group.Go(func() error {

@@ -27,6 +27,12 @@ func (n *node) readiness() health.Report {
 		Age:       time.Since(n.started) - time.Duration(n.lastApplied.Load()),
 		SitsOutTo: unit.Height(progress.SitsOutTo), AwaitsStatusPoll: progress.AwaitsStatusPoll, SignerAway: !progress.HasKey,
 	}
+	r.Ledger.Root = n.newestBlock().Root
+	r.Ledger.SignedAt = unit.Height(progress.SignedAt)
+	r.Ledger.SignerRefuses = progress.SignerRefuses
+	for _, peer := range progress.Unheard {
+		r.Ledger.Unheard = append(r.Ledger.Unheard, n.Genesis.Validators[peer].Name)
+	}
 	r.Book = health.Book{Held: status.HasBook, Height: status.BookHeight, Orders: status.Book.Orders}
 	r.Ledger.Fetched.Done, r.Ledger.Fetched.Total = n.ledgers.Fetched()
 	r.Book.Fetched.Done, r.Book.Fetched.Total = n.recovery.Fetched()

@@ -16,6 +16,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/ports"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -43,6 +44,9 @@ func localNetwork(t *testing.T, n int) []Config {
 		s.Listen = config.Listen{API: port(), Admin: port(), Consensus: peers[v].Consensus, Control: peers[v].Control, Orders: peers[v].Orders}
 		s.Peers, s.StateSyncAfter = peers, 8
 		configs[v] = Config{Genesis: g, Key: testkit.ValidatorKey(v), Settings: s, Dir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("self", v)}
+		if err := signrecord.Create(configs[v].RecordPath()); err != nil {
+			t.Fatal(err)
+		}
 	}
 	return configs
 }

@@ -24,9 +24,11 @@ import (
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p/conn"
 	"github.com/cometbft/cometbft/privval"
+	privvalproto "github.com/cometbft/cometbft/proto/tendermint/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -37,6 +39,9 @@ const (
 	answerWait = 2 * time.Second
 	// checkEvery is how often the signer is asked for its key, to see that it is there.
 	checkEvery = 250 * time.Millisecond
+	// recordCode marks the record of signatures that Serve sends with its key. The protocol has no field for one, so
+	// it goes in the place of an error.
+	recordCode = 0x68616c
 )
 
 var errAway = errors.New("no remote signer is connected")
@@ -66,6 +71,7 @@ type LinkConfig struct {
 // at once, so the validator goes on following the chain.
 type Link struct {
 	cfg       LinkConfig
+	endpoint  *privval.SignerListenerEndpoint
 	client    *privval.SignerClient
 	connected atomic.Bool
 	stop      func() error
@@ -83,7 +89,7 @@ func Listen(cfg LinkConfig) (*Link, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &Link{cfg: cfg, client: client, stop: func() error { cancel(); return endpoint.Stop() }}
+	l := &Link{cfg: cfg, endpoint: endpoint, client: client, stop: func() error { cancel(); return endpoint.Stop() }}
 	go l.watch(ctx)
 	return l, nil
 }
@@ -96,10 +102,7 @@ func (l *Link) Connected() bool { return l.connected.Load() }
 
 func (l *Link) watch(ctx context.Context) {
 	for ; ctx.Err() == nil; _ = watch.Sleep(ctx, checkEvery) {
-		key, err := l.client.GetPubKey()
-		if err == nil && !bytes.Equal(key.Bytes(), l.cfg.ConsensusKey[:]) {
-			err = fmt.Errorf("it holds the key %x, and genesis has %v", key.Bytes(), l.cfg.ConsensusKey)
-		}
+		_, err := l.Record()
 		switch {
 		case ctx.Err() != nil, errors.Is(err, privval.ErrConnectionTimeout) && !l.Connected():
 		case err != nil:
@@ -108,6 +111,28 @@ func (l *Link) watch(ctx context.Context) {
 			l.cfg.Logger.Info("the remote signer is connected")
 		}
 	}
+}
+
+// Record checks the signer's key, and returns what the signer has on record. A signer other than Serve shows none,
+// which is given as a record that may lack anything.
+func (l *Link) Record() (signrecord.Record, error) {
+	request := &privvalproto.Message_PubKeyRequest{PubKeyRequest: &privvalproto.PubKeyRequest{ChainId: l.cfg.ChainID}}
+	message, err := l.endpoint.SendRequest(privvalproto.Message{Sum: request})
+	if err != nil {
+		return signrecord.Record{}, err
+	}
+	response := message.GetPubKeyResponse()
+	switch {
+	case response == nil:
+		err = errors.New("it did not answer with its key")
+	case response.Error != nil && response.Error.Code != recordCode:
+		err = errors.New(response.Error.Description)
+	case !bytes.Equal(response.PubKey.GetEd25519(), l.cfg.ConsensusKey[:]):
+		err = fmt.Errorf("it holds the key %x, and genesis has %v", response.PubKey.GetEd25519(), l.cfg.ConsensusKey)
+	case response.Error != nil:
+		return signrecord.Unmarshal([]byte(response.Error.Description))
+	}
+	return signrecord.Record{ForgotTo: signrecord.Unknown}, err
 }
 
 func (l *Link) drop(why error) {
@@ -142,7 +167,7 @@ func (l *Link) sign(ask func() error, take func() (message, sig []byte)) error {
 	}
 	err := ask()
 	if _, refused := errors.AsType[*privval.RemoteSignerError](err); refused {
-		return err
+		return fmt.Errorf("%w: %w", signrecord.ErrRefused, err)
 	}
 	if err == nil {
 		if message, sig := take(); len(sig) != ed25519.SignatureSize || !signature.Verify(l.cfg.ConsensusKey, message, signature.Signature(sig)) {

@@ -4,22 +4,20 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
 	"time"
 
+	"github.com/cometbft/cometbft/crypto"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/libs/protoio"
 	"github.com/cometbft/cometbft/p2p/conn"
 	"github.com/cometbft/cometbft/privval"
 	privvalproto "github.com/cometbft/cometbft/proto/tendermint/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -29,6 +27,9 @@ const (
 	silenceLimit = 5 * time.Second
 	// maxRequestBytes is many times the size of a vote or a proposal.
 	maxRequestBytes = 16 << 10
+	// relearnHeights is how far a validator may have signed beyond the first height at which it signs again, after it
+	// has lost its own record too. See package signguard.
+	relearnHeights = 2
 )
 
 // ServeConfig describes a signer.
@@ -37,7 +38,7 @@ type ServeConfig struct {
 	ChainID string
 	Key     ed25519.PrivateKey // the consensus key, which is also the signer's identity
 	NodeKey unit.Key           // the validator's identity
-	Record  string             // the file that holds the last signature
+	Record  string             // the file that holds what the key has signed
 	Logger  *slog.Logger
 }
 
@@ -51,13 +52,18 @@ func Serve(ctx context.Context, cfg ServeConfig) error {
 	if err != nil {
 		return err
 	}
-	s := &server{cfg, privval.NewFilePV(cmted25519.PrivKey(cfg.Key), "", cfg.Record)}
-	if err := s.load(); err != nil {
-		return fmt.Errorf("%s: %w", cfg.Record, err)
+	record, err := signrecord.Open(cfg.Record, cfg.ChainID)
+	if err != nil {
+		return err
 	}
+	if record.Loss != nil {
+		cfg.Logger.Warn("the record of signatures cannot be relied on: only the validator's protects the next few heights",
+			"file", cfg.Record, "why", record.Loss)
+	}
+	s := &server{ServeConfig: cfg, record: record}
 	for last := ""; ctx.Err() == nil; _ = watch.Sleep(ctx, checkEvery) {
 		err := s.session(ctx, network, place)
-		if errors.Is(err, errRecord) {
+		if errors.Is(err, signrecord.ErrNotSaved) {
 			return err
 		}
 		if ctx.Err() == nil && err.Error() != last {
@@ -68,21 +74,11 @@ func Serve(ctx context.Context, cfg ServeConfig) error {
 	return nil
 }
 
-var errRecord = errors.New("recording a signature")
-
+// A server is the types.PrivValidator to which CometBFT's handler of requests turns.
 type server struct {
 	ServeConfig
-	pv *privval.FilePV
-}
-
-func (s *server) load() error {
-	record, err := os.ReadFile(s.Record)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return cmtjson.Unmarshal(record, &s.pv.LastSignState)
+	record  *signrecord.File
+	unsaved error // the record could not be written
 }
 
 // session always ends in an error.
@@ -128,39 +124,70 @@ func (s *server) secure(raw net.Conn, network string) (net.Conn, error) {
 }
 
 // answer returns once any signature in the response is on record durably.
-func (s *server) answer(request privvalproto.Message) (response privvalproto.Message, err error) {
-	vote, proposal := request.GetSignVoteRequest(), request.GetSignProposalRequest()
-	if vote != nil && !wellFormed(vote.Vote) || proposal != nil && proposal.Proposal == nil {
-		return response, errors.New("a malformed request")
+func (s *server) answer(request privvalproto.Message) (privvalproto.Message, error) {
+	if !wellFormed(request) {
+		return privvalproto.Message{}, errors.New("a malformed request")
 	}
-	before := s.pv.LastSignState
-	defer func() { // FilePV panics if it cannot write its record, and at a malformed block id
-		if r := recover(); r != nil && s.advancedFrom(before) {
-			err = fmt.Errorf("%w: %v", errRecord, r)
-		} else if r != nil {
-			err = fmt.Errorf("a malformed request: %v", r)
-		}
-	}()
-	if response, err = privval.DefaultValidationRequestHandler(s.pv, request, s.ChainID); err != nil {
-		s.Logger.Warn("refusing a request", "err", err) // the response says so too
-	}
-	if !s.advancedFrom(before) {
-		return response, nil
-	}
-	dir, err := os.Open(filepath.Dir(s.Record))
-	if err == nil {
-		err = errors.Join(dir.Sync(), dir.Close())
+	response, err := privval.DefaultValidationRequestHandler(s, request, s.ChainID)
+	if s.unsaved != nil {
+		return privvalproto.Message{}, s.unsaved
 	}
 	if err != nil {
-		return response, fmt.Errorf("%w: %w", errRecord, err)
+		s.Logger.Warn("refusing a request", "err", err) // the response says so too
+	}
+	if key := response.GetPubKeyResponse(); key != nil && key.Error == nil {
+		record, err := s.record.Record().Marshal()
+		if err != nil {
+			return privvalproto.Message{}, err
+		}
+		key.Error = &privvalproto.RemoteSignerError{Code: recordCode, Description: string(record)}
 	}
 	return response, nil
 }
 
-func (s *server) advancedFrom(before privval.FilePVLastSignState) bool {
-	now := s.pv.LastSignState
-	return now.Height != before.Height || now.Round != before.Round || now.Step != before.Step
+func (s *server) GetPubKey() (crypto.PubKey, error) {
+	return cmted25519.PrivKey(s.Key).PubKey(), nil
 }
 
-// wellFormed excludes extensions, which FilePV signs without keeping a record.
-func wellFormed(vote *cmtproto.Vote) bool { return vote != nil && len(vote.Extension) == 0 }
+func (s *server) SignVote(chainID string, vote *cmtproto.Vote) error {
+	return s.finish(s.record.SignVote(vote, func() error {
+		vote.Signature = ed25519.Sign(s.Key, types.VoteSignBytes(chainID, vote))
+		return nil
+	}))
+}
+
+func (s *server) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	return s.finish(s.record.SignProposal(proposal, func() error {
+		proposal.Signature = ed25519.Sign(s.Key, types.ProposalSignBytes(chainID, proposal))
+		return nil
+	}))
+}
+
+// finish follows each attempt to sign, and returns its error. The first signature after the loss of a record shows
+// how far the key had come, since the validator never goes back.
+func (s *server) finish(err error) error {
+	if record := s.record.Record(); err == nil && record.ForgotTo == signrecord.Unknown {
+		err = s.record.SetForgotTo(record.Last().Height + relearnHeights)
+	}
+	if errors.Is(err, signrecord.ErrNotSaved) {
+		s.unsaved = err
+	}
+	return err
+}
+
+// wellFormed excludes the requests at which CometBFT would panic, and extensions, of which no record is kept.
+func wellFormed(request privvalproto.Message) bool {
+	if asked := request.GetSignVoteRequest(); asked != nil {
+		vote := asked.Vote
+		return vote != nil && types.IsVoteTypeValid(vote.Type) && len(vote.Extension) == 0 && wellFormedID(vote.BlockID)
+	}
+	if asked := request.GetSignProposalRequest(); asked != nil {
+		return asked.Proposal != nil && wellFormedID(asked.Proposal.BlockID)
+	}
+	return true
+}
+
+func wellFormedID(id cmtproto.BlockID) bool {
+	_, err := types.BlockIDFromProto(&id)
+	return err == nil
+}

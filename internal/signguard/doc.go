@@ -1,9 +1,11 @@
 // Package signguard keeps a validator from contradicting what it signed before it last started.
 //
-// A validator records each signature on its disk, and never signs two things for one step. But a disk can be
-// wiped, or restored from a backup, and an old disk looks just like a current one. So every start is treated as if
-// the record had been lost, and the validator learns from its peers what it may sign. It does that with a status
-// poll: it asks every peer for its newest commit, and for the votes that it has seen the asker sign.
+// A validator records each signature on its disk (package signrecord), and never signs two things for one step. But
+// a disk can be wiped, or restored from a backup. The record shows when that has happened, and rule 5 then applies.
+// A snapshot of the whole machine leaves no such trace, so rules 1 to 4 apply at every start, as a second defence.
+//
+// The validator learns from its peers what it may sign. It does that with a status poll: it asks every peer for its
+// newest commit, and for the votes that it has seen the asker sign.
 //
 // Below, a quorum is over two thirds of the voting power, and a third is enough to include one honest validator
 // or to deny the rest a quorum. Both count the validator itself. The open height is the one that the validator is
@@ -36,8 +38,7 @@
 //   - The height has been open for StallWait, and a third has handed back. This covers liars who claim to vote and
 //     do not, and a validator whose broken links hide a quorum from it.
 //
-// Rule 3 fails only if the disk did lose a message and no honest peer that answers has it. The validator is then
-// one of the f faulty for that height. No rule can do better and still let a new network begin.
+// With a true record, rule 3 risks nothing. It is not enough for a validator whose record may be old.
 //
 // # Rule 4: never work against a decision that is proven
 //
@@ -49,13 +50,26 @@
 // show to nobody else, and then no honest validator has the block to serve until the height is decided again. If
 // that height is in doubt, the validator votes only for the decided block or for nil.
 //
+// The validator's own signature at a later height is proof too, and counts in the same way.
+//
+// # Rule 5: a validator that may have forgotten is no witness to the past
+//
+// A record may be missing, damaged or a copy, or a peer may hand back a vote that it lacks. The validator's disk is
+// then [Doubted], and it says so in its answers. The doubt is written into the record, and outlasts a restart.
+//
+//   - For rule 1, it needs the answers of a quorum of others whose disks are [Intact], or else of every peer.
+//   - For rule 3, every peer must hand back, since any one may hold a vote that the others lack.
+//
+// If the peers cannot be had, it waits for them or for an operator's go-ahead. The doubt ends when the chain has
+// passed the heights that rule 1 found.
+//
 // # An example
 //
-// Validator A of four restarts on last night's backup, at height 100. B and C answer with a commit of height 500,
+// Validator A of four restarts on last night's snapshot, at height 100. B and C answer with a commit of height 500,
 // so heights up to 502 are in doubt. A signs nothing while it fetches the blocks up to 500 (rule 4). If D is up,
 // the other three decide 501 and 502, and A signs again from 503 (rule 2). If D is down, they cannot. B and C then
-// hand back A's precommit for block X in round 0 of height 501. A signs nothing more in round 0, and prevotes X in
-// round 1 (rule 3).
+// hand back A's precommit for block X in round 0 of height 501, which shows that A's record is old. So A waits for D
+// (rule 5). If D has nothing to add, A signs nothing more in round 0, and prevotes X in round 1 (rule 3).
 //
 // # Using the package
 //

@@ -3,10 +3,11 @@ package signguard
 import (
 	"bytes"
 	"crypto/ed25519"
-	"math"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	// heightsInDoubt is how far the validator may have signed beyond the highest block that a quorum knows of.
 	heightsInDoubt = 2
 	// unknown stands for the last height in doubt until there is an estimate of it. It puts every height in doubt.
-	unknown = math.MaxInt64
+	unknown = signrecord.Unknown
 	// maxPostponed has room for one round's prevote and precommit. Votes of earlier rounds are no longer needed.
 	maxPostponed = 2
 )
@@ -29,6 +30,8 @@ type Config struct {
 	ChainID string
 	Key     ed25519.PublicKey // verifies the validator's votes and proposals
 	Powers  PeerPowers
+	// Record is what the validator found on its disk.
+	Record signrecord.Record
 	// LostChain says that the validator is known to have held blocks and lost them. It then never signs at
 	// height 1, so that it cannot help to begin a second chain.
 	LostChain bool
@@ -40,6 +43,8 @@ type Answer struct {
 	Open int64
 	// SignsFrom is the first height at which the peer says that it will sign.
 	SignsFrom int64
+	// Disk is what the peer says of its own.
+	Disk Disk
 	// Votes and Proposal are what the peer says that it saw this validator sign.
 	Votes    []*cmtproto.Vote
 	Proposal *cmtproto.Proposal
@@ -51,6 +56,7 @@ type Guard struct {
 
 	answered      []bool  // by validator: it has answered since this start
 	peerSignsFrom []int64 // by validator: the SignsFrom of its last answer
+	peerDisks     []Disk  // by validator: the Disk of its last answer
 
 	decidedHeight int64  // the highest block that is known to be decided
 	decidedHash   []byte // that block's hash, if a commit proved it before this validator applied it
@@ -59,6 +65,11 @@ type Guard struct {
 	lastInDoubt int64 // the highest height at which the validator may have signed before this start
 	settled     bool  // lastInDoubt rests on a quorum's answers, and will not change again
 	everCleared bool  // some height has been cleared, so stragglers have had their time to connect
+
+	forgotTo   int64            // the highest height at which it may have signed what its record does not show
+	lastSigned signrecord.Step  // the last that it is known to have signed
+	remembered []*cmtproto.Vote // its recorded votes of heights that have yet to open
+	hasGoAhead bool
 
 	open openHeight
 }
@@ -79,9 +90,12 @@ func New(cfg Config, height int64, now time.Time) *Guard {
 		cfg:           cfg,
 		answered:      make([]bool, cfg.Powers.Validators()),
 		peerSignsFrom: make([]int64, cfg.Powers.Validators()),
+		peerDisks:     make([]Disk, cfg.Powers.Validators()),
 		lastInDoubt:   unknown,
+		forgotTo:      unknown,
 	}
 	g.Enter(height, now)
+	g.Remember(cfg.Record)
 	return g
 }
 
@@ -92,6 +106,7 @@ func (g *Guard) Enter(height int64, now time.Time) {
 	}
 	g.open = openHeight{height: height, since: now, handedBack: make([]bool, len(g.answered))}
 	g.Prove(height-1, nil)
+	g.recallRemembered()
 }
 
 // Prove notes that a block is decided. The caller must have verified its commit.
@@ -106,6 +121,7 @@ func (g *Guard) Prove(height int64, hash []byte) {
 func (g *Guard) Hear(peer int, answer Answer) {
 	g.answered[peer] = true
 	g.peerSignsFrom[peer] = answer.SignsFrom
+	g.peerDisks[peer] = answer.Disk
 	if !g.InDoubt(g.open.height) {
 		return
 	}
@@ -113,7 +129,7 @@ func (g *Guard) Hear(peer int, answer Answer) {
 		g.open.handedBack[peer] = true
 	}
 	for _, vote := range answer.Votes {
-		g.Recall(vote)
+		g.hearVote(vote)
 	}
 	if answer.Proposal != nil {
 		g.hearProposal(answer.Proposal)
@@ -137,6 +153,7 @@ func (g *Guard) Recall(vote *cmtproto.Vote) {
 		return
 	}
 	g.highestSigned = max(g.highestSigned, vote.Height)
+	g.lastSigned = g.lastSigned.Max(signrecord.VoteStep(vote))
 	if newAtOpenHeight {
 		g.open.signed.add(vote)
 	}
@@ -153,6 +170,7 @@ func (g *Guard) hearProposal(proposal *cmtproto.Proposal) {
 // Review draws conclusions from the answers so far and from the passing of time. It reports whether it has just
 // cleared the open height.
 func (g *Guard) Review(now time.Time) (justCleared bool) {
+	g.boundForgotten()
 	justCleared = g.mayClear(now)
 	if justCleared {
 		g.open.cleared = true
@@ -173,7 +191,7 @@ func (g *Guard) Review(now time.Time) (justCleared bool) {
 	return justCleared
 }
 
-// mayClear reports whether the open height is to be cleared now, by rule 3.
+// mayClear reports whether the open height is to be cleared now, by rules 3 and 5.
 func (g *Guard) mayClear(now time.Time) bool {
 	if g.open.cleared || !g.InDoubt(g.open.height) || g.behind() {
 		return false
@@ -183,6 +201,10 @@ func (g *Guard) mayClear(now time.Time) bool {
 	}
 	handedBack := func(peer int) bool { return g.open.handedBack[peer] }
 	waited := now.Sub(g.open.since)
+	if g.Disk() == Doubted {
+		wanted := g.Needed() || waited >= StallWait
+		return wanted && g.cfg.Powers.All(g.heardAtOpenHeight)
+	}
 	if waited >= StallWait {
 		return g.cfg.Powers.Third(handedBack)
 	}
@@ -201,9 +223,10 @@ func (g *Guard) awaitsStragglers() bool {
 	})
 }
 
-// behind reports whether a block above the open height is proven to be decided. Nothing is signed then (rule 4).
+// behind reports whether a block above the open height is proven to be decided, or the validator has signed above
+// that height. Nothing is signed then (rule 4).
 func (g *Guard) behind() bool {
-	return g.decidedHeight > g.open.height
+	return g.decidedHeight > g.open.height || g.Disk() == Outdated
 }
 
 // signsInDoubt reports whether the validator signs at the open height although it is in doubt.
@@ -254,6 +277,7 @@ func (g *Guard) Release(polka Polka) (votes []cmtproto.Vote) {
 		if g.contradictsDecision(&vote) {
 			vote.BlockID = cmtproto.BlockID{}
 		}
+		g.Signing(&vote)
 		votes = append(votes, vote)
 	}
 	g.open.postponed = nil
@@ -288,12 +312,12 @@ func (g *Guard) Open() int64 {
 
 // InDoubt reports whether the validator may have signed at a height before it started.
 func (g *Guard) InDoubt(height int64) bool {
-	return height <= g.lastInDoubt
+	return height <= max(g.lastInDoubt, g.forgotTo)
 }
 
 // LastInDoubt returns the highest height in doubt. It reports false until a quorum's answers have settled that.
 func (g *Guard) LastInDoubt() (height int64, settled bool) {
-	return g.lastInDoubt, g.settled
+	return max(g.lastInDoubt, g.forgotTo), g.settled && g.forgotTo != unknown
 }
 
 // SittingOut reports whether the open height is in doubt, and the validator does not sign at it.
@@ -303,10 +327,11 @@ func (g *Guard) SittingOut() bool {
 
 // SignsFrom returns the first height at which the validator signs without the chain's needing it to.
 func (g *Guard) SignsFrom() int64 {
-	if g.lastInDoubt == unknown {
+	last, _ := g.LastInDoubt()
+	if last == unknown {
 		return unknown
 	}
-	return max(g.lastInDoubt+1, g.decidedHeight)
+	return max(last+1, g.decidedHeight)
 }
 
 // Needed reports whether the peers who say that they sign at the open height are too few to decide it.

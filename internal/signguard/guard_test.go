@@ -131,6 +131,10 @@ func TestGuardGoesOnFromWhatIsHandedBack(t *testing.T) {
 	g.Hear(2, Answer{Open: 10, Votes: []*cmtproto.Vote{
 		voteBy(0, precommit, 0, 'b'), voteBy(2, precommit, 9, 'z'), malformed,
 	}})
+	if g.Review(epoch.Add(StallWait)) {
+		t.Fatal("cleared without the third peer, though the votes show that the record is old")
+	}
+	g.Hear(3, Answer{Open: 10, SignsFrom: unknown})
 	if !g.Review(epoch.Add(StragglerWait)) {
 		t.Fatal("not cleared")
 	}

@@ -25,12 +25,14 @@ type SyncStatus struct {
 	applied      int64 // the highest block that the app has
 	currentUntil time.Time
 	peers        []PeerStatus // by validator
+	own          Disk
 }
 
 // A PeerStatus is what a peer said about its blocks in its last answer.
 type PeerStatus struct {
 	Asked        time.Time // when we put the question
 	Base, Height int64     // the first and the last block that it can serve
+	Disk         Disk
 }
 
 // NewSyncStatus returns the status of a validator that has just started, with its app at that height.
@@ -42,6 +44,11 @@ func NewSyncStatus(powers PeerPowers, applied int64) *SyncStatus {
 // Hear takes in a peer's answer. Call Review afterwards.
 func (s *SyncStatus) Hear(peer int, status PeerStatus) {
 	s.peers[peer] = status
+}
+
+// SetDisk notes what this validator's own word is worth.
+func (s *SyncStatus) SetDisk(own Disk) {
+	s.own = own
 }
 
 // Prove notes that a block is decided. The caller must have verified its commit.
@@ -65,6 +72,8 @@ func (s *SyncStatus) Apply(height int64, voted, now time.Time) {
 // Review draws on the peers' answers. To become current takes a quorum that is no further on than this validator.
 // To stay current takes only a third, since no quorum can have gone ahead without them. So a chain that has merely
 // halted goes on answering.
+//
+// Only a validator with an intact disk counts, since any other may have been further on. Failing those, it takes all.
 func (s *SyncStatus) Review(now time.Time) {
 	if !s.near() {
 		return
@@ -73,14 +82,18 @@ func (s *SyncStatus) Review(now time.Time) {
 	noFurtherOn := func(peer int) bool {
 		return s.peers[peer].Asked.After(since) && s.peers[peer].Height <= s.applied+nearLag
 	}
-	staysCurrent := s.Current(now) && s.powers.Third(noFurtherOn)
-	if staysCurrent || s.powers.Quorum(noFurtherOn) {
+	witness := func(peer int) bool { return noFurtherOn(peer) && s.peers[peer].Disk == Intact }
+	heard := func(peer int) bool { return noFurtherOn(peer) && s.peers[peer].Disk != Outdated }
+
+	staysCurrent := s.own == Intact && s.Current(now) && s.powers.Third(witness)
+	quorumWitnesses := s.powers.QuorumWithoutSelf(witness) || s.own == Intact && s.powers.Quorum(witness)
+	if staysCurrent || quorumWitnesses || s.powers.All(heard) {
 		s.extend(since, now)
 	}
 }
 
 func (s *SyncStatus) near() bool {
-	return s.proven <= s.applied+nearLag
+	return s.proven <= s.applied+nearLag && s.own != Outdated
 }
 
 // extend keeps the validator current until the evidence is currentFor old. Evidence dated in the future counts
@@ -95,7 +108,7 @@ func (s *SyncStatus) extend(evidence, now time.Time) {
 
 // Current reports whether the validator may answer as one that has the newest blocks.
 func (s *SyncStatus) Current(now time.Time) bool {
-	return now.Before(s.currentUntil) && s.proven <= s.applied+farLag
+	return now.Before(s.currentUntil) && s.proven <= s.applied+farLag && s.own != Outdated
 }
 
 // NeedsEvidence reports whether it is time to poll the peers, because the validator is not current or soon will not be.

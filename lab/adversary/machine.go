@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/lab/adversary/forge"
 	"github.com/halyard-exchange/halyard/lab/adversary/simnet"
@@ -77,8 +79,14 @@ func newMachine(w *world, id unit.Validator, distance time.Duration) *machine {
 		ip: netip.AddrFrom4([4]byte{10, 0, 0, byte(id + 1)}), distance: distance, consensus: map[*machine]*tappedEnd{},
 	}
 	m.disk = m.newFolder()
+	if err := signrecord.Create(recordOn(m.disk)); err != nil {
+		w.fail("founding %v: %v", m, err)
+	}
 	return m
 }
+
+// recordOn is where a disk has the record of signatures. It is beside the data, as in a home folder.
+func recordOn(disk string) string { return filepath.Join(disk, signrecord.FileName) }
 
 func (m *machine) String() string { return fmt.Sprint("v", m.id) }
 
@@ -143,10 +151,19 @@ func (m *machine) crash() {
 	if m.process == nil {
 		return
 	}
-	m.disk = m.copyDisk(m.disk)
+	left := m.disk
+	m.disk = m.copyDisk(left)
+	m.keepRecord(left)
 	m.process.host.Kill()
 	m.process.stop()
 	m.process = nil
+}
+
+// keepRecord gives the machine's disk the record of signatures from another, as the same file and not as a copy.
+func (m *machine) keepRecord(from string) {
+	if err := signrecord.Carry(recordOn(from), recordOn(m.disk), m.genesis.ChainID); err != nil {
+		m.fail("keeping %v's record: %v", m, err)
+	}
 }
 
 // loseDisk gives a machine that is down an empty disk, or its backup.
@@ -169,7 +186,7 @@ func (p *process) run(ctx context.Context, disk string) {
 		Consensus: p.address(consensusPort), Control: p.address(controlPort), Orders: p.address(ordersPort),
 	}
 	err := node.Run(ctx, node.Config{
-		Genesis: p.genesis, Key: p.key, Settings: settings, Dir: disk, Logger: p.logger(),
+		Genesis: p.genesis, Key: p.key, Settings: settings, Dir: disk, Record: recordOn(disk), Logger: p.logger(),
 		Taps: node.Taps{
 			Control: p.tapMesh(forge.Control), Orders: p.tapMesh(forge.Orders), Annex: p.tapMesh(forge.Annex),
 			App: p.tapApp, Lanes: p.tapLanes, Monitor: p.tapMonitor,

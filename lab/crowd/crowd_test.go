@@ -54,7 +54,7 @@ func startValidator(t *testing.T) Options {
 	go func() {
 		stopped <- node.Run(t.Context(), node.Config{
 			Genesis: home.Genesis, Key: home.Key, ConsensusKey: home.ConsensusKey,
-			Settings: home.Settings(), Dir: home.DataDir(), Logger: slog.New(slog.DiscardHandler),
+			Settings: home.Settings(), Dir: home.DataDir(), Record: home.Record(), Logger: slog.New(slog.DiscardHandler),
 		})
 	}()
 	t.Cleanup(func() {

@@ -2,46 +2,19 @@ package comet
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"unsafe"
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/consensus"
-	"github.com/cometbft/cometbft/libs/protoio"
-	"github.com/cometbft/cometbft/privval"
+	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtstore "github.com/cometbft/cometbft/proto/tendermint/store"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 )
-
-// The steps of a round, as FilePV's record of the last signature numbers them. Its own constants are private.
-const (
-	ProposeStep int8 = 1 + iota
-	PrevoteStep
-	PrecommitStep
-)
-
-// RecordedVote rebuilds a vote from FilePV's record. It returns nil unless the last signature was a vote's.
-func RecordedVote(record privval.FilePVLastSignState) *cmtproto.Vote {
-	var signed cmtproto.CanonicalVote
-	if record.Step <= ProposeStep || protoio.UnmarshalDelimited(record.SignBytes, &signed) != nil {
-		return nil
-	}
-	vote := &cmtproto.Vote{
-		Type:      signed.Type,
-		Height:    signed.Height,
-		Round:     int32(signed.Round),
-		Timestamp: signed.Timestamp,
-		Signature: record.Signature,
-	}
-	if id := signed.BlockID; id != nil {
-		vote.BlockID = cmtproto.BlockID{Hash: id.Hash, PartSetHeader: cmtproto.PartSetHeader(id.PartSetHeader)}
-	}
-	return vote
-}
 
 // WithLog opens the write-ahead log at path, creating it if need be, for as long as use runs.
 func WithLog(path string, use func(*consensus.BaseWAL) error) error {
@@ -83,6 +56,20 @@ func RestoreLock(state *consensus.State, round int32, block *types.Block, parts 
 	state.ValidRound = round
 	state.ValidBlock = block
 	state.ValidBlockParts = parts
+}
+
+// CountSecondVotes has a consensus that has not started count votes like this one, of the same round and kind and for
+// the same block, even from a validator that has voted otherwise there.
+//
+// CometBFT counts such a vote only once a peer has claimed a quorum for its block, and it does not log the claim. So
+// without this, a replay loses every quorum that a liar's second vote completed.
+func CountSecondVotes(state *consensus.State, like *types.Vote) {
+	claimant := p2p.ID(fmt.Sprint("the log, for round ", like.Round, " and ", like.BlockID.Key()))
+	// The only way to make room for a round ahead of its time is to offer a vote of it. This one names no validator.
+	empty := &types.Vote{Type: like.Type, Height: like.Height, Round: like.Round, ValidatorIndex: -1}
+	_, _ = state.Votes.AddVote(empty, claimant, false)
+	// The claim's name is the block's, so it cannot contradict another.
+	_ = state.Votes.SetPeerMaj23(like.Round, like.Type, claimant, like.BlockID)
 }
 
 // Abandon ends the goroutines of a CometBFT whose replay has failed. CometBFT closes

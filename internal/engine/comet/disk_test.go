@@ -1,40 +1,13 @@
 package comet
 
 import (
-	"path/filepath"
 	"testing"
-	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/consensus"
-	"github.com/cometbft/cometbft/privval"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 )
-
-func TestFilePVsRecordIsReadAsItIsWritten(t *testing.T) {
-	pv := privval.NewFilePV(keyOf(0), "", filepath.Join(t.TempDir(), "last-signature"))
-	expect := func(want int8, err error) {
-		t.Helper()
-		must(t, err)
-		if pv.LastSignState.Step != want {
-			t.Errorf("the record has step %d, want %d", pv.LastSignState.Step, want)
-		}
-	}
-	expect(ProposeStep, pv.SignProposal(chainID, &cmtproto.Proposal{Height: 1}))
-	if vote := RecordedVote(pv.LastSignState); vote != nil {
-		t.Errorf("a proposal's record gave the vote %v", vote)
-	}
-	expect(PrevoteStep, pv.SignVote(chainID, &cmtproto.Vote{Height: 1, Type: prevote}))
-	id := chainOf(t, 1).decided(1).Commit.BlockID
-	signed := &cmtproto.Vote{Height: 1, Round: 2, Type: precommit, BlockID: id.ToProto(), Timestamp: time.Now()}
-	expect(PrecommitStep, pv.SignVote(chainID, signed))
-	rebuilt := RecordedVote(pv.LastSignState)
-	if !keyOf(0).PubKey().VerifySignature(types.VoteSignBytes(chainID, rebuilt), signed.Signature) {
-		t.Errorf("the record gave %v, but %v was signed", rebuilt, signed)
-	}
-}
 
 func TestALockSetBeforeTheStartIsKept(t *testing.T) {
 	d := chainOf(t, 1).decided(1)
@@ -48,6 +21,29 @@ func TestALockSetBeforeTheStartIsKept(t *testing.T) {
 	vote := state.Votes.Prevotes(0).GetByAddress(keyOf(1).PubKey().Address())
 	if !vote.BlockID.Equals(d.Commit.BlockID) || state.ValidBlock != d.Block {
 		t.Errorf("it prevoted %v, or would not propose its locked block", vote)
+	}
+}
+
+func TestAClaimMadeBeforeTheStartCountsASecondVote(t *testing.T) {
+	const liar, round = 1, 5
+	id := chainOf(t, 1).decided(1).Commit.BlockID
+	for _, claimed := range []bool{false, true} {
+		n := newNode(t, four...)
+		first, second := n.nilPrevote(liar, 1, round), n.nilPrevote(liar, 1, round)
+		second.BlockID = id
+		second.Signature, _ = keyOf(liar).Sign(types.VoteSignBytes(chainID, second.ToProto()))
+		n.build(3)
+		if claimed {
+			CountSecondVotes(n.state, second)
+		}
+		n.replay()
+		n.enter(1, 0)
+		votes := n.state.GetRoundState().Votes
+		_, err := votes.AddVote(first, "peer", false)
+		must(t, err)
+		if counted, _ := votes.AddVote(second, "peer", false); counted != claimed {
+			t.Errorf("claimed: %v, but counted: %v", claimed, counted)
+		}
 	}
 }
 

@@ -25,8 +25,8 @@
 //	disk.go      The log is replayed from an end-of-height mark           A lock is lost in a restart
 //	             The block store keeps its range in one record            A validator that jumps cannot start
 //	             A lock that is set before the start is kept              A height may never be decided
+//	             So is a claim of a quorum, for any round                 A height may never be decided
 //	             A failed replay leaves the private log open              A panic, or a log left open
-//	             The form of FilePV's record, and its step numbers        A step may be signed twice
 //
 // The package has no policy. When to skip a round or help a peer is decided in package engine, and what CometBFT
 // fails to check in a block or a vote is checked in package intake.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/engine/comet"
 )
@@ -21,16 +22,38 @@ const recentBlocks = 2
 type reader struct {
 	log *Log
 
-	marked  bool // The log has the mark at which the open height begins.
-	entries int
-	fault   error // the first reason not to replay the log
-	past    Past
+	marked    bool // The log has the mark at which the open height begins.
+	entries   int
+	fault     error // the first reason not to replay the log
+	past      Past
+	tornBytes int64 // how many follow the last readable entry
+
+	firstVotes  map[ballot]string // the key of the block that each is for
+	secondVotes []*types.Vote
 
 	// CometBFT is given one block's parts after another's, so each of these is
 	// filled by one block at a time.
 	ownParts   [][]byte
 	peersParts [][]byte
 	recent     []*Block
+}
+
+// A ballot is the place of one validator's vote at the open height.
+type ballot struct {
+	validator, round int32
+	kind             cmtproto.SignedMsgType
+}
+
+// A countingReader counts the bytes that are read through it.
+type countingReader struct {
+	io.Reader
+	count int64
+}
+
+func (c *countingReader) Read(into []byte) (int, error) {
+	n, err := c.Reader.Read(into)
+	c.count += int64(n)
+	return n, err
 }
 
 func (r *reader) read() error {
@@ -47,8 +70,10 @@ func (r *reader) read() error {
 		}
 		return err
 	})
-	if r.log.isOwn(r.log.LastVote) {
-		r.past.add(r.log.LastVote, r.recent)
+	for _, vote := range r.log.Recorded {
+		if r.log.isOwn(vote) {
+			r.past.add(vote, r.recent)
+		}
 	}
 	return err
 }
@@ -66,21 +91,24 @@ func (r *reader) readAfter(wal *consensus.BaseWAL, height int64) (found bool, er
 	}
 	defer rest.Close()
 
-	decoder := consensus.NewWALDecoder(rest)
+	counted := &countingReader{Reader: rest}
+	decoder := consensus.NewWALDecoder(counted)
+	var readable int64
 	var damage error
 	for {
 		entry, err := decoder.Decode()
 		switch {
 		case errors.Is(err, io.EOF):
-			// Damage with nothing after it is a write that a crash tore. CometBFT cuts that off.
+			// Damage with nothing after it is a write that a crash tore.
+			r.tornBytes = counted.count - readable
 			return true, nil
 		case err != nil:
 			damage = err
-			r.entries++
 		default:
 			if damage != nil {
 				r.reject(damage) // CometBFT would cut off the good entries too, and the lock with them.
 			}
+			readable = counted.count
 			r.take(entry.Msg)
 		}
 	}
@@ -101,6 +129,7 @@ func (r *reader) take(entry consensus.WALMessage) {
 		if namesThisValidator && r.log.isOwn(vote) {
 			r.past.add(vote, r.recent)
 		}
+		r.noteVote(vote)
 	}
 	if part := info.Msg.GetBlockPart(); part != nil && part.Height == r.log.Height {
 		if info.PeerID == "" {
@@ -108,6 +137,22 @@ func (r *reader) take(entry consensus.WALMessage) {
 		} else {
 			r.peersParts = r.addPart(r.peersParts, &part.Part)
 		}
+	}
+}
+
+// noteVote keeps a vote if the same validator has voted for something else at that step.
+func (r *reader) noteVote(logged *cmtproto.Vote) {
+	vote, err := types.VoteFromProto(logged)
+	if err != nil || vote.Height != r.log.Height {
+		return
+	}
+	place := ballot{validator: vote.ValidatorIndex, round: vote.Round, kind: vote.Type}
+	first, voted := r.firstVotes[place]
+	switch {
+	case !voted:
+		r.firstVotes[place] = vote.BlockID.Key()
+	case first != vote.BlockID.Key():
+		r.secondVotes = append(r.secondVotes, vote)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/engine/comet"
 	"github.com/halyard-exchange/halyard/internal/engine/intake"
@@ -36,13 +37,14 @@ type Log struct {
 	Key    crypto.PubKey
 	Rules  intake.Rules
 	Logger *slog.Logger
-	// LastVote is the vote in the record of the last signature, or nil. A vote is
-	// sent before it is logged, so the log may lack it.
-	LastVote *cmtproto.Vote
+	// Recorded has the votes in the record of signatures, which include the lock. The
+	// log may lack them, since a vote is sent before it is logged, and a log can be lost.
+	Recorded []*cmtproto.Vote
 
-	past     Past
-	entries  int  // to be replayed
-	restored bool // CometBFT has been given a salvaged block.
+	past        Past
+	entries     int  // to be replayed
+	restored    bool // CometBFT has been given a salvaged block.
+	secondVotes []*types.Vote
 }
 
 // Prepare leaves a log that CometBFT can replay from the start of the open height.
@@ -53,13 +55,17 @@ func (l *Log) Prepare() (all, salvaged Past, err error) {
 	if err != nil {
 		return Past{}, Past{}, err
 	}
-	r := reader{log: l, past: salvaged}
+	r := reader{log: l, past: salvaged, firstVotes: map[ballot]string{}}
 	if err := r.read(); err != nil {
 		return Past{}, Past{}, err
 	}
 	l.past = r.past
 	l.entries = r.entries
+	l.secondVotes = r.secondVotes
 	l.restored = salvaged.Block != nil
+	if r.fault == nil && r.tornBytes > 0 {
+		r.fault = l.cutOff(r.tornBytes)
+	}
 	switch {
 	case r.fault != nil:
 		return l.past, l.past, l.setAside(r.fault)
@@ -75,6 +81,30 @@ func (l *Log) Prepare() (all, salvaged Past, err error) {
 		return l.past, salvaged, nil
 	}
 }
+
+// cutOff removes the end of the log, which a crash has torn. Left to CometBFT, it would empty the log and write it
+// again with no sync, and a second crash could then lose the block on which the validator is locked.
+func (l *Log) cutOff(tornBytes int64) error {
+	file, err := os.OpenFile(l.Path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if tornBytes > info.Size() {
+		return errors.New("its unreadable end reaches back into an older file")
+	}
+	if err := file.Truncate(info.Size() - tornBytes); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// SecondVotes returns the votes in the log that follow another of the same validator at the same step.
+func (l *Log) SecondVotes() []*types.Vote { return l.secondVotes }
 
 // Empty reports whether Prepare left nothing to replay. A failure is then not the log's.
 func (l *Log) Empty() bool { return l.entries == 0 }

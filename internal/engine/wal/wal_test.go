@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -61,14 +62,19 @@ func TestOnlyALogThatHasTheMarkIsKept(t *testing.T) {
 	}
 }
 
-func TestATornEndIsLeftForCometBFTToCutOff(t *testing.T) {
+func TestATornEndIsCutOffBeforeCometBFTSeesIt(t *testing.T) {
 	dir := t.TempDir()
 	l := prepare(t, dir, 6)
 	whole, err := os.ReadFile(l.Path)
 	check(t, err)
-	check(t, os.WriteFile(l.Path, append(whole, whole[:12]...), 0o600))
-	if prepare(t, dir, 6).Empty() {
-		t.Error("the log counts as empty, so it would not be set aside if CometBFT failed to cut it")
+	for _, torn := range [][]byte{whole[:2], whole[:6], whole[:12], make([]byte, 4096)} {
+		check(t, os.WriteFile(l.Path, slices.Concat(whole, torn), 0o600))
+		prepare(t, dir, 6)
+		left, err := os.ReadFile(l.Path)
+		check(t, err)
+		if !slices.Equal(left, whole) {
+			t.Errorf("with %d torn bytes, the log of %d bytes was left with %d", len(torn), len(whole), len(left))
+		}
 	}
 }
 

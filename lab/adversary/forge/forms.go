@@ -105,10 +105,10 @@ type (
 
 	question struct{ Asked, Proven, SignsFrom int64 }
 	answer   struct {
-		Asked, Base, Height, Open, SignsFrom int64
-		Commit                               *cmtproto.Commit
-		Proposal                             *cmtproto.Proposal
-		Votes                                []*cmtproto.Vote
+		Asked, Base, Height, Open, SignsFrom, Disk int64
+		Commit                                     *cmtproto.Commit
+		Proposal                                   *cmtproto.Proposal
+		Votes                                      []*cmtproto.Vote
 	}
 	getBlock  struct{ Height int64 }
 	sentBlock struct {

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// goAheadWait is how long a running validator may take to read a go-ahead.
+const goAheadWait = 10 * time.Second
+
+func goAheadCommand() *cobra.Command {
+	var dir, root string
+	var height uint64
+	cmd := &cobra.Command{
+		Use: "go-ahead --home DIR --height HEIGHT --root ROOT", Short: "Let a validator that lost its disk sign without hearing from every peer",
+		Long: `A validator that has lost its record of signatures waits until enough peers have told it
+how far the chain had come. If they are gone for good, this tells it instead.
+
+You vouch that no block after HEIGHT was ever decided. If one was, the chain forks, and
+confirmed fills are reverted. Follow "Giving a go-ahead" in docs/operating.md.
+The validator must be running, and its newest block must be the one that you name.`,
+		Args: usage.Arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("height") || root == "" {
+				return fmt.Errorf("%w: a go-ahead names both --height and --root", usage.Err)
+			}
+			home, err := config.Load(dir)
+			if err != nil {
+				return err
+			}
+			if home.Config.IsObserver() {
+				return fmt.Errorf("%w: an observer signs nothing, and needs no go-ahead", usage.Err)
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), goAheadWait)
+			defer cancel()
+			if err := (node.GoAhead{Height: unit.Height(height), Root: root}).Give(ctx, home.DataDir()); err != nil {
+				return fmt.Errorf("%w: the go-ahead was not taken: %w", errNotReady, err)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "The validator goes on from block %d.\n", height)
+			return nil
+		},
+	}
+	homeFlag(cmd, &dir)
+	cmd.Flags().Uint64Var(&height, "height", 0, "the newest block that was ever decided, or 0 in a new network")
+	cmd.Flags().StringVar(&root, "root", "", "the ledger's root after that block, as status --home prints it")
+	return cmd
+}

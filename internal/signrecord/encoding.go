@@ -1,0 +1,92 @@
+package signrecord
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+)
+
+// stored is a Record as JSON. The last step is spelt out for whoever reads the file.
+type stored struct {
+	Height   int64 `json:"height,string"`
+	Round    int32 `json:"round"`
+	Step     int   `json:"step"`
+	ForgotTo int64 `json:"forgot_to,string"`
+	origin
+
+	Proposal []byte   `json:"proposal"`
+	Votes    [][]byte `json:"votes"`
+
+	// Checksum covers all the rest.
+	Checksum string `json:"checksum"`
+}
+
+// origin says where a record was written.
+type origin struct {
+	ChainID string `json:"chain_id"` // empty until the key is first used
+	File    string `json:"file"`     // as identify gives it
+}
+
+func (s stored) checksum() string {
+	s.Checksum = ""
+	text, _ := json.Marshal(s) // Numbers, strings and bytes cannot fail.
+	return fmt.Sprintf("%x", sha256.Sum256(text))
+}
+
+// Marshal encodes a record for a remote signer to send.
+func (r Record) Marshal() ([]byte, error) { return encode(r, origin{}) }
+
+// Unmarshal is the inverse of Marshal.
+func Unmarshal(text []byte) (Record, error) {
+	record, _, err := decode(text)
+	return record, err
+}
+
+func encode(r Record, from origin) ([]byte, error) {
+	last := r.Last()
+	s := stored{Height: last.Height, Round: last.Round, Step: last.phase, ForgotTo: r.ForgotTo, origin: from}
+	if r.Proposal != nil {
+		encoded, err := r.Proposal.Marshal()
+		if err != nil {
+			return nil, err
+		}
+		s.Proposal = encoded
+	}
+	for _, vote := range r.Votes() {
+		encoded, err := vote.Marshal()
+		if err != nil {
+			return nil, err
+		}
+		s.Votes = append(s.Votes, encoded)
+	}
+	s.Checksum = s.checksum()
+	return json.MarshalIndent(s, "", "  ")
+}
+
+func decode(text []byte) (Record, origin, error) {
+	var s stored
+	if err := json.Unmarshal(text, &s); err != nil {
+		return Record{}, origin{}, err
+	}
+	if s.Checksum != s.checksum() {
+		return Record{}, origin{}, errors.New("its checksum is wrong")
+	}
+	r := Record{ForgotTo: s.ForgotTo}
+	if s.Proposal != nil {
+		r.Proposal = new(cmtproto.Proposal)
+		if err := r.Proposal.Unmarshal(s.Proposal); err != nil {
+			return Record{}, origin{}, err
+		}
+	}
+	for _, encoded := range s.Votes {
+		var vote cmtproto.Vote
+		if err := vote.Unmarshal(encoded); err != nil {
+			return Record{}, origin{}, err
+		}
+		r = r.withVote(vote)
+	}
+	return r, s.origin, nil
+}

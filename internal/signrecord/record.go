@@ -1,0 +1,114 @@
+// Package signrecord keeps the record of what a consensus key has signed. A validator has one beside its keys, and so
+// has a remote signer.
+//
+// The record holds the last message of each kind, and the lock, which is the last precommit for a block. That is all
+// that Tendermint's safety needs a validator to remember. It is synced before any signature leaves.
+//
+// A record is worth only as much as the certainty that it is the newest. So it is made with the key, when nothing can
+// have been signed, and each version names the very file that it was written to. A copy is another file. A record
+// that is missing, damaged or a copy says that the key may have signed anything, until its owner has learnt better
+// (package signguard). A snapshot of a whole volume or machine preserves the file itself, and cannot be told from a
+// power cut: docs/recovery.md has the argument.
+package signrecord
+
+import (
+	"cmp"
+	"math"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+)
+
+// Unknown is the ForgotTo of a key that may have signed at any height.
+const Unknown = math.MaxInt64
+
+// A Record is what a key is known to have signed. The zero Record is that of a new key.
+// Its messages are the last of their kinds, may be nil, and are never changed.
+type Record struct {
+	Proposal  *cmtproto.Proposal
+	Prevote   *cmtproto.Vote
+	Precommit *cmtproto.Vote
+	Lock      *cmtproto.Vote // the last precommit that was for a block, and not for nil
+
+	// ForgotTo is the highest height at which the key may have signed something that this record does not show.
+	ForgotTo int64
+}
+
+// Votes lists the votes that are not nil.
+func (r Record) Votes() (votes []*cmtproto.Vote) {
+	for _, vote := range []*cmtproto.Vote{r.Lock, r.Prevote, r.Precommit} {
+		if vote != nil {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}
+
+// Last returns the step of the last signature, or the zero Step if there is none.
+func (r Record) Last() Step {
+	return proposalStep(r.Proposal).Max(VoteStep(r.Prevote)).Max(VoteStep(r.Precommit))
+}
+
+// withVote returns the record with a vote added, where it is the last of its kind.
+func (r Record) withVote(vote cmtproto.Vote) Record {
+	if vote.Type == cmtproto.PrevoteType {
+		r.Prevote = later(r.Prevote, &vote)
+		return r
+	}
+	r.Precommit = later(r.Precommit, &vote)
+	if len(vote.BlockID.Hash) > 0 {
+		r.Lock = later(r.Lock, &vote)
+	}
+	return r
+}
+
+func later(kept, vote *cmtproto.Vote) *cmtproto.Vote {
+	if VoteStep(vote).After(VoteStep(kept)) {
+		return vote
+	}
+	return kept
+}
+
+// A Step is a place at which a key signs at most one message. A key signs steps only in their order.
+type Step struct {
+	Height int64
+	Round  int32
+	phase  int
+}
+
+// The phases of a round, in order.
+const (
+	proposing = 1 + iota
+	prevoting
+	precommitting
+)
+
+// VoteStep returns the step of a vote, or the zero Step for nil.
+func VoteStep(vote *cmtproto.Vote) Step {
+	switch {
+	case vote == nil:
+		return Step{}
+	case vote.Type == cmtproto.PrevoteType:
+		return Step{vote.Height, vote.Round, prevoting}
+	}
+	return Step{vote.Height, vote.Round, precommitting}
+}
+
+func proposalStep(proposal *cmtproto.Proposal) Step {
+	if proposal == nil {
+		return Step{}
+	}
+	return Step{proposal.Height, proposal.Round, proposing}
+}
+
+// After reports whether s comes later than other.
+func (s Step) After(other Step) bool {
+	return cmp.Or(cmp.Compare(s.Height, other.Height), cmp.Compare(s.Round, other.Round), cmp.Compare(s.phase, other.phase)) > 0
+}
+
+// Max returns the later of two steps.
+func (s Step) Max(other Step) Step {
+	if other.After(s) {
+		return other
+	}
+	return s
+}
