@@ -32,3 +32,31 @@ func TestABlockCommitsOnlyIfOverAThirdBackIt(t *testing.T) {
 		}
 	}
 }
+
+// Validator 3 makes blocks that are dated in the future. Validator 2's clock is as far ahead, so the two are over a third.
+func TestABlockThatIsDatedAheadNeedsAQuorumOfClocks(t *testing.T) {
+	for name, c := range map[string]struct {
+		rightClocks int
+		commits     bool
+	}{"half of the clocks agree with it": {2, false}, "a quorum's do": {1, true}} {
+		t.Run(name, func(t *testing.T) {
+			const postdatedBytes, heights = 7, 9
+			w := newNetwork(t, 4)
+			w.apps[3].blockBytes = postdatedBytes
+			for v := range w.configs {
+				w.configs[v].ProposeTimeout = time.Second
+				w.configs[v].Premature = func(txs [][]byte) bool { return v < c.rightClocks && len(txs[1]) == postdatedBytes }
+			}
+			w.start(w.all()...)
+			w.reach(heights, w.all()...)
+			committed := false
+			for height := 1; height <= heights; height++ {
+				d, _ := w.apps[0].block(height)
+				committed = committed || d.Proposer == 3
+			}
+			if committed != c.commits {
+				t.Errorf("that a block of validator 3's committed is %v", committed)
+			}
+		})
+	}
+}

@@ -66,6 +66,7 @@ type Index struct {
 	fills, money, orders *stream
 	values               *sampler
 	floors               atomic.Pointer[floors]
+	pruningClock         pruningClock                 // only the stream of fills uses it
 	days                 atomic.Pointer[List[Candle]] // the last answer of Days
 	damage               *watch.Value[error]
 

@@ -106,7 +106,7 @@ func (s *stream) advance() error {
 	}
 	s.reached.Store(s.height)
 	if s == s.index.fills { // the only source that peers can supply later
-		return cmp.Or(s.mend(), s.index.prune(s.time))
+		return cmp.Or(s.mend(), s.index.pruneAfter(s.time))
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -180,4 +181,9 @@ func (x *Index) prune(now unit.Time) error {
 		return err
 	}
 	return b.Commit(pebble.NoSync)
+}
+
+// pruneAfter prunes what is too old once a block of that time has been indexed.
+func (x *Index) pruneAfter(block unit.Time) error {
+	return x.prune(x.pruningClock.advance(block, unit.TimeOf(time.Now())))
 }

@@ -427,3 +427,28 @@ func TestACutOfOldBatchesAloneIsLevelHoweverLateItComes(t *testing.T) {
 		t.Errorf("a taker that came 8 s after the cancel got %v", err)
 	}
 }
+
+// The proposer holds a last batch of the old incarnation, which the lane's credit does not cover. The witness does not.
+func TestAWitnessDoesNotInsistOnANewIncarnationThatAProposerMayBeUnableToReach(t *testing.T) {
+	proposer, witness := newWorld(t, 4), newWorld(t, 4)
+	liar, restarted := proposer.origins[0], proposer.origins[0]
+	restarted.Tip = block.Tip{Incarnation: 2}
+	first, start, fresh := liar.Next(0, order(1)), restarted.Next(0), proposer.origins[1].Next(0, order(2))
+	for _, w := range []*world{proposer, witness} {
+		w.give(0, first)
+		w.commit(block.Cut{first.Tip(), {}, {}, {}}, 0)
+		w.give(0, start)
+		w.give(2*lane.LevelTolerance, fresh)
+	}
+	proposer.give(0, liar.Next(0, bulk...))
+
+	credits := slices.Repeat(lane.Credits{lane.MaxBatchWork / 2}, 4)
+	cut := proposer.store.Fallback(proposer.cut, credits, lane.MaxBlockWork)
+	if err := witness.store.Judge(witness.cut, cut, credits); err != nil {
+		t.Errorf("the honest fallback is refused: %v", err)
+	}
+	credits[0] = lane.MaxBatchWork
+	if err := witness.store.Judge(witness.cut, cut, credits); !errors.Is(err, lane.ErrNotLevel) {
+		t.Errorf("with credit for any batch, a cut that leaves the lane out got: %v", err)
+	}
+}

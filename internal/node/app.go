@@ -15,6 +15,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/milestone"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/internal/witness"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -36,6 +37,9 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 	if b := a.recovery.ResetBlock(); b != nil {
 		return b.Txs()
 	}
+	if everyoneHasFailed(round, len(a.Genesis.Validators)) {
+		return nil
+	}
 	// The last third of the engine's wait is left for the block to travel.
 	if deadline, ok := ctx.Deadline(); ok {
 		var cancel context.CancelFunc
@@ -53,6 +57,13 @@ func (a *app) Propose(ctx context.Context, height uint64, round int32) [][]byte 
 	return txs
 }
 
+// everyoneHasFailed reports whether a height has had a round for each validator, and some to spare. Voters may be
+// holding back every cut because their clocks differ. An empty block has no date, so it commits whatever they say.
+func everyoneHasFailed(round int32, validators int) bool {
+	const spareRounds = 4
+	return int(round) >= validators+spareRounds
+}
+
 func (a *app) Check(height uint64, txs [][]byte) error {
 	claim := headerOf(txs)
 	milestone.Received.Passed(claim.Time)
@@ -65,6 +76,12 @@ func (a *app) Check(height uint64, txs [][]byte) error {
 		a.witness.Prepare(voter.Head{Height: unit.Height(height), State: result.State})
 	}
 	return err
+}
+
+// premature reports whether a block's cut is dated too far ahead of this validator's clock for it to get a prevote.
+func premature(txs [][]byte) bool {
+	header := headerOf(txs)
+	return !header.Reset && witness.IsPremature(header.Time)
 }
 
 // backs reports whether this validator needs no other's prevote for a block. That is so unless the block is left to

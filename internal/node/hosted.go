@@ -25,6 +25,8 @@ type Hosted struct {
 	Monitor engine.Monitor
 	Absent  func(validator int) bool
 	Backs   func(ctx context.Context, txs [][]byte) bool
+	// Premature is as in engine.Config.
+	Premature func(txs [][]byte) bool
 
 	Archive *archive.Archive
 	Saver   *archive.Saver
@@ -43,7 +45,7 @@ func Host(cfg Config, self unit.Validator, control, annex, orders mesh.Network, 
 		return nil, err
 	}
 	return &Hosted{
-		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent, Backs: n.backs,
+		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent, Backs: n.backs, Premature: premature,
 		Archive: n.archive, Saver: n.saver, Gossip: n.gossip, Replica: n.replica, Voter: n.voter, node: n,
 	}, nil
 }

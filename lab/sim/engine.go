@@ -172,14 +172,17 @@ func (e *engine) propose(r *round, timeout time.Duration) *proposal {
 }
 
 // mayVoteFor is the engine's rule for a block that has no certificate: this validator has witnessed it, or over a
-// third of the power has voted for it.
+// third of the power has voted for it. No block gets a vote while it is dated too far ahead, unless it has a quorum's.
 func (e *engine) mayVoteFor(p *proposal) bool {
 	ended, cancel := context.WithCancel(context.Background())
 	cancel()
+	ayes := e.world.power(func(m *machine) bool { return p.ayes[m.id] })
+	if e.liar == nil && e.Premature(p.txs) {
+		return ayes >= e.genesis.Validators.Quorum()
+	}
 	if e.liar != nil || e.Backs(ended, p.txs) {
 		return true
 	}
-	ayes := e.world.power(func(m *machine) bool { return p.ayes[m.id] })
 	endorsed := 3*ayes > e.genesis.Validators.Power()
 	if endorsed {
 		e.count("votes on the word of other voters")

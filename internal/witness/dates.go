@@ -1,0 +1,19 @@
+package witness
+
+// This file says how near a cut's time must be to a voter's clock. Witnesses have tighter bounds (desk.go), but one
+// honest witness is enough for a block, and its clock may be wrong.
+
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// maxPostdating is how far ahead of a voter's clock a cut may be. Trading waits until that time has come, so this is
+// the longest that liars and a few wrong clocks can stop it with one block.
+const maxPostdating = 5 * unit.Second
+
+// IsPremature reports whether a cut of that time is too far ahead to be voted for.
+func IsPremature(cut unit.Time) bool {
+	return cut > unit.TimeOf(time.Now())+maxPostdating
+}
