@@ -113,6 +113,18 @@ func (j *Jury) Tally(proposer unit.Validator, left func(validator int) bool, now
 	return tally
 }
 
+// StandingAside says of each validator whether it reports that its book trails. One that reports nothing does not
+// count, since it is not skipped either.
+func (j *Jury) StandingAside(now time.Time) []bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	aside := make([]bool, len(j.opinions))
+	for v, opinion := range j.opinions {
+		aside[v] = opinion.names(unit.Validator(v), now)
+	}
+	return aside
+}
+
 // Skipped reports whether the opinions alone are enough for a validator's turns to be skipped.
 func (j *Jury) Skipped(v unit.Validator, now time.Time) bool {
 	return skip.Decide(skip.Facts{Tally: j.Tally(v, nil, now)}).Skips()

@@ -35,8 +35,9 @@ type Standing struct {
 	turn    turn
 	decided unit.Height
 
-	wastedInARow        int // turns, since the last block with a cut
-	doublings           int // of the deadline
+	wastedInARow        int   // turns, since the last block with a cut
+	wastedPower         int64 // of their proposers
+	doublings           int   // of the deadline
 	blocksSinceDoubling int
 	lastPenalty         time.Time
 }
@@ -49,8 +50,13 @@ type record struct {
 	asked   unit.Height   // the last height for which it asked for witnesses
 	silent  bool          // it let its last turn pass without asking
 
+	// These are about the time since the last block with a cut.
+	hasWasted bool // it has been penalised for a wasted turn
+	wasUnfit  bool // it has been down, or has said that its book trails
+
 	penalty      time.Duration // the length of its last
 	overdueUntil time.Time     // the end of that
+	forgiven     bool          // that was cut short
 	liarUntil    time.Time
 }
 
@@ -105,6 +111,7 @@ func (s *Standing) penalize(v unit.Validator, now time.Time) {
 		r.penalty = firstPenalty
 	}
 	r.overdueUntil = now.Add(r.penalty)
+	r.forgiven = false
 	r.wasted = 0
 	s.lastPenalty = now
 	s.forgiveExcess(now)
@@ -133,6 +140,7 @@ func (s *Standing) forgiveExcess(now time.Time) {
 			return
 		}
 		soonest.overdueUntil = now
+		soonest.forgiven = true
 	}
 }
 

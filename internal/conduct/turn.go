@@ -1,7 +1,6 @@
 package conduct
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -27,9 +26,8 @@ const (
 	// maxExcused bounds how long the clock stops for this validator's own work.
 	maxExcused = time.Second
 
-	// The deadline doubles with each turn that is wasted after likelyLiars in a row, since the fault is then more
-	// likely the deadline's. In nine networks of ten, 19 liars of 60 have no more turns in a row than that.
-	likelyLiars  = 4
+	// The deadline doubles with each wasted turn once a third of the power has wasted turns in a row. An honest
+	// proposer is then among them, so the fault is the deadline's. Any sooner, liars could earn each other time.
 	maxDoublings = 6
 	// One doubling is taken back after so many useful blocks.
 	blocksToHalve = 32
@@ -91,6 +89,40 @@ func (s *Standing) Excuse() {
 	s.turn.lastStep = 0
 }
 
+// Shortfall is the power that is down, and the power that is down or whose books trail, given who is which.
+//
+// Both lengthen the deadline, so a liar must not be able to use its own turn and lengthen the others' too. Whoever
+// has wasted a turn since the last cut therefore does not count, and whoever has counted gets nothing for it.
+func (s *Standing) Shortfall(isDown, trails []bool) (down, trailing int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for v := range s.records {
+		r := &s.records[v]
+		isUnfit := isDown[v] || trails[v]
+		if !isUnfit || r.hasWasted {
+			continue
+		}
+		r.wasUnfit = true
+		trailing += s.validators[v].Power
+		if isDown[v] {
+			down += s.validators[v].Power
+		}
+	}
+	// With a third unfit, the liars cannot be all of them.
+	proposerCounted := s.turn.height != 0 && s.records[s.turn.proposer].wasUnfit
+	if proposerCounted && trailing < s.validators.OneHonest() {
+		return 0, 0
+	}
+	return down, trailing
+}
+
+// WastedInARow is how many turns have been wasted since the last block with a cut.
+func (s *Standing) WastedInARow() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.wastedInARow
+}
+
 // Deadline is how long the awaited block may be due, given the voting power that is down, and that whose books trail.
 //
 // It is up to twice as long when either is a third. A block then needs nearly every vote or witness, so it waits for
@@ -99,13 +131,19 @@ func (s *Standing) Deadline(down, trailing int64) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// The more validators are down, the fewer can be lying, and so the sooner wasted turns count against the deadline.
-	liarsLeft := int(math.Round(likelyLiars * (1 - s.partOfAThird(down))))
-	doublings := max(s.doublings, min(s.wastedInARow-liarsLeft, maxDoublings))
+	liarsLeft := max(s.validators.OneHonest()-1-down, 0)
+	doublings := max(s.doublings, min(s.turnsOf(s.wastedPower-liarsLeft), maxDoublings))
 
 	needed := max(lateFactor*s.medianWait(), travelTime+workFactor*s.medianWork())
 	deadline := max(needed, leastDeadline<<doublings)
 	extra := time.Duration(s.partOfAThird(max(down, trailing)) * float64(deadline))
 	return deadline + extra + s.turn.excused
+}
+
+// turnsOf is how many validators of average power have that much, rounded up.
+func (s *Standing) turnsOf(power int64) int {
+	average := s.validators.Power() / int64(len(s.validators))
+	return int((max(power, 0) + average - 1) / average)
 }
 
 // partOfAThird is that power as a part of a third of all, and at most 1.
@@ -185,7 +223,7 @@ func (s *Standing) Decided(d Decision, now time.Time) {
 	s.turn = turn{}
 	s.decided = d.Height
 	if !d.Empty {
-		s.noteTrading()
+		s.noteTrading(now)
 	}
 }
 
@@ -211,16 +249,28 @@ func (s *Standing) wasteTurn(now time.Time) {
 		return
 	}
 	s.penalize(s.turn.proposer, now)
+	r.hasWasted = true
 	s.wastedInARow++
-	mostLiars := (len(s.records) - 1) / 3
-	if s.wastedInARow > min(likelyLiars, mostLiars) {
+	s.wastedPower += s.validators[s.turn.proposer].Power
+	if s.wastedPower >= s.validators.OneHonest() {
 		s.doublings = min(s.doublings+1, maxDoublings)
 		s.blocksSinceDoubling = 0
 	}
 }
 
-func (s *Standing) noteTrading() {
+// noteTrading ends a stall. The penalties that were earned in it run from now, or a long stall would outlast them.
+func (s *Standing) noteTrading(now time.Time) {
+	for v := range s.records {
+		r := &s.records[v]
+		if r.hasWasted && !r.forgiven {
+			r.overdueUntil = now.Add(r.penalty)
+		}
+		r.hasWasted = false
+		r.wasUnfit = false
+	}
+	s.forgiveExcess(now)
 	s.wastedInARow = 0
+	s.wastedPower = 0
 	s.blocksSinceDoubling++
 	if s.blocksSinceDoubling == blocksToHalve {
 		s.doublings = max(s.doublings-1, 0)

@@ -61,19 +61,20 @@ func TestTheDeadlineAllowsForCutsThatAreSlowToWitness(t *testing.T) {
 
 func TestTheDeadlineGrowsWhileTurnsFailAndShrinksAgain(t *testing.T) {
 	s := newStanding()
-	for failed, doublings := range []int{0, 0, 0, 0, 0, 1, 2, 3} {
-		s.Awaiting(unit.Validator(failed), 1, 0, now)
+	giveBlocks(s, 1, 60, atOnce)
+	for failed, doublings := range append(make([]int, 20), 1, 2, 3) {
+		s.Awaiting(unit.Validator(failed), 61, 0, now)
 		if got := s.Deadline(0, 0); got != leastDeadline<<doublings {
 			t.Fatalf("after %d failed turns the deadline is %v", failed, got)
 		}
-		s.Awaiting(unit.Validator(failed), 1, leastDeadline, now)
+		s.Awaiting(unit.Validator(failed), 61, leastDeadline, now)
 	}
-	s.Decided(Decision{Height: 1, Maker: 7}, now)
-	giveBlocks(s, 2, 10, atOnce)
+	s.Decided(Decision{Height: 61, Maker: 22}, now)
+	giveBlocks(s, 62, 70, atOnce)
 	if got := s.Deadline(0, 0); got != 8*leastDeadline {
 		t.Errorf("a few blocks took the deadline back to %v", got)
 	}
-	giveBlocks(s, 11, 3*blocksToHalve, atOnce)
+	giveBlocks(s, 71, 60+3*blocksToHalve, atOnce)
 	if got := s.Deadline(0, 0); got != leastDeadline {
 		t.Errorf("after many blocks the deadline is still %v", got)
 	}
@@ -179,5 +180,45 @@ func TestALiarCannotHideBehindTheLongPenaltiesOfOthers(t *testing.T) {
 	}
 	if wasted != 3 {
 		t.Errorf("the liar wasted %d turns of 30, where its penalty should have grown in 3", wasted)
+	}
+}
+
+// Each liar holds its turn for as long as it is waited for, and the others do what they can to lengthen that.
+func TestNineteenLiarsInARowCannotEarnEachOtherTime(t *testing.T) {
+	const liars = 19
+	for name, pretends := range map[string]func(liar, proposer int) bool{
+		"they only wait":                  func(int, int) bool { return false },
+		"those whose turn is over go":     func(liar, proposer int) bool { return liar < proposer },
+		"all but the proposer are down":   func(liar, proposer int) bool { return liar != proposer },
+		"half are down until their turns": func(liar, proposer int) bool { return liar > max(proposer, liars/2) },
+	} {
+		s := newStanding()
+		giveBlocks(s, 1, 60, atOnce)
+		clock := now
+		for proposer := range liars {
+			isDown := make([]bool, 60)
+			for liar := range liars {
+				isDown[liar] = pretends(liar, proposer)
+			}
+			s.Awaiting(unit.Validator(proposer), 61, 0, clock)
+			deadline := s.Deadline(s.Shortfall(isDown, make([]bool, 60)))
+			clock = clock.Add(deadline)
+			s.Awaiting(unit.Validator(proposer), 61, deadline, clock)
+		}
+		if stall := clock.Sub(now); stall > 11*time.Second {
+			t.Errorf("if %s, they hold a height for %v", name, stall)
+		}
+	}
+}
+
+func TestAPenaltyRunsFromTheEndOfTheStall(t *testing.T) {
+	s := newStanding()
+	s.Awaiting(0, 1, leastDeadline, now)
+	s.Awaiting(1, 1, 0, now)
+	resumed := now.Add(2 * firstPenalty)
+	s.Asked(1, 1)
+	s.Decided(Decision{Height: 1, Maker: 1}, resumed)
+	if !s.Suspects(0, 2, 0, resumed.Add(firstPenalty-1)) || s.Suspects(0, 2, 0, resumed.Add(firstPenalty)) {
+		t.Error("the proposer that wasted its turn is not passed over for exactly one penalty of trading")
 	}
 }

@@ -18,8 +18,10 @@ type Monitor interface {
 	// Tally counts the opinions about a proposer, given who has left its round.
 	Tally(proposer int, left func(validator int) bool) skip.Tally
 	// Awaiting is called repeatedly while another validator's block is awaited. It returns how much longer that
-	// block is worth waiting for. The engine never waits beyond its propose timeout.
+	// block is worth waiting for. The engine never waits beyond its propose timeout and the overtime.
 	Awaiting(proposer int, height uint64, waited time.Duration) (left time.Duration)
+	// Overtime is how much to add to the propose timeout, because the proposer's block is slow to make.
+	Overtime(proposer int, height uint64) time.Duration
 	// NextUp says that this validator has stopped waiting for the rounds before its own.
 	NextUp()
 	// OwnTurnSkipped says that this validator's own turn is skipped, though it could propose.
@@ -35,6 +37,7 @@ type trusting struct{}
 
 func (trusting) Tally(int, func(int) bool) skip.Tally              { return skip.Tally{} }
 func (trusting) Awaiting(int, uint64, time.Duration) time.Duration { return 24 * time.Hour }
+func (trusting) Overtime(int, uint64) time.Duration                { return 0 }
 func (trusting) OwnTurnSkipped()                                   {}
 func (trusting) NextUp()                                           {}
 func (trusting) Overdue(int)                                       {}

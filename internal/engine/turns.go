@@ -87,10 +87,14 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 	now := time.Now()
 	waited := w.elapsed(now, e.seen.quorumReached(w.at))
 	facts := e.facts(w.at)
-	facts.TimedOut = waited >= w.timeout
+	proposer := e.schedule.proposer(w.at)
+	timeout := w.timeout
+	if proposer >= 0 {
+		timeout += e.cfg.Monitor.Overtime(proposer, uint64(w.at.height))
+	}
+	facts.TimedOut = waited >= timeout
 	facts.NoQuorum = waited < splitWindow && e.lacksQuorum(w.at)
 
-	proposer := e.schedule.proposer(w.at)
 	isPeer := proposer >= 0 && proposer != e.self
 	if isPeer && skip.Decide(facts) == skip.None && e.canJudge() {
 		left := e.cfg.Monitor.Awaiting(proposer, uint64(w.at.height), waited)
@@ -99,7 +103,7 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 	}
 	reason := skip.Decide(facts)
 	if reason == skip.None {
-		time.AfterFunc(min(w.timeout-waited, proposalPoll), func() { e.awaitProposal(w, timeOut) })
+		time.AfterFunc(min(timeout-waited, proposalPoll), func() { e.awaitProposal(w, timeOut) })
 		return
 	}
 	e.logSkip(w.at, proposer, reason)

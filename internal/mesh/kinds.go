@@ -30,6 +30,7 @@ const (
 	KindFetch    // control: a proposer's request for the block that a witness signed
 	KindResult   // control: the answer to a fetch
 	KindPresence // control: a proposer's notice that it is there for its turn
+	KindProgress // control: for how long a witness has been matching a cut
 
 	// Package recovery fetches a book, a ledger, and the records of past blocks.
 	KindWant         // control: a request for checkpoints of the book
@@ -76,6 +77,7 @@ var kindNames = [kindsEnd]string{
 	KindFetch:         "fetch",
 	KindResult:        "result",
 	KindPresence:      "presence",
+	KindProgress:      "progress",
 	KindWant:          "want",
 	KindOffer:         "offer",
 	KindGet:           "get",

@@ -84,19 +84,24 @@ func premature(txs [][]byte) bool {
 	return !header.Reset && witness.IsPremature(header.Time)
 }
 
-// backs reports whether this validator needs no other's prevote for a block. That is so unless the block is left to
-// the voters to witness, and this validator has not done that by the time that ctx ends. Check refuses whatever is
-// malformed.
+// backs reports whether this validator needs no other's prevote for a block. It needs them if the cut is outdated, or
+// if the block is left to the voters to witness and this validator has not done that. It returns false only when ctx
+// has ended. Check refuses whatever is malformed.
 func (n *node) backs(ctx context.Context, txs [][]byte) bool {
 	if len(txs) != block.TxCount {
 		return true
 	}
 	header := headerOf(txs)
 	certificate, err := block.DecodeCertificate(txs[block.TxCount-1])
-	if err != nil || !certificate.LeftToVoters(&header) {
+	if err != nil || header.Reset {
 		return true
 	}
-	return n.witness.AwaitSigned(ctx, header.Hash())
+	witnessed := !certificate.LeftToVoters(&header) || n.witness.AwaitSigned(ctx, header.Hash())
+	if witnessed && !n.witness.IsOutdated(header.Time, header.Height, monitor{n}.deadline()) {
+		return true
+	}
+	<-ctx.Done()
+	return false
 }
 
 // Apply tells traders of a block at once. The engine has already stored it

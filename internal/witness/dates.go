@@ -17,3 +17,20 @@ const maxPostdating = 5 * unit.Second
 func IsPremature(cut unit.Time) bool {
 	return cut > unit.TimeOf(time.Now())+maxPostdating
 }
+
+// IsOutdated reports whether a cut of that time is too old to begin a vote, given the usual deadline for a block.
+// Liars could otherwise keep a witnessed cut, which lacks every later cancel, and propose it only if prices moved their way.
+//
+// An honest cut is at most inheritLife old when its turn begins, and its block then comes within the deadline and the overtime.
+func (s *Service) IsOutdated(cut unit.Time, height unit.Height, deadline time.Duration) bool {
+	excess := time.Since(cut.Clock()) - inheritLife - deadline
+	if excess <= 0 {
+		return false
+	}
+	for proposer := range unit.Validator(len(s.desks)) {
+		if excess <= s.Overtime(proposer, height) {
+			return false
+		}
+	}
+	return true
+}

@@ -112,11 +112,13 @@ func (s *Service) Prepare(expected voter.Head) {
 		return
 	}
 	s.abandon()
-	ctx, stop := context.WithTimeout(live.ctx, earlyLife)
+	usual, release := context.WithTimeout(live.ctx, earlyLife)
+	ctx, stop := s.withOvertime(usual, next.Height)
 	e := &early{slot: next, stop: stop, done: make(chan struct{})}
 	s.early = e
 	go func() {
 		defer close(e.done)
+		defer release()
 		if s.isCalm() { // Otherwise the round may need all the time that there is.
 			s.awaitCutTime(ctx, expected)
 		}
@@ -140,12 +142,14 @@ func (s *Service) abandon() {
 
 // Propose returns the transactions of the block after the head, from the round
 // that Prepare began if that will do. It fails if it has no block when
-// ctx ends.
+// ctx ends, or after any overtime if ctx has a deadline.
 func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 	s.proposing.Lock()
 	defer s.proposing.Unlock()
 	defer s.abandon()
 	head := s.Head.Load()
+	ctx, cancel := s.withOvertime(ctx, head.Height+1)
+	defer cancel()
 	if e := s.early; e != nil && e.slot == slotAfter(head) {
 		defer context.AfterFunc(ctx, e.stop)()
 		if <-e.done; e.txs != nil && time.Since(e.ended) < earlyShelfLife {
@@ -159,7 +163,7 @@ func (s *Service) Propose(ctx context.Context) ([][]byte, error) {
 // round gets the block after head witnessed.
 func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) {
 	if err := watch.Sleep(ctx, time.Until(head.Earliest().Clock())); err != nil {
-		return nil, fmt.Errorf("waiting out the block interval: %w", err)
+		return nil, fmt.Errorf("waiting out the block interval: %w", context.Cause(ctx))
 	}
 	a := newAnswers(len(s.Genesis.Validators))
 	s.answers.Store(a)
@@ -194,7 +198,7 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 		}
 		failures = errors.Join(failures, fmt.Errorf("validator %d's cut: %w", source, err))
 	}
-	return nil, errors.Join(failures, ctx.Err())
+	return nil, errors.Join(failures, context.Cause(ctx))
 }
 
 // inheritance returns the request of an earlier proposer that had the block after head witnessed and then lied.
@@ -218,7 +222,7 @@ func (s *Service) inheritance(head voter.Head) *takenUp {
 func (s *Service) findCut(
 	ctx context.Context, head voter.Head, failed []block.Cut, answers <-chan answer,
 ) (unit.Validator, block.Cut) {
-	nextOwn := s.choose
+	nextOwn := s.firstCut
 	if len(failed) > 0 {
 		nextOwn = s.fallback
 	}
@@ -248,11 +252,6 @@ func (s *Service) loanLooksFalse(head voter.Head, q *request) bool {
 }
 
 func (s *Service) isCalm() bool { return s.Calm != nil && s.Calm() }
-
-func hasTimeToRetry(ctx context.Context) bool {
-	deadline, ok := ctx.Deadline()
-	return !ok || time.Until(deadline) >= retryTime
-}
 
 // fallbackMayDoBetter reports whether a stalled cut is worth giving up. It is if a
 // witness has refused it, and so has sent what it lacked. It is also if it names

@@ -20,8 +20,8 @@
 //
 // The judgements made here (clocks, whether a cut is level, whose turn it is)
 // are local and may differ between honest validators. That can cost a round or
-// an empty block. It cannot split a vote for good, since no vote on a certified
-// block depends on them, and a failed round ends the calm.
+// an empty block. It cannot split a vote for good, since a vote on a certified
+// block depends only on its date (dates.go), and a failed round ends the calm.
 package witness
 
 import (
@@ -117,7 +117,10 @@ func New(cfg Config) *Service {
 	}
 	on(s, mesh.KindPresence, func(from unit.Validator, m *presence) { s.desks[from].inbox.Store(m) })
 	on(s, mesh.KindBorrow, func(from unit.Validator, m *borrow) { s.desks[from].inbox.Store(m) })
-	on(s, mesh.KindRequest, func(from unit.Validator, m *request) { s.desks[from].inbox.Store(m) })
+	on(s, mesh.KindRequest, func(from unit.Validator, m *request) {
+		s.desks[from].inbox.Store(&arrival{m, unit.TimeOf(time.Now())})
+	})
+	on(s, mesh.KindProgress, s.onProgress)
 	on(s, mesh.KindFetch, func(from unit.Validator, m *fetch) { s.desks[from].deliver(m.Header) })
 	on(s, mesh.KindLoan, func(from unit.Validator, m *loan) { s.answered(from, m) })
 	on(s, mesh.KindVerdict, func(from unit.Validator, m *verdict) { s.answered(from, m) })
@@ -174,6 +177,30 @@ func (s *Service) lastMatched(of slot) *atomic.Pointer[takenUp] { return &s.matc
 // maxShrink bounds how often empty blocks halve the size of the first cut, and double that of the fallback.
 const maxShrink = 4
 
+const (
+	// After likelyLiars wasted turns in a row, the cuts are more likely to blame than the proposers.
+	likelyLiars = 4
+	// In a stall of at least longStall, every emptyBlocksPerRenewal-th block is given a cut that reads nothing.
+	longStall             = 5 * time.Second
+	emptyBlocksPerRenewal = maxShrink + 2
+)
+
+// firstCut is the cut with which this validator begins its turn. It changes as turns fail, so that whatever made one
+// cut fail does not make every later one fail.
+func (s *Service) firstCut(head voter.Head) block.Cut {
+	stalled := time.Since(head.State.Time().Clock()) >= longStall
+	wasted := s.Standing.WastedInARow()
+	switch {
+	case stalled && (head.Idle+1)%emptyBlocksPerRenewal == 0:
+		// A cut that reads nothing is always level, and its block gives the lanes new credit.
+		return head.State.Cut()
+	case wasted > likelyLiars && wasted%2 == 1:
+		// The deadline may be ending each turn before its fallback is tried.
+		return s.fallback(head)
+	}
+	return s.choose(head)
+}
+
 // choose is the cut that this validator would propose after head: one block's part of the
 // budget, and half as much for each empty block in a row but the first. One is most often a
 // faulty proposer's, and leaves a backlog that needs a large cut. More may mean that the
@@ -185,11 +212,12 @@ func (s *Service) choose(head voter.Head) block.Cut {
 }
 
 // fallback is the cut that this validator tries when another has failed. It grows
-// with each empty block, where the first cut shrinks: after a partition, witnesses
+// as turns fail, where the first cut shrinks: after a partition, witnesses
 // may have got a backlog in such different orders that only a large cut is level.
 func (s *Service) fallback(head voter.Head) block.Cut {
 	budget := head.State.Budget()
-	room := budget.BlockWork() << min(head.Idle, maxShrink)
+	failures := max(head.Idle, s.Standing.WastedInARow()-likelyLiars)
+	room := budget.BlockWork() << min(failures, maxShrink)
 	return s.Lanes.Fallback(head.State.Cut(), budget.Credits(), room)
 }
 

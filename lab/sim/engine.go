@@ -196,7 +196,7 @@ func (e *engine) awaitProposal(r *round, proposer *machine, timeout time.Duratio
 	for began := time.Now(); e.chain.round == r && !arrived(); {
 		waited, other := time.Since(began), proposer != e.machine
 		facts := e.facts(int(proposer.id), r.number)
-		facts.TimedOut = waited >= timeout
+		facts.TimedOut = waited >= timeout+e.Monitor.Overtime(int(proposer.id), uint64(r.height))
 		if other && skip.Decide(facts) == skip.None {
 			facts.PastDeadline = e.Monitor.Awaiting(int(proposer.id), uint64(r.height), waited) <= 0
 		}

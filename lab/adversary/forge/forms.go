@@ -35,6 +35,11 @@ type (
 		Height unit.Height
 		Parent unit.Hash
 	}
+	progress struct {
+		Height   unit.Height
+		Proposer unit.Validator
+		Took     unit.Time
+	}
 	loan struct {
 		Slot slot
 		Cut  block.Cut

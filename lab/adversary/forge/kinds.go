@@ -115,6 +115,7 @@ var LaneKinds = []*Kind{
 	meshKind[fetch](Control, mesh.KindFetch, 1),
 	meshKind[result](Control, mesh.KindResult, 2),
 	meshKind[slot](Control, mesh.KindPresence, 1),
+	meshKind[progress](Control, mesh.KindProgress, 1),
 }
 
 // RecoveryKinds bring back a validator that has been away.
