@@ -18,8 +18,8 @@ const keptRehearsals = 3
 type rehearsal struct {
 	proposer unit.Validator
 	block    *ledger.Result
-	header   []byte       // encoded
-	verdict  func() error // runs the check once, and waits for it
+	header   []byte                         // encoded
+	verdict  func() (*ledger.Result, error) // runs the check once, and waits for it
 }
 
 // rehearsals are the newest, newest first. Unused places are nil.
@@ -33,7 +33,7 @@ func (v *Voter) Rehearse(proposer unit.Validator, parent *ledger.State, matched 
 		proposer: proposer,
 		block:    matched,
 		header:   matched.Header.Append(nil),
-		verdict:  sync.OnceValue(func() error { return parent.CheckOwn(matched, v.Known) }),
+		verdict:  sync.OnceValues(func() (*ledger.Result, error) { return v.checkEncoded(parent, matched) }),
 	}
 	v.keep(r)
 	if !v.rehearsing.TryLock() {
@@ -41,8 +41,18 @@ func (v *Voter) Rehearse(proposer unit.Validator, parent *ledger.State, matched 
 	}
 	go func() {
 		defer v.rehearsing.Unlock()
-		_ = r.verdict() // check will ask for it again
+		_, _ = r.verdict() // check will ask for it again
 	}()
+}
+
+// checkEncoded checks a block from its bytes, as a voter with no book would. It takes nothing on the matcher's word,
+// or a bug in the matcher could commit a block that those voters refuse.
+func (v *Voter) checkEncoded(parent *ledger.State, matched *ledger.Result) (*ledger.Result, error) {
+	b, err := block.Decode(block.Txs(&matched.Header, matched.EncodedBody, nil))
+	if err != nil {
+		return nil, err
+	}
+	return parent.CheckContents(matched.Header.Height, b, v.Known)
 }
 
 // keep has r take the place of its proposer's last attempt at the same height, or else that
@@ -104,10 +114,7 @@ func (v *Voter) check(head Head, txs [][]byte) (*ledger.Result, error) {
 	if err := certificate.VerifyIfAny(head.State.Genesis(), &r.block.Header); err != nil {
 		return nil, err
 	}
-	if err := r.verdict(); err != nil {
-		return nil, err
-	}
-	return r.block, nil
+	return r.verdict()
 }
 
 // checkFromBlock needs nothing but the block and the ledger.

@@ -69,3 +69,22 @@ func TestARehearsalChangesNoVerdict(t *testing.T) {
 		}
 	}
 }
+
+// The matcher has a bug: it writes a fill of more than was ordered into a block whose signatures are all good.
+func TestAWitnessChecksItsOwnMatchAsAVoterWould(t *testing.T) {
+	parent := ledger.New(testkit.Genesis(4, 1, "ana", "ben"))
+	matched, _ := matchOneFill(t, parent, func(*envelope.Envelope) {})
+	matched.Body.Matches[0].Size++
+	matched.EncodedBody = matched.Body.Append(nil)
+	matched.Header.Body = unit.Sum(matched.EncodedBody)
+	txs := testkit.Certify(parent.Genesis(), matched.Header, matched.Body).Txs()
+	for _, rehearsed := range []bool{false, true} {
+		v := New(0, parent)
+		if rehearsed {
+			v.Rehearse(0, parent, matched)
+		}
+		if _, err := v.Check(1, txs); err == nil {
+			t.Errorf("rehearsed %v: the overfill passes", rehearsed)
+		}
+	}
+}
