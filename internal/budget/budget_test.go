@@ -246,3 +246,16 @@ func TestAfterAHaltTradingWaitsToHearFromAQuorum(t *testing.T) {
 		t.Error("f silent validators kept blocks cancel-only")
 	}
 }
+
+func TestAMeterMeasuresOnceItsClockIsRightAgain(t *testing.T) {
+	const start = 1_000_000 * unit.Second
+	var m Meter
+	m.Capacity(start + 3600*unit.Second)
+	for second := range unit.Time(30) {
+		m.Observe(1000, unit.Second)
+		m.Capacity(start + second*unit.Second)
+	}
+	if got := m.Capacity(start + 30*unit.Second); got > 2000 {
+		t.Errorf("a stage that does 1000 a second has a capacity of %d", got)
+	}
+}

@@ -3,6 +3,7 @@ package budget
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -68,8 +69,15 @@ type match struct {
 }
 
 // NewCapacity is for a network whose blocks come at most one in each blockInterval.
+//
+// No stage counts for more than the largest blocks carry. Liars can make any stage look fast with cheap work,
+// and a budget beyond the blocks would move the queues from the origins, where cancels go first, into the lanes.
 func NewCapacity(blockInterval unit.Time) *Capacity {
-	return &Capacity{blockInterval: blockInterval, slowBlock: max(leastSlowBlock, blockInterval*8/5)}
+	stage := Meter{ceiling: lane.MaxBlockWork.PerSecond(blockInterval)}
+	return &Capacity{
+		Verifying: stage, Matching: stage, Machine: stage,
+		blockInterval: blockInterval, slowBlock: max(leastSlowBlock, blockInterval*8/5),
+	}
 }
 
 // Committed follows each block with a cut, and also the start, with no work.

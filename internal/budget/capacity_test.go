@@ -3,6 +3,7 @@ package budget
 import (
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -124,7 +125,9 @@ func TestTheBudgetClimbsOutOfAnOverloadWhileBlocksArePrompt(t *testing.T) {
 
 func TestNoConstantCapsAFastMachine(t *testing.T) {
 	const rate = 100 * peak
-	if got := bounded(newMachine(New(validators)).repeat(calm(rate, 50), 100), validators); got < rate {
+	m := &machine{Capacity: NewCapacity(20 * unit.Millisecond), now: unit.Second} // so that blocks may carry that much
+	m.Committed(New(validators), m.now, 0, false)
+	if got := bounded(m.repeat(calm(rate, 50), 100), validators); got < rate {
 		t.Errorf("the budget is %d for a machine that carries %d with half of its cores", got, rate)
 	}
 }
@@ -194,5 +197,16 @@ func TestLateBlocksDoNotWalkTheCapacityDown(t *testing.T) {
 	m.repeat(busy(90), 6) // a garbage collection, say
 	if after := m.repeat(busy(55), 30); after < before*9/10 {
 		t.Errorf("the capacity went from %d to %d", before, after)
+	}
+}
+
+func TestCheapWorkDoesNotRaiseTheCapacityBeyondWhatBlocksCarry(t *testing.T) {
+	const blocksASecond = 4
+	c := NewCapacity(unit.Second / blocksASecond)
+	for second := range unit.Time(60) {
+		c.Matched(1_000_000, unit.Millisecond)
+		if got := c.Measure((second + 1) * unit.Second); got > blocksASecond*lane.MaxBlockWork {
+			t.Fatalf("after %d s the capacity is %d", second, got)
+		}
 	}
 }

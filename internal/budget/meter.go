@@ -22,6 +22,7 @@ type Meter struct {
 	busy  unit.Time
 
 	capacity  unit.Work
+	ceiling   unit.Work // of the capacity, or 0 if there is none
 	hasWorked bool
 }
 
@@ -37,7 +38,7 @@ func (m *Meter) Capacity(now unit.Time) unit.Work {
 	if m.capacity == 0 {
 		m.capacity = DesignCapacity
 	}
-	if m.began == 0 {
+	if m.began == 0 || m.began > now { // The clock may have been set back.
 		m.began = now
 	}
 	elapsed := now - m.began
@@ -54,6 +55,9 @@ func (m *Meter) Capacity(now unit.Time) unit.Work {
 		// Under a light load there is no telling whether what slowed the stage has passed.
 		m.capacity += m.capacity/32 + 1
 	}
-	*m = Meter{began: now, capacity: m.capacity, hasWorked: m.hasWorked}
+	if m.ceiling > 0 {
+		m.capacity = min(m.capacity, m.ceiling)
+	}
+	*m = Meter{began: now, capacity: m.capacity, ceiling: m.ceiling, hasWorked: m.hasWorked}
 	return m.capacity
 }

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/cputime"
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// sendCheapWork is a liar that runs no validator. It claims the spare budget, and keeps its lane full of sound batches
+// of one envelope again and again, whose signature a validator checks only once.
+func sendCheapWork(t *testing.T, cfg Config, self, honest int, seen Parts) {
+	m := mesh.Config{Self: self, Key: cfg.Key, ChainID: cfg.Genesis.ChainID + "/orders", Listen: cfg.Settings.Listen.Orders}
+	for v, peer := range cfg.Settings.Peers {
+		key := cfg.Genesis.Validators[v].Node()
+		m.Keys, m.Addresses = append(m.Keys, key[:]), append(m.Addresses, peer.Orders)
+	}
+	orders, err := mesh.Listen(m)
+	if err != nil {
+		t.Fatal(err)
+	}
+	orders.Start()
+	t.Cleanup(func() { _ = orders.Close() })
+	cancels := slices.Repeat([]envelope.Action{{Kind: envelope.CancelAll}}, envelope.MaxActions)
+	filler := slices.Repeat([]*envelope.Envelope{testkit.Sign(testkit.Key("nobody"), 1, cancels...)}, 15)
+	var sealed []*lane.Batch
+	seal := func(c *lane.Contents) {
+		h := lane.Header{Origin: unit.Validator(self), Incarnation: 1, Number: uint64(len(sealed) + 1), Stamp: unit.TimeOf(time.Now())}
+		if len(sealed) > 0 {
+			h.Previous = sealed[len(sealed)-1].Hash
+		}
+		b := lane.Seal(testkit.ChainID, cfg.Key, h, c)
+		sealed = append(sealed, b)
+		for v := range honest {
+			orders.Send(v, mesh.KindPush, b.Raw)
+		}
+	}
+	go func() {
+		time.Sleep(time.Second)
+		for tick := 0; watch.Sleep(t.Context(), 10*time.Millisecond) == nil; tick++ {
+			if tick%50 == 0 {
+				report := &block.Report{Validator: unit.Validator(self), Time: unit.TimeOf(time.Now()), Prices: []unit.Ticks{100_000}}
+				report.Load = block.Load{Capacity: unit.MaxWork, Demand: unit.MaxWork}
+				report.Signature = signature.Sign(cfg.Key, report.Message(testkit.ChainID))
+				seal(&lane.Contents{Report: report})
+			}
+			state := seen.Head.Load().State
+			waiting := lane.Work(uint64(len(sealed))-state.Cut()[self].Number) * lane.MaxBatchWork
+			room := min(state.Budget().Lanes[self].Credit, 3*lane.MaxBlockWork/2) - waiting
+			for range min(room/lane.MaxBatchWork, 8) {
+				seal(&lane.Contents{Envelopes: filler})
+			}
+		}
+	}()
+}
+
+// The budget is what keeps queues at the origins, where cancels go first. It cannot do that once it is more than blocks can carry.
+func TestLiarsCheapWorkDoesNotRaiseTheBudgetBeyondWhatBlocksCarry(t *testing.T) {
+	const n, honest = 7, 5
+	configs := localNetwork(t, n)
+	configs[0].Genesis.Rules.BlockInterval = genesis.DefaultRules().BlockInterval
+	var seen atomic.Pointer[Parts]
+	for v, cfg := range configs[:honest] {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+		cfg.CPU = func() cputime.Reading { // its share of the process, as if it had four cores
+			return cputime.Reading{Used: cputime.Used() * time.Duration(runtime.GOMAXPROCS(0)) / (4 * honest)}
+		}
+		cfg.Taps.App = func(app engine.App, parts Parts) engine.App {
+			if v == 0 {
+				seen.Store(&parts)
+			}
+			go reportPrice(t.Context(), parts, 100_000)
+			return app
+		}
+		launch(t, cfg)
+	}
+	for seen.Load() == nil || seen.Load().Head.Load().Height < 2*n {
+		time.Sleep(50 * time.Millisecond)
+	}
+	parts := *seen.Load()
+	// wait is how long a batch of an honest lane, sealed now, takes to commit.
+	wait := func() (time.Duration, unit.Height) {
+		began, from := time.Now(), parts.Head.Load()
+		last := parts.Gossip.Choose(from.State.Cut(), append(lane.Credits{lane.MaxBlockWork}, make(lane.Credits, n-1)...), lane.MaxBlockWork)[0]
+		for !last.Before(parts.Head.Load().State.Cut()[0]) && time.Since(began) < 20*time.Second {
+			time.Sleep(5 * time.Millisecond)
+		}
+		return time.Since(began).Round(10 * time.Millisecond), parts.Head.Load().Height - from.Height
+	}
+	carried := lane.MaxBlockWork.PerSecond(configs[0].Genesis.Rules.BlockInterval)
+	time.Sleep(10 * time.Second)
+	calmWait, _ := wait()
+	calm := parts.Head.Load().State.Budget().Total
+	if calm > carried {
+		t.Fatalf("control: with no liar the budget is %d", calm)
+	}
+	for v := honest; v < n; v++ {
+		sendCheapWork(t, configs[v], v, honest, parts)
+	}
+	time.Sleep(25 * time.Second)
+	took, blocks := wait()
+	if total := parts.Head.Load().State.Budget().Total; total > carried {
+		t.Errorf("2 liars of 7 raised the budget from %d to %d, where blocks carry %d. An honest batch waits %v (%d blocks), and waited %v",
+			calm, total, carried, took, blocks, calmWait)
+	} else {
+		t.Logf("the budget went from %d to %d, and an honest batch's wait from %v to %v", calm, total, calmWait, took)
+	}
+}
