@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// An early cancel is kept until the book has followed a cut that is earlyTime later. That is longer
+	// An early cancel is kept until the book has followed a cut that is earlyTime later than it, and than any halt. That is longer
 	// than its order can take to enter a lane and be heard here, even after it has waited out cancel-only blocks.
 	earlyTime = maxCancelOnlyAge + 2*unit.Second
 
@@ -100,11 +100,21 @@ func (q *Queue) reviewEarly(now unit.Time) {
 	}
 
 	forgetBefore := q.orders.knownUntil(q.terms.CutTime) - earlyTime
+	if q.trouble.haltedUntil >= forgetBefore {
+		return // Their orders may have been out of reach until the halt ended.
+	}
+	appeared = nil
 	for len(c.cancels) > 0 && c.cancels[0].in.since < forgetBefore {
 		if kept := c.cancels[0].in; kept.Envelope != nil {
-			q.release(kept)
+			w := q.release(kept)
+			if q.isUrgent(w.Envelope) { // Its order has come since the last look.
+				appeared = append(appeared, w)
+			}
 		}
 		c.cancels[0] = earlyCancel{}
 		c.cancels = c.cancels[1:]
+	}
+	for _, w := range appeared {
+		q.takeUp(w, now)
 	}
 }

@@ -18,6 +18,10 @@ const (
 	// But it is forgotten once the ledger is maxBookLag further on, so that a lost book costs no memory.
 	maxBookLag = 30 * unit.Second
 
+	// Only cuts end what is remembered. So between two of them, at most maxHeardKeys are taken from each lane.
+	// That is about as many orders as the largest block holds.
+	maxHeardKeys = 1 << 19
+
 	// An order's ID is its trader's time, which may be clockSlack ahead of the validator's.
 	clockSlack = unit.Second
 
@@ -52,6 +56,9 @@ type openOrders struct {
 	// Orders that were signed before forgottenUntil may be neither in the book nor
 	// remembered, until the book has followed a cut that is inFlightTime later.
 	forgottenUntil unit.Time
+	// heardKeys is how many keys each lane has added since the cut of the time heardSince.
+	heardKeys  map[unit.Validator]int
+	heardSince unit.Time
 	// news counts the changes that may have made an early cancel urgent.
 	news uint64
 
@@ -75,7 +82,7 @@ type target struct {
 }
 
 func newOpenOrders() *openOrders {
-	return &openOrders{keys: newKeySet(), counts: map[key]int32{}, onTrust: map[key]int32{}}
+	return &openOrders{keys: newKeySet(), counts: map[key]int32{}, onTrust: map[key]int32{}, heardKeys: map[unit.Validator]int{}}
 }
 
 func (o *openOrders) accountKey(account unit.Address) key {
@@ -213,6 +220,17 @@ func (o *openOrders) unclaim(e *envelope.Envelope) {
 	}
 }
 
+// hearFrom is hear for another validator's lane, which may be a liar's.
+func (o *openOrders) hearFrom(origin unit.Validator, envelopes []*envelope.Envelope, now unit.Time) {
+	if o.heardKeys[origin] >= maxHeardKeys {
+		o.forgottenUntil = max(o.forgottenUntil, now)
+		o.news++
+		return
+	}
+	o.hear(now, envelopes...)
+	o.heardKeys[origin] += len(o.pending)
+}
+
 // hear notes the orders of envelopes that some lane carries.
 func (o *openOrders) hear(now unit.Time, envelopes ...*envelope.Envelope) {
 	o.pending = o.pending[:0]
@@ -263,6 +281,10 @@ func (o *openOrders) appendKeys(keys []key, e *envelope.Envelope) []key {
 
 // expire forgets what was heard long enough before the book's time, or the ledger's.
 func (o *openOrders) expire(ledgerTime unit.Time) {
+	if ledgerTime != o.heardSince {
+		o.heardSince = ledgerTime
+		clear(o.heardKeys)
+	}
 	knownUntil := o.knownUntil(ledgerTime)
 	o.keys.expire(knownUntil)
 	if knownUntil > max(o.bookTime, o.fetchedTime) {

@@ -76,10 +76,11 @@ func (t Terms) leftBehind() unit.Time {
 
 // A Queue holds envelopes on their way into the lane.
 type Queue struct {
-	self    unit.Validator
-	haltGap unit.Time
-	terms   Terms
-	trouble trouble
+	self     unit.Validator
+	haltGap  unit.Time
+	terms    Terms
+	trouble  trouble
+	lastTick unit.Time
 
 	pace      pace
 	allowance allowance
@@ -243,6 +244,7 @@ func (q *Queue) review(w waiting, now unit.Time) *envelope.Envelope {
 
 // Tick does what depends on the passing of time. Call it several times a second.
 func (q *Queue) Tick(now unit.Time) {
+	q.followClock(now)
 	q.orders.expire(q.terms.CutTime)
 	q.orders.forgive(now)
 	q.pace.update(q.terms, now)

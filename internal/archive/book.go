@@ -130,6 +130,8 @@ func (a *Archive) readBook(h unit.Height) (*Book, error) {
 func (a *Archive) writeBooks() {
 	var scratch []byte
 	var pruned time.Time
+	started := time.Now()
+	leaps := leapWatch{tolerance: max(a.keepOutcomes/prunesPerKeep, time.Second)}
 	for {
 		queued := a.nextUnwritten()
 		if len(queued) == 0 {
@@ -148,7 +150,9 @@ func (a *Archive) writeBooks() {
 				a.fetched.storedOne(u.fetched.Height)
 			}
 		}
-		if err == nil && now.Sub(pruned) >= a.keepOutcomes/prunesPerKeep {
+		// A clock that has leapt ahead makes every stamp look old. After keepOutcomes, those from before the leap truly are.
+		leaps.observe(unit.TimeOf(now), now.Sub(started))
+		if err == nil && now.Sub(pruned) >= a.keepOutcomes/prunesPerKeep && !leaps.leaptWithin(a.keepOutcomes) {
 			cutoff := unit.TimeOf(now.Add(-a.keepOutcomes))
 			err, pruned = errors.Join(a.prune(bookSpace, cutoff), a.prune(fetchedSpace, cutoff)), now
 		}
@@ -199,12 +203,20 @@ func (a *Archive) nextUnwritten() (queued []unwritten) {
 }
 
 // prune drops the heights of a space below the first that was written since cutoff.
+// A stamp in the future is from a wrong clock, so its height goes when a later one does.
 func (a *Archive) prune(space byte, cutoff unit.Time) error {
+	now := unit.TimeOf(time.Now())
 	var lastOld unit.Height
 	err := a.bookStore.scan(space, func(it *pebble.Iterator) {
-		for it.First(); it.Valid() && wire.Int[unit.Time](wire.NewReader(it.Value())) < cutoff; {
-			lastOld = heightOf(it.Key())
-			it.SeekGE(partKey(space, lastOld+1, stampPart))
+		for it.First(); it.Valid(); {
+			height := heightOf(it.Key())
+			stamp := wire.Int[unit.Time](wire.NewReader(it.Value()))
+			if stamp < cutoff {
+				lastOld = height
+			} else if stamp <= now {
+				return
+			}
+			it.SeekGE(partKey(space, height+1, stampPart))
 		}
 	})
 	if err != nil || lastOld == 0 {

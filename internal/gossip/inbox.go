@@ -28,6 +28,7 @@ type delivery struct {
 	original  *delivery // that copy, in the second case
 	vouched   bool      // It has been stored without a verdict, so it has only to leave the inbox.
 	overheard bool      // Admission heard of it when it was parked.
+	kept      bool      // It is another lane's, and the store has taken it with its verdict.
 }
 
 func (d *delivery) work() lane.Work {

@@ -165,3 +165,16 @@ func BenchmarkVerify(b *testing.B) {
 		})
 	}
 }
+
+func TestALanesStampsFollowAClockThatIsSetBack(t *testing.T) {
+	const now, ahead = 1000 * unit.Second, 4600 * unit.Second
+	w := newWorld(t, 4)
+	writer := lane.NewWriter(w.genesis, 0, w.origins[0].Key, now)
+	writer.Seal(ahead)
+	if stamp := writer.Seal(now).Stamp; stamp != now {
+		t.Errorf("with the clock right again, a batch is stamped %v ahead", (stamp - now).Duration())
+	}
+	if stamp := writer.Seal(now - unit.Second).Stamp; stamp < now {
+		t.Error("a small step of the clock reorders the lane")
+	}
+}

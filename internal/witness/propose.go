@@ -183,7 +183,7 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 			own = append(own, cut)
 		}
 		began := time.Now()
-		s.lastRequest = max(unit.TimeOf(began), head.Earliest(), s.lastRequest+1)
+		s.lastRequest = s.requestTime(head, unit.TimeOf(began))
 		alone := attempt == 0 && source == s.Self && s.isCalm()
 		txs, err := s.gather(ctx, head, &request{slotAfter(head), s.lastRequest, source, cut}, a, alone)
 		switch {
@@ -199,6 +199,16 @@ func (s *Service) round(ctx context.Context, head voter.Head) ([][]byte, error) 
 		failures = errors.Join(failures, fmt.Errorf("validator %d's cut: %w", source, err))
 	}
 	return nil, errors.Join(failures, context.Cause(ctx))
+}
+
+// requestTime is the time for a cut that is taken now. It names the request, so it differs from the last one's.
+// It is later too, unless the clock has been set back.
+func (s *Service) requestTime(head voter.Head, now unit.Time) unit.Time {
+	earliest := max(now, head.Earliest())
+	if s.lastRequest > earliest+maxAhead {
+		return earliest
+	}
+	return max(earliest, s.lastRequest+1)
 }
 
 // inheritance returns the request of an earlier proposer that had the block after head witnessed and then lied.

@@ -1,0 +1,32 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+)
+
+// A liar's strays leave the store as empty blocks pass, so it can go on sending batches that are kept.
+func TestWhatIsHeardOfALaneIsBoundedWhileNoCutCommits(t *testing.T) {
+	r := newRig(t)
+	r.halt()
+	orders := slices.Repeat([]envelope.Action{place}, envelope.MaxActions)
+	flood := func() (buckets int) {
+		for range 2 * maxHeardKeys / len(orders) {
+			r.hear(r.envelope(2, orders...))
+		}
+		r.wait(10 * tick)
+		return len(r.orders.keys.buckets)
+	}
+	if first, second := flood(), flood(); second > first {
+		t.Errorf("the table grew from %d buckets to %d", first, second)
+	}
+
+	r.lastID = 0
+	unnoted := r.envelope(1, place)
+	r.hear(unnoted)
+	if !r.isUseful(r.envelope(1, cancel(unnoted.Nonce))) {
+		t.Error("a cancel of an order that came beyond the bound is taken for useless")
+	}
+}

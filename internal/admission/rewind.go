@@ -1,0 +1,55 @@
+package admission
+
+import "github.com/halyard-exchange/halyard/protocol/unit"
+
+// followClock notices that the validator's clock has been set back. The Queue compares its times with those of cuts
+// and nonces, so it must use the wall clock, and a time that it noted while that was ahead would hold for as long.
+func (q *Queue) followClock(now unit.Time) {
+	if now < q.lastTick {
+		q.rewind(now)
+	}
+	q.lastTick = now
+}
+
+// rewind makes every time that the Queue remembers no later than now. That keeps each of its lists in order.
+func (q *Queue) rewind(now unit.Time) {
+	limit := func(times ...*unit.Time) {
+		for _, t := range times {
+			*t = min(*t, now)
+		}
+	}
+	limitAll := func(list []waiting) {
+		for i := range list {
+			limit(&list[i].since)
+		}
+	}
+
+	t := &q.trouble
+	limit(&t.until, &t.cancelOnlyUntil, &t.haltedUntil, &t.quorumHeard, &t.silentUntil, &t.lastHaltCancel)
+	limit(&q.orders.replacedAt, &q.orders.forgottenUntil, &q.orders.forgivenAt)
+
+	limitAll(q.ordinary.items)
+	for _, l := range q.urgent.byAccount {
+		limit(&l.wantsTurnSince)
+		limitAll(l.items)
+	}
+	for i := range q.due {
+		limit(&q.due[i].since)
+	}
+
+	limit(&q.early.lastLook.at, &q.early.lastFullLook.at)
+	for _, c := range q.early.cancels {
+		limit(&c.in.since)
+	}
+
+	s := &q.standby
+	limit(&s.sweptAt, &s.lastHeard)
+	limitAll(s.uncommitted.items)
+	for i := range s.unheard {
+		limit(&s.unheard[i].since)
+	}
+	for _, a := range s.accounts {
+		limit(&a.seenAt, &a.nextTrial)
+	}
+	clear(s.lags)
+}
