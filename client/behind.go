@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
@@ -89,4 +91,52 @@ func (b *Block) Index(encoded []byte) ([]block.IndexPrice, error) {
 		return nil, badProof("block %d has another index", b.Height)
 	}
 	return index.Prices, nil
+}
+
+const (
+	// maxIndexAge is the age, by the Client's clock, beyond which an index is too old to price an order by.
+	maxIndexAge = 15 * time.Second
+	// maxEmptyBlocks is how many empty blocks CurrentIndex goes back past.
+	maxEmptyBlocks = 32
+)
+
+// CurrentIndex gives every market's index price as of the newest block that has one, with proof. Take
+// the reference of a market order from here: Markets is one validator's word, and would let it choose the limit.
+func (c *Client) CurrentIndex(ctx context.Context) (byMarket []block.IndexPrice, err error) {
+	b, err := c.Head(ctx)
+	for empties := 0; err == nil && b.Empty && b.Height > 1 && empties < maxEmptyBlocks; empties++ {
+		b, err = c.Block(ctx, b.Height-1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if b.Empty || time.Since(b.Time.Clock()) > maxIndexAge {
+		return nil, refusal.Errorf(refusal.StalePrices, "no block of the last %v proves an index price; is the network trading, and this clock right?", maxIndexAge)
+	}
+	return c.Index(ctx, b.Height)
+}
+
+// AccountActions fetches and checks the account actions that succeeded in the block at a height, such as its deposits.
+func (c *Client) AccountActions(ctx context.Context, height unit.Height) (actions []envelope.Excerpt, err error) {
+	request := &halyardv1.GetBlockRequest{Height: uint64(height), Format: halyardv1.Format_FORMAT_PROVED, HeaderOnly: true, WithTxs: true}
+	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
+		response, err := conn.API().GetBlock(ctx, connect.NewRequest(request))
+		if err != nil {
+			return refusalIn(err)
+		}
+		b, err := conn.verify(response.Msg.Block, height)
+		if err != nil || b.Empty {
+			return err
+		}
+		if len(response.Msg.Txs) != block.TxCount {
+			return badProof("block %d came without its body", b.Height)
+		}
+		const bodyTx = 1
+		body, err := b.Body(response.Msg.Txs[bodyTx])
+		if err == nil {
+			actions = body.Actions
+		}
+		return err
+	})
+	return actions, err
 }

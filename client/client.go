@@ -106,11 +106,15 @@ func New(config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		conn.proved = func(blocks []Block, proofs []*halyardv1.BlockProof) { config.Trace.Proved(index, blocks, proofs) }
+		conn.proved = func(blocks []Block, proofs []*halyardv1.BlockProof) {
+			c.saw(blocks[len(blocks)-1].Height)
+			config.Trace.Proved(index, blocks, proofs)
+		}
 		c.conns = append(c.conns, conn)
 	}
 	if config.Key != nil {
 		c.signer = NewSigner(config.Genesis.ChainID, config.Key, config.Account)
+		c.signer.tolerance = config.Genesis.Rules.NonceAhead
 		c.config.Account = c.signer.Account()
 	}
 	c.outbox = &outbox{config: &c.config, signer: c.signer, tickets: c.tickets}
@@ -139,15 +143,18 @@ func (c *Client) Signer() *Signer { return c.signer }
 // Genesis is the network that the Client trusts.
 func (c *Client) Genesis() *genesis.Genesis { return c.config.Genesis }
 
-// Head is the newest block. A validator can pass off an old block as its
-// newest, so one that is not recent by our clock sends us on to ask the rest.
+// Head is the newest block, and is never below one that the Client has proved before. A validator can
+// pass off an old block as its newest, so one that is not recent by our clock sends us on to ask the rest.
 func (c *Client) Head(ctx context.Context) (Block, error) {
 	var newest Block
 	errOld := errors.New("its newest block is old")
-	err := c.ask(ctx, func(ctx context.Context, conn *Conn) error {
+	err := c.askAboutNow(ctx, func(ctx context.Context, conn *Conn, proved unit.Height) error {
 		b, err := conn.Block(ctx, 0)
 		if err != nil {
 			return err
+		}
+		if b.Height < proved {
+			return behind(b.Height, proved)
 		}
 		if b.Height > newest.Height {
 			newest = b
@@ -160,7 +167,6 @@ func (c *Client) Head(ctx context.Context) (Block, error) {
 	if newest.Height == 0 || errors.Is(err, ErrFork) {
 		return Block{}, err
 	}
-	c.saw(newest.Height)
 	return newest, nil
 }
 

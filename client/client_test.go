@@ -153,8 +153,14 @@ func TestAResetSparesWhatWasSignedAboveItsFloor(t *testing.T) {
 
 func TestNothingIsInferredAcrossLostOutcomes(t *testing.T) {
 	chain := ordinaryChain()
-	order := send(t, connectTo(t, patient, &validator{chain: chain, tamper: forgetting(2, 3)}), Place(bid))
+	brief := bid
+	brief.Expiry = 3
+	order := send(t, connectTo(t, patient, &validator{chain: chain, tamper: forgetting(2, 3)}), Place(brief))
 	chain.commit(contents{statements: among(order.opening(block.Outcome{Status: block.Filled}))})
+	chain.commit(contents{ahead: time.Minute})
+	if r, err := order.First(deadline(t)); !errors.Is(err, ErrNoOutcome) {
+		t.Errorf("once its nonce is too old: %+v, %v", r, err)
+	}
 	chain.commit(contents{ahead: time.Minute})
 	if r, err := order.Wait(deadline(t)); !errors.Is(err, ErrNoOutcome) {
 		t.Errorf("an order that filled unseen: %+v, %v", r, err)
@@ -198,9 +204,10 @@ func TestSendTakesASecondOpinion(t *testing.T) {
 			validators = append(validators, &validator{chain: chain, judge: func(*envelope.Envelope) refusal.Code { return code }})
 		}
 		tickets, err := connectTo(t, patient, validators...).Send(deadline(t), Place(bid))
-		if err == nil {
-			err = tickets[0].Received(deadline(t))
+		if (err != nil) != errors.Is(err, ErrUnknownOutcome) || refusal.CodeOf(err) != refusal.None {
+			t.Errorf("%s: Send passes a validator's word off as a verdict: %v", name, err)
 		}
+		err = tickets[0].Received(deadline(t))
 		received := len(validators[len(validators)-1].received) == 1
 		if refusal.CodeOf(err) != test.want || (err == nil) != received || len(tickets) != 1 {
 			t.Errorf("%s: %v, received %v", name, err, received)
@@ -225,7 +232,8 @@ func TestARefusalIsNotReportedIfAnEarlierOfferMayHaveArrived(t *testing.T) {
 		if !test.arrives {
 			dying.stop()
 		}
-		if _, err := c.Send(deadline(t), Place(bid)); refusal.CodeOf(err) != test.want || (err != nil) != test.fails {
+		tickets, err := c.Send(deadline(t), Place(bid))
+		if refusal.CodeOf(tickets[0].Received(deadline(t))) != test.want || (err != nil) != test.fails {
 			t.Errorf("%+v: got %v", test, err)
 		}
 	}

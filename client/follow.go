@@ -1,20 +1,26 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
-	roundsBeforeLost = 2   // of asking every validator for a block's outcomes
+	roundsBeforeLost = 2   // of asking every validator for a block that is known to exist
 	maxLostAtOnce    = 256 // blocks passed over before asking again
+	// pruningMargin is how far above the oldest block that is kept a session starts again, since pruning goes on meanwhile.
+	pruningMargin = 16
 
 	// spansPerOpinion is how many spans of patience go by between second opinions on a stream that looks well.
 	spansPerOpinion = 30
@@ -31,8 +37,8 @@ var (
 
 // Fills yields every block from sub.From on with its verified fills, with no
 // gap or repeat, changing validators as needed. It yields an error, and stops,
-// only if ctx ends, the Client is closed, the chain forks, or sub.From is zero
-// and no validator can say where the chain is.
+// only if ctx ends, the Client is closed, the chain forks, the validators no longer
+// keep the next block (a *NotKeptError), or sub.From is zero and no validator can say where the chain is.
 //
 // A subscription to the Client's own account alone is served by its session, unless it is
 // Complete. Blocks in which nothing happened to the account then come up to Config.Quiet late.
@@ -70,7 +76,8 @@ type follower[B delivery[B]] struct {
 	sub    Subscription // From is the next block to yield
 	stream func(*Conn, context.Context, Subscription) iter.Seq2[B, error]
 	recent *recent[B]    // if set, stream is needed only for older blocks than these
-	lost   func(Block) B // stands in for a block that nobody has kept; nil if all are kept
+	lost   func(Block) B // stands in for a block of which only the header is kept; nil if that cannot be
+	skip   func(Block) B // stands in for a block and all before it, whose headers are gone too; nil if that is an error
 	leads  bool          // it stays with the preferred validator, and one that fails it is no longer preferred
 }
 
@@ -129,9 +136,10 @@ func (f *follower[B]) readRecent(ctx context.Context, yield func(B) bool) bool {
 
 // readValidators reads from the preferred validator, and from the next whenever one fails.
 func (f *follower[B]) readValidators(ctx context.Context, yield func(B) bool) error {
-	var keptFrom unit.Height // the least that any validator offers in place of the next block
+	var missing absence
 	for r := f.client.newRota(); ; {
 		before := f.sub.From
+		proved := unit.Height(f.client.head.Load())
 		err := f.readFrom(ctx, r, yield)
 		if err == nil || errors.Is(err, ErrFork) || errors.Is(err, errCaughtUp) || errors.Is(err, errPassedOver) {
 			return err
@@ -141,25 +149,71 @@ func (f *follower[B]) readValidators(ctx context.Context, yield func(B) bool) er
 		}
 		if f.sub.From != before {
 			r.failures = 0
-			keptFrom = 0
+			missing = absence{}
 		}
-		if e, ok := errors.AsType[*NotKeptError](err); ok && e.KeptFrom > f.sub.From.Height && (keptFrom == 0 || e.KeptFrom < keptFrom) {
-			keptFrom = e.KeptFrom
-		}
+		missing.note(r.index, err, f.sub.From.Height, proved)
 		if f.leads {
 			f.client.demote(r.index, err)
 		}
 		r.next(err)
-		if f.lost != nil && keptFrom != 0 && r.rounds() >= roundsBeforeLost {
-			if !f.passOver(ctx, min(keptFrom, f.sub.From.Height+maxLostAtOnce), yield) {
-				return nil
+
+		if missing.isCertain(len(f.client.conns)) {
+			stuckAt := f.sub.From
+			wantsMore, err := f.passOver(ctx, missing.end(), yield)
+			if !wantsMore || err != nil {
+				return err
 			}
-			r.failures = 0
-			keptFrom = 0
-		} else if err := r.pace(ctx); err != nil {
+			missing = absence{}
+			if f.sub.From != stuckAt {
+				r.failures = 0
+				continue
+			}
+		}
+		if missing.isClaimed() && proved < f.sub.From.Height {
+			_, _ = f.client.Head(ctx) // it proves that the block exists, if it does
+		}
+		if err := r.pace(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// An absence is the evidence that validators do not have what a stream needs next.
+type absence struct {
+	keptFrom map[int]unit.Height // for each validator that has said not_kept, the height that it offers instead
+	// attempts counts the failures that began when the block was known to exist. Before that, an honest
+	// validator has nothing to say. proved is the greatest height that was known at the first of them.
+	attempts int
+	proved   unit.Height
+}
+
+// note takes a validator's failure to give the block at a height, in an attempt that began when proved was the greatest known.
+func (a *absence) note(validator int, err error, height, proved unit.Height) {
+	if e, ok := errors.AsType[*NotKeptError](err); ok && e.KeptFrom > height {
+		if a.keptFrom == nil {
+			a.keptFrom = map[int]unit.Height{}
+		}
+		a.keptFrom[validator] = e.KeptFrom
+	}
+	if proved >= height {
+		a.attempts++
+		a.proved = cmp.Or(a.proved, proved)
+	}
+}
+
+func (a *absence) isClaimed() bool { return len(a.keptFrom) > 0 }
+
+// isVouchedFor reports whether over a third of the validators claim it, and so an honest one.
+func (a *absence) isVouchedFor(validators int) bool { return 3*len(a.keptFrom) > validators }
+
+// isCertain reports whether, besides, every validator has had its chances to give the block.
+func (a *absence) isCertain(validators int) bool {
+	return a.isVouchedFor(validators) && a.attempts >= roundsBeforeLost*validators
+}
+
+// end is the first height that some validator says it has, or that did not exist when they were asked.
+func (a *absence) end() unit.Height {
+	return min(slices.Min(slices.Collect(maps.Values(a.keptFrom))), a.proved+1)
 }
 
 // readFrom follows one validator until it fails, or yield wants no more.
@@ -177,7 +231,6 @@ func (f *follower[B]) readFrom(ctx context.Context, r *rota, yield func(B) bool)
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
-		f.client.saw(f.sub.From.Height)
 		f.sub.From = Cursor{Height: unit.Height(w.next.Add(1))}
 		w.suspect.Store(time.Since(b.block().Time.Clock()) > f.client.config.Patience)
 		if !yield(b) {
@@ -250,27 +303,61 @@ func (w *watchdog) askOpinion(ctx context.Context, other int) error {
 	if other == w.serving {
 		return nil
 	}
-	b, err := w.client.conns[other].Block(ctx, 0)
-	if errors.Is(err, ErrFork) {
+	if _, err := w.client.conns[other].Block(ctx, 0); errors.Is(err, ErrFork) {
 		return err
 	}
-	w.client.saw(b.Height)
 	return nil
 }
 
-// passOver yields stand-ins up to a height. Their headers are still fetched
-// and checked, so that a reset of the book is never missed. It reports whether
-// yield wants more.
-func (f *follower[B]) passOver(ctx context.Context, end unit.Height, yield func(B) bool) bool {
+// passOver yields stand-ins up to a height. Their headers are still fetched and checked, so that a reset
+// of the book is never missed. It reports whether yield wants more. If it makes no progress and gives
+// no error, the stream is asked for the same height again.
+func (f *follower[B]) passOver(ctx context.Context, end unit.Height, yield func(B) bool) (wantsMore bool, err error) {
+	end = min(end, f.sub.From.Height+maxLostAtOnce)
 	for f.sub.From.Height < end {
-		b, err := f.client.Block(ctx, f.sub.From.Height)
-		if err != nil {
-			break // run asks for this height again
+		b, keptFrom, err := f.client.keptBlock(ctx, f.sub.From.Height)
+		if keptFrom != 0 {
+			return f.skipTo(ctx, keptFrom, yield)
+		}
+		if err != nil || f.lost == nil {
+			break
 		}
 		f.sub.From = Cursor{Height: b.Height + 1}
 		if !yield(f.lost(b)) {
-			return false
+			return false, nil
 		}
 	}
-	return true
+	return true, nil
+}
+
+// skipTo goes on past blocks that validators have pruned, if the stream may have a gap.
+func (f *follower[B]) skipTo(ctx context.Context, keptFrom unit.Height, yield func(B) bool) (wantsMore bool, err error) {
+	if f.skip == nil {
+		gone := refusal.Errorf(refusal.NotKept, "the validators no longer keep block %d; they have those from %d on", f.sub.From.Height, keptFrom)
+		return true, &NotKeptError{gone, keptFrom}
+	}
+	height := keptFrom
+	if height+pruningMargin < unit.Height(f.client.head.Load()) {
+		height += pruningMargin
+	}
+	b, err := f.client.Block(ctx, height)
+	if err != nil {
+		return true, nil
+	}
+	f.sub.From = Cursor{Height: b.Height + 1}
+	return yield(f.skip(b)), nil
+}
+
+// keptBlock is Block. If none has the block and over a third say that they have pruned it, it gives the least height that they offer.
+func (c *Client) keptBlock(ctx context.Context, height unit.Height) (b Block, keptFrom unit.Height, err error) {
+	var missing absence
+	err = c.ask(ctx, func(ctx context.Context, conn *Conn) (err error) {
+		b, err = conn.Block(ctx, height)
+		missing.note(slices.Index(c.conns, conn), err, height, unit.Height(c.head.Load()))
+		return err
+	})
+	if err != nil && missing.isVouchedFor(len(c.conns)) {
+		keptFrom = max(missing.end(), height+1)
+	}
+	return b, keptFrom, err
 }

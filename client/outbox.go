@@ -45,6 +45,9 @@ type parcel struct {
 	awaitedBy time.Time
 	// mayHaveArrived is set once an offer was received or got no answer. From then on, "replayed" is good news.
 	mayHaveArrived bool
+	// turnedAway is set once an offer was refused with any other word. A liar may have passed it on all
+	// the same, so "replayed" is good news after that too.
+	turnedAway bool
 }
 
 func (p *parcel) has(is func(*Ticket) bool) bool { return slices.ContainsFunc(p.tickets, is) }
@@ -177,7 +180,9 @@ func (o *outbox) review(p *parcel, now time.Time) {
 	// signed again, so its ticket ends when its nonce has left the window.
 	halfWindow := o.config.Genesis.Rules.NonceBehind.Duration() / 2
 	aging := now.Sub(p.envelope.Nonce.Time().Clock()) > halfWindow
-	if aging && p.envelope.OnlyCancels() && !refused {
+	// One that was signed while the clock was ahead is rightly refused, and needs a fresh ID at once.
+	postdated := p.envelope.Nonce.Time() > unit.TimeOf(now)+o.signer.tolerance
+	if p.envelope.OnlyCancels() && (postdated || (aging && !refused)) {
 		o.resign(p, o.tickets.mayRenumber, now)
 	}
 
@@ -230,6 +235,9 @@ func (o *outbox) carry(old *parcel, tickets []*Ticket, e *envelope.Envelope, sig
 	p.tried = slices.Clone(old.tried)
 	if old.awaitedBy.IsZero() {
 		p.due = earliest(old.due, now.Add(cancelPause(old.failures)))
+	}
+	if e.Nonce < old.envelope.Nonce { // the clock has been put right, so the old refusals say nothing of this envelope
+		p.refusals = 0
 	}
 	if refusal.CodeOf(old.failure) == refusal.PlacementsShed {
 		p.failures = 0
@@ -318,7 +326,8 @@ func (o *outbox) choose(p *parcel, preferred int) int {
 func (o *outbox) answered(p *parcel, err error, now time.Time) {
 	p.inFlight = false
 	code := refusal.CodeOf(err)
-	if err == nil || code == refusal.Replayed && p.mayHaveArrived {
+	arrivedEarlier := code == refusal.Replayed && (p.mayHaveArrived || p.turnedAway)
+	if err == nil || arrivedEarlier {
 		o.received(p, now)
 		return
 	}
@@ -326,6 +335,7 @@ func (o *outbox) answered(p *parcel, err error, now time.Time) {
 	p.failures++
 	p.awaitedBy = time.Time{}
 	p.mayHaveArrived = p.mayHaveArrived || mayHaveArrived(err)
+	p.turnedAway = p.turnedAway || (code != refusal.None && code != refusal.Replayed)
 
 	switch {
 	case saysBusy(code):

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -13,23 +12,51 @@ import (
 
 type exchange = halyardv1connect.ExchangeClient
 
-// query makes one call, with failover. Its answer is not verified.
-func query[Request, Response any](ctx context.Context, c *Client,
-	method func(exchange, context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request,
+// A method is one of the API's calls that has one answer.
+type method[Request, Response any] func(exchange, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+func (m method[Request, Response]) call(ctx context.Context, conn *Conn, request *Request) (*Response, error) {
+	response, err := m(conn.API(), ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, refusalIn(err)
+	}
+	return response.Msg, nil
+}
+
+// A dated answer says as of which block it is.
+type dated[Response any] interface {
+	*Response
+	GetHeight() uint64
+}
+
+// query asks about the present, with failover. Its answer is not verified, but is not older than a block that the Client has proved.
+func query[Request, Response any, D dated[Response]](
+	ctx context.Context, c *Client, m method[Request, Response], request *Request,
 ) (answer *Response, err error) {
-	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
-		response, err := method(conn.API(), ctx, connect.NewRequest(request))
-		if err == nil {
-			answer = response.Msg
+	err = c.askAboutNow(ctx, func(ctx context.Context, conn *Conn, proved unit.Height) error {
+		response, err := m.call(ctx, conn, request)
+		if err != nil {
+			return err
 		}
-		return refusalIn(err)
+		if height := unit.Height(D(response).GetHeight()); height < proved {
+			return behind(height, proved)
+		}
+		answer = response
+		return nil
 	})
 	return answer, err
 }
 
-// Status is one validator's word on itself.
-func (c *Client) Status(ctx context.Context) (*halyardv1.GetStatusResponse, error) {
-	return query(ctx, c, exchange.GetStatus, &halyardv1.GetStatusRequest{})
+// Status is one validator's word on itself, however far behind it is.
+func (c *Client) Status(ctx context.Context) (status *halyardv1.GetStatusResponse, err error) {
+	err = c.ask(ctx, func(ctx context.Context, conn *Conn) error {
+		response, err := conn.API().GetStatus(ctx, connect.NewRequest(&halyardv1.GetStatusRequest{}))
+		if err == nil {
+			status = response.Msg
+		}
+		return refusalIn(err)
+	})
+	return status, err
 }
 
 // Markets is one validator's word on the markets and their index prices.
@@ -59,75 +86,4 @@ func (c *Client) Block(ctx context.Context, height unit.Height) (b Block, err er
 		return err
 	})
 	return b, err
-}
-
-// PastFills gives the blocks between two heights, inclusive, in which any of
-// the accounts traded, or anyone if none is named. Each fill is verified, but a
-// validator can leave some out; Fills with a Complete subscription is the remedy.
-func (c *Client) PastFills(ctx context.Context, from, to unit.Height, accounts ...unit.Address) (all []*Fills, err error) {
-	wanted := newAccountSet(accounts)
-	for at, more := (Cursor{Height: max(from, 1)}), true; more && at.Height <= to; {
-		err := c.ask(ctx, func(ctx context.Context, conn *Conn) error {
-			found, next, unread, err := conn.listFills(ctx, at, to, wanted)
-			if err == nil {
-				all, at, more = append(all, found...), next, unread
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return joinPages(all), nil
-}
-
-func (c *Conn) listFills(ctx context.Context, at Cursor, to unit.Height, wanted accountSet) (found []*Fills, next Cursor, more bool, err error) {
-	response, err := c.API().ListFills(ctx, connect.NewRequest(&halyardv1.FillsRequest{
-		From:     &halyardv1.Cursor{Height: uint64(at.Height), Sequence: at.Sequence},
-		Accounts: wanted.names(), Format: halyardv1.Format_FORMAT_PROVED,
-	}))
-	if err != nil {
-		return nil, at, false, refusalIn(err)
-	}
-	start, list := at, response.Msg
-	var b Block
-	for _, page := range list.Pages {
-		if page.GetHeight() > uint64(to) {
-			break
-		}
-		if page.GetBlock() != nil {
-			if b, err = c.verify(page.Block, unit.Height(page.Height)); err != nil {
-				return nil, at, false, err
-			}
-		}
-		fills := &Fills{Block: b}
-		for _, leaf := range page.GetLeaves() {
-			fill, err := b.Fill(leaf)
-			if err != nil {
-				return nil, at, false, err
-			}
-			if fill.Before(at) || !(wanted.has(fill.Maker.Account) || wanted.has(fill.Taker.Account)) {
-				return nil, at, false, badProof("fill %v is repeated, out of order or not asked for", fill.Cursor)
-			}
-			fills.Fills, at = append(fills.Fills, fill), Cursor{fill.Height, fill.Sequence + 1}
-		}
-		found = append(found, fills)
-	}
-	next = Cursor{unit.Height(list.GetNext().GetHeight()), list.GetNext().GetSequence()}
-	if list.More && (next.Before(at) || next == start) {
-		return nil, at, false, badProof("the list of fills does not move on from %v", at)
-	}
-	return found, next, list.More, nil
-}
-
-// joinPages makes one Fills of each height's pages, and drops empty ones.
-func joinPages(pages []*Fills) (blocks []*Fills) {
-	for _, page := range slices.DeleteFunc(pages, func(f *Fills) bool { return len(f.Fills) == 0 }) {
-		if n := len(blocks); n > 0 && blocks[n-1].Height == page.Height {
-			blocks[n-1].Fills = append(blocks[n-1].Fills, page.Fills...)
-		} else {
-			blocks = append(blocks, page)
-		}
-	}
-	return blocks
 }

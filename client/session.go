@@ -91,7 +91,6 @@ func (c *Client) readUpdate(s *session, proofs *sessionProofs) ([]*Outcomes, err
 		return nil, err
 	}
 	for _, fills := range blocks {
-		c.saw(fills.Height)
 		c.recentFills.add(fills)
 	}
 	settled, err := proofs.checkStatements(update.Statements)
@@ -128,7 +127,7 @@ func (s *session) receive() (*halyardv1.SessionUpdate, error) {
 		return nil, err
 	}
 	update := new(halyardv1.SessionUpdate)
-	if err := proto.Unmarshal(buffer.Bytes(), update); err != nil {
+	if err := decode(buffer.Bytes(), update); err != nil {
 		return nil, badProof("a session's update: %v", err)
 	}
 	return update, nil
@@ -207,7 +206,7 @@ type sessionProofs struct {
 	conn      *Conn
 	account   unit.Address
 	nextBlock unit.Height
-	unsettled []Block // proved, and awaiting their statements
+	unsettled []*Fills // proved, and awaiting their statements
 }
 
 // checkBlocks checks that blocks are the next ones committed, and that their fills are in them.
@@ -233,7 +232,7 @@ func (p *sessionProofs) checkBlocks(claimed []*halyardv1.SessionBlock) ([]*Fills
 			return nil, err
 		}
 	}
-	p.unsettled = append(p.unsettled, blocks...)
+	p.unsettled = append(p.unsettled, checked...)
 	p.nextBlock += unit.Height(len(blocks))
 	return checked, nil
 }
@@ -267,10 +266,11 @@ func (p *sessionProofs) checkStatements(claimed []*halyardv1.SessionStatement) (
 		if err := checkRising(b.Height, statement.GetLeaves()); err != nil {
 			return settled, err
 		}
-		outcomes, err := own.readOutcomes(b, own.Accounts, slices.Values(statement.GetLeaves()))
+		outcomes, err := own.readOutcomes(b.Block, own.Accounts, slices.Values(statement.GetLeaves()))
 		if err != nil {
 			return settled, err
 		}
+		outcomes.fills = b.Fills
 		settled = append(settled, outcomes)
 	}
 	p.unsettled = slices.Delete(p.unsettled, 0, len(claimed))

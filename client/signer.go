@@ -2,34 +2,46 @@ package client
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Signer signs for one account. Its IDs follow the clock and always rise, even
-// if the clock steps back. It is safe for concurrent use.
+// rememberedRuns is how many runs of IDs a Signer remembers, so as not to use them again when it goes back to the clock.
+const rememberedRuns = 256
+
+// Signer signs for one account. Its IDs follow the clock and rise, even if the clock steps back a little.
+// If the clock steps back by more than validators tolerate, it must have been wrong, and rising IDs would
+// all be refused as too new. The IDs then go back with it. A Signer is safe for concurrent use.
 //
 // An account's IDs are shared by all its keys, and the second action to claim
 // one is ignored. So give each busy process a subaccount of its own.
 type Signer struct {
-	chainID string
-	key     ed25519.PrivateKey
-	account unit.Address
+	chainID   string
+	key       ed25519.PrivateKey
+	account   unit.Address
+	tolerance unit.Time // how far ahead of their clocks validators let an ID be
 
-	mu   sync.Mutex
-	next unit.ID
+	mu      sync.Mutex
+	next    unit.ID
+	highest unit.ID // no ID from this on has been used
+	used    []idRun // the latest, oldest first
 }
+
+// An idRun is the IDs from first up to end.
+type idRun struct{ first, end unit.ID }
 
 // NewSigner signs for account, or for the key's own if account is zero.
 func NewSigner(chainID string, key ed25519.PrivateKey, account unit.Address) *Signer {
 	if account == (unit.Address{}) {
 		account = signature.KeyOf(key).Address()
 	}
-	return &Signer{chainID: chainID, key: key, account: account}
+	return &Signer{chainID: chainID, key: key, account: account, tolerance: genesis.DefaultRules().NonceAhead}
 }
 
 // Account is whose actions it signs.
@@ -50,9 +62,34 @@ func (s *Signer) SignAt(now time.Time, actions ...envelope.Action) (*envelope.En
 func (s *Signer) Reserve(now time.Time, count int) unit.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	first := max(s.next, unit.ID(unit.TimeOf(now)))
-	s.next = first + unit.ID(count)
-	return first
+	clock := unit.TimeOf(now)
+	run := idRun{first: max(s.next, unit.ID(clock))}
+	if run.first.Time() > clock+s.tolerance {
+		run.first = unit.ID(clock)
+	}
+	run.end = run.first + unit.ID(count)
+	if run.first < s.highest {
+		run = s.pastUsed(run)
+	}
+
+	s.next = run.end
+	s.highest = max(s.highest, run.end)
+	if len(s.used) == rememberedRuns {
+		s.used = s.used[1:]
+	}
+	s.used = append(s.used, run)
+	return run.first
+}
+
+// pastUsed moves a run up until it overlaps none that is remembered.
+func (s *Signer) pastUsed(run idRun) idRun {
+	for {
+		i := slices.IndexFunc(s.used, func(old idRun) bool { return old.first < run.end && run.first < old.end })
+		if i < 0 {
+			return run
+		}
+		run = idRun{first: s.used[i].end, end: s.used[i].end + run.end - run.first}
+	}
 }
 
 // signUnder signs actions under IDs that the caller has chosen.

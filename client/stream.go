@@ -58,6 +58,8 @@ type Outcomes struct {
 	// Lost means that the block has outcomes, but no validator that answered
 	// has kept them. Only Client.Outcomes goes on past such a block.
 	Lost bool
+
+	fills []Fill // the account's, if the block came by a session
 }
 
 // Fills yields every block from sub.From on, with its verified fills, until it

@@ -17,8 +17,8 @@ import (
 
 // ErrNoOutcome ends a ticket whose fate cannot be proved: a cancel that no
 // block took in time or whose ID another action took, or an action whose first
-// outcome may be in a Lost block. An order that ends so can no longer fill, and
-// its fills are still to be had.
+// outcome may be in a block that the Client has not seen the outcomes of. The action may have taken effect.
+// Once Wait gives it, an order can no longer fill, and its fills are still to be had. First may give it while the order rests.
 var ErrNoOutcome = errors.New("no_outcome")
 
 // Result is what committed blocks say of an action.
@@ -33,8 +33,11 @@ type Result struct {
 	// has expired, or the book was reset, or the action grew too old to be taken,
 	// or another envelope's action took its ID (the reason is then replayed),
 	// or the order that it was to cancel or replace has ended without it.
-	// If the order had rested, Filled may be short of what its fills add up to.
 	Inferred bool
+	// MayHaveFilledMore means that Filled is only the least that the order traded. It was open and
+	// ended with no statement of its total, as in a reset of the book. Filled then adds up the fills that
+	// the session showed, and a liar can leave some out. A Complete subscription to Fills has them all.
+	MayHaveFilledMore bool
 }
 
 // Ticket follows one action to its end. It is safe for concurrent use.
@@ -51,8 +54,9 @@ type Ticket struct {
 	fingerprint unit.Fingerprint
 
 	// The tracker's lock guards these.
-	filled   unit.Lots
-	doubtful bool      // its outcome may have been in a Lost block
+	taken    bool      // it has had an outcome
+	filled   unit.Lots // by its newest outcome, and the fills of later blocks
+	doubtful bool      // it may have had an outcome that the Client has not seen
 	shed     bool      // a validator took its envelope's cancels, and had no room for it
 	copies   []signing // of a cancel that has been signed again, the newest last
 }
@@ -77,6 +81,12 @@ func (t *Ticket) answer(err error) {
 }
 
 func (t *Ticket) places() bool { return t.Action.Kind == envelope.Place }
+
+// mayRest reports whether the action is an order that can stay open after the block that takes it.
+func (t *Ticket) mayRest() bool {
+	o := &t.Action.Order
+	return t.places() && (o.TimeInForce.Rests() || o.Trigger != envelope.NoTrigger)
+}
 
 // cancels reports whether the action removes orders now. The dead-man switch does not.
 func (t *Ticket) cancels() bool {
@@ -177,7 +187,7 @@ func (v *verdict[R]) wait(ctx context.Context) (result R, err error) {
 }
 
 // tracker holds the tickets that have not ended: at most the account's open
-// orders and what it sent in the last nonce window. Only abandon takes the lock itself.
+// orders and what it sent in the last nonce window. Only abandon and missUpTo take the lock themselves.
 type tracker struct {
 	rules genesis.Rules
 
@@ -187,6 +197,8 @@ type tracker struct {
 	// unsettled holds the open tickets that any block might end without a word: those with no outcome yet,
 	// and the doubtful. The rest are orders that rest, of which a maker has thousands.
 	unsettled []*Ticket
+	// fresh is the least ID that cannot have had an outcome in any block so far.
+	fresh     unit.ID
 	abandoned error
 }
 
@@ -194,8 +206,53 @@ func newTracker(rules genesis.Rules) *tracker {
 	return &tracker{rules: rules, open: map[unit.ID]*Ticket{}, cancels: map[unit.ID][]*Ticket{}}
 }
 
+// checkIDs refuses envelopes that claim the ID of another envelope's open ticket, whose outcomes could not be told apart.
+func (k *tracker) checkIDs(envelopes []*envelope.Envelope) error {
+	claimed := map[unit.ID]unit.Fingerprint{}
+	for _, e := range envelopes {
+		for i := range e.Actions {
+			id := e.ID(i)
+			holder, isHeld := claimed[id]
+			if t := k.open[id]; t != nil {
+				holder, isHeld = t.fingerprint, true
+			}
+			if isHeld && holder != e.Fingerprint {
+				return refusal.Errorf(refusal.BadRequest, "another envelope has ID %d, and has not ended; nothing was sent", id)
+			}
+			claimed[id] = e.Fingerprint
+		}
+	}
+	return nil
+}
+
+// missUpTo notes that the outcomes of blocks up to that time will not be seen.
+func (k *tracker) missUpTo(time unit.Time) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.noteUnseen(time)
+}
+
+func (k *tracker) noteUnseen(time unit.Time) {
+	k.fresh = max(k.fresh, unit.ID(time+k.rules.NonceAhead)+1)
+}
+
+// issueInDoubt issues the tickets of an envelope that may have been sent before. Those that
+// are new are doubtful if a block that has gone by could have taken the envelope.
+func (k *tracker) issueInDoubt(e *envelope.Envelope) {
+	known := len(k.unsettled)
+	k.issue(e)
+	for _, t := range k.unsettled[known:] {
+		t.doubtful = e.Nonce < k.fresh
+	}
+}
+
+// issue gives a ticket for each action of an envelope: the open one if there is one, or else a new one.
 func (k *tracker) issue(e *envelope.Envelope) (tickets []*Ticket) {
 	for i, action := range e.Actions {
+		if t := k.open[e.ID(i)]; t != nil {
+			tickets = append(tickets, t)
+			continue
+		}
 		t := &Ticket{ID: e.ID(i), Action: action, account: e.Account, fingerprint: e.Fingerprint}
 		tickets = append(tickets, t)
 		k.open[t.ID] = t
@@ -242,12 +299,22 @@ const heightsPerReview = 64
 
 // apply settles what one block settles.
 func (k *tracker) apply(b *Outcomes) {
+	traded := k.totalsAfter(b.fills)
 	ended := map[unit.ID]refusal.Code{} // the reason of each action that ended in this block
 	for _, o := range b.Outcomes {
+		k.fresh = max(k.fresh, o.ID+1)
 		k.record(o)
 		if o.Status.Ends() {
 			ended[o.ID] = o.Reason
 		}
+	}
+	for t, total := range traded {
+		if t.taken {
+			t.filled = max(t.filled, total)
+		}
+	}
+	if b.Lost {
+		k.noteUnseen(b.Time)
 	}
 	// An order that rests ends with an outcome, unless that is lost or the book is reset. It is
 	// still looked at now and then, so that no ticket can wait for ever.
@@ -267,13 +334,31 @@ func (k *tracker) apply(b *Outcomes) {
 		reason, targetEnded := ended[t.target()]
 		if outcome, over := k.infer(t, &b.Block); over {
 			k.conclude(t, b.Height, outcome)
-		} else if targetEnded && !t.first.given() {
+		} else if targetEnded && !t.taken {
 			k.conclude(t, b.Height, t.overtaken(reason))
+		} else if !t.taken && k.isTooOld(t, &b.Block) { // it may rest unseen, so it stays open, but no first outcome can come
+			t.answer(t.unseen())
+			t.first.give(Result{}, t.unseen())
 		}
 	}
 	k.unsettled = slices.DeleteFunc(k.unsettled, func(t *Ticket) bool {
-		return t.final.given() || (t.first.given() && !t.doubtful)
+		return t.final.given() || (t.taken && !t.doubtful)
 	})
+}
+
+// totalsAfter is what each open order among a block's fills has traded, once those fills are counted.
+// A resting order that fills in part has no outcome, so only its fills tell.
+func (k *tracker) totalsAfter(fills []Fill) map[*Ticket]unit.Lots {
+	totals := map[*Ticket]unit.Lots{}
+	for _, fill := range fills {
+		for _, party := range []block.Party{fill.Maker, fill.Taker} {
+			t := k.open[party.Order]
+			if t != nil && t.places() && party.Account == t.account {
+				totals[t] = max(totals[t], t.filled) + fill.Size
+			}
+		}
+	}
+	return totals
 }
 
 // overtaken is the outcome of a cancel or replacement whose order has ended without it, for the reason given.
@@ -305,8 +390,8 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 	switch {
 	case o.ID == t.ID && o.Envelope == t.fingerprint:
 	case slices.Contains(t.copies, signing{o.ID, o.Envelope}):
-	case o.Envelope.IsZero() && isOrder && (t.first.given() || overtaken):
-	case t.first.given(), t.Action.Kind == envelope.RevokeKey:
+	case o.Envelope.IsZero() && isOrder && (t.taken || overtaken):
+	case t.taken, t.Action.Kind == envelope.RevokeKey:
 		return // a revocation runs even under a used ID, and then has an outcome of its own
 	case o.Envelope.IsZero() && isOrder:
 		t.doubtful = true // the first outcome, which says whose order this is, was missed
@@ -326,11 +411,17 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 		k.conclude(t, o.Height, lost)
 		return
 	}
+	t.taken = true
 	t.filled = o.Filled
 	t.answer(nil)
 	t.first.give(Result{Outcome: o}, nil)
 	if !o.Status.IsOpen() {
 		k.finish(t, Result{Outcome: o}, nil)
+	}
+	// An order that may have ended unseen has ended, if a cancel of it comes too late.
+	cameTooLate := t.Action.Kind == envelope.Cancel && o.Reason == refusal.OrderClosed
+	if order := k.open[t.Action.Target]; cameTooLate && order != nil && order.doubtful && order.places() {
+		k.finish(order, Result{}, order.unseen())
 	}
 }
 
@@ -344,14 +435,14 @@ func (t *Ticket) failure() block.Outcome {
 
 // infer reports whether b's header alone shows that t will have no more outcomes.
 func (k *tracker) infer(t *Ticket, b *Block) (outcome block.Outcome, over bool) {
-	isOrder, taken := t.Action.Kind == envelope.Place, t.first.given()
+	isOrder, taken := t.Action.Kind == envelope.Place, t.taken
 	outcome = t.failure()
 	switch {
 	case b.Header.Reset && t.ID.Time() <= b.Header.Time+k.rules.NonceAhead:
 		outcome.Reason = refusal.BookReset
 	case isOrder && envelope.Expired(t.Action.Order.Expiry, b.Height, b.Header.Time) && !(taken && b.Empty): // the next block with a cut will say it
 		outcome.Status = block.Expired
-	case !taken && b.Header.Time > t.newestID().Time()+k.rules.NonceBehind:
+	case !taken && k.isTooOld(t, b) && !(t.doubtful && t.mayRest()):
 		outcome.Reason = refusal.NonceTooOld
 	default:
 		return outcome, false
@@ -359,14 +450,25 @@ func (k *tracker) infer(t *Ticket, b *Block) (outcome block.Outcome, over bool) 
 	return outcome, true
 }
 
+// isTooOld reports whether no block after b can take t's action.
+func (k *tracker) isTooOld(t *Ticket, b *Block) bool {
+	return b.Header.Time > t.newestID().Time()+k.rules.NonceBehind
+}
+
+// unseen is the error of a doubtful ticket.
+func (t *Ticket) unseen() error {
+	return fmt.Errorf("%w: action %d may have had an outcome in a block whose outcomes the client could not see", ErrNoOutcome, t.ID)
+}
+
 func (k *tracker) conclude(t *Ticket, height unit.Height, outcome block.Outcome) {
 	switch {
 	case t.doubtful:
-		k.finish(t, Result{}, fmt.Errorf("%w: action %d may have had its outcome in a block whose outcomes no validator kept", ErrNoOutcome, t.ID))
+		k.finish(t, Result{}, t.unseen())
 	case t.Action.Kind.IsCancel() && outcome.Reason == refusal.NonceTooOld: // a cancel is never too old to act
 		k.finish(t, Result{}, fmt.Errorf("%w: no block took cancel %d in time; send another", ErrNoOutcome, t.ID))
 	default:
-		k.finish(t, Result{Outcome{Cursor{Height: height}, t.account, outcome}, true}, nil)
+		inferred := Outcome{Cursor{Height: height}, t.account, outcome}
+		k.finish(t, Result{Outcome: inferred, Inferred: true, MayHaveFilledMore: t.taken}, nil)
 	}
 }
 

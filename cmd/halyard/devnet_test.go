@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -88,6 +89,18 @@ func (u *user) fails(line, code string) {
 	u.t.Helper()
 	if out, err := u.command(line).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("error: "+code)) {
 		u.t.Errorf("halyard %s printed %q, want the error %s", line, out, code)
+	}
+}
+
+// isTurnedAway runs a command whose action validators refuse at their gates. That proves nothing, so the
+// command must give their word, and say that the outcome is unknown. It is not left to wait for the proof.
+func (u *user) isTurnedAway(line, code string) {
+	u.t.Helper()
+	cmd := u.command(line + " --timeout 5s")
+	out, _ := cmd.CombinedOutput()
+	said := regexp.MustCompile(`error: unknown_outcome: action \d+ .*a validator said ` + code + ":")
+	if cmd.ProcessState.ExitCode() != 3 || !said.Match(out) {
+		u.t.Errorf("halyard %s printed %q, want an unknown outcome and the word %s", line, out, code)
 	}
 }
 

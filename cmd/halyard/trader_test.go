@@ -115,13 +115,13 @@ func TestSubaccountsAPIKeysAndMargin(t *testing.T) {
 
 	u.run("keys new bot")
 	const asBot = " --key bot --account alice/1"
-	u.fails("order buy 1 SOL --price 150"+asBot, "key_not_allowed")
+	u.isTurnedAway("order buy 1 SOL --price 150"+asBot, "key_not_allowed")
 	u.run("apikey grant bot --account alice/1")
 	u.says("order buy 1 SOL --price 150"+asBot, `is filled`)
-	u.fails("transfer 100 bob"+asBot, "key_not_allowed")
+	u.isTurnedAway("transfer 100 bob"+asBot, "key_not_allowed")
 	u.says("account alice/1", `(?s)a subaccount of `+u.run("keys show")+`.*SOL +1 +150 .*3x isolated.*`+u.run("keys show bot"))
 	u.run("apikey revoke bot --account alice/1")
-	u.fails("cancel --all"+asBot, "key_not_allowed")
+	u.isTurnedAway("cancel --all"+asBot, "key_not_allowed")
 
 	u.awaitFreshPrices()
 	u.run("margin add 500 SOL --account alice/1")
@@ -145,7 +145,7 @@ func TestMoneyComesAndGoes(t *testing.T) {
 
 	u.fails("deposit sign 99 carol 1000", "bad_key")
 	attestation := u.run("deposit sign 99 carol 1000 --key %s", filepath.Join(u.home, "devnet", "faucet.key"))
-	u.fails("deposit send 99 carol 2000 "+attestation, "bad_deposit")
+	u.isTurnedAway("deposit send 99 carol 2000 "+attestation, "bad_deposit")
 	u.run("deposit send 99 carol 1000 %s", attestation)
 	u.fails("deposit send 99 carol 1000 "+attestation, "replayed")
 
@@ -171,8 +171,6 @@ func TestMistakesGetStableCodes(t *testing.T) {
 		"order buy 0.01 BTC --price 64000.05":            "off_tick",
 		"order buy 0.01 BTC --price 0":                   "bad_price",
 		"order buy 0.000001 BTC":                         "bad_size",
-		"order buy 0.00001 BTC":                          "below_minimum",
-		"order buy 100 BTC":                              "insufficient_margin",
 		"order buy 1 FOO":                                "unknown_market",
 		"order buy 1 SOL --price 100 --lifetime 9999h":   "expiry_too_far",
 		"order hold 1 SOL":                               "bad_flag",
@@ -182,7 +180,6 @@ func TestMistakesGetStableCodes(t *testing.T) {
 		"order buy 1 SOL --client-id seventeen-letters":  "bad_flag",
 		"order buy 1 SOL --via 1":                        "bad_flag",
 		"order buy 1 SOL --key nobody":                   "bad_key",
-		"order buy 1 SOL --account alice/2":              "unknown_account",
 		"cancel":                                         "bad_flag",
 		"cancel 5 --all":                                 "bad_flag",
 		"leverage SOL 21":                                "bad_leverage",
@@ -194,6 +191,9 @@ func TestMistakesGetStableCodes(t *testing.T) {
 	} {
 		u.fails(line, code)
 	}
+	u.isTurnedAway("order buy 0.00001 BTC", "below_minimum")
+	u.isTurnedAway("order buy 100 BTC", "insufficient_margin")
+	u.isTurnedAway("order buy 1 SOL --account alice/2", "unknown_account")
 	u.says("account", `WITHDRAWABLE\n10000.00 [^\n]*\n\nNo positions`)
 
 	u.run("keys use bob")

@@ -162,16 +162,11 @@ func (m *maker) followFills(ctx context.Context, from unit.Height) error {
 func (m *maker) quote(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lifetime)
 	defer cancel()
-	markets, err := m.client.Markets(ctx)
-	if err != nil {
-		return err
-	} else if int(m.market) >= len(markets.Markets) {
-		return errors.New("the validator's list of markets is short")
-	}
-	index, err := m.terms.ParsePrice(markets.Markets[m.market].IndexPrice)
+	prices, err := m.client.CurrentIndex(ctx) // it is proved, so no validator can choose our prices
 	if err != nil {
 		return err
 	}
+	index := prices[m.market].Price
 	position, limit := unit.Lots(m.position.Load()), maxQuotes*m.size
 	half := max(1, index*halfSpread/unit.Million)
 	centre := index - half*unit.Ticks(position)/unit.Ticks(limit)

@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/trader"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 )
@@ -25,6 +27,9 @@ func Main() {
 	os.Exit(Run(ctx, os.Args[1:], os.Stdout, os.Stderr))
 }
 
+// statusUnknown is the exit status of a command whose action may have taken effect, so that a script need not take it for a failure.
+const statusUnknown = 3
+
 // Run runs one command and returns its exit status.
 func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	root := rootCommand()
@@ -33,6 +38,9 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(stderr, "error:", err)
+		if errors.Is(err, client.ErrUnknownOutcome) {
+			return statusUnknown
+		}
 		return 1
 	}
 	return 0

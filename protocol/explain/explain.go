@@ -165,7 +165,7 @@ var withoutLimits = map[refusal.Code]string{
 	refusal.DeadMan:           "the dead-man switch went off; renew it sooner, or disarm it",
 	refusal.StalePrices:       "index prices are stale, so positions can only be reduced and no money can leave; try again when they are fresh",
 	refusal.InsufficientFunds: "that is more than the account can spare beyond its positions' margin; move less, or close a position",
-	refusal.BookReset:         "the book was reset, and every earlier order with it; sign it again",
+	refusal.BookReset:         "the book was reset, and every earlier order with it; what had filled stands, so sign again only what is left",
 	refusal.NotTriggered:      "the index has not reached its trigger price",
 	refusal.MatchLimit:        "it met as many resting orders as one order may; send the rest again",
 	refusal.PositionClosed:    "it is reduce-only, and its position has been closed or turned round",

@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"math"
 	"slices"
@@ -10,17 +11,22 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+func soundKey(seed byte) unit.Key {
+	return signature.KeyOf(ed25519.NewKeyFromSeed(append(make([]byte, 31), seed)))
+}
 
 func sample() *Genesis {
 	return &Genesis{
 		ChainID:    "test",
 		Time:       time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC),
-		Validators: Validators{{Name: "a", Key: unit.Key{1}, Power: 1}, {Name: "b", Key: unit.Key{2}, Power: 2}},
+		Validators: Validators{{Name: "a", Key: soundKey(1), Power: 1}, {Name: "b", Key: soundKey(2), Power: 2}},
 		Rules:      DefaultRules(),
 		Markets:    []Market{NewMarket("BTC", unit.USD/2, 100, 65_000*unit.USD), NewMarket("ETH", unit.USD/10, 1000, 3000*unit.USD)},
-		Custodians: Custodians{Keys: []unit.Key{{3}, {4}}, Threshold: 2},
+		Custodians: Custodians{Keys: []unit.Key{soundKey(3), soundKey(4)}, Threshold: 2},
 		Accounts: []Account{
 			{Address: unit.Address{1}, Collateral: 1000 * unit.USD, Positions: []Position{{0, 5}}},
 			{Address: unit.Address{2}, Collateral: 1000 * unit.USD, Positions: []Position{{0, -5}}},

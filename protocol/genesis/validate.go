@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 
+	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -53,6 +54,7 @@ func (vs Validators) validate(c *checker) {
 		for _, key := range []unit.Key{v.Key, v.Node()} {
 			first, _ := vs.Find(key)
 			c.require(int(first) == i, "validators %d and %d have the same key", first, i)
+			c.require(signature.IsSound(key), "validator %d has the key %v, for which anyone or nobody can sign", i, key)
 		}
 		within(c, fmt.Sprintf("validator %d's power", i), v.Power, 1, maxPower)
 	}
@@ -64,6 +66,7 @@ func (cs *Custodians) validate(c *checker) {
 	seen := map[unit.Key]bool{}
 	for _, key := range cs.Keys {
 		c.require(!seen[key], "custodian %v is listed twice", key)
+		c.require(signature.IsSound(key), "a custodian has the key %v, for which anyone or nobody can sign", key)
 		seen[key] = true
 	}
 }

@@ -34,6 +34,13 @@ func Sign(key ed25519.PrivateKey, message []byte) Signature {
 	return Signature(voi.Sign(voi.PrivateKey(key), message))
 }
 
+// IsSound reports whether only the holder of a secret can sign for a key. Nobody can sign for one that is
+// no point of the curve. Anyone can for a point of small order, such as 32 zero bytes.
+func IsSound(key unit.Key) bool {
+	point := decodePoint(key)
+	return point != nil && !point.IsSmallOrder()
+}
+
 // KeyOf is the public half of key.
 func KeyOf(key ed25519.PrivateKey) unit.Key { return unit.Key(key[ed25519.SeedSize:]) }
 

@@ -42,7 +42,9 @@ test("a trader funds, trades, cancels, is refused, and trades on when the page's
     await draft(page, "Buy", "100");
     await expect(page.getByText("Not enough margin for this size.")).toBeVisible();
     await page.keyboard.press("Enter");
-    await expect(newest(page)).toContainText(/Refused.*The order needs .* of margin/);
+    await expect(newest(page)).toContainText(
+      /Unknown.*A validator said: The order needs .* of margin.*Action \d+ may have happened/,
+    );
     await draft(page, "Buy", "0.01", "70000");
     await page.getByRole("combobox", { name: "Time in force" }).selectOption("Post-only");
     await page.getByRole("button", { name: "Buy BTC" }).click();

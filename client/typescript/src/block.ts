@@ -203,3 +203,17 @@ export function splitFee(fill: Fill, role: "maker" | "taker"): { fee: Micros; ha
   const isFee = fill.kind !== "deleverage" || (role === "taker" && charged > 0n);
   return isFee ? { fee: charged, haircut: 0n } : { fee: 0n, haircut: charged };
 }
+
+/** One market's index after a block. */
+export interface IndexPrice {
+  price: Ticks;
+  /** No quorum has reported it lately. */
+  stale: boolean;
+}
+
+/** Reads every market's index, and passes over the hash of all else in the ledger. */
+export function readIndex(r: Reader): IndexPrice[] {
+  const prices = r.list(() => ({ price: r.int64(), stale: r.bool() }));
+  r.raw(HASH_BYTES);
+  return prices;
+}

@@ -49,19 +49,25 @@ class BookSide {
   }
 }
 
-/** Yields the book now, and after every block. */
-export async function* readBook(conn: Conn, market: Market, levels: number, signal: AbortSignal): AsyncGenerator<Book> {
+/** Yields the book now, and after every block. It gives none from below the height `least`, but catches up first. */
+export async function* readBook(
+  conn: Conn,
+  market: Market,
+  levels: number,
+  least: number,
+  signal: AbortSignal,
+): AsyncGenerator<Book> {
   const [bids, asks] = [new BookSide(market, levels, (a, b) => a > b), new BookSide(market, levels, (a, b) => a < b)];
   const book = (height: bigint) => ({ height: Number(height), bids: bids.best(), asks: asks.best() });
 
   const snapshot = await conn.api.getDepth({ market: market.name, levels: SNAPSHOT_LEVELS }, { signal });
   for (const level of snapshot.bids) bids.set(level);
   for (const level of snapshot.asks) asks.set(level);
-  yield book(snapshot.height);
+  if (snapshot.height >= least) yield book(snapshot.height);
 
   for await (const page of conn.api.streamDepth({ from: { height: snapshot.height + 1n }, markets: [market.name] }, { signal })) {
     if (page.block?.bookReset) for (const side of [bids, asks]) side.clear();
     for (const change of page.changes) (change.side === "buy" ? bids : asks).set(change);
-    if ((page.next?.height ?? 0n) > page.height) yield book(page.height);
+    if ((page.next?.height ?? 0n) > page.height && page.height >= least) yield book(page.height);
   }
 }

@@ -1,19 +1,20 @@
 import { base64Encode } from "@bufbuild/protobuf/wire";
-import type { Client as ConnectClient, Transport } from "@connectrpc/connect";
+import type { Transport } from "@connectrpc/connect";
 import type { Action } from "./action.js";
-import type { Block, Cursor, Fill, Withdrawal } from "./block.js";
+import type { Block, Cursor, Fill, IndexPrice, Withdrawal } from "./block.js";
 import { type Book, readBook } from "./book.js";
 import { Conn, fetchTransport } from "./conn.js";
 import { badProof, HalyardError } from "./errors.js";
 import { follow, type Source } from "./follow.js";
-import { Exchange } from "./gen/halyard/v1/exchange_pb.js";
 import { type Genesis, type Market, marketNamed } from "./genesis.js";
+import { FillList } from "./pastfills.js";
 import { type Failover, Pool } from "./pool.js";
+import { type Queries, queriesOf } from "./query.js";
 import { outcomeSource, Sender } from "./sender.js";
 import { type Key, Signer } from "./signer.js";
 import { type OpenSocket, openWebSocket } from "./socket.js";
-import { type Fills, Filter, listFills, type Outcomes, readBlocks, readFills } from "./stream.js";
-import type { Result, Ticket } from "./ticket.js";
+import { type Fills, Filter, type Outcomes, readBlocks, readFills } from "./stream.js";
+import { type Result, type Ticket, UnknownOutcome } from "./ticket.js";
 import { type Address, type ID, parseAddress } from "./unit.js";
 import { Verifier, type WithdrawalReceipt } from "./verifier.js";
 import { signWithWallet, type Wallet, type WalletAction } from "./wallet.js";
@@ -28,6 +29,10 @@ const DEFAULT_QUIET_MS = 1000;
  */
 const BRIEF_LIFE = 10;
 const DEFAULT_LEVELS = 50;
+/** The age, by the client's clock, beyond which an index is too old to price an order by. */
+const MAX_INDEX_AGE_MS = 15_000;
+/** How many empty blocks `currentIndex` goes back past. */
+const MAX_EMPTY_BLOCKS = 32;
 
 export interface Config {
   genesis: Genesis;
@@ -74,22 +79,11 @@ export interface Subscription extends Abortable {
   complete?: boolean;
 }
 
-type Api = ConnectClient<typeof Exchange>;
-
-/** Every call of the API that has one answer, with failover. The answer is one validator's word. */
-export type Queries = {
-  [Name in keyof Api as Name extends `get${string}` | `list${string}` ? Name : never]: Api[Name] extends (
-    request: infer Request,
-  ) => infer Answer
-    ? (request: Request, options?: Abortable) => Answer
-    : never;
-};
-
 /**
  * Acts for one account, through whichever validator serves it well. It connects when first used.
  *
  * Its streams give every height once, in order, whatever becomes of any validator. They end when their signal does or
- * the loop is left, and throw only `closed` or `fork`.
+ * the loop is left, and throw only `closed`, `fork`, or `not_kept` if the validators have pruned the next block.
  */
 export class Client {
   readonly genesis: Genesis;
@@ -120,7 +114,7 @@ export class Client {
     this.#pool = new Pool(conns, { patienceMs, clock, onFailover });
     this.query = queriesOf(this.#pool);
     if (key) {
-      const signer = new Signer(genesis.chainId, key, config.account);
+      const signer = new Signer(genesis.chainId, key, config.account, genesis.rules.nonceAhead);
       this.account = signer.account;
       this.#sender = new Sender(this.#pool, signer, {
         rules: genesis.rules,
@@ -166,12 +160,16 @@ export class Client {
   }
 
   /**
-   * Sends one action and waits for its first outcome: for an order, that it rests or has ended. It rejects as the
-   * ticket's receipt does, and that does not prove that the action will not happen.
+   * Sends one action and waits for its first outcome: for an order, that it rests or has ended. A refusal is a Result, and is
+   * proved. It rejects with an UnknownOutcome, unless nothing was sent.
    */
   async do(action: Action): Promise<Result> {
     const [ticket] = await this.send(action);
-    return Promise.race([ticket.first, ticket.receipt.then(() => ticket.first)]);
+    try {
+      return await Promise.race([ticket.first, ticket.receipt.then(() => ticket.first)]);
+    } catch (cause) {
+      throw new UnknownOutcome(ticket, cause);
+    }
   }
 
   /**
@@ -189,7 +187,8 @@ export class Client {
 
   /**
    * Hears every new block with the account's outcomes, complete, until the function returned is called. They come over
-   * the session that carries its orders, so this takes no connection of its own. Prefer it to `outcomes`.
+   * the session that carries its orders, so this takes no connection of its own. Prefer it to `outcomes`. After an absence
+   * that outlasts the validators' blocks, one that is marked `lost` stands for those before it too.
    */
   onOutcomes(listener: (block: Outcomes) => void): () => void {
     return this.#acting().onOutcomes(listener);
@@ -225,7 +224,10 @@ export class Client {
   /** One validator's word on a market's best levels, now and after each block. After a failover it starts afresh. */
   book(name: string, { levels = DEFAULT_LEVELS, signal }: Abortable & { levels?: number } = {}): AsyncGenerator<Book> {
     const market = this.market(name);
-    const source: Source<Book> = { read: (conn, _, signal) => readBook(conn, market, levels, signal), unproved: true };
+    const source: Source<Book> = {
+      read: (conn, next, signal) => readBook(conn, market, levels, next - 1, signal),
+      unproved: true,
+    };
     return follow(this.#pool, source, 0, signal);
   }
 
@@ -245,25 +247,28 @@ export class Client {
   }
 
   /**
-   * The fills between two heights, inclusive. Each is proved, but a validator can leave some out: `fills` with a
-   * complete subscription is the remedy.
+   * The fills between two heights, inclusive. It rejects unless validators have read the whole range. Each fill is proved,
+   * but a liar can leave some out: `fills` with a complete subscription is the remedy.
    */
   async pastFills(range: Abortable & { from: number; to: number; accounts?: Address[]; markets?: string[] }): Promise<Fill[]> {
     const filter = new Filter(
       range.accounts,
       range.markets?.map((name) => this.market(name)),
     );
-    const batches = [];
-    for (let at: Cursor | undefined = { height: Math.max(range.from, 1), sequence: 0 }; at;) {
-      const from: Cursor = at;
-      const { fills, next } = await this.#pool.ask(
-        (conn, signal) => listFills(conn, from, range.to, filter, signal),
-        range.signal,
-      );
-      batches.push(fills);
-      at = next;
-    }
-    return batches.flat();
+    return new FillList(this.#pool, range.from, range.to, filter).read(range.signal);
+  }
+
+  /**
+   * Every market's index price as of the newest block that has one, with proof. Take the reference of a market order from
+   * here: `query.getMarkets` is one validator's word, and would let it choose the limit.
+   */
+  async currentIndex({ signal }: Abortable = {}): Promise<IndexPrice[]> {
+    let block = await this.head({ signal });
+    for (let empties = 0; !block.header && block.height > 1 && empties < MAX_EMPTY_BLOCKS; empties++)
+      block = await this.block(block.height - 1, { signal });
+    if (!block.header || this.#pool.now() - block.time > 1000 * MAX_INDEX_AGE_MS)
+      throw new HalyardError("stale_prices", `no block of the last ${MAX_INDEX_AGE_MS / 1000} s proves an index price`);
+    return this.#pool.ask((conn, signal) => conn.index(block.height, signal), signal);
   }
 
   /** Fetches and checks the receipt of an account's `withdraw` action. */
@@ -295,16 +300,4 @@ export class Client {
     if (!this.#sender) throw new HalyardError("bad_request", "this client has no key");
     return this.#sender;
   }
-}
-
-function queriesOf(pool: Pool): Queries {
-  type Call = (request: unknown, options?: Abortable) => Promise<unknown>;
-  const names = Exchange.methods
-    .map((method) => method.localName)
-    .filter((name) => /^(get|list)/.test(name)) as (keyof Queries)[];
-  const withFailover =
-    (name: keyof Queries): Call =>
-    (request, options) =>
-      pool.ask((conn, signal) => (conn.api[name] as Call)(request, { signal }), options?.signal);
-  return Object.fromEntries(names.map((name) => [name, withFailover(name)])) as Queries;
 }

@@ -1,6 +1,7 @@
 import { type Client, ConnectError, createClient, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
-import type { Block, Cursor, Fill } from "./block.js";
+import { type Block, type Cursor, type Fill, type IndexPrice } from "./block.js";
+import { boundedFetch } from "./decode.js";
 import { badProof, HalyardError, Refusal } from "./errors.js";
 import {
   type Block as ClaimedBlock,
@@ -11,13 +12,13 @@ import {
 } from "./gen/halyard/v1/exchange_pb.js";
 import { type Genesis, parseGenesis } from "./genesis.js";
 import type { Envelope } from "./signer.js";
-import { type BlockProof, provedFill, type Verifier } from "./verifier.js";
+import { type BlockProof, provedFill, provedIndex, type Verifier } from "./verifier.js";
 
 /** Reaches a validator by `fetch`, in protobuf. */
 export function fetchTransport(endpoint: string): Transport {
   if (!/^https?:\/\/[^/]/.test(endpoint))
     throw new HalyardError("bad_request", `endpoint "${endpoint}" is not a URL such as http://127.0.0.1:8080`);
-  return createConnectTransport({ baseUrl: endpoint, useBinaryFormat: true });
+  return createConnectTransport({ baseUrl: endpoint, useBinaryFormat: true, fetch: boundedFetch });
 }
 
 /**
@@ -39,6 +40,8 @@ export class Conn {
   readonly api: Client<typeof Exchange>;
   /** How many streams are open to it. */
   streams = 0;
+  /** The greatest height that it has proved. */
+  height = 0;
   readonly #verifier: Verifier;
 
   constructor(
@@ -65,6 +68,7 @@ export class Conn {
   /** Checks consecutive blocks, of which the first must be at the given height, unless that is 0. */
   async verifyRun(proofs: (BlockProof | undefined)[], first: number): Promise<Block[]> {
     const blocks = await this.#verifier.run(proofs);
+    this.height = Math.max(this.height, blocks.at(-1)!.height);
     const { height } = blocks[0]!;
     if (first !== 0 && height !== first) throw badProof(`block ${height} came in place of block ${first}`);
     return blocks;
@@ -76,6 +80,13 @@ export class Conn {
     if (verified.height !== height || leaf?.index !== sequence)
       throw badProof(`another came in place of fill ${sequence} of block ${height}`);
     return provedFill(verified, leaf);
+  }
+
+  /** Fetches and checks every market's index price at a height. An empty block has none. */
+  async index(height: number, signal: AbortSignal): Promise<IndexPrice[]> {
+    const { block, index } = await this.api.getIndex({ height: BigInt(height) }, { signal });
+    const verified = await this.verify(block, height);
+    return verified.header ? provedIndex(verified, index) : [];
   }
 
   /** Gives, for each envelope, its refusal, or undefined if the validator says that it has received it. */

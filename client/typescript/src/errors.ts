@@ -63,7 +63,8 @@ const RETRYABLE = ["overloaded", "placements_shed", "catching_up", "not_kept", "
  * - `bad_proof`: a validator served what the others did not sign. It is lying, broken, or of another network.
  * - `fork`: two blocks at one height each have a good commit, so a third or more have lied. Stop trading.
  * - `unreachable`: no validator gave a usable answer.
- * - `no_outcome`: a ticket's fate cannot be proved.
+ * - `no_outcome`: a ticket's fate cannot be proved. The action may have taken effect.
+ * - `unknown_outcome`: the wait for an action's outcome has ended. It may have taken effect, or may yet.
  * - `closed`, `timeout`, `bad_genesis` and `bad_key`.
  */
 export class HalyardError extends Error {
@@ -85,12 +86,27 @@ export class Refusal extends HalyardError {
   readonly retryable: boolean;
   /** With `not_kept`: the next height that the validator says it has, or 0. */
   readonly keptFrom: number;
+  /** If it rests on the validator's ledger, as `unknown_account` does: that ledger's height. Otherwise 0. */
+  readonly height: number;
 
-  constructor({ code = "", detail = "", keptFrom = 0n }: { code?: string; detail?: string; keptFrom?: bigint } = {}) {
+  constructor({
+    code = "",
+    detail = "",
+    keptFrom = 0n,
+    height = 0n,
+  }: { code?: string; detail?: string; keptFrom?: bigint; height?: bigint } = {}) {
     // The text is a stranger's, and may be bound for a terminal.
     super(/^[a-z_]{1,40}$/.test(code) ? code : "bad_request", detail.replace(/\p{C}/gu, " "));
     this.retryable = RETRYABLE.includes(code);
     this.keptFrom = Number(keptFrom);
+    this.height = Number(height);
+  }
+}
+
+/** An answer that stops short of a height that was asked for or proved. */
+export class Behind extends Refusal {
+  constructor(at: number, wanted: number) {
+    super({ code: "catching_up", detail: `the validator answered as of block ${at}, and block ${wanted} is needed` });
   }
 }
 

@@ -7,8 +7,10 @@ import { type Pool, Rota } from "./pool.js";
 import type { Time } from "./unit.js";
 import { Scope, sleep } from "./wait.js";
 
-const ROUNDS_BEFORE_LOST = 2; // of asking every validator for a block's outcomes
+const ROUNDS_BEFORE_LOST = 2; // of asking every validator for a block that is known to exist
 const MAX_LOST_AT_ONCE = 256; // blocks passed over before asking again
+/** How far above the oldest block that is kept a session starts again, since pruning goes on meanwhile. */
+const PRUNING_MARGIN = 16;
 
 /** How many spans of patience go by between second opinions on a stream that looks well. */
 const SPANS_PER_OPINION = 30;
@@ -24,8 +26,10 @@ const STREAMS_PER_HOST = 3;
 export interface Source<B> {
   /** One validator's stream, from a height on. */
   read(conn: Conn, from: number, signal: AbortSignal): AsyncIterable<B>;
-  /** Stands in for a block that nobody has kept. Leave it out if all are kept. */
+  /** Stands in for a block of which only the header is kept. Leave it out if that cannot be. */
   lost?(block: Block): B;
+  /** Stands in for a block and all before it, whose headers are gone too. Without it, the stream throws `not_kept`. */
+  skip?(block: Block): B;
   /** It stays with the preferred validator, and one that fails it is no longer preferred for anything. */
   leads?: boolean;
   /** Its heights are the validator's word, and each validator starts it afresh. */
@@ -34,7 +38,7 @@ export interface Source<B> {
 
 /**
  * Yields every block from a height on, or from the next, changing validators as needed. It returns when signal ends.
- * It throws only if the pool ends: the client is closed, or the chain has forked.
+ * It throws only if the validators no longer keep the next block, or the pool ends: the client is closed, or the chain has forked.
  */
 export async function* follow<B extends { height: number; time?: Time }>(
   pool: Pool,
@@ -51,10 +55,48 @@ export async function* follow<B extends { height: number; time?: Time }>(
   }
 }
 
+/** The evidence that validators do not have what a stream needs next. */
+class Absence {
+  /** For each validator that has said `not_kept`, the height that it offers instead. */
+  readonly #keptFrom = new Map<Conn, number>();
+  /** The failures that began when the block was known to exist. Before that, an honest validator has nothing to say. */
+  #attempts = 0;
+  /** The greatest height that was known at the first of them. */
+  #proved = 0;
+
+  constructor(private readonly validators: number) {}
+
+  /** Takes a failure to give the block at a height, in an attempt that began when `proved` was the greatest known. */
+  note(conn: Conn, failure: unknown, height: number, proved: number): void {
+    if (failure instanceof Refusal && failure.keptFrom > height) this.#keptFrom.set(conn, failure.keptFrom);
+    if (proved < height) return;
+    this.#attempts++;
+    this.#proved ||= proved;
+  }
+
+  get isClaimed(): boolean {
+    return this.#keptFrom.size > 0;
+  }
+
+  /** Over a third of the validators claim it, and so an honest one. */
+  get isVouchedFor(): boolean {
+    return 3 * this.#keptFrom.size > this.validators;
+  }
+
+  /** Besides, every validator has had its chances to give the block. */
+  get isCertain(): boolean {
+    return this.isVouchedFor && this.#attempts >= ROUNDS_BEFORE_LOST * this.validators;
+  }
+
+  /** The first height that some validator says it has, or that did not exist when they were asked. */
+  get end(): number {
+    return Math.min(...this.#keptFrom.values(), this.#proved + 1);
+  }
+}
+
 class Follower<B extends { height: number; time?: Time }> {
   readonly #rota: Rota;
-  /** The least that any validator offers in place of the next block. */
-  #keptFrom = Infinity;
+  #absence: Absence;
   /** Whether the stream's last block was old or undated when it came, or every validator has just failed. */
   #suspect = false;
 
@@ -67,10 +109,12 @@ class Follower<B extends { height: number; time?: Time }> {
   ) {
     const roomy = [pool.preferred, ...pool.conns].find((conn) => conn.streams < STREAMS_PER_HOST);
     this.#rota = new Rota(pool, source.leads ? pool.preferred : roomy);
+    this.#absence = new Absence(pool.conns.length);
   }
 
   async *blocks(): AsyncGenerator<B> {
     while (!this.signal.aborted) {
+      const proved = this.pool.height;
       const failure = yield* this.#readFrom(this.#rota.conn);
       if (isFork(failure)) this.pool.end(failure);
       if (this.signal.aborted) return;
@@ -78,12 +122,13 @@ class Follower<B extends { height: number; time?: Time }> {
         this.#rota.conn = this.pool.preferred;
         continue;
       }
-      if (failure instanceof Refusal && failure.keptFrom > this.next) this.#keptFrom = Math.min(this.#keptFrom, failure.keptFrom);
+      if (!this.source.unproved) this.#absence.note(this.#rota.conn, failure, this.next, proved);
       if (this.source.leads) this.pool.demote(this.#rota.conn);
       this.#rota.next(failure);
       await this.#rota.pace(this.signal);
-      if (this.source.lost && this.#keptFrom < Infinity && this.#rota.rounds >= ROUNDS_BEFORE_LOST)
-        yield* this.#passOver(this.source.lost);
+      if (this.#absence.isCertain) yield* this.#passOver();
+      // The newest block proves that the next one exists, if it does.
+      else if (this.#absence.isClaimed && proved < this.next) await this.pool.head(this.signal).catch(() => {});
     }
   }
 
@@ -99,7 +144,6 @@ class Follower<B extends { height: number; time?: Time }> {
       void this.#watch(conn, scope);
       for await (const block of this.source.read(conn, this.next, scope.signal)) {
         scope.signal.throwIfAborted();
-        if (!this.source.unproved) this.pool.saw(block.height);
         this.#suspect = this.pool.now() - (block.time ?? 0) > 1000 * this.pool.options.patienceMs;
         this.#advance(block.height);
         yield block;
@@ -117,7 +161,7 @@ class Follower<B extends { height: number; time?: Time }> {
     // An unproved stream starts with the present state, which a halted validator can give again and again.
     if (height >= this.next) this.#rota.progressed();
     this.next = height + 1;
-    this.#keptFrom = Infinity;
+    this.#absence = new Absence(this.pool.conns.length);
   }
 
   /**
@@ -139,11 +183,7 @@ class Follower<B extends { height: number; time?: Time }> {
         const other = others[opinions % others.length]!;
         opinions++;
         spans = 0;
-        const probe = pool.attempt((signal) => other.block(0, signal), patienceMs, stream.signal);
-        probe.then(
-          (block) => pool.saw(block.height),
-          () => {},
-        );
+        pool.attempt((signal) => other.block(0, signal), patienceMs, stream.signal).catch(() => {}); // it raises the pool's height
       }
       await sleep(patienceMs, stream.signal);
       if (this.next <= due) stream.end(new Error("it is silent, or behind the others"));
@@ -152,13 +192,38 @@ class Follower<B extends { height: number; time?: Time }> {
   }
 
   /** Yields stand-ins. Their headers are still fetched and checked, so that a reset of the book is never missed. */
-  async *#passOver(lost: (block: Block) => B): AsyncGenerator<B> {
-    const end = Math.min(this.#keptFrom, this.next + MAX_LOST_AT_ONCE);
+  async *#passOver(): AsyncGenerator<B> {
+    const end = Math.min(this.#absence.end, this.next + MAX_LOST_AT_ONCE);
+    this.#absence = new Absence(this.pool.conns.length);
     while (this.next < end) {
-      const block = await this.pool.ask((conn, signal) => conn.block(this.next, signal), this.signal).catch(() => undefined);
-      if (!block) return; // the stream is asked for this height again
+      const headers = new Absence(this.pool.conns.length);
+      const block = await this.#fetch(this.next, headers);
+      if (!block && headers.isVouchedFor) return yield* this.#skipTo(Math.max(headers.end, this.next + 1));
+      if (!block || !this.source.lost) return; // the stream is asked for this height again
       this.#advance(block.height);
-      yield lost(block);
+      yield this.source.lost(block);
     }
+  }
+
+  /** Goes on past blocks that validators have pruned, if the stream may have a gap. */
+  async *#skipTo(keptFrom: number): AsyncGenerator<B> {
+    if (!this.source.skip) {
+      const detail = `the validators no longer keep block ${this.next}; they have those from ${keptFrom} on`;
+      throw new Refusal({ code: "not_kept", detail, keptFrom: BigInt(keptFrom) });
+    }
+    const block = await this.#fetch(keptFrom + PRUNING_MARGIN < this.pool.height ? keptFrom + PRUNING_MARGIN : keptFrom);
+    if (!block) return;
+    this.#advance(block.height);
+    yield this.source.skip(block);
+  }
+
+  /** The block at a height, if any validator gives it. */
+  #fetch(height: number, absence?: Absence): Promise<Block | undefined> {
+    const call = (conn: Conn, signal: AbortSignal) =>
+      conn.block(height, signal).catch((error) => {
+        absence?.note(conn, reasonFor(error, signal), height, this.pool.height);
+        throw error;
+      });
+    return this.pool.ask(call, this.signal).catch(() => undefined);
   }
 }

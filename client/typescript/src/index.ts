@@ -1,10 +1,10 @@
 // Trade on Halyard without trusting any validator. README.md says what is proved, and what is not.
 
 export { type Action, type Attestation, marketOrder, type Order, type Schedule, type TimeInForce } from "./action.js";
-export type { Block, Cursor, Fill, Header, List, Outcome, Party, Statement, Status, Withdrawal } from "./block.js";
+export type { Block, Cursor, Fill, Header, IndexPrice, List, Outcome, Party, Statement, Status, Withdrawal } from "./block.js";
 export { splitFee } from "./block.js";
 export type { Book, Level } from "./book.js";
-export { type Abortable, Client, type Config, type Queries, type Subscription } from "./client.js";
+export { type Abortable, Client, type Config, type Subscription } from "./client.js";
 export { fetchGenesis, fetchTransport } from "./conn.js";
 export { HalyardError, Refusal } from "./errors.js";
 export { bracket, type Exit, marketExit, positionExits, WHOLE_POSITION } from "./exits.js";
@@ -12,11 +12,12 @@ export * as api from "./gen/halyard/v1/exchange_pb.js";
 export { type Genesis, Market, marketNamed, parseGenesis, type Rules, type Tier, type Validator } from "./genesis.js";
 export { pages } from "./history.js";
 export type { Failover } from "./pool.js";
+export type { Queries } from "./query.js";
 export { MAX_SEND } from "./sender.js";
 export { attest, type Envelope, Key, Signer } from "./signer.js";
 export { type OpenSocket, openWebSocket, type SessionSocket } from "./socket.js";
 export type { Fills, Outcomes } from "./stream.js";
-export type { Result, Ticket } from "./ticket.js";
+export { type Result, type Ticket, UnknownOutcome } from "./ticket.js";
 export { type Twap, twapOrder } from "./twap.js";
 export type { Address, ID, Lots, Micros, Side, Ticks, Time } from "./unit.js";
 export { formatMicros, parseAddress, parseMicros, subaccount, timeOf } from "./unit.js";

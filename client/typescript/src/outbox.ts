@@ -46,6 +46,8 @@ export interface Parcel {
   mayHaveArrived: boolean;
   /** That was before any refusal, so it may be refused only because it has already acted. */
   mayHaveActed: boolean;
+  /** An offer was refused with any other word. A liar may have passed it on, so "replayed" is good news after that too. */
+  turnedAway: boolean;
 }
 
 export interface OutboxOptions {
@@ -98,6 +100,7 @@ export class Outbox {
    * back-off does not go out all at once.
    */
   #window = MAX_WINDOW;
+  #lastReading: Time = 0;
 
   constructor(
     private readonly signer: Signer,
@@ -107,6 +110,7 @@ export class Outbox {
 
   /** Issues an envelope's tickets, and makes it due. */
   add(envelope: Envelope, now: Time): Ticket[] {
+    this.#followClock(now);
     const entries = this.tracker.issue(envelope);
     const deadline = now + (entries.some(places) ? this.options.staleAfter : this.options.rules.nonceBehind);
     const p: Parcel = {
@@ -120,6 +124,7 @@ export class Outbox {
       refusals: 0,
       mayHaveArrived: false,
       mayHaveActed: false,
+      turnedAway: false,
     };
     if (backsOff(p) && now < this.#quietUntil) holdBack(p);
     this.#parcels.push(p);
@@ -128,11 +133,13 @@ export class Outbox {
 
   /** Makes due the envelopes that a block with that time should have taken. */
   noteBlock(cut: Time, now: Time): void {
+    this.#followClock(now);
     for (const p of this.#parcels) if (p.awaitedBy !== undefined && cut > p.awaitedBy) p.due = now;
   }
 
   /** The parcels to offer now, and the time at which to ask again at the latest. */
   take(now: Time): { due: Parcel[]; next: Time } {
+    this.#followClock(now);
     for (const p of this.#parcels) this.#review(p, now); // the loop also visits the parcels that it adds
     this.#parcels = this.#parcels.filter((p) => p.entries.length > 0);
 
@@ -170,8 +177,11 @@ export class Outbox {
 
   /** Takes what a validator said to an offer: nothing if it was received, or a Refusal, or any other error. */
   answered(p: Parcel, error: unknown, now: Time): void {
+    this.#followClock(now);
     p.inFlight = false;
-    if (error === undefined || (codeOf(error) === "replayed" && p.mayHaveArrived)) return this.#received(p, now);
+    const arrivedEarlier = codeOf(error) === "replayed" && (p.mayHaveArrived || p.turnedAway);
+    if (error === undefined || arrivedEarlier) return this.#received(p, now);
+    p.turnedAway ||= error instanceof Refusal && error.code !== "replayed";
     p.failure = error;
     p.failures++;
     p.awaitedBy = undefined;
@@ -189,6 +199,19 @@ export class Outbox {
     } else {
       const rounds = Math.floor(p.failures / this.options.validators);
       p.due = rounds === 0 ? now : now + pause(rounds - 1);
+    }
+  }
+
+  /** If the clock has stepped back, so do the times that were set by it. Otherwise all would wait for as long as the step. */
+  #followClock(now: Time): void {
+    const step = now - this.#lastReading;
+    this.#lastReading = now;
+    if (step >= 0) return;
+    this.#quietUntil += step;
+    for (const p of this.#parcels) {
+      p.deadline += step;
+      p.due += step;
+      if (p.awaitedBy !== undefined) p.awaitedBy += step;
     }
   }
 
@@ -241,7 +264,9 @@ export class Outbox {
     // A cancel that validators refuse is still sent, as they may be lying. But it is not
     // signed again, so its ticket ends when its nonce has left the window.
     const aging = now - p.envelope.nonce > this.options.rules.nonceBehind / 2;
-    if (aging && onlyCancels(p) && !refused) this.#resign(p, (entry) => this.tracker.mayRenumber(entry), now);
+    // One that was signed while the clock was ahead is rightly refused, and needs a fresh ID at once.
+    const postdated = p.envelope.nonce > now + this.signer.tolerance;
+    if (onlyCancels(p) && (postdated || (aging && !refused))) this.#resign(p, (entry) => this.tracker.mayRenumber(entry), now);
 
     if (refused || expired) this.#giveUp(p, refused, now);
   }
@@ -268,6 +293,7 @@ export class Outbox {
   #carry(old: Parcel, entries: Entry[], envelope: Envelope, now: Time): void {
     this.tracker.addCopies(entries, envelope);
     const p = { ...old, envelope, entries, tried: [...old.tried] };
+    if (envelope.nonce < old.envelope.nonce) p.refusals = 0; // the clock has been put right
     if (codeOf(old.failure) === "placements_shed") {
       p.failures = 0;
       p.awaitedBy = now + this.options.patience;

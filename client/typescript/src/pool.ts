@@ -2,12 +2,15 @@
 
 import type { Block } from "./block.js";
 import { type Conn, reasonFor } from "./conn.js";
-import { blamesRequest, HalyardError, isFork, messageOf, Refusal } from "./errors.js";
+import { Behind, blamesRequest, HalyardError, isFork, messageOf, Refusal } from "./errors.js";
 import { type Time, timeOf } from "./unit.js";
 import { Scope, sleep } from "./wait.js";
 
 const FIRST_PAUSE_MS = 100; // after every validator has failed once
 const MAX_DOUBLINGS = 3; // of the pause and the patience, as rounds go by
+/** A validator that was a little behind is asked again after this pause, which doubles, for at most so long in all. */
+const BEHIND_PAUSE_MS = 20;
+const MAX_BEHIND_MS = 500;
 
 /** A validator failed a call or a stream, and the next is being tried. */
 export interface Failover {
@@ -25,8 +28,6 @@ export interface PoolOptions {
 
 /** The validators that a client knows, and what it has learned of them. */
 export class Pool {
-  /** The greatest height proved so far. */
-  height = 0;
   #preferred: Conn;
   readonly #life = new AbortController();
   readonly #scopes = new Set<Scope>();
@@ -55,8 +56,9 @@ export class Pool {
     if (this.#preferred === conn) this.#preferred = this.after(conn);
   }
 
-  saw(height: number): void {
-    this.height = Math.max(this.height, height);
+  /** The greatest height proved so far. */
+  get height(): number {
+    return Math.max(...this.conns.map((conn) => conn.height));
   }
 
   /** A scope that also ends with the pool. */
@@ -88,7 +90,7 @@ export class Pool {
   }
 
   /** Makes one call, which has only so long. A fork ends the pool, since nothing can be believed after it. */
-  async attempt<T>(call: (signal: AbortSignal) => Promise<T>, timeoutMs: number, signal?: AbortSignal): Promise<T> {
+  async attempt<T>(call: (signal: AbortSignal) => Promise<T>, timeoutMs: number | undefined, signal?: AbortSignal): Promise<T> {
     const scope = this.scope(signal, timeoutMs);
     try {
       scope.signal.throwIfAborted();
@@ -103,19 +105,20 @@ export class Pool {
 
   /**
    * Calls validators in turn until one succeeds, trying each at most once. A refusal may come of lag or lying, so it
-   * stands only when a second validator refuses too, or none is left to ask.
+   * stands only when a second validator refuses too, or none is left to ask. Each call has the patience, unless it keeps time itself.
    */
-  async ask<T>(call: (conn: Conn, signal: AbortSignal) => Promise<T>, signal?: AbortSignal): Promise<T> {
+  async ask<T>(call: (conn: Conn, signal: AbortSignal) => Promise<T>, signal?: AbortSignal, time?: "unbounded"): Promise<T> {
     let refused: Refusal | undefined, failed: HalyardError | undefined;
     for (const rota = new Rota(this); rota.rounds === 0;) {
       const { conn } = rota;
       try {
-        return await this.attempt((signal) => call(conn, signal), rota.patienceMs, signal);
+        return await this.attempt((signal) => call(conn, signal), time ? undefined : rota.patienceMs, signal);
       } catch (error) {
         this.throwIfEnded();
         signal?.throwIfAborted();
         if (blamesRequest(error) && blamesRequest(refused)) throw error;
-        if (!blamesRequest(error)) this.demote(conn);
+        const lacksThePast = error instanceof Refusal && error.code === "not_kept"; // it can still serve the present
+        if (!blamesRequest(error) && !lacksThePast) this.demote(conn);
         if (error instanceof Refusal) refused = error.retryable ? (refused ?? error) : error;
         else
           failed = new HalyardError("unreachable", `no validator answered well; ${conn.endpoint}: ${messageOf(error)}`, {
@@ -127,12 +130,47 @@ export class Pool {
     throw refused ?? failed;
   }
 
-  /** The newest block. A validator can pass off an old one as its newest, so one that is not recent sends us on to the rest. */
+  /**
+   * Is `ask` for a question about the present. The call is given the greatest height that had been proved when the question
+   * was asked, and must throw Behind if the answer is older.
+   */
+  askAboutNow<T>(call: (conn: Conn, signal: AbortSignal, proved: number) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    const proved = this.height;
+    const once = (conn: Conn, signal: AbortSignal) =>
+      call(conn, signal, proved).catch((error) => {
+        const reason = reasonFor(error, signal);
+        const isOld = reason instanceof Refusal && reason.height > 0 && reason.height < proved;
+        throw isOld ? new Behind(reason.height, proved) : reason;
+      });
+    return this.ask((conn, signal) => this.whileBehind(() => once(conn, signal), signal), signal);
+  }
+
+  /**
+   * Repeats a call for a moment while its validator is behind. An honest one often is, by some milliseconds, since its
+   * book and its history follow its blocks, and that is no reason to leave it.
+   */
+  async whileBehind<T>(call: () => Promise<T>, signal: AbortSignal): Promise<T> {
+    const end = performance.now() + Math.min(this.options.patienceMs / 4, MAX_BEHIND_MS);
+    for (let pauseMs = BEHIND_PAUSE_MS; ; pauseMs *= 2) {
+      try {
+        return await call();
+      } catch (error) {
+        if (!(error instanceof Behind) || signal.aborted || performance.now() + pauseMs > end) throw error;
+      }
+      await sleep(pauseMs, signal);
+    }
+  }
+
+  /**
+   * The newest block, which is never below one that has been proved before. A validator can pass off an old one as its
+   * newest, so one that is not recent sends us on to the rest.
+   */
   async head(signal?: AbortSignal): Promise<Block> {
     let newest: Block | undefined;
     try {
-      await this.ask(async (conn, signal) => {
+      await this.askAboutNow(async (conn, signal, proved) => {
         const block = await conn.block(0, signal);
+        if (block.height < proved) throw new Behind(block.height, proved);
         if (!newest || block.height > newest.height) newest = block;
         if (this.now() - block.time > 2 * 1000 * this.options.patienceMs) throw new Error("its newest block is old");
       }, signal);
@@ -140,7 +178,6 @@ export class Pool {
       this.throwIfEnded();
       if (!newest || signal?.aborted) throw error;
     }
-    this.saw(newest!.height);
     return newest!;
   }
 }

@@ -10,7 +10,7 @@ import type { Rules } from "./genesis.js";
 import { Outbox, type Parcel } from "./outbox.js";
 import type { Pool } from "./pool.js";
 import { twapLifetimeMs } from "./twap.js";
-import { Session } from "./session.js";
+import { Session, type Settled } from "./session.js";
 import { type Envelope, MAX_ACTIONS, type Signer } from "./signer.js";
 import type { OpenSocket } from "./socket.js";
 import { type Fills, type Filter, type Outcomes, readOutcomes } from "./stream.js";
@@ -197,7 +197,7 @@ export class Sender {
     ));
   }
 
-  #readSession(conn: Conn, from: number, signal: AbortSignal): AsyncGenerator<Outcomes> {
+  #readSession(conn: Conn, from: number, signal: AbortSignal): AsyncGenerator<Settled> {
     const { quietMs, openSocket } = this.options;
     this.#session = new Session(conn, {
       account: this.signer.account,
@@ -211,15 +211,19 @@ export class Sender {
   #hearFills(block: Fills): void {
     if (block.height <= this.#fillsHeard) return;
     this.#fillsHeard = block.height;
-    this.pool.saw(block.height);
     for (const listener of this.#fillListeners) queueMicrotask(() => listener(block));
   }
 
   async #settle(from: number): Promise<void> {
-    const source: Source<Outcomes> = { read: (conn, from, signal) => this.#readSession(conn, from, signal), lost, leads: true };
+    const source: Source<Settled> = {
+      read: (conn, from, signal) => this.#readSession(conn, from, signal),
+      lost,
+      skip: (block) => ({ ...block, outcomes: [], lost: true }),
+      leads: true,
+    };
     try {
-      for await (const block of follow(this.pool, source, from)) {
-        this.#tickets.apply(block);
+      for await (const { fills, ...block } of follow(this.pool, source, from)) {
+        this.#tickets.apply(block, fills);
         if (block.header) this.#outbox.noteBlock(block.header.time, this.pool.now());
         this.#dispatch();
         // A listener that throws must not end the tickets.

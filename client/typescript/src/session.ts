@@ -1,6 +1,6 @@
 // A client's one connection: it takes the account's envelopes, and gives back their receipts and its proved fills and outcomes.
 
-import type { Block } from "./block.js";
+import type { Fill } from "./block.js";
 import { type Conn, refusalsIn } from "./conn.js";
 import { badProof, Refusal } from "./errors.js";
 import type { SessionBlock, SubmitResponse } from "./gen/halyard/v1/exchange_pb.js";
@@ -22,13 +22,18 @@ export interface SessionOptions {
   onFills(block: Fills): void;
 }
 
+/** One block's outcomes for the account, with its fills in that block. */
+export interface Settled extends Outcomes {
+  fills?: Fill[];
+}
+
 export class Session {
   /** Gives undefined if the session could not be opened. */
   readonly #socket = new Verdict<SessionSocket | undefined>();
   /** One for each request without a receipt, oldest first. */
   readonly #awaited: Verdict<SubmitResponse>[] = [];
   /** Blocks that are proved, and await their statements. */
-  readonly #unsettled: Block[] = [];
+  readonly #unsettled: Fills[] = [];
   #life?: Scope;
   #ended = false;
 
@@ -38,7 +43,7 @@ export class Session {
   ) {}
 
   /** Opens the session, and yields the account's outcomes from a height on. Call it once. */
-  async *read(from: number, signal: AbortSignal): AsyncGenerator<Outcomes> {
+  async *read(from: number, signal: AbortSignal): AsyncGenerator<Settled> {
     const { account, quietMs, openSocket } = this.options;
     const host = this.conn.endpoint.replace(/^http/, "ws").replace(/\/+$/, "");
     const ownStatement = new Filter([account], [], true);
@@ -55,7 +60,7 @@ export class Session {
         for (const { leaves } of statements) {
           const block = this.#unsettled.shift();
           if (!block) throw badProof("statements came for a block that had not");
-          yield await gatherAll(block, leaves, gatherOutcomes(block, ownStatement));
+          yield { ...(await gatherAll(block, leaves, gatherOutcomes(block, ownStatement))), fills: block.fills };
         }
         if (end) throw new Refusal(end);
       }
@@ -101,8 +106,9 @@ export class Session {
     const proofs = claimed.map((b) => b.proof);
     const ownFills = new Filter([this.options.account]);
     for (const [i, block] of (await this.conn.verifyRun(proofs, first)).entries()) {
-      this.options.onFills(await gatherAll(block, claimed[i]!.fills, gatherFills(block, ownFills)));
-      this.#unsettled.push(block);
+      const filled = await gatherAll(block, claimed[i]!.fills, gatherFills(block, ownFills));
+      this.#unsettled.push({ ...filled, fills: [...filled.fills] }); // a listener may change what it is given
+      this.options.onFills(filled);
     }
   }
 }

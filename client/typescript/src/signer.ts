@@ -11,6 +11,9 @@ import { Writer } from "./wire.js";
 export const MAX_ACTIONS = 128;
 const MAX_ENVELOPE_BYTES = 16_384;
 const MAX_NONCE = Number.MAX_SAFE_INTEGER - MAX_ACTIONS;
+/** How many runs of IDs a Signer remembers, so as not to use them again when it goes back to the clock. */
+const REMEMBERED_RUNS = 256;
+const DEFAULT_TOLERANCE: Time = 5_000_000;
 
 /** An ed25519 key. Its secret shows in no log or JSON: only `exportSeed` gives it. */
 export class Key {
@@ -57,7 +60,8 @@ export interface Envelope {
 const message = (purpose: string, chainId: string) => new Writer().text(purpose).text(chainId);
 
 /**
- * Signs for one account. Its IDs follow the clock and always rise, even if the clock steps back.
+ * Signs for one account. Its IDs follow the clock and rise, even if the clock steps back a little. If it steps back by more
+ * than validators tolerate, it must have been wrong, and rising IDs would all be refused as too new. They then go back with it.
  *
  * An account's IDs are shared by all its keys, and the second action to claim one is ignored. So give each busy
  * process a subaccount of its own.
@@ -67,9 +71,17 @@ export class Signer {
   readonly #chainId: string;
   readonly #key: Key;
   #next: ID = 0;
+  /** The latest runs of IDs, oldest first. */
+  readonly #used: { first: ID; end: ID }[] = [];
 
   /** The account is the key's own, unless it is given: a subaccount, or one that granted the key. */
-  constructor(chainId: string, key: Key, account: Address = key.address) {
+  constructor(
+    chainId: string,
+    key: Key,
+    account: Address = key.address,
+    /** How far ahead of their clocks validators let an ID be: the genesis's `nonce_ahead_us`. */
+    readonly tolerance: Time = DEFAULT_TOLERANCE,
+  ) {
     this.account = parseAddress(account);
     this.#chainId = chainId;
     this.#key = key;
@@ -77,9 +89,21 @@ export class Signer {
 
   /** Puts actions in one envelope, under fresh IDs. */
   sign(actions: Action[], now: Time = timeOf(Date.now())): Envelope {
-    const envelope = this.signUnder(Math.max(this.#next, now), actions);
+    const envelope = this.signUnder(this.#freshIds(actions.length, now), actions);
     this.#next = envelope.nonce + actions.length;
+    this.#used.push({ first: envelope.nonce, end: this.#next });
+    if (this.#used.length > REMEMBERED_RUNS) this.#used.shift();
     return envelope;
+  }
+
+  /** The first of so many IDs that have not been used. */
+  #freshIds(count: number, now: Time): ID {
+    let first = this.#next > now + this.tolerance ? now : Math.max(this.#next, now);
+    for (;;) {
+      const overlapping = this.#used.find((run) => run.first < first + count && first < run.end);
+      if (!overlapping) return first;
+      first = overlapping.end;
+    }
   }
 
   /** Signs actions under IDs that the caller has chosen, such as those of an earlier envelope. */

@@ -1,10 +1,13 @@
 // The WebSocket under a session. Nothing that comes through it is verified.
 
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { countElements } from "./decode.js";
 import { SubmitRequestSchema, type SessionUpdate, SessionUpdateSchema } from "./gen/halyard/v1/exchange_pb.js";
 
 /** A WebSocket cannot tell its sender to wait, so one that has sent this much more than we have read is closed. */
 const MAX_UNREAD_BYTES = 64 << 20;
+/** Even an empty message takes room. */
+const costOf = (message: Uint8Array) => message.length + 256;
 
 /** An open session, as docs/api.md describes it. */
 export interface SessionSocket {
@@ -16,9 +19,10 @@ export interface SessionSocket {
 /** Opens a session that lasts until signal ends. */
 export type OpenSocket = (url: string, signal: AbortSignal) => Promise<SessionSocket>;
 
-/** Node has no WebSocket of its own before version 22. */
+/** Node has no WebSocket of its own before version 22, and that one takes a message of any size. */
 async function webSocketClass(): Promise<typeof WebSocket> {
-  return globalThis.WebSocket ?? (await import("ws")).default;
+  const isNode = (globalThis as { process?: { versions?: { node?: string } } }).process?.versions?.node !== undefined;
+  return isNode || !globalThis.WebSocket ? (await import("ws")).default : globalThis.WebSocket;
 }
 
 function close(socket: WebSocket & { terminate?(): void }): void {
@@ -58,7 +62,7 @@ export const openWebSocket: OpenSocket = async (url, signal) => {
     if (typeof data === "string") return fail(new Error("the validator sent text"));
     const message = new Uint8Array(data);
     unread.push(message);
-    unreadBytes += message.length;
+    unreadBytes += costOf(message);
     if (unreadBytes > MAX_UNREAD_BYTES) fail(new Error("the validator sends faster than its proofs can be checked"));
     wake();
   };
@@ -70,7 +74,8 @@ export const openWebSocket: OpenSocket = async (url, signal) => {
       signal.throwIfAborted();
       const message = unread.shift();
       if (message) {
-        unreadBytes -= message.length;
+        unreadBytes -= costOf(message);
+        countElements(SessionUpdateSchema, message);
         yield fromBinary(SessionUpdateSchema, message);
       } else if (failure !== undefined) throw failure;
       else await change();

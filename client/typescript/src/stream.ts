@@ -1,7 +1,7 @@
 // One validator's streams, checked. A true item can still be replayed, reordered or hidden, so these require every
 // height in order, rising indexes within each, and where it can be had, proof that nothing is left out.
 
-import { before, type Block, type Cursor, type Fill, type Outcome } from "./block.js";
+import type { Block, Fill, Outcome } from "./block.js";
 import type { Conn } from "./conn.js";
 import { badProof } from "./errors.js";
 import { type FillsPage, Format, type OutcomesPage } from "./gen/halyard/v1/exchange_pb.js";
@@ -158,33 +158,4 @@ async function* readPages<B>(
       [gatherer, last, height] = [undefined, -1, height + 1];
     }
   }
-}
-
-/** Reads one batch of past fills from a cursor up to a height, and says where the next begins if there is one. */
-export async function listFills(
-  conn: Conn,
-  from: Cursor,
-  to: number,
-  filter: Filter,
-  signal: AbortSignal,
-): Promise<{ fills: Fill[]; next?: Cursor }> {
-  const request = { from: { height: BigInt(from.height), sequence: from.sequence }, format: Format.PROVED, ...filter.names };
-  const list = await conn.api.listFills(request, { signal });
-  const fills: Fill[] = [];
-  let [at, block]: [Cursor, Block?] = [from];
-  for (const page of list.pages.filter((page) => page.height <= to)) {
-    if (!block || page.block) block = await conn.verify(page.block, Number(page.height));
-    for (const leaf of page.leaves) {
-      const fill = provedFill(block, leaf);
-      if (before(fill, at) || fill.height > to || !filter.hasFill(fill))
-        throw badProof(`block ${fill.height}: fill ${fill.sequence} is repeated, out of order or not asked for`);
-      fills.push(fill);
-      at = { height: fill.height, sequence: fill.sequence + 1 };
-      await breathe();
-    }
-  }
-  const next = { height: Number(list.next?.height ?? 0), sequence: list.next?.sequence ?? 0 };
-  if (list.more && (before(next, at) || !before(from, next)))
-    throw badProof(`the list of fills does not move on from block ${at.height}`);
-  return list.more && next.height <= to ? { fills, next } : { fills };
 }

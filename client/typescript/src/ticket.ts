@@ -1,8 +1,8 @@
 // What committed blocks say of the actions that were sent. This computes only: the sender brings the blocks.
 
-import { type Action, hasExpired, isCancel, type Order } from "./action.js";
-import { type Block, fingerprintOf, type Outcome } from "./block.js";
-import { HalyardError } from "./errors.js";
+import { type Action, hasExpired, isCancel, mayWait, type Order } from "./action.js";
+import { type Block, type Fill, fingerprintOf, type Outcome } from "./block.js";
+import { HalyardError, messageOf, Refusal } from "./errors.js";
 import type { Rules } from "./genesis.js";
 import type { Envelope } from "./signer.js";
 import type { Outcomes } from "./stream.js";
@@ -18,9 +18,32 @@ export interface Result extends Outcome {
    * No statement says this. It follows from the block at `height`, and from the proof that none before held another
    * outcome: the order has expired, or the book was reset, or the action grew too old to be taken, or another
    * envelope's action took its ID (the reason is then `replayed`), or the order that it was to cancel or replace has
-   * ended without it. If the order had rested, `filled` may be short of what its fills add up to.
+   * ended without it.
    */
   inferred: boolean;
+  /**
+   * `filled` is only the least that the order traded. It was open and ended with no statement of its total, as in a reset
+   * of the book. `filled` then adds up the fills that the session showed, and a liar can leave some out. A complete
+   * subscription to `fills` has them all.
+   */
+  mayHaveFilledMore?: true;
+}
+
+/**
+ * An action may have left this machine, and nothing has yet proved what became of it. Signing it again could double it.
+ * If the cause is a Refusal, that is only a validator's word: a liar may refuse an envelope and pass it on all the same.
+ */
+export class UnknownOutcome extends HalyardError {
+  override name = "UnknownOutcome";
+
+  constructor(
+    /** It will tell. */
+    readonly ticket: Ticket,
+    cause: unknown,
+  ) {
+    const why = cause instanceof Refusal ? `; a validator said ${cause.message}` : `: ${messageOf(cause)}`;
+    super("unknown_outcome", `action ${ticket.id} may have taken effect, or may yet${why}`, { cause });
+  }
 }
 
 /**
@@ -36,7 +59,7 @@ export interface Ticket {
    * the last Refusal, or with `unreachable`. None of these proves what will happen: `first` will tell.
    */
   readonly receipt: Promise<void>;
-  /** The first outcome. For an order that may be `resting` or `armed`; for any other action it is the only one. */
+  /** The first outcome. For an order that may be `resting` or `armed`; for any other action it is the only one. If it rejects, an order may still rest. */
   readonly first: Promise<Result>;
   /** The last outcome: after it, an order can never fill again. */
   readonly final: Promise<Result>;
@@ -57,6 +80,9 @@ export interface Entry {
   receipt: Verdict<void>;
   first: Verdict<Result>;
   final: Verdict<Result>;
+  /** It has had an outcome. */
+  taken: boolean;
+  /** By its newest outcome, and the fills of later blocks. */
   filled: Lots;
   /** Its outcome may have been in a lost block. */
   doubtful: boolean;
@@ -99,8 +125,11 @@ function isOf(entry: Entry, outcome: Outcome): boolean {
   if (outcome.envelope !== "")
     return [entry, ...entry.copies].some(({ id, fingerprint }) => outcome.id === id && outcome.envelope === fingerprint);
   const overtaken = outcome.status === "cancelled" && outcome.filled === 0n; // true of whichever order has the ID
-  return entry.action.kind === "place" && (entry.first.given || overtaken);
+  return entry.action.kind === "place" && (entry.taken || overtaken);
 }
+
+const unseen = ({ id }: Entry) =>
+  new HalyardError("no_outcome", `action ${id} may have had an outcome in a block whose outcomes the client could not see`);
 
 /** Holds the tickets that have not ended: at most the account's open orders, and what it sent in the last nonce window. */
 export class Tracker {
@@ -127,6 +156,7 @@ export class Tracker {
         receipt: new Verdict(),
         first: new Verdict(),
         final: new Verdict(),
+        taken: false,
         filled: 0n,
         doubtful: false,
       };
@@ -157,20 +187,40 @@ export class Tracker {
     return true;
   }
 
-  /** Settles what one block settles. */
-  apply(block: Outcomes): void {
+  /** Settles what one block settles, given the account's fills in it. */
+  apply(block: Outcomes, fills: Fill[] = []): void {
+    const traded = this.#totalsAfter(fills);
     const ended = new Map<ID | undefined, Outcome>();
     for (const outcome of block.outcomes) {
       this.#record({ ...outcome, inferred: false });
       if (!isOpen(outcome)) ended.set(outcome.id, outcome);
     }
+    for (const [entry, total] of traded) if (entry.taken && total > entry.filled) entry.filled = total;
     for (const entry of this.#open.values()) {
       entry.doubtful ||= block.lost;
       const ending = this.#infer(entry, block);
       const target = ended.get(entry.target);
       if (ending) this.#conclude(entry, block.height, ending);
-      else if (target && !entry.first.given) this.#conclude(entry, block.height, overtaken(entry, target));
+      else if (target && !entry.taken) this.#conclude(entry, block.height, overtaken(entry, target));
+      else if (!entry.first.given && this.#isTooOld(entry, block)) {
+        // It may rest unseen, so it stays open, but no first outcome can come.
+        entry.receipt.fail(unseen(entry));
+        entry.first.fail(unseen(entry));
+      }
     }
+  }
+
+  /** What each open order among a block's fills has traded, once they are counted. One that fills in part has no outcome. */
+  #totalsAfter(fills: Fill[]): Map<Entry, Lots> {
+    const totals = new Map<Entry, Lots>();
+    for (const { maker, taker, size } of fills) {
+      for (const party of [maker, taker]) {
+        const entry = this.#open.get(party.order);
+        if (entry && places(entry) && party.account === entry.envelope.account)
+          totals.set(entry, (totals.get(entry) ?? entry.filled) + size);
+      }
+    }
+    return totals;
   }
 
   /** Ends every ticket with an error. */
@@ -181,10 +231,15 @@ export class Tracker {
   #record(result: Result): void {
     const entry = this.#open.get(result.id);
     if (entry && isOf(entry, result)) {
+      entry.taken = true;
       entry.filled = result.filled;
       entry.receipt.give();
       entry.first.give(result);
       if (!isOpen(result)) this.#finish(entry, result);
+      // An order that may have ended unseen has ended, if a cancel of it comes too late.
+      const cameTooLate = entry.action.kind === "cancel" && result.reason === "order_closed";
+      const order = cameTooLate ? this.#open.get(entry.target!) : undefined;
+      if (order?.doubtful && places(order)) this.#fail(order, unseen(order));
     } else if (entry) {
       this.#recordRival(entry, result);
     }
@@ -195,7 +250,7 @@ export class Tracker {
   #recordRival(entry: Entry, rival: Result): void {
     const { id, action } = entry;
     // A revocation or a cancel of one order runs even under a used ID, and an outcome will say so.
-    if (entry.first.given || action.kind === "revoke_key" || action.kind === "cancel") return;
+    if (entry.taken || action.kind === "revoke_key" || action.kind === "cancel") return;
     if (action.kind === "place" && rival.envelope === "") {
       entry.doubtful = true; // the first outcome, which says whose order this is, was missed
       if (!isOpen(rival)) this.#conclude(entry, rival.height, rival);
@@ -207,30 +262,36 @@ export class Tracker {
   }
 
   /** How the action has ended, if the block's header alone shows that it will have no more outcomes. */
-  #infer({ id, action, first, copies }: Entry, { height, header }: Block): Ending | undefined {
+  #infer(entry: Entry, block: Block): Ending | undefined {
+    const { id, action, taken } = entry;
+    const { height, header } = block;
     const status = action.kind === "place" ? "dropped" : "refused";
     if (header?.reset && id <= header.time + this.rules.nonceAhead) return { status, reason: "book_reset" };
     // After an empty block, the next that is not will say in a statement that a resting order has expired.
-    if (action.kind === "place" && hasExpired(action, height, header?.time ?? 0) && (header || !first.given))
+    if (action.kind === "place" && hasExpired(action, height, header?.time ?? 0) && (header || !taken))
       return { status: "expired", reason: "" };
-    const newestId = copies.at(-1)?.id ?? id;
-    if (!first.given && header && header.time > newestId + this.rules.nonceBehind) return { status, reason: "nonce_too_old" };
+    const mayRestUnseen = entry.doubtful && action.kind === "place" && mayWait(action);
+    if (!taken && !mayRestUnseen && this.#isTooOld(entry, block)) return { status, reason: "nonce_too_old" };
     return undefined;
+  }
+
+  /** Whether no later block can take the action. */
+  #isTooOld({ id, copies }: Entry, { header }: Block): boolean {
+    const newestId = copies.at(-1)?.id ?? id;
+    return header !== undefined && header.time > newestId + this.rules.nonceBehind;
   }
 
   #conclude(entry: Entry, height: number, ending: Ending): void {
     const { id, action, filled, envelope } = entry;
     if (entry.doubtful) {
-      this.#fail(
-        entry,
-        new HalyardError("no_outcome", `action ${id} may have had its outcome in a block whose outcomes no validator kept`),
-      );
+      this.#fail(entry, unseen(entry));
     } else if (isCancel(action) && ending.reason === "nonce_too_old") {
       this.#fail(entry, new HalyardError("no_outcome", `no block took cancel ${id} in time; send another`));
     } else {
       const clientId = action.kind === "place" ? (action.clientId?.toLowerCase() ?? "") : "";
       const { account } = envelope;
-      this.#finish(entry, { height, sequence: 0, account, id, ...ending, filled, clientId, envelope: "", inferred: true });
+      const result: Result = { height, sequence: 0, account, id, ...ending, filled, clientId, envelope: "", inferred: true };
+      this.#finish(entry, entry.taken ? { ...result, mayHaveFilledMore: true } : result);
     }
   }
 

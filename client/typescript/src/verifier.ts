@@ -1,12 +1,14 @@
 import { base64Decode } from "@bufbuild/protobuf/wire";
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
   type Block,
   type Cursor,
   type Fill,
+  type IndexPrice,
   readFill,
+  readIndex,
   readHeader,
   readStatement,
   readWithdrawal,
@@ -148,6 +150,13 @@ export const provedStatement = (block: Block, leaf: Leaf): Statement => proved(b
 
 /** Checks that leaf is one of a verified block's withdrawals. */
 export const provedWithdrawal = (block: Block, leaf: Leaf): Withdrawal => proved(block, "withdrawals", leaf, readWithdrawal);
+
+/** Checks that encoded is the index of the ledger after a verified block. The ledger's root is its hash. */
+export function provedIndex({ height, header }: Block, encoded: Uint8Array): IndexPrice[] {
+  const root = bytesToHex(sha256(concatBytes(utf8ToBytes("halyard/index"), encoded)));
+  if (root !== header?.ledger) throw badProof(`block ${height} has another index`);
+  return Reader.decode(encoded, readIndex);
+}
 
 function proved<T>(
   { height, header }: Block,

@@ -221,14 +221,16 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     );
   });
 
-  test("a refusal has its code, and stands only when two validators give it", async (t) => {
+  test("a refusal has its code, is reported only when two validators give it, and proves nothing", async (t) => {
     const client = connect(t, {
       patienceMs: 30_000,
       ...answering({ refusal: { code: "rate_limited" } }),
     });
     const bid = await lowBid(client);
     assert.equal((await client.do(bid)).status, "resting");
-    await assert.rejects(client.do({ ...bid, size: bid.size * 1_000_000n }), { name: "Refusal", code: "insufficient_margin" });
+    const unknown = await client.do({ ...bid, size: bid.size * 1_000_000n }).catch((error) => error);
+    assert.deepEqual([unknown.name, unknown.code], ["UnknownOutcome", "unknown_outcome"]);
+    await assert.rejects(unknown.ticket.receipt, { name: "Refusal", code: "insufficient_margin" });
     await assert.rejects(client.query.getAccount({ account: Key.generate().address }), {
       name: "Refusal",
       code: "unknown_account",

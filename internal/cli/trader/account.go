@@ -24,7 +24,7 @@ func transferCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		to, err := s.account(args[1])
+		to, err := s.namedAccount(args[1])
 		if err != nil {
 			return err
 		}
@@ -68,7 +68,7 @@ func apiKeyCommand() *cobra.Command {
 		Use: "grant KEY", Short: "Let a key, given by name or address, trade for the account", Args: usage.Arguments(1, 1),
 		Example: "  halyard keys new bot\n  halyard apikey grant bot --lifetime 168h\n  halyard order buy 1 SOL --key bot --account alice",
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
-		key, err := s.account(args[0])
+		key, err := s.namedAccount(args[0])
 		if err != nil {
 			return err
 		}
@@ -83,7 +83,7 @@ func apiKeyCommand() *cobra.Command {
 		Use: "revoke KEY", Short: "Stop a key from trading, and its resting orders from filling", Args: usage.Arguments(1, 1),
 		Long: "Stop a key from trading. Its resting orders cannot fill while it is revoked, but are\nlisted until something meets them; `halyard cancel --all` removes them for good.",
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
-		key, err := s.account(args[0])
+		key, err := s.namedAccount(args[0])
 		if err != nil {
 			return err
 		}

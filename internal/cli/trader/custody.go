@@ -19,6 +19,7 @@ import (
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -195,7 +196,7 @@ func (s *session) parseDeposit(args []string) (d envelope.AccountAction, err err
 	if d.Number, err = parseNumber[uint64](args[0], "a deposit's number"); err != nil {
 		return d, err
 	}
-	if d.Address, err = s.account(args[1]); err != nil {
+	if d.Address, err = s.namedAccount(args[1]); err != nil {
 		return d, err
 	}
 	d.Amount, err = parseUSD(args[2])
@@ -236,4 +237,50 @@ func sendDeposit(ctx context.Context, s *session, args []string) error {
 	}
 	slices.SortFunc(d.Attestations, func(a, b envelope.Attestation) int { return cmp.Compare(a.Custodian, b.Custodian) })
 	return s.announce(ctx, client.Deposit(d.Number, d.Address, d.Amount, d.Attestations...), "Deposited %v USD to %v", d.Amount, d.Address)
+}
+
+// searchedTransferPages bounds the search of a payee's history for a deposit.
+const searchedTransferPages = 10
+
+// provedReplay looks for the block that credited the number of a ticket's deposit, and returns the refusal
+// that this proves. It returns nil if it finds none. History is a validator's word, and only says where to look.
+func (s *session) provedReplay(ctx context.Context, t *client.Ticket) error {
+	wanted := t.Action.Account
+	height := s.creditedAt(ctx, wanted)
+	if height == 0 {
+		return nil
+	}
+	actions, _ := s.client.AccountActions(ctx, height) // with none, nothing is proved
+	for _, x := range actions {
+		credited := x.Action.Account
+		if x.Action.Kind != envelope.Deposit || credited.Number != wanted.Number {
+			continue
+		}
+		if x.Account == s.client.Account() && x.ID() == t.ID {
+			return nil // it is this very action, and its ticket will say so
+		}
+		return refusal.Errorf(refusal.Replayed, "deposit %d was credited at height %d: %v USD to %v", credited.Number, height, credited.Amount, credited.Address)
+	}
+	return nil
+}
+
+// creditedAt is the height at which the payee's history has a deposit's number, or 0.
+func (s *session) creditedAt(ctx context.Context, deposit *envelope.AccountAction) unit.Height {
+	r := new(halyardv1.Range)
+	for range searchedTransferPages {
+		page, err := s.client.TransferHistory(ctx, deposit.Address, r)
+		if err != nil {
+			return 0
+		}
+		for _, x := range page.Transfers {
+			if x.Kind == "deposit" && x.Number == deposit.Number {
+				return unit.Height(x.Height)
+			}
+		}
+		r.After = page.GetCoverage().GetNext()
+		if len(r.After) == 0 {
+			break
+		}
+	}
+	return 0
 }

@@ -114,7 +114,7 @@ func (s *session) awaitExits(ctx context.Context, tickets []*client.Ticket) ([]o
 		if o.Trigger == envelope.TakeProfit {
 			name = "take-profit"
 		}
-		result, err := await(ctx, t, t.First)
+		result, err := awaitFirst(ctx, t)
 		if err == nil && !result.Status.IsOpen() {
 			err = s.failure(&t.Action, result, fmt.Sprintf("the %s, order %d,", name, t.ID))
 		}

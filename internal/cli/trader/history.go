@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 	"time"
 
@@ -189,7 +190,7 @@ func listTransfers(ctx context.Context, s *session, account unit.Address, r *hal
 		if x.To == account.String() {
 			t.add(clock(unit.Time(x.Time)), x.Kind, x.Amount, x.From)
 		} else {
-			t.add(clock(unit.Time(x.Time)), x.Kind, "-"+x.Amount, cmp.Or(x.To, x.Destination))
+			t.add(clock(unit.Time(x.Time)), x.Kind, "-"+x.Amount, cmp.Or(x.To, strconv.QuoteToASCII(x.Destination)))
 		}
 	}
 	return page, t, err

@@ -16,7 +16,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
-	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -78,6 +77,9 @@ the other, and every reduce-only order ends with its position.`,
 }
 
 func (f *orderFlags) run(ctx context.Context, s *session, args []string) error {
+	if s.cmd.Flags().Changed("replace") && f.replace == 0 {
+		return fmt.Errorf("%w: --replace needs an order's ID, and none is 0", usage.Err)
+	}
 	if f.guardsPosition(args) {
 		return f.guardPosition(ctx, s, args)
 	}
@@ -102,7 +104,7 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 		return err
 	}
 	ticket := tickets[0]
-	result, err := await(ctx, ticket, ticket.First)
+	result, err := awaitFirst(ctx, ticket)
 	if err != nil {
 		return err
 	}
@@ -117,10 +119,12 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 			return err
 		}
 	}
-	if result.Filled == 0 && (result.Status == block.Dropped || result.Status == block.Refused || result.Inferred) {
+	fills := s.fillsOf(ctx, placed, &result)
+	endedBadly := result.Status == block.Dropped || result.Status == block.Refused || result.Inferred
+	if endedBadly && result.Filled == 0 && !result.MayHaveFilledMore {
 		return errors.Join(s.failure(&ticket.Action, result, fmt.Sprint("order ", ticket.ID)), exitsErr)
 	}
-	return errors.Join(s.reportOrder(ctx, &ticket.Action.Order, placed, result, exits, aboutExits), exitsErr)
+	return errors.Join(s.reportOrder(&ticket.Action.Order, result, fills, exits, aboutExits), exitsErr)
 }
 
 func (s *session) atMostOne(flags ...string) error {
@@ -229,33 +233,76 @@ func parseSlippage(flag, text string) (unit.Decimal, error) {
 	return unit.Decimal(slippage), nil
 }
 
+// indexPrice is proved, since whoever could choose it would choose the order's limit.
 func (s *session) indexPrice(ctx context.Context, m unit.Market) (unit.Ticks, error) {
-	response, err := s.client.Markets(ctx)
+	prices, err := s.client.CurrentIndex(ctx)
 	if err != nil {
 		return 0, err
 	}
-	market := &s.genesis.Markets[m]
-	i := slices.IndexFunc(response.Markets, func(listed *halyardv1.Market) bool { return listed.Name == market.Name })
-	if i < 0 {
-		return 0, refusal.Errorf(refusal.UnknownMarket, "the validator does not list %s: is it of this network?", market.Name)
-	}
-	return parsePrice(market, response.Markets[i].IndexPrice)
+	return prices[m].Price, nil
 }
 
-// reportOrder prints an order's outcome, its fills since it was placed, and its exits.
-func (s *session) reportOrder(
-	ctx context.Context, o *envelope.Order, placed unit.Height, result client.Result,
-	exits []outcomeView, aboutExits string,
-) error {
-	m := &s.genesis.Markets[o.Market]
-	blocks, err := s.client.PastFills(ctx, placed, result.Height, result.Account)
-	if err != nil { // the order stands all the same, so this must not look like its failure
-		fmt.Fprintln(s.cmd.ErrOrStderr(), "warning: could not fetch the fills:", err)
+// countingTime bounds the reading of whole blocks in search of an order's fills.
+const countingTime = 10 * time.Second
+
+// fillsOf fetches an order's fills since it was placed. If a validator's list does not add up to the proved
+// total, or there is no such total, it reads whole blocks, from which nothing can be hidden, and settles the total.
+// The order stands whatever happens here, so a failure is only a warning.
+func (s *session) fillsOf(ctx context.Context, placed unit.Height, result *client.Result) []fillView {
+	if result.Filled == 0 && !result.MayHaveFilledMore {
+		return []fillView{}
 	}
+	isOwn := func(party block.Party) bool { return party.Account == result.Account && party.Order == result.ID }
+	viewAndAdd := func(blocks []*client.Fills) (views []fillView, total unit.Lots) {
+		views = s.viewFills(blocks, func(f *client.Fill) bool {
+			ofOrder := isOwn(f.Maker) || isOwn(f.Taker)
+			if ofOrder {
+				total += f.Size
+			}
+			return ofOrder
+		})
+		return views, total
+	}
+
+	listed, _ := s.client.PastFills(ctx, placed, result.Height, result.Account) // a failure leaves the total short
+	views, total := viewAndAdd(listed)
+	if total >= result.Filled && !result.MayHaveFilledMore {
+		return views
+	}
+	whole, err := s.wholeFills(ctx, placed, result.Height, result.Account)
+	if err != nil {
+		fmt.Fprintln(s.cmd.ErrOrStderr(), "warning: the list of fills may be short:", err)
+	} else {
+		views, total = viewAndAdd(whole)
+		result.MayHaveFilledMore = false
+	}
+	result.Filled = max(result.Filled, total)
+	return views
+}
+
+// wholeFills is PastFills with proof that none is left out.
+func (s *session) wholeFills(ctx context.Context, from, to unit.Height, account unit.Address) (blocks []*client.Fills, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, countingTime, fmt.Errorf("%w: blocks %d to %d could not be read in %v", errTimeout, from, to, countingTime))
+	defer cancel()
+	whole := client.Subscription{From: client.Cursor{Height: from}, Accounts: []unit.Address{account}, Complete: true}
+	for b, err := range s.client.Fills(ctx, whole) {
+		if err != nil {
+			return nil, err
+		}
+		if len(b.Fills) > 0 {
+			blocks = append(blocks, b)
+		}
+		if b.Height == to {
+			break
+		}
+	}
+	return blocks, nil
+}
+
+// reportOrder prints an order's outcome, its fills, and its exits.
+func (s *session) reportOrder(o *envelope.Order, result client.Result, fills []fillView, exits []outcomeView, aboutExits string) error {
+	m := &s.genesis.Markets[o.Market]
 	var text strings.Builder
-	fills := s.viewFills(blocks, func(f *client.Fill) bool {
-		return (f.Maker.Account == result.Account && f.Maker.Order == result.ID) || (f.Taker.Account == result.Account && f.Taker.Order == result.ID)
-	})
 	for _, f := range fills {
 		_, role, own := f.part(result.Account)
 		fmt.Fprintf(&text, "%s %s %s at %s as %s, fee %v (height %d, sequence %d)\n",
@@ -276,9 +323,11 @@ func (s *session) reportOrder(
 		Expiry unit.Height   `json:"expiry,string"`
 		Fills  []fillView    `json:"fills"`
 		Exits  []outcomeView `json:"exits,omitempty"`
+
+		MayHaveFilledMore bool `json:"mayHaveFilledMore,omitempty"`
 	}{
 		viewOutcome(result), m.Name, o.Side.String(), price, m.FormatSize(o.Size),
-		m.FormatSize(result.Filled), o.Expiry, fills, exits,
+		m.FormatSize(result.Filled), o.Expiry, fills, exits, result.MayHaveFilledMore,
 	}, "%s", text.String())
 }
 
@@ -301,7 +350,7 @@ func (s *session) describeOrder(m *genesis.Market, o *envelope.Order, r client.R
 	case block.Filled:
 		return fmt.Sprintf("is filled (height %d).", r.Height)
 	}
-	return fmt.Sprintf("is %v with %s of %s filled (height %d)%s.", r.Status, m.FormatSize(r.Filled), m.FormatSize(o.Size), r.Height,
+	return fmt.Sprintf("is %v with %s%s of %s filled (height %d)%s.", r.Status, when(r.MayHaveFilledMore, "at least "), m.FormatSize(r.Filled), m.FormatSize(o.Size), r.Height,
 		when(r.Reason != refusal.None, fmt.Sprintf(": %v: %s", r.Reason, s.explain(&envelope.Action{Kind: envelope.Place, Order: *o}, r.Reason))))
 }
 
@@ -355,6 +404,9 @@ func (s *session) cancelMany(ctx context.Context, action envelope.Action) error 
 		if err != nil {
 			return fmt.Errorf("%w\nThe cancel was done at height %d, but its orders could not be listed", err, result.Height)
 		}
+		if b.Lost {
+			return fmt.Errorf("the cancel was done at height %d, but no validator could list its orders", result.Height)
+		}
 		for _, o := range b.Outcomes {
 			if o.Status == block.Cancelled {
 				cancelled = append(cancelled, viewOutcome(client.Result{Outcome: o}))
@@ -375,7 +427,7 @@ func (s *session) cancelEach(ctx context.Context, ids []string) error {
 		}
 		actions[i] = client.Cancel(id)
 	}
-	tickets, err := s.client.Send(ctx, actions...)
+	tickets, err := s.sendAll(ctx, actions...)
 	if err != nil {
 		return err
 	}
@@ -383,7 +435,7 @@ func (s *session) cancelEach(ctx context.Context, ids []string) error {
 	var lines []string
 	var failures []error
 	for _, t := range tickets {
-		result, err := await(ctx, t, t.Wait)
+		result, err := awaitFirst(ctx, t)
 		if err == nil && result.Status != block.Cancelled {
 			err = s.failure(&t.Action, result, fmt.Sprint("the cancel of order ", t.Action.Target))
 		}

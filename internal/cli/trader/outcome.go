@@ -66,38 +66,89 @@ func (s *session) failure(a *envelope.Action, r client.Result, what string) erro
 func await(ctx context.Context, t *client.Ticket, next func(context.Context) (client.Result, error)) (client.Result, error) {
 	result, err := next(ctx)
 	if err != nil {
-		return result, fmt.Errorf("%w\nAction %d was sent, and may have taken effect or may yet: check before you repeat it", err, t.ID)
+		return result, &client.UnknownError{Ticket: t, Cause: err}
 	}
 	return result, nil
 }
 
-// sendAll sends actions. It fails only if they were not sent or were refused: otherwise their tickets will tell.
+// sendAll sends actions. It fails only if nothing was sent: otherwise their tickets will tell.
 func (s *session) sendAll(ctx context.Context, actions ...envelope.Action) ([]*client.Ticket, error) {
 	tickets, err := s.client.Send(ctx, actions...)
-	for _, t := range tickets {
-		if err == nil {
-			err = t.Received(ctx) // Send does not wait for validators that are busy
-		}
-	}
-	if err != nil && (len(tickets) == 0 || refusal.CodeOf(err) != refusal.None) {
+	if len(tickets) == 0 {
 		return nil, err
 	}
 	return tickets, nil
 }
 
-// send sends one action, and gives its ticket and first outcome.
-func (s *session) send(ctx context.Context, action envelope.Action) (*client.Ticket, client.Result, error) {
+// turnedAway waits for a ticket's receipt, and gives the refusal that came in its place, if one did.
+func turnedAway(ctx context.Context, t *client.Ticket) error {
+	if err := t.Received(ctx); refusal.CodeOf(err) != refusal.None {
+		return err
+	}
+	return nil
+}
+
+// awaitFirst gives the first outcome of a ticket. If validators turn the action away, it does not wait
+// out the nonce window for proof of that: it says at once what they said, and that the outcome is unknown.
+func awaitFirst(ctx context.Context, t *client.Ticket) (client.Result, error) {
+	if word := turnedAway(ctx, t); word != nil {
+		return client.Result{}, &client.UnknownError{Ticket: t, Cause: word}
+	}
+	return await(ctx, t, t.First)
+}
+
+// awaitPayment is awaitFirst for an action that must not be repeated in doubt. It shows a refusal
+// at once, but goes on until a block proves that the action was done, or that it never can be.
+func (s *session) awaitPayment(ctx context.Context, t *client.Ticket) (client.Result, error) {
+	word := turnedAway(ctx, t)
+	if word == nil {
+		return await(ctx, t, t.First)
+	}
+	if t.Action.Kind == envelope.Deposit && refusal.CodeOf(word) == refusal.Replayed {
+		if proved := s.provedReplay(ctx, t); proved != nil {
+			return client.Result{}, proved
+		}
+	}
+	window := s.genesis.Rules.NonceBehind.Duration()
+	fmt.Fprintf(s.cmd.ErrOrStderr(), "A validator said %v\nThat is only its word, and action %d may yet take effect. Waiting about %v for proof.\n",
+		word, t.ID, window)
+	result, err := t.First(ctx)
+	if err != nil {
+		return result, &client.UnknownError{Ticket: t, Cause: word}
+	}
+	if result.Inferred {
+		return result, fmt.Errorf("%w: as of height %d, action %d has not taken effect, and never can; a validator said %v",
+			errNotTaken, result.Height, t.ID, word)
+	}
+	return result, nil
+}
+
+// movesMoney reports whether an action that is repeated would move the money again, or leave a custodian in doubt.
+func movesMoney(kind envelope.Kind) bool {
+	switch kind {
+	case envelope.Deposit, envelope.Withdraw, envelope.Transfer, envelope.OpenSubaccount, envelope.MoveMargin:
+		return true
+	}
+	return false
+}
+
+// send sends one action, and gives its first outcome.
+func (s *session) send(ctx context.Context, action envelope.Action) (client.Result, error) {
 	tickets, err := s.sendAll(ctx, action)
 	if err != nil {
-		return nil, client.Result{}, err
+		return client.Result{}, err
 	}
-	result, err := await(ctx, tickets[0], tickets[0].First)
-	return tickets[0], result, err
+	if !movesMoney(action.Kind) {
+		return awaitFirst(ctx, tickets[0])
+	}
+	ctx, cancel := s.longer(ctx, s.genesis.Rules.NonceBehind.Duration())
+	defer cancel()
+	return s.awaitPayment(ctx, tickets[0])
 }
 
 // perform sends an action that is Done or Refused, and makes a refusal an error.
 func (s *session) perform(ctx context.Context, action envelope.Action) (client.Result, error) {
-	_, result, err := s.send(ctx, action)
+	result, err := s.send(ctx, action)
 	if err == nil && result.Status != block.Done {
 		err = s.failure(&action, result, "it")
 	}

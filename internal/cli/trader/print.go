@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 	"unicode"
+	"unicode/utf16"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -28,7 +29,7 @@ func (s *session) report(value any, format string, args ...any) error {
 	}
 	text, err := json.MarshalIndent(value, "", "  ")
 	if err == nil {
-		_, err = fmt.Fprintf(s.out, "%s\n", text)
+		_, err = fmt.Fprintln(s.out, printableJSON(string(text)))
 	}
 	return err
 }
@@ -49,6 +50,21 @@ func printable(text string) string {
 	}, text)
 }
 
+// printableJSON escapes what JSON lets through but a terminal would obey, such as C1 controls and changes of direction.
+func printableJSON(text string) string {
+	var escaped strings.Builder
+	for _, c := range text {
+		if c == '\n' || unicode.IsPrint(c) {
+			escaped.WriteRune(c)
+			continue
+		}
+		for _, half := range utf16.Encode([]rune{c}) {
+			fmt.Fprintf(&escaped, `\u%04x`, half)
+		}
+	}
+	return escaped.String()
+}
+
 // table is rows of text under a heading, printed in columns.
 type table struct{ rows [][]string }
 
@@ -57,7 +73,7 @@ func newTable(heading ...string) *table { return &table{[][]string{heading}} }
 func (t *table) add(cells ...any) {
 	row := make([]string, len(cells))
 	for i, cell := range cells {
-		row[i] = fmt.Sprint(cell)
+		row[i] = strings.ReplaceAll(printable(fmt.Sprint(cell)), "\n", "?") // or a stranger's text could forge a row
 	}
 	t.rows = append(t.rows, row)
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
@@ -31,6 +32,7 @@ var (
 	errKey       = errors.New("bad_key")
 	errFaucet    = errors.New("faucet_failed")
 	errTimeout   = errors.New("timeout")
+	errNotTaken  = errors.New("not_taken")
 )
 
 // session is one run of a trader's command: its flags, and what they lead to.
@@ -76,6 +78,11 @@ func define(cmd *cobra.Command, level needs, run func(ctx context.Context, s *se
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s.out = cmd.OutOrStdout()
+		if level == needsSigner {
+			if err := s.refuseEmptyFlags(); err != nil {
+				return err
+			}
+		}
 		if level >= needsGenesis {
 			if err := s.loadNetwork(); err != nil {
 				return err
@@ -93,6 +100,25 @@ func define(cmd *cobra.Command, level needs, run func(ctx context.Context, s *se
 		return s.advise(run(ctx, s, args))
 	}
 	return cmd
+}
+
+// longer is ctx with more time to wait, unless the user has chosen the --timeout.
+func (s *session) longer(ctx context.Context, extra time.Duration) (context.Context, context.CancelFunc) {
+	if s.cmd.Flags().Changed("timeout") {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeoutCause(s.cmd.Context(), s.timeout+extra, fmt.Errorf("%w: gave up after %v", errTimeout, s.timeout+extra))
+}
+
+// refuseEmptyFlags refuses a flag that is given with no value, as a script does whose variable is not set.
+// To take it for absent would sign another order than was meant, or for another account.
+func (s *session) refuseEmptyFlags() (err error) {
+	s.cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.String() == "" {
+			err = fmt.Errorf("%w: --%s was given no value", usage.Err, flag.Name)
+		}
+	})
+	return err
 }
 
 func (s *session) connect(signs bool) (err error) {
@@ -157,10 +183,15 @@ func (s *session) loadGenesis(path string) error {
 
 // advise adds the likely remedy to the errors that a newcomer meets.
 func (s *session) advise(err error) error {
+	code := refusal.CodeOf(err)
+	if unknown, ok := errors.AsType[*client.UnknownError](err); ok {
+		code = refusal.CodeOf(unknown.Cause)
+		err = fmt.Errorf("%w\nOnly a block can prove what became of it: check before you repeat it", err)
+	}
 	switch {
 	case errors.Is(err, client.ErrUnreachable) && !errors.Is(err, client.ErrBadProof):
 		return fmt.Errorf("%w\nIs the network running? A local one starts with `halyard devnet`", err)
-	case refusal.CodeOf(err) == refusal.UnknownAccount && s.directory.Faucet != "":
+	case code == refusal.UnknownAccount && s.directory.Faucet != "":
 		return fmt.Errorf("%w\nOn this network, `halyard faucet` opens an account", err)
 	}
 	return err
@@ -192,6 +223,14 @@ func (s *session) account(text string) (unit.Address, error) {
 		return unit.Address{}, err
 	}
 	return addressOf(key), nil
+}
+
+// namedAccount is account for an argument that is signed, in which nothing is a mistake.
+func (s *session) namedAccount(text string) (unit.Address, error) {
+	if text == "" {
+		return unit.Address{}, fmt.Errorf("%w: an account or key was given as empty text", usage.Err)
+	}
+	return s.account(text)
 }
 
 func (s *session) market(name string) (unit.Market, *genesis.Market, error) {

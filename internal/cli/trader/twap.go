@@ -51,6 +51,9 @@ func (f *twapFlags) run(ctx context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
+	if terms.Size == envelope.WholePosition {
+		return fmt.Errorf("%w: a TWAP is cut into slices, so its size must be a number; `halyard account` shows the position", usage.Err)
+	}
 	o := client.TWAP(terms.Market, terms.Side, terms.Size, schedule)
 	o.ReduceOnly = f.reduceOnly
 	if f.price != "" {

@@ -1,10 +1,19 @@
 // What can be done to one position: close some of it, set its exits, and move its margin.
 
-import { type api, type Exit, type Lots, type Market, marketOrder, type Order, parseMicros } from "@halyard-exchange/client";
+import {
+  type api,
+  type Exit,
+  type Lots,
+  type Market,
+  marketOrder,
+  type Order,
+  type Ticks,
+  parseMicros,
+} from "@halyard-exchange/client";
 import { positionExits, WHOLE_POSITION } from "@halyard-exchange/client";
 import { type ReactNode, useState } from "react";
 import { act, type Step } from "../data/activity";
-import { useExchange, useOwnAccount } from "../data/live";
+import { useExchange, useOwnAccount, useProvedIndex } from "../data/live";
 import { ONCE, usePoll } from "../data/poll";
 import { useSession } from "../data/session";
 import { Choice } from "../parts/Choice";
@@ -29,8 +38,13 @@ interface Props {
 
 const holdingOf = (market: Market, p: api.Position): Holding => ({ size: market.parseSize(p.size), cost: parseMicros(p.cost) });
 
-export function closeAtMarket(market: Market, position: api.Position, size: Lots = abs(market.parseSize(position.size))): Order {
-  const reference = market.parsePrice(position.indexPrice);
+/** The reference must be the proved index. */
+export function closeAtMarket(
+  market: Market,
+  position: api.Position,
+  reference: Ticks,
+  size: Lots = abs(market.parseSize(position.size)),
+): Order {
   const order = marketOrder({ market: market.index, side: closingSide(position), size, reference, slippage: SLIPPAGE });
   return { ...order, reduceOnly: true };
 }
@@ -72,6 +86,7 @@ export const MarginDialog = ({ market }: { market: Market }) => (
 
 function Reduce({ market, position }: Props) {
   const { client } = useSession();
+  const index = useProvedIndex(market);
   const holding = holdingOf(market, position);
   const held = abs(holding.size);
   const [type, setType] = useState<"market" | "limit">("market");
@@ -83,10 +98,10 @@ function Reduce({ market, position }: Props) {
     figure(type === "limit" ? priceText : position.indexPrice, (text) => market.parsePrice(text)),
   );
   const tooLarge = size && size > held ? `The position is only ${sizeOf(market, held)} ${market.name}.` : undefined;
-  const ready = size && price && !tooLarge;
+  const ready = size && price && index && !tooLarge;
   const profit = ready ? (profitAt(market, holding, price) * size) / held : undefined;
   const send = () => {
-    const atMarket = closeAtMarket(market, position, size);
+    const atMarket = closeAtMarket(market, position, index!, size);
     const action: Order = type === "limit" ? { ...atMarket, price: price!, timeInForce: "limit" } : atMarket;
     const at = type === "limit" ? priceOf(market, price!) : "market";
     return act(client, { what: `Close ${sizeOf(market, size!)} ${market.name} at ${at}`, action });

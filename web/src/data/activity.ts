@@ -45,7 +45,7 @@ export interface Step {
 export const activity = new Store<Entry[]>([]);
 let entries = 0;
 
-/** Sends actions under one signature, and resolves when each has an outcome or a refusal. It never rejects: the entries tell. */
+/** Sends actions under one signature, and resolves when blocks have settled each, or never can. It never rejects: the entries tell. */
 export function act(client: Client, ...steps: Step[]): Promise<Entry[]> {
   const names = steps.map((step) => step.what);
   return follow(client, names, "Sending", () => client.send(...steps.map((step) => step.action)));
@@ -75,37 +75,39 @@ export async function follow(client: Client, names: string[], stage: string, sen
 function track(client: Client, ticket: Ticket, show: (progress: Progress) => void): Promise<void> {
   const { action } = ticket;
   const market = action.kind === "place" ? client.genesis.markets[action.market] : undefined;
-  let refused = false;
-  const unknown = (error: unknown) =>
-    show({
-      stage: "Unknown",
-      tone: "bad",
-      detail: `${problemOf(error).text} It may still happen, so check before you repeat it.`,
-    });
+  let word: string | undefined; // of the validators that turned it away
+  const unknown = (why: string, tone: Progress["tone"]) =>
+    show({ stage: "Unknown", tone, detail: `${why} Action ${ticket.id} may have happened, or may yet, so do not repeat it.` });
   const settle = (result: Result) => {
-    if (refused && result.inferred) return; // time has only borne the refusal out
-    show(describe(result, client.genesis.rules, market));
+    const progress = describe(result, client.genesis.rules, market);
+    // Once time has borne a refusal out, its reason says more than that no block took the action.
+    const wasNeverTaken = result.inferred && !result.mayHaveFilledMore;
+    show(word && wasNeverTaken ? { ...progress, stage: "Refused", tone: "bad", detail: `No block took it. ${word}` } : progress);
     // The cancel's entry says all that its order's would.
     if (action.kind === "cancel" && result.status === "cancelled")
       activity.set(activity.get().filter((entry) => entry.id !== action.order));
     refresh();
   };
-  const received = ticket.receipt.then(
+  ticket.receipt.then(
     () => show({ stage: "Sent", tone: "waiting", detail: "Waiting for a block." }),
     (error) => {
-      refused = error instanceof Refusal;
-      if (refused) show({ stage: "Refused", tone: "bad", detail: problemOf(error).text });
-      else unknown(error);
+      if (error instanceof Refusal) word = `A validator said: ${problemOf(error).text}`;
+      unknown(word ?? problemOf(error).text, "waiting");
     },
   );
-  const first = ticket.first.then(settle, (error) => void (refused || unknown(error)));
+  const first = ticket.first.then(settle, (error) => unknown(problemOf(error).text, "bad"));
   void first.then(() => ticket.final).then(settle, () => {});
-  return received.then(() => (refused ? undefined : first));
+  return first;
 }
 
-function describe({ status, reason, filled, height }: Result, rules: Rules, market: Market | undefined): Progress {
+function describe(
+  { status, reason, filled, height, mayHaveFilledMore }: Result,
+  rules: Rules,
+  market: Market | undefined,
+): Progress {
   const partly = market && filled > 0n && status !== "filled";
-  const detail = [partly && `${sizeOf(market, filled)} filled.`, reason && explainWithLimit(reason, rules, market)]
+  const caveat = mayHaveFilledMore && "No block gives its total, so check your fills before you place it again.";
+  const detail = [partly && `${sizeOf(market, filled)} filled.`, reason && explainWithLimit(reason, rules, market), caveat]
     .filter(Boolean)
     .join(" ");
   // A ticket does not tell when an exit that waited for its entry is armed, so one word serves for both.

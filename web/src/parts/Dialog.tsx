@@ -1,7 +1,7 @@
 // One dialog at a time, in the browser's own <dialog>, which traps the focus and closes on Esc. A phone shows it as a sheet.
 
 import { type ReactNode, type SubmitEvent, useEffect, useRef, useState } from "react";
-import type { Entry } from "../data/activity";
+import { activity, type Entry } from "../data/activity";
 import { Store, useStore } from "../data/store";
 import { Warning } from "./Field";
 
@@ -43,14 +43,19 @@ interface Props {
   children?: ReactNode;
 }
 
-/** A dialog's fields and its button. It stays open, and says why, if any of its actions fails. */
+/**
+ * A dialog's fields and its button. It stays open, and says why, if any of its actions fails. While an outcome is unknown
+ * it says so, and cannot send again.
+ */
 export function SendForm({ label, send, onDone, warning, busyLabel = "Waiting for a block…", children }: Props) {
-  const [state, setState] = useState<{ busy?: boolean; failure?: string }>({});
+  const [state, setState] = useState<{ busy?: boolean; failure?: string; newestBefore?: number }>({});
+  const isInDoubt = (entry: Entry) => entry.stage === "Unknown" && entry.key > state.newestBefore!;
+  const inDoubt = useStore(activity).find(isInDoubt);
   const form = useRef<HTMLFormElement>(null);
   const submit = async (event: SubmitEvent) => {
     event.preventDefault();
     if (!send || state.busy) return;
-    setState({ busy: true });
+    setState({ busy: true, newestBefore: Math.max(-1, ...activity.get().map((entry) => entry.key)) });
     const entries = await send();
     const failed = entries.find((entry) => entry.tone === "bad");
     setState({ failure: failed && `${failed.stage}. ${failed.detail}` });
@@ -61,7 +66,7 @@ export function SendForm({ label, send, onDone, warning, busyLabel = "Waiting fo
   return (
     <form className="stack" onSubmit={submit} autoComplete="off" ref={form}>
       {children}
-      <Warning>{state.busy ? undefined : (warning ?? state.failure)}</Warning>
+      <Warning>{state.busy ? inDoubt && `${inDoubt.stage}. ${inDoubt.detail}` : (warning ?? state.failure)}</Warning>
       <button className="primary" disabled={!send || state.busy}>
         {state.busy ? busyLabel : label}
       </button>

@@ -68,13 +68,13 @@ function readCount(text: string, what: string, least: number, most: number): num
 }
 
 /** All of the intent but its size, or undefined while a price is still to be typed. */
-export function readTerms({ market, stake }: Setting, draft: Draft): Omit<Intent, "size"> | undefined {
+export function readTerms({ market, index }: Setting, draft: Draft): Omit<Intent, "size"> | undefined {
   const terms = { side: draft.side, reduceOnly: draft.reduceOnly };
   switch (draft.type) {
     case "market":
       return terms;
     case "twap":
-      return { ...terms, later: stake.index };
+      return { ...terms, later: index };
     case "limit": {
       const price = readPrice(market, draft.price);
       return price ? { ...terms, limit: { price, timeInForce: draft.timeInForce } } : undefined;
@@ -92,8 +92,8 @@ export function readTerms({ market, stake }: Setting, draft: Draft): Omit<Intent
 }
 
 /** What one lot is worth, for a size in dollars: at the order's own price if it has one, and otherwise at the index. */
-const lotValue = ({ market, stake }: Setting, terms: Omit<Intent, "size"> | undefined) =>
-  market.notional(terms?.limit?.price ?? terms?.later ?? stake.index, 1n);
+const lotValue = ({ market, index }: Setting, terms: Omit<Intent, "size"> | undefined) =>
+  market.notional(terms?.limit?.price ?? terms?.later ?? index, 1n);
 
 /** A size in dollars is rounded down to whole lots. */
 export function readSize(setting: Setting, draft: Draft, terms: Omit<Intent, "size"> | undefined): Lots {

@@ -15,6 +15,8 @@ export interface Setting {
   /** Its latest state, if that is known. */
   state?: api.Market;
   stake: Stake;
+  /** As a block proves it. */
+  index: Ticks;
   depth: Depth;
 }
 
@@ -70,9 +72,21 @@ export function stakeOf(market: Market, account: api.GetAccountResponse | undefi
   };
 }
 
-export function orderOf({ market, stake, depth }: Setting, { side, size, limit, reduceOnly }: Intent): Order {
+/**
+ * The price from which a market order's slippage counts: the best in the book. The book is one validator's word, so that
+ * price counts only as far as the same slippage from the proved index.
+ */
+function referenceOf({ market, index, depth }: Setting, side: Side): Ticks {
+  const best = against(depth, side)[0]?.price ?? index;
+  const worst = marketOrder({ market: market.index, side, size: 1n, reference: index, slippage: SLIPPAGE }).price;
+  const isTooFar = side === "buy" ? best > worst : best < worst;
+  return isTooFar ? worst : best;
+}
+
+export function orderOf(setting: Setting, { side, size, limit, reduceOnly }: Intent): Order {
+  const { market } = setting;
   if (limit) return { kind: "place", market: market.index, side, size, ...limit, reduceOnly };
-  const reference = against(depth, side)[0]?.price ?? stake.index;
+  const reference = referenceOf(setting, side);
   return { ...marketOrder({ market: market.index, side, size, reference, slippage: SLIPPAGE }), reduceOnly };
 }
 
