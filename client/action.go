@@ -55,7 +55,7 @@ func CancelAfter(deadline time.Time) envelope.Action {
 }
 
 // Attest is one custodian's word that a deposit has arrived. Its index is its
-// place in the genesis.
+// place in the genesis, and the chain is that genesis's AttestedChain.
 func Attest(chainID string, index uint8, key ed25519.PrivateKey, number uint64, to unit.Address, amount unit.Micros) envelope.Attestation {
 	return envelope.Attestation{Custodian: index, Signature: signature.Sign(key, envelope.DepositMessage(chainID, number, to, amount))}
 }

@@ -255,7 +255,7 @@ func (s *session) pay(ctx context.Context) {
 
 func (s *session) deposit(custodian wire.Key) wire.Action {
 	d := wire.Action{Kind: wire.Deposit, Number: firstDeposit + s.deposits.Add(1), To: s.anyRich().address(), Amount: 100 * dollar}
-	d.Attestation = custodian.Attest(s.genesis.ChainID, d)
+	d.Attestation = custodian.Attest(s.genesis.AttestedChain(), d)
 	return d
 }
 

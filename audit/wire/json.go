@@ -41,6 +41,11 @@ func (d Decimal) String() string {
 	return strings.TrimSuffix(strings.TrimRight(big.NewRat(int64(d), Million).FloatString(6), "0"), ".")
 }
 
+// AttestedChain is how custodians name the network.
+func (g *Genesis) AttestedChain() string {
+	return strings.TrimSuffix(g.ChainID+"/"+g.Custodians.Founding, "/")
+}
+
 // Genesis is what the audit needs of the genesis file.
 type Genesis struct {
 	ChainID    string `json:"chain_id"`
@@ -57,8 +62,9 @@ type Genesis struct {
 		WithdrawalPause int64   `json:"withdrawal_pause_us"`
 		MinDeposit      Decimal `json:"min_deposit"`
 	}
-	Markets  []Market
-	Accounts []struct {
+	Custodians struct{ Founding string }
+	Markets    []Market
+	Accounts   []struct {
 		Address    Address
 		Collateral Decimal
 	}

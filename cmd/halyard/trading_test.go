@@ -76,7 +76,7 @@ func startTrading(u *user, network string, custodian ed25519.PrivateKey) *tradin
 	defer done()
 	for i, account := range accounts {
 		number := uint64(i + 1)
-		r, err := l.traders[0].Do(soon, client.Deposit(number, account, collateral, client.Attest(g.ChainID, 0, custodian, number, account, collateral)))
+		r, err := l.traders[0].Do(soon, client.Deposit(number, account, collateral, client.Attest(g.AttestedChain(), 0, custodian, number, account, collateral)))
 		if err != nil || r.Status != block.Done {
 			t.Fatalf("deposit %d: %+v, %v", number, r, err)
 		}

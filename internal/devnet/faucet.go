@@ -97,7 +97,7 @@ func (f *faucet) grant(ctx context.Context, to unit.Address, amount unit.Micros)
 	if err != nil {
 		return 0, err
 	}
-	result, err := f.client.Do(ctx, client.Deposit(number, to, amount, client.Attest(f.genesis.ChainID, 0, f.key, number, to, amount)))
+	result, err := f.client.Do(ctx, client.Deposit(number, to, amount, client.Attest(f.genesis.AttestedChain(), 0, f.key, number, to, amount)))
 	if err == nil && result.Status != block.Done {
 		err = refusal.Errorf(result.Reason, "deposit %d was not credited", number)
 	}

@@ -125,7 +125,7 @@ func (c *composer) transfer(account unit.Address, amount unit.Micros) envelope.A
 		return envelope.Action{Kind: envelope.Withdraw, Account: &envelope.AccountAction{Amount: -amount, Destination: "lab"}}
 	}
 	c.deposits++
-	attested := signature.Sign(c.custodian, envelope.DepositMessage(c.genesis.ChainID, c.deposits, account, amount))
+	attested := signature.Sign(c.custodian, envelope.DepositMessage(c.genesis.AttestedChain(), c.deposits, account, amount))
 	return envelope.Action{Kind: envelope.Deposit, Account: &envelope.AccountAction{
 		Number: c.deposits, Address: account, Amount: amount, Attestations: []envelope.Attestation{{Signature: attested}},
 	}}

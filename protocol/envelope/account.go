@@ -36,7 +36,7 @@ type Attestation struct {
 }
 
 // DepositMessage is what custodians sign to credit their deposit of that
-// number. Anyone may then send it, in an envelope of their own.
+// number. Anyone may then send it, in an envelope of their own. The chain is the genesis's AttestedChain.
 func DepositMessage(chainID string, number uint64, to unit.Address, amount unit.Micros) []byte {
 	content := wire.AppendInt(append(wire.AppendUint(nil, number), to[:]...), amount)
 	return signature.Message("halyard/deposit", chainID, content)
@@ -47,7 +47,7 @@ func (a *AccountAction) Attested(g *genesis.Genesis) bool {
 	if a.Number == 0 || len(a.Attestations) < max(g.Custodians.Threshold, 1) {
 		return false
 	}
-	message := DepositMessage(g.ChainID, a.Number, a.Address, a.Amount)
+	message := DepositMessage(g.AttestedChain(), a.Number, a.Address, a.Amount)
 	var seen [MaxAttestations]bool
 	for _, v := range a.Attestations {
 		if int(v.Custodian) >= len(g.Custodians.Keys) || seen[v.Custodian] {

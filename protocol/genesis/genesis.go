@@ -32,6 +32,17 @@ type Genesis struct {
 type Custodians struct {
 	Keys      []unit.Key `json:"keys"`
 	Threshold int        `json:"threshold"`
+	// Founding, if set, is random text that tells this network from any other that has had its chain id.
+	Founding string `json:"founding,omitempty"`
+}
+
+// AttestedChain is the name of the network in its custodians' attestations. They never expire, so
+// without Founding, a network that is founded again under one chain id would credit every old deposit again.
+func (g *Genesis) AttestedChain() string {
+	if g.Custodians.Founding == "" {
+		return g.ChainID
+	}
+	return g.ChainID + "/" + g.Custodians.Founding
 }
 
 // Account is an account that exists from the start.

@@ -63,6 +63,7 @@ func (vs Validators) validate(c *checker) {
 func (cs *Custodians) validate(c *checker) {
 	within(c, "the number of custodians", len(cs.Keys), 0, MaxCustodians)
 	within(c, "the custodians' threshold", cs.Threshold, min(1, len(cs.Keys)), len(cs.Keys))
+	c.require(cs.Founding == "" || nameSyntax.MatchString(cs.Founding), "the custodians' founding must be up to 48 letters, digits, dots or dashes")
 	seen := map[unit.Key]bool{}
 	for _, key := range cs.Keys {
 		c.require(!seen[key], "custodian %v is listed twice", key)

@@ -8,6 +8,8 @@ export interface Genesis {
   chainId: string;
   /** In hex, as validators print it. */
   hash: string;
+  /** The name of the network in its custodians' attestations. */
+  attestedChain: string;
   validators: Validator[];
   markets: Market[];
   rules: Rules;
@@ -123,6 +125,7 @@ interface GenesisFile {
   chain_id: string;
   validators: { name: string; key: string; power: number; region?: string }[];
   markets: MarketFile[];
+  custodians?: { founding?: string };
   eip712?: { chains?: string[] };
   rules: Record<"block_interval_us" | "nonce_behind_us" | "nonce_ahead_us" | "max_lifetime_blocks", number> &
     Record<"min_order_value" | "min_deposit" | "equity_per_order", string>;
@@ -131,11 +134,12 @@ interface GenesisFile {
 /** Reads a genesis file, which must come from someone you trust. It throws `bad_genesis`. */
 export function parseGenesis(json: string): Genesis {
   try {
-    const { chain_id, validators, markets, rules, eip712 } = JSON.parse(json) as GenesisFile;
+    const { chain_id, validators, markets, rules, eip712, custodians } = JSON.parse(json) as GenesisFile;
     if (!chain_id) throw new Error("it has no chain_id");
     return {
       chainId: chain_id,
       hash: hashOf(json),
+      attestedChain: custodians?.founding ? `${chain_id}/${custodians.founding}` : chain_id,
       validators: readValidators(validators),
       markets: markets.map((market, index) => new Market(index, market)),
       walletChains: eip712?.chains ?? [],

@@ -127,7 +127,7 @@ export class Signer {
   }
 }
 
-/** Vouches for a deposit, as the custodian with that index in genesis. */
+/** Vouches for a deposit, as the custodian with that index in genesis. The chain is the genesis's `attestedChain`. */
 export function attest(
   chainId: string,
   custodian: number,

@@ -216,7 +216,7 @@ func signDeposit(_ context.Context, s *session, args []string) error {
 	if index < 0 {
 		return fmt.Errorf("%w: %v is not a custodian's key on %s", errKey, signature.KeyOf(key), s.genesis.ChainID)
 	}
-	a := client.Attest(s.genesis.ChainID, uint8(index), key, d.Number, d.Address, d.Amount)
+	a := client.Attest(s.genesis.AttestedChain(), uint8(index), key, d.Number, d.Address, d.Amount)
 	text := fmt.Sprintf("%d:%x", a.Custodian, a.Signature)
 	return s.report(map[string]string{"attestation": text}, "%s", text)
 }
