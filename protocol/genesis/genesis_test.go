@@ -56,7 +56,7 @@ func TestValidateNamesTheMistake(t *testing.T) {
 		"block_interval_us":             func(g *Genesis) { g.Rules.BlockInterval = 0 },
 		"threshold is 0":                func(g *Genesis) { g.Custodians.Threshold = 0 },
 		"threshold is 3":                func(g *Genesis) { g.Custodians.Threshold = 3 },
-		"custodian f381":                  func(g *Genesis) { g.Custodians.Keys[1] = g.Custodians.Keys[0] },
+		"custodian f381":                func(g *Genesis) { g.Custodians.Keys[1] = g.Custodians.Keys[0] },
 		"BTC is listed twice":           func(g *Genesis) { g.Markets[1].Name = "BTC" },
 		"BTC tick":                      func(g *Genesis) { g.Markets[0].Tick = 0 },
 		"tick times lot":                func(g *Genesis) { g.Markets[0].Lot = 1 },
