@@ -10,6 +10,8 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 )
 
 // forgetful is the worst remote signer: it signs whatever it is asked to.
@@ -100,5 +102,66 @@ func TestAVoteIsMadeUpEvenIfTheSignerIsBackAtOnce(t *testing.T) {
 	w.reach(5, 0, 1)
 	if !remote.blinked.Load() {
 		t.Error("no vote was lost")
+	}
+}
+
+// stubborn is a remote signer that has signed one prevote at some height, which nobody else has heard.
+type stubborn struct {
+	forgetful
+	unheard *cmtproto.Vote
+	asked   atomic.Bool
+}
+
+func newStubborn(height int64, block []byte) *stubborn {
+	s := &stubborn{forgetful: forgetful{key: testKey(0)}}
+	s.unheard = &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: height, Timestamp: time.Now().UTC()}
+	if block != nil {
+		s.unheard.BlockID = cmtproto.BlockID{Hash: block, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: block}}
+	}
+	_ = s.forgetful.SignVote(s.unheard) // It is not away.
+	return s
+}
+
+func (s *stubborn) SignVote(v *cmtproto.Vote) error {
+	if signrecord.VoteStep(v) == signrecord.VoteStep(s.unheard) && !bytes.Equal(v.BlockID.Hash, s.unheard.BlockID.Hash) {
+		s.asked.Store(true)
+		return signrecord.ErrRefused
+	}
+	return s.forgetful.SignVote(v)
+}
+
+// candid is a stubborn signer that shows its record, once its height has come.
+type candid struct{ *stubborn }
+
+func (c candid) Record() (signrecord.Record, error) {
+	if !c.asked.Load() {
+		return signrecord.Record{}, nil
+	}
+	return signrecord.Record{Prevote: c.unheard}, nil
+}
+
+func TestAVoteThatTheSignerRefusesIsReplacedByTheOneThatItSigned(t *testing.T) {
+	const height = 4
+	for name, remote := range map[string]RemoteSigner{
+		"nil, from any signer":                 newStubborn(height, nil),
+		"a lost block, from one with a record": candid{newStubborn(height, bytes.Repeat([]byte{'a'}, 32))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newNetwork(t, 2) // so every vote is needed
+			w.configs[0].Remote = remote
+			w.start(0, 1)
+			w.reach(height+2, 0, 1)
+		})
+	}
+}
+
+func TestAValidatorWhoseSignerRefusesDoesNotSayThatItVotes(t *testing.T) {
+	w := newNetwork(t, 2)
+	remote := newStubborn(4, bytes.Repeat([]byte{'a'}, 32))
+	w.configs[0].Remote = remote
+	w.start(0, 1)
+	await(t, "the refusal", func() bool { return w.engines[0].Progress().SignerRefuses })
+	if w.engines[0].Voting() {
+		t.Error("it says that it votes")
 	}
 }
