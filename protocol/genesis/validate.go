@@ -20,6 +20,9 @@ const (
 	MaxLotValue     = 10_000_000 * unit.USD        // of one lot, at any price
 	MaxOpenInterest = unit.Lots(1e15)              // the sum of a market's long positions
 	maxPower        = 1 << 40
+	// MaxRotation bounds the total power over the powers' greatest common divisor. The order of proposers repeats
+	// after so many turns, and a validator that jumps to a later height has to step through them.
+	MaxRotation = 50_000
 )
 
 // ErrInvalid is wrapped by every complaint about a genesis.
@@ -58,6 +61,21 @@ func (vs Validators) validate(c *checker) {
 		}
 		within(c, fmt.Sprintf("validator %d's power", i), v.Power, 1, maxPower)
 	}
+	if c.err == nil {
+		c.require(vs.rotation() <= MaxRotation,
+			"the validators' powers are too fine: scale them down, so that they add up to at most %d", MaxRotation)
+	}
+}
+
+// rotation is the number of turns after which the order of proposers repeats. All powers must be positive.
+func (vs Validators) rotation() int64 {
+	var divisor int64
+	for _, v := range vs {
+		for rest := v.Power; rest > 0; {
+			divisor, rest = rest, divisor%rest
+		}
+	}
+	return vs.Power() / divisor
 }
 
 func (cs *Custodians) validate(c *checker) {

@@ -56,8 +56,8 @@ func BlankResults(txs int) []*abci.ExecTxResult {
 }
 
 // rotated returns a set after that many turns. The rotation comes to repeat, with equal powers after one turn each,
-// so the cost does not grow with the chain. The repeat is looked for against a mark that moves up at each power of
-// two, which is Brent's method.
+// and a genesis whose rotation is long is refused. So the cost does not grow with the chain. The repeat is looked for
+// against a mark that moves up at each power of two, which is Brent's method.
 func rotated(first *types.ValidatorSet, turns int64) *types.ValidatorSet {
 	samePriority := func(a, b *types.Validator) bool { return a.ProposerPriority == b.ProposerPriority }
 	set := first.Copy()
