@@ -320,7 +320,7 @@ func (l *Lanes) Followed(height unit.Height, _ block.Cut) {
 }
 
 // Forgotten reports whether no upstream keeps the batches of that block.
-func (l *Lanes) Forgotten(height unit.Height) bool {
+func (l *Lanes) Forgotten(height unit.Height, _ bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	in := l.at(height)

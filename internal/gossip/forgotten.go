@@ -10,21 +10,22 @@ import (
 // A book that is given up may be one of the last, and then every resting order goes with it. One honest
 // witness has each committed block's batches on its disk, so they are lost only if that disk is.
 const (
-	// shortDoubt is how long the batches are sought when every validator can be asked. It is
-	// time enough to find one that has them among f that claim to.
+	// shortDoubt is how long the batches are sought, with none arriving, once nobody who is silent need be waited
+	// for. It is time enough to find one that has them among f that claim to.
 	shortDoubt = 20 * unit.Second
-	// longDoubt is how long they are sought while some validator is down. It is time enough to restart a machine.
-	longDoubt = 600 * unit.Second
+	// blankDoubt takes its place for a blank book, which has nothing to lose.
+	blankDoubt = 3 * unit.Second
 )
 
-// Forgotten reports whether, by the adverts, the batches of the block at height
-// are no longer to be had. A book that waits for them should keep asking.
+// Forgotten reports whether the batches of the block at height are no longer to be had. A book that waits for them
+// should keep asking. A blank book is one that has followed no cut since genesis or a reset.
 //
-// Neither liars nor other books that wait for the same block can keep it false for ever.
-func (g *Gossip) Forgotten(height unit.Height) bool {
+// It is false for as long as the batches keep arriving, however slowly. It is also false for as long as a validator
+// that may have them is silent, if the books that wait for them are enough to trade. Nothing else keeps it false.
+func (g *Gossip) Forgotten(height unit.Height, blank bool) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	var c census
+	c := census{blank: blank, gathered: g.store.BytesOf(func(h unit.Height) bool { return h == height })}
 	validators, now := g.cfg.Genesis.Validators, g.now()
 	for i := range g.peers {
 		audible := i == int(g.cfg.Self) || time.Since(g.cfg.Orders.LastHeard(i)) < silentAfter
@@ -41,11 +42,18 @@ type census struct {
 	holding int64 // have followed it, and keep them
 	past    int64 // have followed it, and do not
 	waiting int64 // have yet to follow it
+	stuck   int64 // have a book that has yet to follow it
+
+	blank    bool // this validator's book is
+	gathered int  // how much of the block this validator has
 }
 
 func (c *census) count(a *advert, power int64, audible bool, height unit.Height) {
 	if audible {
 		c.audible += power
+	}
+	if 0 < a.book && a.book < height {
+		c.stuck += power
 	}
 	switch {
 	case a.oldest <= height && height <= a.book:
@@ -60,6 +68,7 @@ func (c *census) count(a *advert, power int64, audible bool, height unit.Height)
 // A doubt is an unbroken time in which a block's batches have looked lost.
 type doubt struct {
 	height   unit.Height
+	gathered int
 	since    unit.Time
 	allHeard unit.Time // since when every validator has been audible
 }
@@ -76,11 +85,19 @@ func (d *doubt) forgotten(height unit.Height, c census, validators genesis.Valid
 		*d = doubt{}
 		return false
 	}
-	if d.height != height {
-		*d = doubt{height: height, since: now, allHeard: now}
+	if d.height != height || d.gathered != c.gathered {
+		*d = doubt{height: height, gathered: c.gathered, since: now, allHeard: now}
 	}
 	if c.audible < validators.Power() {
 		d.allHeard = now
 	}
-	return now-d.allHeard >= shortDoubt || now-d.since >= longDoubt
+	if c.blank {
+		return now-d.since >= blankDoubt
+	}
+	// With fewer than f+1 books, the others have lost theirs too, and trading must not wait for those who are down.
+	enoughBooks := c.stuck+c.holding >= validators.OneHonest()
+	if !enoughBooks {
+		return now-d.since >= shortDoubt
+	}
+	return now-d.allHeard >= shortDoubt
 }

@@ -25,7 +25,8 @@ func TestWhenABlockIsForgotten(t *testing.T) {
 		"a quorum dropped it":                   {[]advert{waits, dropped, dropped, dropped}, true, 0},
 		"f+1 dropped it, and two books wait":    {[]advert{waits, waits, dropped, dropped}, true, shortDoubt},
 		"its witnesses crashed":                 {[]advert{waits, waits, restarted, restarted}, true, shortDoubt},
-		"a witness is down":                     {[]advert{waits, waits, restarted}, true, longDoubt},
+		"a witness is down":                     {[]advert{waits, waits, restarted}, true, never},
+		"one is down, and no other has a book":  {[]advert{waits, restarted, restarted}, true, shortDoubt},
 		"a liar claims it":                      {[]advert{waits, waits, waits, holds}, true, shortDoubt},
 		"no batches are getting through":        {[]advert{waits, waits, waits, holds}, false, never},
 		"those who may hold it cannot be heard": {[]advert{waits, waits}, true, never},
@@ -35,11 +36,40 @@ func TestWhenABlockIsForgotten(t *testing.T) {
 			c.count(&test.adverts[i], 1, test.audible, height)
 		}
 		var d doubt
-		for _, waited := range []unit.Time{0, shortDoubt - 1, shortDoubt, longDoubt - 1, longDoubt} {
+		for _, waited := range []unit.Time{0, shortDoubt - 1, shortDoubt, 600 * unit.Second, 86_400 * unit.Second} {
 			want := test.after != never && waited >= test.after
 			if got := d.forgotten(height, c, validators, unit.Second+waited); got != want {
 				t.Errorf("%s: forgotten after %v: %v", name, waited.Duration(), got)
 			}
 		}
+	}
+}
+
+func TestABlockIsNotForgottenWhileItsBatchesArrive(t *testing.T) {
+	const height = 5
+	validators := testkit.Genesis(4, 1).Validators
+	for blank, limit := range map[bool]unit.Time{false: shortDoubt, true: blankDoubt} {
+		c := census{audible: 4, holding: 1, waiting: 3, stuck: 3, blank: blank}
+		var d doubt
+		now := unit.Second
+		for range 100 {
+			now += limit
+			c.gathered++
+			if d.forgotten(height, c, validators, now) {
+				t.Fatalf("blank %v: given up after %v, though a batch has just come", blank, now.Duration())
+			}
+		}
+		if d.forgotten(height, c, validators, now+limit-1) || !d.forgotten(height, c, validators, now+limit) {
+			t.Errorf("blank %v: not given up exactly %v after the last batch", blank, limit.Duration())
+		}
+	}
+}
+
+func TestABlankBookWaitsForNobodyWhoIsDown(t *testing.T) {
+	validators := testkit.Genesis(4, 1).Validators
+	c := census{audible: 3, waiting: 3, stuck: 3, blank: true}
+	var d doubt
+	if d.forgotten(5, c, validators, unit.Second) || !d.forgotten(5, c, validators, unit.Second+blankDoubt) {
+		t.Errorf("not given up after exactly %v", blankDoubt.Duration())
 	}
 }

@@ -28,7 +28,7 @@ func TestEveryBookReadsTheSameSpans(t *testing.T) {
 	}
 	meshtest.Eventually(t, "book heights are advertised", func() bool { return net.nodes[0].BookHeight(3) == 8 })
 	for i, node := range net.nodes {
-		if s := node.Stats(); s.Backlog != 0 || s.Loose != 0 || s.Void+s.Forged > 0 || node.Forgotten(1) {
+		if s := node.Stats(); s.Backlog != 0 || s.Loose != 0 || s.Void+s.Forged > 0 || node.Forgotten(1, false) {
 			t.Errorf("validator %d: %+v", i, s)
 		}
 	}
@@ -360,13 +360,13 @@ func TestPrunedBlocksAreForgotten(t *testing.T) {
 		net.follow(0)
 		return net.nodes[3].BookHeight(0) > 1
 	})
-	if net.nodes[3].Forgotten(1) {
+	if net.nodes[3].Forgotten(1, false) {
 		t.Fatal("block 1 was dropped before a quorum's books were past it")
 	}
 	meshtest.Eventually(t, "block 1 is forgotten", func() bool {
 		net.block(0, 0)
 		net.follow(0, 1, 2)
-		return net.nodes[3].Forgotten(1)
+		return net.nodes[3].Forgotten(1, false)
 	})
 }
 
@@ -409,7 +409,7 @@ func FuzzMessages(f *testing.F) {
 		mesh.Decoded(g.onMissed)(1, msg)
 		g.onForwarded(1, msg)
 		g.pull()
-		g.Forgotten(1)
+		g.Forgotten(1, false)
 		cut := block.Cut(wire.List[block.Tip](wire.NewReader(msg), 3))
 		_, _ = g.Read(ended, net.cuts[0], cut, unit.Validator(len(msg)))
 		_ = g.Judge(net.cuts[0], cut, nil)

@@ -40,6 +40,8 @@ type peer struct {
 	exposedUntil    unit.Time // a fork of its lane was passed on
 	complainedUntil unit.Time // it was told of a batch of its lane that had to be pulled
 
+	supply supply
+
 	allowance   *rate.Limiter // of bytes served to it
 	forkChecks  *rate.Limiter // of its proofs of forks that are verified
 	share       *rate.Limiter // of the work that it sends which counts in the capacity

@@ -19,7 +19,7 @@ const (
 // A ration shares catchUpRate equally among the peers that are catching up. So liars
 // who ask without end cannot starve an honest laggard, as they could with one common pool.
 //
-// Batches that have not committed are not rationed in this way, because the next block may wait for them.
+// Batches that have not committed, or whose block is scarce, are not rationed in this way, because the next block may wait for them.
 type ration []asker // by validator
 
 type asker struct {

@@ -52,6 +52,7 @@ func TestOnlyCommittedBatchesAreRationed(t *testing.T) {
 	uncommitted := lane.Want{Origin: 3, From: committed.To, To: origin.Tip}
 
 	donor.mu.Lock()
+	donor.peers[2].book, donor.peers[3].book = 1, 1 // These two are stopped, so no advert changes that.
 	for range 1000 { // a debt of a minute
 		donor.ration[2].allowance.ReserveN(time.Now(), maxAnswerBytes)
 	}

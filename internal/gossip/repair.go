@@ -56,6 +56,9 @@ type request struct {
 	sent     unit.Time
 	answered bool
 	needed   unit.Time // when the stretch was last found missing
+
+	measured bool // it is for a block that holds up the books, so it shows its peer's pace
+	supplied int  // the peer's supply.bytes when it was sent
 }
 
 // answered runs once all that from sent in answer to a pull has been stored.
@@ -73,14 +76,19 @@ func (g *Gossip) answered(from unit.Validator, sent, now unit.Time) {
 type round struct {
 	*Gossip
 	now, latency unit.Time
+	nextBlock    unit.Height // the first of which the book lacks a batch, or 0
 	wants        map[unit.Validator][]lane.Want
 }
 
 func (g *Gossip) pull() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r := round{g, g.now(), g.repair.latency(), map[unit.Validator][]lane.Want{}}
-	for _, gap := range g.store.AppendGaps(nil) {
+	r := round{Gossip: g, now: g.now(), latency: g.repair.latency(), wants: map[unit.Validator][]lane.Want{}}
+	gaps := g.store.AppendGaps(nil)
+	if len(gaps) > 0 {
+		r.nextBlock = gaps[0].Height
+	}
+	for _, gap := range gaps {
 		if !g.awaitsReload(gap) {
 			r.fillGap(gap, g.cfg.Self)
 		}
@@ -109,6 +117,12 @@ func (g *Gossip) pull() {
 func (r *round) fillGap(gap lane.Gap, source unit.Validator) {
 	key := stretch{gap.Origin, gap.From, gap.Goal}
 	if r.awaits(key, gap.Want) || r.now-gap.Since < r.graceFor(gap, source) {
+		return
+	}
+	if r.holdsUpBooks(gap) {
+		if peer, ok := r.bestSupplier(gap); ok && r.ask(key, gap.Want, peer) {
+			r.repair.requests[key].measured = true
+		}
 		return
 	}
 	last := r.repair.requests[key]
@@ -199,6 +213,10 @@ func (r *round) awaits(key stretch, want lane.Want) bool {
 		return true
 	}
 	p := &r.peers[q.peer]
+	if q.measured {
+		p.supply.measure(p.supply.bytes-q.supplied, age, r.now)
+		q.measured = false
+	}
 	switch {
 	case q.want != want:
 	case want.To.Hash != (unit.Hash{}):
@@ -212,11 +230,13 @@ func (r *round) awaits(key stretch, want lane.Want) bool {
 	return false
 }
 
-func (r *round) ask(key stretch, want lane.Want, peer unit.Validator) {
-	if len(r.wants[peer]) < maxWants {
-		r.wants[peer] = append(r.wants[peer], want)
-		r.repair.requests[key] = &request{want: want, peer: peer, sent: r.now, needed: r.now}
+func (r *round) ask(key stretch, want lane.Want, peer unit.Validator) (asked bool) {
+	if len(r.wants[peer]) >= maxWants {
+		return false
 	}
+	r.wants[peer] = append(r.wants[peer], want)
+	r.repair.requests[key] = &request{want: want, peer: peer, sent: r.now, needed: r.now, supplied: r.peers[peer].supply.bytes}
+	return true
 }
 
 func (r *round) audible(peer unit.Validator) bool {

@@ -11,6 +11,9 @@ import (
 // Save, after a Read of the same cuts, begins to write the batches between them to disk. A witness
 // must not sign until the function that Save returns has returned nil; see package cutlog.
 func (g *Gossip) Save(height unit.Height, from, to block.Cut) (wait func() error) {
+	if err := g.mayWitness(); err != nil {
+		return func() error { return err }
+	}
 	return g.SaveCommitted(height, from, to)
 }
 

@@ -52,7 +52,8 @@ func (g *Gossip) answer(to unit.Validator, wants []lane.Want) (batches []*lane.B
 			if size >= room {
 				break
 			}
-			if g.store.Settled(b) && !g.ration.take(to, len(b.Raw), now) {
+			rationed := g.store.Settled(b) && !g.scarce(g.store.BlockOf(b))
+			if rationed && !g.ration.take(to, len(b.Raw), now) {
 				break
 			}
 			batches = append(batches, b)

@@ -62,8 +62,11 @@ func (s *Store) committedCut() block.Cut {
 	return cut
 }
 
-func (s *Store) settle(e *entry, height unit.Height) {
+func (s *Store) settle(e *entry, w *Walk) {
+	height := w.height
 	e.settled = true
+	e.block = height
+	w.bytes += entryBytes + len(e.Raw)
 	s.lanes[e.Origin].looseWork -= e.Work()
 	s.bytes += entryBytes + len(e.Raw)
 	if ahead := s.ahead(); len(ahead) == 0 || height < ahead[0].height || height > ahead[min(len(ahead), decodedAhead)-1].height {
@@ -130,8 +133,8 @@ type Retention struct {
 // Prune drops blocks beyond the retention once this book, and the books of a
 // quorum, are past them: quorumPast is the height that those have reached.
 //
-// At twice the retention's bytes it waits for nobody. So many later blocks
-// were witnessed by books that can serve a checkpoint.
+// At twice the retention's bytes it waits for nobody. A witness stops signing well before
+// that if other books still need its blocks, so it never has to drop the last copy of one.
 func (s *Store) Prune(keep Retention, quorumPast unit.Height, now unit.Time) {
 	if s.followed != nil {
 		quorumPast = min(quorumPast, s.book)
@@ -163,6 +166,16 @@ func (s *Store) dropOldest() {
 
 // Heights are the oldest block whose batches are kept, the book's and the ledger's.
 func (s *Store) Heights() (oldest, book, ledger unit.Height) { return s.floor + 1, s.book, s.height }
+
+// BytesOf estimates the memory held by the batches that are here of the committed blocks that count.
+func (s *Store) BytesOf(counts func(block unit.Height) bool) (bytes int) {
+	for _, w := range s.blocks {
+		if counts(w.height) {
+			bytes += w.bytes
+		}
+	}
+	return bytes
+}
 
 // RetainedBytes estimates the memory that committed batches hold.
 func (s *Store) RetainedBytes() int { return s.bytes }

@@ -24,6 +24,7 @@ type entry struct {
 	route     Route       // by which it came
 	spread    bool        // Rare has offered it
 	settled   bool        // it is known to lie below a committed cut
+	block     unit.Height // of that cut's block
 	removed   bool
 }
 

@@ -53,6 +53,9 @@ func (s *Store) Settled(b *Batch) bool {
 	return s.Holds(b) && s.lanes[b.Origin].byTip[b.Tip()].settled
 }
 
+// BlockOf is the height of the block that committed b, which must be Settled.
+func (s *Store) BlockOf(b *Batch) unit.Height { return s.lanes[b.Origin].byTip[b.Tip()].block }
+
 // Add takes a batch that Verify has judged, and reports whether it was kept.
 func (s *Store) Add(c Checked, route Route, now unit.Time) bool {
 	if c.Verdict == Forged || s.Holds(c.Batch) || (route != Own && !s.Admits(c.Batch)) {

@@ -26,6 +26,7 @@ type Walk struct {
 	trails    []*trail // of the lanes that moved, by origin
 	open      int      // trails that have not reached the earlier cut
 	work      Work
+	bytes     int // that the settled batches hold
 	err       error
 	closed    bool
 }
@@ -110,7 +111,7 @@ func (s *Store) advance(t *trail) {
 		e.heardOf, e.touched = min(e.heardOf, w.since), s.height
 		w.work += e.Work()
 		if w.committed {
-			s.settle(e, w.height)
+			s.settle(e, w)
 			continue
 		}
 		e.walks++

@@ -122,7 +122,7 @@ func (r *Replica) follow(ctx context.Context, height unit.Height) error {
 		return r.followWith(s, from, InputOf(height, s.header.Time, s.cut, span))
 	case attempt.Err() == nil:
 		return fmt.Errorf("reading the cut of committed block %d: %w", height, err)
-	case r.cfg.Lanes.Forgotten(height):
+	case r.cfg.Lanes.Forgotten(height, r.blank()):
 		r.lose(height, "its peers no longer keep the gossip that it needs")
 	}
 	return ctx.Err()

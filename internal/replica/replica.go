@@ -34,7 +34,7 @@ type Lanes interface {
 	Watcher
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	Followed(height unit.Height, cut block.Cut)
-	Forgotten(height unit.Height) bool
+	Forgotten(height unit.Height, blank bool) bool
 }
 
 // Config connects a Replica.

@@ -60,3 +60,10 @@ func (r *Replica) startEmpty(height unit.Height, state *ledger.State) {
 	r.beginPeriod()
 	r.arrive(height, state)
 }
+
+// blank reports whether the book has followed no cut since it started empty.
+func (r *Replica) blank() bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.state != nil && StartsEmpty(r.state)
+}
