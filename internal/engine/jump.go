@@ -33,15 +33,34 @@ func (e *Engine) Behind() (blocks uint64, stranded bool) {
 
 // PrepareJump fetches and stores the decided block of a height that is ahead.
 func (e *Engine) PrepareJump(ctx context.Context, height uint64) error {
+	b, err := e.awaitAhead(ctx, int64(height))
+	if err != nil {
+		return err
+	}
+	return e.stores.db.SetSync(jumpKey, b.sent.Append(nil))
+}
+
+// BlockAhead fetches the decided block of a height that is ahead. It returns the
+// block's transactions, and the app's root before them.
+func (e *Engine) BlockAhead(ctx context.Context, height uint64) (txs [][]byte, rootBefore []byte, err error) {
+	b, err := e.awaitAhead(ctx, int64(height))
+	if err != nil {
+		return nil, nil, err
+	}
+	return b.Txs.ToSliceOfBytes(), b.AppHash, nil
+}
+
+// awaitAhead refuses the open height too: once that block is here it is applied, so there is nothing to jump over.
+func (e *Engine) awaitAhead(ctx context.Context, height int64) (*proved, error) {
 	for {
-		if e.schedule.position().height > int64(height) {
-			return fmt.Errorf("block %d has been applied meanwhile", height)
+		if e.schedule.position().height >= height {
+			return nil, fmt.Errorf("the blocks before %d have been applied meanwhile", height)
 		}
-		if b := e.fetcher.fetchAhead(int64(height)); b != nil {
-			return e.stores.db.SetSync(jumpKey, b.sent.Append(nil))
+		if b := e.fetcher.fetchAhead(height); b != nil {
+			return b, nil
 		}
 		if err := watch.Sleep(ctx, minAskGap); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }

@@ -46,6 +46,7 @@ const (
 	KindPage         // orders: the answer to that request
 	KindObserverWant // control: as KindWant, on behalf of the sender's observers
 	KindAttestation  // control: the answer to that, which is signed
+	KindCertified    // control: checkpoints that the sender holds and f+1 have signed
 
 	// Packages conduct and census report on validators.
 	KindSuspects // control: the proposers that the sender would skip
@@ -91,6 +92,7 @@ var kindNames = [kindsEnd]string{
 	KindPage:          "page",
 	KindObserverWant:  "observer-want",
 	KindAttestation:   "attestation",
+	KindCertified:     "certified",
 	KindSuspects:      "suspects",
 	KindBulletin:      "bulletin",
 	KindAskStatements: "ask-statements",

@@ -67,6 +67,7 @@ func (d *donor) run(ctx context.Context, syncing func() bool) error {
 func (d *donor) due(at replica.Position, passed unit.Height) (height unit.Height, askers []unit.Validator) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.ration.stalled = d.Head.Load().Idle >= stalledAfter
 	for height = max(at.Height, passed+1); at.HasBook && height <= at.Height+1; height++ {
 		if askers = d.ration.grant(height, at.Book.Orders, time.Now()); askers != nil {
 			break
@@ -102,4 +103,16 @@ func (d *donor) askedSince(v unit.Validator, t time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.ration.askers[v].heard.After(t)
+}
+
+// askingPower is the power of the validators that are asking for a book.
+func (d *donor) askingPower() (power int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for v := range d.Genesis.Validators {
+		if d.ration.askers[v].asking(time.Now()) {
+			power += d.Genesis.Validators[v].Power
+		}
+	}
+	return power
 }

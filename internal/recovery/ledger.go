@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -27,11 +28,17 @@ const (
 	haltedAfter = 3 * time.Second
 	// landingWait bounds the wait for the block that goes with a ledger.
 	landingWait = 30 * time.Second
+	// strandedWithBook is how much longer a validator that is only a little behind waits for its next block
+	// if its book has orders. It is time enough to ask every peer, and for a slow link to clear.
+	strandedWithBook = time.Minute
+	// maxLedgerChunks bounds a ledger that is taken from one peer, to 512 MiB.
+	maxLedgerChunks = 1024
 )
 
 // Chain is the consensus engine; see package engine.
 type Chain interface {
 	Behind() (blocks uint64, stranded bool)
+	BlockAhead(ctx context.Context, height uint64) (txs [][]byte, rootBefore []byte, err error)
 	PrepareJump(ctx context.Context, height uint64) error
 }
 
@@ -120,34 +127,82 @@ func (l *Ledgers) prepare(s Snapshot, halted bool) *shelved {
 // block cannot be had. It then returns a ledger to jump to, for which chain has
 // been prepared. Blocks go on being applied meanwhile, and may win the race.
 func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snapshot, error) {
+	need := jumpNeed{farBehind: farBehind}
 	for watch.Sleep(ctx, askEvery/2) == nil {
-		behind, stranded := chain.Behind()
-		if behind <= farBehind && !stranded {
+		targets, needed := l.targets(chain, &need)
+		if !needed {
 			continue
 		}
-		worthwhile := l.Head.Load().Height
-		if !stranded {
-			worthwhile += unit.Height(farBehind / 2)
+		l.Control.Broadcast(mesh.KindLedgerWant, (&want{targets.from}).Append(nil))
+		offers := l.finder.survey()
+		best, donors := offers.best(func(h unit.Height) bool { return h >= targets.from })
+		if donors == nil && targets.urgent {
+			best, donors = l.finder.lone(offers, func(c checkpoint) bool {
+				return targets.from <= c.Height && c.Height <= targets.to && c.Chunks.Count <= maxLedgerChunks
+			})
 		}
-		l.Control.Broadcast(mesh.KindLedgerWant, (&want{worthwhile + 1}).Append(nil))
-		best, donors := l.finder.survey().best(func(h unit.Height) bool { return h > worthwhile })
 		if donors == nil {
 			continue
 		}
 		began := time.Now()
 		state, err := l.fetch(ctx, chain, best, donors)
-		if err == nil {
-			l.Logger.Info("fetched the ledger", "height", best.Height, "chunks", best.Chunks.Count, "took", time.Since(began))
-			return Snapshot{best.Height, state}, nil
+		if err != nil {
+			l.Logger.Warn("could not fetch the ledger", "height", best.Height, "err", err)
+			continue
 		}
-		l.Logger.Warn("could not fetch the ledger", "height", best.Height, "err", err)
+		// A jump costs the book in memory, so it is made only if the blocks have not come meanwhile.
+		behind, stranded := chain.Behind()
+		if !stranded && behind <= farBehind/2 {
+			l.Logger.Info("not jumping to the ledger that was fetched: the blocks came first", "height", best.Height)
+			continue
+		}
+		l.Logger.Info("fetched the ledger", "height", best.Height, "chunks", best.Chunks.Count, "took", time.Since(began))
+		return Snapshot{best.Height, state}, nil
 	}
 	return Snapshot{}, ctx.Err()
 }
 
+func (l *Ledgers) targets(chain Chain, need *jumpNeed) (targets, bool) {
+	behind, stranded := chain.Behind()
+	hasOrders := l.Replica.Position.Load().Book.Orders > 0
+	return need.targets(l.Head.Load().Height, behind, stranded, hasOrders, time.Now())
+}
+
+// A jumpNeed decides whether a validator should jump.
+type jumpNeed struct {
+	farBehind uint64
+	following time.Time // when the validator was last not stranded
+}
+
+// targets are the heights that are worth a jump.
+type targets struct {
+	from, to unit.Height // to is the highest that is known to be decided
+	urgent   bool        // the next block cannot be had, so nothing but a jump will do
+}
+
+func (n *jumpNeed) targets(head unit.Height, behind uint64, stranded, hasOrders bool, now time.Time) (t targets, needed bool) {
+	if !stranded || n.following.IsZero() {
+		n.following = now
+	}
+	// The next height is never worth a jump, which would need that block just the same.
+	t = targets{from: head + 2, to: head + unit.Height(behind)}
+	guardsBook := hasOrders && behind <= n.farBehind && now.Sub(n.following) < strandedWithBook
+	if stranded && !guardsBook {
+		t.urgent = true
+		return t, t.from <= t.to
+	}
+	t.from = max(t.from, head+unit.Height(n.farBehind/2)+1)
+	return t, behind > n.farBehind
+}
+
+// fetch trusts no donor: the ledger must have the root that its committed block gives.
 func (l *Ledgers) fetch(ctx context.Context, chain Chain, c checkpoint, donors []unit.Validator) (state *ledger.State, err error) {
+	root, err := rootAfter(ctx, chain, c.Height)
+	if err != nil {
+		return nil, err
+	}
 	err = l.finder.fetch(ctx, c, donors, func(r io.Reader) (err error) {
-		state, err = ReadLedger(r, l.Genesis)
+		state, err = ReadLedgerWithRoot(r, l.Genesis, root)
 		return err
 	})
 	if err != nil {
@@ -156,6 +211,25 @@ func (l *Ledgers) fetch(ctx context.Context, chain Chain, c checkpoint, donors [
 	ctx, cancel := context.WithTimeout(ctx, landingWait)
 	defer cancel()
 	return state, chain.PrepareJump(ctx, uint64(c.Height))
+}
+
+// rootAfter is the ledger's root after the committed block of a height that is ahead.
+func rootAfter(ctx context.Context, chain Chain, height unit.Height) (root unit.Hash, err error) {
+	ctx, cancel := context.WithTimeout(ctx, landingWait)
+	defer cancel()
+	txs, rootBefore, err := chain.BlockAhead(ctx, uint64(height))
+	if err != nil {
+		return root, err
+	}
+	if len(txs) == 0 { // An empty block changes nothing.
+		copy(root[:], rootBefore)
+		return root, nil
+	}
+	header, err := wire.Decode[block.Header](txs[0])
+	if err != nil {
+		return root, err
+	}
+	return header.Ledger, nil
 }
 
 // WriteLedger writes the same bytes on every validator: its records, in key order.

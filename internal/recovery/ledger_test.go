@@ -83,3 +83,40 @@ func TestLiarsGetFewLedgers(t *testing.T) {
 		t.Errorf("written in each hour: %v", written)
 	}
 }
+
+func TestWhenAJumpIsNeeded(t *testing.T) {
+	const head, farBehind, none = 100, 256, 0
+	for name, test := range map[string]struct {
+		behind              uint64
+		stranded, hasOrders bool
+		waited              time.Duration
+		from                unit.Height
+	}{
+		"a little behind":                     {10, false, false, time.Hour, none},
+		"far behind":                          {300, false, true, 0, head + 129},
+		"stranded one block behind":           {1, true, false, time.Hour, none},
+		"stranded with nothing to lose":       {10, true, false, 0, head + 2},
+		"stranded with a book, for a moment":  {10, true, true, strandedWithBook - 1, none},
+		"stranded with a book, for long":      {10, true, true, strandedWithBook, head + 2},
+		"stranded with a book, far behind it": {300, true, true, 0, head + 2},
+	} {
+		need, began := jumpNeed{farBehind: farBehind}, time.Now()
+		need.targets(head, 0, false, test.hasOrders, began)
+		got, needed := need.targets(head, test.behind, test.stranded, test.hasOrders, began.Add(test.waited))
+		if needed != (test.from != none) || (needed && got.from != test.from) {
+			t.Errorf("%s: needed %v, from height %d", name, needed, got.from)
+		}
+	}
+}
+
+func TestLoneDonorsTakeTurns(t *testing.T) {
+	small, large := checkpoint{Height: 16}, checkpoint{Height: 16}
+	small.Chunks.Count, large.Chunks.Count = 1, 1000
+	offers := surveyOf(group{1, holding(large)}, group{1, holding(small)})
+	f := newFinder(Config{}, mesh.KindLedgerGet)
+	for _, want := range []unit.Validator{1, 0, 1, 0} {
+		if _, donors := f.lone(offers, func(checkpoint) bool { return true }); len(donors) != 1 || donors[0] != want {
+			t.Fatalf("chose %v, want %d", donors, want)
+		}
+	}
+}

@@ -49,6 +49,8 @@ const askLife = 2 * askEvery
 type ration struct {
 	askers []asker               // by validator
 	recent [maxBurst]unit.Height // of the last checkpoints, newest first; 0 for none
+	// stalled says that trading has stopped, perhaps for want of the very book that is asked for. No debt then counts.
+	stalled bool
 }
 
 type asker struct {
@@ -130,12 +132,17 @@ func (r *ration) dueLedger(height unit.Height, halted bool, now time.Time) (due 
 // step is what a height must be a multiple of for an asker to be due it.
 func (r *ration) step(a *asker, height, period unit.Height, now time.Time) unit.Height {
 	within := func(h, blocks unit.Height) bool { return h > 0 && height <= h+blocks }
+	burstSpent := within(r.recent[maxBurst-1], maxBurst*period)
 	switch doublings, last := a.doublings(now), r.recent[0]; {
+	case r.stalled && burstSpent:
+		return minPeriod
+	case r.stalled:
+		return quietStep
 	case doublings > 0:
 		return period << doublings
 	case !within(last, period):
 		return quietStep
-	case last >= a.from, within(r.recent[maxBurst-1], maxBurst*period):
+	case last >= a.from, burstSpent:
 		return period
 	}
 	return period / busySteps

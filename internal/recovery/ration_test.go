@@ -144,7 +144,7 @@ func TestLiarsGetFewCheckpointsAndDoNotDelayTheHonest(t *testing.T) {
 
 // requirePrompt restarts an honest validator, in a copy of the chain.
 func requirePrompt(t *testing.T, c chain) {
-	c.ration = &ration{slices.Clone(c.askers), c.recent}
+	c.ration = &ration{askers: slices.Clone(c.askers), recent: c.recent}
 	if began := c.height; c.restart(59) > began+peakPeriod {
 		t.Fatalf("an honest validator that asked at %d waited until %d", began, c.height)
 	}
@@ -207,6 +207,22 @@ func TestAskingAfterAnyPauseGainsNothing(t *testing.T) {
 				if periods := int(c.height / period); c.written > periods+maxBurst {
 					t.Errorf("%d orders: asking for %d and pausing for %d blocks got %d in %d periods", orders, burst, pause, c.written, periods)
 				}
+			}
+		}
+	}
+}
+
+// Trading may be waiting for this very book, and an empty block takes seconds.
+func TestADebtorDoesNotWaitWhileTradingHasStopped(t *testing.T) {
+	for stalled, limit := range map[bool]unit.Height{false: peakPeriod << longestWait, true: minPeriod} {
+		c := chainAt(peakPeriod<<longestWait, peakOrders)
+		c.askers[0].borrow(maxDebt, c.now)
+		c.stalled = stalled
+		for range 2 * maxBurst {
+			from := c.height
+			waited := c.restart(0) - from
+			if waited > limit || (!stalled && waited <= minPeriod) {
+				t.Fatalf("stalled %v: a debtor waited %d blocks", stalled, waited)
 			}
 		}
 	}

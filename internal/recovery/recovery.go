@@ -9,8 +9,8 @@
 //
 // If too few claim a book for that ever to succeed, the validator signs that
 // it has none and can get none. A quorum of those lets a proposer reset the
-// book. Slowness alone never does: a validator with a book, however far
-// behind, does not sign.
+// book. A validator with a book signs only if trading has stopped, and
+// nobody can take that book from it; see despair.go.
 package recovery
 
 import (
@@ -58,6 +58,7 @@ func New(cfg Config) *Service {
 	cfg.Control.Handle(mesh.KindAttestation, mesh.Decoded(s.agent.onAttestations))
 	cfg.Control.Handle(mesh.KindWant, mesh.Decoded(s.donor.onWant))
 	cfg.Control.Handle(mesh.KindOffer, mesh.Decoded(s.seeker.onOffer))
+	cfg.Control.Handle(mesh.KindCertified, s.seeker.certified.onCertified)
 	cfg.Control.Handle(mesh.KindGet, mesh.Decoded(s.donor.onGet))
 	cfg.Orders.Handle(mesh.KindChunk, mesh.Decoded(s.seeker.onChunk))
 	cfg.Control.Handle(mesh.KindBookless, mesh.Decoded(resets.onBookless))
@@ -69,6 +70,7 @@ func (s *Service) Run(ctx context.Context, syncing func() bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.donor.run(ctx, syncing) })
 	group.Go(func() error { return s.seeker.run(ctx, syncing) })
+	group.Go(func() error { return holder{s.seeker, s.agent}.run(ctx, syncing) })
 	return group.Wait()
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -15,7 +16,7 @@ import (
 // still has no book signs again every askEvery; one that has stopped may have found one.
 const wordLife = 4 * askEvery
 
-// resets gathers the validators' word that they have no book and can get none.
+// resets gathers the validators' word that the book cannot be recovered.
 type resets struct {
 	cfg Config
 
@@ -28,14 +29,17 @@ type word struct {
 	heard time.Time
 }
 
+func (w word) holdsFor(root unit.Hash) bool {
+	return time.Since(w.heard) < wordLife && w.Ledger == root
+}
+
 func newResets(cfg Config) *resets {
 	return &resets{cfg: cfg, latest: make([]word, len(cfg.Genesis.Validators))}
 }
 
-// sign gives this validator's word, for the ledger as it stands.
-func (r *resets) sign() {
-	state := r.cfg.Head.Load().State
-	if at := r.cfg.Replica.Position.Load(); replica.StartsEmpty(state) || at.HasBook || at.Restoring {
+// sign gives this validator's word for a ledger. The word lapses once a block has changed that ledger.
+func (r *resets) sign(state *ledger.State) {
+	if replica.StartsEmpty(state) {
 		return // a reset has just been committed
 	}
 	root := state.Root()
@@ -53,6 +57,20 @@ func (r *resets) onBookless(from unit.Validator, m *bookless) {
 	}
 }
 
+// othersWant reports whether f+1 others have lately given their word for the ledger with that root.
+func (r *resets) othersWant(root unit.Hash) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	validators := r.cfg.Genesis.Validators
+	var power int64
+	for v, m := range r.latest {
+		if v != int(r.cfg.Self) && m.holdsFor(root) {
+			power += validators[v].Power
+		}
+	}
+	return power >= validators.OneHonest()
+}
+
 // ResetBlock is the block that resets the book after the head, or nil unless a
 // quorum has lately signed for one.
 func (r *resets) ResetBlock() *block.Block {
@@ -62,7 +80,7 @@ func (r *resets) ResetBlock() *block.Block {
 	var certificate block.Certificate
 	var power int64
 	for v, m := range r.latest {
-		if time.Since(m.heard) < wordLife && m.Ledger == head.State.Root() {
+		if m.holdsFor(head.State.Root()) {
 			certificate = append(certificate, block.Endorsement{Validator: unit.Validator(v), Signature: m.Signature})
 			power += validators[v].Power
 		}

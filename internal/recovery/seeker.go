@@ -17,9 +17,6 @@ import (
 const (
 	// askEvery is how often a validator with no book asks its peers.
 	askEvery = 500 * time.Millisecond
-	// despairAfter is how long recovery must look hopeless, without a break,
-	// before this validator signs for a reset. It lets slow holders be heard.
-	despairAfter = 3 * time.Second
 	// leapAfter is the lag beyond which a checkpoint replaces a book that is not
 	// catching up. The old book is kept until the new one is whole.
 	leapAfter = 20 * time.Second
@@ -32,13 +29,14 @@ const (
 // seeker finds a book whenever the replica has none, or one that is far behind.
 type seeker struct {
 	*finder
-	resets *resets
-	rest   rest
-	trend  trend
+	certified *certifiedOffers
+	resets    *resets
+	rest      rest
+	trend     trend
 }
 
 func newSeeker(cfg Config, resets *resets) *seeker {
-	return &seeker{finder: newFinder(cfg, mesh.KindGet), resets: resets}
+	return &seeker{finder: newFinder(cfg, mesh.KindGet), certified: newCertifiedOffers(cfg.Genesis), resets: resets}
 }
 
 // A rest is the time after a checkpoint in which its book is not given up for lagging.
@@ -88,7 +86,7 @@ func (s *seeker) needed() bool {
 // seek returns once there is a recent book, however that came about. The
 // ledger goes first: votes need it, and a checkpoint would only age meanwhile.
 func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
-	for lastHope := time.Now(); s.needed(); {
+	for waiting := (despair{}); s.needed(); {
 		if !syncing() {
 			s.ask()
 		}
@@ -96,13 +94,19 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 			return err
 		}
 		offers := s.survey()
-		if best, donors := offers.best(s.Replica.CanAdopt); donors != nil {
+		best, donors := offers.best(s.Replica.CanAdopt)
+		if donors == nil {
+			best, donors = s.certified.newest(s.Replica.CanAdopt)
+		}
+		if donors != nil {
 			s.adopt(ctx, best, donors)
-			lastHope = time.Now()
-		} else if !offers.hopeless() {
-			lastHope = time.Now()
-		} else if time.Since(lastHope) >= despairAfter {
-			s.resets.sign()
+			waiting = despair{}
+			continue
+		}
+		state := s.Head.Load().State
+		overdue := waiting.enough(offers, time.Now())
+		if overdue && !s.Replica.Position.Load().HasBook {
+			s.resets.sign(state)
 		}
 	}
 	return nil
@@ -155,11 +159,18 @@ func (s survey) best(usable func(unit.Height) bool) (best checkpoint, donors []u
 // hopeless reports whether a quorum say that they have no book, which leaves
 // too few to vouch for a checkpoint.
 func (s survey) hopeless() bool {
-	var without int64
+	_, without := s.books()
+	return without >= s.validators.Quorum()
+}
+
+// books is the power of those who say that they have a book, and of those who say that they have none.
+func (s survey) books() (with, without int64) {
 	for v, o := range s.offers {
-		if !o.HasBook {
+		if o.HasBook {
+			with += s.validators[v].Power
+		} else {
 			without += s.validators[v].Power
 		}
 	}
-	return without >= s.validators.Quorum()
+	return with, without
 }

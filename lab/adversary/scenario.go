@@ -141,8 +141,7 @@ func (w *world) crash(m *machine, losesDisk bool) {
 }
 
 // runDisaster has no liars. Any number of validators crash at once, and many may lose their disks, as long as
-// one that has the chain stays up. docs/recovery.md then promises no fork, and that trading resumes if the
-// chain can still be fetched.
+// one that has the chain stays up. docs/recovery.md then promises no fork, and that trading resumes.
 func (w *world) runDisaster() {
 	w.count("disasters")
 	w.settings.KeepBlocks = oneOf[uint64](0, fewestKept)
@@ -160,12 +159,6 @@ func (w *world) runDisaster() {
 		time.AfterFunc(between(0, oneOf(100*time.Millisecond, 3*time.Second)), m.start)
 	}
 
-	intact := w.those(func(m *machine) bool { return !m.amnesiac })
-	if w.settings.KeepBlocks > 0 && powerOf(intact) < w.genesis.Validators.OneHonest() {
-		// The old blocks may be gone, and too few remain to vouch for a ledger. A halt is allowed, and a fork is not.
-		time.Sleep(rebuildWithin / 2)
-		return
-	}
 	struckAt := time.Now()
 	rebuilt := func() bool {
 		top := w.judge.chain[w.judge.height()]

@@ -22,8 +22,7 @@ import (
 // A liar is a real validator whose messages and proposals are altered on their way out.
 type liar struct {
 	*machine
-	key      ed25519.PrivateKey
-	reformed bool
+	key ed25519.PrivateKey
 
 	garbles      float64            // the share of its messages that it alters
 	spared       map[mesh.Kind]bool // kinds that it leaves alone, so that its lies get further
@@ -64,7 +63,6 @@ func (l *liar) tell(to int, kind mesh.Kind, msg []byte) (mesh.Kind, []byte) {
 	}
 	l.said[kind] = append(l.said[kind], msg)
 	switch batch := kind == mesh.KindPush || kind == mesh.KindRelay; {
-	case l.reformed:
 	case batch && l.withholds && l.victims[to]:
 		l.count("lies: withheld batch")
 		return mesh.KindNone, nil
@@ -214,14 +212,14 @@ func (l *liar) despair() (mesh.Kind, []byte) {
 }
 
 func (l *liar) misprice(prices []unit.Ticks) {
-	if !l.reformed && l.forges {
+	if l.forges {
 		prices[rand.IntN(markets)] = oneOf[unit.Ticks](0, 1, l.genesis.Markets[0].MaxPrice())
 	}
 }
 
 // propose is what the liar proposes in place of a block.
 func (l *liar) propose(txs [][]byte) [][]byte {
-	if l.reformed || !l.forges || chance(0.3) {
+	if !l.forges || chance(0.3) {
 		return txs
 	}
 	l.count("lies: false block")

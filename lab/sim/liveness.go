@@ -16,8 +16,6 @@ const (
 	recoverWithin = 60 * time.Second
 	// maxStall is the longest gap between blocks that are not empty, while at most f fail.
 	maxStall = 15 * time.Second
-	// reformAfter is when liars who can block recovery for ever are made to stop.
-	reformAfter = 30 * time.Second
 )
 
 func (j *judge) watchProgress() {
@@ -42,9 +40,6 @@ func (j *judge) awaitRecovery() {
 	for complaint := j.unwell(calm); complaint != ""; complaint = j.unwell(calm) {
 		if now().Sub(calm) > recoverWithin {
 			j.fail("%v after the last fault, %s", recoverWithin, complaint)
-		}
-		if now().Sub(calm) > reformAfter {
-			j.reformIfStuck()
 		}
 		time.Sleep(250 * time.Millisecond)
 	}
@@ -73,24 +68,6 @@ func (j *judge) unwell(calm time.Time) (complaint string) {
 		return "no new order has traded"
 	}
 	return ""
-}
-
-// reformIfStuck ends the lying if crashes have left the honest fewer than f+1
-// books, and fewer than a quorum without one. That takes more than f faults, and
-// liars can then block both a checkpoint and a reset.
-func (j *judge) reformIfStuck() {
-	with := j.power(func(m *machine) bool { return m.liar == nil && m.hasBook() })
-	without := j.power(func(m *machine) bool { return m.liar == nil && !m.hasBook() })
-	if with >= j.genesis.Validators.OneHonest() || without >= j.genesis.Validators.Quorum() {
-		return
-	}
-	for _, m := range j.machines {
-		if m.liar != nil && !m.liar.reformed {
-			j.note("%v stops lying", m)
-			j.count("liars stopped, as they could block both checkpoint and reset")
-			m.liar.reformed = true
-		}
-	}
 }
 
 func (j *judge) compareBooks() {

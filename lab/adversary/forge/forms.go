@@ -89,6 +89,11 @@ type (
 		Checkpoint checkpoint
 		Signature  signature.Signature
 	}
+	certifieds struct{ All []certified }
+	certified  struct {
+		Checkpoint checkpoint
+		Signers    []block.Endorsement
+	}
 	getPage struct{ From, To unit.Height }
 	page    struct {
 		Top     unit.Height

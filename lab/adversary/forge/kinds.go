@@ -133,6 +133,7 @@ var RecoveryKinds = []*Kind{
 	meshKind[page](Orders, mesh.KindPage, 1),
 	meshKind[height](Control, mesh.KindObserverWant, 1),
 	meshKind[attestations](Control, mesh.KindAttestation, 1),
+	meshKind[certifieds](Control, mesh.KindCertified, 1),
 	meshKind[bulletin](Control, mesh.KindBulletin, 1),
 	meshKind[height](Control, mesh.KindAskStatements, 1),
 	meshKind[height](Control, mesh.KindNoStatements, 1),

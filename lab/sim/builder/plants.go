@@ -34,9 +34,9 @@ var plants = map[string][]edit{
 		{"internal/recovery/reset.go", "validators.Quorum()", "validators.OneHonest()"},
 		{"internal/recovery/seeker.go", "without >= s.validators.Quorum()", "without >= s.validators.OneHonest()"},
 	},
-	"nobody-asks-for-a-reset": {{"internal/recovery/seeker.go", "\t\t\ts.resets.sign()\n", ""}},
+	"nobody-asks-for-a-reset": {{"internal/recovery/seeker.go", "\t\t\ts.resets.sign(state)\n", "\t\t\t_ = state\n"}},
 
 	// Gossip.
 	"gaps-are-not-pulled":               {{"internal/gossip/repair.go", "\t\tr.ask(key, gap.Want, peer)\n", "\t\t_ = peer\n"}},
-	"lost-batches-are-awaited-for-ever": {{"internal/gossip/forgotten.go", "return now-d.allHeard >= shortDoubt || now-d.since >= longDoubt", "return false"}},
+	"lost-batches-are-awaited-for-ever": {{"internal/gossip/forgotten.go", "return g.doubt.forgotten(height, c, validators, now)", "return c.past >= validators.Quorum() && g.doubt.forgotten(height, c, validators, now)"}},
 }

@@ -1,0 +1,239 @@
+package node
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// A validator jumps if it looks for the block, as it does every 20 ms, while that block is being stored. So the liar waits for
+// one of hoardedParts times 64 KiB or more, which a sweep of hoardedQuotes makes. With a slow disk any block would do.
+const hoardedParts, hoardedQuotes = 4, 100 * envelope.MaxActions
+
+func hoardersPeerID(cfg *Config) p2p.ID {
+	return p2p.PubKeyToID(cmted25519.PrivKey(cfg.Key).PubKey())
+}
+
+// A stallingLink is a way to a port that can be held up. It loses nothing.
+type stallingLink struct{ held atomic.Bool }
+
+func (l *stallingLink) to(t *testing.T, target string) (address string) {
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = port.Close() })
+	pass := func(to, from net.Conn) {
+		defer to.Close()
+		_, _ = io.Copy(stallingWriter{to, l, t.Context()}, from)
+	}
+	go func() {
+		for near, err := port.Accept(); err == nil; near, err = port.Accept() {
+			if far, err := net.Dial("tcp", target); err != nil {
+				_ = near.Close()
+			} else {
+				go pass(near, far)
+				go pass(far, near)
+			}
+		}
+	}()
+	return port.Addr().String()
+}
+
+type stallingWriter struct {
+	to   io.Writer
+	link *stallingLink
+	ctx  context.Context
+}
+
+func (w stallingWriter) Write(p []byte) (int, error) {
+	for w.link.held.Load() && w.ctx.Err() == nil {
+		time.Sleep(5 * time.Millisecond)
+	}
+	return w.to.Write(p)
+}
+
+// A commitHoarder is a validator that, while it is armed, decides one block with a precommit which it does not
+// give its victims. It shows them the commit when they ask, as any validator does, and chooses when they get the block.
+type commitHoarder struct {
+	p2p.Reactor
+	victims map[p2p.ID]bool
+	armed   atomic.Bool
+	hoarded atomic.Int64 // the height
+	release atomic.Bool
+}
+
+func (h *commitHoarder) InitPeer(peer p2p.Peer) p2p.Peer {
+	if peer = h.Reactor.InitPeer(peer); h.victims[peer.ID()] {
+		return hoardersPeer{peer, h}
+	}
+	return peer
+}
+
+func (h *commitHoarder) Receive(e p2p.Envelope) {
+	if _, asksForHelp := e.Message.(*cmtcons.NewRoundStep); !asksForHelp || !h.victims[e.Src.ID()] {
+		h.Reactor.Receive(e)
+	}
+}
+
+type hoardersPeer struct {
+	p2p.Peer
+	h *commitHoarder
+}
+
+func (p hoardersPeer) TrySend(e p2p.Envelope) bool {
+	if m, ok := e.Message.(*cmtcons.Vote); ok && p.h.armed.Load() {
+		if parts := m.Vote.BlockID.PartSetHeader.Total; m.Vote.Type == cmtproto.PrecommitType && parts >= hoardedParts {
+			p.h.hoarded.CompareAndSwap(0, m.Vote.Height)
+		}
+		if p.h.hoarded.Load() != 0 {
+			return true
+		}
+	}
+	return p.Peer.TrySend(e)
+}
+
+func (p hoardersPeer) Send(e p2p.Envelope) bool {
+	const blockChannel = 0x28
+	for e.ChannelID == blockChannel && p.h.hoarded.Load() != 0 && !p.h.release.Load() && p.IsRunning() {
+		time.Sleep(time.Millisecond)
+	}
+	return p.Peer.Send(e)
+}
+
+// Of four validators one lies, and the consensus links of another are held up for eight seconds. Nobody crashes. The two
+// others are never more than one block behind, and have the whole book. They must not throw it away.
+func TestValidatorsOneBlockBehindKeepTheirBooks(t *testing.T) {
+	t.Run("control: the liar gives the block after 3 s", func(t *testing.T) { hoardCommits(t, 3*time.Second, 1) })
+	t.Run("the liar gives the block after 7 s", func(t *testing.T) { hoardCommits(t, 7*time.Second, 4) })
+}
+
+func hoardCommits(t *testing.T, hoardFor time.Duration, attempts int) {
+	const liar, slow = 2, 3
+	victims := []int{0, 1}
+	configs, link := localNetwork(t, 4), new(stallingLink)
+	for _, name := range []string{"maker", "taker"} {
+		g := configs[0].Genesis
+		g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address(name), Collateral: 100_000_000 * unit.USD})
+	}
+	liarsTap := &commitHoarder{victims: map[p2p.ID]bool{}}
+	apis, lives := make([]halyardv1connect.ExchangeClient, 4), make([]atomic.Int32, 4)
+	var stopLiar func()
+	for v := range configs {
+		cfg := &configs[v]
+		cfg.Settings.StateSyncAfter = 256 // the default
+		cfg.Taps.App = func(app engine.App, parts Parts) engine.App {
+			lives[v].Add(1)
+			go reportPrice(t.Context(), parts, 100_000)
+			return app
+		}
+		switch v {
+		case liar:
+			cfg.Logger = slog.New(slog.DiscardHandler)
+			first := *cfg
+			first.Taps.Consensus = func(r p2p.Reactor) p2p.Reactor { liarsTap.Reactor = r; return liarsTap }
+			apis[v], stopLiar = launch(t, first)
+			continue
+		case slow:
+			cfg.Logger = slog.New(slog.DiscardHandler)
+		default:
+			liarsTap.victims[hoardersPeerID(cfg)] = true
+			cfg.Settings.Peers = append(cfg.Settings.Peers[:0:0], cfg.Settings.Peers...)
+			cfg.Settings.Peers[slow].Consensus = link.to(t, cfg.Settings.Peers[slow].Consensus)
+		}
+		apis[v], _ = launch(t, *cfg)
+	}
+	status := func(v int, good func(*pb.GetStatusResponse) bool) *pb.GetStatusResponse {
+		return await(t, "the status", apis[v].GetStatus, &pb.GetStatusRequest{}, good)
+	}
+	settle := func() {
+		from := status(slow, nil).Height
+		for v := range apis {
+			status(v, func(s *pb.GetStatusResponse) bool {
+				return s.Height > from+8 && s.Witnessing && time.Since(unit.Time(s.Time).Clock()) < time.Second
+			})
+		}
+	}
+	open := func() int {
+		question := &pb.GetOpenOrdersRequest{Account: testkit.Address("ana").String()}
+		return len(await(t, "the open orders", apis[slow].GetOpenOrders, question, nil).Orders)
+	}
+	submit := func(trader string, envelopes int, actions ...envelope.Action) {
+		for range envelopes {
+			e := testkit.Sign(testkit.Key(trader), unit.ID(unit.TimeOf(time.Now())), actions...)
+			await(t, "a receipt", apis[0].Submit, &pb.SubmitRequest{Envelopes: [][]byte{e.Raw}},
+				func(a *pb.SubmitResponse) bool { return a.Receipts[0].Received })
+			time.Sleep(time.Millisecond)
+		}
+	}
+	settle()
+	quote := testkit.Place(envelope.Order{Side: unit.Sell, Price: 101_000, Size: 100, Expiry: 100_000})
+	submit("ana", 1, quote)
+	if settle(); open() != 1 {
+		t.Fatal("the test could not be set up: the order does not rest")
+	}
+
+	var lost int
+	for attempt := 1; attempt <= attempts; attempt++ {
+		before := []int32{lives[0].Load(), lives[1].Load()}
+		small := testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 2, Expiry: 100_000})
+		submit("maker", hoardedQuotes/envelope.MaxActions, slices.Repeat([]envelope.Action{small}, envelope.MaxActions)...)
+		settle()
+		link.held.Store(true)
+		liarsTap.hoarded.Store(0)
+		liarsTap.release.Store(false)
+		liarsTap.armed.Store(true)
+		sweep := testkit.Place(envelope.Order{Side: unit.Buy, TimeInForce: envelope.IOC, Price: 100_000, Size: 2 * hoardedQuotes / 8, Expiry: 100_000})
+		submit("taker", 1, slices.Repeat([]envelope.Action{sweep}, 8)...)
+		status(slow, func(s *pb.GetStatusResponse) bool {
+			h := liarsTap.hoarded.Load()
+			return h != 0 && int64(s.Height) == h
+		})
+		time.Sleep(hoardFor)
+		liarsTap.release.Store(true)
+		var waiting sync.WaitGroup
+		for _, v := range victims {
+			waiting.Go(func() {
+				status(v, func(s *pb.GetStatusResponse) bool { return int64(s.Height) >= liarsTap.hoarded.Load() })
+			})
+		}
+		waiting.Wait()
+		time.Sleep(300 * time.Millisecond)
+		jumped := int(lives[0].Load() - before[0] + lives[1].Load() - before[1])
+		lost += jumped
+		b := await(t, "the block", apis[slow].GetBlock, &pb.GetBlockRequest{Height: uint64(liarsTap.hoarded.Load())}, nil)
+		t.Logf("attempt %d: %d of the 2 threw away their books at block %d, of %d fills", attempt, jumped, liarsTap.hoarded.Load(), len(b.Fills))
+		if jumped == 2 { // The liar now says that it has no book either. A restart is the simplest way to script that.
+			stopLiar()
+			launch(t, configs[liar])
+			attempts = 0
+		}
+		liarsTap.armed.Store(false)
+		link.held.Store(false)
+		settle()
+	}
+	if open() != 1 {
+		t.Errorf("the book was reset, and the resting order is gone. One of four lied, no honest validator crashed, and none was over a block behind")
+	} else if lost > 0 {
+		t.Errorf("%d times, a validator that was one block behind threw away its book", lost)
+	}
+}
