@@ -51,8 +51,11 @@ func TestOnlyCommittedBatchesAreRationed(t *testing.T) {
 	net.choose(0, 2)
 	uncommitted := lane.Want{Origin: 3, From: committed.To, To: origin.Tip}
 
+	net.follow(0)
 	donor.mu.Lock()
-	donor.peers[2].book, donor.peers[3].book = 1, 1 // These two are stopped, so no advert changes that.
+	for _, v := range []int{0, 2, 3} { // Most books have followed the block, or it would not be rationed.
+		donor.peers[v].book = 1
+	}
 	for range 1000 { // a debt of a minute
 		donor.ration[2].allowance.ReserveN(time.Now(), maxAnswerBytes)
 	}
@@ -60,5 +63,12 @@ func TestOnlyCommittedBatchesAreRationed(t *testing.T) {
 	got := donor.answer(2, []lane.Want{committed, uncommitted})
 	if len(got) != 1 || got[0].Tip() != origin.Tip {
 		t.Errorf("a peer that has spent its ration got %d batches, want only the uncommitted one", len(got))
+	}
+
+	donor.mu.Lock()
+	donor.peers[3].book = 0
+	donor.mu.Unlock()
+	if got := donor.answer(2, []lane.Want{committed}); len(got) != 1 {
+		t.Error("a block that only half of the books have followed is rationed")
 	}
 }
