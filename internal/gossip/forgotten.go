@@ -33,7 +33,8 @@ func (g *Gossip) Forgotten(height unit.Height, blank bool) bool {
 			c.count(&p.advert, validators[i].Power, audible, height)
 		}
 	}
-	return g.doubt.forgotten(height, c, validators, now)
+	g.bookGivenUp = g.doubt.forgotten(height, c, validators, now)
+	return g.bookGivenUp
 }
 
 // A census is the voting power behind each thing that adverts say of one block.

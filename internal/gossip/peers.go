@@ -64,6 +64,9 @@ func newPeers(n int) []peer {
 func (g *Gossip) ownAdvert() advert {
 	a := advert{restored: g.cfg.Cuts.Restored(), heads: make([]place, len(g.peers))}
 	a.oldest, a.book, _ = g.store.Heights()
+	if g.bookGivenUp {
+		a.book = 0 // or other books would count it as waiting with them
+	}
 	for i := range a.heads {
 		head, _ := g.store.Head(unit.Validator(i))
 		a.heads[i] = place{head.Incarnation, head.Number}

@@ -105,7 +105,7 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 		}
 		state := s.Head.Load().State
 		overdue := waiting.enough(offers, time.Now())
-		if overdue && !s.Replica.Position.Load().HasBook {
+		if at := s.Replica.Position.Load(); overdue && !at.HasBook && !at.Restoring {
 			s.resets.sign(state)
 		}
 	}

@@ -38,5 +38,5 @@ var plants = map[string][]edit{
 
 	// Gossip.
 	"gaps-are-not-pulled":               {{"internal/gossip/repair.go", "\t\tr.ask(key, gap.Want, peer)\n", "\t\t_ = peer\n"}},
-	"lost-batches-are-awaited-for-ever": {{"internal/gossip/forgotten.go", "return g.doubt.forgotten(height, c, validators, now)", "return c.past >= validators.Quorum() && g.doubt.forgotten(height, c, validators, now)"}},
+	"lost-batches-are-awaited-for-ever": {{"internal/gossip/forgotten.go", "= g.doubt.forgotten(height, c, validators, now)", "= c.past >= validators.Quorum() && g.doubt.forgotten(height, c, validators, now)"}},
 }
