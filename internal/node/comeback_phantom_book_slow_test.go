@@ -7,8 +7,12 @@ import (
 
 // All four crash, and three come back. One of those starts from a ledger at which the book was empty: that of genesis
 // here, and in practice also that of a reset, which a crash within 32 blocks of it replays. So it claims a book, which
-// can never follow the next block. No other book is left, so a reset is due, and it takes a few seconds in the control.
+// can never follow the next block. With the saved books removed no other is left, so a reset is due, and it takes a few seconds in the control.
 func TestAnEmptyBookFromAnOldLedgerDoesNotHoldUpTheReset(t *testing.T) {
+	withAndWithoutSavedBooks(t, comeBackWithAnEmptyBook)
+}
+
+func comeBackWithAnEmptyBook(t *testing.T, fate booksFate) {
 	for name, wiped := range map[string][]int{"control: all on their own disks": nil, "one on an empty disk": {0}} {
 		t.Run(name, func(t *testing.T) {
 			n := newComebackNetwork(t)
@@ -17,6 +21,7 @@ func TestAnEmptyBookFromAnOldLedgerDoesNotHoldUpTheReset(t *testing.T) {
 			n.pass(0, 10)
 			n.stop(0, 1, 2, 3)
 
+			fate.befall(t, n.configs...)
 			n.wipe(wiped...)
 			n.start(0, 1, 2)
 			if !n.trades(1, 45*time.Second) {

@@ -16,16 +16,16 @@ import (
 )
 
 // Every validator crashes a dozen blocks after a reset of the book, before its ledger has next been written.
-// Three of the four come back. None has a book, so they must reset it again and trade.
+// Three of the four come back. They must trade again, after another reset if their saved books are gone.
 func TestTradingResumesAfterACrashOfAllJustAfterAReset(t *testing.T) {
 	t.Parallel()
-	stopAllJustAfterAReset(t, true)
+	withAndWithoutSavedBooks(t, func(t *testing.T, fate booksFate) { stopAllJustAfterAReset(t, true, fate) })
 }
 
 // This is the control: they stop in good order, which writes the ledger.
 func TestTradingResumesAfterAStopOfAllJustAfterAReset(t *testing.T) {
 	t.Parallel()
-	stopAllJustAfterAReset(t, false)
+	withAndWithoutSavedBooks(t, func(t *testing.T, fate booksFate) { stopAllJustAfterAReset(t, false, fate) })
 }
 
 // ledgerLostInACrash leaves on disk what a crash would: the engine's blocks, and the ledger from before the reset.
@@ -47,7 +47,7 @@ func (a ledgerLostInACrash) Commit() error {
 	return a.App.Commit()
 }
 
-func stopAllJustAfterAReset(t *testing.T, crashes bool) {
+func stopAllJustAfterAReset(t *testing.T, crashes bool, fate booksFate) {
 	const validators, patience = 4, 45 * time.Second
 	configs := localNetwork(t, validators)
 	apis := make([]halyardv1connect.ExchangeClient, validators)
@@ -80,6 +80,7 @@ func stopAllJustAfterAReset(t *testing.T, crashes bool) {
 	began := start(validators, unchanged)
 	await(t, "trading", apis[0].GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.Height > 10 && cutAfter(s, began) })
 	stopAll()
+	booksRemoved.befall(t, configs...)
 
 	var resetAt atomic.Uint64
 	start(validators, func(app engine.App, parts Parts) engine.App { return ledgerLostInACrash{app, parts, crashes, &resetAt} })
@@ -87,6 +88,7 @@ func stopAllJustAfterAReset(t *testing.T, crashes bool) {
 		return resetAt.Load() != 0 && s.BookHeight >= resetAt.Load()+12
 	})
 	stopAll()
+	fate.befall(t, configs...)
 
 	restarted := start(validators-1, unchanged)
 	var last *pb.GetStatusResponse

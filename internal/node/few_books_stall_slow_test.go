@@ -19,16 +19,16 @@ import (
 // trading must go on, with that book or with a reset one.
 func TestTradingResumesWithOneBookLeftAndOneValidatorDown(t *testing.T) {
 	t.Parallel()
-	restartAroundTheOnlyBook(t, 2)
+	withAndWithoutSavedBooks(t, func(t *testing.T, fate booksFate) { restartAroundTheOnlyBook(t, 2, fate) })
 }
 
 // This is the control: all three come back, and so they are a quorum without a book.
 func TestTradingResumesWithOneBookLeftAndNoValidatorDown(t *testing.T) {
 	t.Parallel()
-	restartAroundTheOnlyBook(t, 3)
+	withAndWithoutSavedBooks(t, func(t *testing.T, fate booksFate) { restartAroundTheOnlyBook(t, 3, fate) })
 }
 
-func restartAroundTheOnlyBook(t *testing.T, returning int) {
+func restartAroundTheOnlyBook(t *testing.T, returning int, fate booksFate) {
 	const validators, keeper, patience = 4, 3, 45 * time.Second
 	configs := localNetwork(t, validators)
 	apis := make([]halyardv1connect.ExchangeClient, validators)
@@ -53,6 +53,7 @@ func restartAroundTheOnlyBook(t *testing.T, returning int) {
 	for v := range keeper {
 		stops[v]()
 	}
+	fate.befall(t, configs[:keeper]...)
 	for v := range returning {
 		launch(t, configs[v])
 	}

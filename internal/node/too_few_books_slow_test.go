@@ -18,6 +18,10 @@ import (
 // One validator of four is down, which is within f. Others restart on their own disks, and nobody lies. Blocks with a cut
 // must come again, whether the books are copied from the one that is left or are reset.
 func TestTradingResumesWithOneValidatorDownAfterOthersRestart(t *testing.T) {
+	withAndWithoutSavedBooks(t, restartBesideOneDown)
+}
+
+func restartBesideOneDown(t *testing.T, fate booksFate) {
 	const validators, down = 4, 3
 	for name, restarted := range map[string][]int{
 		"one restarts":  {2},       // a control: two books can vouch for a checkpoint
@@ -47,6 +51,7 @@ func TestTradingResumesWithOneValidatorDownAfterOthersRestart(t *testing.T) {
 			stops[down]()
 			for _, v := range restarted {
 				stops[v]()
+				fate.befall(t, configs[v])
 			}
 			for _, v := range restarted {
 				apis[v], _ = launch(t, configs[v])
