@@ -16,6 +16,7 @@ func comeBackWithAnEmptyBook(t *testing.T, fate booksFate) {
 	for name, wiped := range map[string][]int{"control: all on their own disks": nil, "one on an empty disk": {0}} {
 		t.Run(name, func(t *testing.T) {
 			n := newComebackNetwork(t)
+			n.configs[0].Record = n.configs[0].RecordPath() // It is kept with the keys, so it outlives the data.
 			n.start(0, 1, 2, 3)
 			n.ready(0, 1, 2, 3)
 			n.pass(0, 10)
