@@ -1,0 +1,40 @@
+# Bug 35: one block that is too slow to match stops trading for good
+
+**Status: fixed.**
+
+## How it showed
+
+A trader with $1 million on deposit made a million orders end in one block. The proposer ran out of time and offered an empty block, and the next
+block had the same work. Heights went on rising, and nothing traded again.
+
+## Cause
+
+It has two halves. The matcher had work that no smaller cut lessens. And nothing gave a slow block more time: a proposer had 2 s, and
+CometBFT's timeouts grow only with failed rounds, which an empty block prevents.
+
+## Fix
+
+### The time for a turn
+
+A turn gets *overtime* while its cut is being matched (`witness/overtime.go`). A witness whose match passes 750 ms says so to all, four times a second.
+Each validator adds twice the excess to the proposer's own limit, the deadline and the engine's timeout, and a witness keeps what it signed for as long.
+It goes by its own match, or by what over a third of the power reports, so validators with no book wait too and liars cannot invent any.
+
+The proposer takes at most 8 s of overtime, and then offers an empty block. Each empty block in a row doubles that limit, up to 34 minutes.
+
+We did not let empty blocks alone lengthen the turn. Liars can make empty blocks, and would earn each other time (bug 44). And while too few
+validators have books, every empty block would take longer than the last, which would hold up the recovery that counts in blocks.
+
+## Cost
+
+One new message between validators, `progress`, which is sent only during slow matches. A liar whose cut really is slow to match can hold its
+turn for twice that long. The cost at the peak was not measured; no match there is expected to be so slow.
+
+Work that is slow outside the witness's match, such as undoing one, gets no overtime. It costs empty blocks until it is done, and is not repeated.
+
+## Tests
+
+- `TestDeadManSwitchesThatFireTogetherDoNotStopTradingForGood` and `TestEntriesThatExpireTogetherDoNotStopTradingForGood`, on four real processes.
+  With overtime alone, and the matcher still unbounded, the block that ended a million orders committed in its first round after 6.2 s. A trade followed
+  13 s after the switches fired, and 5 s after the entries expired. Before, none came in the one and two minutes that were watched.
+- `TestATurnLastsAsLongAsItsMatchNeeds`, `TestLiarsCannotEarnOvertimeByTheirWord` and `TestEachEmptyBlockRaisesTheLimitOnOvertimeAndGivesNoneByItself`.

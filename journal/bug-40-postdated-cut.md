@@ -1,0 +1,32 @@
+# Bug 40: a cut dated in the future stops trading, and erases history
+
+**Status: fixed.**
+
+## How it showed
+
+With f liars and one clock that was a year ahead, or with a third of the clocks, a cut of that date committed. Every later cut had to be later still,
+so nothing traded. Every node also pruned all of its history.
+
+## Cause
+
+Only witnesses compared a cut's time with a clock, and one honest witness is enough. History was pruned by the blocks' time alone.
+
+## Fix
+
+- A validator does not prevote for a cut that is over 5 s ahead of its clock, whatever certificate it has. The engine holds the proposal, as it does one that
+  awaits its witnessing, so it is no proof of a lie and does not touch replayed or decided blocks (`engine/backing.go`).
+- A quorum's prevotes release the proposal. Every lock has those, so the rule cannot halt the chain on a locked block.
+- From round n+4 of a height, proposers offer empty blocks. Those have no date, so blocks commit whatever the clocks say.
+- History is pruned by a clock that is ahead of neither the blocks nor the machine, and that one block moves by at most two hours (`history/pruning_clock.go`).
+
+## Cost
+
+Cuts stop while the validators that are down, lying or over 5 s slow are a third, and resume when the clocks are mended. Liars and one wrong clock can
+still date a cut 5 s ahead, for which they are passed over. After a long halt, history is kept longer than asked, for about as long as the halt lasted.
+
+If a quorum's clocks are wrong together, which in a network of one is any wrong clock, their date is believed. No validator has anything else to go by.
+
+## Tests
+
+`TestOneLiarAndOneWrongClockDoNotStopTradingForGood` failed before, and passes. Also `TestABlockThatIsDatedAheadNeedsAQuorumOfClocks`,
+`TestACertificateIsNotEnoughForACutThatIsFarFromTheClock`, `TestABlockThatIsDatedAheadErasesNoHistory` and `TestThePruningClockTrustsNoLeap`.

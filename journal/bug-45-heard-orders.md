@@ -1,0 +1,25 @@
+# Bug 45: memory grows without bound while no cut commits
+
+**Status: fixed.**
+
+## How it showed
+
+One liar sent batches that the store refused. While only empty blocks committed, 80 MiB of them left 192 MiB in the heap.
+
+## Cause
+
+Admission noted every order of every sound batch, before the store had refused it, and forgets only as the time of cuts advances.
+
+## Fix
+
+Admission hears only of batches that the store has kept or parked. Since a liar can also have batches kept, dropped and kept again, it takes at most
+524,288 keys from each lane between two cuts. Past that it takes cancels of recent orders for useful, as it does whenever it may have missed an order.
+
+## Cost
+
+In a long stall one liar can reach that bound, and so have cancels of orders that do not exist go first. Admission hears of a batch just after the
+store and not just before, which was not timed.
+
+## Tests
+
+`TestALiarsOrdersDoNotFillMemoryWhileNoCutCommits` passes with its control: the heap grew by 0 MiB. `TestWhatIsHeardOfALaneIsBoundedWhileNoCutCommits` shows the bound.

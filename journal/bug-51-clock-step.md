@@ -1,0 +1,35 @@
+# Bug 51: a validator or a client stays broken after its clock is right again
+
+**Status: fixed.**
+
+## How it showed
+
+After its clock had been an hour ahead for 2 s, a validator refused every order, lost early cancels, wasted its turns and stopped pruning outcomes, all for an
+hour. A client had its cancels refused as too new.
+
+## Cause
+
+Several values kept the greatest time that they had seen.
+
+## Fix
+
+### In the validator
+
+- When the clock goes back, admission makes every time that it remembers no later than now (`admission/rewind.go`).
+- A proposer's requests, a lane's stamps and the meters of capacity follow the clock back.
+- Pruning passes over outcomes that are stamped in the future. After the clock has leapt ahead it prunes none for `keep_outcomes`, by the monotonic clock.
+
+### In the clients
+
+IDs go back with a clock that steps back by over `nonce_ahead`, and postdated cancels are signed again, in Go and in TypeScript.
+
+## Cost
+
+A step back of over 10 s may reorder a lane within one block. After a leap, outcomes may take twice their usual room. A validator that *starts* with
+its clock far ahead still prunes its outcomes early, since it has seen no leap.
+
+## Tests
+
+`TestALaneTakesOrdersOnceItsClockIsRightAgain`, `TestAnEarlyCancelIsCarriedOnceTheClockIsRightAgain`, `TestAProposerGetsBlocksOnceItsClockIsRightAgain`,
+`TestOldOutcomesAreDroppedOnceTheClockIsRightAgain`, `TestALeapOfTheClockIsRememberedForAsLongAsOutcomesAreKept`, `TestAMeterMeasuresOnceItsClockIsRightAgain`,
+`TestALanesStampsFollowAClockThatIsSetBack`, and those of `client/clock_leap_test.go`.
