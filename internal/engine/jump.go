@@ -79,7 +79,16 @@ func (e *Engine) land(first sm.State, app App) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	if height, root := app.Last(); int64(height) == b.Height {
+	before, err := e.stores.loadState(first)
+	if err != nil {
+		return err
+	}
+	// The app may also have reached that height block by block, and the stores may then hold later ones.
+	height, root := app.Last()
+	if int64(height) == b.Height && before.LastBlockHeight < b.Height {
+		if err := e.stores.strand(b.Height); err != nil {
+			return err
+		}
 		state := comet.StateAfter(first, b.decided(), root[:])
 		blocks, err := comet.RestartStores(e.stores.blockDB, e.stores.state, b.decided(), state)
 		if err != nil {

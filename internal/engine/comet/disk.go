@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"fmt"
 	"errors"
 	"fmt"
 	"reflect"
@@ -98,4 +99,24 @@ func RestartStores(blockDB dbm.DB, states sm.Store, d Decided, state sm.State) (
 	blocks := store.NewBlockStore(blockDB)
 	blocks.SaveBlock(d.Block, d.Parts, d.Commit)
 	return blocks, states.Bootstrap(state)
+}
+
+// DeleteBlock adds to two batches, of the block store's database and of the state store's, the deletion of all that
+// they hold of one height. CometBFT can delete only within the store's range, and its keys are private.
+func DeleteBlock(blocks *store.BlockStore, blockBatch, stateBatch dbm.Batch, height int64) error {
+	keys := [][]byte{fmt.Appendf(nil, "H:%d", height), fmt.Appendf(nil, "SC:%d", height), fmt.Appendf(nil, "C:%d", height-1)}
+	if meta := blocks.LoadBlockMeta(height); meta != nil {
+		keys = append(keys, fmt.Appendf(nil, "BH:%x", []byte(meta.BlockID.Hash)))
+		for part := range meta.BlockID.PartSetHeader.Total {
+			keys = append(keys, fmt.Appendf(nil, "P:%d:%d", height, part))
+		}
+	}
+	var err error
+	for _, key := range keys {
+		err = errors.Join(err, blockBatch.Delete(key))
+	}
+	for _, name := range []string{"validatorsKey", "consensusParamsKey"} {
+		err = errors.Join(err, stateBatch.Delete(fmt.Appendf(nil, "%s:%d", name, height)))
+	}
+	return err
 }

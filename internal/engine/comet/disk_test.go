@@ -123,6 +123,24 @@ func TestConsensusGoesOnFromRestartedStores(t *testing.T) {
 	}
 }
 
+func TestADeletedBlockLeavesNoKeyBehind(t *testing.T) {
+	chain, blockDB, stateDB := chainOf(t, 2), dbm.NewMemDB(), dbm.NewMemDB()
+	d := chain.decided(2)
+	blocks, err := RestartStores(blockDB, sm.NewStore(stateDB, sm.StoreOptions{}), d, StateAfter(chain.first, d, appRoot))
+	must(t, err)
+	blockBatch, stateBatch := blockDB.NewBatch(), stateDB.NewBatch()
+	for height := int64(2); height <= 4; height++ { // The state store knows the validators two blocks ahead.
+		must(t, DeleteBlock(blocks, blockBatch, stateBatch, height))
+	}
+	must(t, blockBatch.Write())
+	must(t, stateBatch.Write())
+	for _, db := range []*dbm.MemDB{blockDB, stateDB} {
+		if keys := db.Stats()["database.size"]; keys != "1" {
+			t.Errorf("a store has %s keys, want only its record of where the chain is", keys)
+		}
+	}
+}
+
 func TestTheLogIsReplayedOnlyFromAMark(t *testing.T) {
 	chain := chainOf(t, 5)
 	for _, marked := range []bool{false, true} {

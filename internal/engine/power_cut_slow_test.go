@@ -1,0 +1,165 @@
+package engine
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// poweredVariable turns TestValidatorsThatAwaitAPowerCut into a network.
+const poweredVariable = "HALYARD_TEST_POWER_CUT"
+
+type poweredNetwork struct {
+	Dirs, Addresses []string
+	BlockBytes      int
+}
+
+// TestValidatorsThatAwaitAPowerCut is the process that loses its power. It prints each block that it would show to
+// clients. It dies once every validator has shown the block during which its block store began a new journal.
+func TestValidatorsThatAwaitAPowerCut(t *testing.T) {
+	var p poweredNetwork
+	if json.Unmarshal([]byte(os.Getenv(poweredVariable)), &p) != nil {
+		t.Skip("it is run by TestEveryValidatorStartsAgainAfterAPowerCut")
+	}
+	var mu sync.Mutex
+	moved := map[int]bool{}
+	for v, dir := range p.Dirs {
+		var first string
+		app := &chainApp{blockBytes: p.BlockBytes, pace: 100 * time.Millisecond, onApply: func(d Decided) error {
+			journals, _ := filepath.Glob(filepath.Join(dir, "*", "*.log"))
+			mu.Lock()
+			defer mu.Unlock()
+			fmt.Printf("shown %d %q\n", d.Height, d.Txs[:min(1, len(d.Txs))])
+			newest := strings.Join(journals[max(0, len(journals)-1):], "")
+			if first == "" {
+				first = newest
+			}
+			if newest != first || int(d.Height)*p.BlockBytes > 80<<20 {
+				moved[v] = true
+			}
+			if len(moved) == len(p.Dirs) {
+				_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+				select {}
+			}
+			return nil
+		}}
+		if _, err := Start(testConfig(dir, v, p.Addresses), app); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(patience)
+	t.Fatal("the power was never cut")
+}
+
+var (
+	tracedCall   = regexp.MustCompile(`^(\d+) +(write|fsync|fdatasync)\(\d+<([^>]*)>`)
+	tracedResult = regexp.MustCompile(`^(\d+) .*\) += (\d+)$`)
+)
+
+// dropUnsyncedBytes cuts from each file in those folders the bytes that no finished fsync has covered. It is the
+// mildest power cut: every name in every folder survives, and so does every synced byte.
+func dropUnsyncedBytes(t *testing.T, trace string, dirs []string) {
+	file, err := os.Open(trace)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	type call struct {
+		name, path string
+		written    int64 // when the call began
+	}
+	calls := map[string]call{} // by thread
+	written, synced := map[string]int64{}, map[string]int64{}
+	for lines := bufio.NewScanner(file); lines.Scan(); {
+		if m := tracedCall.FindStringSubmatch(lines.Text()); m != nil {
+			calls[m[1]] = call{m[2], m[3], written[m[3]]}
+		}
+		if m := tracedResult.FindStringSubmatch(lines.Text()); m != nil {
+			c := calls[m[1]]
+			delete(calls, m[1])
+			if n, _ := strconv.ParseInt(m[2], 10, 64); c.name == "write" {
+				written[c.path] += n
+			} else {
+				synced[c.path] = max(synced[c.path], c.written)
+			}
+		}
+	}
+	for v, dir := range dirs {
+		for path := range written {
+			lost := written[path] - synced[path]
+			info, err := os.Stat(path)
+			if name, ours := strings.CutPrefix(path, dir+"/"); ours && err == nil && lost > 0 {
+				t.Logf("validator %d loses the last %d of the %d bytes of %s", v, lost, info.Size(), name)
+				if err := os.Truncate(path, max(info.Size()-lost, 0)); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+	}
+}
+
+// CometBFT writes the parts of a block of over 640 KiB without a sync, and counts on the synced write that follows.
+// But if LevelDB begins a new journal in between, that sync covers only the new one.
+func TestEveryValidatorStartsAgainAfterAPowerCut(t *testing.T) {
+	if _, err := exec.LookPath("strace"); err != nil {
+		t.Skip("strace is needed to see which bytes have been synced")
+	}
+	for name, blockBytes := range map[string]int{"small blocks": 500 << 10, "large blocks": 1500 << 10} {
+		t.Run(name, func(t *testing.T) {
+			const n = 4
+			p := poweredNetwork{Addresses: freeAddresses(t, n), BlockBytes: blockBytes}
+			for range n {
+				p.Dirs = append(p.Dirs, t.TempDir())
+			}
+			trace := filepath.Join(t.TempDir(), "trace")
+			child := exec.Command("strace", "-f", "--seccomp-bpf", "-y", "-s0", "-o", trace, "-e", "trace=write,fsync,fdatasync",
+				"-e", "signal=none", os.Args[0], "-test.run=^TestValidatorsThatAwaitAPowerCut$")
+			encoded, _ := json.Marshal(p)
+			child.Env = append(os.Environ(), poweredVariable+"="+string(encoded))
+			out, _ := child.CombinedOutput() // It is killed.
+			var height int
+			var last string
+			for line := range strings.Lines(string(out)) {
+				var h int
+				if _, err := fmt.Sscanf(line, "shown %d", &h); err == nil && h > height {
+					height, last = h, line
+				}
+			}
+			if height == 0 || strings.Contains(string(out), "FAIL") {
+				t.Fatalf("the network did not run: %s", out)
+			}
+			dropUnsyncedBytes(t, trace, p.Dirs)
+
+			w := &network{t: t, engines: make([]*Engine, n)}
+			for v, dir := range p.Dirs {
+				w.configs = append(w.configs, testConfig(dir, v, p.Addresses))
+				w.apps = append(w.apps, &chainApp{pace: 50 * time.Millisecond})
+				e, err := Start(w.configs[v], w.apps[v])
+				if err != nil {
+					t.Errorf("the power was cut after clients were shown block %d, and validator %d cannot start: %v", height, v, err)
+					continue
+				}
+				w.engines[v] = e
+				t.Cleanup(e.Stop)
+			}
+			if t.Failed() {
+				return
+			}
+			w.reach(height+2, w.all()...)
+			d, _ := w.apps[0].block(height)
+			if now := fmt.Sprintf("shown %d %q\n", height, d.Txs[:min(1, len(d.Txs))]); now != last {
+				t.Errorf("before the power cut: %safter it: %s", last, now)
+			}
+		})
+	}
+}
