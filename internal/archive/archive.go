@@ -2,6 +2,7 @@
 // engine's own files: the ledger, and what each block did, with its proofs.
 //
 // The ledger and the blocks' fills are saved together, and by default all are kept.
+// The receipts of withdrawals are always kept.
 // Outcomes and depth changes are far more bytes, arrive later, and are
 // kept for a limited time. They have a store of their own, so that they cannot
 // delay the ledger's writes.
@@ -139,19 +140,21 @@ func (a *Archive) KeepOutcomes() time.Duration { return a.keepOutcomes }
 // A key's first byte says what it holds.
 const (
 	// In the ledger's store.
-	metaSpace         = 'm' // the genesis hash, the ledger's root and the last jump
+	metaSpace         = 'm' // the genesis hash, the ledger's root, the last jump, and how far each Part has been sought
 	stateSpace        = 's' // + the ledger's own key
 	blockSpace        = 'b' // + height
 	notesSpace        = 'n' // + height
 	txsSpace          = 't' // + height
 	stepSpace         = 'c' // + height
 	gapSpace          = 'g' // + first height: the last
+	receiptSpace      = 'r' // + height; never pruned
 	withdrawalSpace   = 'w' // + number: a height
 	withdrawalIDSpace = 'i' // + account + ID: a number
 
 	// In the books' store.
 	bookSpace    = 'o' // + height + part
 	fetchedSpace = 'f' // likewise, for statements from peers
+	endingsSpace = 'e' // + height
 )
 
 // numbered makes a key that sorts by n.

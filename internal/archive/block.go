@@ -22,7 +22,6 @@ type Block struct {
 	Commit   []byte    // the SignedHeader, in protobuf
 	Txs      [][]byte
 	Result   *ledger.Result // nil if the block is empty
-	Parent   *ledger.State  // the ledger before it; without that no notes are kept
 }
 
 // Record is what is kept of a block: what it did, and the proof. It is immutable.
@@ -40,11 +39,12 @@ type Record struct {
 	Withdrawals     []block.Withdrawal
 	Index           block.Index
 
-	notes func() *ledger.Notes // nil if the record was read back
-	step  *Step                // nil likewise, and if the block is empty
-	txs   [][]byte             // nil likewise, and unless they are kept
+	notes []byte   // as ledger.ProvesNotes takes them; nil if the record was read back
+	step  *Step    // nil likewise, and if the block is empty
+	txs   [][]byte // nil likewise, and unless they are kept
 
 	fillTree, withdrawalTree lazy[merkle.Tree]
+	decodedNotes             lazy[decodedNotes]
 	fillsByAccount           lazy[map[unit.Address][]uint32]
 }
 
@@ -65,10 +65,7 @@ func (a *Archive) PublishBlock(b Block) {
 		if tree := b.Result.FillTree; tree.Len() > 0 {
 			record.fillTree.get(func() merkle.Tree { return tree }) // so that no reader builds it again
 		}
-		if result, parent := b.Result, b.Parent; parent != nil {
-			record.notes = sync.OnceValue(func() *ledger.Notes { return result.Notes(parent) })
-			go record.notes() // at once, so that the block and its parent can be freed
-		}
+		record.notes = b.Result.ProvenNotes
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -136,33 +133,50 @@ func (r *Record) encode() []byte {
 
 func (r *Record) put(b *batch) {
 	b.put(numbered(blockSpace, r.Height), r.encode())
-	r.indexWithdrawals(b)
+	r.putReceipt(b)
 	r.putTxs(b)
 	r.putStep(b)
 	if r.notes != nil {
-		b.put(numbered(notesSpace, r.Height), r.notes().Append(nil))
+		b.put(numbered(notesSpace, r.Height), r.notes)
 	}
 }
 
-// Notes returns the ledger's notes on a block. They are nil if this validator
-// did not apply the block itself: no header commits to notes, so none are taken
-// from peers.
+type decodedNotes struct {
+	notes *ledger.Notes
+	err   error
+}
+
+// Notes returns the ledger's notes on a block, or nil if they are not here.
 func (a *Archive) Notes(r *Record) (*ledger.Notes, error) {
-	switch {
-	case r.Empty():
+	if r.Empty() {
 		return new(ledger.Notes), nil
-	case r.notes != nil:
-		return r.notes(), nil
 	}
-	value, err := a.ledgerStore.get(numbered(notesSpace, r.Height))
-	if err != nil || value == nil {
+	if r.notes != nil { // It is a recent block, which has many readers.
+		decoded := r.decodedNotes.get(func() decodedNotes { return decodeNotes(r.Height, r.notes) })
+		return decoded.notes, decoded.err
+	}
+	proven, err := a.provenNotes(r.Height)
+	if err != nil || proven == nil {
 		return nil, err
 	}
-	notes, err := wire.Decode[ledger.Notes](value)
+	decoded := decodeNotes(r.Height, proven)
+	return decoded.notes, decoded.err
+}
+
+func decodeNotes(h unit.Height, proven []byte) decodedNotes {
+	notes, err := ledger.DecodeNotes(proven)
 	if err != nil {
-		return nil, fmt.Errorf("archive: the notes on block %d: %w", r.Height, err)
+		return decodedNotes{err: fmt.Errorf("archive: the notes on block %d: %w", h, err)}
 	}
-	return notes, nil
+	return decodedNotes{notes: notes}
+}
+
+// provenNotes returns nil if they are not here.
+func (a *Archive) provenNotes(h unit.Height) ([]byte, error) {
+	if record, ok := a.blocks.held(h); ok {
+		return record.notes, nil
+	}
+	return a.ledgerStore.get(numbered(notesSpace, h))
 }
 
 // Empty reports whether the block only raised the height.

@@ -117,13 +117,23 @@ func (a *Archive) readBook(h unit.Height) (*Book, error) {
 	} else if rest == nil {
 		return nil, a.books.notKept(h, a.bookStore, bookSpace)
 	}
-	book, r := new(Book), wire.NewReader(rest)
-	book.Terms = wire.List[match.Terms](r, math.MaxInt32)
-	book.Depth = wire.List[block.Level](r, math.MaxInt32)
-	if err := r.Close(); err != nil {
+	book := new(Book)
+	if err := book.readRest(rest); err != nil {
 		return nil, fmt.Errorf("archive: outcomes of block %d on disk: %w", h, err)
 	}
 	return book, a.readStatements(&book.Outcomes, bookSpace, h, a.books.notKept)
+}
+
+// appendRest encodes all of b but its statements.
+func (b *Book) appendRest(to []byte) []byte {
+	return wire.AppendList(wire.AppendList(to, b.Terms), b.Depth)
+}
+
+func (b *Book) readRest(encoded []byte) error {
+	r := wire.NewReader(encoded)
+	b.Terms = wire.List[match.Terms](r, math.MaxInt32)
+	b.Depth = wire.List[block.Level](r, math.MaxInt32)
+	return r.Close()
 }
 
 // writeBooks runs from Open to Close.
@@ -154,7 +164,7 @@ func (a *Archive) writeBooks() {
 		leaps.observe(unit.TimeOf(now), now.Sub(started))
 		if err == nil && now.Sub(pruned) >= a.keepOutcomes/prunesPerKeep && !leaps.leaptWithin(a.keepOutcomes) {
 			cutoff := unit.TimeOf(now.Add(-a.keepOutcomes))
-			err, pruned = errors.Join(a.prune(bookSpace, cutoff), a.prune(fetchedSpace, cutoff)), now
+			err, pruned = errors.Join(a.prune(bookSpace, cutoff), a.prune(fetchedSpace, cutoff), a.pruneEndings()), now
 		}
 		if err != nil {
 			a.mu.Lock()
@@ -183,8 +193,9 @@ func (u unwritten) put(b *batch, now unit.Time, scratch []byte) []byte {
 	b.put(partKey(bookSpace, h, stampPart), wire.AppendInt(nil, now))
 	scratch = u.book.append(scratch[:0])
 	b.put(partKey(bookSpace, h, statementsPart), scratch)
-	scratch = wire.AppendList(wire.AppendList(scratch[:0], u.book.Terms), u.book.Depth)
+	scratch = u.book.appendRest(scratch[:0])
 	b.put(partKey(bookSpace, h, restPart), scratch)
+	b.put(numbered(endingsSpace, h), u.book.encodeEndings())
 	return scratch
 }
 

@@ -91,9 +91,15 @@ func (a *Archive) Encoded(h unit.Height) ([]byte, error) {
 // Matches reports whether r holds exactly what was done by the block of its
 // height whose txs have that root.
 func (r *Record) Matches(txsRoot []byte) bool {
+	hasItsFills := r.Empty() || block.ListOf(merkle.Of(r.Fills)) == r.Header.Fills
+	return hasItsFills && r.MatchesReceipt(txsRoot)
+}
+
+// MatchesReceipt is Matches for all of a record but its fills.
+func (r *Record) MatchesReceipt(txsRoot []byte) bool {
 	root := unit.Sum(nil)
 	if !r.Empty() {
-		if r.Header.Height != r.Height || block.ListOf(merkle.Of(r.Fills)) != r.Header.Fills || block.ListOf(merkle.Of(r.Withdrawals)) != r.Header.Withdrawals {
+		if r.Header.Height != r.Height || block.ListOf(merkle.Of(r.Withdrawals)) != r.Header.Withdrawals {
 			return false
 		}
 		if r.Index.Root() != r.Header.Ledger {

@@ -1,6 +1,6 @@
 package archive
 
-// This file keeps whole blocks for an observer. A validator's consensus engine keeps its own.
+// This file keeps the whole blocks that no consensus engine has: an observer's, and those that a validator jumped over.
 
 import (
 	"errors"
@@ -13,7 +13,7 @@ import (
 // ErrNoTxs says that the record of a block is here, but not the block itself.
 var ErrNoTxs = errors.New("archive: the block's transactions are not kept")
 
-// Txs returns the transactions of the block of record r. It needs Options.KeepTxs.
+// Txs returns the transactions of the block of record r. They are here if it was fetched, or with Options.KeepTxs.
 func (a *Archive) Txs(r *Record) ([][]byte, error) {
 	if r.Empty() || r.txs != nil {
 		return r.txs, nil

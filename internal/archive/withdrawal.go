@@ -13,7 +13,7 @@ import (
 // ErrNoWithdrawal says that no published block has such a withdrawal.
 var ErrNoWithdrawal = errors.New("archive: no such withdrawal")
 
-// Withdrawal finds a withdrawal's block, and its index there.
+// Withdrawal finds a withdrawal's block, and its index there. If the block is not kept, the record lacks its fills.
 func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 	wanted := func(w block.Withdrawal) bool { return w.Number == number }
 	if record, index := a.unsavedWithdrawal(wanted); record != nil {
@@ -24,6 +24,9 @@ func (a *Archive) Withdrawal(number uint64) (*Record, int, error) {
 		return nil, 0, err
 	}
 	record, err := a.Block(unit.Height(height))
+	if _, notKept := errors.AsType[*NotKeptError](err); notKept {
+		record, err = a.readReceipt(unit.Height(height))
+	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -56,7 +59,39 @@ func (a *Archive) unsavedWithdrawal(wanted func(block.Withdrawal) bool) (*Record
 	return nil, 0
 }
 
-func (r *Record) indexWithdrawals(b *batch) {
+// receipt is the record without its fills, which is all that proves its withdrawals.
+func (r *Record) receipt() *Record {
+	return &Record{
+		Height: r.Height, Proposer: r.Proposer, Time: r.Time, Commit: r.Commit,
+		RawHeader: r.RawHeader, Header: r.Header, CertificateHash: r.CertificateHash, Withdrawals: r.Withdrawals, Index: r.Index,
+	}
+}
+
+func (a *Archive) readReceipt(h unit.Height) (*Record, error) {
+	encoded, err := a.ledgerStore.get(numbered(receiptSpace, h))
+	if err != nil {
+		return nil, err
+	}
+	return DecodeRecord(h, encoded)
+}
+
+// DecodeReceipt reads an item of Receipts. It is safe on hostile bytes, and verifies nothing.
+func DecodeReceipt(item []byte) (*Record, error) {
+	record, err := DecodeRecord(0, item)
+	if err != nil {
+		return nil, err
+	}
+	record.Height = record.Header.Height
+	return record.receipt(), nil
+}
+
+// putReceipt keeps a block's withdrawals for ever. Their accounts have been debited, and the exchange
+// never learns whether a trader has fetched the receipt, or a custodian has paid it.
+func (r *Record) putReceipt(b *batch) {
+	if len(r.Withdrawals) == 0 {
+		return
+	}
+	b.put(numbered(receiptSpace, r.Height), r.receipt().encode())
 	for _, w := range r.Withdrawals {
 		b.put(numbered(withdrawalSpace, w.Number), binary.AppendUvarint(nil, uint64(r.Height)))
 		b.put(withdrawalIDKey(w.Account, w.ID), binary.AppendUvarint(nil, w.Number))

@@ -132,7 +132,7 @@ func withOwnStatus(cmd *cobra.Command) *cobra.Command {
 With --home, ask that folder's validator whether it is voting and witnessing, and
 if not, why and how far it has to go. The exit status is then 0 only if it does both.`
 	cmd.Flags().StringVar(&s.home, "home", "", "ask only the validator of this `DIR`, through its admin port")
-	cmd.Flags().StringVar(&s.wait, "wait", "", "with --home, wait up to --timeout until it is `ready`, or until it is spare: the network could do without it")
+	cmd.Flags().StringVar(&s.wait, "wait", "", "with --home, wait up to --timeout until it is `ready` and has fetched the past that it missed, or until it is spare: the network could do without it")
 	forTraders := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if s.home == "" && s.wait == "" {
@@ -189,6 +189,8 @@ func (s ownStatus) shortfall(r *health.Report) error {
 		return fmt.Errorf("%w: the network cannot spare this validator", errNotReady)
 	case s.wait != "spare" && r.WhyNotReady() != "":
 		return fmt.Errorf("%w: %s", errNotReady, r.WhyNotReady())
+	case s.wait == "ready" && r.WhyNotWhole() != "":
+		return fmt.Errorf("%w: %s", errNotReady, r.WhyNotWhole())
 	}
 	return nil
 }

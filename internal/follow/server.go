@@ -366,7 +366,7 @@ func (s *Server) answerAsk(c *call) error {
 		case mesh.KindWant, mesh.KindGet:
 			answer = s.Source.AnswerBook(c.ctx, kind, c.request)
 		case mesh.KindGetPage:
-			answer = recovery.AnswerGetPage(s.Archive, c.request)
+			answer = recovery.AnswerGetPage(s.Archive, s.Source.Txs, c.request)
 		}
 		if answer == nil {
 			return nil, errNotYet

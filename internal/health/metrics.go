@@ -51,6 +51,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		out.gauge("voting", "1 if this validator signs votes.", oneIf(r.Ledger.Voting))
 		out.gauge("witnessing", "1 if it votes and its order book keeps up.", oneIf(r.Witnessing()))
 	}
+	out.gauge("backfill_unfinished", "1 while this node fetches blocks, receipts or outcomes that it missed.", oneIf(r.Backfill.Unfinished))
 	out.gauge("downstreams", "Observers that follow this node.", float64(r.Downstreams))
 	out.machine(r.Machine)
 	if r.Started {

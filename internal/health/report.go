@@ -25,11 +25,12 @@ type Report struct {
 	Observer    *Observer `json:"observer,omitempty"`
 	Downstreams int       `json:"downstreams"`
 
-	Ledger  Ledger  `json:"ledger"`
-	Book    Book    `json:"book"`
-	Network Network `json:"network"`
-	Machine Machine `json:"machine"`
-	Traffic Traffic `json:"traffic"`
+	Ledger   Ledger   `json:"ledger"`
+	Book     Book     `json:"book"`
+	Backfill Backfill `json:"backfill"`
+	Network  Network  `json:"network"`
+	Machine  Machine  `json:"machine"`
+	Traffic  Traffic  `json:"traffic"`
 }
 
 // Ledger is all that decides whether the validator votes.
@@ -60,6 +61,31 @@ type Book struct {
 	Height  unit.Height `json:"height"`
 	Orders  uint64      `json:"orders"`
 	Fetched Progress    `json:"fetched"` // of a checkpoint
+}
+
+// Backfill is what the node has missed of the past. It votes and answers meanwhile, and names what it lacks.
+type Backfill struct {
+	Unfinished bool   `json:"unfinished"`
+	Fetching   []Lack `json:"fetching"`
+	Gone       []Lack `json:"gone"` // every peer has said that it lacks these too
+}
+
+// A Lack is the newest item of one part of the past that the node does not have.
+type Lack struct {
+	Part   string `json:"part"`
+	Number uint64 `json:"number"` // of a withdrawal for receipts, and otherwise a height
+}
+
+// WhyNotWhole is empty if the node has all of the past that it keeps and that its peers can give.
+func (r *Report) WhyNotWhole() string {
+	if !r.Backfill.Unfinished {
+		return ""
+	}
+	why := "it is fetching what it missed"
+	for _, lack := range r.Backfill.Fetching {
+		why += fmt.Sprintf("; %s from %d down", lack.Part, lack.Number)
+	}
+	return why
 }
 
 // Progress is how far a download has come, in chunks. It is zero if there is none.
@@ -212,6 +238,7 @@ func (r *Report) String() string {
 	}
 	n := r.Network
 	line("Chain:", "block %d, applied %v ago", r.Ledger.Height, r.Ledger.Age.Round(100*time.Millisecond))
+	line("Whole past:", "%s", yesOr(r.WhyNotWhole()))
 	line("Network:", "of %d validators, %d up, %d lagging, %d catching up, %d down",
 		n.Validators, n.States[census.Up], n.States[census.Lagging], n.States[census.CatchingUp], n.States[census.Down])
 	verdict := "no"
@@ -256,6 +283,9 @@ func (r *Report) warnings() (all []string) {
 	warn(n.BooksDiffer > 0, "validators that report a book other than the committed one: %d", n.BooksDiffer)
 	warn(len(n.Versions) > 1, "the network runs %d versions", len(n.Versions))
 	warn(r.Ledger.StaleMarkets > 0, "markets with no fresh index price: %d", r.Ledger.StaleMarkets)
+	for _, lack := range r.Backfill.Gone {
+		warn(true, "no peer has the %s from %d down, which this node would keep", lack.Part, lack.Number)
+	}
 	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-*")
 	return all
 }

@@ -103,6 +103,7 @@ func (p *peak) block(now unit.Time) *match.Result {
 		}
 		r.Fills = append(r.Fills, block.Fill{Market: t.Market, TakerSide: unit.Side(p.random.IntN(2)), Price: t.Price, Size: t.Size, Maker: party(), Taker: party()})
 	}
+	r.ProvenNotes = r.Notes(p.state).Append(make([]byte, len(unit.Hash{}))) // after a blank proof
 	return r
 }
 
@@ -121,7 +122,7 @@ func (p *peak) publish(b *testing.B, a *archive.Archive) {
 		}
 	}
 	r.Header = block.Header{Height: h, Time: p.state.Time() + unit.Time(h)*peakInterval}
-	a.PublishBlock(archive.Block{Height: h, Txs: make([][]byte, block.TxCount), Result: r.Result, Parent: p.state})
+	a.PublishBlock(archive.Block{Height: h, Txs: make([][]byte, block.TxCount), Result: r.Result})
 	a.PublishBook(h, r.Statements, r.Terms, nil)
 	if err := a.Save(p.state, p.state); err != nil {
 		b.Fatal(err)

@@ -49,7 +49,8 @@ type chain struct {
 
 type made struct {
 	archive.Block
-	book *match.Result // nil if the block is empty
+	book   *match.Result // nil if the block is empty
+	parent *ledger.State
 }
 
 func newChain(t *testing.T, seed uint64, pace unit.Time) *chain {
@@ -89,8 +90,8 @@ func (c *chain) grow(n int) unit.Height {
 }
 
 func (c *chain) commit(r *match.Result) {
-	b := archive.Block{Height: r.Header.Height, Txs: make([][]byte, block.TxCount), Result: r.Result, Parent: c.state}
-	c.blocks, c.state = append(c.blocks, made{b, r}), r.State
+	b := archive.Block{Height: r.Header.Height, Txs: make([][]byte, block.TxCount), Result: r.Result}
+	c.blocks, c.state = append(c.blocks, made{b, r, c.state}), r.State
 }
 
 func (c *chain) reset() {

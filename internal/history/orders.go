@@ -160,11 +160,24 @@ func doubtLast(found *Order, gaps []Gap) error {
 
 func (x *Index) readOrders(r *archive.Record) (func(*segment), error) {
 	book, err := x.archive.Book(r)
+	// The endings are all that is needed of a block with no outcomes, or one whose unfilled orders have been pruned.
+	if notKept(err) && (r.Header.Statements.Count == 0 || r.Time < x.floors.Load().fleeting) {
+		if endings, endingsErr := x.archive.Endings(r); !notKept(endingsErr) {
+			return func(g *segment) { g.addEndings(r, endings) }, endingsErr
+		}
+	}
 	return func(g *segment) {
 		for i := range book.Statements {
 			g.addOrders(r, &book.Statements[i], book.Terms)
 		}
 	}, err
+}
+
+func (g *segment) addEndings(r *archive.Record, endings []archive.Ending) {
+	for i := range endings {
+		e := &endings[i]
+		g.addLasting(e.Account, Place{r.Height, r.Time, e.Sequence}, &e.Outcome, &e.Terms)
+	}
 }
 
 func (g *segment) addOrders(r *archive.Record, s *block.Statement, terms []match.Terms) {
@@ -174,19 +187,29 @@ func (g *segment) addOrders(r *archive.Record, s *block.Statement, terms []match
 		if !o.Status.Ends() {
 			continue
 		}
-		payload := terms[at.Sequence].Append(appendOutcome(g.scratch[:0], at, o))
-		if terms[at.Sequence].IsTWAP() && o.Envelope.IsZero() { // one that ends with its first outcome never ran
-			g.add(g.chunk(series{twapOrders, s.Account}), at, payload)
-		}
+		g.addLasting(s.Account, at, o, &terms[at.Sequence])
 		if o.Filled > 0 {
-			g.add(g.chunk(series{filledOrders, s.Account}), at, payload)
 			continue
 		}
 		if unfilled == nil {
 			unfilled = g.chunk(series{unfilledOrders, s.Account})
 		}
-		g.add(unfilled, at, payload)
+		g.addOrder(unfilled, at, o, &terms[at.Sequence])
 	}
+}
+
+// addLasting adds an order that has ended to those of the lasting series in which it belongs.
+func (g *segment) addLasting(account unit.Address, at Place, o *block.Outcome, terms *match.Terms) {
+	if terms.IsTWAP() && o.Envelope.IsZero() { // one that ends with its first outcome never ran
+		g.addOrder(g.chunk(series{twapOrders, account}), at, o, terms)
+	}
+	if o.Filled > 0 {
+		g.addOrder(g.chunk(series{filledOrders, account}), at, o, terms)
+	}
+}
+
+func (g *segment) addOrder(c *chunk, at Place, o *block.Outcome, terms *match.Terms) {
+	g.add(c, at, terms.Append(appendOutcome(g.scratch[:0], at, o)))
 }
 
 // An outcome's second field is its status, and which of the others follow.

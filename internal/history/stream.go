@@ -39,6 +39,7 @@ type stream struct {
 	name    string
 	ready   func(context.Context, unit.Height) error // waits for the source
 	source  source
+	mending int // counts the attempts that mended nothing, so that each hole has its turn
 	reached *watch.Value[unit.Height]
 
 	mu sync.RWMutex
@@ -105,10 +106,10 @@ func (s *stream) advance() error {
 		return err
 	}
 	s.reached.Store(s.height)
-	if s == s.index.fills { // the only source that peers can supply later
-		return cmp.Or(s.mend(), s.index.pruneAfter(s.time))
+	if err := s.mend(); err != nil || s != s.index.fills {
+		return err
 	}
-	return nil
+	return s.index.pruneAfter(s.time)
 }
 
 func (s *stream) fetch(h unit.Height) (record *archive.Record, add func(*segment), err error) {
@@ -180,20 +181,30 @@ func (s *stream) store(p progress, g *segment) error {
 	return db.LogData(nil, pebble.Sync)
 }
 
-// mend indexes the top of the newest hole, if the archive has since fetched
-// those blocks, which it does from the top down.
+// mend indexes the top of one hole, if the archive has since fetched those blocks, which it does from the top down.
 func (s *stream) mend() error {
-	i := len(s.holes) - 1
-	if i < 0 || s.holes[i].high == 0 || s.inHole() {
+	var open []int // newest first
+	for i, h := range slices.Backward(s.holes) {
+		if h.high != 0 {
+			open = append(open, i)
+		}
+	}
+	if len(open) == 0 || s.inHole() {
 		return nil
 	}
+	i := open[s.mending%len(open)]
 	p, h := s.progress, s.holes[i]
-	g, err := s.refetch(&h)
+	g, resets, err := s.refetch(&h)
 	if err != nil || h == s.holes[i] {
+		s.mending++
 		return err
 	}
-	if p.holes = slices.Clone(p.holes[:i]); h.high >= h.low {
+	p.holes = slices.Clone(s.holes[:i])
+	if h.high >= h.low {
 		p.holes = append(p.holes, h)
+	}
+	for _, later := range slices.Concat(resets, s.holes[i+1:]) {
+		p.note(later)
 	}
 	p.first = min(p.first, cmp.Or(g.start, p.first))
 	if err := s.seal(); err != nil {
@@ -202,27 +213,30 @@ func (s *stream) mend() error {
 	return s.store(p, g)
 }
 
-// refetch makes a segment of the top of a hole, and shrinks the hole by it.
-func (s *stream) refetch(h *hole) (*segment, error) {
-	g := newSegment()
+// refetch makes a segment of the top of a hole, and shrinks the hole by it. It also returns
+// the gaps that resets of the book have left there, oldest first.
+func (s *stream) refetch(h *hole) (g *segment, resets []hole, err error) {
+	g = newSegment()
 	var adds []func(*segment)
 	for n := 0; n < mendBlocks && h.high >= h.low; n++ {
 		r, add, err := s.fetch(h.high)
 		if notKept(err) || errors.Is(err, archive.ErrNotYet) { // the latter if the archive has started again
 			break
 		} else if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if !r.Empty() && !r.Header.Reset {
 			if !g.takes(r.Time) {
 				break
 			}
 			g.start, h.To, adds = r.Time, timeBefore(&r.Header), append(adds, add)
+		} else if r.Header.Reset && s == s.index.orders {
+			resets = slices.Insert(resets, 0, hole{Gap: Gap{r.Time, r.Time, BookReset}})
 		}
 		h.high--
 	}
 	for _, add := range slices.Backward(adds) {
 		add(g)
 	}
-	return g, nil
+	return g, resets, nil
 }

@@ -29,7 +29,7 @@ func (c *chain) valuations(account unit.Address, gapAfter, gapTo unit.Time) map[
 			v.Inflow += view.Equity - v.Equity
 			v.Missed += at.Time - v.Time
 		default:
-			for _, t := range r.Notes(c.blocks[at.Height].Parent).Transfers {
+			for _, t := range r.Notes(c.blocks[at.Height].parent).Transfers {
 				if t.To == account {
 					v.Inflow += t.Amount
 				}

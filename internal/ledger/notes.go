@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/margin"
 	"github.com/halyard-exchange/halyard/internal/wide"
@@ -13,8 +14,8 @@ import (
 )
 
 // Notes is what a trader's history needs of a block beyond its fills. It is
-// worked out afterwards from the block and the ledger before it, so it is no
-// part of matching or checking, and no header commits to it.
+// worked out from the block and the ledger before it. The ledger's root commits to
+// it, so a node that never held that ledger can take it from any peer.
 type Notes struct {
 	Fills     []FillNote // by sequence
 	Transfers []Transfer
@@ -80,6 +81,33 @@ func (r *Result) Notes(parent *State) *Notes {
 	}
 	n.Holders = parent.holders(n.Funding) // funding is paid before any of the block's fills
 	return n
+}
+
+// Proven notes are a proof of notesProofBytes, and then the encoded Notes.
+// The proof is the hash that, with the notes' own, gives the Rest of the ledger's index.
+const notesProofBytes = len(unit.Hash{})
+
+func restOf(others, notesHash unit.Hash) unit.Hash {
+	return unit.Sum(slices.Concat([]byte("halyard/notes"), others[:], notesHash[:]))
+}
+
+// encodeNotes sets all of ProvenNotes but the proof, and returns the notes' hash. Of r.State it reads only the head.
+func (r *Result) encodeNotes(parent *State) unit.Hash {
+	r.ProvenNotes = r.Notes(parent).Append(make([]byte, notesProofBytes))
+	return unit.Sum(r.ProvenNotes[notesProofBytes:])
+}
+
+// ProvesNotes reports whether proven is the ProvenNotes of the block that led to that index. It is safe on hostile bytes.
+func ProvesNotes(index *block.Index, proven []byte) bool {
+	if len(proven) < notesProofBytes {
+		return false
+	}
+	return restOf(unit.Hash(proven[:notesProofBytes]), unit.Sum(proven[notesProofBytes:])) == index.Rest
+}
+
+// DecodeNotes reads the notes in a ProvenNotes.
+func DecodeNotes(proven []byte) (*Notes, error) {
+	return wire.Decode[Notes](proven[min(notesProofBytes, len(proven)):])
 }
 
 // fillNotes takes the fills again, on copies of the positions alone.

@@ -153,7 +153,7 @@ func RootOf(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (unit.Hash, e
 	for table := headTable + 1; table < len(tables); table++ {
 		roots = append(roots, tables[table].Root())
 	}
-	index := h.indexWith(roots)
+	index, _ := h.indexWith(roots)
 	return index.Root(), nil
 }
 
@@ -169,6 +169,7 @@ func checkKey(key []byte) error {
 func (h *head) append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendInt(append(b, h.genesisHash[:]...), h.time), h.cut)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, h.floor), h.resets), h.withdrawals)
+	b = append(b, h.notesHash[:]...)
 	b = wire.AppendInt(wire.AppendUint(append(b, h.reviewed.account[:]...), h.reviewed.id), h.spent)
 	b = h.treasury.Append(h.insurance.Append(wire.AppendInt(b, h.custody)))
 	b = wire.AppendList(wire.AppendBool(b, h.unsettled), h.advances)
@@ -187,6 +188,7 @@ func (h *head) read(r *wire.Reader, g *genesis.Genesis) {
 	}
 	h.genesis, h.time, h.cut = g, wire.Int[unit.Time](r), wire.List[block.Tip](r, len(g.Validators))
 	h.floor, h.resets, h.withdrawals = wire.Uint[unit.ID](r), wire.Uint[uint64](r), wire.Uint[uint64](r)
+	r.Fill(h.notesHash[:])
 	r.Fill(h.reviewed.account[:])
 	h.reviewed.id, h.spent = wire.Uint[unit.ID](r), wire.Int[unit.Time](r)
 	h.custody, h.insurance, h.treasury = wire.Int[unit.Micros](r), wide.Read(r), wide.Read(r)

@@ -116,7 +116,7 @@ func (a *app) Apply(d engine.Decided) ([32]byte, error) {
 	a.voter.Advance(result) // first, so that whoever sees a fill can read its balance
 	state := a.voter.Head.Load().State
 	a.archive.PublishBlock(archive.Block{
-		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result, Parent: parent,
+		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs, Result: result,
 	})
 	a.note(d, result)
 	a.standing.Decided(a.decision(d, parent, result), time.Now())

@@ -33,7 +33,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
-	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -134,7 +133,7 @@ func (o *observer) assemble() error {
 		Head: o.voter.Head, Replica: o.replica, Dir: o.Dir, Logger: o.Logger,
 	}
 	o.seeker = recovery.NewObserverSeeker(recovering, len(addresses))
-	o.backfill = recovery.NewBackfill(recovering, o.archive, len(addresses))
+	o.backfill = recovery.NewBackfill(recovering, o.archive, o.Txs, len(addresses))
 	o.outcomes = outcomes.New(outcomes.Config{
 		Self: nobody, Validators: len(addresses), Control: o.peers, Annex: o.peers, Archive: o.archive,
 		BookLag: o.replica.Lag, PeerBook: func(unit.Validator) unit.Height { return o.archive.Height() },
@@ -190,7 +189,7 @@ func (o *observer) apply(d engine.Decided, result *ledger.Result) (err error) {
 	state := o.voter.Head.Load().State
 	o.archive.PublishBlock(archive.Block{
 		Height: height, Proposer: proposer, Time: unit.TimeOf(d.Time), Commit: d.Commit, Txs: d.Txs,
-		Result: result, Parent: parent,
+		Result: result,
 	})
 	o.note(d, result)
 	o.lanes.Committed(height, parent.Cut(), state.Cut(), result.Witnessed())
@@ -210,18 +209,7 @@ func (o *observer) Forward(ctx context.Context, envelopes []*envelope.Envelope) 
 	return o.forwarder.Forward(ctx, envelopes)
 }
 
-func (o *observer) Txs(height unit.Height) ([][]byte, error) {
-	record, err := o.archive.Block(height)
-	if err != nil {
-		return nil, err
-	}
-	txs, err := o.archive.Txs(record)
-	if errors.Is(err, archive.ErrNoTxs) {
-		return nil, refusal.Errorf(refusal.NotKept,
-			"this observer has the fills of block %d, but not the block itself; ask another", height)
-	}
-	return txs, err
-}
+func (o *observer) Txs(height unit.Height) ([][]byte, error) { return o.archivedTxs(height) }
 
 // observerNumber stands for an observer where a status has a validator's number.
 const observerNumber = unit.Validator(math.MaxUint16)
@@ -265,6 +253,7 @@ func (o *observer) readiness() health.Report {
 	}
 	r.Book = health.Book{Held: status.HasBook, Height: status.BookHeight, Orders: status.Book.Orders}
 	r.Book.Fetched.Done, r.Book.Fetched.Total = o.seeker.Fetched()
+	r.Backfill = o.describeBackfill()
 	r.Network.Validators = len(o.Genesis.Validators)
 	r.Traffic.ReceivedBytes = status.ReceivedBytes
 	r.Traffic.RetainedBytes = o.lanes.RetainedBytes()

@@ -7,6 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/health"
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/recovery"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -38,7 +39,19 @@ func (n *node) readiness() health.Report {
 	r.Book.Fetched.Done, r.Book.Fetched.Total = n.recovery.Fetched()
 	r.Network.Validators, r.Network.Peers, r.Traffic.ReceivedBytes = len(n.Genesis.Validators), status.Peers, status.ReceivedBytes
 	r.Traffic.SentBytes = status.SentBytes
+	r.Backfill = n.describeBackfill()
 	return r
+}
+
+func (n *node) describeBackfill() health.Backfill {
+	describe := func(lacks []recovery.Lack) (all []health.Lack) {
+		for _, lack := range lacks {
+			all = append(all, health.Lack{Part: lack.Part.String(), Number: lack.Number})
+		}
+		return all
+	}
+	status := n.backfill.Status()
+	return health.Backfill{Unfinished: !status.Begun || len(status.Fetching) > 0, Fetching: describe(status.Fetching), Gone: describe(status.Gone)}
 }
 
 // report is all that the operator is told.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/census"
 	"github.com/halyard-exchange/halyard/internal/conduct"
 	"github.com/halyard-exchange/halyard/internal/engine"
@@ -57,9 +58,29 @@ func (s shared) History() *history.Index { return s.history }
 func (s served) Txs(height unit.Height) ([][]byte, error) {
 	d, err := s.engine.Block(uint64(height))
 	if errors.Is(err, engine.ErrNoBlock) {
-		return nil, refusal.Errorf(refusal.NotKept, "this validator has the fills of block %d, but not the block itself; ask another", height)
+		return s.archivedTxs(height)
 	}
 	return d.Txs, err
+}
+
+// txs is Txs for a peer, which may ask before the engine has started.
+func (n *node) txs(height unit.Height) ([][]byte, error) {
+	if running := n.running.Load(); running != nil {
+		return running.Txs(height)
+	}
+	return n.archivedTxs(height)
+}
+
+func (n *node) archivedTxs(height unit.Height) ([][]byte, error) {
+	record, err := n.archive.Block(height)
+	if err != nil {
+		return nil, err
+	}
+	txs, err := n.archive.Txs(record)
+	if errors.Is(err, archive.ErrNoTxs) {
+		return nil, refusal.Errorf(refusal.NotKept, "this node has the fills of block %d, but not the block itself; ask another", height)
+	}
+	return txs, err
 }
 
 func (s shared) Depth(m unit.Market, levels int) (bids, asks []block.Level, height unit.Height, err error) {

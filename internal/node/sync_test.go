@@ -105,19 +105,27 @@ func TestEmptyValidatorSyncsItsStateVotesAndFetchesThePast(t *testing.T) {
 	await(t, "a long chain", donor.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.Height > 20 })
 	stopOne() // the chain now waits for the newcomer
 
-	late, _ := launch(t, jumping(configs[3]))
+	newcomer := jumping(configs[3])
+	var landedOn atomic.Uint64 // the height at which its last life began
+	slowAtFirst := newcomer.Taps.App
+	newcomer.Taps.App = func(app engine.App, parts Parts) engine.App {
+		height, _ := app.Last()
+		landedOn.Store(height)
+		return slowAtFirst(app, parts)
+	}
+	late, _ := launch(t, newcomer)
 	halted := await(t, "the height", donor.GetStatus, &pb.GetStatusRequest{}, nil).Height
 	await(t, "it to vote, with a book", late.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool {
 		return s.Voting && s.HasBook && s.Height > halted+3
 	})
 	for height := range halted {
-		question := &pb.GetBlockRequest{Height: height + 1}
+		question := &pb.GetBlockRequest{Height: height + 1, WithTxs: true}
 		if got, want := await(t, "an old block", late.GetBlock, question, nil), await(t, "the same", donor.GetBlock, question, nil); !proto.Equal(got, want) {
 			t.Errorf("block %d is %v, want %v", height+1, got, want)
 		}
 	}
-	if _, err := late.GetBlock(t.Context(), connect.NewRequest(&pb.GetBlockRequest{Height: 15, WithTxs: true})); connect.CodeOf(err) != connect.CodeNotFound {
-		t.Errorf("the txs of a block that it should have jumped over: %v", err)
+	if landedOn.Load() < 15 {
+		t.Errorf("it should have jumped over block 15, but went on from block %d", landedOn.Load())
 	}
 }
 

@@ -3,159 +3,362 @@ package recovery
 import (
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"math/rand/v2"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/engine"
-	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 const (
-	// A page ends after pageRecords, or once it is over pageBytes.
-	pageRecords = 256
-	pageBytes   = 1 << 20
-	// pageWait is how long a peer has for a page before the next peer is asked.
-	pageWait = 2 * time.Second
-	// pageGap is the least time between one peer's requests, so that filling a
-	// gap, or pretending to, takes little from trading.
-	pageGap = 100 * time.Millisecond
+	// lookEvery is how often a node that lacks nothing looks for what its book has skipped since.
+	lookEvery = 250 * time.Millisecond
+	// askAgainAfter is when peers are asked again for a block or a receipt that none of them had.
+	askAgainAfter = 30 * time.Second
+	// noteEvery is how many items lie between two notes on the disk of how far a part has been sought.
+	noteEvery = 1024
+	// maxLooked bounds how many heights are looked at in the archive before the other parts have a turn.
+	maxLooked = 4096
 )
 
 // Verify checks a block's commit; see engine.Engine.Verify.
 type Verify func(commit []byte) (d engine.Decided, txsRoot []byte, err error)
 
-// Backfill fetches the fills and withdrawals of the blocks that a jump passed
-// over, newest first and in the background, and serves them to others. Each
-// record carries its block's commit, so any one peer will do as a source.
+// Backfill fetches all that this node should keep and has missed, newest first and in the background, and serves
+// the same to others. That is every part of the blocks that a jump passed over, and what its book has skipped.
+//
+// Most parts are proved by their block's commit, so any one peer will do as their source. The terms of orders come
+// from the book, and no header commits to them. As with the book itself, they are believed once validators with over
+// a third of the power have given the same hash. An observer cannot weigh its upstreams, and so goes without them.
 type Backfill struct {
-	Config
-	archive *archive.Archive
-	pages   chan sentPage
-	asked   *watch.Value[unit.Validator] // whose page is awaited
-	served  []time.Time                  // by validator; each belongs to that peer's handler
+	*pager
+	peers    int
+	loaded   voter.Head // the ledger that was on the disk at the start
+	verify   Verify
+	searches []*search // each depends only on those before it
+	status   *watch.Value[BackfillStatus]
 }
 
-type sentPage struct {
-	*page
-	from unit.Validator
+// BackfillStatus says what a node still lacks. Each entry is the newest such item of its part.
+type BackfillStatus struct {
+	Begun    bool   // The archive has been looked through once.
+	Fetching []Lack // Some peer may have these.
+	Gone     []Lack // Every peer has said that it lacks these.
+}
+
+// A Lack is one item that is not in the archive.
+type Lack struct {
+	Part   archive.Part
+	Number uint64
+}
+
+// A search finds the missing items of one part. It goes in passes, each down through the numbers that are new.
+type search struct {
+	part archive.Part
+	turn int // whose it is to be asked
+
+	soughtTo uint64 // The passes that have ended came up to this.
+	top      uint64 // of the pass in hand
+	next     uint64 // The pass has come down to this.
+	toNote   uint64 // An earlier soughtTo. It is noted on the disk late, so that the items are surely there first.
+
+	// answers has, for items from next downwards, the hash that each peer gave. It is zero if the peer lacks the item.
+	answers   map[uint64]map[unit.Validator]unit.Hash
+	goneSince time.Time // zero unless no peer has the next item, and it is one that is never given up
 }
 
 // NewBackfill registers its messages with the meshes, which must not have started.
-func NewBackfill(cfg Config, a *archive.Archive, peers int) *Backfill {
-	b := &Backfill{cfg, a, make(chan sentPage, 1), watch.New(cfg.Self), make([]time.Time, peers)}
-	cfg.Control.Handle(mesh.KindGetPage, mesh.Decoded(b.onGetPage))
-	cfg.Orders.Handle(mesh.KindPage, mesh.Decoded(b.onPage))
+func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers int) *Backfill {
+	b := &Backfill{pager: newPager(cfg, a, txs, peers), peers: peers, loaded: cfg.Head.Load(), status: watch.New(BackfillStatus{})}
+	isObserver := int(cfg.Self) >= peers
+	for part := archive.Receipts; part <= archive.Endings; part++ {
+		if isObserver && needsVouching(part) {
+			continue
+		}
+		b.searches = append(b.searches, &search{part: part, turn: rand.IntN(peers), answers: map[uint64]map[unit.Validator]unit.Hash{}})
+	}
 	return b
 }
 
-func (b *Backfill) onGetPage(from unit.Validator, g *getPage) {
-	if time.Since(b.served[from]) < pageGap/2 || b.Orders.Queued(int(from)) > pageBytes {
-		return
-	}
-	b.served[from] = time.Now()
-	b.Orders.Send(int(from), mesh.KindPage, pageOf(b.archive, g))
-}
+func needsVouching(part archive.Part) bool { return part == archive.Terms || part == archive.Endings }
 
-func pageOf(a *archive.Archive, g *getPage) []byte {
-	p, size := page{Top: g.To}, 0
-	for height := g.To; height >= max(g.From, 1) && len(p.Records) < pageRecords && size < pageBytes; height-- {
-		record, err := a.Encoded(height)
-		if err != nil || record == nil {
-			break
-		}
-		p.Records, size = append(p.Records, record), size+len(record)
-	}
-	return p.Append(nil)
-}
+func neverGivenUp(part archive.Part) bool { return part == archive.Receipts || part == archive.Blocks }
 
-func (b *Backfill) onPage(from unit.Validator, p *page) {
-	if from == b.asked.Load() {
-		select {
-		case b.pages <- sentPage{p, from}:
-		default:
-		}
-	}
-}
+// Status is safe for concurrent use.
+func (b *Backfill) Status() BackfillStatus { return b.status.Load() }
 
-// Fill returns once the archive has no gap. It asks the peers in turn.
-func (b *Backfill) Fill(ctx context.Context, verify Verify) error {
-	count := len(b.served)
-	for turn, filled := rand.IntN(count), 0; ; turn++ {
-		gap, found, err := b.archive.Gap()
-		if err != nil || !found {
-			if filled > 0 && err == nil {
-				b.Logger.Info("fetched the fills of the blocks that were jumped over", "blocks", filled)
-			}
+// Fill works until ctx ends or the disk fails.
+func (b *Backfill) Fill(ctx context.Context, verify Verify) (err error) {
+	b.verify = verify
+	for _, s := range b.searches {
+		s.soughtTo, err = b.archive.SoughtTo(s.part)
+		if err != nil {
 			return err
 		}
-		if err := watch.Sleep(ctx, pageGap); err != nil {
+		s.top, s.next, s.toNote = s.soughtTo, s.soughtTo, s.soughtTo
+	}
+	b.serving.Store(true)
+	defer b.serving.Store(false)
+	for ctx.Err() == nil {
+		// Later blocks bring their own receipts, and the book may yet follow them.
+		due, err := b.look(b.loaded.State.Withdrawals(), max(b.loaded.Height, b.archive.BookHeight()))
+		if err != nil {
 			return err
 		}
-		if records := b.ask(ctx, unit.Validator(turn%count), gap, verify); len(records) > 0 {
-			if err := b.archive.Fill(gap, records); err != nil {
+		if len(due) == 0 {
+			_ = watch.Sleep(ctx, lookEvery) // The loop ends if ctx has.
+		}
+		for _, s := range due {
+			if err := b.ask(ctx, s); err != nil {
 				return err
 			}
-			filled += len(records)
 		}
 	}
+	return ctx.Err()
 }
 
-// ask returns the true records, if any, that a peer gives for the top of a gap.
-func (b *Backfill) ask(ctx context.Context, peer unit.Validator, gap archive.Gap, verify Verify) []*archive.Record {
-	b.asked.Store(peer)
-	if !b.Control.Send(int(peer), mesh.KindGetPage, (*getPage)(&gap).Append(nil)) {
+// look moves each search on to the next item that it lacks, and returns those for which a peer is to be asked.
+func (b *Backfill) look(lastWithdrawal uint64, lastHeight unit.Height) (due []*search, err error) {
+	status := BackfillStatus{Begun: true}
+	last := uint64(lastHeight)
+	awaitsBlocks := false
+	for _, s := range b.searches {
+		var ready bool
+		switch s.part {
+		case archive.Receipts:
+			ready, err = b.lookForReceipt(s, lastWithdrawal)
+		case archive.Blocks:
+			ready, err = b.lookForBlock(s)
+			awaitsBlocks = ready
+		default:
+			ready, err = b.lookThroughHeights(s, last, awaitsBlocks)
+			last = s.soughtTo // The next part follows behind this one, which it builds on.
+		}
+		if err != nil {
+			return nil, err
+		}
+		maps.DeleteFunc(s.answers, func(number uint64, _ map[unit.Validator]unit.Hash) bool { return number > s.next })
+		switch {
+		case !s.goneSince.IsZero():
+			status.Gone = append(status.Gone, Lack{s.part, s.next})
+		case s.next > s.soughtTo:
+			status.Fetching = append(status.Fetching, Lack{s.part, s.next})
+		}
+		if ready {
+			due = append(due, s)
+		}
+	}
+	b.status.Store(status)
+	return due, nil
+}
+
+func (b *Backfill) lookForReceipt(s *search, last uint64) (ready bool, err error) {
+	if s.top < last {
+		s.top, s.next = last, last
+	}
+	if s.next <= s.soughtTo {
+		return false, nil
+	}
+	lacking, err := b.archive.LackingReceipt(s.soughtTo+1, s.next)
+	if err != nil {
+		return false, err
+	}
+	if lacking == 0 {
+		s.soughtTo, s.goneSince = s.top, time.Time{}
+		return false, b.archive.SetSoughtTo(s.part, s.top)
+	}
+	return b.insistOn(s, lacking), nil
+}
+
+func (b *Backfill) lookForBlock(s *search) (ready bool, err error) {
+	gap, found, err := b.archive.Gap()
+	if err != nil {
+		return false, err
+	}
+	if !found {
+		if s.next > 0 {
+			b.Logger.Info("fetched the blocks that were jumped over")
+		}
+		s.soughtTo, s.next, s.goneSince = 0, 0, time.Time{}
+		return false, nil
+	}
+	s.soughtTo = uint64(max(gap.From, b.archive.KeptFrom()) - 1)
+	return b.insistOn(s, uint64(gap.To)), nil
+}
+
+// insistOn makes an item the next, and reports whether to ask for it now. If no peer has it, all are asked again later.
+func (b *Backfill) insistOn(s *search, number uint64) bool {
+	if s.next != number {
+		s.next, s.goneSince = number, time.Time{}
+	}
+	if b.hopeless(s, number) {
+		clear(s.answers)
+		s.goneSince = time.Now()
+	}
+	return s.goneSince.IsZero() || time.Since(s.goneSince) > askAgainAfter
+}
+
+// lookThroughHeights passes over the items that are here, are not needed or cannot be had.
+func (b *Backfill) lookThroughHeights(s *search, last uint64, awaitsBlocks bool) (ready bool, err error) {
+	if s.next <= s.soughtTo && last > s.soughtTo {
+		s.top, s.next = last, last
+	}
+	for looked := 0; s.next > s.soughtTo; looked++ {
+		if looked == maxLooked {
+			return false, nil
+		}
+		need, err := b.needOf(s.part, unit.Height(s.next))
+		switch {
+		case err != nil:
+			return false, err
+		case need == lacksRecord && awaitsBlocks:
+			return false, nil
+		case need == lacksRecord, need == tooOld:
+			s.next = s.soughtTo
+		case need == lacksItem && !b.hopeless(s, s.next):
+			return true, nil
+		default:
+			s.next--
+		}
+	}
+	s.soughtTo = s.top
+	if s.soughtTo >= s.toNote+noteEvery {
+		err = b.archive.SetSoughtTo(s.part, s.toNote)
+		s.toNote = s.soughtTo
+	}
+	return false, err
+}
+
+// A need is how one height stands, for a part that comes from the book.
+type need uint8
+
+const (
+	nothingToFetch need = iota
+	lacksItem
+	lacksRecord // So it is not known whether the block had outcomes.
+	tooOld      // to be kept, as are all below it
+)
+
+func (b *Backfill) needOf(part archive.Part, h unit.Height) (need, error) {
+	if h < b.archive.KeptFrom() {
+		return tooOld, nil
+	}
+	held, err := b.archive.Holds(part, h)
+	if held || err != nil {
+		return nothingToFetch, err
+	}
+	record, err := b.archive.Block(h)
+	if _, notKept := errors.AsType[*archive.NotKeptError](err); notKept {
+		return lacksRecord, nil
+	} else if errors.Is(err, archive.ErrNotYet) { // The disk has outcomes of blocks that are still to be applied again.
+		return nothingToFetch, nil
+	} else if err != nil {
+		return nothingToFetch, err
+	}
+	age := (b.Head.Load().State.Time() - record.Time).Duration()
+	switch {
+	case part != archive.Endings && age > b.archive.KeepOutcomes():
+		return tooOld, nil
+	case record.Header.Statements.Count == 0:
+		return nothingToFetch, nil
+	case part == archive.Terms && !b.archive.HasOutcomes(h):
+		return nothingToFetch, nil // Terms are of no use without their outcomes, which nobody had.
+	}
+	return lacksItem, nil
+}
+
+// ask puts a search's question to the peer whose turn it is, and stores what is true of the answer.
+func (b *Backfill) ask(ctx context.Context, s *search) error {
+	s.turn = (s.turn + 1) % b.peers
+	if s.turn == int(b.Self) {
+		s.turn = (s.turn + 1) % b.peers
+	}
+	peer := unit.Validator(s.turn)
+	_, vouched := b.vouchedHash(s, s.next)
+	g := getPage{Part: s.part, Hashes: needsVouching(s.part) && !vouched, From: s.soughtTo + 1, To: s.next}
+	items, answered := b.fetch(ctx, peer, g)
+	if !answered {
 		return nil
 	}
-	for timeout := time.After(pageWait); ; {
-		select {
-		case p := <-b.pages:
-			if p.from != peer || p.Top != gap.To {
-				continue
-			}
-			records, err := checkPage(p.page, gap, verify)
-			if err != nil {
-				b.Logger.Warn("a peer sent false history", "validator", peer, "err", err)
-			}
-			return records
-		case <-timeout:
-			return nil
-		case <-ctx.Done():
-			return nil
+	items = items[:min(uint64(len(items)), g.To-g.From+1)]
+	if len(items) == 0 {
+		items = page{nil}
+	}
+	for i, item := range items {
+		if len(item) == 0 || g.Hashes {
+			s.hear(peer, g.To-uint64(i), item)
 		}
 	}
+	if g.Hashes {
+		return nil
+	}
+	err := b.store(s, items)
+	if errors.Is(err, errFalseHistory) {
+		b.Logger.Warn("a peer sent false history", "validator", peer, "part", s.part, "err", err)
+		s.hear(peer, s.next, nil)
+		return nil
+	}
+	return err
 }
 
-// checkPage returns a page's records up to the first that is false.
-func checkPage(p *page, gap archive.Gap, verify Verify) (records []*archive.Record, err error) {
-	for i, encoded := range p.Records[:min(unit.Height(len(p.Records)), gap.To-gap.From+1)] {
-		record, err := checkRecord(gap.To-unit.Height(i), encoded, verify)
-		if err != nil {
-			return records, fmt.Errorf("block %d: %w", gap.To-unit.Height(i), err)
+// hear notes the hash that a peer has given for an item. Anything else means that it lacks the item.
+func (s *search) hear(peer unit.Validator, number uint64, answer []byte) {
+	if neverGivenUp(s.part) && number != s.next {
+		return
+	}
+	if s.answers[number] == nil {
+		s.answers[number] = map[unit.Validator]unit.Hash{}
+	}
+	var hash unit.Hash
+	if len(answer) == len(hash) {
+		hash = unit.Hash(answer)
+	}
+	s.answers[number][peer] = hash
+}
+
+// vouchedHash is the hash of an item that an honest validator is known to have given.
+func (b *Backfill) vouchedHash(s *search, number uint64) (unit.Hash, bool) {
+	if !needsVouching(s.part) {
+		return unit.Hash{}, false
+	}
+	hash, power := b.likeliest(s.answers[number])
+	return hash, power >= b.Genesis.Validators.OneHonest()
+}
+
+// likeliest returns the hash that the most power has given.
+func (b *Backfill) likeliest(answers map[unit.Validator]unit.Hash) (best unit.Hash, most int64) {
+	powers := map[unit.Hash]int64{}
+	for peer, hash := range answers {
+		if hash == (unit.Hash{}) {
+			continue
 		}
-		records = append(records, record)
+		powers[hash] += b.Genesis.Validators[peer].Power
+		if powers[hash] > most {
+			best, most = hash, powers[hash]
+		}
 	}
-	return records, nil
+	return best, most
 }
 
-func checkRecord(height unit.Height, encoded []byte, verify Verify) (*archive.Record, error) {
-	record, err := archive.DecodeRecord(height, encoded)
-	if err != nil {
-		return nil, err
+// hopeless reports whether an item cannot be had, whatever the peers that have not answered would say.
+func (b *Backfill) hopeless(s *search, number uint64) bool {
+	answers := s.answers[number]
+	var unheard []unit.Validator
+	for peer := range unit.Validator(b.peers) {
+		if _, heard := answers[peer]; !heard && peer != b.Self {
+			unheard = append(unheard, peer)
+		}
 	}
-	d, txsRoot, err := verify(record.Commit)
-	if err != nil {
-		return nil, err
+	if !needsVouching(s.part) {
+		return len(unheard) == 0
 	}
-	if unit.Height(d.Height) != height || !record.Matches(txsRoot) {
-		return nil, errors.New("it is not what its commit proves")
+	_, power := b.likeliest(answers)
+	for _, peer := range unheard {
+		power += b.Genesis.Validators[peer].Power
 	}
-	record.Proposer, record.Time, record.Commit = unit.Validator(d.Proposer), unit.TimeOf(d.Time), d.Commit
-	if !record.Empty() {
-		record.Time = record.Header.Time
-	}
-	return record, nil
+	return power < b.Genesis.Validators.OneHonest()
 }

@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -100,31 +100,57 @@ func (m *bookless) Read(r *wire.Reader) {
 	r.Fill(m.Signature[:])
 }
 
-// getPage asks for the records of blocks, from To downwards.
-type getPage struct{ From, To unit.Height }
+// getPage asks for the items of a part of the past, from the number To downwards.
+type getPage struct {
+	Part     archive.Part
+	Hashes   bool // Only the hash of each item is wanted.
+	From, To uint64
+	Offset   uint64 // in the encoded page, of the piece that is wanted
+}
 
-func (m *getPage) Append(b []byte) []byte { return wire.AppendUint(wire.AppendUint(b, m.From), m.To) }
+func (m *getPage) Append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendUint(b, m.Part), m.Hashes)
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, m.From), m.To), m.Offset)
+}
+
 func (m *getPage) Read(r *wire.Reader) {
-	m.From, m.To = wire.Uint[unit.Height](r), wire.Uint[unit.Height](r)
+	m.Part = wire.UpTo(r, archive.Endings)
+	m.Hashes = r.Bool()
+	m.From = wire.Uint[uint64](r)
+	m.To = wire.Uint[uint64](r)
+	m.Offset = wire.Uint[uint64](r)
 }
 
-// page answers a getPage with as many records as its sender cares to, if any.
-type page struct {
-	Top     unit.Height
-	Records [][]byte
+// piece answers a getPage with some of an encoded page.
+type piece struct {
+	getPage
+	More  bool // The page goes on after these bytes.
+	Bytes []byte
 }
+
+func (m *piece) Append(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendBool(m.getPage.Append(b), m.More), m.Bytes)
+}
+
+func (m *piece) Read(r *wire.Reader) {
+	m.getPage.Read(r)
+	m.More = r.Bool()
+	m.Bytes = r.Bytes(pieceBytes)
+}
+
+// A page is as many items as its sender cares to give. One that the sender lacks is empty.
+type page [][]byte
 
 func (m *page) Append(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(b, m.Top), uint64(len(m.Records)))
-	for _, record := range m.Records {
-		b = wire.AppendBytes(b, record)
+	b = wire.AppendUint(b, uint64(len(*m)))
+	for _, item := range *m {
+		b = wire.AppendBytes(b, item)
 	}
 	return b
 }
 
 func (m *page) Read(r *wire.Reader) {
-	m.Top = wire.Uint[unit.Height](r)
-	for range r.Count(pageRecords) {
-		m.Records = append(m.Records, r.Bytes(mesh.MaxMessage))
+	for range r.Count(pageItems) {
+		*m = append(*m, r.Bytes(maxPageBytes))
 	}
 }

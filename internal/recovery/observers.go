@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -195,15 +194,6 @@ func (s *Service) AnswerGet(request []byte) []byte {
 		return nil
 	}
 	return s.donor.chunk(g)
-}
-
-// AnswerGetPage answers an observer's message of mesh.KindGetPage. It returns nil if that is malformed.
-func AnswerGetPage(a *archive.Archive, request []byte) []byte {
-	g, err := wire.Decode[getPage](request)
-	if err != nil {
-		return nil
-	}
-	return pageOf(a, g)
 }
 
 // An ObserverSeeker finds a book whenever an observer has none, or one that is far behind.

@@ -1,5 +1,5 @@
 // Package recovery gets from peers what a validator has lost: its book (Service),
-// a recent ledger (Ledgers), and the fills of the blocks before that (Backfill).
+// a recent ledger (Ledgers), and all that it keeps of the blocks before that (Backfill).
 //
 // A validator with no book, or one far behind, keeps asking its peers. They write a
 // checkpoint at the next of the heights that all of them agree to use, and

@@ -159,7 +159,8 @@ func FuzzMessages(f *testing.F) {
 	f.Add((&offer{true, []checkpoint{{Height: 8}}}).Append(nil))
 	f.Add((&chunk{get{8, 1}, []byte("data"), make([]unit.Hash, 2)}).Append(nil))
 	f.Add((&bookless{}).Append(nil))
-	f.Add((&page{8, [][]byte{[]byte("record")}}).Append(nil))
+	f.Add((&page{[]byte("record")}).Append(nil))
+	f.Add((&piece{getPage{To: 8}, true, []byte("page")}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		testkit.Canonical[want](t, b)
 		testkit.Canonical[offer](t, b)
@@ -168,6 +169,7 @@ func FuzzMessages(f *testing.F) {
 		testkit.Canonical[bookless](t, b)
 		testkit.Canonical[getPage](t, b)
 		testkit.Canonical[page](t, b)
+		testkit.Canonical[piece](t, b)
 	})
 }
 

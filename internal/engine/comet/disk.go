@@ -1,7 +1,6 @@
 package comet
 
 import (
-	"fmt"
 	"errors"
 	"fmt"
 	"reflect"

@@ -209,7 +209,7 @@ func (c *Chain) Decide(others ...*envelope.Envelope) *match.Result {
 	})
 	c.matcher.Commit()
 	c.lane = nil
-	c.apply(r.Result, c.state)
+	c.apply(r.Result)
 	return r
 }
 
@@ -217,18 +217,18 @@ func (c *Chain) Decide(others ...*envelope.Envelope) *match.Result {
 func (c *Chain) Apply(r *ledger.Result) unit.Height {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.apply(r, nil) // it has no body to take notes from
+	c.apply(r)
 	return c.height
 }
 
-func (c *Chain) apply(r *ledger.Result, parent *ledger.State) {
+func (c *Chain) apply(r *ledger.Result) {
 	saved := c.state
 	var txs [][]byte
 	if c.height++; r != nil {
 		c.state, txs = r.State, testkit.Certify(c.Genesis, r.Header, r.Body).Txs()
 		c.txs[c.height] = txs
 	}
-	c.Archive.PublishBlock(archive.Block{Height: c.height, Commit: c.signedHeader(c.height, txs), Txs: txs, Result: r, Parent: parent})
+	c.Archive.PublishBlock(archive.Block{Height: c.height, Commit: c.signedHeader(c.height, txs), Txs: txs, Result: r})
 	if err := c.Archive.Save(saved, c.state); err != nil {
 		c.t.Error(err)
 	}

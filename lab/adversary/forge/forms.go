@@ -94,10 +94,15 @@ type (
 		Checkpoint checkpoint
 		Signers    []block.Endorsement
 	}
-	getPage struct{ From, To unit.Height }
-	page    struct {
-		Top     unit.Height
-		Records [][]byte
+	getPage struct {
+		Part             uint8
+		Hashes           bool
+		From, To, Offset uint64
+	}
+	page struct {
+		Asked getPage
+		More  bool
+		Bytes []byte
 	}
 
 	suspects struct{ Bits rest }

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/health"
+)
+
+// The next operator replaces a disk once this wait has ended, and may hold the last copy of what is still to be fetched.
+func TestTheWaitForReadyLastsUntilTheBackfillHasEnded(t *testing.T) {
+	r := &health.Report{Started: true, Ledger: health.Ledger{Voting: true, Current: true, Height: 100}, Book: health.Book{Held: true, Height: 100}}
+	if err := (ownStatus{wait: "ready"}).shortfall(r); err != nil {
+		t.Fatalf("with nothing to fetch: %v", err)
+	}
+	r.Backfill = health.Backfill{Unfinished: true, Fetching: []health.Lack{{Part: "blocks", Number: 70}}}
+	const why = "blocks from 70 down"
+	if err := (ownStatus{wait: "ready"}).shortfall(r); err == nil || !strings.Contains(err.Error(), why) {
+		t.Errorf("the wait ended with %v", err)
+	}
+	if !strings.Contains(r.String(), why) {
+		t.Errorf("the status does not say what is missing:\n%s", r)
+	}
+}

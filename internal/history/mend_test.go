@@ -1,0 +1,98 @@
+package history
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// backfill gives v the blocks of its gap from a donor, with their notes, and one of the parts that come from the book.
+func (v *validator) backfill(donor *validator, part archive.Part) {
+	gap, _, err := v.archive.Gap()
+	v.check(err)
+	for ; gap.To >= gap.From; gap.To-- {
+		export := func(part archive.Part) []byte { return must(donor.archive.Export(part, uint64(gap.To), v.chain.txs)) }
+		record := must(archive.DecodeBlock(gap.To, export(archive.Blocks)))
+		v.check(v.archive.Fill(gap, []*archive.Record{record}))
+		switch {
+		case record.Header.Statements.Count == 0:
+		case part == archive.Terms:
+			v.check(v.archive.PublishFetched(record, export(archive.Statements)))
+			v.check(v.archive.FillTerms(record, export(archive.Terms)))
+		default:
+			v.check(v.archive.FillEndings(map[unit.Height][]byte{gap.To: export(archive.Endings)}))
+		}
+	}
+}
+
+func (c *chain) txs(h unit.Height) ([][]byte, error) {
+	return [][]byte{nil, c.blocks[h].book.EncodedBody, nil}, nil
+}
+
+// growUntilMended adds blocks, each of which mends a minute, until no stream has a hole that might be mended.
+func (v *validator) growUntilMended() {
+	hasHole := func(s *stream) bool {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		return slices.ContainsFunc(s.holes, func(h hole) bool { return h.Cause == Missed })
+	}
+	for i := 0; i < 200 && slices.ContainsFunc(v.follow().streams(), hasHole); i++ {
+		v.chain.grow(1)
+	}
+	v.follow()
+}
+
+func TestAllHistoryOfAJumpIsIndexedWhenItComes(t *testing.T) {
+	c := newChain(t, 9, minute)
+	donor, v := c.validator(forever).run(), c.validator(forever)
+	v.apply(c.grow(15), true)
+	c.grow(20)
+	resetAt := c.state.Time()
+	c.reset()
+	c.grow(20)
+	v.check(v.archive.Jump(c.state, c.height()))
+	v.boot(forever)
+	c.grow(10)
+	v.run().follow().lacksOrders(Missed)
+	v.backfill(donor.follow(), archive.Terms)
+	v.growUntilMended()
+	donor.follow()
+
+	v.wholeMarket(Page{})
+	transfers, gaps := all(t, v.Transfers, ana, Page{})
+	truth, _ := all(t, donor.Transfers, ana, Page{})
+	same(t, "transfers", transfers, truth)
+	same(t, "their gaps", gaps, nil)
+	payments, _ := all(t, v.FundingPayments, ana, Page{})
+	paid, _ := all(t, donor.FundingPayments, ana, Page{})
+	same(t, "funding", payments, paid)
+	fills, _ := all(t, v.Fills, ana, Page{})
+	detailed, _ := all(t, donor.Fills, ana, Page{})
+	same(t, "fills", fills, detailed)
+	orders, gaps := all(t, v.Orders, ana, Page{Limit: MaxLimit})
+	same(t, "orders", orders, c.orders(ana, block.Status.Ends))
+	same(t, "their gaps", gaps, []Gap{{resetAt, resetAt, BookReset}})
+}
+
+func TestOrdersThatFilledComeBackFromTheirEndings(t *testing.T) {
+	c := newChain(t, 9, minute)
+	options := Options{Keep: forever.Keep, KeepUnfilled: time.Minute}
+	donor, v := c.validator(forever).run(), c.validator(options)
+	c.grow(40)
+	v.check(v.archive.Jump(c.state, c.height()))
+	v.boot(options)
+	c.grow(10)
+	v.run().follow().backfill(donor.follow(), archive.Endings)
+	v.growUntilMended()
+
+	orders, gaps := all(t, v.Orders, ana, Page{Limit: MaxLimit})
+	truth := c.orders(ana, block.Status.Ends)
+	honest(t, "orders", orders, gaps, truth)
+	same(t, "causes", causes(gaps), []Cause{UnfilledPruned})
+	unfilled := func(o Order) bool { return o.Filled == 0 }
+	same(t, "orders that filled", slices.DeleteFunc(orders, unfilled), slices.DeleteFunc(truth, unfilled))
+}

@@ -1,0 +1,270 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/mesh/meshtest"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/solo"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// pastBlocks is the length of the chain that a newcomer has jumped over.
+const pastBlocks = 12
+
+// A past is a chain in which each block has a fill, a transfer and a withdrawal, and four validators.
+// The last is a newcomer, which has only the newest ledger.
+type past struct {
+	*solo.Chain
+	t        *testing.T
+	net      *meshtest.Network
+	newcomer *archive.Archive
+}
+
+func newPast(t *testing.T, options archive.Options) *past {
+	t.Parallel()
+	p := &past{Chain: solo.New(t, testkit.Genesis(1, 1, "ana", "ben")), t: t, net: meshtest.New(t, 4)}
+	for range pastBlocks {
+		state, height := p.Ledger()
+		p.Pass(unit.Second)
+		if height == 0 {
+			state = p.Commit().State // It sets the chain's clock.
+		}
+		order := envelope.Order{Side: unit.Sell, Price: 100_000, Size: 2, Expiry: 1000}
+		sell := testkit.Sign(testkit.Key("ana"), unit.ID(state.Time()), testkit.Place(order),
+			envelope.Action{Kind: envelope.Withdraw, Account: &envelope.AccountAction{Amount: unit.USD, Destination: "bank"}},
+			envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Amount: unit.USD, Address: testkit.Address("ben")}})
+		order.Side = unit.Buy
+		if r := p.Commit(sell, testkit.Sign(testkit.Key("ben"), unit.ID(state.Time()), testkit.Place(order))); len(r.Fills) != 1 || len(r.Withdrawals) != 1 {
+			t.Fatalf("the test's block has %d fills and %d withdrawals", len(r.Fills), len(r.Withdrawals))
+		}
+	}
+	options.FS = vfs.NewMem()
+	state, height := p.Ledger()
+	a := p.open(options)
+	if err := errors.Join(a.Jump(state, height), a.Close()); err != nil {
+		t.Fatal(err)
+	}
+	p.newcomer = p.open(options)
+	return p
+}
+
+func (p *past) open(options archive.Options) *archive.Archive {
+	a, err := archive.Open("data", options)
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	p.t.Cleanup(func() { _ = a.Close() })
+	return a
+}
+
+func (p *past) config(v int, m *mesh.Mesh) Config {
+	state, height := p.Ledger()
+	return Config{
+		Genesis: testkit.Genesis(4, 1), Self: unit.Validator(v), Control: m, Orders: m,
+		Head: watch.New(voter.Head{Height: height, State: state}), Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+// serve has a validator give from an archive.
+func (p *past) serve(v int, a *archive.Archive, txs archive.TxsSource) {
+	m := p.net.Listen(v)
+	newPager(p.config(v, m), a, txs, 4).serving.Store(true)
+	m.Start()
+}
+
+// lie has a validator change one byte of each item, and give the hashes of the items so changed.
+func (p *past) lie(v int) {
+	m, asked := p.net.Listen(v), 0
+	m.Handle(mesh.KindGetPage, mesh.Decoded(func(from unit.Validator, g *getPage) {
+		asked++
+		items := pageOf(p.Archive, p.Txs, &getPage{Part: g.Part, From: g.From, To: g.To})
+		for i := range items {
+			items[i] = slices.Clone(items[i])
+			items[i][len(items[i])-1] ^= byte(1 + asked%2)
+			if g.Hashes {
+				hash := unit.Sum(items[i])
+				items[i] = hash[:]
+			}
+		}
+		m.Send(int(from), mesh.KindPage, (&piece{getPage: *g, Bytes: items.Append(nil)}).Append(nil))
+	}))
+	m.Start()
+}
+
+func (p *past) verify() Verify {
+	key := p.Genesis.Validators[0].Key
+	return engine.NewCommits(testkit.ChainID, []engine.Validator{{PubKey: key[:], Power: 1}}).Verify
+}
+
+// fill starts the newcomer's backfill.
+func (p *past) fill() *Backfill {
+	m := p.net.Listen(3)
+	b := NewBackfill(p.config(3, m), p.newcomer, p.newcomerTxs, 4)
+	m.Start()
+	var filling sync.WaitGroup
+	filling.Go(func() {
+		if err := b.Fill(p.t.Context(), p.verify()); !errors.Is(err, context.Canceled) {
+			p.t.Errorf("the backfill ended with %v", err)
+		}
+	})
+	p.t.Cleanup(filling.Wait)
+	return b
+}
+
+func (p *past) newcomerTxs(h unit.Height) ([][]byte, error) {
+	record, err := p.newcomer.Block(h)
+	if err != nil {
+		return nil, err
+	}
+	return p.newcomer.Txs(record)
+}
+
+func (p *past) awaitEnd(b *Backfill) BackfillStatus {
+	meshtest.Eventually(p.t, "the backfill to end", func() bool { return b.Status().Begun && len(b.Status().Fetching) == 0 })
+	return b.Status()
+}
+
+// has reports whether the newcomer has an item, and fails the test if that is a false one.
+func (p *past) has(part archive.Part, number uint64) bool {
+	got, _ := p.newcomer.Export(part, number, p.newcomerTxs)
+	want, err := p.Archive.Export(part, number, p.Txs)
+	if err != nil || got != nil && !bytes.Equal(got, want) {
+		p.t.Fatalf("of the %v, it has a false one at %d (%v)", part, number, err)
+	}
+	return got != nil
+}
+
+func (p *past) mustHave(from uint64, parts ...archive.Part) {
+	p.t.Helper()
+	for _, part := range parts {
+		for number := from; number <= pastBlocks; number++ {
+			if !p.has(part, number) {
+				p.t.Errorf("of the %v, it lacks %d", part, number)
+			}
+		}
+	}
+}
+
+func TestANewcomerGetsEveryPartOfThePastBesideALiar(t *testing.T) {
+	p := newPast(t, archive.Options{})
+	p.lie(0)
+	p.serve(1, p.Archive, p.Txs)
+	p.serve(2, p.Archive, p.Txs)
+	if gone := p.awaitEnd(p.fill()).Gone; gone != nil {
+		t.Errorf("it has given up on %v", gone)
+	}
+	p.mustHave(1, archive.Receipts, archive.Blocks)
+	p.mustHave(2, archive.Statements, archive.Terms, archive.Endings) // The first block has no outcomes.
+}
+
+// One honest copy is enough for what a commit proves. The backfill is unfinished while a peer that is down may have more.
+func TestWhatNoCommitProvesIsNotTakenFromOnePeer(t *testing.T) {
+	p := newPast(t, archive.Options{})
+	p.lie(0)
+	p.serve(1, p.Archive, p.Txs)
+	b := p.fill()
+	meshtest.Eventually(t, "all but the terms", func() bool {
+		return slices.Equal(b.Status().Fetching, []Lack{{archive.Terms, pastBlocks + 1}})
+	})
+	p.mustHave(2, archive.Receipts, archive.Blocks, archive.Statements)
+	if p.has(archive.Terms, pastBlocks) {
+		t.Error("it took terms on one peer's word")
+	}
+	p.serve(2, p.Archive, p.Txs)
+	p.awaitEnd(b)
+	p.mustHave(2, archive.Terms, archive.Endings)
+}
+
+func TestReceiptsAreFetchedWhateverKeepBlocksIs(t *testing.T) {
+	p := newPast(t, archive.Options{KeepBlocks: 3})
+	for v := range 3 {
+		p.serve(v, p.Archive, p.Txs)
+	}
+	p.awaitEnd(p.fill())
+	p.mustHave(1, archive.Receipts)
+	if p.has(archive.Blocks, 2) {
+		t.Error("it fetched a block that it is not to keep")
+	}
+}
+
+func TestOrdersThatFilledAreFetchedAfterTheirOutcomesHaveGrownOld(t *testing.T) {
+	p := newPast(t, archive.Options{KeepOutcomes: (3 * unit.Second).Duration()})
+	for v := range 3 {
+		p.serve(v, p.Archive, p.Txs)
+	}
+	p.awaitEnd(p.fill())
+	p.mustHave(2, archive.Endings)
+}
+
+func TestWhatNoPeerHasIsSaidToBeGone(t *testing.T) {
+	p := newPast(t, archive.Options{})
+	empty := p.open(archive.Options{FS: vfs.NewMem()})
+	for v := range 3 {
+		p.serve(v, empty, p.Txs)
+	}
+	want := []Lack{{archive.Receipts, pastBlocks}, {archive.Blocks, pastBlocks + 1}}
+	if gone := p.awaitEnd(p.fill()).Gone; !slices.Equal(gone, want) {
+		t.Errorf("it says that %v are gone, want %v", gone, want)
+	}
+}
+
+func TestNoByteOfAFetchedBlockGoesUnchecked(t *testing.T) {
+	p := newPast(t, archive.Options{})
+	b := &Backfill{verify: p.verify()}
+	item, err := p.Archive.Export(archive.Blocks, pastBlocks, p.Txs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range item {
+		changed := slices.Clone(item)
+		changed[i] ^= 1
+		record, err := archive.DecodeBlock(pastBlocks, changed)
+		if err != nil || b.checkCommit(record, record.Matches) != nil {
+			continue
+		}
+		// The change may have been to what is taken from the commit in any case.
+		if err := p.newcomer.Fill(archive.Gap{From: 1, To: pastBlocks}, []*archive.Record{record}); err != nil {
+			t.Fatal(err)
+		}
+		if stored, _ := p.newcomer.Export(archive.Blocks, pastBlocks, p.newcomerTxs); !bytes.Equal(stored, item) {
+			t.Fatalf("a change to byte %d of %d was stored", i, len(item))
+		}
+	}
+}
+
+func TestABlockLargerThanAMessageComesInPieces(t *testing.T) {
+	p := newPast(t, archive.Options{})
+	large := func(unit.Height) ([][]byte, error) { return [][]byte{nil, make([]byte, mesh.MaxMessage), {1}}, nil }
+	p.serve(0, p.Archive, large)
+	m := p.net.Listen(3)
+	asker := newPager(p.config(3, m), p.newcomer, nil, 4)
+	m.Start()
+	g := getPage{Part: archive.Blocks, From: 1, To: pastBlocks}
+	var items page
+	for answered := false; !answered && t.Context().Err() == nil; {
+		items, answered = asker.fetch(t.Context(), 0, g)
+	}
+	want, _ := p.Archive.Export(archive.Blocks, pastBlocks, large)
+	if len(items) != 1 || !bytes.Equal(items[0], want) {
+		t.Errorf("the page has %d items, or not the block", len(items))
+	}
+	if _, err := wire.Decode[piece](pieceOf(p.Archive, large, &g)); err != nil {
+		t.Errorf("a piece is over its limit: %v", err)
+	}
+}
