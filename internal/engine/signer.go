@@ -11,7 +11,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/halyard-exchange/halyard/internal/durable"
 	"github.com/halyard-exchange/halyard/internal/signrecord"
 )
 
@@ -168,5 +167,3 @@ func (s *signer) stopIfUnsaved(err error) error {
 	}
 	return err
 }
-
-func syncDir(path string) error { return durable.SyncDir(path) }
