@@ -83,6 +83,10 @@ func nobodyLies(s *record.Start) {
 	s.Faults = slices.DeleteFunc(slices.Clone(s.Faults), func(f record.Fault) bool { return f.Kind == "lie" })
 }
 
+func allCrash(s *record.Start) {
+	s.Faults = append(slices.Clone(s.Faults), record.Fault{Kind: "crash", To: s.Duration, Validators: []int{0, 1, 2, 3}})
+}
+
 func by(validator int, change func(*record.Call)) func(*record.Call) {
 	return func(c *record.Call) {
 		if c.Validator == validator {
@@ -190,6 +194,14 @@ var corruptions = []corruption{
 	{name: "a laggard falls behind, and admits it", breaks: Laggards, call: answers("GetStatus",
 		`"height":\s*"1(\d\d)"(.*)"catchingUp":\s*false`, `"height":"$1"$2"catchingUp":true`)},
 	{name: "the book is reset for no cause", breaks: BookKept, block: func(b *block) { b.Reset = true }},
+	{
+		name: "the book is reset after a mere crash of all", breaks: BookKept,
+		start: allCrash, block: func(b *block) { b.Reset = b.Height == 101 },
+	},
+	{name: "outcomes are lost in a mere crash of all", breaks: Outcomes, start: allCrash, block: func(b *block) {
+		b.hasOutcomes = b.hasOutcomes && b.Height != 100
+		b.Reset = b.Height == 101
+	}},
 	{name: "one never gives all its fills again", breaks: Recovers, call: by(1, answers("ListFills", `"more":\s*false`, `"more":true`))},
 	{name: "evidence is of another validator", breaks: Evidence, call: func(c *record.Call) {
 		c.Request = regexp.MustCompile(`"validator":\d`).ReplaceAll(c.Request, []byte(`"validator":1`))

@@ -9,8 +9,9 @@ import (
 
 // The kinds of fault, by what they do to a validator.
 var (
-	losesBook = []string{"crash", "wipe", "old_disk", "damaged_disk", "power_loss"}
-	down      = append([]string{"pause"}, losesBook...)
+	losesDisk = []string{"wipe", "old_disk", "damaged_disk", "lost_book"}
+	restarts  = append([]string{"crash", "power_loss"}, losesDisk...)
+	down      = append([]string{"pause"}, restarts...)
 	absent    = append([]string{"partition"}, down...)
 	faulty    = append([]string{"lie"}, absent...)
 	lags      = []string{"gossip_delay", "gossip_cut"}
@@ -62,10 +63,14 @@ func (c *checker) wasHeldByPartition(b *block, heard time.Duration) bool {
 	})
 }
 
-// checkReset allows the book to be reset only once over two thirds of the validators have lost theirs.
+// checkReset allows the book to be reset only once over two thirds of the validators have restarted, and some have lost their disks.
 func (c *checker) checkReset(b *block) {
-	c.expect(BookKept, !b.Reset || 3*len(c.struck(0, c.elapsed(b.seen), losesBook)) > 2*c.Validators(),
+	c.expect(BookKept, !b.Reset || 3*len(c.struck(0, c.elapsed(b.seen), restarts)) > 2*c.Validators(),
 		"height %d resets the book, though a third or more never lost theirs", b.Height)
+	if b.Reset {
+		c.expect(BookKept, len(c.struck(0, c.elapsed(b.seen), losesDisk)) > 0,
+			"height %d resets the book, though every validator has kept its disk", b.Height)
+	}
 }
 
 // checkLaggard requires a validator whose gossip is late or cut, and that has no other excuse, to keep up with the blocks.
@@ -107,9 +112,9 @@ func (c *checker) noteWitnesses(trading []time.Duration, reports map[int][]bookR
 	}
 }
 
-// loses reports whether a validator loses its book after one time, and by another.
+// loses reports whether a validator restarts, and so has no book for a while, after one time, and by another.
 func (c *checker) loses(v int, after, by time.Duration) bool {
 	return slices.ContainsFunc(c.Faults, func(f record.Fault) bool {
-		return after < f.From && f.From <= by && slices.Contains(losesBook, f.Kind) && slices.Contains(f.Validators, v)
+		return after < f.From && f.From <= by && slices.Contains(restarts, f.Kind) && slices.Contains(f.Validators, v)
 	})
 }

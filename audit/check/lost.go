@@ -12,7 +12,7 @@ import (
 )
 
 // mayLackOutcomes reports whether a block's outcomes may be lost. Only a book works them out, so if every validator
-// loses its book at once, the last blocks before that can be left with none (docs/recovery.md#outcomes-without-a-book).
+// stops at once and saved books are lost, the last blocks before that can be left with none (docs/recovery.md#outcomes-without-a-book).
 // The next block that has outcomes must then be the reset.
 func (c *checker) mayLackOutcomes(b *block) bool {
 	if b.Empty {
@@ -20,8 +20,11 @@ func (c *checker) mayLackOutcomes(b *block) bool {
 	}
 	// The audit may have heard of the block only once the validators were back, so go by the block's own time.
 	at := c.elapsed(b.Time)
+	if len(c.struck(0, at+haltMargin, losesDisk)) == 0 {
+		return false
+	}
 	for v := range c.Validators() {
-		if !c.Liar(v) && !c.struck(at, at+haltMargin, losesBook)[v] {
+		if !c.Liar(v) && !c.struck(at, at+haltMargin, restarts)[v] {
 			return false
 		}
 	}

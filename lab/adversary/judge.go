@@ -45,7 +45,7 @@ type judge struct {
 	lastCut     time.Time
 	lastBeyondF time.Time // when more than f were last faulty
 	lastUnwell  time.Time // when an honest validator was last down, stalled or starting
-	mayReset    bool      // so many books have been lost that a block may declare the book empty
+	mayReset    bool      // so many saved books may have been lost that a block may declare the book empty
 
 	usualStart *process // a restart from before the first lie
 }

@@ -176,6 +176,13 @@ func (m *machine) loseDisk(wiped bool) {
 	m.amnesiac = true
 }
 
+// loseBook takes the checkpoint of the saved book from a machine that is down, so that it must ask its peers for one.
+func (m *machine) loseBook() {
+	if err := os.RemoveAll(filepath.Join(m.disk, "book", "checkpoint")); err != nil {
+		m.fail("removing %v's book: %v", m, err)
+	}
+}
+
 func (p *process) alive() bool { return p.process == p }
 
 func (p *process) run(ctx context.Context, disk string) {

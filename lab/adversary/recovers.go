@@ -83,10 +83,12 @@ func (j *judge) loaded(p *process) {
 }
 
 // restart crashes some validators, starts them on the same disks, and waits until they are back.
+// They fetch their books from peers. The work of replaying a saved one grows with the blocks since, lies or no lies.
 func (j *judge) restart(machines ...*machine) {
 	for _, m := range machines {
 		j.note("%v restarts", m)
 		m.crash()
+		m.loseBook()
 		m.start()
 	}
 	for _, m := range machines {

@@ -120,6 +120,9 @@ func (w *world) harass(end time.Time) {
 		default:
 			untrusted := w.those(func(o *machine) bool { return o.liar || o.amnesiac || o == m })
 			w.crash(m, powerOf(untrusted) <= w.f() && chance(0.7))
+			if chance(0.5) {
+				m.loseBook()
+			}
 			time.AfterFunc(away, m.start)
 		}
 	}
@@ -148,14 +151,18 @@ func (w *world) runDisaster() {
 	w.begin()
 	time.Sleep(between(time.Second, 35*time.Second))
 
-	w.judge.mayReset = true
 	lossRate := oneOf(0, 0.5, 1, 1)
+	losesBooks := chance(0.5)
+	w.judge.mayReset = lossRate > 0 || losesBooks
 	struck := shuffled(w.machines)[:between(len(w.machines)/2, len(w.machines))]
 	if lossRate > 0 {
 		struck = struck[:min(len(struck), len(w.machines)-1)]
 	}
 	for _, m := range struck {
 		w.crash(m, chance(lossRate))
+		if losesBooks {
+			m.loseBook()
+		}
 		time.AfterFunc(between(0, oneOf(100*time.Millisecond, 3*time.Second)), m.start)
 	}
 

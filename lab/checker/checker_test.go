@@ -67,6 +67,12 @@ func briefLie(s *story) {
 		record.Fault{Kind: workload.Lie, Validators: []int{0}, Began: s.time(1), Ended: s.time(2)})
 }
 
+// keepEveryDisk has all validators merely crash where the story has a book lost.
+func keepEveryDisk(r *telling) {
+	lost := &r.network.Faults[len(r.network.Faults)-1]
+	lost.Kind, lost.Validators = workload.Crash, []int{0, 1, 2, 3}
+}
+
 var corruptions = []corruption{
 	{"a commit of half", Committed, "power 2", nil, func(r *telling) { r.served[1].Blocks[2] = r.serve(3, r.at(3), 0, 2) }},
 	{"a client believes half", Committed, "a client believed", nil, func(r *telling) {
@@ -181,6 +187,13 @@ var corruptions = []corruption{
 		clear(s.blocks[4:6])
 	}, nil},
 	{"a slow restart", Recovers, "took 32s", func(s *story) { s.network.Restarts[0].After = 32 * time.Second }, nil},
+	{"a crash resets the book", SameBook, "kept its disk", nil, keepEveryDisk},
+	{"a crash loses outcomes", Outcomes, "kept its disk", nil, func(r *telling) {
+		keepEveryDisk(r)
+		for v := range r.served {
+			r.served[v].Blocks[1].Statements = record.NotKept
+		}
+	}},
 	{"no restart", Recovers, "does not vote", func(s *story) { s.network.Restarts[0].Failure = "does not vote" }, nil},
 }
 

@@ -211,6 +211,11 @@ type telling struct {
 func (s *story) tell() *telling {
 	r := &telling{story: s, dir: s.t.TempDir()}
 	check(record.ClearNetwork(r.dir))
+	if slices.ContainsFunc(s.blocks, func(b *match.Result) bool { return b != nil && b.Header.Reset }) {
+		// This is the cause of the story's reset. It takes no time, so it excuses no stall.
+		lost := record.Fault{Kind: workload.LostBook, Validators: []int{3}, Began: s.time(8), Ended: s.time(8)}
+		s.network.Faults = append(s.network.Faults, lost)
+	}
 	for i, e := range s.sent {
 		number := slices.IndexFunc(s.genesis.Accounts, func(a genesis.Account) bool { return a.Address == e.Account })
 		sent := &record.Sent{Request: uint64(i), Account: uint32(number + 1), Address: e.Account, Nonce: e.Nonce, Actions: slices.Clone(e.Actions)}

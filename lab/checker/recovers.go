@@ -22,7 +22,7 @@ const (
 
 	// A restart may take restartFactor times as long as the first start, and restartSlack more.
 	// The slack is for what only a restart does: it reads its ledger back and asks its peers what it
-	// has signed, and if all have lost their books they wait before they agree to reset them.
+	// has signed, and it matches again the blocks since its book was last saved.
 	restartFactor = 2
 	restartSlack  = 10 * time.Second
 )

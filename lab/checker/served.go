@@ -155,6 +155,15 @@ func (c *checker) mayHaveJumped(v int) bool {
 	})
 }
 
+// aDiskWasHarmed reports whether any fault of the run took a validator's saved book. Only that excuses
+// a reset, or a block with no outcomes: crashes and losses of power do not, however many there are.
+func (c *checker) aDiskWasHarmed() bool {
+	isValidator := func(v int) bool { return v < c.validators() }
+	return slices.ContainsFunc(c.network.Faults, func(f record.Fault) bool {
+		return f.Kind.HarmsDisk() && f.Began != 0 && slices.ContainsFunc(f.Validators, isValidator)
+	})
+}
+
 // summarises reports whether the readable fields of s, which a client may take on trust, are b's.
 func summarises(s *halyardv1.Block, b *committed) bool {
 	h := b.header

@@ -13,6 +13,7 @@ type harm int
 
 const (
 	unharmed harm = iota
+	bookless      // without the checkpoint of its saved book
 	aged          // replaced by its backup
 	garbled
 	wiped
@@ -35,6 +36,8 @@ func (v *validator) backUp() error {
 func (v *validator) inflict(h harm) error {
 	data := v.home.DataDir()
 	switch h {
+	case bookless:
+		return os.RemoveAll(filepath.Join(data, "book", "checkpoint"))
 	case aged:
 		return errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(v.backupDir())))
 	case garbled:

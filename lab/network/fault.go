@@ -78,6 +78,8 @@ func conditionAt(w *workload.Workload, order []int, t time.Duration) condition {
 			switch a := &c.validators[v]; f.Kind {
 			case workload.Crash:
 				a.down = true
+			case workload.LostBook:
+				a.down, a.disk = true, max(a.disk, bookless)
 			case workload.Wipe:
 				a.down, a.disk = true, wiped
 			case workload.OldDisk:

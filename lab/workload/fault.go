@@ -23,7 +23,13 @@ const (
 	// These extend the format.
 	OldDisk     FaultKind = "old_disk"
 	DamagedDisk FaultKind = "damaged_disk"
+	LostBook    FaultKind = "lost_book"
 )
+
+// HarmsDisk reports whether a fault of this kind takes from a disk what had been synced to it.
+func (k FaultKind) HarmsDisk() bool {
+	return slices.Contains([]FaultKind{Wipe, OldDisk, DamagedDisk, LostBook}, k)
+}
 
 // Fault is one [[fault]] of the file.
 type Fault struct {
@@ -94,7 +100,8 @@ func (w *Workload) readFault(t *table) Fault {
 	t.require("kind", "duration_s")
 	f := Fault{
 		Kind: FaultKind(t.choice("kind", "",
-			"crash", "power_loss", "wipe", "pause", "partition", "gossip_delay", "gossip_cut", "lie", "old_disk", "damaged_disk")),
+			"crash", "power_loss", "wipe", "pause", "partition", "gossip_delay", "gossip_cut", "lie",
+			"old_disk", "damaged_disk", "lost_book")),
 		At:       w.readStart(t),
 		Duration: t.duration("duration_s", 0, length),
 	}
