@@ -145,3 +145,68 @@ func TestACutIsSavedAgainWhenItsParentHasLost(t *testing.T) {
 		t.Error("the witness signed a cut of which it had saved only a part")
 	}
 }
+
+func TestTheCutsSinceTheCheckpointAreKeptWhateverTheirSize(t *testing.T) {
+	w := newWitness(t)
+	w.limit = 3 * minFileBytes
+	w.KeepAfter(2)
+	wants := map[unit.Height]lane.Want{}
+	for height := unit.Height(1); height <= 10; height++ {
+		wants[height] = w.save(height)
+		w.Committed(height, block.Cut{wants[height].To}, height)
+	}
+	if w.serves(wants[2]) {
+		t.Error("a cut is kept that the checkpoint and a quorum are both past")
+	}
+	w.losePower()
+	for height := unit.Height(3); height <= 10; height++ {
+		if !w.serves(wants[height]) || len(w.Load(height)) != 2 {
+			t.Errorf("the cut of height %d was lost", height)
+		}
+	}
+}
+
+func TestTheFilesOfOnePeriodServeTheNext(t *testing.T) {
+	const period = 20
+	w := newWitness(t)
+	w.KeepAfter(0)
+	for height := unit.Height(1); height <= 10*period; height++ {
+		w.Committed(height, block.Cut{w.save(height).To}, height)
+		if height%period == 0 {
+			w.KeepAfter(height)
+		}
+	}
+	if names, _ := w.disk.List("/cuts"); len(names) > period+1 {
+		t.Errorf("periods of %d cuts left %d files", period, len(names))
+	}
+}
+
+// A crash can leave a file with its new head and its old batches. A witness that is asked again must not rely on it.
+func TestATornCutIsSavedAgain(t *testing.T) {
+	w := newWitness(t)
+	start := w.origin.Tip
+	batches := []*lane.Batch{w.origin.Next(1, lanetest.Orders(1, 3)), w.origin.Next(2)}
+	cut := block.Cut{w.origin.Tip}
+	if err := w.Save(1, cut, batches); err != nil {
+		t.Fatal(err)
+	}
+	f, err := w.disk.OpenReadWrite("/cuts/1", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = f.WriteAt(make([]byte, 8), int64(w.needed[0].bytes()-8))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		t.Fatal(err)
+	}
+	w.losePower()
+	if loaded := w.Load(1); len(loaded) != 1 || loaded[0].Hash != batches[0].Hash {
+		t.Errorf("of one whole batch and one torn, %d were loaded", len(loaded))
+	}
+	if err := w.Save(1, cut, batches); err != nil {
+		t.Fatal(err)
+	}
+	w.losePower()
+	if !w.serves(lane.Want{From: start, To: cut[0]}) {
+		t.Error("the witness signed a cut of which it had only a torn copy")
+	}
+}
