@@ -17,7 +17,7 @@ Each test but the gate's was seen to fail before its fix.
 | **Slow every block for nothing**, with fill-or-kills that fail against batch orders | A request was decoded at each of 16,384 wasted steps | 7b006b3: a block remembers 4,096 decoded requests | `TestABlockDecodesALargeRequestOnce` |
 | **Spend a core with 20 unsigned requests a second**, each a list of 21,000 `{}` | 49 ms and 30 MB for each 64 KB, before any limit by signature | 3d63fcd: at most 1,024 commas | `TestALongListIsRefusedBeforeItsItemsAreRead` |
 | **Park 64 KB in each waiting post's `id`** | Up to 64 MB a socket, outside every budget | 3d63fcd: 128 bytes | `TestAWaitingPostCannotHoldALargeID` |
-| **Any panic behind a WebSocket message.** None was found; the test plants one | It ended the process, where over HTTP it ends one call | 086d4de: it ends the socket. The loops that follow blocks are still not guarded | `TestABugEndsTheSocketAndNotTheValidator` |
+| **Any panic behind a WebSocket message.** None was found; the test plants one | It ended the process, where over HTTP it ends one call | 086d4de: it ends the socket. The loops that follow blocks were guarded [later](bug-59-panics-and-hung-replays.md) | `TestABugEndsTheSocketAndNotTheValidator` |
 
 `go test ./internal/match -run - -bench Hoard -benchmem -cpu 4`, with an account at its limit of 200,000 orders:
 

@@ -101,8 +101,7 @@ Two things were wrong at first.
 - **The saved block could be the poison.** With the rule on encodings taken out, to see the review's test fail, a victim crashed again
   on the block that it had saved. An unknown defect could do the same. So a second failed replay at one height keeps only the votes.
 
-A replay that hangs, or a panic on another goroutine, is not caught. A mark on disk during the replay would catch both, but it would also set
-aside the good log of a validator that was merely killed while starting.
+A replay that hangs, or a panic on another goroutine, is caught by [counting the replays that did not finish](bug-59-panics-and-hung-replays.md).
 
 ## Do the tests notice?
 

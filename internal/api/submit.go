@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/halyard-exchange/halyard/internal/admission"
+	"github.com/halyard-exchange/halyard/internal/contain"
 	"github.com/halyard-exchange/halyard/internal/gate"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -73,11 +74,21 @@ type submitter struct {
 func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 	queue, room := make(chan submission, from.readAhead), semaphore.NewWeighted(readAheadBytes)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
+	// A panic on these goroutines ends only the call, as net/http sees to for the call's own.
+	start := func(work func() error) {
+		group.Go(func() error {
+			err := contain.Panics(work)
+			if errors.Is(err, contain.ErrPanicked) {
+				from.stopReading()
+			}
+			return err
+		})
+	}
+	start(func() error {
 		defer close(queue)
 		return readSubmissions(ctx, from, queue, room)
 	})
-	group.Go(func() error {
+	start(func() error {
 		var refused streak
 		for first := range queue {
 			if !x.awaitCurrent(ctx) {

@@ -3,9 +3,11 @@ package api
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/contain"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -62,9 +64,15 @@ func (w *waker) leave(account unit.Address, channel chan struct{}) {
 // follow calls wakeFor with each block in turn. If that fails, it goes on from the next block to be committed.
 func (w *waker) follow(ctx context.Context, height unit.Height, wakeFor func(context.Context, *archive.Record) error) {
 	for ctx.Err() == nil {
-		record, err := w.awaitBlock(ctx, height)
-		if err == nil {
-			err = wakeFor(ctx, record)
+		err := contain.Panics(func() error {
+			record, err := w.awaitBlock(ctx, height)
+			if err != nil {
+				return err
+			}
+			return wakeFor(ctx, record)
+		})
+		if errors.Is(err, contain.ErrPanicked) {
+			slog.Error("waking sessions", "height", height, "err", err)
 		}
 		switch {
 		case errors.Is(err, archive.ErrClosed):

@@ -58,6 +58,9 @@ func restoreLock(state *consensus.State, past wal.Past) {
 
 // begin replays the log and starts consensus, or fails the engine.
 func (e *Engine) begin(state sm.State) bool {
+	if err := e.log.BeginReplay(); err != nil {
+		e.cfg.Logger.Warn("counting the replays of the write-ahead log", "err", err)
+	}
 	err := catch(func() error {
 		e.reactor.SwitchToConsensus(state, false)
 		return nil
@@ -66,6 +69,9 @@ func (e *Engine) begin(state sm.State) bool {
 		comet.Abandon(e.state)
 		e.fail(e.afterFailedReplay(err))
 		return false
+	}
+	if err := e.log.EndReplay(); err != nil {
+		e.cfg.Logger.Warn("counting the replays of the write-ahead log", "err", err)
 	}
 	e.running.Store(true)
 	e.schedule.reach(e.schedule.position()) // This releases the messages that came during the replay.

@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/contain"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -183,10 +184,10 @@ func (x *Index) Run(ctx context.Context) error {
 	for {
 		group, following := errgroup.WithContext(ctx)
 		for _, s := range x.streams() {
-			group.Go(func() error { return s.follow(following) })
+			group.Go(func() error { return contain.Panics(func() error { return s.follow(following) }) })
 		}
 		if x.options.AwaitLedger != nil {
-			group.Go(func() error { return x.values.follow(following) })
+			group.Go(func() error { return contain.Panics(func() error { return x.values.follow(following) }) })
 		}
 		group.Go(func() error {
 			if damage, _ := x.damage.Await(following, func(err error) bool { return err != nil }); damage != nil {
@@ -195,6 +196,9 @@ func (x *Index) Run(ctx context.Context) error {
 			return nil
 		})
 		err := group.Wait()
+		if errors.Is(err, contain.ErrPanicked) {
+			return x.abandon(ctx, err)
+		}
 		if errors.Is(err, errUnfit) {
 			err = x.restart(err)
 		}
@@ -202,6 +206,17 @@ func (x *Index) Run(ctx context.Context) error {
 			return fmt.Errorf("history: %w", err)
 		}
 	}
+}
+
+// abandon follows a bug in the index, which would recur at the same block. The validator goes on without a history:
+// the store is closed without what is in memory, which may hold half a block, and every query is refused.
+func (x *Index) abandon(ctx context.Context, why error) error {
+	x.options.Logger.Error("the history index has stopped, and refuses all queries until the next start", "err", why)
+	x.mu.Lock()
+	err := x.closeStore()
+	x.mu.Unlock()
+	<-ctx.Done()
+	return errors.Join(ctx.Err(), err)
 }
 
 // Rebuild replaces the index in dir by one made from all that the archive holds

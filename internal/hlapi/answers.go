@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/contain"
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -122,7 +124,7 @@ func (a *answers) remove(t *ticket) {
 	}
 }
 
-func (a *answers) run(ctx context.Context, r *reader) {
+func (a *answers) run(ctx context.Context, r *reader, logger *slog.Logger) {
 	for ctx.Err() == nil {
 		height, wanted := a.next(r)
 		if !wanted {
@@ -132,9 +134,14 @@ func (a *answers) run(ctx context.Context, r *reader) {
 			}
 			continue
 		}
-		if err := a.read(ctx, r, height); errors.Is(err, archive.ErrClosed) {
+		err := contain.Panics(func() error { return a.read(ctx, r, height) })
+		if errors.Is(err, archive.ErrClosed) {
 			return
-		} else if err != nil {
+		}
+		if errors.Is(err, contain.ErrPanicked) {
+			logger.Error("reading a block for the requests that wait", "height", height, "err", err)
+		}
+		if err != nil {
 			a.miss(r, height)
 		}
 		r.passed.Store(height)

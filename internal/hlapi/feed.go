@@ -10,6 +10,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/contain"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -207,7 +208,7 @@ func (f *feed) run(ctx context.Context) {
 		height, wanted := f.height+1, f.subscriptions > 0
 		f.mu.Unlock()
 		if wanted {
-			f.follow(ctx, height)
+			f.followOrEvict(ctx, height)
 			continue
 		}
 		select {
@@ -215,6 +216,23 @@ func (f *feed) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// followOrEvict is follow, but a panic ends only the sockets that are owed the block.
+func (f *feed) followOrEvict(ctx context.Context, height unit.Height) {
+	err := contain.Panics(func() error {
+		f.follow(ctx, height)
+		return nil
+	})
+	if err == nil {
+		return
+	}
+	f.Logger.Error("feeding a block to the sockets", "height", height, "err", err)
+	f.mu.Lock()
+	f.height = max(f.height, height)
+	audiences := slices.Collect(maps.Values(f.audiences))
+	f.mu.Unlock()
+	f.evict(audiences, height)
 }
 
 // follow serves one block, or ends the sockets that would have a gap or old news.
@@ -305,8 +323,15 @@ func (f *feed) show(a *audience, record *archive.Record) []any {
 }
 
 func (f *feed) deliver(audiences []*audience, texts [][][]byte, height unit.Height) {
-	var served []*socket
+	for _, k := range f.queueAll(audiences, texts, height) {
+		signal(k.outbox.ready)
+	}
+}
+
+// queueAll returns the sockets that got a message.
+func (f *feed) queueAll(audiences []*audience, texts [][][]byte, height unit.Height) (served []*socket) {
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	for i, a := range audiences {
 		if texts[i] == nil {
 			continue
@@ -323,10 +348,7 @@ func (f *feed) deliver(audiences []*audience, texts [][][]byte, height unit.Heig
 			}
 		}
 	}
-	f.mu.Unlock()
-	for _, k := range served {
-		signal(k.outbox.ready)
-	}
+	return served
 }
 
 // evict ends the sockets that are owed a block which they cannot have.

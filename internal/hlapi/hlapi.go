@@ -119,8 +119,8 @@ func New(cfg Config) *Server {
 func (s *Server) Run(ctx context.Context) error {
 	defer s.stop()
 	var loops sync.WaitGroup
-	loops.Go(func() { s.answers.run(ctx, s.answers.orders) })
-	loops.Go(func() { s.answers.run(ctx, s.answers.others) })
+	loops.Go(func() { s.answers.run(ctx, s.answers.orders, s.Logger) })
+	loops.Go(func() { s.answers.run(ctx, s.answers.others, s.Logger) })
 	loops.Go(func() { s.feed.run(ctx) })
 	loops.Wait()
 	return ctx.Err()

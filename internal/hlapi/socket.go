@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/halyard-exchange/halyard/internal/api"
+	"github.com/halyard-exchange/halyard/internal/contain"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -104,13 +104,14 @@ func (k *socket) serve(ctx context.Context) {
 // call. Otherwise one message could stop every validator that it was sent to.
 func (k *socket) contained(work func()) func() {
 	return func() {
-		defer func() {
-			if cause := recover(); cause != nil {
-				k.Logger.Error("panic serving a socket", "panic", cause, "stack", string(debug.Stack()))
-				k.end(context.Canceled)
-			}
-		}()
-		work()
+		err := contain.Panics(func() error {
+			work()
+			return nil
+		})
+		if err != nil {
+			k.Logger.Error("serving a socket", "err", err)
+			k.end(context.Canceled)
+		}
 	}
 }
 

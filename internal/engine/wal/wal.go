@@ -69,6 +69,9 @@ func (l *Log) Prepare() (all, salvaged Past, err error) {
 	switch {
 	case r.fault != nil:
 		return l.past, l.past, l.setAside(r.fault)
+	case l.unfinished() >= maxUnfinished:
+		err := l.SetAside(errNeverFinishes)
+		return l.past, l.past, err
 	case !r.marked:
 		// CometBFT writes no mark for a height reached by a jump, nor if it crashed
 		// just after storing a block. Without one it would replay nothing after the
@@ -134,7 +137,7 @@ func (l *Log) setAside(why error) error {
 	}
 	l.Logger.Error("the write-ahead log cannot be replayed: going on without it",
 		"height", l.Height, "locked", l.past.Lock != nil, "kept_in", aside, "err", why)
-	return l.begin()
+	return errors.Join(l.begin(), l.EndReplay())
 }
 
 // begin makes a log that holds only the mark after which the open height's entries go.
