@@ -145,7 +145,7 @@ func TestTheWorkedExample(t *testing.T) {
 }
 
 func TestTheWorkedRequest(t *testing.T) {
-	g := &genesis.Genesis{Rules: genesis.DefaultRules(), EIP712: genesis.StockDomains(chainID), Markets: []genesis.Market{{Tick: unit.USD / 10, Lot: 10}}}
+	g := &genesis.Genesis{Rules: genesis.DefaultRules(), EIP712: genesis.MainnetDomains(chainID), Markets: []genesis.Market{{Tick: unit.USD / 10, Lot: 10}}}
 	wallet := signature.WalletKey(key.Seed())
 	body, e, err := hyperliquid.Sign(g, &wallet, wallet.Address(), nonce, client.Place(envelope.Order{Price: 640_000, Size: 1000}))
 	if err != nil {

@@ -15,10 +15,13 @@ import (
 )
 
 // A Wallet signs EIP-712 requests of one action, for POST /exchange.
-type Wallet struct{ private *secp256k1.PrivateKey }
+type Wallet struct {
+	private *secp256k1.PrivateKey
+	source  string // of its trading actions
+}
 
 // NewWallet makes one from its secret.
-func NewWallet(secret [32]byte) Wallet { return Wallet{secp256k1.PrivKeyFromBytes(secret[:])} }
+func NewWallet(secret [32]byte) Wallet { return Wallet{secp256k1.PrivKeyFromBytes(secret[:]), "b"} }
 
 // Address is the wallet's on Ethereum.
 func (w Wallet) Address() Address {
@@ -35,7 +38,7 @@ const signatureChain = 0x66eee
 
 // Sign makes the request for an action, with a nonce in milliseconds. Of an order it signs no expiry.
 func (w Wallet) Sign(m Market, nonce int64, a Action) Request {
-	action, digest := actionOf(m, nonce, a)
+	action, digest := actionOf(m, w.source, nonce, a)
 	draw := int64(binary.BigEndian.Uint32(digest) ^ binary.BigEndian.Uint32(w.Address().bytes()))
 	offset := draw % 700
 	if a.Kind == Cancel {
@@ -47,7 +50,7 @@ func (w Wallet) Sign(m Market, nonce int64, a Action) Request {
 	return Request{body, nonce*1000 + offset}
 }
 
-func actionOf(m Market, nonce int64, a Action) (action object, digest []byte) {
+func actionOf(m Market, source string, nonce int64, a Action) (action object, digest []byte) {
 	switch a.Kind {
 	case Place:
 		order := object{"a", a.Market, "b", !a.Sell, "p", (m.Tick * Decimal(a.Price)).String(), "s", (m.Lot * Decimal(a.Size)).String(),
@@ -65,12 +68,12 @@ func actionOf(m Market, nonce int64, a Action) (action object, digest []byte) {
 		return userSigned("approveAgent", "ApproveAgent", object{"agentAddress", a.To, "agentName", "audit", "nonce", nonce})
 	}
 	connection := keccak(pack(action), word(nonce)[24:], []byte{0})
-	agent := keccak(keccak([]byte("Agent(string source,bytes32 connectionId)")), keccak([]byte("a")), connection)
+	agent := keccak(keccak([]byte("Agent(string source,bytes32 connectionId)")), keccak([]byte(source)), connection)
 	return action, typedDigest("Exchange", 1337, agent)
 }
 
 func userSigned(kind, typeName string, fields object) (object, []byte) {
-	fields = append(object{"hyperliquidChain", "Mainnet"}, fields...)
+	fields = append(object{"hyperliquidChain", "Testnet"}, fields...)
 	var members []string
 	var values []byte
 	for pair := range slices.Chunk(fields, 2) {

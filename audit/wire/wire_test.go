@@ -18,7 +18,9 @@ func TestTheWorkedExamplesOfTheProtocol(t *testing.T) {
 	key := NewKey(seed)
 	envelope, _ := key.Seal("halyard-example", key.Address(), 1798761600000000, order)
 	order.Price *= 10
-	request := NewWallet(seed).Sign(Market{Tick: Million / 10, Lot: 10}, 1798761600000, order)
+	wallet := NewWallet(seed)
+	wallet.source = "a" // as in the document
+	request := wallet.Sign(Market{Tick: Million / 10, Lot: 10}, 1798761600000, order)
 	for _, line := range []string{"envelope   " + hex.EncodeToString(envelope), "request    " + string(request.Body)} {
 		if !strings.Contains(string(doc), line+"\n") {
 			t.Errorf("the document lacks %s", line)

@@ -15,6 +15,7 @@ const exchange = new ccxt.hyperliquid({
   walletAddress: new ccxt.hyperliquid().ethGetAddressFromPrivateKey(privateKey),
   privateKey,
   urls: { api: { public: url, private: url } },
+  options: { sandboxMode: true },
   enableRateLimit: false, // or ccxt would queue the orders itself
 });
 await exchange.loadMarkets();

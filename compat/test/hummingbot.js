@@ -20,7 +20,7 @@ export default function hummingbot() {
       action,
       nonce,
       vaultAddress: null,
-      signature: await signL1Action({ wallet: bot.account, action, nonce }),
+      signature: await signL1Action({ wallet: bot.account, action, nonce, isTestnet: true }),
     });
   const order = (b, p, c) => ({
     type: "order",

@@ -1,5 +1,4 @@
-// @nktkas/hyperliquid in LTC, whose index stays within 2% of $90. The maker uses HTTP and signs for
-// mainnet; the taker uses a socket and signs for testnet, as the Python SDK does.
+// @nktkas/hyperliquid in LTC, whose index stays within 2% of $90. The maker uses HTTP, and the taker a socket.
 
 import assert from "node:assert/strict";
 import { after, it } from "node:test";
@@ -16,7 +15,7 @@ const place = async (client, ...orders) => (await client.order({ orders, groupin
 export default function nktkas() {
   const began = Date.now();
   const [makerKey, takerKey] = [trader(), trader()];
-  const http = new hl.HttpTransport({ apiUrl: devnet.endpoints[1] });
+  const http = new hl.HttpTransport({ apiUrl: devnet.endpoints[1], isTestnet: true });
   const socket = new hl.WebSocketTransport({ url: socketURL(3), isTestnet: true, reconnect: { WebSocket } });
   after(() => socket.close());
   const maker = new hl.ExchangeClient({ transport: http, wallet: makerKey.account });

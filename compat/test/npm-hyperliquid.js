@@ -12,11 +12,11 @@ const { BASE_URLS, WSS_URLS, Hyperliquid } = createRequire(import.meta.url)("hyp
 const coin = "UNI-PERP";
 
 export default function npmHyperliquid() {
-  BASE_URLS.PRODUCTION = devnet.endpoints[1];
-  WSS_URLS.PRODUCTION = socketURL(1);
+  BASE_URLS.TESTNET = devnet.endpoints[1];
+  WSS_URLS.TESTNET = socketURL(1);
   const [makerKey, takerKey] = [trader(), trader()];
-  const maker = new Hyperliquid({ privateKey: makerKey.privateKey, enableWs: false });
-  const taker = new Hyperliquid({ privateKey: takerKey.privateKey });
+  const maker = new Hyperliquid({ privateKey: makerKey.privateKey, testnet: true, enableWs: false });
+  const taker = new Hyperliquid({ privateKey: takerKey.privateKey, testnet: true });
   after(() => [maker, taker].forEach((sdk) => sdk.disconnect()));
   const user = takerKey.address;
   const heard = {};

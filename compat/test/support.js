@@ -9,11 +9,11 @@ const PATIENCE_MS = 60_000;
 
 export const socketURL = (validator) => `${devnet.endpoints[validator].replace("http", "ws")}/ws`;
 
-/** ccxt, with nothing changed but its URLs. Its own throttle is off, to save time. */
+/** ccxt, with nothing changed but its URLs, and set to sign for testnet. Its own throttle is off, to save time. */
 export function connect({ address, privateKey }, validator, Exchange = ccxt.hyperliquid) {
   const url = devnet.endpoints[validator];
   const api = { public: url, private: url, ws: { public: socketURL(validator) } };
-  return new Exchange({ walletAddress: address, privateKey, urls: { api }, enableRateLimit: false });
+  return new Exchange({ walletAddress: address, privateKey, urls: { api }, options: { sandboxMode: true }, enableRateLimit: false });
 }
 
 /** Posts JSON as it is, and gives the reply whatever its HTTP status. */

@@ -12,8 +12,8 @@ const [coin, asset] = ["ETC", 19];
 
 export default function twap() {
   const [makerKey, takerKey, ccxtKey] = [trader(), trader(), trader()];
-  const transport = new hl.HttpTransport({ apiUrl: devnet.endpoints[0] });
-  const socket = new hl.WebSocketTransport({ url: socketURL(2), reconnect: { WebSocket } });
+  const transport = new hl.HttpTransport({ apiUrl: devnet.endpoints[0], isTestnet: true });
+  const socket = new hl.WebSocketTransport({ url: socketURL(2), isTestnet: true, reconnect: { WebSocket } });
   after(() => socket.close());
   const maker = new hl.ExchangeClient({ transport, wallet: makerKey.account });
   const taker = new hl.ExchangeClient({ transport, wallet: takerKey.account });

@@ -93,8 +93,8 @@ function assertTells(section, call, replies) {
 }
 
 export default function types() {
-  const transport = new hl.HttpTransport({ apiUrl: devnet.endpoints[2] });
-  const socket = new hl.WebSocketTransport({ url: socketURL(2), reconnect: { WebSocket } });
+  const transport = new hl.HttpTransport({ apiUrl: devnet.endpoints[2], isTestnet: true });
+  const socket = new hl.WebSocketTransport({ url: socketURL(2), isTestnet: true, reconnect: { WebSocket } });
   after(() => socket.close());
   const [makerKey, takerKey] = [trader(), trader()];
   const [maker, taker] = [makerKey, takerKey].map((key) => new hl.ExchangeClient({ transport, wallet: key.account }));

@@ -58,6 +58,7 @@ price to let it go again.`,
 	flags.IntVar(&o.APIPort, "api-port", 8080, "validator i, or observer i if there are any, serves its API on this port plus i;\n"+
 		"0 for any free ports, which network.json lists")
 	flags.DurationVar(&o.FundingInterval, "funding-interval", 0, "how often a new devnet pays funding, from 1s to 8h (default 1h)")
+	flags.BoolVar(&o.MainnetReplay, mainnetReplayFlag, false, mainnetReplayHelp)
 	flags.BoolVar(&noBots, "no-bots", false, "leave the books empty")
 	flags.StringArrayVar(&funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
 	return cmd
@@ -68,9 +69,22 @@ func devnetFolder(dir string) (string, error) {
 	return filepath.Abs(cmp.Or(dir, filepath.Join(trader.Home(), "devnet")))
 }
 
-const replayWarning = `Hyperliquid's clients work here, but use a key that you never use on Hyperliquid. Their
+const (
+	mainnetReplayFlag = "accept-mainnet-replay"
+	mainnetReplayHelp = "accept Hyperliquid's clients even when they sign for its mainnet: anyone can then replay\n" +
+		"a trader's orders and payments there, with real money, and the other way round"
+)
+
+func replayWarning(g *genesis.Genesis) string {
+	if g.EIP712.AcceptsMainnet() {
+		return `Hyperliquid's clients work here, but use a key that you never use on Hyperliquid. Their
 signatures do not name the venue: an order, transfer or withdrawal signed for one is good on both.
 `
+	}
+	return `Hyperliquid's clients work here once they are set to testnet. Use a key that you never use on Hyperliquid
+or on another such network: their signatures do not name the venue.
+`
+}
 
 func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d config.Directory, elsewhere bool) {
 	last := len(d.Endpoints) - 1
@@ -101,6 +115,6 @@ func welcome(out io.Writer, o devnet.Options, g *genesis.Genesis, d config.Direc
 	for _, command := range []string{"keys new alice", "faucet 10000", "book BTC", order, fmt.Sprint("account --via ", last), "fills"} {
 		fmt.Fprintf(out, "  %s %s\n", os.Args[0], command)
 	}
-	fmt.Fprint(out, "\n"+replayWarning)
+	fmt.Fprint(out, "\n"+replayWarning(g))
 	fmt.Fprintln(out, "\nCtrl-C stops it all.")
 }

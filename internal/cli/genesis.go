@@ -21,6 +21,7 @@ type genesisFlags struct {
 	custodians, funds []string
 	threshold         int
 	stockDomains      bool
+	mainnetReplay     bool
 }
 
 func (f *genesisFlags) define(cmd *cobra.Command) {
@@ -28,14 +29,15 @@ func (f *genesisFlags) define(cmd *cobra.Command) {
 	flags.StringVar(&f.dir, "dir", "halyard-net", "the folder to write")
 	flags.StringSliceVar(&f.custodians, "custodians", nil, "the public keys, in hex, that vouch for deposits")
 	flags.IntVar(&f.threshold, "threshold", 0, "how many custodians must vouch for a deposit (default: a majority)")
-	flags.BoolVar(&f.stockDomains, "stock-domains", false, "accept unmodified Hyperliquid clients, whose signatures are then good on Hyperliquid too")
+	flags.BoolVar(&f.stockDomains, "stock-domains", false, "accept Hyperliquid's clients when they sign for its testnet, where those signatures are good too")
+	flags.BoolVar(&f.mainnetReplay, mainnetReplayFlag, false, mainnetReplayHelp)
 	flags.StringArrayVar(&f.funds, "fund", nil, "start an account with collateral, as `ADDRESS=USD`; may be repeated")
 }
 
 // warn says what a new genesis risks.
 func (f *genesisFlags) warn(out io.Writer, g *genesis.Genesis) {
-	if f.stockDomains {
-		fmt.Fprint(out, "\n"+replayWarning)
+	if f.stockDomains || f.mainnetReplay {
+		fmt.Fprint(out, "\n"+replayWarning(g))
 	}
 	if len(g.Accounts) == 0 && len(g.Custodians.Keys) == 0 {
 		fmt.Fprintln(out, "Nobody can ever hold money on this network: it was made without --fund or --custodians.")
@@ -59,8 +61,13 @@ func (f *genesisFlags) genesis() (*genesis.Genesis, error) {
 	if g.ChainID == "" {
 		g.ChainID = config.RandomChainID("halyard")
 	}
-	if g.EIP712 = genesis.OwnDomains(g.ChainID); f.stockDomains {
+	switch {
+	case f.mainnetReplay:
+		g.EIP712 = genesis.MainnetDomains(g.ChainID)
+	case f.stockDomains:
 		g.EIP712 = genesis.StockDomains(g.ChainID)
+	default:
+		g.EIP712 = genesis.OwnDomains(g.ChainID)
 	}
 	for i, text := range f.custodians {
 		if err := g.Custodians.Keys[i].UnmarshalText([]byte(text)); err != nil {

@@ -56,6 +56,8 @@ type Options struct {
 
 	// FundingInterval is that of a new devnet. 0 leaves the default.
 	FundingInterval time.Duration
+	// MainnetReplay has a new devnet accept what is signed for Hyperliquid's mainnet.
+	MainnetReplay bool
 
 	// Ready is called once, when every validator is trading.
 	Ready func(*genesis.Genesis, config.Directory)

@@ -80,6 +80,9 @@ func (o Options) found(s *sites) (*genesis.Genesis, error) {
 		Insurance:  insuranceFund,
 	}
 	g.EIP712 = genesis.StockDomains(g.ChainID)
+	if o.MainnetReplay {
+		g.EIP712 = genesis.MainnetDomains(g.ChainID)
+	}
 	if o.FundingInterval != 0 {
 		g.Rules.FundingInterval = unit.Time(o.FundingInterval.Microseconds())
 	}

@@ -261,11 +261,14 @@ func byItem(e *envelope.Envelope, err error) (*success, error) {
 func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err error) error {
 	if stranger, ok := errors.AsType[*hyperliquid.UnknownSignerError](err); ok {
 		return refuse(refusal.UnknownAccount, fmt.Sprintf("User or API Wallet %v does not exist. "+
-			"If that is not your address, the signature is not over this request, or is for another network.", stranger.Signer))
+			"If that is not your address, the signature is not over this request, or is for another network.%s", stranger.Signer, s.testnetHint()))
 	}
 	code := refusal.CodeOf(err)
 	if code == refusal.PlacementsShed {
 		return unknown(e, whyShed)
+	}
+	if e == nil && code == refusal.BadSignature {
+		return refuse(code, s.failureOf(err).Response+"."+s.testnetHint())
 	}
 	if e == nil || code.Retryable() {
 		return err
@@ -279,5 +282,22 @@ func (s *Server) explainRefusal(ctx context.Context, e *envelope.Envelope, err e
 		text = fmt.Sprintf("Invalid nonce: it must be the time in milliseconds, from %v behind this validator's clock to %v ahead",
 			rules.NonceBehind.Duration(), rules.NonceAhead.Duration())
 	}
-	return refuse(code, text+subaccountHint(e, code)+". If this request was sent before, that copy may have taken effect.")
+	return refuse(code, text+subaccountHint(e, code)+". If this request was sent before, that copy may have taken effect."+s.signerHint(code))
+}
+
+// testnetHint is for a request whose signature may have been made for Hyperliquid's mainnet.
+func (s *Server) testnetHint() string {
+	if domains := &s.genesis.EIP712; domains.AcceptsMainnet() || !slices.Contains(domains.Sources, "b") {
+		return ""
+	}
+	return " This network refuses signatures for Hyperliquid's mainnet, so set your client to testnet: " +
+		"options.sandboxMode in ccxt, isTestnet in @nktkas/hyperliquid, testnet in the npm package hyperliquid."
+}
+
+// signerHint adds testnetHint where a signature for another domain passes for a stranger's, as in a request for a subaccount.
+func (s *Server) signerHint(code refusal.Code) string {
+	if code != refusal.KeyNotAllowed {
+		return ""
+	}
+	return s.testnetHint()
 }

@@ -16,7 +16,7 @@ import (
 
 // request is unsigned. Each n gives another.
 func request(t testing.TB, n, orders int) *envelope.Envelope {
-	g := &genesis.Genesis{EIP712: genesis.StockDomains(""), Markets: []genesis.Market{{Tick: 1, Lot: 1}}}
+	g := &genesis.Genesis{EIP712: genesis.MainnetDomains(""), Markets: []genesis.Market{{Tick: 1, Lot: 1}}}
 	items := slices.Repeat([]eip712.Item{{ClientID: unit.ClientID{1}}}, orders)
 	m := &eip712.Message{Type: eip712.Order, Domain: "a", Nonce: 1_800_000_000_000 + uint64(n), Items: items}
 	e, err := envelope.Wrap(g, m, signature.Recoverable{}, unit.Address{1}, unit.Address{1})

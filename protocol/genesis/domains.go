@@ -26,9 +26,21 @@ func OwnDomains(chainID string) Domains {
 	return Domains{Sources: []string{OwnDomain(chainID)}, Chains: []string{OwnDomain(chainID)}}
 }
 
-// StockDomains accepts unmodified clients, and account actions for this network alone.
+// StockDomains accepts unmodified clients that are set to Hyperliquid's testnet, and account
+// actions for this network alone. Nothing that it accepts moves real money on Hyperliquid.
 func StockDomains(chainID string) Domains {
+	return Domains{Sources: []string{"b"}, Chains: []string{"Testnet", OwnDomain(chainID)}}
+}
+
+// MainnetDomains also accepts what is signed for Hyperliquid's mainnet. Whoever sees
+// such a request at one venue can replay it at the other, where it moves real money.
+func MainnetDomains(chainID string) Domains {
 	return Domains{Sources: slices.Clone(stock.Sources), Chains: append(slices.Clone(stock.Chains), OwnDomain(chainID))}
+}
+
+// AcceptsMainnet reports whether anything signed for Hyperliquid's mainnet is good here.
+func (d *Domains) AcceptsMainnet() bool {
+	return slices.Contains(d.Sources, "a") || slices.Contains(d.Chains, "Mainnet")
 }
 
 func (d *Domains) validate(c *checker, chainID string) {

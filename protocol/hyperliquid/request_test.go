@@ -130,7 +130,7 @@ func TestAnEnvelopeHoldsOnlyOnItsOwnTerms(t *testing.T) {
 
 func TestTheOwnDomainIsGoodNowhereElse(t *testing.T) {
 	here, there := *network, *network
-	here.EIP712, there.EIP712 = genesis.OwnDomains("here"), genesis.StockDomains("there")
+	here.EIP712, there.EIP712 = genesis.OwnDomains("here"), genesis.MainnetDomains("there")
 	only := func(signer unit.Address) (unit.Address, bool) { return own, signer == own }
 	for _, a := range []envelope.Action{bid, {Kind: envelope.Withdraw, Account: &envelope.AccountAction{Amount: 1, Destination: "bank"}}} {
 		for _, signedFor := range []*genesis.Genesis{&here, &there} {

@@ -18,7 +18,7 @@ import (
 
 // network has the vectors' markets: BTC, ETH and DOGE.
 var network = &genesis.Genesis{
-	ChainID: "halyard-example", Rules: genesis.DefaultRules(), EIP712: genesis.StockDomains("halyard-example"),
+	ChainID: "halyard-example", Rules: genesis.DefaultRules(), EIP712: genesis.MainnetDomains("halyard-example"),
 	Markets: []genesis.Market{{Tick: 100_000, Lot: 10}, {Tick: 10_000, Lot: 100}, {Tick: 1, Lot: unit.Million}},
 }
 
