@@ -112,20 +112,20 @@ const domain = (name, chain) =>
 const TRADING = domain("Exchange", 1337),
   MONEY = domain("HyperliquidSignTransaction", 1),
   AGENT = keccak("Agent(string source,bytes32 connectionId)"),
-  SOURCE = keccak("a");
+  SOURCE = keccak("b");
 
 // request signs an action, whose keys must be in the order that the protocol hashes. It also gives its first item's ID.
 export function request(owner, action, nonce, { vault, items = 1 } = {}) {
   let digest;
   if (action.type === "usdSend" || action.type === "withdraw3") {
-    Object.assign(action, { hyperliquidChain: "Mainnet", signatureChainId: "0x1", time: nonce });
+    Object.assign(action, { hyperliquidChain: "Testnet", signatureChainId: "0x1", time: nonce });
     const type = keccak(
       `HyperliquidTransaction:${action.type === "usdSend" ? "UsdSend" : "Withdraw"}(string hyperliquidChain,string destination,string amount,uint64 time)`,
     );
     digest = keccak(
       Buffer.of(0x19, 1),
       MONEY,
-      keccak(type, keccak("Mainnet"), keccak(action.destination), keccak(action.amount), word(nonce)),
+      keccak(type, keccak("Testnet"), keccak(action.destination), keccak(action.amount), word(nonce)),
     );
   } else {
     digest = keccak(

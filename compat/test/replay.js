@@ -89,6 +89,11 @@ export default function replaysAndForgeries() {
     const owner = connect(trader(), 1);
     await owner.withdraw("USDC", 100, owner.walletAddress);
     const request = JSON.parse(owner.last_request_body);
+    // A validator that has yet to see the withdrawal would take a copy for the first, and truly answer that it was made.
+    const account = { type: "clearinghouseState", user: owner.walletAddress };
+    for (const validator of VALIDATORS) {
+      await eventually(async () => has(await post(validator, "/info", account), { marginSummary: { accountValue: "99900.0" } }));
+    }
     // The outer nonce of an account action is not signed.
     for (const reply of [...(await sendToAll(request)), ...(await sendToAll({ ...request, nonce: Date.now() }))]) {
       has(reply, { status: "err" });

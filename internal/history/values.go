@@ -31,8 +31,8 @@ var valueGrains = []grain{{dayValues, day}, {tenMinuteValues, 10 * minute}, {rec
 type Valuation struct {
 	Time   unit.Time
 	Equity unit.Micros
-	// Inflow is deposits and transfers in, less withdrawals and transfers out. What the account
-	// had when this node began, and any change while this node was away, count as inflow too.
+	// Inflow is deposits and transfers in, less withdrawals and transfers out. What genesis gave
+	// the account, and any change while this node was away, count as inflow too.
 	Inflow unit.Micros
 	Volume unit.Micros // the value of its fills
 	Missed unit.Time   // for how long this node has been away in all, which Profit and Volume leave out
@@ -105,7 +105,7 @@ func (s *sampler) follow(ctx context.Context) error {
 // advance moves on to a ledger, and takes a sample of it if one is due.
 func (s *sampler) advance(ctx context.Context, state *ledger.State, height unit.Height) error {
 	if s.sampled == 0 {
-		return s.resume(state, height)
+		return s.begin(ctx, state, height)
 	}
 	news, whole, err := s.flowsUpTo(ctx, height)
 	if err != nil {
@@ -159,22 +159,53 @@ func addFlow(flows map[unit.Address]flow, account unit.Address, f flow) {
 
 // sample stores a valuation of every account in s.state, and of those that have been emptied since the last.
 func (s *sampler) sample() error {
-	accounts := slices.Collect(s.state.Addresses())
-	for account := range s.flows {
-		if _, exists := s.state.Account(account); !exists {
+	return s.store(s.state, s.height, s.lastSample, accountsOf(s.state, s.flows), s.present)
+}
+
+// accountsOf lists the accounts that exist or have had a flow.
+func accountsOf(state *ledger.State, flows map[unit.Address]flow) []unit.Address {
+	accounts := slices.Collect(state.Addresses())
+	for account := range flows {
+		if _, exists := state.Account(account); !exists {
 			accounts = append(accounts, account)
 		}
 	}
-	return s.store(s.state, s.height, s.lastSample, accounts, s.present)
+	return accounts
 }
 
-// resume takes the first sample, or the first after a gap.
+// maxFirstBlocks is how many blocks the first sample may read so as to count from genesis.
+const maxFirstBlocks = 1024
+
+// begin takes the first sample. Unless it can count from genesis, all the time since then is missed.
+func (s *sampler) begin(ctx context.Context, state *ledger.State, height unit.Height) error {
+	if height > maxFirstBlocks {
+		return s.resume(state, height)
+	}
+	flows, whole, err := s.flowsUpTo(ctx, height)
+	if err != nil {
+		return err
+	}
+	if !whole {
+		return s.resume(state, height)
+	}
+	for _, opening := range s.index.genesis.Accounts {
+		addFlow(flows, opening.Address, flow{inflow: wide.Of(opening.Collateral)})
+	}
+	return s.store(state, height, lastSample{}, accountsOf(state, flows), func(account unit.Address) (Valuation, error) {
+		total := flows[account]
+		return Valuation{Time: state.Time(), Equity: state.Equity(account), Inflow: total.inflow.Micros(), Volume: total.volume.Micros()}, nil
+	})
+}
+
+// resume takes the first sample after a gap.
 func (s *sampler) resume(state *ledger.State, height unit.Height) error {
 	next := s.lastSample
 	next.resumed = state.Time()
-	if s.sampled != 0 {
-		next.missed += state.Time() - s.time
+	gapBegan := s.time
+	if s.sampled == 0 {
+		gapBegan = min(unit.TimeOf(s.index.genesis.Time), state.Time()-1)
 	}
+	next.missed += state.Time() - gapBegan
 	return s.store(state, height, next, slices.Collect(state.Addresses()), func(account unit.Address) (Valuation, error) {
 		v, err := s.last(account)
 		v.revalue(state.Equity(account))

@@ -19,12 +19,10 @@ import (
 // the blocks of a gap, if there is one, it counts no profit and no volume.
 func (c *chain) valuations(account unit.Address, gapAfter, gapTo unit.Time) map[unit.Time]Valuation {
 	all := map[unit.Time]Valuation{}
-	var v Valuation
+	v := Valuation{Inflow: ledger.New(c.genesis).Equity(account)}
 	c.each(func(at Place, r *match.Result) {
 		view, _ := r.State.View(account)
 		switch {
-		case len(all) == 0:
-			v.Inflow = view.Equity
 		case gapAfter < at.Time && at.Time <= gapTo:
 			v.Inflow += view.Equity - v.Equity
 			v.Missed += at.Time - v.Time

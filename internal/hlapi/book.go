@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	shownLevels   = 20
-	roundedLevels = 2000 // how far down the book a rounded view reads
+	shownLevels = 20
+	// A rounded view reads roundedLevels of the book, or deepestLevels if those are not enough.
+	roundedLevels = 2000
+	deepestLevels = 20_000
 )
 
 // depth is the top of a committed book.
@@ -70,21 +72,49 @@ func describeLevels(m *genesis.Market, levels []block.Level) []level {
 }
 
 func (s *Server) l2Book(p present, t topic) (json.RawMessage, error) {
-	levels := shownLevels
+	prices := shownLevels
 	if t.rounding != (rounding{}) {
-		levels = roundedLevels
+		prices = roundedLevels
 	}
-	d, err := s.depth(p, t.market, levels)
+	d, isWhole, err := s.shownDepth(p, t, prices)
+	if err == nil && !isWhole {
+		d, isWhole, err = s.shownDepth(p, t, deepestLevels)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return remember(p.memo, t, func() (json.RawMessage, error) {
 		m := &s.genesis.Markets[t.market]
-		return encode(object{
+		book := object{
 			"coin": s.coin(t.market), "time": millis(d.time), "height": d.height,
-			"levels": [2][]level{describeLevels(m, t.rounding.merge(m, d.bids)), describeLevels(m, t.rounding.merge(m, d.asks))},
-		}), nil
+			"levels": [2][]level{describeLevels(m, d.bids), describeLevels(m, d.asks)},
+		}
+		if !isWhole {
+			book["partial"] = true // Halyard's own: there are orders beyond the last level of a short side
+		}
+		return encode(book), nil
 	})
+}
+
+// shownDepth reads so many prices a side, and merges them as the topic asks. A merged level that
+// may go on beyond those prices is left out, and the view is then not whole.
+func (s *Server) shownDepth(p present, t topic, prices int) (*depth, bool, error) {
+	d, err := s.depth(p, t.market, prices)
+	if err != nil || t.rounding == (rounding{}) {
+		return d, true, err
+	}
+	type view struct {
+		*depth
+		isWhole bool
+	}
+	key := topic{kind: "merged", market: t.market, rounding: t.rounding, levels: prices}
+	v, err := remember(p.memo, key, func() (view, error) {
+		m := &s.genesis.Markets[t.market]
+		bids, hasAllBids := t.rounding.mergeWhole(m, d.bids, len(d.bids) == prices)
+		asks, hasAllAsks := t.rounding.mergeWhole(m, d.asks, len(d.asks) == prices)
+		return view{&depth{bids, asks, d.height, d.time}, hasAllBids && hasAllAsks}, nil
+	})
+	return v.depth, v.isWhole, err
 }
 
 // best is the first level of each side, or nil.
@@ -135,6 +165,20 @@ func (r rounding) merge(m *genesis.Market, levels []block.Level) (merged []block
 		}
 	}
 	return merged
+}
+
+// mergeWhole is merge for levels that may be only the first of their side. It reports whether it had enough of them.
+func (r rounding) mergeWhole(m *genesis.Market, levels []block.Level, mayGoOn bool) ([]block.Level, bool) {
+	merged := r.merge(m, levels)
+	if !mayGoOn {
+		return merged, true
+	}
+	last := len(merged) - 1
+	farthest := r.merge(m, levels[len(levels)-1:])[0]
+	if merged[last].Price != farthest.Price {
+		return merged, true
+	}
+	return merged[:last], false
 }
 
 // step is the width of a merged level at that price.

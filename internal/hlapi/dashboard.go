@@ -13,9 +13,10 @@ import (
 func (s *Server) userState(p present, user unit.Address) (object, error) {
 	now, err := s.History.Valuation(user)
 	state := object{
-		"user": user, "serverTime": millis(p.time), "isVault": false, "cumLedger": dollars(now.Inflow),
+		"user": user, "serverTime": millis(p.time), "isVault": false,
 		"agentAddress": nil, "agentValidUntil": nil,
 	}
+	addTotal(state, "cumLedger", now.Inflow, &now)
 	view, _ := p.state.View(user)
 	for _, key := range view.Keys {
 		if key.Name == "" { // the named ones are in extraAgents

@@ -76,7 +76,7 @@ func (s *Server) act(ctx context.Context, body []byte, early bool, noRoom error)
 			return nil, unknown(e, "the cancel was sent on, but too many requests wait here for this one to wait too")
 		case early && s.wouldRest(t):
 			time.AfterFunc(s.times.suspect, func() { s.answers.withdraw(t) }) // until then it guards its IDs
-			return s.describeResults(e, slices.Repeat([]result{{Outcome: block.Outcome{Status: block.Resting}, decided: true}}, len(e.Actions)))
+			return s.acknowledge(e)
 		}
 		return s.await(ctx, t)
 	}, err
@@ -152,6 +152,16 @@ func (s *Server) checkCurrent() error {
 		return err
 	}
 	return s.checkBook()
+}
+
+// acknowledge is the early answer. The clients know no status for "sent", so a note says that it is only that.
+func (s *Server) acknowledge(e *envelope.Envelope) (*success, error) {
+	resting := result{Outcome: block.Outcome{Status: block.Resting}, decided: true}
+	reply, err := s.describeResults(e, slices.Repeat([]result{resting}, len(e.Actions)))
+	if err == nil {
+		reply.Note = "Acknowledged early: no block has had these orders, which may yet fill, be dropped or be lost."
+	}
+	return reply, err
 }
 
 // wouldRest reports whether t holds only plain orders that would rest on the

@@ -232,7 +232,7 @@ func TestEarlyAcknowledgementIsOnlyForOrdersThatWouldRest(t *testing.T) {
 	v := newChain(t).serve()
 	v.rest(ana, sell(1, 1001))
 	bid := v.sign(ben, buy(1, 1000))
-	v.post("/early/exchange", bid.json).has(first+".resting.oid", bid.ID(0), "height", "<absent>")
+	v.post("/early/exchange", bid.json).has(first+".resting.oid", bid.ID(0), "height", "<absent>", "note", "Acknowledged early…")
 	v.commit()
 
 	for _, r := range []signed{

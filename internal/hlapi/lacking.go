@@ -73,11 +73,12 @@ func builderApproval() *success {
 
 func (s *Server) referral(_ context.Context, r request) (any, error) {
 	now, err := s.History.Valuation(r.user)
-	return object{
-		"referredBy": nil, "cumVlm": dollars(now.Volume), "referrerState": object{"stage": "needToCreateCode"},
+	reply := object{
+		"referredBy": nil, "referrerState": object{"stage": "needToCreateCode"},
 		"unclaimedRewards": "0.0", "claimedRewards": "0.0", "builderRewards": "0.0",
 		"rewardHistory": []any{}, "tokenToState": []any{},
-	}, err
+	}
+	return addTotal(reply, "cumVlm", now.Volume, &now), err
 }
 
 // userRateLimit describes a budget of requests, which Halyard does not keep: its limit is a rate.
@@ -85,11 +86,12 @@ func (s *Server) referral(_ context.Context, r request) (any, error) {
 func (s *Server) userRateLimit(_ context.Context, r request) (any, error) {
 	now, err := s.History.Valuation(r.user)
 	openOrders, perSecond, _ := r.state.Limits(r.user)
-	return object{
-		"cumVlm": dollars(now.Volume), "nRequestsUsed": 0, "nRequestsSurplus": 0,
+	reply := object{
+		"nRequestsUsed": 0, "nRequestsSurplus": 0,
 		"nRequestsCap":     int64(perSecond) * int64(oneDay/unit.Second),
 		"actionsPerSecond": perSecond, "maxOpenOrders": openOrders,
-	}, err
+	}
+	return addTotal(reply, "cumVlm", now.Volume, &now), err
 }
 
 // preTransferCheck says whether user can be paid any amount. If not, a payment must be large enough to open an account.

@@ -74,6 +74,16 @@ func performanceSince(start unit.Time, valuations []history.Valuation) performan
 		p.Profits = append(p.Profits, [2]any{millis(v.Time), dollars(v.Profit() - opening.Profit())})
 	}
 	p.Volume = dollars(last.Volume - opening.Volume)
-	p.Missed = millis(last.Missed - valuations[0].Missed)
+	first := valuations[0]
+	missedBeforeFirst := min(first.Missed, max(first.Time-start, 0)) // at most
+	p.Missed = millis(last.Missed - first.Missed + missedBeforeFirst)
 	return p
+}
+
+// addTotal adds one of an account's totals over all time to a reply, unless this node has missed some of that time.
+func addTotal(reply object, field string, total unit.Micros, of *history.Valuation) object {
+	if of.Missed == 0 {
+		reply[field] = dollars(total)
+	}
+	return reply
 }

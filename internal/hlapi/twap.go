@@ -8,7 +8,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/match"
-	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/eip712"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -47,51 +46,67 @@ type twapState struct {
 	Side        string       `json:"side"`
 	Sz          string       `json:"sz"`
 	ExecutedSz  string       `json:"executedSz"`
-	ExecutedNtl dollars      `json:"executedNtl"`
-	Minutes     int64        `json:"minutes"` // rounded up, for one that was signed natively
+	ExecutedNtl *dollars     `json:"executedNtl,omitempty"` // left out if it is not known
+	Minutes     int64        `json:"minutes"`               // rounded up, for one that was signed natively
 	ReduceOnly  bool         `json:"reduceOnly"`
 	Randomize   bool         `json:"randomize"`
 	Timestamp   int64        `json:"timestamp"`
 }
 
-func (s *Server) describeTWAP(o *history.Order, value unit.Micros) twapState {
+func (s *Server) describeTWAP(o *history.Order, value *dollars) twapState {
 	m, schedule := &s.genesis.Markets[o.Market], o.Schedule()
 	return twapState{
 		Coin: s.coin(o.Market), User: o.Account, Side: side(o.Side), Sz: sz(m, o.Size),
-		ExecutedSz: sz(m, o.Filled), ExecutedNtl: dollars(value),
+		ExecutedSz: sz(m, o.Filled), ExecutedNtl: value,
 		Minutes:    int64((schedule.Duration() + minute - 1) / minute),
 		ReduceOnly: o.ReduceOnly, Randomize: schedule.Uneven, Timestamp: millis(o.ID.Time()),
 	}
 }
 
-// describeTWAPs gives each TWAP's state. The book knows only how much has filled, so the value comes from
-// the account's latest slice fills, up to a limit. Lots whose fills are not among those count at the index.
+// describeTWAPs gives each TWAP's state. The book knows only how much has filled, so the
+// value comes from the account's latest slice fills, up to a limit.
 func (s *Server) describeTWAPs(ctx context.Context, user unit.Address, twaps []history.Order, limit int) ([]twapState, error) {
-	sums := map[unit.ID]traded{}
+	var fills history.List[history.Fill]
 	if slices.ContainsFunc(twaps, func(o history.Order) bool { return o.Filled > 0 }) {
 		oldest := slices.Min(each(twaps, func(o *history.Order) unit.Time { return o.ID.Time() }))
-		fills, err := s.History.SliceFills(ctx, user, history.Page{From: oldest, Limit: limit})
+		var err error
+		fills, err = s.History.SliceFills(ctx, user, history.Page{From: oldest, Limit: limit})
 		if err != nil {
 			return nil, err
 		}
-		filled := map[unit.ID]unit.Lots{}
-		for _, o := range twaps {
-			filled[o.ID] = max(filled[o.ID], o.Filled)
-		}
-		for _, f := range slices.Backward(fills.Items) {
-			if sum := sums[f.Order]; sum.size+f.Size <= filled[f.Order] { // the history may be a block ahead of the book
-				sums[f.Order] = traded{sum.size + f.Size, sum.value.Add(valueOf(&s.genesis.Markets[f.Market], f.Price, f.Size))}
-			}
-		}
 	}
-	state, _ := s.Node.Ledger()
+	byTWAP := map[unit.ID][]history.Fill{}
+	for _, f := range slices.Backward(fills.Items) {
+		byTWAP[f.Order] = append(byTWAP[f.Order], f)
+	}
 	return each(twaps, func(o *history.Order) twapState {
-		value := wide.Zero
-		if known := sums[o.ID]; o.Filled > 0 {
-			value = known.value.Add(valueOf(&s.genesis.Markets[o.Market], state.Price(o.Market), o.Filled-known.size))
-		}
-		return s.describeTWAP(o, value.Micros())
+		return s.describeTWAP(o, s.executedValue(o, byTWAP[o.ID], &fills))
 	}), nil
+}
+
+// executedValue is the value of a TWAP's first fills, as far as the book has counted them, or nil if some may be missing.
+// own are its fills, oldest first, from list, which has the newest first.
+func (s *Server) executedValue(twap *history.Order, own []history.Fill, list *history.List[history.Fill]) *dollars {
+	if twap.Filled == 0 {
+		return new(dollars)
+	}
+	var sum traded
+	var summedUpTo unit.Time
+	for i := 0; i < len(own) && sum.size < twap.Filled; i++ { // the history may be ahead of the book
+		f := &own[i]
+		sum = traded{sum.size + f.Size, sum.value.Add(valueOf(&s.genesis.Markets[f.Market], f.Price, f.Size))}
+		summedUpTo = f.Time
+	}
+	if sum.size != twap.Filled {
+		return nil
+	}
+	start := twap.ID.Time()
+	cutShort := list.Next != nil && list.Items[len(list.Items)-1].Time >= start
+	hasGap := slices.ContainsFunc(list.Gaps, func(g history.Gap) bool { return g.From <= summedUpTo && g.To >= start })
+	if twap.Status.IsOpen() && (cutShort || hasGap) { // a later fill may have been counted in place of one that is missing
+		return nil
+	}
+	return new(dollars(sum.value.Micros()))
 }
 
 // runningTWAPs lists an account's TWAPs that are in the book, oldest first.
