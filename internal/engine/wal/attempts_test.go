@@ -12,7 +12,7 @@ func logWithAnEntry(t *testing.T) (dir string) {
 	path := prepare(t, dir, 6).Path
 	mark, err := os.ReadFile(path)
 	check(t, err)
-	check(t, os.WriteFile(path, append(mark, mark[:12]...), 0o600))
+	check(t, os.WriteFile(path, append(mark, mark...), 0o600))
 	return dir
 }
 
