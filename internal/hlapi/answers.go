@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/halyard-exchange/halyard/internal/api"
 	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/contain"
 	"github.com/halyard-exchange/halyard/internal/match"
@@ -35,6 +36,7 @@ type ticket struct {
 	after  unit.Height // no block up to this one can hold it
 	done   chan struct{}
 	reader *reader
+	share  api.Share // of its sender's address
 
 	// These belong to the lock of answers until the ticket is done or withdrawn.
 	results []result // for each action
@@ -46,6 +48,7 @@ type answers struct {
 	archive *archive.Archive
 	genesis *genesis.Genesis
 	limit   int
+	places  *api.Bound // for actions; it only keeps one address from taking all of the limit
 	// Only an order's terms tell it from another with its ID, and only this validator's
 	// book has those. All else, cancels above all, needs just the statements.
 	orders, others *reader
@@ -68,14 +71,14 @@ func newReader(needsBook bool) *reader {
 
 func newAnswers(a *archive.Archive, g *genesis.Genesis) *answers {
 	return &answers{
-		archive: a, genesis: g, limit: maxWaitingActions,
+		archive: a, genesis: g, limit: maxWaitingActions, places: api.NewBound(2 * maxWaitingActions),
 		orders: newReader(true), others: newReader(false), tickets: map[unit.Address]map[unit.ID]*ticket{},
 	}
 }
 
 // issue must come before the envelope is published, so that its block cannot be
 // missed. No two tickets share an ID: one would be told the other's outcome.
-func (a *answers) issue(e *envelope.Envelope) (*ticket, error) {
+func (a *answers) issue(ctx context.Context, e *envelope.Envelope) (*ticket, error) {
 	t := &ticket{Envelope: e, done: make(chan struct{}), reader: a.others, results: make([]result, len(e.Actions))}
 	if slices.ContainsFunc(e.Actions, func(action envelope.Action) bool { return action.Kind == envelope.Place }) {
 		t.reader = a.orders
@@ -90,6 +93,10 @@ func (a *answers) issue(e *envelope.Envelope) (*ticket, error) {
 		if own[e.ID(i)] != nil {
 			return nil, errIDInUse
 		}
+	}
+	t.share = a.places.ShareOf(ctx)
+	if !t.share.TryAcquire(int64(len(e.Actions))) {
+		return nil, errTooManyWaiting
 	}
 	if own == nil {
 		own = map[unit.ID]*ticket{}
@@ -119,6 +126,7 @@ func (a *answers) remove(t *ticket) {
 	for i := range t.Actions {
 		delete(own, t.ID(i))
 	}
+	t.share.Release(int64(len(t.Actions)))
 	if a.waiting -= len(t.Actions); len(own) == 0 {
 		delete(a.tickets, t.Account)
 	}

@@ -109,7 +109,7 @@ func (s *Server) admit(ctx context.Context, r *hyperliquid.Request, noRoom error
 			return e, err
 		}
 		if cannotAnswer == nil {
-			t, err = s.answers.issue(e)
+			t, err = s.answers.issue(ctx, e)
 			if !errors.Is(err, errTooManyWaiting) {
 				return e, err
 			}
@@ -226,7 +226,7 @@ func (s *Server) describeResults(e *envelope.Envelope, results []result) (*succe
 		reply.Response.Type = "cancel"
 	default: // it has one action, and fails as a whole if that changed nothing
 		f := results[0].problem(x, 0)
-		if f != nil && results[0].replaced != 0 { // a modification that was carried out in part
+		if f != nil && results[0].mayHaveCancelled(e, 0) { // a modification that was carried out in part
 			reply.Response.Type = "order"
 			break
 		}

@@ -70,3 +70,27 @@ func TestAModifyThatIsAnsweredErrLeavesTheOldOrder(t *testing.T) {
 		})
 	}
 }
+
+// A cancel by cloid also reaches an order that is still on its way, so such a modify has changed something though it found no order.
+func TestAModifyByCloidThatOvertakesItsOrderIsNotSaidToHaveChangedNothing(t *testing.T) {
+	for when, sameBlock := range map[string]bool{"in the same block": true, "in a later block": false} {
+		t.Run(when, func(t *testing.T) {
+			v := newChain(t).serve()
+			old := v.sign(ana, buy(1, 990, named))
+			m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), buy(1, 991, func(o *envelope.Order) { o.Replaces = old.Nonce })))
+			m.Type = eip712.Modify
+			m.Items[0].Target, m.Items[0].TargetName = 0, old.Actions[0].Order.ClientID
+			answered := v.send(signed{json: hyperliquid.SignMessage(ana, m).JSON()})
+			if !sameBlock {
+				v.commit()
+			}
+			v.commit(old.Envelope)
+
+			v.about(ana, "openOrders").has("#", 0)
+			answer := (<-answered).has("status", "ok", first+".code", "order_closed")
+			if sameBlock {
+				answer.has(first+".canceled", old.Nonce)
+			}
+		})
+	}
+}

@@ -98,6 +98,9 @@ func wasReplaced(o *block.Outcome) bool {
 // replacedBy is the order that action i of e names to be replaced, if the block cancelled it so. Otherwise it is 0.
 func (n *news) replacedBy(e *envelope.Envelope, i int) unit.ID {
 	if name, byName := e.ReplacedName(i); byName {
+		if n.replaced[name] == 0 && n.cancelledByName(name, e.ID(i)) { // as it arrived, in the same block
+			return n.cancelled[name]
+		}
 		return n.replaced[name]
 	}
 	if old := e.Actions[i].Order.Replaces; wasReplaced(n.last[old]) {
@@ -204,6 +207,13 @@ func (r *result) problem(x *explainer, i int) *failure {
 	return x.refusal(i, r.Reason, r.height)
 }
 
+// mayHaveCancelled reports whether action i is a modification whose cancel had an effect, or may yet.
+// A cancel by client ID also reaches an order that no block has had.
+func (r *result) mayHaveCancelled(e *envelope.Envelope, i int) bool {
+	_, byName := e.ReplacedName(i)
+	return r.replaced != 0 || (byName && r.decided && !r.foreign && r.Reason == refusal.OrderClosed)
+}
+
 // status is "resting" for an order that is open after its block, even if part
 // has filled, and "filled" for one that traded and ended, even if not all did.
 func (r *result) status(x *explainer, i int) any {
@@ -211,8 +221,11 @@ func (r *result) status(x *explainer, i int) any {
 	a := &e.Actions[i]
 	if f := r.problem(x, i); f != nil {
 		status := itemStatus{Error: f.Response, Code: f.Code, Canceled: r.replaced}
-		if r.replaced != 0 {
+		switch {
+		case r.replaced != 0:
 			status.Error += fmt.Sprintf(" (The old order %d has been canceled all the same.)", r.replaced)
+		case r.mayHaveCancelled(e, i):
+			status.Error += " (An old order with that cloid that is still on its way will be canceled all the same.)"
 		}
 		return status
 	} else if a.Kind != envelope.Place {

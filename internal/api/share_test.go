@@ -1,0 +1,47 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func callFrom(t *testing.T, ip string) context.Context {
+	return context.WithValue(t.Context(), visitorKey{}, netip.MustParseAddr(ip))
+}
+
+func TestAnAddressGetsAnEighthOfABound(t *testing.T) {
+	bound := NewBound(80)
+	greedy, other, exempt := bound.ShareOf(callFrom(t, "192.0.2.1")), bound.ShareOf(callFrom(t, "192.0.2.2")), bound.ShareOf(t.Context())
+	equal(t, "its eighth", greedy.TryAcquire(4) && greedy.TryAcquire(6), true)
+	equal(t, "more", greedy.TryAcquire(1), false)
+	equal(t, "one large piece for another", other.TryAcquire(20), true)
+	equal(t, "the rest for the exempt", exempt.TryAcquire(25) && exempt.TryAcquire(25), true)
+	equal(t, "beyond the total", exempt.TryAcquire(1), false)
+	greedy.Release(10)
+	other.Release(20)
+	exempt.Release(50)
+	equal(t, "addresses remembered", len(bound.held), 0)
+}
+
+func TestOneAddressReadsOldBlocksOneAtATime(t *testing.T) {
+	var x *exchange
+	v := start(t, func(served *exchange, _ *http.Server) { x = served })
+	for range 1 + recentHeights {
+		v.Apply(nil)
+	}
+	oneAccount := filter{accounts: map[unit.Address]bool{{1}: true}}
+	greedy := callFrom(t, "192.0.2.1")
+	x.inTurn(greedy, 1, oneAccount, func() {
+		brief, cancel := context.WithTimeout(greedy, 50*time.Millisecond)
+		defer cancel()
+		equal(t, "its second read of an old block runs", x.inTurn(brief, 1, oneAccount, func() {}), false)
+		equal(t, "its read of the newest block runs", x.inTurn(greedy, v.Archive.Height(), oneAccount, func() {}), true)
+		equal(t, "another's read of an old block runs", x.inTurn(callFrom(t, "192.0.2.2"), 1, oneAccount, func() {}), true)
+	})
+	equal(t, "lines remembered", len(x.replays.lines), 0)
+}

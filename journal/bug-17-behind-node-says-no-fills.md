@@ -1,0 +1,29 @@
+# Bug 17: A node that was behind said that there were no fills
+
+**Status: fixed.**
+
+## How it showed
+
+A validator that had come back on an old or empty disk answered `ListFills` and `ListOutcomes` with no pages and `more: false`, even from the height of a confirmed fill.
+A stream with no cursor played old fills as new. A list with no cursor passed over the blocks that the node had jumped.
+
+## Cause
+
+The lists took the node's own newest block for the present. They also said `more: false` when only a block's outcomes had yet to come.
+
+## Fix
+
+In the node, every question about the present goes through `confirmCurrent` (`internal/api/current.go`), in both APIs. A list says `more: false` only once it has passed the height
+that this confirmed. A node that is behind still serves the blocks that it has, with `more: true`, and refuses with `catching_up` when it has nothing to give.
+It refuses a list, stream or session that has no cursor. A list that begins in a gap is refused with `not_kept`, with or without a cursor.
+`GetOrder`, and a refusal that tells of the present, now carry a `height`.
+
+## Cost
+
+`ListOutcomes` may wait up to 2 s for its first block's outcomes. A node that keeps fewer than 256 blocks refuses a list with no cursor, and gives `keptFrom`. Two fields were added to the protocol. Nothing was measured.
+
+## Tests
+
+`TestAValidatorThatIsCatchingUpDoesNotSayThatThereAreNoMoreFills` and `TestAListOfTheLatestFillsDoesNotPassOverAJumpInSilence` in `internal/api`.
+`TestAValidatorThatIsBehindDoesNotCallItsLastBlockThePresent` and `TestAStreamWithNoCursorDoesNotReplayWhatAValidatorCatchesUpOn` in `internal/hlapi`.
+`TestAWipedValidatorDoesNotSayThatThereWereNoFills` in `internal/node`. On real processes, the case `old-disk-answers` of `audit/storm/reproduce.mjs`.

@@ -1,0 +1,27 @@
+# Bug 21: Hyperliquid's lists and snapshots left out fills, orders and payments in silence
+
+**Status: fixed.**
+
+## How it showed
+
+After a restart or a jump, lists from `startTime: 0`, lists with no start, and the sockets' snapshots joined the two sides of a gap with HTTP 200. TWAP slices were missing with any start.
+
+## Cause
+
+A gap counted only if the request had a start other than 0, and snapshots never looked. Fills fetched from a peer never entered the series of slices, which had no gap to show for it.
+
+## Fix
+
+Every list and snapshot goes through `checkCovered` (`internal/hlapi/coverage.go`). It refuses if a missed span overlaps the time that the reply covers, or if the index lacks a block that the node had when the question came.
+A snapshot is tried before its subscription is acknowledged, so a refusal leaves the socket's other subscriptions alone. A fill that may have been a slice is a gap in that account's slices alone.
+A gap is forgotten once all that it could have held would have been pruned.
+
+## Cost
+
+A node with a gap refuses these lists until the gap is filled or pruned, unless the reply ends before it. Bots must then ask another node, or name a later start. A snapshot is read twice. Not measured.
+
+## Tests
+
+In `internal/hlapi`: `TestAListFromTimeZeroIsWholeOrFails`, `TestAListFromAStartTimeOfZeroIsWholeOrRefused`, `TestTheLatestFillsAndPaymentsDoNotSilentlySpanAGap`,
+`TestTheHistoryOfOrdersDoesNotLeaveOutAFilledOrderInSilence`, `TestHistoricalOrdersDoesNotSilentlySkipARestart`, `TestSliceFillsByTimeAreWholeOrRefusedAfterAJump` and `TestASnapshotThatIsRefusedLeavesTheSocketOpen`.
+`TestHyperliquidHistoryHasNoSilentHoleAfterAStateSync` in `internal/node`. On real processes, the case `history-from-zero` of `audit/storm/reproduce.mjs`.

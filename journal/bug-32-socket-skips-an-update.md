@@ -1,0 +1,23 @@
+# Bug 32: A socket skipped an order's update
+
+**Status: fixed.**
+
+## How it showed
+
+A bot was the first to subscribe, while the book trailed. It then read an order as open, whose end never came on the socket.
+
+## Cause
+
+The feed began after the ledger's height, while `openOrders` showed the book's.
+
+## Fix
+
+The feed begins after the lower of the two. `openOrders` also waits for the book to reach the ledger's height ([bug 23](bug-23-page-called-whole.md)).
+
+## Cost
+
+The first subscriber may get the events of a few blocks from just before it subscribed. They are not in its snapshot too.
+
+## Tests
+
+`TestAnOrderThatIsOpenAfterSubscribingEndsOnTheSocket` and `TestTheFirstSubscriberGetsWhatTheBookHasYetToFollow` in `internal/hlapi`. The first passes with either half of the fix, and the second needs the feed's.

@@ -1,0 +1,23 @@
+# Bug 33: Funding that was not paid was listed as paid
+
+**Status: fixed.**
+
+## How it showed
+
+A stale market pays no funding, but `fundingHistory` and `ListFunding` showed the rate of the payment before as paid again.
+
+## Cause
+
+A block's notes copied each market's last premium, whether or not it had just been paid.
+
+## Fix
+
+The notes give a stale market a premium of 0.
+
+## Cost
+
+None. No header commits to the notes.
+
+## Tests
+
+`TestFundingThatWasNotPaidIsNotListedAtTheLastRate` in `internal/hlapi`.

@@ -1,0 +1,33 @@
+# Bug 34: Smaller answers that the documents admitted to be false
+
+**Status: partly fixed.**
+
+## How it showed
+
+These were found by reading the documents. Each of the first four now has a test.
+
+## Cause
+
+Where a figure was not known, the API gave an estimate or a part of it.
+
+## Fix
+
+| Answer | Now |
+|---|---|
+| `executedNtl` valued missing slices at the index | It is left out unless all of them are known |
+| `l2Book` with `nSigFigs` could show a last level that was too small | It reads up to 20,000 prices. A level that may go on beyond them is left out, and `partial` is set |
+| `cumLedger`, `cumVlm` and `portfolio` counted from when the node began | They count from genesis if the node can. Otherwise that time is in `missedMs`, and the two totals are left out |
+| `cumFunding.allTime` starts again if the account is emptied | **Open.** The ledger must forget an emptied account, or anyone could fill it for nothing. The history keeps payments for 30 days and may have gaps, so it cannot supply the total, nor tell when to leave it out. The clients' types require the field |
+| `/early` says `resting` before any block has | The caller asks for this by its URL, and the clients know no status for "sent". The reply now has a `note` that says what it is, besides having no `height` |
+| `received` may be said of a forgery | Unchanged. It says that the bytes arrived, and promises nothing |
+| An answer about the present could be 4 s old | That is bug 22 |
+| "May stop: yes" counts liars' own word | Unchanged, and not tried. A liar can stop at any moment whatever it has signed, so no answer could do better than its word |
+| The index served blocks that a restored archive no longer had | That took the fork of bug 1 |
+
+## Cost
+
+A client whose types require one of these fields may fail where it is left out. A rounded view of a very dense book reads ten times as many prices, once a block. Not measured.
+
+## Tests
+
+`TestTheValueOfATWAPIsNotEstimated`, `TestAMergedLevelHasAllItsPrices` and `TestTotalsAreOfAllTimeOrLeftOut` in `internal/hlapi`. `TestFundingOfAllTimeOutlivesAnEmptiedAccount` is expected to fail.

@@ -1,0 +1,25 @@
+# Bug 42: Streams of old blocks took a node's memory and processor
+
+**Status: fixed.**
+
+## How it showed
+
+200 unread streams of old, busy blocks held 717 MiB, and one address may have 4,096. Streams that were read decoded blocks on every core, and so shrank the network's budget of work.
+
+## Cause
+
+A stream kept the decoded block while its send waited, and nothing was charged for it. Neither streams nor sessions took a turn to read the disk.
+
+## Fix
+
+A stream makes one page, drops the block, charges the page to the budget of bytes, and only then sends. A session's update is charged likewise. Reading an old block takes one of two turns,
+and making a page of much of a new block takes one of four. An address has one turn of each kind at a time ([bug 65](bug-65-one-address-takes-all.md)).
+
+## Cost
+
+The same 200 streams hold 16 MiB if each follows one account, and 104 MiB if they follow all. A stream beyond the budget ends with `overloaded`, and can resume.
+One address's streams catch up on one core. A block of several pages is filtered again for each, and may be read again from the disk. Those costs were not measured.
+
+## Tests
+
+`TestStreamsThatAreNotReadDoNotEachHoldAnOldBlock` and `TestOneAddressReadsOldBlocksOneAtATime` in `internal/api`.

@@ -1,0 +1,25 @@
+# Bug 76: Signatures for Hyperliquid's mainnet were good here, and ours there
+
+**Status: fixed.**
+
+## How it showed
+
+Every devnet, and every network made with `--stock-domains`, made a payment that was signed for Hyperliquid's mainnet. Clients at their defaults signed here what moves real money there.
+
+## Cause
+
+The stock domains listed `a` and `Mainnet` beside the testnet's names.
+
+## Fix
+
+They now list only `b` and `Testnet`. A client that signs for mainnet is refused, and is told which of its settings to change. `halyard genesis`, `init` and `devnet` list the mainnet's names only with `--accept-mainnet-replay`.
+
+What remains is inherent in clients that cannot name the venue. A testnet signature is good on Hyperliquid's testnet and on other Halyard networks that accept it. A request that is signed for mainnet by mistake is refused, but its validator has seen it.
+
+## Cost
+
+Every stock client needs one more setting. A genesis that already lists the mainnet's names keeps them.
+
+## Tests
+
+`TestAPaymentSignedForHyperliquidsMainnetIsNotMadeHere` and `TestWhoeverSignsForMainnetIsToldWhatToChange` in `internal/hlapi`. All of `compat/` now signs for testnet.
