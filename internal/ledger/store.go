@@ -27,12 +27,13 @@ const (
 	walletsTable
 	retiredTable
 	waitingTable
+	switchesTable
 )
 
 // keyLengths is that of the rest of a record's key, by table.
 var keyLengths = [...]int{
 	headTable: 0, accountsTable: 20, reportsTable: 8, filledTable: 28, actedTable: 29,
-	depositsTable: 8, walletsTable: 20, retiredTable: 28, waitingTable: 8,
+	depositsTable: 8, walletsTable: 20, retiredTable: 28, waitingTable: 8, switchesTable: 20,
 }
 
 // number is a plain integer in a trie.
@@ -43,7 +44,7 @@ func (n number) AppendTo(b []byte) []byte { return wire.AppendUint(b, n) }
 // Records is how many the state holds. It counts each record of an order, though Changes gives those by the page.
 func (s *State) Records() int {
 	return 1 + s.accounts.Len() + s.reports.Len() + s.filled.count + s.acted.Len() +
-		s.deposits.Len() + s.wallets.Len() + s.retired.Len() + s.waiting.Len()
+		s.deposits.Len() + s.wallets.Len() + s.retired.Len() + s.waiting.Len() + s.switches.Len()
 }
 
 // Changes calls put, in key order, with each record that differs from since's.
@@ -65,6 +66,7 @@ func (s *State) Changes(since *State, put func(key, value []byte)) {
 	putChanges(walletsTable, s.wallets, since.wallets, put)
 	putChanges(retiredTable, s.retired, since.retired, put)
 	putChanges(waitingTable, s.waiting, since.waiting, put)
+	putChanges(switchesTable, s.switches, since.switches, put)
 }
 
 func putChanges[V trie.Value](table byte, now, since trie.Trie[V], put func(key, value []byte)) {
@@ -86,6 +88,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	waiting := s.waiting.Edit()
 	numbers := map[byte]*trie.Editor[number]{
 		actedTable: s.acted.Edit(), depositsTable: s.deposits.Edit(), retiredTable: s.retired.Edit(),
+		switchesTable: s.switches.Edit(),
 	}
 	for key, value := range records {
 		if err := checkKey(key); err != nil {
@@ -121,6 +124,7 @@ func Load(g *genesis.Genesis, records iter.Seq2[[]byte, []byte]) (*State, error)
 	s.reports, s.wallets, s.retired = reports.Freeze(), wallets.Freeze(), numbers[retiredTable].Freeze()
 	s.filled, s.acted, s.deposits = filled.freeze(), numbers[actedTable].Freeze(), numbers[depositsTable].Freeze()
 	s.waiting = waiting.Freeze()
+	s.switches = numbers[switchesTable].Freeze()
 	return s.seal(), nil
 }
 

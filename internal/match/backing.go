@@ -107,8 +107,8 @@ func (r *run) expireLastChances(d *desk) {
 func (r *run) tidyAccounts() {
 	for _, f := range r.draft.Fills() {
 		if f.Kind == block.Deleverage {
-			r.trader(f.Maker.Account).positionsChanged = true
-			r.trader(f.Taker.Account).positionsChanged = true
+			r.trader(f.Maker.Account).mayBePoorer = true
+			r.trader(f.Taker.Account).mayBePoorer = true
 		}
 	}
 	r.byShard(func(d *desk) {

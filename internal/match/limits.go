@@ -47,6 +47,8 @@ type limits struct {
 	dueSlices, sliceSteps int
 	// actions is how many account actions may succeed. Any others get block_full.
 	actions int
+	// switches is how many accounts may set their dead-man switches. The poorest of any more get block_full.
+	switches int
 	// strangers is how many deposits that cannot be credited are answered, from senders
 	// that have no account, and so no message rate. Any others leave no trace.
 	strangers int
@@ -68,5 +70,6 @@ var blockLimits = limits{
 	dueSlices:    1 << 14,
 	sliceSteps:   1 << 12,
 	actions:      block.MaxActions,
+	switches:     block.MaxSwitches,
 	strangers:    2 * block.MaxActions,
 }

@@ -101,6 +101,7 @@ func newComparison(t *testing.T, seed uint64, wallets bool) *comparison {
 	g, bounds := traffic.genesis, blockLimits
 	if seed%2 == 1 {
 		bounds = limits{trades: 30, steps: 4, wasted: 6, expiries: 8, stranded: 3, evictions: 1, dueTriggers: 9, triggerSteps: 7, dueSlices: 5, sliceSteps: 5, actions: 2, strangers: 1}
+		bounds.switches = blockLimits.switches
 		// The model defers no work. TestDeferredWorkIsDoneAndDeadOrdersNeverFill has these bounds small.
 		bounds.sweeps, bounds.tied = blockLimits.sweeps, blockLimits.tied
 		bounds.namesakes, bounds.reviews = blockLimits.namesakes, blockLimits.reviews
@@ -151,6 +152,7 @@ func (c *comparison) block() {
 	c.steady.Commit()
 	c.state = got.State
 	c.equal("audit", c.state.Audit(), nil)
+	c.compareSwitches()
 	c.equal("summary", c.matcher.Summary(), got.Header.Book)
 	c.follow(in, got)
 	c.compareBooks()
@@ -229,6 +231,20 @@ func (c *comparison) follow(in Input, r *Result) {
 		c.mirror[block.Level{Market: l.Market, Side: l.Side, Price: l.Price}] = l.Size
 	}
 	maps.DeleteFunc(c.mirror, func(_ block.Level, size unit.Lots) bool { return size == 0 })
+}
+
+// compareSwitches requires the ledger to have just the switches that a book would need after a reset.
+func (c *comparison) compareSwitches() {
+	inLedger, inModel := map[unit.Address]unit.Time{}, map[unit.Address]unit.Time{}
+	for s := range c.state.ArmedSwitches() {
+		inLedger[s.Account] = s.Deadline
+	}
+	for account, p := range c.model.people {
+		if p.deadline != 0 {
+			inModel[account] = p.deadline
+		}
+	}
+	c.equal("dead-man switches", inLedger, inModel)
 }
 
 func (c *comparison) compareBooks() {

@@ -108,11 +108,6 @@ func (m *model) dropUnfillable() {
 	for _, a := range m.adjusted {
 		changed[a] = true
 	}
-	for _, f := range m.draft.Fills() {
-		if f.Kind == block.Deleverage {
-			changed[f.Maker.Account], changed[f.Taker.Account] = true, true
-		}
-	}
 	for a := range changed {
 		for market := range unit.Market(len(m.genesis.Markets)) {
 			m.dropUnbacked(a, market, unit.Buy)

@@ -56,13 +56,6 @@ func (r *run) stranded(market unit.Market, side unit.Side) bool {
 	return ok && r.draft.BeyondBand(market, side, price)
 }
 
-// noteBankruptcies takes account of the fills with which the ledger opened the block.
-func (r *run) noteBankruptcies() {
-	for _, f := range r.draft.OpeningFills() {
-		r.trader(f.Taker.Account).mayBePoorer = true
-	}
-}
-
 // liquidate offers the book each position that the ledger says must be closed.
 func (r *run) liquidate() {
 	end := r.evicted + r.room.evictions

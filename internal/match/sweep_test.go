@@ -232,3 +232,27 @@ func TestAKeyCannotBeGrantedAgainWhileItsOrdersWaitToBeDropped(t *testing.T) {
 		t.Errorf("once the order has gone, the grant gets %+v", got)
 	}
 }
+
+func TestOnlyThePoorestAreRefusedWhenABlockCannotCarryEverySwitch(t *testing.T) {
+	g := testkit.Genesis(1, 1)
+	f := &floor{genesis: g}
+	now := f.timeOf(1)
+	var settings []*envelope.Envelope
+	for i := range byte(3) {
+		key := unit.Key{i}
+		g.Accounts = append(g.Accounts, genesis.Account{Address: key.Address(), Collateral: unit.Micros(10+i) * unit.USD})
+		settings = append(settings, unsigned(key, key.Address(), unit.ID(now), envelope.Action{Kind: envelope.CancelAfter, Deadline: now + unit.Second}))
+	}
+	f.matcher, f.state = New(g), ledger.New(g)
+	f.matcher.limits.switches = 2
+	r, _ := f.follow(Input{Height: 1, Time: now, Cut: f.state.Cut(), Envelopes: settings})
+	for _, s := range r.Statements {
+		isPoorest := s.Account == g.Accounts[0].Address
+		if refused := s.Outcomes[0].Reason == refusal.BlockFull; refused != isPoorest {
+			t.Errorf("%v got %+v", s.Account, s.Outcomes)
+		}
+	}
+	if len(r.Statements) != 3 || len(r.Body.Switches) != 2 {
+		t.Errorf("%d accounts were answered, and the block carries %+v", len(r.Statements), r.Body.Switches)
+	}
+}

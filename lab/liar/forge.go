@@ -142,6 +142,9 @@ func (t *turn) addFill(maker, taker envelope.Excerpt, size unit.Lots) (b *block.
 	for _, wallet := range body.Wallets {
 		d.UseWallet(wallet)
 	}
+	for _, setting := range body.Switches {
+		d.SetSwitch(setting)
+	}
 	trades := 0
 	for _, m := range body.Matches {
 		if m.Kind == block.Trade {

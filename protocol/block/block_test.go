@@ -108,12 +108,15 @@ func TestTheLargestBlockFits(t *testing.T) {
 	}})
 	size := func(item interface{ Append([]byte) []byte }) int { return len(item.Append(nil)) }
 	report := Report{Validator: math.MaxUint16, Time: most, Prices: slices.Repeat([]unit.Ticks{most}, genesis.MaxMarkets)}
+	walletsAndSwitches := func(wallets int) int {
+		return wallets*len(unit.Address{}) + SwitchRoom(wallets)*size(&Switch{Deadline: most})
+	}
 	const headerAndCounts = 1024
 	total := headerAndCounts + MaxRequestBytes +
 		genesis.MaxValidators*(size(&Tip{Incarnation: math.MaxUint64, Number: math.MaxUint64})+size(&report)+size(&Endorsement{Validator: math.MaxUint16})) +
 		genesis.MaxMarkets*size(&Impact{math.MaxUint16, most, most}) +
 		MaxActions*size(&deposit) +
-		MaxWallets*len(unit.Address{}) + MaxSpans/8 +
+		max(walletsAndSwitches(0), walletsAndSwitches(MaxWallets)) + MaxSpans/8 +
 		MaxTradeBytes + MaxLiquidations*MaxOrderBytes +
 		MaxMatches*size(&Match{Kind: Deleverage, Size: most, Market: math.MaxUint16})
 	if counted := OrderBytes(&order, new([MaxOrderBytes]byte)); counted != size(&order) || counted > MaxOrderBytes {

@@ -11,12 +11,16 @@ import (
 // Bounds on a block. A body within these and the bounds on requests is within MaxBytes, so no input
 // can make a block too large to propose.
 const (
-	MaxMatches = 65536
-	MaxActions = 2048
-	MaxWallets = 32768
-	MaxSpans   = 4 * MaxMatches
-	MaxBytes   = 32 << 20
+	MaxMatches  = 65536
+	MaxActions  = 2048
+	MaxWallets  = 32768
+	MaxSwitches = 30720 // see SwitchRoom
+	MaxSpans    = 4 * MaxMatches
+	MaxBytes    = 32 << 20
 )
+
+// SwitchRoom is how many Switches a body with so many Wallets may have. A wallet takes two thirds of a switch's bytes.
+func SwitchRoom(wallets int) int { return MaxSwitches - wallets*2/3 }
 
 // The orders behind the matches are most of a body. A typical one has a third of the largest's bytes,
 // so they are bounded by their bytes and not by their number.
@@ -40,15 +44,16 @@ func OrderBytes(x *envelope.Excerpt, scratch *[MaxOrderBytes]byte) int {
 
 // Body is all that the ledger needs to apply a block, in the order applied.
 type Body struct {
-	Cut     Cut
-	Reports []Report           // by validator, at most one each
-	Impacts []Impact           // by market, at most one each
-	Closed  Bits               // which spans of the ledger's records hold no open order: see ledger.Draft.Fold
-	Actions []envelope.Excerpt // the account actions that succeeded
-	Wallets []unit.Address     // the API wallets that have signed for the first time: see ledger.Draft.UseWallet
-	Orders  []envelope.Excerpt // the orders behind Matches, each once, in order of first use
-	Matches []Match
-	Usage   []Usage // by validator, or else empty
+	Cut      Cut
+	Reports  []Report           // by validator, at most one each
+	Impacts  []Impact           // by market, at most one each
+	Closed   Bits               // which spans of the ledger's records hold no open order: see ledger.Draft.Fold
+	Actions  []envelope.Excerpt // the account actions that succeeded
+	Wallets  []unit.Address     // the API wallets that have signed for the first time: see ledger.Draft.UseWallet
+	Switches []Switch           // the dead-man switches that were set: see ledger.Draft.SetSwitch
+	Orders   []envelope.Excerpt // the orders behind Matches, each once, in order of first use
+	Matches  []Match
+	Usage    []Usage // by validator, or else empty
 }
 
 // Append encodes y.
@@ -58,6 +63,7 @@ func (y *Body) Append(b []byte) []byte {
 	for i := range y.Wallets {
 		b = append(b, y.Wallets[i][:]...)
 	}
+	b = wire.AppendList(b, y.Switches)
 	b = wire.AppendList(appendOrders(b, y.Orders), y.Matches)
 	return wire.AppendList(b, y.Usage)
 }
@@ -75,6 +81,7 @@ func (y *Body) Read(r *wire.Reader) {
 		r.Fill(wallet[:])
 		y.Wallets = append(y.Wallets, wallet)
 	}
+	y.Switches = wire.List[Switch](r, MaxSwitches)
 	y.Orders = readOrders(r)
 	y.Matches = wire.List[Match](r, MaxMatches)
 	y.Usage = wire.List[Usage](r, genesis.MaxValidators)
@@ -90,6 +97,23 @@ func (y *Body) OrdersOf(sequence int) (maker, taker *envelope.Excerpt) {
 		return &y.Orders[m.Maker], nil
 	}
 	return nil, nil
+}
+
+// Switch is the setting of an account's dead-man switch. A Deadline of 0 disarms it.
+type Switch struct {
+	Account  unit.Address
+	Deadline unit.Time
+}
+
+// Append encodes s.
+func (s *Switch) Append(b []byte) []byte {
+	return wire.AppendInt(append(b, s.Account[:]...), s.Deadline)
+}
+
+// Read decodes s.
+func (s *Switch) Read(r *wire.Reader) {
+	r.Fill(s.Account[:])
+	s.Deadline = wire.Int[unit.Time](r)
 }
 
 // Bits is a set of small numbers, eight to a byte, the lowest in the lowest bit.
