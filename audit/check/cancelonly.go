@@ -75,8 +75,13 @@ func (c *checker) endCancelOnly(b *block) {
 
 // mayWaitForQuotes reports whether o is a trigger that the last block must leave armed if it cannot fill it.
 func (c *checker) mayWaitForQuotes(o *action) bool {
-	reopening := !c.last.CancelOnly && c.last.Time < c.cancelOnly.reopeningUntil
-	return reopening && o.Trigger != 0 && !o.isTWAP() && o.Link != wire.Entry && o.rested == 0
+	isOpenedEntry := o.Link == wire.Entry && o.filled > 0
+	return c.isReopening() && o.Trigger != 0 && !o.isTWAP() && !isOpenedEntry && o.rested == 0
+}
+
+// isReopening reports whether the last block was an ordinary one that came soon after cancel-only ones.
+func (c *checker) isReopening() bool {
+	return !c.last.CancelOnly && c.last.Time < c.cancelOnly.reopeningUntil
 }
 
 // waitingTriggerMayHaveMet reports whether a due trigger that a reopening book has left armed could have met
@@ -98,18 +103,18 @@ func (c *checker) waitingTriggerMayHaveMet(resting *action) bool {
 	return false
 }
 
-// lacksQuotes reports whether the trigger o could neither trade nor rest in the last block, which had that index.
+// lacksQuotes reports whether the trigger o could neither trade nor rest in the last block, which had that index and was reopening.
 func (c *checker) lacksQuotes(o *action, index int64) bool {
-	band := mulDiv(index, int64(c.market.Band), wire.Million)
-	inBand := func(price int64) bool { return o.Sell && price >= index-band || !o.Sell && price <= index+band }
-	if o.TimeInForce < wire.IOC && inBand(o.Price) {
+	reach := min(mulDiv(index, int64(c.market.Band), wire.Million), mulDiv(index, int64(c.market.MaintenanceMargin), 2*wire.Million))
+	inReach := func(price int64) bool { return o.Sell && price >= index-reach || !o.Sell && price <= index+reach }
+	if o.TimeInForce < wire.IOC && inReach(o.Price) {
 		return false
 	}
 	var offered int64
 	for _, other := range c.book {
 		mayHaveComeLater := other.Trigger != 0 && other.rested == c.last.Height
 		isQuote := other.onBook() && other.Sell != o.Sell && other.account != o.account && !mayHaveComeLater
-		if isQuote && o.accepts(other.Price) && inBand(other.Price) {
+		if isQuote && o.accepts(other.Price) && inReach(other.Price) {
 			offered += other.shown()
 		}
 	}

@@ -105,7 +105,7 @@ func (c *checker) takeOutcome(r report, all []report) {
 	if o.Trigger != 0 && !o.isTWAP() && o.rested == 0 && (r.Status == wire.Resting || o.lastFill == h || r.Reason == noLiquidity) {
 		c.checkFired(o)
 	}
-	if c.mayWaitForQuotes(o) {
+	if c.mayWaitForQuotes(o) || o.isTWAP() && c.isReopening() {
 		c.expect(Triggers, r.Reason != noLiquidity && r.Reason != outsideBand,
 			"height %d ends %v for reason %d, while the book is reopening", h, o, r.Reason)
 	}
@@ -207,6 +207,9 @@ func (c *checker) fairDrop(r report, all []report) bool {
 		if o.isTWAP() && c.mayHaveStoppedShort(o) {
 			return true
 		}
+		if o.Trigger != 0 && o.Link == wire.Entry && o.filled > 0 && c.isReopening() {
+			return true // it was held near the index, and may not wait
+		}
 		for _, other := range c.book {
 			stays := !slices.ContainsFunc(all, func(x report) bool { return x.action == other })
 			if o.TimeInForce == wire.IOC && other.onBook() && stays && crosses(other) {
@@ -265,7 +268,11 @@ func (c *checker) checkBook() {
 		}
 		switch {
 		case o.isTWAP():
-			c.expect(Triggers, c.last.CancelOnly || o.slicesDue(c.last.Time) < o.Slices,
+			lastIsDue := o.slicesDue(c.last.Time) == o.Slices
+			if lastIsDue && c.isReopening() {
+				continue // it asks again in the next block
+			}
+			c.expect(Triggers, c.last.CancelOnly || !lastIsDue,
 				"height %d leaves %v open, though its last slice is due", h, o)
 			if c.takesSlice(o) {
 				o.slicesGone = o.slicesDue(c.last.Time)

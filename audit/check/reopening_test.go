@@ -7,7 +7,7 @@ import (
 	"github.com/halyard-exchange/halyard/audit/wire"
 )
 
-// The index has reached a stop that sells down to 90. The band ends at 95, and the book has one bid.
+// The index has reached a stop that sells down to 90. A reopening book holds it to 95, and has one bid.
 func TestOnlyAReopeningBookThatCannotFillAStopLeavesItArmed(t *testing.T) {
 	for name, x := range map[string]struct {
 		seconds int64 // since the first ordinary block
@@ -16,7 +16,7 @@ func TestOnlyAReopeningBookThatCannotFillAStopLeavesItArmed(t *testing.T) {
 		kept    bool
 	}{
 		"it waits, with no bid within its limit": {seconds: 4, bid: 89, kept: true},
-		"it waits, with no bid within the band":  {seconds: 4, bid: 94, kept: true},
+		"it waits, with no bid near the index":   {seconds: 4, bid: 94, kept: true},
 		"it waits, though it could fill":         {seconds: 4, bid: 95},
 		"it waits for too long":                  {seconds: 5, bid: 89},
 		"it ends too soon, for want of a bid":    {seconds: 4, bid: 89, endsFor: noLiquidity},
@@ -46,14 +46,15 @@ func TestOnlyAReopeningBookThatCannotFillAStopLeavesItArmed(t *testing.T) {
 	}
 }
 
-// checkerWith has those orders open, in a market with a band of 5%.
+// checkerWith has those orders open, in a market with a band and a maintenance margin of 10%.
 func checkerWith(orders ...*action) *checker {
 	c := &checker{
 		Verdict: &Verdict{Findings: map[Promise]Finding{}, Seen: map[string]int{}}, Start: &record.Start{},
 		accounts: map[wire.Address]*account{}, index: map[int64]int64{}, book: map[name]*action{},
 	}
 	c.genesis.Rules.HaltGap = 5 * wire.Million
-	c.market.Band = wire.Million / 20
+	c.market.Band = wire.Million / 10
+	c.market.MaintenanceMargin = wire.Million / 10
 	for _, o := range orders {
 		c.accounts[o.account] = new(account)
 		c.book[o.name] = o

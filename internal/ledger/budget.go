@@ -5,6 +5,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/budget"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // Budget is how much work each lane may bring to the next block.
@@ -15,6 +16,17 @@ func (h *head) CancelOnly() bool { return h.mode.CancelOnly }
 
 // Reopening reports whether this block comes so soon after cancel-only ones that makers may not have quoted again.
 func (h *head) Reopening() bool { return h.mode.Reopening(h.time) }
+
+// ReopeningLimit is the worst price at which a trigger or a slice of that side may trade while the book reopens.
+// It is half the maintenance margin from the index, so that the margin rule lets any pool that is not due reduce there.
+func (h *head) ReopeningLimit(market unit.Market, side unit.Side) unit.Ticks {
+	m := &h.markets[market]
+	reach := m.shareOfIndex(m.spec.MaintenanceMargin) / 2
+	if side == unit.Sell {
+		return m.index - reach
+	}
+	return m.index + reach
+}
 
 // recentReports is each validator's report, or nil if it has none that still counts.
 func (d *Draft) recentReports() []*block.Report {

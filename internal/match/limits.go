@@ -11,7 +11,7 @@ type limits struct {
 	// trades is how many fills orders may make, unless the ledger runs out of room first. A taker
 	// that would make another is dropped with block_full. The rest of a block's room is for liquidations.
 	trades int
-	// steps is how many resting orders one taker may fill or evict. What is
+	// steps is how many resting orders one placement or liquidation may fill or evict. What is
 	// left of it then is dropped with match_limit.
 	steps int
 	// wasted is how many steps may be spent on fill-or-kill orders that fail,
@@ -43,7 +43,7 @@ type limits struct {
 	// for each resting order met. What finds no room stays armed.
 	triggerSteps int
 	// dueSlices is how many of the TWAPs with a slice due are looked at, and sliceSteps how
-	// many of the triggers' steps they may take. The others wait, the oldest slice first.
+	// many steps they may take in all. The others wait, the oldest slice first.
 	dueSlices, sliceSteps int
 	// actions is how many account actions may succeed. Any others get block_full.
 	actions int

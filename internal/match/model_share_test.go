@@ -180,7 +180,7 @@ func (m *model) fireAll(due []*modelOrder) {
 		stakes[who] = m.dollars(o.x.Account)
 		jobs = append(jobs, job{who, func() bool { return m.fire(o) }})
 	}
-	m.serve(jobs, stakes, func() int { return min(m.room.triggerSteps, m.tradeRoom(), m.draft.RequestRoom()) })
+	m.serve(jobs, stakes, func() int { return max(min(m.stepRoom(), m.draft.RequestRoom()-m.keptRequests), 0) })
 }
 
 func (m *model) fire(o *modelOrder) bool {
@@ -189,7 +189,10 @@ func (m *model) fire(o *modelOrder) bool {
 	if paid := m.triggerStep(o); !paid {
 		return false
 	}
-	waits := m.mayWaitForQuotes(o) && !o.TimeInForce.Rests() && len(m.crossing(o.Market, o.Side, o.Price)) == 0
+	waits := m.mayWaitForQuotes(o) && !m.mayJoinBook(o) && len(m.crossing(o.Market, o.Side, m.limitOf(o))) == 0
+	if waits && m.limitOf(o) != o.Price {
+		m.seen["held near the index"]++
+	}
 	if waits {
 		m.seen["waits for quotes"]++
 	}
@@ -206,7 +209,7 @@ func (m *model) fire(o *modelOrder) bool {
 }
 
 func (m *model) triggerStep(o *modelOrder) bool {
-	paid := m.pay(claimant{account: o.x.Account}, 1, min(m.room.triggerSteps, m.tradeRoom()))
+	paid := m.pay(claimant{account: o.x.Account}, 1, m.stepRoom())
 	if paid {
 		m.room.triggerSteps--
 	}
@@ -216,7 +219,7 @@ func (m *model) triggerStep(o *modelOrder) bool {
 func (m *model) roomForTrade(maker, taker *modelOrder) bool {
 	cost := ledger.RequestCost(maker.x.Request) + ledger.RequestCost(taker.x.Request)
 	if taker.armed {
-		return cost == 0 || m.pay(claimant{account: taker.x.Account}, cost, m.draft.RequestRoom())
+		return cost == 0 || m.pay(claimant{account: taker.x.Account}, cost, m.draft.RequestRoom()-m.keptRequests)
 	}
 	if cost > 0 && m.keptRequests > 0 && m.draft.RequestRoom()-cost < m.keptRequests {
 		return false
@@ -225,3 +228,6 @@ func (m *model) roomForTrade(maker, taker *modelOrder) bool {
 }
 
 func (m *model) tradeRoom() int { return min(m.room.trades, m.draft.TradeRoom()) }
+
+// stepRoom is how many steps the triggers or the slices may still take.
+func (m *model) stepRoom() int { return min(m.room.triggerSteps, m.tradeRoom()-m.keptTrades) }

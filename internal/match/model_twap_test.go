@@ -35,9 +35,13 @@ func (o *modelOrder) sliceTime(k int64) unit.Time {
 	return o.x.ID().Time() + unit.Time(k)*unit.Time(o.Schedule().Seconds)*unit.Second
 }
 
+func (m *model) dueSlices() []*modelOrder {
+	return m.where(func(o *modelOrder) bool { return o.IsTWAP() && o.sliceTime(o.slicesGone) <= m.Time })
+}
+
 // takeSlices takes the oldest slice of every market, then the next of every market, and so on.
 func (m *model) takeSlices() {
-	due := m.where(func(o *modelOrder) bool { return o.IsTWAP() && o.sliceTime(o.slicesGone) <= m.Time })
+	due := m.dueSlices()
 	slices.SortStableFunc(due, func(x, y *modelOrder) int {
 		return cmp.Compare(x.sliceTime(x.slicesGone), y.sliceTime(y.slicesGone))
 	})
@@ -48,11 +52,9 @@ func (m *model) takeSlices() {
 	}
 	slices.SortFunc(due, func(x, y *modelOrder) int { return cmp.Or(place[x]-place[y], cmp.Compare(x.Market, y.Market)) })
 	steps := m.room.triggerSteps
-	allowed := min(steps, m.room.sliceSteps)
-	m.room.triggerSteps, m.woken = allowed, nil
+	m.room.triggerSteps, m.woken = m.room.sliceSteps, nil
 	m.fireAll(due[:min(len(due), m.room.dueSlices)])
-	used := allowed - m.room.triggerSteps
-	m.room.triggerSteps = steps - used
+	m.room.triggerSteps = steps
 	m.fireInPasses(m.woken)
 }
 
@@ -74,7 +76,7 @@ func (m *model) takeSlice(o *modelOrder) (served bool) {
 		m.settle(o, block.Filled, refusal.None)
 	case code == refusal.BlockFull && o.filled == before:
 		return false
-	case code == refusal.BlockFull || code == refusal.MatchLimit:
+	case code == refusal.BlockFull || due == all && m.reopening():
 		m.seen["slice cut short"]++
 		if o.filled > before {
 			m.tell(o.x.Account, block.Outcome{ID: o.x.ID(), Filled: o.filled, ClientID: o.ClientID, Status: block.Armed})

@@ -77,6 +77,8 @@ func (l liquidation) wants(price unit.Ticks) bool { return l.Side.Accepts(l.Limi
 
 func (l liquidation) step() bool { return true }
 
+func (l liquidation) paysForSteps() bool { return false }
+
 func (l liquidation) fill(maker *envelope.Excerpt, offered unit.Lots) (unit.Lots, refusal.Code) {
 	return l.Fill(maker, offered)
 }

@@ -109,8 +109,8 @@ func TestSmallBidsDelayASliceButDoNotEndItsTWAP(t *testing.T) {
 	}
 }
 
-// Slices get only the room that stops leave. docs/trading.md gives this price of delaying one.
-func TestStopsThatUseEveryStepDelayASliceButDoNotEndItsTWAP(t *testing.T) {
+// Slices have steps of their own.
+func TestStopsThatUseEveryStepDoNotDelayASlice(t *testing.T) {
 	const stops = 1 << 14
 	g := testkit.Genesis(4, 1, "maker", "taker", "thief")
 	v := newVenue(t, g)
@@ -123,8 +123,8 @@ func TestStopsThatUseEveryStepDelayASliceButDoNotEndItsTWAP(t *testing.T) {
 		envelopes = append(envelopes, v.sign("thief", slices.Repeat([]envelope.Action{idle}, envelope.MaxActions)...))
 	}
 	r := v.commit(envelopes...)
-	if len(r.Fills) > 0 {
-		t.Fatalf("the stops left room for %+v", r.Fills)
+	if len(r.Fills) != 1 {
+		t.Fatalf("beside the stops, the block has the fills %+v", r.Fills)
 	}
 	if got := v.finalOutcome(r, twap); got != "filled" {
 		t.Errorf("after the stops, the TWAP is %q", got)

@@ -114,12 +114,15 @@ func (r *replay) checkTerms(b *contents, reopening bool) {
 		if report.terms != nil {
 			r.followOutcome(b.height, report)
 		}
-		if reopening && report.mayWaitForQuotes() {
+		if reopening && (report.mayWaitForQuotes() || report.isTWAP()) {
 			r.checkWaitedForQuotes(b.height, report)
 		}
 		if report.isTWAP() && report.Reason == refusal.NoLiquidity {
 			r.checkLastSlice(b, report)
 		}
+	}
+	if reopening {
+		r.checkHeldNearIndex(b)
 	}
 	hadRoom := !b.Header.CancelOnly && len(b.fills) < roomyBlock && !r.money.held && !b.Header.Reset && r.orders.book != nil
 	for _, w := range r.watched {
@@ -127,7 +130,7 @@ func (r *replay) checkTerms(b *contents, reopening bool) {
 			continue // a reset has ended it, with no outcome
 		}
 		if w.isTWAP() {
-			r.checkTWAPEnds(b.height, w.order, hadRoom)
+			r.checkTWAPEnds(b.height, w.order, hadRoom, reopening)
 		} else if w.hasTrigger() {
 			waitsForQuotes := reopening && w.mayWaitForQuotes() && r.lacksQuotes(w.order)
 			r.checkTrigger(b.height, w.order, hadRoom && !waitsForQuotes)

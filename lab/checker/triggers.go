@@ -52,7 +52,33 @@ func (r *replay) checkTrigger(h unit.Height, o *order, couldFire bool) {
 
 // mayWaitForQuotes reports whether o is of a kind that stays armed if a reopening book cannot fill it.
 func (o *order) mayWaitForQuotes() bool {
-	return o.hasTrigger() && !o.isTWAP() && !o.isEntry() && o.rested == 0
+	isOpenedEntry := o.isEntry() && o.filled > 0
+	return o.hasTrigger() && !o.isTWAP() && !isOpenedEntry && o.rested == 0
+}
+
+// reopeningLimit is the worst price at which a trigger or a slice of that side may trade, or come to rest, while the book reopens.
+func (m *market) reopeningLimit(side unit.Side) unit.Ticks {
+	return m.index + unit.Ticks(side.Signed(1))*(m.reach(m.MaintenanceMargin)/2)
+}
+
+// checkHeldNearIndex checks that a reopening book has let no trigger or slice trade or come to rest beyond that limit.
+func (r *replay) checkHeldNearIndex(b *contents) {
+	for sequence, f := range b.fills {
+		if f.Kind != block.Trade || r.guests[f.Taker.Account] {
+			continue
+		}
+		taker := r.trader(f.Taker.Account).order(f.Taker.Order)
+		if taker != nil && taker.hasTrigger() {
+			r.expect(Triggers, f.TakerSide.Accepts(r.money.markets[f.Market].reopeningLimit(f.TakerSide), f.Price), b.height,
+				"fill %d of %v is far from the index while the book was reopening", sequence, taker)
+		}
+	}
+	for _, o := range r.orders.reported {
+		if o.hasTrigger() && o.Status == block.Resting {
+			r.expect(Triggers, o.side.Accepts(r.money.markets[o.market].reopeningLimit(o.side), o.price), b.height,
+				"%v came to rest far from the index while the book was reopening", o.order)
+		}
+	}
 }
 
 // checkWaitedForQuotes checks that a reopening book has not ended a trigger by failing to fill it.
@@ -81,9 +107,11 @@ func (r *replay) lacksQuotes(o *order) bool {
 		return false
 	}
 	m := &r.money.markets[o.market]
-	bandEdge := m.index + unit.Ticks(o.side.Signed(1))*m.reach(m.Band)
-	limit := bandEdge
-	if o.side.Accepts(bandEdge, o.price) {
+	limit := m.reopeningLimit(o.side)
+	if bandEdge := m.index + unit.Ticks(o.side.Signed(1))*m.reach(m.Band); o.side.Accepts(limit, bandEdge) {
+		limit = bandEdge
+	}
+	if o.side.Accepts(limit, o.price) {
 		if o.timeInForce.Rests() {
 			return false
 		}

@@ -62,12 +62,16 @@ func (l *accounts) checkSlice(h unit.Height, sequence int, f *block.Fill, o *ord
 		"fill %d is of %v, which is over or has a stale index", sequence, o)
 }
 
-// checkTWAPEnds checks that a TWAP does not stay open once its last slice is due.
-func (r *replay) checkTWAPEnds(h unit.Height, o *order, blockHadRoom bool) {
+// checkTWAPEnds checks that a TWAP does not stay open once its last slice is due and the book has reopened.
+func (r *replay) checkTWAPEnds(h unit.Height, o *order, blockHadRoom, reopening bool) {
 	if blockHadRoom {
 		o.noteSlices(r.orders.time)
 	}
 	lastIsDue := r.orders.time >= o.lastSliceTime()
+	if lastIsDue && reopening {
+		o.terms.sliceAge = 0 // it asks again in the next block
+		return
+	}
 	if lastIsDue && o.ended == 0 && blockHadRoom {
 		o.terms.overdue++
 		r.expect(Triggers, o.terms.overdue != maxTriggerDelay+1, h, "%v is still open, though its last slice is due", o)

@@ -41,6 +41,9 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 	}
 	reopening := result.Header.Time < r.reopened+reopeningTime
 	for _, s := range stops {
+		if reopening {
+			r.checkHeldNearIndex(s, result)
+		}
 		if s.Order.IsTWAP() {
 			r.checkTWAP(s, result)
 			continue
@@ -75,7 +78,7 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 	}
 }
 
-// hadQuoteFor reports whether the block left an order within a stop's limit and the band that was
+// hadQuoteFor reports whether the block left an order within a stop's limit and near the index that was
 // there for the stop to take. One that a trigger put there may have come after the stop's turn.
 func (r *referee) hadQuoteFor(s stop, result *match.Result) bool {
 	o := &s.Order
@@ -89,9 +92,24 @@ func (r *referee) hadQuoteFor(s stop, result *match.Result) bool {
 	}
 	best := quotes[0].Price
 	index := result.State.Price(o.Market)
-	band := index * unit.Ticks(r.genesis.Markets[o.Market].Band) / unit.Million
-	inBand := unit.Ticks(o.Side.Signed(1))*(best-index) <= band
-	return inBand && o.Side.Accepts(o.Price, best) && !triggerRestedAt(result, o.Market, best)
+	return r.isNearIndex(o, best, index) && o.Side.Accepts(o.Price, best) && !triggerRestedAt(result, o.Market, best)
+}
+
+// isNearIndex reports whether a reopening book may let a stop or a slice trade at a price.
+func (r *referee) isNearIndex(o *envelope.Order, price, index unit.Ticks) bool {
+	market := &r.genesis.Markets[o.Market]
+	reach := index * unit.Ticks(min(2*market.Band, market.MaintenanceMargin)) / (2 * unit.Million)
+	return unit.Ticks(o.Side.Signed(1))*(price-index) <= reach
+}
+
+// checkHeldNearIndex requires that a reopening book has not handed a stop or a slice to a far quote.
+func (r *referee) checkHeldNearIndex(s stop, result *match.Result) {
+	index := result.State.Price(s.Order.Market)
+	for _, f := range result.Fills {
+		if f.Taker.Account == s.account && f.Taker.Order == s.ID && !r.isNearIndex(&s.Order, f.Price, index) {
+			r.breach(StopsFire, "while the book was reopening, the stop of %v was filled at %d, with the index at %d", s.account, f.Price, index)
+		}
+	}
 }
 
 // triggerRestedAt reports whether a trigger fired in the block, and came to rest at that price.
