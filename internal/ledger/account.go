@@ -25,6 +25,7 @@ type Account struct {
 	held        uint64            // bit m is set if positions has market m, for the first heldBits markets
 	keys        []Key             // in the order granted
 	since       unit.ID           // orders with lower IDs are from before it was opened, and their records may be gone
+	ownSince    unit.ID           // requests with lower IDs that name no account were signed as another's wallet
 	spent       unit.Time         // of ownAllowance
 	subaccounts *subaccountNames
 	// unrecorded is above every ID that the table of records covers for this address.
@@ -143,6 +144,7 @@ func (a *Account) empty() bool { return a.flat() && a.balance == wide.Zero }
 func (a *Account) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(a.balance.Append(append(b, a.owner[:]...)), a.overdue), a.since)
 	b = wire.AppendUint(b, a.unrecorded)
+	b = wire.AppendUint(b, a.ownSince)
 	b = a.subaccounts.append(b)
 	return wire.AppendList(wire.AppendList(wire.AppendInt(b, a.spent), a.positions), a.keys)
 }
@@ -152,6 +154,7 @@ func readAccount(r *wire.Reader, g *genesis.Genesis) *Account {
 	r.Fill(a.owner[:])
 	a.balance, a.overdue, a.since = wide.Read(r), wire.Uint[uint32](r), wire.Uint[unit.ID](r)
 	a.unrecorded = wire.Uint[unit.ID](r)
+	a.ownSince = wire.Uint[unit.ID](r)
 	a.subaccounts = readSubaccountNames(r)
 	a.spent = wire.Int[unit.Time](r)
 	a.setPositions(wire.List[margin.Position](r, len(g.Markets)))

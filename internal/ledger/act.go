@@ -37,10 +37,11 @@ func (d *Draft) Act(x *envelope.Excerpt) refusal.Code {
 	if t != nil {
 		account = t.account
 	}
-	if code := authorize(account, d.wallets, &x.Seal, x.Action.Kind, d.time); code != refusal.None {
+	if t == nil && d.LeavesHolder(x) {
+		d.freeKey(x.Signer) // Its holder's allowance has paid for the approval that this undoes.
+	} else if code := authorize(account, d.wallets, &x.Seal, x.Action.Kind, d.time); code != refusal.None {
 		return code
-	}
-	if code := d.performWithinAllowance(t, x); code != refusal.None {
+	} else if code := d.performWithinAllowance(t, x); code != refusal.None {
 		return code
 	}
 	d.acted.Set(key, 0)
@@ -62,7 +63,7 @@ func authorize(a *Account, wallets bindings, seal *envelope.Seal, kind envelope.
 	default:
 		allowed = a.owns(seal.Account, seal.Signer)
 	}
-	if !allowed || !isFor(seal, wallets) {
+	if !allowed || !isFor(seal, a, wallets) {
 		return refusal.KeyNotAllowed
 	}
 	return refusal.None

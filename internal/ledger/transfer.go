@@ -31,6 +31,7 @@ func (d *Draft) deposit(a *envelope.AccountAction) refusal.Code {
 
 // checkDeposit makes all the tests of a deposit but that of its signatures, which is slow.
 func (d *Draft) checkDeposit(a *envelope.AccountAction) refusal.Code {
+	_, isWallet := holderOf(a.Address, d.wallets)
 	switch {
 	case nextRun(d.deposits.Range(numberKey(a.Number))).holds(a.Number):
 		return refusal.Replayed
@@ -38,6 +39,8 @@ func (d *Draft) checkDeposit(a *envelope.AccountAction) refusal.Code {
 		return refusal.BadAmount
 	case len(a.Attestations) < d.genesis.Custodians.Threshold:
 		return refusal.BadDeposit
+	case isWallet:
+		return refusal.KeyNotAllowed
 	}
 	return refusal.None
 }
@@ -107,6 +110,9 @@ func (d *Draft) transfer(from *Trader, to unit.Address, amount unit.Micros) refu
 	if to == from.address || !d.mayReceive(to, amount) {
 		return refusal.BadAmount
 	}
+	if holder, isWallet := holderOf(to, d.wallets); isWallet && holder != from.address {
+		return refusal.KeyNotAllowed
+	}
 	if code := d.checkPayer(from, amount); code != refusal.None {
 		return code
 	}
@@ -160,10 +166,10 @@ func (d *Draft) mayReceive(address unit.Address, amount unit.Micros) bool {
 func (d *Draft) receiver(address unit.Address) *Trader {
 	t := d.Trader(address)
 	if t == nil {
-		d.freeUnusedWallet(address)
+		ownSince := d.freeUnusedWallet(address)
 		// If the address has had an account before, the table may cover any ID that has been valid so far.
-		unrecorded := unit.ID(d.time+d.rules.NonceAhead) + 1
-		t = d.newTrader(address, &Account{since: d.horizon(), unrecorded: unrecorded}, nowhere)
+		unrecorded := d.firstIDAfter(d.time)
+		t = d.newTrader(address, &Account{since: d.horizon(), ownSince: ownSince, unrecorded: unrecorded}, nowhere)
 	}
 	if t.nearlyEmpty() {
 		t.edit().spent = d.time

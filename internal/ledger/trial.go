@@ -40,7 +40,12 @@ func (t Trial) Fill(account, signer unit.Address, o *envelope.Order, lots unit.L
 	if code != refusal.None {
 		return 0
 	}
+	takersLongs := max(-o.Side.Signed(lots), 0) // Anybody must be able to take it, and so to open a position.
+	if !s.market.hasRoomFor(s.longsAdded() + takersLongs) {
+		return 0
+	}
 	s.store()
+	s.market.openInterest += takersLongs
 	return lots
 }
 

@@ -21,7 +21,8 @@ import (
 //
 // A wallet does not sign its own approval, so a stranger can approve the address of someone
 // who has yet to deposit. The binding therefore stands only once the wallet has been used.
-// Until then a payment to the address ends it, and afterwards none does.
+// Until then a payment to the address ends it. Afterwards only the wallet's holder can pay the address, since
+// the orders of whoever funded it would go to that holder. The key can always free itself.
 type binding struct {
 	account unit.Address
 	since   unit.ID   // what the key signed before the approval was not meant for this account
@@ -46,8 +47,8 @@ type bindings interface {
 	Get(wallet []byte) (binding, bool)
 }
 
-// isFor reports whether the seal's signer meant it for the seal's account.
-func isFor(seal *envelope.Seal, wallets bindings) bool {
+// isFor reports whether the seal's signer meant it for the seal's account, which is nil if there is none.
+func isFor(seal *envelope.Seal, account *Account, wallets bindings) bool {
 	if seal.Request == nil {
 		return true
 	}
@@ -58,7 +59,7 @@ func isFor(seal *envelope.Seal, wallets bindings) bool {
 	if w, bound := wallets.Get(signer[:]); bound {
 		return w.account == seal.Account && seal.Nonce >= w.since
 	}
-	return seal.Account == signer
+	return seal.Account == signer && (account == nil || seal.Nonce >= account.ownSince)
 }
 
 // AccountOf is the account for which signer's EIP-712 orders act: the one that
@@ -79,7 +80,7 @@ func (d *Draft) IsFirstUse(seal *envelope.Seal) bool {
 	}
 	signer := seal.Signer // a copy, so that the seal stays off the heap
 	w, bound := d.wallets.Get(signer[:])
-	return bound && !w.used && w.account == seal.Account && isFor(seal, d.wallets)
+	return bound && !w.used && w.account == seal.Account && isFor(seal, nil, d.wallets)
 }
 
 // UseWallet makes a wallet's binding stand. Voters have only the witnesses' word that it
@@ -94,21 +95,70 @@ func (d *Draft) UseWallet(wallet unit.Address) {
 }
 
 // freeUnusedWallet ends the approval of an address at which an account is being opened,
-// unless its key has been used as that wallet.
-func (d *Draft) freeUnusedWallet(address unit.Address) {
+// unless its key has been used as that wallet. It returns the new account's ownSince.
+func (d *Draft) freeUnusedWallet(address unit.Address) unit.ID {
 	w, bound := d.wallets.Get(address[:])
 	if !bound || w.used {
-		return
+		return 0
 	}
 	d.wallets.Delete(address[:])
+	if w.account == address {
+		return w.since // the key was reserved
+	}
 	if holder := d.Trader(w.account); holder != nil && w.retired == 0 {
 		holder.setKeys(slices.DeleteFunc(slices.Clone(holder.account.keys), func(k Key) bool { return k.Address == address }))
 	}
+	return 0
 }
 
-// admitWallet refuses orders that their signer most likely means for itself. A stranger
-// may have approved its address, and it may have signed something, before it had an account.
-// The stranger could then take its orders with less at stake than it has.
+// holderOf is the account that an address trades for, if it is an API wallet that has been used and is still approved.
+func holderOf(address unit.Address, wallets bindings) (holder unit.Address, held bool) {
+	w, bound := wallets.Get(address[:])
+	return w.account, bound && w.used && w.retired == 0
+}
+
+// useFilledWallets makes the binding of each wallet that has had a fill stand. Honest witnesses have done that
+// already. Without it, a payment would hand the filled order to the wallet's own account, to be filled again.
+func (d *Draft) useFilledWallets() {
+	for i := range d.body.Orders {
+		if x := &d.body.Orders[i]; x.Request != nil && d.IsFirstUse(&x.Seal) {
+			w, _ := d.wallets.Get(x.Signer[:])
+			w.used = true
+			d.wallets.Set(x.Signer[:], w)
+		}
+	}
+}
+
+// LeavesHolder reports whether x is the approval of its signer's own address, by a key that is bound to another's account.
+// Such a key needs no account for that.
+func (d *Draft) LeavesHolder(x *envelope.Excerpt) bool {
+	return leavesHolder(&x.Seal, &x.Action, d.wallets)
+}
+
+func leavesHolder(seal *envelope.Seal, a *envelope.Action, wallets bindings) bool {
+	key := seal.Signer
+	approvesItself := seal.Request != nil && a.Kind == envelope.GrantKey && seal.Account == key && a.Account.Address == key
+	if !approvesItself {
+		return false
+	}
+	w, bound := wallets.Get(key[:])
+	return bound && w.account != key
+}
+
+// freeKey takes a key that has no account from its holder, and reserves it, so that a deposit can open that account.
+func (d *Draft) freeKey(key unit.Address) {
+	if w, _ := d.wallets.Get(key[:]); w.retired == 0 {
+		holder := d.Trader(w.account)
+		d.setWallets(holder, d.otherKeys(holder, key))
+	}
+	d.retire(key, binding{account: key, since: d.firstIDAfter(d.time)})
+}
+
+// firstIDAfter is the lowest ID that no block up to that time could have taken.
+func (d *Draft) firstIDAfter(time unit.Time) unit.ID { return unit.ID(time+d.rules.NonceAhead) + 1 }
+
+// admitWallet refuses the orders of an API wallet that has an account of its own, since it may mean them for that.
+// Only its holder can have brought that about, and the holder may be a stranger.
 func (s *State) admitWallet(e *envelope.Envelope, account *Account) error {
 	if e.Request == nil || e.Signer == e.Account || account == nil {
 		return nil
@@ -116,8 +166,8 @@ func (s *State) admitWallet(e *envelope.Envelope, account *Account) error {
 	if _, named := e.Request.Names(e.Signer); named {
 		return nil
 	}
-	if own, ok := s.Account(e.Signer); ok && !s.standing(own).equity().Less(s.standing(account).equity()) {
-		return refusal.Errorf(refusal.KeyNotAllowed, "%v is an API wallet of %v, but has more in an account of its own: "+
+	if _, hasOwn := s.Account(e.Signer); hasOwn {
+		return refusal.Errorf(refusal.KeyNotAllowed, "%v is an API wallet of %v, but has an account of its own: "+
 			"to trade that, sign approveAgent for its own address and wait a minute; to stay a wallet, move the money out", e.Signer, e.Account)
 	}
 	return nil
@@ -182,9 +232,9 @@ func (d *Draft) retire(wallet unit.Address, w binding) {
 
 // reserveKey binds the key of an account that is being closed to that account, for a time. A stranger
 // could otherwise approve it, and replay one of its last requests as the first use that makes the approval stand.
-func (d *Draft) reserveKey(account unit.Address) {
-	if _, bound := d.wallets.Get(account[:]); !bound {
-		d.retire(account, binding{account: account})
+func (d *Draft) reserveKey(t *Trader) {
+	if _, bound := d.wallets.Get(t.address[:]); !bound {
+		d.retire(t.address, binding{account: t.address, since: t.account.ownSince})
 	}
 }
 
@@ -197,9 +247,19 @@ func (d *Draft) forgetWallets() {
 		}
 		when, wallet := key[:len(end)], key[len(end):]
 		if w, _ := d.wallets.Get(wallet); bytes.Equal(numberKey(uint64(w.retired)), when) { // else it was approved again
-			d.wallets.Delete(wallet)
+			d.unbind(unit.Address(wallet), w)
 		}
 		d.retired.Delete(key)
+	}
+}
+
+// unbind gives a key back to its own account. What it signed as a wallet is too old to arrive, but a voter
+// takes a maker of any age. So the account must remember that those orders were not its own.
+// One that is opened later refuses them as older than itself.
+func (d *Draft) unbind(key unit.Address, w binding) {
+	d.wallets.Delete(key[:])
+	if own := d.Trader(key); own != nil {
+		own.edit().ownSince = d.firstIDAfter(w.retired)
 	}
 }
 

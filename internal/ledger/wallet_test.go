@@ -117,7 +117,8 @@ func TestNobodyCanCaptureAKeysOrders(t *testing.T) {
 	c.want("the first approval", c.approve("eve", wallet("bot"), ""), refusal.None)
 	c.want("a second", c.approve("mal", wallet("bot"), ""), refusal.KeyNotAllowed)
 	c.use("bot")
-	c.want("a gift", c.pay("mal", "bot", 1000), refusal.None)
+	c.want("a stranger's gift", c.pay("mal", "bot", 1000), refusal.KeyNotAllowed)
+	c.want("its holder's", c.pay("eve", "bot", 1000), refusal.None)
 	c.want("a renewal", c.approve("eve", wallet("bot"), ""), refusal.None)
 	c.tradesOnlyFor(c.quote("bot", "eve"), "eve", "mal", "bot")
 }
@@ -170,7 +171,7 @@ func TestAKeyCanLeaveAStrangerWhoApprovedItFirst(t *testing.T) {
 	c := newWalletChain(t)
 	c.approve("mal", wallet("new"), "")
 	c.use("new") // before it had an account, so that a payment does not free it
-	c.pay("eve", "new", 100_000)
+	c.pay("mal", "new", 10)
 	c.next(0)
 	c.want("its order at the gate", refusal.CodeOf(c.state.Admit(c.quote("new", "mal"), c.height, c.state.Time())), refusal.KeyNotAllowed)
 	c.want("approving itself", c.approve("new", wallet("new"), ""), refusal.None)
@@ -182,7 +183,7 @@ func TestAStrangerCannotTakeBackAKeyThatLeft(t *testing.T) {
 	c := newWalletChain(t)
 	c.approve("mal", wallet("new"), "")
 	c.use("new") // before it had an account, so that a payment does not free it
-	c.pay("eve", "new", 1000)
+	c.pay("mal", "new", 1000)
 	c.want("approving itself", c.approve("new", wallet("new"), ""), refusal.None)
 	c.want("the stranger's approval in that block", c.approve("mal", wallet("new"), ""), refusal.KeyNotAllowed)
 	c.next(0)

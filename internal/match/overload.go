@@ -1,6 +1,7 @@
 package match
 
 import (
+	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/grow"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -17,17 +18,29 @@ func (r *run) cancelAlone(t *trader, e posting) {
 		if !e.Cancels(i) || e.ID(i) > r.newest {
 			continue
 		}
-		name, byName := e.ReplacedName(i)
 		switch {
 		case e.Actions[i].Kind != envelope.Place:
 			r.cancelAction(t, e.Envelope, i)
-		case r.voided(t, e.Envelope), r.replacesTrigger(t, e.Envelope, i):
+		case r.voided(t, e.Envelope), r.replacesGuard(t, e.Envelope, i):
 			// The old order stays. No trader has agreed to lose a stop with nothing in its place.
-		case byName:
-			r.cancelNamed(t, name, e.ID(i), stale, refusal.Replaced)
 		default:
-			r.cancelOrder(t, e.Actions[i].Order.Replaces, refusal.Replaced)
+			r.cancelReplaced(t, e.Envelope, i)
 		}
+	}
+}
+
+// cancelReplaced carries out the cancel of a replacement. If that ends the old order, the book remembers so, and the new
+// order is placed when the envelope comes whole. Any validator can carry the cancels of an envelope that it has seen.
+func (r *run) cancelReplaced(t *trader, e *envelope.Envelope, i int) {
+	var ended bool
+	if name, byName := e.ReplacedName(i); byName {
+		ended = r.cancelNamed(t, name, e.ID(i), stale, refusal.Replaced)
+	} else {
+		ended = r.cancelOrder(t, e.Actions[i].Order.Replaces, refusal.Replaced) == refusal.None
+	}
+	// A cancel that overtakes its order uses that order's ID, so the message rate bounds these marks.
+	if ended && t.overflow == 0 {
+		r.mark(t, book.Parted(e.ID(i), e.Fingerprint), e.ID(i))
 	}
 }
 

@@ -107,7 +107,7 @@ func TestAPaymentDoesNotEndTheOrdersOfAWalletInUse(t *testing.T) {
 	v := newWalletVenue(t)
 	v.commit(v.request("eve", approve("bot")))
 	v.want("the wallet's first order", v.request("bot", bid), "resting")
-	v.want("a stranger's payment", v.request("mal", pay("bot")), "done")
+	v.want("a stranger's payment", v.request("mal", pay("bot")), "refused key_not_allowed")
 	v.want("its next order", v.request("bot", bid), "resting")
 	if open := v.matcher.OpenOrders(wallet("eve")); len(open) != 2 {
 		t.Errorf("the account has %d of the wallet's two orders", len(open))
@@ -130,7 +130,7 @@ func TestAPaymentDoesNotEndTheOrdersOfAnApprovedNativeKey(t *testing.T) {
 		t.Fatal(err)
 	}
 	v.want("the key's first order", order, "resting")
-	v.want("a stranger's payment", v.request("mal", payment), "done")
+	v.want("a stranger's payment", v.request("mal", payment), "refused key_not_allowed")
 	v.commit()
 	if open := v.matcher.OpenOrders(wallet("eve")); len(open) != 1 {
 		t.Errorf("the key has %d open orders, and not its one", len(open))

@@ -111,6 +111,9 @@ func (o *order) takesIntoBracket(next *order) bool {
 // models of the orders and of the money have both taken it.
 func (r *replay) checkTerms(b *contents, reopening bool) {
 	for _, report := range r.orders.reported {
+		if report.Reason == refusal.Replaced {
+			report.wasReplaced = true
+		}
 		if report.terms != nil {
 			r.followOutcome(b.height, report)
 		}
@@ -175,6 +178,9 @@ func (r *replay) followOutcome(h unit.Height, outcome report) {
 	}
 }
 
+// mayBeParted reports whether o is a replacement whose cancel a validator may carry ahead of the rest.
+func (o *order) mayBeParted() bool { return !o.hasTrigger() && !o.reduceOnly }
+
 // checkReplacement checks, at its first outcome, that a replacement is placed only if it is what
 // ended the old order. So the two are never both open, and never both fill in full.
 func (r *replay) checkReplacement(h unit.Height, first report) {
@@ -186,7 +192,7 @@ func (r *replay) checkReplacement(h unit.Height, first report) {
 	}
 	r.Effects[ReplacementPlaced]++
 	old := first.terms.replaced
-	endedIt := old != nil && old.ended == h && old.end == block.Cancelled
+	endedIt := old != nil && old.end == block.Cancelled && (old.ended == h || old.wasReplaced && first.mayBeParted())
 	if !r.expect(Replacements, endedIt && !old.succeeded, h,
 		"%v was placed, though it is not what ended %v", first.order, old) {
 		return

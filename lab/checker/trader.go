@@ -55,6 +55,7 @@ type order struct {
 	reduceOnly   bool
 	index, count uint8        // its place in its envelope
 	end          block.Status // if it has ended
+	wasReplaced  bool         // the cancel of a replacement has ended it
 	succeeded    bool         // a replacement has taken its place
 	wasWhole     bool         // it was signed for the whole position, and size is now what that came to
 }

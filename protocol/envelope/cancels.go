@@ -3,15 +3,16 @@ package envelope
 import "github.com/halyard-exchange/halyard/protocol/unit"
 
 // Cancels reports whether action i ends orders when the envelope is carried as CancelsOnly.
-// A replacement does, unless its new order has a trigger: a stop that is being moved is better
-// left where it was than taken away.
+// A replacement does, unless its new order has a trigger or is reduce-only: a stop that is being
+// moved is better left where it was than taken away.
 func (e *Envelope) Cancels(i int) bool {
 	a := &e.Actions[i]
 	if a.Kind != Place {
 		return a.Kind.IsCancel()
 	}
 	_, byName := e.ReplacedName(i)
-	return (a.Order.Replaces != 0 || byName) && a.Order.Trigger == NoTrigger
+	isQuote := a.Order.Trigger == NoTrigger && !a.Order.ReduceOnly
+	return (a.Order.Replaces != 0 || byName) && isQuote
 }
 
 // ReplacedName is the client ID of the order that action i replaces, if it names it so. Only a Request can.

@@ -71,6 +71,10 @@ func ofKind(g *genesis.Genesis, a *envelope.Action, code refusal.Code) string {
 		return "what stays behind must cover its positions' initial margin; move less"
 	case is(envelope.Withdraw, refusal.BadAmount):
 		return "the amount must be above 0"
+	case is(envelope.Deposit, refusal.KeyNotAllowed):
+		return "the address is an API wallet in use, or a trading key sent the deposit; have the address sign approveAgent for itself, and send the deposit again in your own name"
+	case is(envelope.Transfer, refusal.KeyNotAllowed):
+		return "only the account's own key may pay, and not to another account's API wallet that is in use; sign with that key, or pay another address"
 	case is(envelope.GrantKey, refusal.KeyNotAllowed):
 		return "only the account's own key may grant one, and not to an address that has an account or serves another; grant a new key"
 	case is(envelope.GrantKey, refusal.Expired):
