@@ -12,7 +12,11 @@ import (
 
 // A fill can spend more cash than an account has, when open profit covers it.
 func TestCollateralStaysPositiveWhenTheBalanceDoesNot(t *testing.T) {
-	v := start(t, nil)
+	g := testkit.Genesis(1, 3, "ana")
+	g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address("poor"), Collateral: 100 * unit.USD})
+	g.Rules.NonceBehind = 3600 * unit.Second // however slow the machine
+	g.Rules.WithdrawalPause = 0              // or the profit would back nothing for some minutes
+	v := startFrom(t, g, nil)
 	c := v.client()
 	trade := func(market unit.Market, side unit.Side, price unit.Ticks) {
 		maker, taker := order(side.Opposite(), 100, price), order(side, 100, price)
@@ -21,7 +25,7 @@ func TestCollateralStaysPositiveWhenTheBalanceDoesNot(t *testing.T) {
 		v.Commit(v.sign("ana", maker), v.sign("poor", taker))
 	}
 	trade(0, unit.Buy, 100_000)
-	v.SetPrices(120_000) // any more would be a leap, whose gain backs nothing
+	v.SetPrices(120_000)
 	trade(1, unit.Buy, 109_000)
 	trade(1, unit.Sell, 91_000)
 	got := call(t, c.GetAccount, &pb.GetAccountRequest{Account: testkit.Address("poor").String()})

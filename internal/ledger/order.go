@@ -57,7 +57,7 @@ func (t *Trader) coversOutright(market unit.Market, side unit.Side, size unit.Lo
 		p = &t.account.positions[i] // a copy would read a second cache line
 	}
 	free := t.cross.Free().Sub(cost)
-	mostAdded := m.mark.InitialOf(p.Lots()+size, p.Leverage).Add(m.mark.VolatilityOf(side.Signed(size)))
+	mostAdded := wide.Max(m.mark.InitialOf(p.Lots()+size, p.Leverage), m.mark.VolatilityOf(side.Signed(size)))
 	return !p.Isolated && !free.Less(mostAdded)
 }
 

@@ -8,9 +8,9 @@ import (
 
 // An index that has lately moved a long way may be wrong, and may come back. A holder could
 // pass its gain to a friend meanwhile, or sell to a friend who has only the usual margin, and
-// leave a bankrupt pool for others to pay for. So after such a move, initial margin includes
-// all that a position would lose on the way back. Maintenance margin does not, so the rule
-// liquidates nobody.
+// leave a bankrupt pool for others to pay for. So initial margin is at least all that a
+// position would lose on the way back. Nobody feels that until the move exceeds the usual
+// margin. Maintenance margin does not change, so the rule liquidates nobody.
 //
 // "Lately" is this period of WithdrawalPause and the one before it, counted from genesis.
 
@@ -42,17 +42,8 @@ func (d *Draft) trackRange(m, before *market) {
 // setVolatilityMargins derives them from the index and the ranges.
 func (m *market) setVolatilityMargins() {
 	recent := m.lastRange.join(m.thisRange)
-	m.mark.LongVolatility = m.leapSince(recent.low)
-	m.mark.ShortVolatility = m.leapSince(recent.high)
-}
-
-// leapSince is how much a lot's value has changed since the index was at price, if that is a leap. Otherwise it is 0.
-func (m *market) leapSince(price unit.Ticks) unit.Micros {
-	distance := max(m.index-price, price-m.index)
-	if distance <= 2*shareOfPrice(price, m.spec.Band) {
-		return 0
-	}
-	return margin.LotValue(m.spec, distance)
+	m.mark.LongVolatility = margin.LotValue(m.spec, m.index-recent.low)
+	m.mark.ShortVolatility = margin.LotValue(m.spec, recent.high-m.index)
 }
 
 func (r *priceRange) append(b []byte) []byte { return wire.AppendInt(wire.AppendInt(b, r.low), r.high) }

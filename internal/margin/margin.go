@@ -32,8 +32,8 @@ type Mark struct {
 	Maintenance unit.Micros // below the first tier
 	Funding     wide.Int    // all that one long lot has had to pay since genesis
 
-	// After a leap of the index, each long or each short lot needs so much more initial
-	// margin: what it would lose if the index went back. NewMark leaves them at 0.
+	// Each long or each short lot needs at least so much initial margin: what it would
+	// lose if the index went back to where it has lately been. NewMark leaves them at 0.
 	LongVolatility, ShortVolatility unit.Micros
 
 	// A position of plainFrom to plainTo lots is above the least margin and below the

@@ -65,7 +65,7 @@ func (p *Position) Health(m *Mark) Health {
 	return Health{
 		Equity:      p.Margin.Add(unrealised).Sub(p.FundingOwed(m)),
 		Unrealised:  unrealised,
-		Initial:     m.InitialOf(p.Lots(), p.Leverage).Add(m.VolatilityOf(p.Size)),
+		Initial:     wide.Max(m.InitialOf(p.Lots(), p.Leverage), m.VolatilityOf(p.Size)),
 		Maintenance: m.MaintenanceOf(p.Lots()),
 	}
 }

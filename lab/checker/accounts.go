@@ -93,7 +93,7 @@ func (l *accounts) standing(a *account) standing {
 			s.equity -= size * (m.funding - p.funding)
 			maintenance, initial := m.margins(abs(p.size), a.leverage(unit.Market(i)))
 			s.maintenance += maintenance
-			s.initial += initial + m.volatility(p.size)
+			s.initial += max(initial, m.volatility(p.size))
 		}
 	}
 	s.equity += s.unrealised

@@ -115,5 +115,5 @@ func (l *accounts) surelyCovers(a *account, orders []*order) bool {
 	held := abs(a.positions[market].size)
 	_, initial := m.margins(held+lots, a.leverage(market))
 	_, initialNow := m.tieredMargins(held, a.leverage(market))
-	return s.equity-s.initial >= initial-initialNow+m.volatility(orders[0].side.Signed(lots))+cost
+	return s.equity-s.initial >= max(initial-initialNow, m.volatility(orders[0].side.Signed(lots)))+cost
 }

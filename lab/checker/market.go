@@ -91,7 +91,7 @@ func (m *market) volatility(size unit.Lots) unit.Micros {
 	if size > 0 {
 		from = m.recent.low
 	}
-	if from == 0 || abs(m.index-from) <= 2*scaled(from, m.Band, unit.Million) {
+	if from == 0 {
 		return 0
 	}
 	return unit.Micros(size) * (m.lot - m.value(from))

@@ -28,14 +28,12 @@ func (r *referee) noteIndexes(next *ledger.State) {
 	r.indexes = slices.DeleteFunc(append(r.indexes, replaced), func(p pastIndexes) bool { return p.until <= oldest })
 }
 
-// longestLeap is how far index is from the furthest recent one, of those that are over two bands away.
+// longestLeap is how far index is from the furthest recent one.
 func (r *referee) longestLeap(market unit.Market, index unit.Ticks) (longest unit.Ticks) {
 	for _, past := range r.indexes {
 		from := past.prices[market]
 		distance := max(index-from, from-index)
-		if band := from * unit.Ticks(r.genesis.Markets[market].Band) / unit.Million; distance > 2*band {
-			longest = max(longest, distance)
-		}
+		longest = max(longest, distance)
 	}
 	return longest
 }
@@ -53,10 +51,10 @@ func (r *referee) checkCrossPools(b *blockAccounts) {
 			explained[account] += l.bargain - l.fee
 		case !l.reduces():
 			// No margin is more than the whole value of the lots, or else the least that a position needs.
-			// After a leap of the index, the volatility margin comes on top.
+			// After a leap of the index, the volatility margin may be more.
 			wholeValue := r.value(l.Market, b.State.Price(l.Market), l.Size)
 			mostMargin := max(wholeValue, 2*r.genesis.Markets[l.Market].MinMargin)
-			mostMargin += r.value(l.Market, r.longestLeap(l.Market, b.State.Price(l.Market)), l.Size)
+			mostMargin = max(mostMargin, r.value(l.Market, r.longestLeap(l.Market, b.State.Price(l.Market)), l.Size))
 			explained[account] -= mostMargin + max(l.fee, 0) + max(-l.bargain, 0)
 		}
 	}

@@ -3181,8 +3181,8 @@ type Market struct {
 	MinMargin string `protobuf:"bytes,20,opt,name=min_margin,json=minMargin,proto3" json:"min_margin,omitempty"`
 	// In dollars: the most that the fund would pay toward bankruptcies here now.
 	InsuranceAvailable string `protobuf:"bytes,21,opt,name=insurance_available,json=insuranceAvailable,proto3" json:"insurance_available,omitempty"`
-	// In dollars: the extra initial margin of each long and each short lot, for some
-	// minutes after a leap of the index. Usually "0".
+	// In dollars: the least initial margin of each long and each short lot, which is what it would
+	// lose if the index went back to where it has lately been. Usually below the usual margin.
 	LongVolatilityMargin  string `protobuf:"bytes,22,opt,name=long_volatility_margin,json=longVolatilityMargin,proto3" json:"long_volatility_margin,omitempty"`
 	ShortVolatilityMargin string `protobuf:"bytes,23,opt,name=short_volatility_margin,json=shortVolatilityMargin,proto3" json:"short_volatility_margin,omitempty"`
 	unknownFields         protoimpl.UnknownFields

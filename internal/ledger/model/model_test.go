@@ -33,7 +33,7 @@ var needed = []string{
 	"deleveraging: of a solvent pool",
 	"bankruptcy: with a haircut", "bankruptcy: the fund pays", "bankruptcy: the loss is passed on",
 	"bankruptcy: a surplus is given back",
-	"probe: refused: stale", "probe: refused: open interest", "action: refused: paused",
+	"probe: refused: stale", "probe: refused: drains a stale pool", "probe: refused: open interest", "action: refused: paused",
 	"trade: a slice", "probe: refused: ahead of the schedule", "probe: refused: slippage", "probe: refused: TWAP is over",
 	"fund: empty", "order: filled from a request",
 	"exit: of a whole position fills", "exit: its position is closed by force",

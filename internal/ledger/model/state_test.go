@@ -172,9 +172,6 @@ func (m *market) volatility(size num) num {
 			from = max(from, r.index)
 		}
 	}
-	if band := of(from).mul(rate(m.Band)).floor(); !band.mul(of(2)).less(of(m.index - from).abs()) {
-		return zero
-	}
 	return size.mul(m.v.sub(m.value(from)))
 }
 
@@ -252,7 +249,7 @@ func (x *exchange) standing(p pool) (s standing) {
 		s.unrealised = s.unrealised.add(held.unrealised(m))
 		s.equity = s.equity.add(held.unrealised(m)).sub(held.fundingOwed(m))
 		s.maintenance = s.maintenance.add(m.maintenance(lots))
-		s.initial = s.initial.add(m.initial(lots, held.leverage)).add(m.volatility(held.size))
+		s.initial = s.initial.add(m.initial(lots, held.leverage).max(m.volatility(held.size)))
 		s.notional = s.notional.add(lots.mul(m.v))
 		s.stale, s.live = s.stale || m.stale, s.live || !m.stale
 	}

@@ -128,7 +128,27 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 			return nil, v
 		}
 	}
-	return x.margined(a, o.Market, change, price, fee)
+	after, v := x.margined(a, o.Market, change, price, fee)
+	if v != allowed || m.stale {
+		return after, v
+	}
+	nearIndex := !of(m.index).mul(rate(m.MaintenanceMargin)).floor().less(cheated)
+	if held := a.positions[o.Market]; held.reducedBy(change) && (held.isolated || nearIndex) || x.coversStalePositions(after) {
+		return after, allowed
+	}
+	return nil, "drains a stale pool"
+}
+
+// coversStalePositions reports whether the cross pool has their whole value to spare.
+func (x *exchange) coversStalePositions(a *account) bool {
+	var value num
+	for _, id := range a.cross().held() {
+		if m := x.markets[id]; m.stale {
+			value = value.add(a.positions[id].size.abs().mul(m.v))
+		}
+	}
+	s := x.standing(a.cross())
+	return !s.stale || !s.equity.sub(s.initial).less(value)
 }
 
 // slice is the section "TWAP orders", for a fill that is so much worse than the index.

@@ -19,7 +19,7 @@ export interface Terms {
   volatility: Volatility;
 }
 
-/** The extra initial margin of one lot on each side, after a leap of the index. */
+/** The least initial margin of one lot on each side: what it would lose if the index went back to where it has lately been. */
 export interface Volatility {
   long: bigint;
   short: bigint;
@@ -109,7 +109,7 @@ function margins(terms: Terms, p: Position, value: bigint): Pick<Health, "initia
     left -= lots;
   }
   const volatility = abs(p.size) * (p.size > 0n ? terms.volatility.long : terms.volatility.short);
-  return { initial: max(initial, 2n * terms.minMargin) + volatility, maintenance: max(maintenance, terms.minMargin) };
+  return { initial: max(max(initial, 2n * terms.minMargin), volatility), maintenance: max(maintenance, terms.minMargin) };
 }
 
 /** The last n from 0 to `most` up to which `holds` is true. It is not asked about 0. */

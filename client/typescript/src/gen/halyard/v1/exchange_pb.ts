@@ -1810,8 +1810,8 @@ export type Market = Message<"halyard.v1.Market"> & {
   insuranceAvailable: string;
 
   /**
-   * In dollars: the extra initial margin of each long and each short lot, for some
-   * minutes after a leap of the index. Usually "0".
+   * In dollars: the least initial margin of each long and each short lot, which is what it would
+   * lose if the index went back to where it has lately been. Usually below the usual margin.
    *
    * @generated from field: string long_volatility_margin = 22;
    */
