@@ -13,7 +13,8 @@ A block cancelled the old order and dropped the new one, for example a post-only
 ## Fix
 
 The answer is read from the block's statement. If that shows the old order cancelled, the status is `ok`, and the item has the new order's `error` and `code`, the old order's ID as `canceled`,
-and a sentence that says so. The items of `batchModify` say the same. A `modify` by client ID that finds no order is answered so too, since its cancel reaches an order that is still on its way. The storm found that case.
+and a sentence that says so. The items of `batchModify` say the same. A `modify` by client ID that finds no order is answered so too, since its cancel reaches an order that is still on its way. So is one
+whose new order was cancelled before it arrived, since it still cancels the old one. The storm found those two cases.
 A `modify` that changed nothing is still `err`.
 
 ## Cost
@@ -23,4 +24,4 @@ A client that reads only the outer status of `modify` takes this case for a succ
 ## Tests
 
 `TestAModifyThatIsSaidToHaveChangedNothingLeavesTheOldOrder`, `TestAModifyThatIsAnsweredErrLeavesTheOldOrder`,
-`TestAModifyByCloidThatOvertakesItsOrderIsNotSaidToHaveChangedNothing` and `TestAModificationThatIsCarriedOutInPartNamesTheOrderThatItCanceled` in `internal/hlapi`.
+`TestAModifyByCloidThatOvertakesItsOrderIsNotSaidToHaveChangedNothing`, `TestAModifyWhoseNewOrderIsCancelledOnItsWayIsNotSaidToHaveChangedNothing` and `TestAModificationThatIsCarriedOutInPartNamesTheOrderThatItCanceled` in `internal/hlapi`.

@@ -14,14 +14,14 @@ A gap counted only if the request had a start other than 0, and snapshots never 
 
 Every list and snapshot goes through `checkCovered` (`internal/hlapi/coverage.go`). It refuses if a missed span overlaps the time that the reply covers, or if the index lacks a block that the node had when the question came.
 A snapshot is tried before its subscription is acknowledged, so a refusal leaves the socket's other subscriptions alone. A fill that may have been a slice is a gap in that account's slices alone.
-A gap is forgotten once all that it could have held would have been pruned.
+The feed sends no candle that spans a gap. A gap is forgotten once all that it could have held would have been pruned.
 
 ## Cost
 
-A node with a gap refuses these lists until the gap is filled or pruned, unless the reply ends before it. Bots must then ask another node, or name a later start. A snapshot is read twice. Not measured.
+A node with a gap refuses these lists until it has fetched the gap from its peers (bug 7) or the gap is pruned, unless the reply ends before it. Bots must then ask another node, or name a later start. A snapshot is read twice. Not measured.
 
 ## Tests
 
 In `internal/hlapi`: `TestAListFromTimeZeroIsWholeOrFails`, `TestAListFromAStartTimeOfZeroIsWholeOrRefused`, `TestTheLatestFillsAndPaymentsDoNotSilentlySpanAGap`,
-`TestTheHistoryOfOrdersDoesNotLeaveOutAFilledOrderInSilence`, `TestHistoricalOrdersDoesNotSilentlySkipARestart`, `TestSliceFillsByTimeAreWholeOrRefusedAfterAJump` and `TestASnapshotThatIsRefusedLeavesTheSocketOpen`.
+`TestTheHistoryOfOrdersDoesNotLeaveOutAFilledOrderInSilence`, `TestHistoricalOrdersDoesNotSilentlySkipARestart`, `TestSliceFillsByTimeAreWholeOrRefusedAfterAJump`, `TestACandleThatSpansAGapIsNotSent` and `TestASnapshotThatIsRefusedLeavesTheSocketOpen`.
 `TestHyperliquidHistoryHasNoSilentHoleAfterAStateSync` in `internal/node`. On real processes, the case `history-from-zero` of `audit/storm/reproduce.mjs`.

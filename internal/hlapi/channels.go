@@ -141,6 +141,9 @@ func (s *Server) happeningsOf(ctx context.Context, height unit.Height) (h *happe
 	if h.block, err = s.History.Block(ctx, height); err != nil {
 		return nil, err
 	}
+	if !h.block.Detailed() { // its payments are not known
+		return nil, errFeedBroken
+	}
 	for _, t := range h.block.Trades() {
 		h.trades[t.Market] = append(h.trades[t.Market], t)
 	}
@@ -191,13 +194,16 @@ func (s *Server) orderEvents(h *happenings, t topic) ([]any, error) {
 }
 
 // candleEvents sends the candle that the block's trades fell in. Each replaces
-// the last, so while the history trails it sends none.
+// the last, so while the history trails, or has a gap in the candle, it sends none.
 func (s *Server) candleEvents(h *happenings, t topic) ([]any, error) {
 	if indexed, _ := s.History.Height(); len(h.trades[t.market]) == 0 || indexed+maxTrailingBlocks < h.block.Height {
 		return nil, nil
 	}
 	list, err := s.History.Candles(h.ctx, t.market, intervals[t.interval], history.Page{From: h.block.Time, To: h.block.Time})
 	if err != nil || list.Height < h.block.Height {
+		return nil, nil
+	}
+	if checkCovered(list, h.block.Height) != nil { // the candle lacks the trades of blocks that this validator missed
 		return nil, nil
 	}
 	return each(list.Items, func(c *history.Candle) any { return s.describeCandle(t, c) }), nil

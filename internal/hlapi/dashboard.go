@@ -16,7 +16,7 @@ func (s *Server) userState(p present, user unit.Address) (object, error) {
 		"user": user, "serverTime": millis(p.time), "isVault": false,
 		"agentAddress": nil, "agentValidUntil": nil,
 	}
-	addTotal(state, "cumLedger", now.Inflow, &now)
+	s.addTotal(state, p, "cumLedger", now.Inflow, &now)
 	view, _ := p.state.View(user)
 	for _, key := range view.Keys {
 		if key.Name == "" { // the named ones are in extraAgents

@@ -39,6 +39,8 @@ type chain struct {
 
 	t     testing.TB
 	nonce atomic.Int64
+
+	stopHistory func()
 }
 
 // unneeded stands for the methods that only the native API calls.
@@ -61,17 +63,23 @@ func newChain(t testing.TB, changes ...func(*genesis.Genesis)) *chain {
 		change(g)
 	}
 	c := &chain{Chain: solo.New(t, g), t: t}
-	c.run(c.OpenHistory().Run)
+	c.stopHistory = c.run(c.OpenHistory().Run)
 	c.nonce.Store(time.Now().Add(10 * time.Minute).UnixMilli()) // so that no IOC order expires
 	c.commit()
 	return c
 }
 
-func (c *chain) run(part func(context.Context) error) {
+// run runs a part until the test ends, or stop is called.
+func (c *chain) run(part func(context.Context) error) (stop func()) {
 	var running sync.WaitGroup
-	ctx := c.t.Context()
+	ctx, cancel := context.WithCancel(c.t.Context())
 	running.Go(func() { _ = part(ctx) })
-	c.t.Cleanup(running.Wait)
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	c.t.Cleanup(stop)
+	return stop
 }
 
 // commit is Commit, and waits until the history has the block.

@@ -20,6 +20,7 @@ func afterJumpingOverBlocks(t *testing.T) *validator {
 		c.rest(ben, envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: ana.Address(), Amount: 20 * unit.USD}})
 	}
 	act()
+	c.stopHistory()
 	state, height := c.Ledger()
 	if err := c.Archive.Jump(state, height+300); err != nil {
 		t.Fatal(err)
@@ -65,5 +66,16 @@ func TestTheLatestFillsAndPaymentsDoNotSilentlySpanAGap(t *testing.T) {
 				t.Errorf("the snapshot of %s has the items from both sides of 300 missing blocks, and no sign of those", kind)
 			}
 		}
+	}
+}
+
+func TestACandleThatSpansAGapIsNotSent(t *testing.T) {
+	v := afterJumpingOverBlocks(t)
+	socket := v.dial().subscribe(`{"type":"candle","coin":"M0","interval":"1M"}`).subscribe(`{"type":"orderUpdates","user":"%v"}`, ana.Address())
+	v.rest(ana, sell(1, 1001))
+	v.rest(ben, buy(1, 1001))
+	v.rest(ana, sell(1, 1002))
+	for range 3 {
+		socket.next().has("channel", "orderUpdates")
 	}
 }

@@ -78,7 +78,7 @@ func (s *Server) referral(_ context.Context, r request) (any, error) {
 		"unclaimedRewards": "0.0", "claimedRewards": "0.0", "builderRewards": "0.0",
 		"rewardHistory": []any{}, "tokenToState": []any{},
 	}
-	return addTotal(reply, "cumVlm", now.Volume, &now), err
+	return s.addTotal(reply, r.present, "cumVlm", now.Volume, &now), err
 }
 
 // userRateLimit describes a budget of requests, which Halyard does not keep: its limit is a rate.
@@ -91,7 +91,7 @@ func (s *Server) userRateLimit(_ context.Context, r request) (any, error) {
 		"nRequestsCap":     int64(perSecond) * int64(oneDay/unit.Second),
 		"actionsPerSecond": perSecond, "maxOpenOrders": openOrders,
 	}
-	return addTotal(reply, "cumVlm", now.Volume, &now), err
+	return s.addTotal(reply, r.present, "cumVlm", now.Volume, &now), err
 }
 
 // preTransferCheck says whether user can be paid any amount. If not, a payment must be large enough to open an account.

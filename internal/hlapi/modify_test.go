@@ -94,3 +94,18 @@ func TestAModifyByCloidThatOvertakesItsOrderIsNotSaidToHaveChangedNothing(t *tes
 		})
 	}
 }
+
+// The cancel in a modification runs even if its new order was cancelled on the way.
+func TestAModifyWhoseNewOrderIsCancelledOnItsWayIsNotSaidToHaveChangedNothing(t *testing.T) {
+	v := newChain(t).serve()
+	old := v.rest(ana, buy(1, 990))
+	m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), buy(1, 991, func(o *envelope.Order) { o.Replaces = old.Nonce })))
+	m.Type = eip712.Modify
+	answered := v.send(signed{json: hyperliquid.SignMessage(ana, m).JSON()})
+	modify := v.TakeLane()[0]
+	v.rest(ana, cancel(modify.ID(0)))
+	(<-answered).has("status", "ok", first+".code", "order_closed")
+
+	v.commit(modify)
+	v.about(ana, "openOrders").has("#", 0)
+}

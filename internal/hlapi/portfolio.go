@@ -45,7 +45,7 @@ func (s *Server) portfolio(ctx context.Context, r request) (any, error) {
 // valuations refuses if the last of them is not of the present.
 func (s *Server) valuations(ctx context.Context, r request) ([]history.Valuation, error) {
 	all, err := s.History.Valuations(ctx, r.user)
-	if len(all) > 0 && (r.state.Time()-all[len(all)-1].Time).Duration() > s.times.trail {
+	if len(all) > 0 && !s.isRecent(r.present, &all[len(all)-1]) {
 		return nil, errNoHistory
 	}
 	return all, err
@@ -80,10 +80,14 @@ func performanceSince(start unit.Time, valuations []history.Valuation) performan
 	return p
 }
 
-// addTotal adds one of an account's totals over all time to a reply, unless this node has missed some of that time.
-func addTotal(reply object, field string, total unit.Micros, of *history.Valuation) object {
-	if of.Missed == 0 {
+// addTotal adds one of an account's totals over all time to a reply, unless this node has missed some of that time or is still counting.
+func (s *Server) addTotal(reply object, p present, field string, total unit.Micros, of *history.Valuation) object {
+	if of.Missed == 0 && s.isRecent(p, of) {
 		reply[field] = dollars(total)
 	}
 	return reply
+}
+
+func (s *Server) isRecent(p present, v *history.Valuation) bool {
+	return (p.state.Time() - v.Time).Duration() <= s.times.trail
 }

@@ -207,11 +207,19 @@ func (r *result) problem(x *explainer, i int) *failure {
 	return x.refusal(i, r.Reason, r.height)
 }
 
-// mayHaveCancelled reports whether action i is a modification whose cancel had an effect, or may yet.
-// A cancel by client ID also reaches an order that no block has had.
+// mayHaveCancelled reports whether action i is a modification whose cancel had an effect, or may yet. A cancel by
+// client ID also reaches an order that no block has had. And if the new order was itself cancelled
+// on its way, the modification may still come, and then cancels the old one.
 func (r *result) mayHaveCancelled(e *envelope.Envelope, i int) bool {
+	if r.replaced != 0 {
+		return true
+	}
+	isOwnOutcome := r.decided && !r.foreign && r.Reason != refusal.Replayed
+	if !e.Request.Type.Modifies() || !isOwnOutcome {
+		return false
+	}
 	_, byName := e.ReplacedName(i)
-	return r.replaced != 0 || (byName && r.decided && !r.foreign && r.Reason == refusal.OrderClosed)
+	return r.Status == block.Cancelled || (byName && r.Status != block.Expired)
 }
 
 // status is "resting" for an order that is open after its block, even if part
@@ -225,7 +233,7 @@ func (r *result) status(x *explainer, i int) any {
 		case r.replaced != 0:
 			status.Error += fmt.Sprintf(" (The old order %d has been canceled all the same.)", r.replaced)
 		case r.mayHaveCancelled(e, i):
-			status.Error += " (An old order with that cloid that is still on its way will be canceled all the same.)"
+			status.Error += " (The old order may yet be canceled all the same.)"
 		}
 		return status
 	} else if a.Kind != envelope.Place {
