@@ -59,6 +59,7 @@ type Log struct {
 	places     map[unit.Hash][]place // of each batch in the needed files
 	decided    unit.Height
 	checkpoint unit.Height // no decided cut above it is freed
+	anchor     unit.Height // nor is any above this
 }
 
 // A file is one that can be written over.
@@ -102,7 +103,7 @@ func Open(disk vfs.FS, dir string) (*Log, error) {
 	slices.Sort(names)
 	l := &Log{
 		disk: disk, dir: dir, limit: maxBytes, buffer: bufio.NewWriterSize(nil, bufferBytes),
-		places: map[unit.Hash][]place{}, checkpoint: math.MaxUint64,
+		places: map[unit.Hash][]place{}, checkpoint: math.MaxUint64, anchor: math.MaxUint64,
 	}
 	for _, name := range names {
 		number, err := strconv.Atoi(name)
@@ -128,6 +129,13 @@ func (l *Log) KeepAfter(checkpoint unit.Height) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.checkpoint = checkpoint
+}
+
+// KeepAfterAnchor says that a copy of the book for other validators needs every decided cut above that height.
+func (l *Log) KeepAfterAnchor(anchor unit.Height) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.anchor = anchor
 }
 
 // Save returns once the batches that a cut reads would survive a loss of power.
@@ -234,9 +242,9 @@ func (l *Log) Committed(height unit.Height, cut block.Cut, quorumPast unit.Heigh
 	l.decided = height
 	l.free(func(f *cutFile) bool {
 		lost := f.height == height && f.label != winner
-		return lost || f.height <= min(quorumPast, l.checkpoint)
+		return lost || f.height <= min(quorumPast, l.checkpoint, l.anchor)
 	})
-	for sizeOf(l.needed[:l.firstAbove(min(height, l.checkpoint))]) > l.limit {
+	for sizeOf(l.needed[:l.firstAbove(min(height, l.checkpoint, l.anchor))]) > l.limit {
 		oldest := l.needed[0]
 		l.free(func(f *cutFile) bool { return f == oldest })
 	}

@@ -47,6 +47,10 @@ const (
 	KindObserverWant // control: as KindWant, on behalf of the sender's observers
 	KindAttestation  // control: the answer to that, which is signed
 	KindCertified    // control: checkpoints that the sender holds and f+1 have signed
+	KindAnchor       // control: the sender's signature of its newest anchor
+	KindCopyOffer    // control: an answer to a want, from a validator whose book can be checked by itself
+	KindCopyGet      // control: as KindGet, for a copy of that book
+	KindCopyChunk    // orders: as KindChunk, for a copy of that book
 
 	// Packages conduct and census report on validators.
 	KindSuspects // control: the proposers that the sender would skip
@@ -93,6 +97,10 @@ var kindNames = [kindsEnd]string{
 	KindObserverWant:  "observer-want",
 	KindAttestation:   "attestation",
 	KindCertified:     "certified",
+	KindAnchor:        "anchor",
+	KindCopyOffer:     "copy-offer",
+	KindCopyGet:       "copy-get",
+	KindCopyChunk:     "copy-chunk",
 	KindSuspects:      "suspects",
 	KindBulletin:      "bulletin",
 	KindAskStatements: "ask-statements",

@@ -16,6 +16,7 @@ import (
 const (
 	archiveDir    = "archive"
 	engineDir     = "engine"
+	anchorDir     = "anchor" // within bookDir
 	bookDir       = "book"
 	historyDir    = "history"
 	damagedPrefix = "damaged-" // and a time; it holds the first two as they were

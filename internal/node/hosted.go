@@ -14,6 +14,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/internal/witness"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -39,7 +40,7 @@ type Hosted struct {
 
 // Host assembles validator self on these networks and this disk.
 func Host(cfg Config, self unit.Validator, control, annex, orders mesh.Network, disk vfs.FS) (*Hosted, error) {
-	n := &node{Config: cfg, self: self, started: time.Now(), control: control, annex: annex, orders: orders, disk: disk}
+	n := &node{Config: cfg, self: self, started: time.Now(), control: control, annex: annex, orders: orders, disk: disk, hosted: true, running: watch.New[*served](nil)}
 	if err := n.assemble(); err != nil {
 		n.close()
 		return nil, err

@@ -95,6 +95,7 @@ type node struct {
 	gossip   *gossip.Gossip
 	replica  *replica.Replica
 	witness  *witness.Service
+	hosted   bool // it has no engine to keep its blocks; see Host
 	recovery *recovery.Service
 	ledgers  *recovery.Ledgers
 	backfill *recovery.Backfill

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -23,8 +25,13 @@ const (
 	unprovenWait = 40 * time.Second
 )
 
-// stalledAfter is how many empty blocks in a row show that trading has stopped.
-const stalledAfter = 2
+const (
+	// Trading has stopped if no block has changed the ledger for stalledFor, or stalledAfter in a row were empty.
+	stalledFor   = 2 * time.Second
+	stalledAfter = 2
+	// signaturesWait is how long those who claim a book have to sign a checkpoint, before a holder writes a copy.
+	signaturesWait = 10 * time.Second
+)
 
 // A despair times how long no book has been on offer. The zero despair has just begun to.
 type despair struct {
@@ -53,41 +60,58 @@ func (d *despair) enough(s survey, now time.Time) bool {
 
 // A holder is what a validator with a current book does while trading has stopped and f+1 ask for a book.
 //
-// It has the other holders sign a checkpoint. With the signatures of f+1, its own copy is enough for anybody, so it
-// passes them on. If it cannot get them, and f+1 have consented to a reset, it consents too. So liars cannot block a
-// reset by claiming books, and cannot bring one about while f+1 honest books are in touch with each other.
+// It has the other holders sign a checkpoint. With the signatures of f+1, its own is enough for anybody, so it passes
+// them on. If it cannot get them, it writes a copy that proves itself. If f+1 consent to a reset all the same, it
+// consents too. So liars cannot block a reset by claiming books, nor bring one about while any honest book can be had.
 type holder struct {
 	seeker *seeker
 	agent  *agent
+	copies *copyDonor
 }
 
 func (h holder) run(ctx context.Context, syncing func() bool) error {
-	var waiting despair
-	var root unit.Hash // of the ledger for which it has been waiting
+	defer h.copies.close()
 	s := h.seeker
+	var root unit.Hash
+	var stood time.Time  // since when the ledger has had that root
+	var needed time.Time // since when others have needed this book in vain
+	var waiting despair
 	for watch.Sleep(ctx, askEvery) == nil {
-		head, book := s.Head.Load(), s.Replica.Position.Load()
-		stalled := head.Idle >= stalledAfter && head.State.Root() == root
-		current := book.HasBook && book.Height+unit.Height(head.Idle) >= head.Height
-		root = head.State.Root()
-		if !stalled || !current || syncing() || h.agent.askingPower() < s.Genesis.Validators.OneHonest() {
-			waiting = despair{}
-			continue
+		h.copies.restock(nil)
+		head, now := s.Head.Load(), time.Now()
+		if head.State.Root() != root {
+			root, stood = head.State.Root(), now
 		}
-		s.ask()
-		if h.passOnSignatures() {
-			waiting = despair{}
+		stalled := now.Sub(stood) >= stalledFor
+		wanted := h.agent.askingPower() >= s.Genesis.Validators.OneHonest()
+		if !stalled || !wanted || syncing() || !isCurrent(s.Replica.Position.Load(), head) {
+			needed, waiting = now, despair{}
 			continue
 		}
 		offers := s.survey()
 		offers.offers[s.Self] = &offer{HasBook: true}
-		overdue := waiting.enough(offers, time.Now())
+		s.ask()
+		if h.passOnSignatures() {
+			needed, waiting = now, despair{}
+			continue
+		}
+		with, without := offers.books()
+		tooFew := with < s.Genesis.Validators.OneHonest() && with+without >= s.Genesis.Validators.Quorum()
+		if tooFew || now.Sub(needed) >= signaturesWait {
+			h.copies.prepare(head)
+		}
+		overdue := waiting.enough(offers, now)
 		if overdue && s.resets.othersWant(root) {
 			s.Logger.Warn("consenting to a reset: too few books are in touch, and no other validator can take this one")
 			s.resets.sign(head.State)
 		}
 	}
 	return ctx.Err()
+}
+
+// isCurrent reports whether a book has followed every block but, perhaps, the last empty ones.
+func isCurrent(book replica.Position, head voter.Head) bool {
+	return book.HasBook && book.Height+unit.Height(head.Idle) >= head.Height
 }
 
 // passOnSignatures tells everyone of the checkpoints here that f+1 have signed, and reports whether there are any.

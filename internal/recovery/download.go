@@ -36,6 +36,7 @@ type download struct {
 	ask        func(donor unit.Validator, g get)
 	arrived    chan struct{}
 	pace       time.Duration // see leastPace
+	unvouched  bool          // only its donor vouches for the checkpoint
 	waited     time.Duration // by the reader, less what the chunks read have earned
 	unread     []byte        // of the chunk before next
 
@@ -141,7 +142,7 @@ func (d *download) Read(p []byte) (int, error) {
 			return 0, io.EOF
 		}
 		if len(d.unread) > 0 {
-			d.waited -= d.pace
+			d.waited -= d.earned()
 		} else if err := d.wait(); err != nil {
 			return 0, err
 		}
@@ -149,6 +150,14 @@ func (d *download) Read(p []byte) (int, error) {
 	n := copy(p, d.unread)
 	d.unread = d.unread[n:]
 	return n, nil
+}
+
+// earned is the time that the chunk just taken has earned. A lone donor chooses its own chunks, and could make them tiny.
+func (d *download) earned() time.Duration {
+	if d.unvouched && len(d.unread) < chunkBytes {
+		return 0
+	}
+	return d.pace
 }
 
 // wait returns when a chunk has come, or one may be late.

@@ -7,7 +7,8 @@
 // is checked against it on arrival, so liars cost only time. While nobody
 // asks, nobody writes a checkpoint, and whoever asks often waits longer (ration).
 //
-// If too few claim a book for that ever to succeed, the validator signs that
+// If too few books are left for that, trading stops, and one of them gives a copy
+// that proves itself (anchor.go). If none can, the validator signs that
 // it has none and can get none. A quorum of those lets a proposer reset the
 // book. A validator with a book signs only if trading has stopped, and
 // nobody can take that book from it; see despair.go.
@@ -37,16 +38,20 @@ type Config struct {
 	Control, Orders mesh.Network
 	Head            *watch.Value[voter.Head]
 	Replica         *replica.Replica
-	Dir             string // for checkpoints, which do not outlive the process
+	Dir             string        // for checkpoints, which do not outlive the process
+	Anchors         *AnchorFolder // only a Service needs this and Blocks
+	Blocks          Blocks
 	Logger          *slog.Logger
 }
 
 // Service is both sides of recovery: it seeks a book, and it helps those who do.
 type Service struct {
 	*resets
-	donor  *donor
-	seeker *seeker
-	agent  *agent
+	donor    *donor
+	seeker   *seeker
+	agent    *agent
+	anchorer *anchorer
+	copies   *copyDonor
 }
 
 // New registers recovery's messages with the meshes, which must not have started.
@@ -54,9 +59,16 @@ func New(cfg Config) *Service {
 	resets := newResets(cfg)
 	s := &Service{resets: resets, donor: newDonor(cfg), seeker: newSeeker(cfg, resets)}
 	s.agent = newAgent(s.donor)
+	s.anchorer = newAnchorer(cfg)
+	s.copies = newCopyDonor(cfg)
+	s.seeker.copies = newCopySeeker(cfg)
+	cfg.Control.Handle(mesh.KindAnchor, mesh.Decoded(s.anchorer.onAnchor))
+	cfg.Control.Handle(mesh.KindCopyOffer, mesh.Decoded(s.seeker.copies.onCopyOffer))
+	cfg.Control.Handle(mesh.KindCopyGet, mesh.Decoded(s.copies.onGet))
+	cfg.Orders.Handle(mesh.KindCopyChunk, mesh.Decoded(s.seeker.copies.onChunk))
 	cfg.Control.Handle(mesh.KindObserverWant, mesh.Decoded(s.donor.onObserverWant))
 	cfg.Control.Handle(mesh.KindAttestation, mesh.Decoded(s.agent.onAttestations))
-	cfg.Control.Handle(mesh.KindWant, mesh.Decoded(s.donor.onWant))
+	cfg.Control.Handle(mesh.KindWant, mesh.Decoded(s.onWant))
 	cfg.Control.Handle(mesh.KindOffer, mesh.Decoded(s.seeker.onOffer))
 	cfg.Control.Handle(mesh.KindCertified, s.seeker.certified.onCertified)
 	cfg.Control.Handle(mesh.KindGet, mesh.Decoded(s.donor.onGet))
@@ -65,14 +77,27 @@ func New(cfg Config) *Service {
 	return s
 }
 
+func (s *Service) onWant(from unit.Validator, w *want) {
+	s.copies.onWant(from) // first, so that the asker never takes this validator's book for one that it cannot have
+	s.donor.onWant(from, w)
+}
+
 // Run works until ctx ends. syncing reports whether the ledger may be well behind the chain.
 func (s *Service) Run(ctx context.Context, syncing func() bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.donor.run(ctx, syncing) })
 	group.Go(func() error { return s.seeker.run(ctx, syncing) })
-	group.Go(func() error { return holder{s.seeker, s.agent}.run(ctx, syncing) })
+	group.Go(func() error { return holder{s.seeker, s.agent, s.copies}.run(ctx, syncing) })
+	group.Go(func() error { return s.anchorer.run(ctx) })
+	group.Go(func() error { return s.anchorer.repeatSignature(ctx) })
+	group.Go(func() error { return s.anchorer.anchorEmptyBooks(ctx) })
 	return group.Wait()
 }
 
 // Fetched is how many chunks of a book have come, of how many. Both are 0 unless one is coming.
-func (s *Service) Fetched() (done, total uint32) { return s.seeker.fetched() }
+func (s *Service) Fetched() (done, total uint32) {
+	if done, total := s.seeker.copies.fetched(); total > 0 {
+		return done, total
+	}
+	return s.seeker.fetched()
+}

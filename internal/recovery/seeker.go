@@ -30,6 +30,7 @@ const (
 type seeker struct {
 	*finder
 	certified *certifiedOffers
+	copies    *copySeeker // nil for an observer, as resets is
 	resets    *resets
 	rest      rest
 	trend     trend
@@ -104,8 +105,9 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 			continue
 		}
 		state := s.Head.Load().State
+		mayGetCopy := s.copies.seek(ctx)
 		overdue := waiting.enough(offers, time.Now())
-		if at := s.Replica.Position.Load(); overdue && !at.HasBook && !at.Restoring {
+		if at := s.Replica.Position.Load(); overdue && !mayGetCopy && !at.HasBook && !at.Restoring {
 			s.resets.sign(state)
 		}
 	}

@@ -35,6 +35,7 @@ const (
 type shelf struct {
 	Config
 	chunkKind mesh.Kind
+	keeps     int             // how many checkpoints
 	gets      []*rate.Limiter // by validator
 
 	mu      sync.Mutex
@@ -43,7 +44,7 @@ type shelf struct {
 }
 
 func newShelf(cfg Config, chunkKind mesh.Kind) *shelf {
-	s := &shelf{Config: cfg, chunkKind: chunkKind}
+	s := &shelf{Config: cfg, chunkKind: chunkKind, keeps: keptCheckpoints}
 	for range cfg.Genesis.Validators {
 		s.gets = append(s.gets, rate.NewLimiter(chunksPerSecond, chunkBurst))
 	}
@@ -113,7 +114,7 @@ func (s *shelf) restock(item *shelved) {
 	if item != nil {
 		s.items, s.lastUse = append(s.items, item), time.Now()
 	}
-	for len(s.items) > keptCheckpoints || (len(s.items) > 0 && time.Since(s.lastUse) > keepUnused) {
+	for len(s.items) > s.keeps || (len(s.items) > 0 && time.Since(s.lastUse) > keepUnused) {
 		s.items[0].file.Close()
 		s.items = s.items[1:]
 	}
@@ -126,7 +127,12 @@ func (s *shelf) close() {
 }
 
 func (s *shelf) write(height unit.Height, contents func(io.Writer) error) (*shelved, error) {
-	file, err := os.CreateTemp(s.Dir, "checkpoint")
+	return writeChunked(s.Dir, height, contents)
+}
+
+// writeChunked writes a temporary file in dir, and hashes its chunks. The caller closes the file.
+func writeChunked(dir string, height unit.Height, contents func(io.Writer) error) (*shelved, error) {
+	file, err := os.CreateTemp(dir, "checkpoint")
 	if err != nil {
 		return nil, err
 	}
@@ -137,9 +143,10 @@ func (s *shelf) write(height unit.Height, contents func(io.Writer) error) (*shel
 		file.Close()
 		return nil, err
 	}
-	tree := merkle.Build(len(w.leaves), func(i int) unit.Hash { return w.leaves[i] })
-	return &shelved{height: height, file: file, tree: tree, bytes: w.bytes}, nil
+	return &shelved{height: height, file: file, tree: w.tree(), bytes: w.bytes}, nil
 }
+
+func (s *shelved) contents() io.Reader { return io.NewSectionReader(s.file, 0, int64(s.bytes)) }
 
 // chunker writes to a file. Each full chunk is hashed and written on another
 // goroutine while the next is filled, since a peer is waiting for the last.
@@ -182,3 +189,8 @@ func (c *chunker) flush() error {
 }
 
 func (c *chunker) finish() error { return errors.Join(c.flush(), c.storing.Wait()) }
+
+// tree may be called only after finish.
+func (c *chunker) tree() merkle.Tree {
+	return merkle.Build(len(c.leaves), func(i int) unit.Hash { return c.leaves[i] })
+}

@@ -89,6 +89,11 @@ type (
 		Checkpoint checkpoint
 		Signature  signature.Signature
 	}
+	copyOffer struct {
+		Anchor unit.Height
+		Ledger unit.Hash
+		Copy   checkpoint
+	}
 	certifieds struct{ All []certified }
 	certified  struct {
 		Checkpoint checkpoint

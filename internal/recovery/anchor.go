@@ -1,0 +1,341 @@
+package recovery
+
+// This file keeps the anchor, which makes one validator's book checkable.
+//
+// A header's digest of the book can be forged, so a checkpoint needs the word of f+1 validators, and those who have
+// lost their books can no longer give it. So they give it beforehand. Every few minutes all write a checkpoint at the
+// same height and sign it, and each keeps the newest that f+1 have signed, with the batches since. An empty book, at
+// genesis or after a reset, needs no signature, since its ledger shows that it is empty. copy.go uses the anchor.
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/durable"
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+const (
+	// Anchors are anchorPeriods of the ration's periods apart: 256 blocks, or 1,024 with 3 million orders.
+	anchorPeriods = 32
+	// maxMisses is how many later anchors may fail to be signed before the old one is given up, to bound the batches kept.
+	maxMisses = 2
+	// repeatSignatureEvery is how often a validator repeats its signature, for those who were slower or away.
+	repeatSignatureEvery = 5 * time.Second
+
+	certificateName = "certificate"
+	ledgerSuffix    = ".ledger"
+	bookSuffix      = ".book"
+)
+
+// Cuts is the batches of followed blocks, on disk; see package cutlog.
+type Cuts interface {
+	KeepAfterAnchor(height unit.Height)
+	Load(height unit.Height) []*lane.Batch
+}
+
+// An AnchorFolder holds the anchor, and the next one while it is being signed. Nothing in it is trusted:
+// whoever is given the anchor checks all of it.
+type AnchorFolder struct {
+	dir  string
+	cuts Cuts
+
+	mu      sync.Mutex
+	current *certified  // nil if there is no anchor. That of an empty book has no chunks and no signers.
+	next    unit.Height // of the anchor that is awaited or is being signed, or 0
+}
+
+// OpenAnchors finds the anchor of an earlier run. Call it before cuts is told of any block, or it may free the anchor's.
+func OpenAnchors(dir string, cuts Cuts) (*AnchorFolder, error) {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f := &AnchorFolder{dir: dir, cuts: cuts}
+	if encoded, err := os.ReadFile(filepath.Join(dir, certificateName)); err == nil {
+		f.current, _ = wire.Decode[certified](encoded) // A damaged anchor is as good as none.
+	}
+	f.tidy()
+	return f, nil
+}
+
+func (f *AnchorFolder) path(height unit.Height, suffix string) string {
+	return filepath.Join(f.dir, fmt.Sprint(height, suffix))
+}
+
+func (f *AnchorFolder) anchor() *certified {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.current
+}
+
+// expect says which anchor is to be written next. Any other that has not been signed is dropped.
+func (f *AnchorFolder) expect(height unit.Height) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.next = height
+	f.tidy()
+}
+
+// adopt makes files that have been written the anchor, unless it is a later one already. Nil leaves no anchor.
+func (f *AnchorFolder) adopt(c *certified) (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	path := filepath.Join(f.dir, certificateName)
+	switch {
+	case c == nil:
+		err = os.RemoveAll(path)
+	case f.current != nil && f.current.Height > c.Height:
+		return nil
+	default:
+		err = durable.WriteFile(path, c.Append(nil), 0o600)
+	}
+	if err == nil {
+		f.current = c
+		f.tidy()
+	}
+	return err
+}
+
+// tidy frees the files and the batches that neither the anchor nor the next one needs. It needs the lock.
+func (f *AnchorFolder) tidy() {
+	kept := map[string]bool{certificateName: true}
+	oldest := unit.Height(math.MaxUint64)
+	if f.current != nil {
+		kept[fmt.Sprint(f.current.Height)] = true
+		oldest = f.current.Height
+	}
+	if f.next != 0 {
+		kept[fmt.Sprint(f.next)] = true
+		oldest = min(oldest, f.next)
+	}
+	f.cuts.KeepAfterAnchor(oldest)
+	entries, _ := os.ReadDir(f.dir) // What cannot be removed now is tried again the next time.
+	for _, entry := range entries {
+		height, _, _ := strings.Cut(entry.Name(), ".")
+		if !kept[height] {
+			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
+		}
+	}
+}
+
+func (f *AnchorFolder) writeLedger(height unit.Height, state *ledger.State) error {
+	return writeSynced(f.path(height, ledgerSuffix), func(file *os.File) error {
+		buffered := bufio.NewWriter(file)
+		return errors.Join(WriteLedger(buffered, state), buffered.Flush())
+	})
+}
+
+func writeSynced(path string, fill func(*os.File) error) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := fill(file); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// An anchorer writes the anchors, and gathers their signatures.
+type anchorer struct {
+	Config
+
+	mu      sync.Mutex
+	own     *attestation // of the newest that it has written
+	signers []*signedBy  // by validator: the last that each has sent
+	signed  bool         // f+1 have signed own
+	misses  int          // anchors in a row that were not written or not signed
+}
+
+type signedBy struct {
+	attestation
+	checked, good bool
+}
+
+func newAnchorer(cfg Config) *anchorer {
+	return &anchorer{Config: cfg, signers: make([]*signedBy, len(cfg.Genesis.Validators))}
+}
+
+// run writes an anchor at each of their heights. A failure costs only that anchor.
+func (a *anchorer) run(ctx context.Context) error {
+	var lastRoot unit.Hash
+	for {
+		if _, err := a.Replica.Position.Await(ctx, func(p replica.Position) bool { return p.HasBook }); err != nil {
+			return err
+		}
+		period := anchorPeriods * periodOf(a.Replica.Position.Load().Book.Orders)
+		height := (a.Head.Load().Height/period + 1) * period
+		// The last anchor has until shortly before this one to be signed.
+		head, err := a.Head.Await(ctx, func(h voter.Head) bool { return h.Height+minPeriod >= height })
+		if err != nil {
+			return err
+		}
+		if head.State.Root() != lastRoot { // or else there have been only empty blocks since
+			lastRoot = head.State.Root()
+			err = a.write(ctx, height)
+		}
+		if err != nil && ctx.Err() == nil {
+			a.Logger.Info("could not write the book's anchor", "height", height, "err", err)
+		}
+		if _, err := a.Head.Await(ctx, func(h voter.Head) bool { return h.Height >= height }); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *anchorer) write(ctx context.Context, height unit.Height) error {
+	if err := a.begin(height); err != nil {
+		return err
+	}
+	var state *ledger.State
+	var chunks *chunker
+	err := writeSynced(a.Anchors.path(height, bookSuffix), func(file *os.File) error {
+		chunks = &chunker{file: file}
+		// The ledger is at hand when the book has just reached its height, and may not be once the book has been written.
+		w := &firstWrite{Writer: chunks, before: func() { state = a.Replica.LedgerAt(height) }}
+		return errors.Join(a.Replica.WriteCheckpoint(ctx, height, w), chunks.finish())
+	})
+	if err != nil {
+		return err
+	}
+	if state == nil {
+		return errors.New("its ledger is no longer at hand")
+	}
+	if err := a.Anchors.writeLedger(height, state); err != nil {
+		return err
+	}
+	c := checkpoint{height, block.ListOf(chunks.tree())}
+	own := &attestation{c, signature.Sign(a.Key, c.signed(a.Genesis.ChainID))}
+	a.mu.Lock()
+	a.own = own
+	a.mu.Unlock()
+	a.onAnchor(a.Self, own)
+	a.Control.Broadcast(mesh.KindAnchor, own.Append(nil))
+	return nil
+}
+
+// begin stops gathering signatures for the last anchor.
+func (a *anchorer) begin(height unit.Height) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.own, a.signed = nil, false
+	a.Anchors.expect(height)
+	a.misses++
+	if a.misses > maxMisses {
+		return a.Anchors.adopt(nil)
+	}
+	return nil
+}
+
+// A firstWrite calls before ahead of its first Write.
+type firstWrite struct {
+	io.Writer
+	before func()
+	once   sync.Once
+}
+
+func (w *firstWrite) Write(p []byte) (int, error) {
+	w.once.Do(w.before)
+	return w.Writer.Write(p)
+}
+
+// onAnchor notes a validator's signature. It checks only one of each validator's for each anchor.
+func (a *anchorer) onAnchor(from unit.Validator, m *attestation) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	last := a.signers[from]
+	judged := last != nil && last.checked && a.own != nil && last.checkpoint == a.own.checkpoint
+	if !judged {
+		a.signers[from] = &signedBy{attestation: *m}
+	}
+	if a.own == nil || a.signed {
+		return
+	}
+	c := a.certificate()
+	if c == nil {
+		return
+	}
+	a.signed, a.misses = true, 0
+	if err := a.Anchors.adopt(c); err != nil {
+		a.Logger.Warn("could not save the book's anchor", "height", c.Height, "err", err)
+	}
+}
+
+// certificate is nil unless f+1 have signed this validator's newest anchor. It needs the lock.
+func (a *anchorer) certificate() *certified {
+	c := &certified{checkpoint: a.own.checkpoint}
+	var power int64
+	for v, s := range a.signers {
+		if s == nil || s.checkpoint != c.checkpoint {
+			continue
+		}
+		if !s.checked {
+			s.checked = true
+			s.good = signature.Verify(a.Genesis.Validators[v].Node(), c.signed(a.Genesis.ChainID), s.Signature)
+		}
+		if s.good {
+			c.Signers = append(c.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: s.Signature})
+			power += a.Genesis.Validators[v].Power
+		}
+	}
+	if power < a.Genesis.Validators.OneHonest() {
+		return nil
+	}
+	return c
+}
+
+func (a *anchorer) repeatSignature(ctx context.Context) error {
+	for watch.Sleep(ctx, repeatSignatureEvery) == nil {
+		a.mu.Lock()
+		own := a.own
+		a.mu.Unlock()
+		if own != nil {
+			a.Control.Broadcast(mesh.KindAnchor, own.Append(nil))
+		}
+	}
+	return ctx.Err()
+}
+
+// anchorEmptyBooks makes an anchor of the ledger at genesis and after each reset.
+func (a *anchorer) anchorEmptyBooks(ctx context.Context) error {
+	var lastRoot unit.Hash
+	for {
+		head, err := a.Head.Await(ctx, func(h voter.Head) bool { return replica.StartsEmpty(h.State) && h.State.Root() != lastRoot })
+		if err != nil {
+			return err
+		}
+		lastRoot = head.State.Root()
+		if err := a.anchorEmptyBook(head); err != nil {
+			a.Logger.Warn("could not save the book's anchor", "height", head.Height, "err", err)
+		}
+	}
+}
+
+func (a *anchorer) anchorEmptyBook(head voter.Head) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.Anchors.writeLedger(head.Height, head.State); err != nil {
+		return err
+	}
+	a.misses = 0
+	return a.Anchors.adopt(&certified{checkpoint: checkpoint{Height: head.Height}})
+}

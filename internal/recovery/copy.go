@@ -1,0 +1,289 @@
+package recovery
+
+// This file writes and reads a copy, which is a book in a form that needs nobody's word: an anchor, and the batches of
+// every block since. Its reader checks the anchor's signatures, and matches those blocks again. It takes their cuts
+// from its own chain, so a donor chooses nothing, and each match must give the block's header.
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/lane"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// A copy is a series of sections, each after its length: the certificate, the ledger, the book unless it is
+// empty, and then the batches of each block that has a cut. These bound the sections.
+const (
+	maxCertificateBytes = 128 << 10
+	maxLedgerBytes      = maxLedgerChunks * chunkBytes
+	maxBatchesBytes     = 2 * 128 * int64(lane.MaxBlockWork)
+)
+
+// A Blocks gives the transactions of a block of this validator's own chain.
+type Blocks func(unit.Height) ([][]byte, error)
+
+// between yields the blocks after from and up to to that are not empty.
+func (txsOf Blocks) between(from, to unit.Height) iter.Seq2[*block.Block, error] {
+	return func(yield func(*block.Block, error) bool) {
+		for height := from + 1; height <= to; height++ {
+			b, err := txsOf.decoded(height)
+			if b == nil && err == nil {
+				continue
+			}
+			if !yield(b, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (txsOf Blocks) decoded(height unit.Height) (*block.Block, error) {
+	txs, err := txsOf(height)
+	if err != nil {
+		return nil, fmt.Errorf("block %d: %w", height, err)
+	}
+	b, err := block.Decode(txs)
+	if b != nil && b.Header.Reset {
+		return nil, fmt.Errorf("block %d has reset the book since the anchor", height)
+	}
+	return b, err
+}
+
+// rootAfter is the root that the ledger had after the block of that height.
+func (txsOf Blocks) rootAfter(height unit.Height, head voter.Head) (unit.Hash, error) {
+	for b, err := range txsOf.between(height, head.Height) {
+		if err != nil {
+			return unit.Hash{}, err
+		}
+		return b.Header.Parent, nil
+	}
+	return head.State.Root(), nil
+}
+
+// writeCopy writes the book as it is after the head.
+func writeCopy(w io.Writer, cfg Config, anchor *certified, head voter.Head) error {
+	encodedLedger, err := os.ReadFile(cfg.Anchors.path(anchor.Height, ledgerSuffix))
+	if err != nil {
+		return err
+	}
+	state, err := loadLedger(encodedLedger, cfg.Genesis)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeSection(w, anchor.Append(nil)), writeSection(w, encodedLedger)); err != nil {
+		return err
+	}
+	if anchor.Chunks.Count > 0 {
+		if err := writeFileSection(w, cfg.Anchors.path(anchor.Height, bookSuffix)); err != nil {
+			return err
+		}
+	}
+	from := state.Cut()
+	for b, err := range cfg.Blocks.between(anchor.Height, head.Height) {
+		if err != nil {
+			return err
+		}
+		raws := pick(cfg.Anchors.cuts.Load(b.Header.Height), from, b.Body.Cut)
+		if _, err := lane.Link(from, b.Body.Cut, raws); err != nil {
+			return fmt.Errorf("block %d: %w", b.Header.Height, err)
+		}
+		var section []byte
+		for _, raw := range raws {
+			section = wire.AppendBytes(section, raw)
+		}
+		if err := writeSection(w, section); err != nil {
+			return err
+		}
+		from = b.Body.Cut
+	}
+	return nil
+}
+
+// pick is those of the batches that lie between two cuts, by origin and then by number.
+func pick(batches []*lane.Batch, from, to block.Cut) (raws [][]byte) {
+	byHash := map[unit.Hash]*lane.Batch{}
+	for _, b := range batches {
+		byHash[b.Hash] = b
+	}
+	for origin, tip := range slices.Backward(to) {
+		for b := byHash[tip.Hash]; b != nil && from[origin].Before(b.Tip()); b = byHash[b.Parent().Hash] {
+			raws = append(raws, b.Raw)
+		}
+	}
+	slices.Reverse(raws)
+	return raws
+}
+
+func writeSection(w io.Writer, section []byte) error {
+	if _, err := w.Write(binary.AppendUvarint(nil, uint64(len(section)))); err != nil {
+		return err
+	}
+	_, err := w.Write(section)
+	return err
+}
+
+func writeFileSection(w io.Writer, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if _, err := w.Write(binary.AppendUvarint(nil, uint64(info.Size()))); err != nil {
+		return err
+	}
+	_, err = io.CopyN(w, file, info.Size())
+	return err
+}
+
+// nextSection must be read to its end before the one after.
+func nextSection(r *bufio.Reader, limit int64) (io.Reader, error) {
+	length, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, err
+	}
+	if length > uint64(limit) {
+		return nil, fmt.Errorf("a section of %d bytes, where %d is the most", length, limit)
+	}
+	return io.LimitReader(r, int64(length)), nil
+}
+
+func readSection(r *bufio.Reader, limit int64) ([]byte, error) {
+	section, err := nextSection(r, limit)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(section)
+}
+
+// readCopy gives the book after the head. It is safe on hostile bytes, and fails at the first section that is false.
+func readCopy(from io.Reader, cfg Config, head voter.Head) (*match.Matcher, error) {
+	r := bufio.NewReader(from)
+	encoded, err := readSection(r, maxCertificateBytes)
+	if err != nil {
+		return nil, err
+	}
+	anchor, err := wire.Decode[certified](encoded)
+	if err != nil {
+		return nil, err
+	}
+	empty := anchor.Chunks.Count == 0
+	if anchor.Height > head.Height || (!empty && !anchor.valid(cfg.Genesis)) {
+		return nil, errors.New("its anchor is in the future, or is not signed by f+1")
+	}
+	root, err := cfg.Blocks.rootAfter(anchor.Height, head)
+	if err != nil {
+		return nil, err
+	}
+	section, err := nextSection(r, maxLedgerBytes)
+	if err != nil {
+		return nil, err
+	}
+	state, err := ReadLedgerWithRoot(section, cfg.Genesis, root)
+	if err != nil {
+		return nil, err
+	}
+	var matcher *match.Matcher
+	switch {
+	case !empty:
+		matcher, err = readAnchorBook(r, cfg, anchor.Chunks)
+	case replica.StartsEmpty(state):
+		matcher = match.New(cfg.Genesis)
+	default:
+		err = errors.New("its anchor's book was not empty")
+	}
+	if err != nil {
+		return nil, err
+	}
+	for b, err := range cfg.Blocks.between(anchor.Height, head.Height) {
+		if err != nil {
+			return nil, err
+		}
+		state, err = matchAgain(r, matcher, state, b)
+		if err != nil {
+			return nil, fmt.Errorf("block %d: %w", b.Header.Height, err)
+		}
+	}
+	return matcher, nil
+}
+
+// readAnchorBook restores nothing until all the bytes have proved to be those that were signed.
+func readAnchorBook(r *bufio.Reader, cfg Config, signed block.List) (*match.Matcher, error) {
+	section, err := nextSection(r, int64(signed.Count)*chunkBytes)
+	if err != nil {
+		return nil, err
+	}
+	spooled, err := writeChunked(cfg.Dir, 0, func(w io.Writer) error {
+		_, err := io.Copy(w, section)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer spooled.file.Close()
+	if block.ListOf(spooled.tree) != signed {
+		return nil, errors.New("its anchor's book is not the one that was signed")
+	}
+	return match.Restore(cfg.Genesis, spooled.contents())
+}
+
+// matchAgain reads a block's batches, applies them to the book, and returns the ledger after the block.
+func matchAgain(r *bufio.Reader, matcher *match.Matcher, parent *ledger.State, b *block.Block) (*ledger.State, error) {
+	section, err := readSection(r, maxBatchesBytes)
+	if err != nil {
+		return nil, err
+	}
+	var raws [][]byte
+	list := wire.NewReader(section)
+	for len(list.Rest()) > 0 && list.Err() == nil && len(raws) < int(lane.MaxBlockWork) {
+		raws = append(raws, list.Bytes(len(section)))
+	}
+	if err := list.Close(); err != nil {
+		return nil, err
+	}
+	batches, err := lane.Link(parent.Cut(), b.Body.Cut, raws)
+	if err != nil {
+		return nil, err
+	}
+	span := spanOf(parent.Genesis(), batches, b.Body.Usage)
+	result := matcher.Run(parent, replica.InputOf(b.Header.Height, b.Header.Time, b.Body.Cut, span))
+	if result.Header != b.Header {
+		return nil, errors.New("the match gives another header")
+	}
+	matcher.Commit()
+	return result.State, nil
+}
+
+// spanOf checks signatures only in the lanes for which the block's witnesses do not vouch.
+func spanOf(g *genesis.Genesis, batches []*lane.Batch, usage []block.Usage) lane.Span {
+	checked := make([]lane.Checked, len(batches))
+	var doubted []*lane.Checked
+	for i, b := range batches {
+		checked[i] = lane.Checked{Batch: b, Verdict: lane.Vouched}
+		vouched := int(b.Origin) < len(usage) && usage[b.Origin].Sound
+		if !vouched {
+			doubted = append(doubted, &checked[i])
+		}
+	}
+	if len(doubted) > 0 {
+		lane.Verify(g, nil, doubted)
+	}
+	return lane.Merge(checked, len(g.Validators))
+}
