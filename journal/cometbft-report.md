@@ -14,8 +14,9 @@ you are aware of these defects.
 | 3. The evidence pool | One validator | Every block is slower, and a start takes time that grows with the square of the backlog |
 | 4. A lock that is not released | f faulty votes, and one honest validator that lags | A height is never decided, even after the faulty have left |
 | 5. The size of a decoded commit | One peer | A message of 31 MiB allocates 7 GiB |
+| 6. A padded vote | One validator | A vote of 100 bytes holds 1 MiB for as long as it is kept |
 
-We reproduced 1 and 2 in your own `consensus` package, with [the tests below](#tests). We saw all five on networks of our application,
+We reproduced 1 and 2 in your own `consensus` package, with [the tests below](#tests). We saw all of them on networks of our application,
 which uses your state machine, log, stores and transport, but its own gossip. We have not attacked a network of stock nodes.
 
 ## 1. Two encodings of one block
@@ -92,6 +93,15 @@ If another honest validator is locked on the new block and the faulty stop votin
 
 An empty `CommitSig` is two bytes on the wire and eighty in memory, and `Unmarshal` appends each before anything counts them. `MaxCommitBytes` is no guard,
 as it allows over 3,000 bytes for a signature. We met this in a message of our own, and have not looked at which of yours carry a commit that large.
+
+## 6. A padded vote
+
+The generated `Unmarshal` reads a `bytes` field with `append(m.Signature[:0], ...)`. If the field is given twice, first with 1 MiB and then with the real
+64 bytes, the slice is short and keeps the long array. `Size` and `ValidateBasic` see a vote of about 100 bytes, and `VoteFromProto` keeps the slice. So
+whatever holds the vote holds a megabyte. We met this in a queue of our own, where one peer pinned 570 MiB. By reading, a validator's true votes in a
+`VoteSet`, and the parts in a `PartSet`, can be padded in the same way. We did not measure those.
+
+**Suggested fix.** Have the consensus reactor refuse, in `FilterMsgBytes`, a message that is longer than its own encoding, as we now do.
 
 ## Tests
 

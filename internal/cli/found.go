@@ -86,7 +86,8 @@ func genesisCommand() *cobra.Command {
 		Long: `Check each card, and write the folder that every operator needs for "halyard join".
 It needs no secret and makes none. All validators get the same power, and the order
 of their turns is drawn at random, so run it only once every card is in. To change
-those, or markets or rules, edit genesis.json; "halyard check --genesis" gives its new hash.`,
+those, or markets or rules, edit genesis.json; "halyard check --genesis" gives its new hash.
+Keep powers small: over their greatest common divisor, they may add up to 50,000.`,
 		Example: "  halyard genesis --chain-id halyard-1 --custodians KEY,KEY,KEY cards/*.json",
 		Args:    usage.Arguments(1, genesis.MaxValidators),
 		RunE:    func(cmd *cobra.Command, paths []string) error { return f.assemble(cmd.OutOrStdout(), paths) },

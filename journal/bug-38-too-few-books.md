@@ -1,0 +1,39 @@
+# Bug 38: trading stops for as long as too few books are in touch
+
+**Status: fixed.**
+
+## How it showed
+
+With one validator of four down, two others restarted. One book was left, and only empty blocks committed until the fourth came back. If it came back without
+a book too, the book was reset, though an honest validator had all of it. The saved book ends that for restarts. This fix is for lost disks.
+
+## Cause
+
+A checkpoint needed f+1 vouchers, because the header's digest of the book can be forged. A reset needed a quorum with no book. Nothing covered the range between.
+
+## Fix
+
+[docs/recovery.md](../docs/recovery.md#too-few-books) has the rules.
+
+- **One book is enough.** All validators sign a checkpoint at agreed heights, the *anchor*, and keep it with the batches since (`recovery/anchor.go`). A validator
+  with no book takes those from one peer, and matches the blocks again against its own headers (`recovery/copy.go`).
+- **If no copy can be had, the reset comes by itself** (`recovery/despair.go`). Those who have a book consent too, but only after f+1 others have, and only if they
+  cannot get f+1 signatures for a checkpoint. If they can, they pass those on, and that checkpoint needs only one donor.
+
+A hash in the header that resists forgery would need no anchor. It was set aside: it costs work for every order, and changes the header for every client.
+
+## Cost
+
+- Five new kinds of message, and the folder `data/book/anchor`.
+- Every validator writes one more checkpoint every 256 blocks, or every 1,024 with 3 million orders, **all at the same height**. By earlier figures that is 1 to 9 s of
+  a core every four minutes at the peak. Its effect on latency there was not measured.
+- By arithmetic, about 3 GB more disk at the peak. A copy is then up to 2.6 GB, so one donor with 1 Gbit/s would need a quarter of an hour for 40 askers.
+  Trading is stopped meanwhile. Only small books were run: trading resumed in 3 to 8 s from a copy, and in 11 s by a reset after a false one.
+- A book that was itself fetched since the last anchor cannot be copied. If only such books are left, they are reset after 8 s, even if validators that are down have more.
+- Liars can put off a reset, by 40 s or by their downloads.
+
+## Tests
+
+`TestOneHonestBookIsEnough` (the holder stays up or restarts; the others jump; the anchor is false), `TestACopyIsTakenOnlyIfItProvesItself` and `TestWhenAValidatorDespairsOfABook`.
+With the saved books kept and removed: `TestCrashesOfOneValidatorAtATimeDoNotEndTrading`, `TestTradingResumesWithOneBookLeftAndOneValidatorDown`,
+`TestTradingResumesWithOneValidatorDownAfterOthersRestart`, and the case that first showed it on real processes. The simulator no longer stops liars to end this stall.

@@ -1,0 +1,25 @@
+# Bug 41: padded votes run every validator out of memory
+
+**Status: fixed.**
+
+## How it showed
+
+One liar made a validator hold 570 MiB of early votes, where the bound is 40. Sixteen could fill a machine.
+
+## Cause
+
+A vote gave its signature twice, first with 1 MiB. The protobuf decoder shortens the slice and keeps its array, and the inbox counted the size of a fresh encoding.
+The decoder is CometBFT's, so [the report](cometbft-report.md) describes it.
+
+## Fix
+
+The engine sees each consensus message's bytes first (`engine/padding.go`). It drops a peer whose message is longer than its own encoding, or whose vote or proposal
+is over 512 bytes. That covers every later holder of the message too.
+
+## Cost
+
+Each consensus message is decoded twice. That was not measured. The other bounds on a peer are as they were: [docs/peer-bounds.md](../docs/peer-bounds.md#what-it-adds-up-to) has their sum.
+
+## Tests
+
+`TestALiarsEarlyVotesHoldNoMoreMemoryThanTheirBound`.

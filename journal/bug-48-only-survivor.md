@@ -1,0 +1,24 @@
+# Bug 48: the chain stays halted beside a survivor that has the whole ledger
+
+**Status: fixed.**
+
+## How it showed
+
+Three validators of four lost their disks. The fourth had pruned its old blocks, or had once jumped over them. The chain never went on.
+
+## Cause
+
+A ledger needed f+1 offers, though a committed block gives its root.
+
+## Fix
+
+Every fetched ledger is now checked against its block: the header's root, or for an empty block the root in CometBFT's header. A validator that cannot get its next
+block takes a ledger from one peer. Such peers are tried in turn, the smallest offer first (`recovery/ledger.go`, `finder.lone`).
+
+## Cost
+
+The block is fetched before the ledger, and the ledger is hashed once more. Each liar can waste a download of up to 512 MiB for each of an honest peer's.
+
+## Tests
+
+`TestAWipedQuorumRecoversFromItsOnlySurvivor`, `TestTheChainResumesFromOneSurvivorThatHasPrunedItsBlocks` and `TestLoneDonorsTakeTurns`. The adversary no longer excuses this halt.
