@@ -146,10 +146,20 @@ func (c *Client) Genesis() *genesis.Genesis { return c.config.Genesis }
 // Head is the newest block, and is never below one that the Client has proved before. A validator can
 // pass off an old block as its newest, so one that is not recent by our clock sends us on to ask the rest.
 func (c *Client) Head(ctx context.Context) (Block, error) {
+	return c.newestOf(ctx, func(conn *Conn, ctx context.Context) (Block, error) { return conn.Block(ctx, 0) })
+}
+
+// LastBlock is Head, but also answers while the chain is halted, when no validator can confirm that its block is the newest.
+// A Client starts from it, since it may have orders to cancel then.
+func (c *Client) LastBlock(ctx context.Context) (Block, error) {
+	return c.newestOf(ctx, (*Conn).lastBlock)
+}
+
+func (c *Client) newestOf(ctx context.Context, fetch func(*Conn, context.Context) (Block, error)) (Block, error) {
 	var newest Block
 	errOld := errors.New("its newest block is old")
 	err := c.askAboutNow(ctx, func(ctx context.Context, conn *Conn, proved unit.Height) error {
-		b, err := conn.Block(ctx, 0)
+		b, err := fetch(conn, ctx)
 		if err != nil {
 			return err
 		}

@@ -2,8 +2,8 @@
 import { lotValue } from "./judge.mjs";
 import { decodeFill, decodeStatement, micros } from "./wire.mjs";
 
-const STALE_MS = 4000,
-  SLACK_MS = 400,
+// An answer takes in every block that was seen before its question was sent. A socket's push answers no question.
+const PUSH_AGE_MS = 4400,
   OPEN = ["resting", "armed", "waiting"];
 const bare = (address) => address.slice(2).toLowerCase(),
   same = (a, b) => a.length === b.length && a.every((x, i) => x === b[i]);
@@ -62,23 +62,17 @@ export function answers(j) {
     const { method, query, answer } = q,
       name = query.type ?? method,
       who = () => `${j.about(q.node, q.sentAt)}, ${name} ${JSON.stringify(query)}`;
-    const oldest = j.heightAt(q.sentAt - STALE_MS - SLACK_MS),
+    const oldest = j.heightAt(q.sentAt - 1),
       newest = Math.min(top, j.heightAt(q.doneAt + 1000) + 1);
     const spell = j.spells.findLast((s) => s.node === q.node && s.from <= q.doneAt),
       recovering = spell && ["wipe", "old"].includes(spell.what) && q.sentAt < spell.to + 5000;
     const fresh = (promise, height) => {
       const age = q.sentAt - (blocks[height]?.seenAt ?? Infinity);
       j.most("oldest answer about the present, ms", age);
-      if (recovering)
-        check(
-          62,
-          age <= STALE_MS + SLACK_MS,
-          "answered before it had caught up",
-          () => `${who()}: height ${height}, ${age} ms old`,
-        );
+      if (recovering) check(62, age <= 0, "answered before it had caught up", () => `${who()}: height ${height}, ${age} ms old`);
       return check(
         promise,
-        age <= STALE_MS + SLACK_MS,
+        age <= 0,
         `stale ${name}`,
         () => `${who()}: height ${height}, which the chain had left ${age} ms before`,
       );
@@ -507,7 +501,7 @@ export function answers(j) {
         if (!answer.more)
           check(
             65,
-            !(blocks[to - 1].seenAt < q.sentAt - STALE_MS - SLACK_MS),
+            !(blocks[to - 1].seenAt < q.sentAt),
             `${name} says that no blocks remain`,
             () =>
               `${who()}: next ${to}, which committed ${q.sentAt - blocks[to - 1].seenAt} ms before; the chain was at ${j.heightAt(q.sentAt)}`,
@@ -675,7 +669,7 @@ export function answers(j) {
         age = m.at - (next?.seenAt ?? Infinity);
       check(
         90,
-        age <= STALE_MS + SLACK_MS,
+        age <= PUSH_AGE_MS,
         "a stale l2Book was pushed",
         () => `${who()}: at ${j.when(m.at)}, ${age} ms after the chain had left it`,
       );

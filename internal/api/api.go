@@ -34,6 +34,9 @@ import (
 type Node interface {
 	gate.Node
 
+	// Confirm waits until the ledger has every block that was committed before the call, and returns a height that
+	// none of those is above. If it cannot be sure of that, it refuses with CatchingUp.
+	Confirm(context.Context) (unit.Height, error)
 	Status() Status
 	// Network is how this validator sees all of them.
 	Network() census.View

@@ -5,6 +5,7 @@ package api
 import (
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,8 +19,22 @@ func (x *exchange) confirmCurrent(ctx context.Context) (unit.Height, error) {
 	if x.node.CatchingUp() {
 		return 0, gate.ErrCatchingUp
 	}
+	if _, err := x.node.Confirm(ctx); err != nil {
+		return 0, err
+	}
 	_, height := x.node.Ledger()
 	return height, x.archive.AwaitBlock(ctx, height) // the ledger gets a block a moment before the archive
+}
+
+// statusPatience is how long GetStatus waits to be confirmed. It must answer promptly, and can say that it is not.
+const statusPatience = 750 * time.Millisecond
+
+// isCurrent is confirmCurrent for a status.
+func (x *exchange) isCurrent(ctx context.Context) bool {
+	patience, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	_, err := x.confirmCurrent(patience)
+	return err == nil
 }
 
 // confirmBook is confirmCurrent for a question about the book, which follows the blocks at its own pace.

@@ -40,13 +40,14 @@ func describeGenesis(g *genesis.Genesis) (*pb.GetGenesisResponse, error) {
 	return &pb.GetGenesisResponse{ChainId: g.ChainID, Hash: g.Hash().String(), Json: string(text)}, err
 }
 
-func (x *exchange) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+func (x *exchange) GetStatus(ctx context.Context, _ *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	current := x.isCurrent(ctx)
 	s := x.node.Status()
 	state, _ := x.node.Ledger()
 	return connect.NewResponse(&pb.GetStatusResponse{
 		ChainId: x.genesis.ChainID, Validator: uint32(s.Validator), Observer: s.Observer,
 		Height: uint64(s.Height), Time: int64(s.Time), LedgerRoot: s.LedgerRoot.String(), Clock: time.Now().UnixMicro(),
-		CatchingUp: x.node.CatchingUp(), Voting: s.Voting, Witnessing: s.Witnessing,
+		CatchingUp: !current, Voting: s.Voting, Witnessing: s.Witnessing,
 		HasBook: s.HasBook, BookHeight: uint64(s.BookHeight), BookOrders: s.Book.Orders, BookDigest: s.Book.Digest,
 		ServedBytes: servedBytes.Load(),
 		Peers:       uint32(s.Peers), ReceivedBytes: s.ReceivedBytes, SentBytes: s.SentBytes, IdFloor: uint64(state.Floor()),

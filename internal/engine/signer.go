@@ -29,6 +29,8 @@ type signer struct {
 	mu       sync.Mutex               // for record and missed
 	record   *signrecord.File
 
+	precommitted atomic.Int64 // the highest height at which it has precommitted a block in this run
+
 	remote  RemoteSigner    // nil if the key is here
 	missed  []cmtproto.Vote // the last that remote was asked for and did not sign
 	refused atomic.Bool     // remote would not sign the last vote
@@ -96,6 +98,7 @@ func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 func (s *signer) sign(vote *cmtproto.Vote) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.notePrecommit(vote)
 	if s.remote != nil {
 		return s.stopIfUnsaved(s.signVoteRemotely(vote))
 	}

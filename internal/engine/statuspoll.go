@@ -380,8 +380,14 @@ func (p *statusPoll) awaited() bool {
 func (p *statusPoll) standing() (current, voting bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	current = p.status.Current(time.Now())
-	return current, current && !p.guard.SittingOut()
+	now := time.Now()
+	return p.status.Current(now), p.status.InTouch(now) && !p.guard.SittingOut()
+}
+
+func (p *statusPoll) inTouch() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.status.InTouch(time.Now())
 }
 
 // survey returns the highest block known to be decided, and who claims to hold a given one.

@@ -51,6 +51,8 @@ type Source interface {
 	AnswerBook(ctx context.Context, kind mesh.Kind, request []byte) []byte
 	// Admit passes envelopes through the node's gate.
 	Admit(context.Context, []gate.Forwarded) []error
+	// Confirm returns a read index that was taken after the call began.
+	Confirm(context.Context) (unit.Height, error)
 	Status() Status
 }
 
@@ -125,6 +127,7 @@ func (s *Server) handler() http.Handler {
 	mux.Handle("POST /ledger", s.handle(0, s.serveLedger))
 	mux.Handle("POST /orders", s.handle(2*maxOrderBytes, s.takeOrders))
 	mux.Handle("POST /ask/{number}", s.handle(maxAskBytes, s.answerAsk))
+	mux.Handle("POST /index", s.handle(0, s.serveIndex))
 	mux.Handle("POST /status", s.handle(0, s.serveStatus))
 	return mux
 }

@@ -61,6 +61,10 @@ const (
 	KindNoStatements  // control: a refusal of that request
 	KindStatements    // annex: the statements
 
+	// Package readindex confirms that a validator has the newest block.
+	KindAskPrecommitted // control: a request for the highest block that the receiver has precommitted
+	KindPrecommitted    // control: the answer to that request
+
 	kindsEnd
 )
 
@@ -106,6 +110,9 @@ var kindNames = [kindsEnd]string{
 	KindAskStatements: "ask-statements",
 	KindNoStatements:  "no-statements",
 	KindStatements:    "statements",
+
+	KindAskPrecommitted: "ask_precommitted",
+	KindPrecommitted:    "precommitted",
 }
 
 // Kinds lists every kind that validators send.

@@ -38,6 +38,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/hlapi"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/outcomes"
+	"github.com/halyard-exchange/halyard/internal/readindex"
 	"github.com/halyard-exchange/halyard/internal/recovery"
 	"github.com/halyard-exchange/halyard/internal/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/replica"
@@ -105,6 +106,8 @@ type node struct {
 	standing *conduct.Standing
 	jury     *conduct.Jury
 	census   *census.Census
+
+	readIndex *readindex.Poller
 
 	opened []func() error // how to close each, in the order opened
 }
@@ -202,6 +205,9 @@ func (n *node) close() {
 }
 
 func (n *node) run(ctx context.Context) error {
+	n.readIndex = readindex.New(readindex.Config{
+		Self: n.self, Validators: n.Genesis.Validators, Control: n.control, Head: n.voter.Head, Precommitted: n.precommitted,
+	})
 	for _, m := range []mesh.Network{n.control, n.orders} {
 		m.Start()
 		n.opened = append(n.opened, m.Close)
@@ -219,7 +225,8 @@ func (n *node) run(ctx context.Context) error {
 	defer n.running.Store(nil)
 
 	group, ctx := errgroup.WithContext(ctx)
-	n.startParts(ctx, group, consensus, consensus.Syncing)
+	n.startParts(ctx, group, consensus, func() bool { return !consensus.InTouch() })
+	group.Go(func() error { return n.readIndex.Run(ctx) })
 	group.Go(func() error { return n.census.Run(ctx, running.bulletin) })
 	group.Go(func() error { return n.history.Run(ctx) })
 	group.Go(func() error { return n.ledgers.Serve(ctx) })

@@ -47,6 +47,7 @@ type observer struct {
 	peers     mesh.Network // the upstreams, as recovery and outcomes see them
 	commits   *engine.Commits
 	follower  *follow.Follower
+	readIndex *follow.IndexAsker
 	lanes     *follow.Lanes
 	forwarder *follow.Forwarder
 	previews  *watch.Value[*follow.Preview]
@@ -106,6 +107,7 @@ func (o *observer) assemble() error {
 	o.commits = engine.NewCommits(o.Genesis.ChainID, o.engineValidators())
 	o.previews = watch.New[*follow.Preview](nil)
 	o.voter = voter.New(height, state)
+	o.readIndex = follow.NewIndexAsker(o.upstreams, o.voter.Head)
 	o.forwarder = follow.NewForwarder(o.upstreams)
 
 	lanes := follow.LanesConfig{
@@ -160,6 +162,7 @@ func (o *observer) run(ctx context.Context) error {
 	group.Go(func() error { return o.lanes.Run(ctx) })
 	group.Go(func() error { return o.replica.Follow(ctx) })
 	group.Go(func() error { return o.forwarder.Run(ctx) })
+	group.Go(func() error { return o.readIndex.Run(ctx) })
 	group.Go(func() error { return o.seeker.Run(ctx, o.CatchingUp) })
 	group.Go(func() error { return o.outcomes.Run(ctx, o.CatchingUp) })
 	group.Go(func() error { return o.backfill.Fill(ctx, o.commits.Verify) })
@@ -198,6 +201,8 @@ func (o *observer) apply(d engine.Decided, result *ledger.Result) (err error) {
 }
 
 func (o *observer) CatchingUp() bool { return o.follower.Behind() }
+
+func (o *observer) Confirm(ctx context.Context) (unit.Height, error) { return o.readIndex.Confirm(ctx) }
 
 func (o *observer) KeepsUp() bool { return o.upstreams.LevelWith(o.voter.Head.Load().Height) }
 

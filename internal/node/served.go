@@ -41,6 +41,20 @@ func (s shared) Ledger() (*ledger.State, unit.Height) {
 
 func (s served) CatchingUp() bool { return s.engine.Syncing() }
 
+func (s served) KeepsUp() bool { return s.engine.InTouch() }
+
+func (s served) Confirm(ctx context.Context) (unit.Height, error) { return s.readIndex.Confirm(ctx) }
+
+// precommitted is that of readindex.Config.
+func (n *node) precommitted() (unit.Height, bool) {
+	running := n.running.Load()
+	if running == nil {
+		return 0, false
+	}
+	height, known := running.engine.Precommitted()
+	return unit.Height(height), known
+}
+
 func (s shared) BookLag() time.Duration { return s.replica.Lag() }
 
 func (s served) Admits(e *envelope.Envelope) error { return s.gossip.Admits(e) }

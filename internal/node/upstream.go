@@ -103,7 +103,7 @@ func (s validatorSource) Admit(ctx context.Context, envelopes []gate.Forwarded) 
 }
 
 func (s validatorSource) Status() follow.Status {
-	return s.statusForObservers(!s.CatchingUp())
+	return s.statusForObservers(s.KeepsUp())
 }
 
 func (n *node) statusForObservers(current bool) follow.Status {

@@ -44,6 +44,12 @@ func (p PeerPowers) Third(in func(peer int) bool) bool {
 	return 3*p.withSelf(in) >= p.total
 }
 
+// ThirdWithoutSelf reports whether the peers in the set have at least a third of the power by themselves, which is
+// more than liars may have.
+func (p PeerPowers) ThirdWithoutSelf(in func(peer int) bool) bool {
+	return 3*p.withoutSelf(in) >= p.total
+}
+
 // OverAThirdWithoutSelf reports whether the peers in the set have over a third of the power by themselves, so that
 // one of them is honest.
 func (p PeerPowers) OverAThirdWithoutSelf(in func(peer int) bool) bool {

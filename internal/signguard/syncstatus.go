@@ -3,8 +3,8 @@ package signguard
 import "time"
 
 const (
-	// currentFor is how long evidence of being current holds. So it bounds how stale a validator's answers can be
-	// before it says that it is catching up.
+	// currentFor is how long evidence of being current holds. Answers do not rest on it: each question about the
+	// present has the validator's height confirmed afresh (package readindex).
 	currentFor = 4 * time.Second
 	// freshFor is how recent a block's votes, or a peer's answer, must be to count as evidence.
 	freshFor = time.Second
@@ -20,12 +20,30 @@ const (
 // recent evidence, which is a block whose votes were cast just now, or answers to a recent poll. So a validator that
 // was paused or is cut off finds that out, although it hears nothing.
 type SyncStatus struct {
-	powers       PeerPowers
-	proven       int64 // the highest block that is known to be decided
-	applied      int64 // the highest block that the app has
-	currentUntil time.Time
-	peers        []PeerStatus // by validator
-	own          Disk
+	powers  PeerPowers
+	proven  int64 // the highest block that is known to be decided
+	applied int64 // the highest block that the app has
+	current lease
+	inTouch lease        // it lasts at least as long
+	peers   []PeerStatus // by validator
+	own     Disk
+}
+
+// A lease is the time until which evidence holds.
+type lease struct{ until time.Time }
+
+// holds looks at the wall clock too, since the monotonic one stops while a machine sleeps.
+func (l lease) holds(now time.Time) bool {
+	return now.Before(l.until) && now.Round(0).Before(l.until)
+}
+
+// extend makes the lease last until the evidence is currentFor old. Evidence dated in the future counts from now.
+func (l *lease) extend(evidence, now time.Time) {
+	age := max(now.Sub(evidence), 0)
+	until := now.Add(currentFor - age)
+	if until.After(l.until) || !l.holds(now) {
+		l.until = until
+	}
 }
 
 // A PeerStatus is what a peer said about its blocks in its last answer.
@@ -59,19 +77,26 @@ func (s *SyncStatus) Prove(height int64) {
 // Apply notes that the app has a block. voted is the median time of the votes that decided it.
 func (s *SyncStatus) Apply(height int64, voted, now time.Time) {
 	wasCurrent := s.Current(now)
+	wasInTouch := s.InTouch(now)
 	s.applied = height
 	s.Prove(height)
 	justArrived := now.Sub(voted).Abs() < freshFor && s.near()
-	if wasCurrent || justArrived {
-		s.extend(voted, now)
-	} else {
-		s.currentUntil = time.Time{}
+	// Votes from the future show that the clock has stood still, and so that the block may be of any age.
+	clockIsRight := voted.Sub(now) < currentFor
+	renew := func(l *lease, held bool) {
+		if justArrived || held && clockIsRight {
+			l.extend(voted, now)
+		} else {
+			*l = lease{}
+		}
 	}
+	renew(&s.current, wasCurrent)
+	renew(&s.inTouch, wasInTouch)
 }
 
-// Review draws on the peers' answers. To become current takes a quorum that is no further on than this validator.
-// To stay current takes only a third, since no quorum can have gone ahead without them. So a chain that has merely
-// halted goes on answering.
+// Review draws on the peers' answers. To become current takes a quorum that is no further on than this validator, and
+// every block that is proven. To stay current takes a third of the power in peers, so that one of them is honest.
+// To stay in touch takes a third with the validator itself, since no quorum of honest validators can go on without them.
 //
 // Only a validator with an intact disk counts, since any other may have been further on. Failing those, it takes all.
 func (s *SyncStatus) Review(now time.Time) {
@@ -85,10 +110,15 @@ func (s *SyncStatus) Review(now time.Time) {
 	witness := func(peer int) bool { return noFurtherOn(peer) && s.peers[peer].Disk == Intact }
 	heard := func(peer int) bool { return noFurtherOn(peer) && s.peers[peer].Disk != Outdated }
 
-	staysCurrent := s.own == Intact && s.Current(now) && s.powers.Third(witness)
 	quorumWitnesses := s.powers.QuorumWithoutSelf(witness) || s.own == Intact && s.powers.Quorum(witness)
-	if staysCurrent || quorumWitnesses || s.powers.All(heard) {
-		s.extend(since, now)
+	becomesCurrent := s.proven <= s.applied && (quorumWitnesses || s.powers.All(heard))
+	staysCurrent := s.own == Intact && s.Current(now) && s.powers.ThirdWithoutSelf(witness)
+	staysInTouch := s.own == Intact && s.InTouch(now) && s.powers.Third(witness)
+	if becomesCurrent || staysCurrent {
+		s.current.extend(since, now)
+	}
+	if becomesCurrent || staysCurrent || staysInTouch {
+		s.inTouch.extend(since, now)
 	}
 }
 
@@ -96,19 +126,15 @@ func (s *SyncStatus) near() bool {
 	return s.proven <= s.applied+nearLag && s.own != Outdated
 }
 
-// extend keeps the validator current until the evidence is currentFor old. Evidence dated in the future counts
-// from now.
-func (s *SyncStatus) extend(evidence, now time.Time) {
-	age := max(now.Sub(evidence), 0)
-	until := now.Add(currentFor - age)
-	if until.After(s.currentUntil) {
-		s.currentUntil = until
-	}
+// Current reports whether the validator has recent evidence that it has the newest blocks.
+func (s *SyncStatus) Current(now time.Time) bool {
+	return s.current.holds(now) && s.proven <= s.applied+farLag && s.own != Outdated
 }
 
-// Current reports whether the validator may answer as one that has the newest blocks.
-func (s *SyncStatus) Current(now time.Time) bool {
-	return now.Before(s.currentUntil) && s.proven <= s.applied+farLag && s.own != Outdated
+// InTouch reports whether the validator is current, or else the chain seems to have halted since it was.
+// Liars can bring that about, so it decides only what is safe on any ledger, such as whether to take cancels.
+func (s *SyncStatus) InTouch(now time.Time) bool {
+	return s.inTouch.holds(now) && s.proven <= s.applied+farLag && s.own != Outdated
 }
 
 // NeedsEvidence reports whether it is time to poll the peers, because the validator is not current or soon will not be.

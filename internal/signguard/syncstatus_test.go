@@ -29,10 +29,10 @@ func TestBeingCurrentNeedsRecentEvidence(t *testing.T) {
 
 	for range 10 {
 		now = now.Add(currentFor / 2)
-		answer(19, 9, now)
+		answer(20, 9, now)
 	}
-	expect("halted, in touch with a third", true)
-	answer(19, 1<<40, now)
+	expect("halted, in touch with a third that liars cannot make up", true)
+	answer(20, 1<<40, now)
 	expect("after claims of a great height, with no commit", true)
 	now = now.Add(currentFor)
 	answer(18, 9, now)

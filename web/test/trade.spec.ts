@@ -97,11 +97,15 @@ test("in a halt an order shows as sent, and does not trade on the quotes that th
   await place(page, "Buy", "0.004", "70000");
   await expect(newest(page)).toContainText(/Buy 0.00400.*(Refused|Unknown)/);
   await expect(early).toContainText("Sent");
-  expect(complaints).toEqual([]);
+  // In a halt no validator can confirm that it is current, so each refuses the page's questions. Chromium logs that.
+  const refused = (line: string) => line.includes("status of 503");
+  expect(complaints.filter((line) => !refused(line))).toEqual([]);
   for (const v of [2, 3]) devnet.signal(v, "SIGCONT");
   await expect(early).toContainText(/Dropped.*cancel-only.*✓ Block/);
   await expect(page.getByRole("alert")).toBeHidden();
   await expect(rows(page, "positions")).toContainText(["Long 0.01000"]);
+  const inTheHalt = complaints.splice(0);
+  expect(inTheHalt.filter((line) => !refused(line))).toEqual([]);
   // Once blocks trade again, the same order fills.
   await quoted(page);
   await place(page, "Buy", "0.001", "70000");

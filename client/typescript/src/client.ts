@@ -236,6 +236,11 @@ export class Client {
     return this.#pool.head(signal);
   }
 
+  /** As `head`, but it also answers while the chain is halted, when no validator can confirm that its block is the newest. */
+  lastBlock({ signal }: Abortable = {}): Promise<Block> {
+    return this.#pool.lastBlock(signal);
+  }
+
   /** Fetches and checks the block at a height. */
   block(height: number, { signal }: Abortable = {}): Promise<Block> {
     return this.#pool.ask((conn, signal) => conn.block(height, signal), signal);

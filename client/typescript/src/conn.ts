@@ -59,6 +59,19 @@ export class Conn {
     return this.verify(block, height);
   }
 
+  /** The validator's newest block, even if it cannot confirm that it is. It must still be voting, as it is in a halt. */
+  async lastBlock(signal: AbortSignal): Promise<Block> {
+    try {
+      return await this.block(0, signal);
+    } catch (error) {
+      const reason = reasonFor(error, signal);
+      if (!(reason instanceof Refusal) || reason.code !== "catching_up") throw error;
+      const status = await this.api.getStatus({}, { signal });
+      if (!status.voting) throw error;
+      return this.block(Number(status.height), signal);
+    }
+  }
+
   /** Checks a block that must be at the given height, unless that is 0. */
   async verify(claimed: ClaimedBlock | undefined, height: number): Promise<Block> {
     const [block] = await this.verifyRun([claimed?.proof], height);

@@ -165,11 +165,20 @@ export class Pool {
    * The newest block, which is never below one that has been proved before. A validator can pass off an old one as its
    * newest, so one that is not recent sends us on to the rest.
    */
-  async head(signal?: AbortSignal): Promise<Block> {
+  head(signal?: AbortSignal): Promise<Block> {
+    return this.#newestOf((conn, signal) => conn.block(0, signal), signal);
+  }
+
+  /** As `head`, but it also answers while the chain is halted. A client starts from it, since it may have orders to cancel then. */
+  lastBlock(signal?: AbortSignal): Promise<Block> {
+    return this.#newestOf((conn, signal) => conn.lastBlock(signal), signal);
+  }
+
+  async #newestOf(fetch: (conn: Conn, signal: AbortSignal) => Promise<Block>, signal?: AbortSignal): Promise<Block> {
     let newest: Block | undefined;
     try {
       await this.askAboutNow(async (conn, signal, proved) => {
-        const block = await conn.block(0, signal);
+        const block = await fetch(conn, signal);
         if (block.height < proved) throw new Behind(block.height, proved);
         if (!newest || block.height > newest.height) newest = block;
         if (this.now() - block.time > 2 * 1000 * this.options.patienceMs) throw new Error("its newest block is old");

@@ -188,7 +188,7 @@ export class Sender {
   /** Follows the account's outcomes, if nothing does. It finds the height to start from first, so that none of a later send is missed. */
   track(): Promise<void> {
     this.#idleBlocks = 0;
-    return (this.#tracking ??= this.pool.head().then(
+    return (this.#tracking ??= this.pool.lastBlock().then(
       ({ height }) => void this.#settle(height + 1),
       (error) => {
         this.#tracking = undefined;

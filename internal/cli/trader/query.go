@@ -173,7 +173,7 @@ func showStatus(ctx context.Context, s *session, _ []string) error {
 	for i, endpoint := range s.directory.Endpoints {
 		asking.Go(func() { views[i] = s.statusOf(ctx, endpoint) })
 	}
-	head, err := s.client.Head(ctx)
+	head, err := s.client.LastBlock(ctx)
 	asking.Wait()
 	if !slices.ContainsFunc(views, func(v statusView) bool { return v.status != nil }) && err != nil {
 		return err

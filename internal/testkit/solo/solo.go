@@ -100,6 +100,12 @@ func (c *Chain) History() *history.Index { return c.index }
 func (c *Chain) CatchingUp() bool        { return c.Behind.Load() }
 func (c *Chain) BookLag() time.Duration  { return time.Duration(c.Lag.Load()) }
 
+// Confirm has nobody to ask.
+func (c *Chain) Confirm(context.Context) (unit.Height, error) {
+	_, height := c.Ledger()
+	return height, nil
+}
+
 func (c *Chain) Ledger() (*ledger.State, unit.Height) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -21,7 +21,7 @@ export const useProvedIndex = (market: Market): Ticks | undefined => use(Index).
 export const useOwnAccount = () => use(OwnAccount);
 
 export function Live({ children }: { children: ReactNode }) {
-  const head = usePoll(STEADY, (client, options) => client.head(options), []);
+  const head = usePoll(STEADY, (client, options) => client.lastBlock(options), []);
   const exchange = usePoll(STEADY, (client, options) => client.query.getMarkets({}, options), []);
   const index = usePoll(STEADY, (client, options) => client.currentIndex(options), []);
   const account = useAccount(useSession().client.account);

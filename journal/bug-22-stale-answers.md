@@ -1,0 +1,39 @@
+# Bug 22: A node answered about the present from old state
+
+**Status: fixed.**
+
+## How it showed
+
+A validator that had just been cut off or paused called an order `resting` after its cancel was confirmed, for up to 4 s, and gave no height. With f liars for company it did so for ever.
+One that came back called itself current while it held the commit of a block that it lacked. An observer whose machine had been paused with its clock answered through the whole of its replay.
+
+## Cause
+
+Being current was a lease of 4 s, and commits did not wait for it to run out. The third that renewed it counted the validator itself. A block dated in the future renewed it too.
+
+## Fix
+
+No lease can be right, so answers no longer rest on one. After a question arrives, the validator asks all the others for the highest block that they have precommitted.
+It answers once a quorum is no further on than its own ledger and, for the book, its own book (`internal/readindex`). A quorum is needed, and not a third, so that one of
+a newer block's precommitters is both asked and honest. Questions that arrive together share one poll.
+
+An observer asks its source of blocks for that height, and waits for it. That has no proof. If the source lies, an answer can be as old as the observer's lease allows, which is 4 s.
+
+The lease remains, to refuse at once and to judge envelopes. It now needs a third without the validator itself, and every proven block. The wall clock can end it, and so can votes from the future.
+A validator that has lost it only because the chain seems halted still takes cancels, and the clients can still start from its last block.
+
+Every answer carries its height, and the clients refuse one below what they have proved.
+
+## Cost
+
+Each question about the present, and `GetStatus`, waits for a round trip to the nearest two thirds of the validators. It also waits up to 1 ms for each validator before its poll is sent, and sometimes for a block.
+By arithmetic that is about 0.2 s across five regions, which was not measured. Orders, cancels and open streams do not wait.
+
+**While more than f validators are out of reach, nobody answers about the present.** Before, a third in touch did. Past blocks are still served, and cancels are still taken.
+The control connection has two new messages, and the observers' link has one new call.
+
+## Tests
+
+`TestACutOffValidatorDoesNotCallACancelledOrderOpen` in `internal/node`, and all of `internal/readindex`. `TestLiarsAloneCannotKeepACutOffValidatorCurrent` and
+`TestAValidatorThatComesBackIsNotCurrentWhileItLacksAProvenBlock` in `internal/signguard`. `TestAnObserverThatWasPausedWithItsClockDoesNotAnswerAsCurrent` in `internal/follow`.
+The storm no longer allows an answer any age.
