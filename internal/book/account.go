@@ -19,6 +19,7 @@ type Account struct {
 	lastChange uint64 // see journal.base
 	slot       uint32 // its place in its section, times shard.Count, plus its shard
 	open       int32
+	bulk       int32 // the sum of its open orders'
 	prefix     prefix
 	hasPrefix  bool
 	address    unit.Address
@@ -41,6 +42,9 @@ func (a *Account) Address() unit.Address { return a.address }
 
 // OpenCount is the number of the account's orders in the book.
 func (a *Account) OpenCount() int { return int(a.open) }
+
+// Weight is OpenCount, with each order counted once more for each unit of its Bulk.
+func (a *Account) Weight() int { return int(a.open + a.bulk) }
 
 // Find returns the account's open order with that ID, or zero.
 func (a *Account) Find(id unit.ID) Handle {
@@ -86,6 +90,7 @@ func (b *Book) attach(r ref) {
 	a := b.owner(rec.account)
 	a.ids.set(entry{id: rec.ID, order: r, market: rec.Market})
 	a.open++
+	a.bulk += int32(rec.Bulk)
 	if rec.tied() {
 		b.tie(a, r)
 	}
@@ -103,6 +108,7 @@ func (b *Book) detach(r ref) {
 	a := b.owner(rec.account)
 	a.ids.set(entry{id: rec.ID})
 	a.open--
+	a.bulk -= int32(rec.Bulk)
 	if rec.tied() {
 		b.untie(a, r)
 	}

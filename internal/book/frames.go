@@ -185,6 +185,7 @@ func (d *frameDecoder) readOrder(f *frame, r *wire.Reader) {
 	o.Market = wire.Uint[unit.Market](r)
 	o.Ladder = wire.UpTo(r, ladderKinds-1)
 	o.Tag = wire.Uint[uint16](r)
+	o.Bulk = wire.Uint[uint8](r)
 	o.Price = wire.Int[unit.Ticks](r)
 	o.Size = wire.Int[unit.Lots](r)
 	o.Left = wire.Int[unit.Lots](r)

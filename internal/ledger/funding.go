@@ -79,9 +79,9 @@ func (d *Draft) samplePremiums(impacts []block.Impact) {
 // The orders that rested through such a block were at no risk, so they say nothing of the premium.
 // Otherwise a few dollars of wash trades in each block would shield any bid.
 //
-// A quarter of the room may be kept for triggers. What is left beyond that may be too little for a large request.
+// A quarter of the room may be kept for triggers, and a little more for other takers. What is left beyond that may be too little for a large request.
 func (d *Draft) mayHaveShutOutTakers() bool {
-	return d.CancelOnly() || d.TradeRoom() <= maxTradeRoom/4 || d.RequestRoom() <= maxRequestRoom/3
+	return d.CancelOnly() || d.TradeRoom() <= maxTradeRoom/3 || d.RequestRoom() <= maxRequestRoom/3
 }
 
 // premium is how far the index lies outside the impact prices, as a share of it.

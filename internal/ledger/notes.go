@@ -160,6 +160,7 @@ func (r *Result) transfers() (transfers []Transfer) {
 			t.From, t.Number = unit.Address{}, a.Number
 		case envelope.Withdraw:
 			t.To, t.Number, t.Destination = unit.Address{}, receipts[0].Number, a.Destination
+			t.Amount = receipts[0].Amount // which a withdrawal of everything does not state
 			receipts = receipts[1:]
 		case envelope.OpenSubaccount:
 			t.To = x.Account.Subaccount(uint16(a.Number))

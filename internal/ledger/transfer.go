@@ -82,7 +82,11 @@ func (s *State) DepositCredited(n uint64) bool {
 }
 
 func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refusal.Code {
-	if code := d.checkPayer(t, a.Amount); code != refusal.None {
+	amount := a.Amount
+	if amount == envelope.AllWithdrawable {
+		amount = t.cross.Withdrawable().Micros()
+	}
+	if code := d.checkPayer(t, amount); code != refusal.None {
 		return code
 	}
 	switch {
@@ -90,14 +94,14 @@ func (d *Draft) withdraw(t *Trader, id unit.ID, a *envelope.AccountAction) refus
 		return refusal.StalePrices
 	case d.time < d.pausedUntil:
 		return refusal.WithdrawalsPaused
-	case a.Amount > d.withdrawalRoom():
+	case amount > d.withdrawalRoom():
 		return refusal.WithdrawalLimit
 	}
-	d.debit(t, a.Amount)
-	d.changeCustody(-a.Amount)
+	d.debit(t, amount)
+	d.changeCustody(-amount)
 	d.withdrawals++
 	d.receipts = append(d.receipts, block.Withdrawal{
-		Number: d.withdrawals, Account: t.address, ID: id, Amount: a.Amount, Destination: a.Destination,
+		Number: d.withdrawals, Account: t.address, ID: id, Amount: amount, Destination: a.Destination,
 	})
 	return refusal.None
 }

@@ -36,6 +36,22 @@ func commonEnds(x *envelope.Excerpt, encoding []byte) book.Ends {
 	}
 }
 
+// An order keeps the whole of its EIP-712 request in the book, even if it is that request's last. So beyond
+// ordinaryBytes, it counts once more against its account's limit of open orders for each bulkBytes of the request.
+const (
+	ordinaryBytes = 512
+	bulkBytes     = 256
+)
+
+// bulkOf is how many more times an order from q counts. A native order has no request.
+func bulkOf(q *envelope.Request) uint8 {
+	if q == nil {
+		return 0
+	}
+	beyond := max(len(q.Encoding())-ordinaryBytes, 0)
+	return uint8((beyond + bulkBytes - 1) / bulkBytes)
+}
+
 // A trailer ends the evidence of an order whose numbers in the book are not all that it
 // was signed with. An order with a trigger has two prices where the book knows one, and a
 // reduce-only order may be cut. The trailer spares its excerpt, which may be a whole request,

@@ -2,6 +2,7 @@ package match
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -216,15 +217,47 @@ func (m *model) triggerStep(o *modelOrder) bool {
 	return paid
 }
 
-func (m *model) roomForTrade(maker, taker *modelOrder) bool {
+// reserveForTakers shares a twelfth of the placements' room among the accounts that are likely to take.
+func (m *model) reserveForTakers(queue []*modelOrder) {
+	stakes := map[unit.Address]int64{}
+	var total int64
+	for _, o := range queue {
+		wouldRest := o.TimeInForce.Rests() && len(m.crossing(o.Market, o.Side, o.Price)) == 0
+		if a := o.x.Account; !wouldRest && o.TimeInForce != envelope.PostOnly && o.Trigger == envelope.NoTrigger && stakes[a] == 0 && m.dollars(a) > 0 {
+			stakes[a] = m.dollars(a)
+			total += stakes[a]
+		}
+	}
+	takers := slices.SortedFunc(maps.Keys(stakes), func(x, y unit.Address) int {
+		return cmp.Or(cmp.Compare(stakes[y], stakes[x]), compareAddresses(x, y))
+	})
+	whole := min(m.tradeRoom()-m.keptTrades, m.draft.RequestRoom()-m.keptRequests) / 12
+	spare := whole
+	m.takersReserves = map[unit.Address]int{}
+	for _, a := range takers {
+		m.takersReserves[a] = int(int64(whole) * stakes[a] / total)
+		spare -= m.takersReserves[a]
+	}
+	for _, a := range takers[:min(spare, len(takers))] {
+		m.takersReserves[a]++
+	}
+}
+
+// roomForTrade also returns what a placement's trade would take from its account's reserve.
+func (m *model) roomForTrade(maker, taker *modelOrder) (fromReserve int, ok bool) {
 	cost := ledger.RequestCost(maker.x.Request) + ledger.RequestCost(taker.x.Request)
 	if taker.armed {
-		return cost == 0 || m.pay(claimant{account: taker.x.Account}, cost, m.draft.RequestRoom()-m.keptRequests)
+		return 0, cost == 0 || m.pay(claimant{account: taker.x.Account}, cost, m.draft.RequestRoom()-m.keptRequests)
 	}
-	if cost > 0 && m.keptRequests > 0 && m.draft.RequestRoom()-cost < m.keptRequests {
-		return false
+	trades, requests := m.tradeRoom()-m.keptTrades, m.draft.RequestRoom()-m.keptRequests
+	for _, reserve := range m.takersReserves {
+		trades -= reserve
+		requests -= reserve
 	}
-	return m.tradeRoom() > m.keptTrades
+	if trades > 0 && (cost == 0 || requests >= cost) {
+		return 0, true
+	}
+	return max(cost, 1), m.takersReserves[taker.x.Account] >= max(cost, 1)
 }
 
 func (m *model) tradeRoom() int { return min(m.room.trades, m.draft.TradeRoom()) }

@@ -31,7 +31,7 @@ func (t *turn) approved() bool { return t.staged.Handle != 0 }
 func (r *run) precheckAt(d *desk) {
 	for i := range d.placements {
 		if p := &d.placements[i]; !p.concluded {
-			p.trader.placing++
+			p.trader.placing += uint32(p.weight())
 		}
 	}
 	index := uint32(0)
@@ -50,7 +50,7 @@ func (r *run) precheck(p *placement, index uint32) {
 	}
 	t := p.trader
 	if t.placing > 0 { // this is the first of them
-		t.roomForAll = t.OpenCount()+int(t.placing) <= t.funds.MaxOpenOrders()
+		t.roomForAll = t.Weight()+int(t.placing) <= t.funds.MaxOpenOrders()
 		t.placing = 0
 	}
 	r.useID(p)
@@ -109,6 +109,6 @@ func (r *run) stage(p *placement, ladder book.Ladder, price unit.Ticks, left uni
 	evidence := r.book.KeepInBracket(t.Account, o.ClientID, p.bracket, s.evidence, commonEnds(&x, s.evidence))
 	return r.book.Stage(t.Account, book.Order{
 		ID: p.id, Market: o.Market, Ladder: ladder, Price: price, Size: o.Size, Left: left, Expiry: o.Expiry,
-		Tag: tagOf(o), TiedTo: positionOf(o, ladder),
+		Tag: tagOf(o), TiedTo: positionOf(o, ladder), Bulk: bulkOf(x.Request),
 	}, evidence)
 }

@@ -105,9 +105,9 @@ func (r *run) trim(d *desk) {
 // excessOrders is how far a trader is over its limit of open orders. An account that has been closed may have none.
 func (r *run) excessOrders(t *trader) int {
 	if r.funds(t) == nil {
-		return t.OpenCount()
+		return t.Weight()
 	}
-	return t.OpenCount() - t.funds.MaxOpenOrders()
+	return t.Weight() - t.funds.MaxOpenOrders()
 }
 
 // disarmIfEmptied takes the dead-man switch from an account that has paid or traded all its equity away.
@@ -118,25 +118,25 @@ func (r *run) disarmIfEmptied(t *trader) {
 	}
 }
 
-// mostExpendable lists a trader's newest open orders, in order of ID. It takes one that waits for a trigger or
-// for its entry only when no other is left, since a stranger's fill of one lot can bring a trim about.
-func (r *run) mostExpendable(t *trader, count int) []drop {
+// mostExpendable lists a trader's newest open orders, up to that weight, in order of ID. It takes one that waits for a
+// trigger or for its entry only when no other is left, since a stranger's fill of one lot can bring a trim about.
+func (r *run) mostExpendable(t *trader, weight int) []drop {
 	open := make([]drop, 0, t.OpenCount())
 	for h, o := range t.Before(unit.MaxID + 1) {
 		open = append(open, drop{t, h, o.ID})
 	}
-	var resting, waiting []drop
-	for _, each := range slices.Backward(open) {
-		if len(resting) == count {
-			break
-		}
-		if o, _ := r.book.Order(each.order); o.Ladder.Waits() {
-			waiting = append(waiting, each)
-		} else {
-			resting = append(resting, each)
+	var chosen []drop
+	for _, waiting := range []bool{false, true} {
+		for _, each := range slices.Backward(open) {
+			if weight <= 0 {
+				break
+			}
+			if o, _ := r.book.Order(each.order); o.Ladder.Waits() == waiting {
+				chosen = append(chosen, each)
+				weight -= 1 + int(o.Bulk)
+			}
 		}
 	}
-	chosen := append(resting, waiting[:count-len(resting)]...)
 	slices.SortFunc(chosen, func(x, y drop) int { return cmp.Compare(x.id, y.id) })
 	return chosen
 }

@@ -68,7 +68,7 @@ func TestABidThatFullBlocksShieldDoesNotSetFunding(t *testing.T) {
 	addAccount(g, "thief", 2_000_000, -1_000_000)
 	addAccount(g, "left hand", 1_000_000, 0)
 	addAccount(g, "right hand", 1_000_000, 0)
-	addAccount(g, "seller", 1_000_000, 0)
+	addAccount(g, "seller", 1_000, 0) // too little for a share of the block's room
 	v := newVenue(t, g)
 	wash := func() (envelopes []*envelope.Envelope) {
 		const batch = envelope.MaxActions

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A block has room for only so many account actions and triggers. If that room went to
+// A block has room for only so many account actions, trades and triggers. If that room went to
 // whoever came first, a few cheap accounts could keep everybody else out. So part of it
 // is reserved for those who wait, in proportion to their money. Splitting money among
 // many accounts gains nothing, and nor does a good place in the block.
@@ -50,6 +51,45 @@ func (q *ration) charge(s *share, cost, room int) {
 		s.reserve -= cost
 		q.reserved -= cost
 	}
+}
+
+// reservedPart is the part of the placements' room for trades that is reserved for the takers among them.
+const reservedPart = 12
+
+// reserveRoomForTakers shares some of that room among the accounts with a placement that is likely to trade.
+// Otherwise a few dollars of wash trades early in the block could shut them all out.
+func (r *run) reserveRoomForTakers() {
+	var takers []*trader
+	for i := range r.desks {
+		d := &r.desks[i]
+		for j := range d.turns {
+			if t := r.likelyTaker(d, &d.turns[j]); t != nil && !t.takes {
+				t.takes = true
+				takers = append(takers, t)
+			}
+		}
+	}
+	slices.SortFunc(takers, byAddress)
+	shares := make([]*share, len(takers))
+	for i, t := range takers {
+		t.tradeShare.stake = r.stakeAt(t.Address())
+		shares[i] = &t.tradeShare
+	}
+	r.takersRation.reserve(shares, min(r.unkeptTrades(), r.unkeptRequests())/reservedPart)
+}
+
+// likelyTaker is the owner of a turn's order, if that cannot rest or crosses the book as it is now. Otherwise it is nil.
+func (r *run) likelyTaker(d *desk, t *turn) *trader {
+	if t.approved() && !r.crosses(t.staged.Market, unit.Side(t.staged.Ladder), t.staged.Price) {
+		return nil // which spares reading the placement
+	}
+	p := &d.placements[t.placement]
+	o := &p.order
+	mayTake := o.TimeInForce != envelope.PostOnly && o.Trigger == envelope.NoTrigger
+	if mayTake && (!o.TimeInForce.Rests() || r.crosses(o.Market, o.Side, o.Price)) {
+		return p.trader
+	}
+	return nil
 }
 
 // A waiter is something in a queue for scarce room.

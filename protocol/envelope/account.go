@@ -15,6 +15,10 @@ const (
 	MaxDestinationLen = 128
 )
 
+// AllWithdrawable is the Amount of a withdrawal of all that may leave when its block comes.
+// A stranger could spoil a withdrawal of an exact balance, with a gift of one micro.
+const AllWithdrawable unit.Micros = math.MaxInt64
+
 // AccountAction holds the arguments of an account action; see Kind.
 type AccountAction struct {
 	Number       uint64

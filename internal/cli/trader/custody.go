@@ -114,10 +114,11 @@ func withdrawCommand() *cobra.Command {
 		Use: "withdraw USD DESTINATION", Short: "Take money off the exchange, and get a receipt",
 		Long: `Debit the account, and save a receipt on which a custodian pays. Halyard itself pays
 nothing: the destination is any text, of up to 128 bytes, that the custodian understands.
-A withdrawal is granted in full or refused. It is never cut.`,
+A withdrawal is granted in full or refused. It is never cut. In place of an amount, "all"
+takes whatever may leave when the block comes, so that a late payment cannot spoil it.`,
 		Example: `  halyard withdraw 500 "IBAN DE89 3704 0044 0532 0130 00"`, Args: usage.Arguments(2, 2),
 	}, needsSigner, func(ctx context.Context, s *session, args []string) error {
-		amount, err := parseUSD(args[0])
+		amount, err := parseWithdrawal(args[0])
 		if err != nil {
 			return err
 		}
@@ -135,6 +136,13 @@ A withdrawal is granted in full or refused. It is never cut.`,
 	})
 	cmd.Flags().StringVar(&path, "out", "", outUsage)
 	return cmd
+}
+
+func parseWithdrawal(text string) (unit.Micros, error) {
+	if text == "all" {
+		return envelope.AllWithdrawable, nil
+	}
+	return parseUSD(text)
 }
 
 func receiptCommand() *cobra.Command {

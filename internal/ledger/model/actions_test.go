@@ -2,6 +2,7 @@ package model
 
 import (
 	"maps"
+	"math"
 
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -166,6 +167,9 @@ func (a *account) spend(amount num) {
 
 func (x *exchange) withdraw(a *account, e *envelope.Excerpt, receipts *[]block.Withdrawal) verdict {
 	amount, anyLive := of(e.Action.Account.Amount), false
+	if x.seen.count(e.Action.Account.Amount == math.MaxInt64, "action: a withdrawal of everything") {
+		amount = x.standing(a.cross()).withdrawable()
+	}
 	for _, m := range x.markets {
 		anyLive = anyLive || !m.stale
 	}

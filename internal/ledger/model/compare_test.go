@@ -146,6 +146,9 @@ func (w *world) probeTrade() {
 func (w *world) probeWithdrawal() {
 	a := pick(w.traffic.dice, w.x.byAddress()...)
 	args := &envelope.AccountAction{Amount: w.x.standing(a.cross()).withdrawable().add(one).micros(), Destination: "home"}
+	if args.Amount == envelope.AllWithdrawable {
+		return // its withdrawable is beyond 64 bits
+	}
 	if w.scratch().Act(unsigned(a.owner, a.address, unit.ID(w.x.time), envelope.Action{Kind: envelope.Withdraw, Account: args})) == refusal.None {
 		w.failf("%v may withdraw %v", a.address, args.Amount)
 	}

@@ -350,6 +350,9 @@ func (t *traffic) accountAction() *envelope.Envelope {
 		action = t.deposit()
 	case envelope.Withdraw:
 		args.Amount, args.Destination = t.amount(address, cross), "home"
+		if args.Amount%8 == 1 {
+			args.Amount = envelope.AllWithdrawable
+		}
 	case envelope.Transfer:
 		args.Amount, args.Address = t.amount(address, cross), t.address(t.IntN(len(owners)))
 	case envelope.OpenSubaccount:
