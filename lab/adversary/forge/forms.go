@@ -89,6 +89,10 @@ type (
 		Checkpoint checkpoint
 		Signature  signature.Signature
 	}
+	precommitted struct {
+		Question uint64
+		Height   unit.Height
+	}
 	copyOffer struct {
 		Anchor unit.Height
 		Ledger unit.Hash

@@ -139,6 +139,8 @@ var RecoveryKinds = []*Kind{
 	meshKind[get](Control, mesh.KindCopyGet, 1),
 	meshKind[chunk](Orders, mesh.KindCopyChunk, 1),
 	meshKind[bulletin](Control, mesh.KindBulletin, 1),
+	meshKind[height](Control, mesh.KindAskPrecommitted, 1),
+	meshKind[precommitted](Control, mesh.KindPrecommitted, 1),
 	meshKind[height](Control, mesh.KindAskStatements, 1),
 	meshKind[height](Control, mesh.KindNoStatements, 1),
 	meshKind[statements](Annex, mesh.KindStatements, 1),
