@@ -27,15 +27,19 @@
 //     thirds of the validators, at the height and sequence given, and is final.
 //   - A stream gives every height once, in order, even across a failover.
 //   - No outcome is hidden from a Ticket, nor anything from a [Subscription] that
-//     is Complete.
+//     is Complete. If validators no longer keep a block's outcomes, both say so.
+//   - Only a [Result] says that an action was refused. Once an action may have left, any failure
+//     of Send or Do is an [UnknownError].
+//   - [Client.CurrentIndex] gives index prices with proof.
 //
 // # What is not
 //
 //   - Depth, balances, positions, open orders, index prices and status are one
-//     validator's word. They come as halyardv1 messages, never as the types above.
+//     validator's word. They come as halyardv1 messages, never as the types above. An answer
+//     that dates itself below a block that the Client has proved is asked for elsewhere.
 //   - So is "received", and so is a refusal of an envelope: a liar may refuse an
 //     order and gossip it all the same. Only an outcome is final.
 //   - A validator can leave fills out of a Subscription that is not Complete. It
-//     cannot change the Filled total with which each order ends.
+//     cannot change the Filled total with which each order ends, unless the Result says MayHaveFilledMore.
 //   - A validator can delay. Client notices within a few times its Patience.
 package client

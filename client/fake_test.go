@@ -194,6 +194,8 @@ type validator struct {
 	chain  *chain
 	tamper func(context.Context, *showing) error // before each height of a stream, block or list
 	judge  func(*envelope.Envelope) refusal.Code
+	// keptFrom is the first height whose header it gives.
+	keptFrom uint64
 
 	// A session sends blocks in runs of this many, or else singly. It shows each update to tamperUpdate.
 	run          int
@@ -370,6 +372,9 @@ func (v *validator) ListFills(ctx context.Context, r *connect.Request[pb.FillsRe
 }
 
 func (v *validator) GetBlock(ctx context.Context, r *connect.Request[pb.GetBlockRequest]) (*connect.Response[pb.GetBlockResponse], error) {
+	if r.Msg.Height != 0 && r.Msg.Height < v.keptFrom {
+		return nil, notKept(v.keptFrom)
+	}
 	b, err := v.chain.await(ctx, r.Msg.Height)
 	if err != nil {
 		return nil, err

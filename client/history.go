@@ -22,12 +22,15 @@ type covered[Response any] interface {
 }
 
 // queryHistory is query for a page of history. If the page has a gap that another validator may not have, it asks
-// others too, and gives the page with the fewest. A page that ends before a proved block must say so by a gap.
+// others too, and gives the page with the fewest. If the range runs up to now, a page that ends before a
+// proved block must say so by a gap.
 func queryHistory[Request, Response any, C covered[Response]](
 	ctx context.Context, c *Client, m method[Request, Response], request *Request,
 ) (best *Response, err error) {
 	errGaps := refusal.Errorf(refusal.NotKept, "the validator's history has gaps")
 	opinions := 0
+	ranged, isRanged := any(request).(interface{ GetRange() *halyardv1.Range })
+	upToNow := !isRanged || ranged.GetRange().GetTo() == 0
 	err = c.askAboutNow(ctx, func(ctx context.Context, conn *Conn, proved unit.Height) error {
 		page, err := m.call(ctx, conn, request)
 		if err != nil {
@@ -35,7 +38,7 @@ func queryHistory[Request, Response any, C covered[Response]](
 		}
 		coverage := C(page).GetCoverage()
 		gaps := localGaps(coverage)
-		if height := unit.Height(coverage.GetHeight()); height < proved && gaps == 0 {
+		if height := unit.Height(coverage.GetHeight()); upToNow && height < proved && gaps == 0 {
 			return behind(height, proved)
 		}
 		if best == nil || gaps < localGaps(C(best).GetCoverage()) {

@@ -336,7 +336,7 @@ func (k *tracker) apply(b *Outcomes) {
 			k.conclude(t, b.Height, outcome)
 		} else if targetEnded && !t.taken {
 			k.conclude(t, b.Height, t.overtaken(reason))
-		} else if !t.taken && k.isTooOld(t, &b.Block) { // it may rest unseen, so it stays open, but no first outcome can come
+		} else if !t.first.given() && k.isTooOld(t, &b.Block) { // it may rest unseen, so it stays open, but no first outcome can come
 			t.answer(t.unseen())
 			t.first.give(Result{}, t.unseen())
 		}

@@ -39,11 +39,11 @@ type Call = (conn: Conn, signal: AbortSignal) => Promise<Answer>;
 export function queriesOf(pool: Pool): Queries {
   const methods = Exchange.methods.filter(({ localName }) => /^(get|list)/.test(localName));
   const queries = methods.map(({ localName, output }) => {
-    const query = (request: unknown, { signal }: Abortable = {}) => {
+    const query = (request: { range?: { to?: bigint } }, { signal }: Abortable = {}) => {
       const call: Call = (conn, signal) =>
         (conn.api[localName as keyof Queries] as (request: unknown, options: Abortable) => Promise<Answer>)(request, { signal });
       if (ABOUT_THE_VALIDATOR.includes(localName)) return pool.ask(call, signal);
-      return "coverage" in output.field ? askHistory(pool, call, signal) : askPresent(pool, call, signal);
+      return "coverage" in output.field ? askHistory(pool, call, !request.range?.to, signal) : askPresent(pool, call, signal);
     };
     return [localName, query];
   });
@@ -70,10 +70,10 @@ const localGaps = ({ coverage }: Answer) =>
   coverage?.gaps.filter(({ cause }) => cause === "missed" || cause === "trailing").length ?? 0;
 
 /**
- * If a page has a gap that another validator may not have, it asks others too, and gives the page with the fewest. A page
- * that ends before a proved block must say so by a gap.
+ * If a page has a gap that another validator may not have, it asks others too, and gives the page with the fewest. If the
+ * range runs up to now, a page that ends before a proved block must say so by a gap.
  */
-async function askHistory(pool: Pool, call: Call, signal?: AbortSignal): Promise<Answer> {
+async function askHistory(pool: Pool, call: Call, upToNow: boolean, signal?: AbortSignal): Promise<Answer> {
   let best: Answer | undefined;
   let opinions = 0;
   try {
@@ -81,7 +81,7 @@ async function askHistory(pool: Pool, call: Call, signal?: AbortSignal): Promise
       const page = await call(conn, signal);
       const height = Number(page.coverage?.height ?? 0);
       const gaps = localGaps(page);
-      if (height < proved && gaps === 0) throw new Behind(height, proved);
+      if (upToNow && height < proved && gaps === 0) throw new Behind(height, proved);
       if (!best || gaps < localGaps(best)) best = page;
       opinions++;
       if (gaps > 0 && opinions < HISTORY_OPINIONS)

@@ -15,16 +15,18 @@ import {
   Key,
   marketExit,
   marketOrder,
+  openWebSocket,
   type Order,
   pages,
   parseMicros,
   positionExits,
+  Refusal,
   subaccount,
   Verifier,
 } from "../src/index.js";
 import { type Devnet, relay, startDevnet, tampering, tamperingSessions, through } from "./devnet.js";
 
-const keys = Array.from({ length: 23 }, () => Key.generate());
+const keys = Array.from({ length: 25 }, () => Key.generate());
 let net: Devnet;
 
 /** A client with a funded account of its own, unless config says otherwise, and what it says of failovers. */
@@ -352,6 +354,58 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
       [0, true],
       [1, false],
     ]);
+  });
+
+  test("an answer from below a proved block is asked for elsewhere", async (t) => {
+    const stale = net.endpoints[0]!;
+    const age = (answer: any) => ((answer.coverage ?? answer).height = 0n);
+    const aged = through(tampering(/GetAccount|ListTransfers/, age), stale);
+    const key = keys.pop()!;
+    const asks = [
+      async (c: Client) => (await c.query.getAccount({ account: key.address })).height,
+      async (c: Client) => (await c.query.listTransfers({ account: key.address })).coverage!.height,
+    ];
+    for (const heightAt of asks) {
+      const client = connect(t, { key, patienceMs: 30_000, transport: aged });
+      const { height } = await client.head();
+      assert.ok((await heightAt(client)) >= height);
+    }
+    const alone = connect(t, { key, endpoints: [stale], patienceMs: 30_000, transport: aged });
+    await alone.head();
+    await assert.rejects(asks[0]!(alone), { code: "catching_up" });
+  });
+
+  test("a session goes on past pruned blocks, and any other stream says that they are gone", async (t) => {
+    let keptFrom = 0;
+    const gone = () => create(api.RefusalSchema, { code: "not_kept", keptFrom: BigInt(keptFrom) });
+    const prune = ({ height, block }: any) => {
+      if ((block?.height ?? height) < keptFrom)
+        throw new ConnectError("not_kept", Code.NotFound, undefined, [{ desc: api.RefusalSchema, value: gone() }]);
+    };
+    const client = connect(t, {
+      transport: through(tampering(/GetBlock|StreamFills/, prune), ...net.endpoints),
+      async openSocket(url, signal) {
+        const from = Number(new URL(url).searchParams.get("from"));
+        keptFrom ||= from + 3;
+        if (from < keptFrom) throw new Refusal(gone());
+        return openWebSocket(url, signal);
+      },
+    });
+    await new Promise((heard) => client.onOutcomes(heard));
+    assert.equal((await client.do(await lowBid(client))).status, "resting");
+    await assert.rejects(client.fills({ from: 1 }).next(), { code: "not_kept" });
+  });
+
+  test("the index comes with proof", async (t) => {
+    const liar = net.endpoints[0]!;
+    const inflate = ({ index }: api.GetIndexResponse) => (index[2]! ^= 2);
+    const client = connect(t, { key: undefined, patienceMs: 30_000, transport: through(tampering(/GetIndex/, inflate), liar) });
+    const proved = await eventually(
+      () => client.currentIndex().catch(() => []), // the first blocks may be empty
+      (prices) => prices.length > 0,
+    );
+    assert.equal(proved.length, net.genesis.markets.length);
+    assert.match(reasons(client.failovers, liar), /another index/);
   });
 
   test("streams leave a browser connections for orders", async (t) => {

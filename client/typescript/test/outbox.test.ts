@@ -122,3 +122,16 @@ test("what piled up in a back-off goes out a little at a time", () => {
     for (const parcel of due) r.outbox.answered(parcel, undefined, r.now);
   }
 });
+
+test("once a clock that was ahead has been put right, cancels go out under good IDs", () => {
+  const r = new Rehearsal();
+  const tooNew = () => new Refusal({ code: "nonce_too_new" });
+  r.now += 3600 * SECOND;
+  r.send(cancel);
+  r.run(5, tooNew);
+  r.now -= 3600 * SECOND;
+  r.send({ kind: "cancel_all" });
+  const offers = r.run(5, receiving);
+  assert.ok(offers.every(({ age }) => age > -SECOND));
+  assert.deepEqual(new Set(offers.map(({ envelope }) => envelope.actions[0]!.kind)), new Set(["cancel", "cancel_all"]));
+});

@@ -95,7 +95,8 @@ func fillsCommand() *cobra.Command {
 		Use:   "fills [ACCOUNT]",
 		Short: "List or follow fills",
 		Long: `List an account's latest fills, oldest first. Each has been checked against the
-validators' signatures, and has the same height and sequence at all of them.`,
+validators' signatures, and has the same height and sequence at all of them. A validator
+that lies can leave some out of one account's list: compare another's with --via.`,
 		Example: "  halyard fills\n  halyard fills bob --via 2 --json\n  halyard fills --all --market BTC --follow",
 		Args:    usage.Arguments(0, 1),
 	}, needsNetwork, f.run)

@@ -7,6 +7,7 @@ import { createContext, use } from "react";
 const LIFETIME_SHARE = 0.99;
 /** A clock that is out by less than this is left alone: the measurement is no better. */
 const CLOCK_TOLERANCE_MS = 2000;
+const CLOCK_CHECK_MS = 1000;
 const PIN = "halyard.genesis";
 
 /** What the validator that served the page says of its network. */
@@ -22,11 +23,33 @@ export async function loadSite(): Promise<Site> {
   const { validators = "", faucet } = document.querySelector<HTMLElement>("meta[name=site]")!.dataset;
   const endpoints = [...new Set([location.origin, ...validators.split(" ").filter(Boolean)])];
   const genesis = await fetchGenesis(location.origin);
+  return { genesis, endpoints, faucet: faucet === "true", clock: await correctedClock(genesis) };
+}
+
+/** How far the serving validator's clock is ahead of the browser's, or 0 if that is little. */
+async function measureSkewMs(genesis: Genesis): Promise<number> {
   const client = new Client({ genesis, endpoints: [location.origin] });
   const status = await client.query.getStatus({}).finally(() => client.close());
   const skew = Number(status.clock) / 1000 - Date.now();
-  const clock = Math.abs(skew) < CLOCK_TOLERANCE_MS ? Date.now : () => Date.now() + skew;
-  return { genesis, endpoints, faucet: faucet === "true", clock };
+  return Math.abs(skew) < CLOCK_TOLERANCE_MS ? 0 : skew;
+}
+
+/** The browser's clock, corrected. The correction is measured again whenever that clock steps, as when it is put right. */
+async function correctedClock(genesis: Genesis): Promise<() => number> {
+  const setting = () => Date.now() - performance.now(); // it changes only when the clock steps, or after a sleep
+  let measuredAt = setting();
+  let skew = await measureSkewMs(genesis);
+  setInterval(async () => {
+    const now = setting();
+    if (Math.abs(now - measuredAt) < CLOCK_TOLERANCE_MS) return;
+    try {
+      skew = await measureSkewMs(genesis);
+      measuredAt = now;
+    } catch {
+      // The validator did not answer, and the next tick asks again.
+    }
+  }, CLOCK_CHECK_MS);
+  return () => Date.now() + skew;
 }
 
 /** The hashes that the genesis must have: the first that this browser saw here, and any in the link. */

@@ -1,0 +1,24 @@
+# Bug 54: a client never hears an outcome again
+
+**Status: fixed.**
+
+## How it showed
+
+A client that was away for longer than `keep_blocks` asked for its next height for ever, while its new payments were carried out.
+
+## Cause
+
+To pass over a block the session needed its header, which was gone.
+
+## Fix
+
+If no endpoint gives the header and over a third say `not_kept`, the session starts again a little above the oldest block that is kept. Its open tickets become doubtful,
+so nothing is inferred across the gap. Every other stream ends with `not_kept`.
+
+## Cost
+
+A reset in the gap is missed, so the tickets of the orders that it ended stay open until their expiry or a cancel. Streams have one more way to end.
+
+## Tests
+
+`cmd/halyard/pruned_session_slow_test.go`, `client/pruned_test.go`, and "a session goes on past pruned blocks" in `client/typescript/test/devnet.test.ts`.

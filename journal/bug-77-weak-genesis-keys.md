@@ -1,0 +1,26 @@
+# Bug 77: a genesis may name keys for which anyone can sign, and attestations outlive their network
+
+**Status: fixed.**
+
+## How it showed
+
+A genesis with 32 zero bytes as a custodian's or a validator's key was valid, though anyone can sign for that key. A network that was founded again with the same
+chain id and custodians would credit every old deposit again.
+
+## Cause
+
+Keys were checked only for being distinct. An attestation named only the chain id.
+
+## Fix
+
+A genesis refuses a key that is no point of the curve, or has small order. `halyard genesis` puts random text in `custodians.founding`, which attestations sign with the chain id.
+`halyard init` and a devnet do not: they draw a random chain id, and whoever gives `init` a `--chain-id` instead must not use it twice with the same custodians.
+A receipt of an earlier network verifies on a later one only if that also has the same validators' keys.
+
+## Cost
+
+One optional field in the genesis, and another message to sign where it is set.
+
+## Tests
+
+`protocol/genesis/weak_keys_test.go` and `protocol/envelope/founding_test.go`.

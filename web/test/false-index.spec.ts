@@ -1,0 +1,40 @@
+// The validators that the page asks give a false index, and the book has only a far offer. What is signed must rest on the proved index.
+
+import { type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
+import { api } from "@halyard-exchange/client";
+import { expect, type Page } from "@playwright/test";
+import { fund, newest, place, test } from "./devnet";
+
+test.use({ bots: false });
+
+const falsify = <Schema extends DescMessage>(page: Page, call: RegExp, schema: Schema, edit: (m: MessageShape<Schema>) => void) =>
+  page.route(call, async (route) => {
+    const response = await route.fetch();
+    if (!response.ok()) return route.fulfill({ response });
+    const message = fromBinary(schema, await response.body());
+    edit(message);
+    await route.fulfill({ response, body: Buffer.from(toBinary(schema, message)) });
+  });
+
+test.afterEach(({ page }) => page.unrouteAll({ behavior: "ignoreErrors" }));
+
+test("a liar chooses neither the limit of a market order nor its size", async ({ page, devnet }) => {
+  await devnet.pinIndex("BTC", "65000");
+  devnet.halyard("keys new liar");
+  devnet.halyard("faucet 50000 liar");
+  await expect(() => devnet.halyard("order sell 0.1 BTC --price 70000 --key liar")).toPass(); // once the index is fresh
+  await falsify(page, /GetMarkets/, api.GetMarketsResponseSchema, ({ markets }) => (markets[0]!.indexPrice = "32500"));
+  await fund(page, devnet.url());
+
+  await test.step("its own far offer is the best in the book", async () => {
+    await expect(page.locator(".asks .line").first()).toBeAttached();
+    await place(page, "Buy", "0.01");
+    await expect(newest(page)).toContainText(/Dropped.*Too little on the book within its price/);
+  });
+  await test.step("it halves the index", async () => {
+    await page.getByRole("combobox", { name: "Unit" }).selectOption("USD");
+    await place(page, "Buy", "650");
+    await expect(newest(page)).toContainText("Buy 0.01000 BTC");
+    await expect(page.getByRole("list", { name: "Activity" }).getByRole("listitem")).toHaveCount(2);
+  });
+});
