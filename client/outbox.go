@@ -253,7 +253,7 @@ func (o *outbox) giveUp(p *parcel, refused bool, now time.Time) {
 	var cancels []envelope.Action
 	for _, t := range p.remove(func(t *Ticket) bool { return !t.cancels() }) {
 		t.answer(p.verdict())
-		if t.replaces() && !refused {
+		if t.replaces() && !refused && !t.parted {
 			cancels = append(cancels, Cancel(t.Action.Order.Replaces))
 		}
 	}

@@ -171,6 +171,8 @@ func TestAReplacementAlwaysRemovesTheOldOrder(t *testing.T) {
 	ticket := shed.send(Place(replacement))[0]
 	shed.run(time.Second, shedding)
 	shed.commit(block.Outcome{ID: 7, Status: block.Cancelled, Reason: refusal.Replaced})
+	shed.run(time.Minute, shedding)
+	shed.commit()
 	expect(t, ticket.Wait, ending{2, block.Dropped, refusal.PlacementsShed, true})
 
 	swallowed := newRehearsal()
@@ -197,4 +199,16 @@ func TestWhatPiledUpInABackoffGoesOutALittleAtATime(t *testing.T) {
 			r.answered(p, nil, r.now)
 		}
 	}
+}
+
+// Any validator can carry a replacement's cancel alone, and the whole envelope later.
+func TestAReplacementIsNotCalledDroppedWhileItCanStillBePlaced(t *testing.T) {
+	replacement := distantBid
+	replacement.Replaces = 7
+	r := newRehearsal()
+	ticket := r.send(Place(replacement))[0]
+	r.run(time.Second, shedding)
+	r.commit(block.Outcome{ID: 7, Status: block.Cancelled, Reason: refusal.Replaced})
+	r.commit(ticket.opening(block.Outcome{Status: block.Filled, Filled: 10}))
+	expect(t, ticket.Wait, ending{height: 2, status: block.Filled})
 }

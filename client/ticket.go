@@ -58,6 +58,7 @@ type Ticket struct {
 	filled   unit.Lots // by its newest outcome, and the fills of later blocks
 	doubtful bool      // it may have had an outcome that the Client has not seen
 	shed     bool      // a validator took its envelope's cancels, and had no room for it
+	parted   bool      // a replacement's cancel may have been carried out alone; the new order can still be placed
 	copies   []signing // of a cancel that has been signed again, the newest last
 }
 
@@ -332,10 +333,11 @@ func (k *tracker) apply(b *Outcomes) {
 		}
 		t.doubtful = t.doubtful || b.Lost
 		reason, targetEnded := ended[t.target()]
+		t.parted = t.parted || (t.replaces() && targetEnded && reason == refusal.Replaced)
 		if outcome, over := k.infer(t, &b.Block); over {
 			k.conclude(t, b.Height, outcome)
-		} else if targetEnded && !t.taken {
-			k.conclude(t, b.Height, t.overtaken(reason))
+		} else if targetEnded && !t.taken && !t.parted {
+			k.conclude(t, b.Height, t.overtaken())
 		} else if !t.first.given() && k.isTooOld(t, &b.Block) { // it may rest unseen, so it stays open, but no first outcome can come
 			t.answer(t.unseen())
 			t.first.give(Result{}, t.unseen())
@@ -361,13 +363,10 @@ func (k *tracker) totalsAfter(fills []Fill) map[*Ticket]unit.Lots {
 	return totals
 }
 
-// overtaken is the outcome of a cancel or replacement whose order has ended without it, for the reason given.
-func (t *Ticket) overtaken(reason refusal.Code) block.Outcome {
+// overtaken is the outcome of a cancel or replacement whose order has ended without it.
+func (t *Ticket) overtaken() block.Outcome {
 	outcome := t.failure()
 	outcome.Reason = refusal.OrderClosed
-	if t.replaces() && t.shed && reason == refusal.Replaced {
-		outcome.Reason = refusal.PlacementsShed
-	}
 	return outcome
 }
 
@@ -444,6 +443,9 @@ func (k *tracker) infer(t *Ticket, b *Block) (outcome block.Outcome, over bool) 
 		outcome.Status = block.Expired
 	case !taken && k.isTooOld(t, b) && !(t.doubtful && t.mayRest()):
 		outcome.Reason = refusal.NonceTooOld
+		if t.shed && t.parted {
+			outcome.Reason = refusal.PlacementsShed
+		}
 	default:
 		return outcome, false
 	}

@@ -18,6 +18,10 @@ that this confirmed. A node that is behind still serves the blocks that it has, 
 It refuses a list, stream or session that has no cursor. A list that begins in a gap is refused with `not_kept`, with or without a cursor.
 `GetOrder`, and a refusal that tells of the present, now carry a `height`.
 
+In the clients, `PastFills` is whole only when a validator's cursor has passed the last height asked for. It keeps what a validator that is behind has given, goes on at the next,
+and fails with `catching_up` if none reaches the end. A page of history with a gap of one validator's own is asked of up to two more. A liar can still leave fills out of one account's list,
+so the command holds an order's fills against its proved total, and reads whole blocks if they differ.
+
 ## Cost
 
 `ListOutcomes` may wait up to 2 s for its first block's outcomes. A node that keeps fewer than 256 blocks refuses a list with no cursor, and gives `keptFrom`. Two fields were added to the protocol. Nothing was measured.
@@ -27,3 +31,4 @@ It refuses a list, stream or session that has no cursor. A list that begins in a
 `TestAValidatorThatIsCatchingUpDoesNotSayThatThereAreNoMoreFills` and `TestAListOfTheLatestFillsDoesNotPassOverAJumpInSilence` in `internal/api`.
 `TestAValidatorThatIsBehindDoesNotCallItsLastBlockThePresent` and `TestAStreamWithNoCursorDoesNotReplayWhatAValidatorCatchesUpOn` in `internal/hlapi`.
 `TestAWipedValidatorDoesNotSayThatThereWereNoFills` in `internal/node`. On real processes, the case `old-disk-answers` of `audit/storm/reproduce.mjs`.
+The clients' part: `cmd/halyard/short_fills_slow_test.go`, `client/present_test.go` and `client/typescript/test/short-fills.test.ts`.

@@ -21,7 +21,8 @@ Several values kept the greatest time that they had seen.
 
 ### In the clients
 
-IDs go back with a clock that steps back by over `nonce_ahead`, and postdated cancels are signed again, in Go and in TypeScript.
+IDs go back with a clock that steps back by over `nonce_ahead`, and postdated cancels are signed again, in Go and in TypeScript. The screen measures its
+correction again whenever the browser's clock steps (`web/test/clock-leap.spec.ts`).
 
 ## Cost
 

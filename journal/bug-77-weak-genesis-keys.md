@@ -13,8 +13,8 @@ Keys were checked only for being distinct. An attestation named only the chain i
 
 ## Fix
 
-A genesis refuses a key that is no point of the curve, or has small order. `halyard genesis` puts random text in `custodians.founding`, which attestations sign with the chain id.
-`halyard init` and a devnet do not: they draw a random chain id, and whoever gives `init` a `--chain-id` instead must not use it twice with the same custodians.
+A genesis refuses a key that is no point of the curve, or has small order. `halyard genesis` and `halyard init` put random text in `custodians.founding`, which attestations sign with the chain id.
+A devnet draws a random chain id instead.
 A receipt of an earlier network verifies on a later one only if that also has the same validators' keys.
 
 ## Cost

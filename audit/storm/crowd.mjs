@@ -74,6 +74,7 @@ export class Crowd {
     });
     this.markets = network.genesis.markets;
     this.chainID = network.genesis.chain_id;
+    this.attestedChain = [this.chainID, network.genesis.custodians.founding].filter(Boolean).join("/");
   }
 
   // Sending.
@@ -286,7 +287,7 @@ export class Crowd {
         ]),
       () => {
         const deposit = { kind: "deposit", number: ++this.deposits, to, amount: this.amount(20) };
-        deposit.attestation = attest(this.chainID, this.accounts.custodian, deposit);
+        deposit.attestation = attest(this.attestedChain, this.accounts.custodian, deposit);
         if (chance(0.4)) this.later(between(0, 40_000), () => this.send(pick(this.accounts.payers), [{ ...deposit }]));
         return this.send(payer, [deposit]);
       },

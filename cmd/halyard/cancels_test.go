@@ -152,8 +152,13 @@ func TestAClientsCancelsGetThrough(t *testing.T) {
 		heldBack := send(t, c, client.Place(bid))[0]
 		time.Sleep(2 * time.Second) // after which an order from a halt is too old to be taken
 		signalAll(t, syscall.SIGCONT, n.nodes[2:])
-		if r, err := moved.Wait(ctx); err != nil || r.Status != block.Dropped || r.Reason != refusal.PlacementsShed {
-			t.Errorf("the replacement: %+v, %v", r, err)
+		// Its cancel goes first. The new order follows if there is room before it is stale, and its ticket must say which.
+		r, err := moved.First(ctx)
+		found, lookup := c.FindOrder(ctx, &halyardv1.GetOrderRequest{Account: c.Account().String(), Id: uint64(moved.ID)})
+		rests := r.Status == block.Resting && found != nil
+		wasShed := r.Status == block.Dropped && r.Reason == refusal.PlacementsShed && found == nil
+		if err != nil || lookup != nil || !(rests || wasShed) {
+			t.Errorf("the replacement: %+v, %v; the validator has %v, %v", r, err, found, lookup)
 		}
 		if r, err := orders[4].Wait(ctx); err != nil || r.Status != block.Cancelled {
 			t.Errorf("the old order: %+v, %v", r, err)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -105,7 +104,6 @@ func (f *genesisFlags) assemble(out io.Writer, paths []string) error {
 	if err != nil {
 		return err
 	}
-	g.Custodians.Founding = rand.Text()
 	cards := make([]config.Card, len(paths))
 	for i, path := range paths {
 		if cards[i], err = config.ReadCard(path); err != nil {

@@ -55,7 +55,7 @@ func (f *genesisFlags) genesis() (*genesis.Genesis, error) {
 		Draw:       rand.Text(),
 		Rules:      genesis.DefaultRules(),
 		Markets:    config.DefaultMarkets(),
-		Custodians: genesis.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: f.threshold},
+		Custodians: genesis.Custodians{Keys: make([]unit.Key, len(f.custodians)), Threshold: f.threshold, Founding: rand.Text()},
 		Accounts:   accounts,
 	}
 	if g.ChainID == "" {

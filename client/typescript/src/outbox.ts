@@ -312,7 +312,7 @@ export class Outbox {
     const actions: Action[] = [];
     for (const entry of remove(p, (entry) => !cancels(entry))) {
       entry.receipt.fail(verdictOn(p));
-      if (replaces(entry) && !refused) actions.push({ kind: "cancel", order: entry.target! });
+      if (replaces(entry) && !refused && !entry.parted) actions.push({ kind: "cancel", order: entry.target! });
     }
     if (actions.length > 0) this.add(this.signer.sign(actions, now), now);
   }

@@ -77,6 +77,8 @@ export interface Entry {
   target?: ID;
   /** A validator took its envelope's cancels, and had no room for it. */
   shed: boolean;
+  /** A replacement's cancel may have been carried out alone. The new order can still be placed. */
+  parted: boolean;
   receipt: Verdict<void>;
   first: Verdict<Result>;
   final: Verdict<Result>;
@@ -113,10 +115,7 @@ function reaches(cancel: Action, order: Order): boolean {
 type Ending = Pick<Outcome, "status" | "reason">;
 
 /** How a cancel or replacement ends when its order has ended without it. */
-function overtaken(entry: Entry, order: Outcome): Ending {
-  if (!places(entry)) return { status: "refused", reason: "order_closed" };
-  return { status: "dropped", reason: entry.shed && order.reason === "replaced" ? "placements_shed" : "order_closed" };
-}
+const overtaken = (entry: Entry): Ending => ({ status: places(entry) ? "dropped" : "refused", reason: "order_closed" });
 
 const isOpen = ({ status }: Outcome) => status === "resting" || status === "armed" || status === "waiting";
 
@@ -153,6 +152,7 @@ export class Tracker {
         copies: [],
         target: targetOf(action),
         shed: false,
+        parted: false,
         receipt: new Verdict(),
         first: new Verdict(),
         final: new Verdict(),
@@ -198,10 +198,11 @@ export class Tracker {
     for (const [entry, total] of traded) if (entry.taken && total > entry.filled) entry.filled = total;
     for (const entry of this.#open.values()) {
       entry.doubtful ||= block.lost;
-      const ending = this.#infer(entry, block);
       const target = ended.get(entry.target);
+      entry.parted ||= replaces(entry) && target?.reason === "replaced";
+      const ending = this.#infer(entry, block);
       if (ending) this.#conclude(entry, block.height, ending);
-      else if (target && !entry.taken) this.#conclude(entry, block.height, overtaken(entry, target));
+      else if (target && !entry.taken && !entry.parted) this.#conclude(entry, block.height, overtaken(entry));
       else if (!entry.first.given && this.#isTooOld(entry, block)) {
         // It may rest unseen, so it stays open, but no first outcome can come.
         entry.receipt.fail(unseen(entry));
@@ -271,7 +272,8 @@ export class Tracker {
     if (action.kind === "place" && hasExpired(action, height, header?.time ?? 0) && (header || !taken))
       return { status: "expired", reason: "" };
     const mayRestUnseen = entry.doubtful && action.kind === "place" && mayWait(action);
-    if (!taken && !mayRestUnseen && this.#isTooOld(entry, block)) return { status, reason: "nonce_too_old" };
+    if (!taken && !mayRestUnseen && this.#isTooOld(entry, block))
+      return { status, reason: entry.shed && entry.parted ? "placements_shed" : "nonce_too_old" };
     return undefined;
   }
 

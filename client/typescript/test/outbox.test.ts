@@ -104,6 +104,8 @@ test("a replacement always removes the old order", async () => {
   const [ticket] = shed.send({ ...order, replaces: 7 });
   shed.run(1, shedding);
   shed.commit({ id: 7, status: "cancelled", reason: "replaced" });
+  shed.run(60, shedding);
+  shed.commit();
   assert.equal((await ticket!.final).reason, "placements_shed");
 
   const swallowed = new Rehearsal();
@@ -134,4 +136,13 @@ test("once a clock that was ahead has been put right, cancels go out under good 
   const offers = r.run(5, receiving);
   assert.ok(offers.every(({ age }) => age > -SECOND));
   assert.deepEqual(new Set(offers.map(({ envelope }) => envelope.actions[0]!.kind)), new Set(["cancel", "cancel_all"]));
+});
+
+test("a replacement is not called dropped while it can still be placed", async () => {
+  const r = new Rehearsal();
+  const [ticket] = r.send({ ...order, replaces: 7 });
+  const { envelope } = r.run(1, shedding)[0]!;
+  r.commit({ id: 7, status: "cancelled", reason: "replaced" });
+  r.commit({ id: ticket!.id, envelope: fingerprintOf(envelope.bytes), status: "filled" });
+  assert.equal((await ticket!.final).status, "filled");
 });

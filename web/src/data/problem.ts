@@ -21,7 +21,7 @@ const REASONS: Record<string, string> = {
   withdrawal_limit: "That is more than may leave the exchange just now. Withdraw less, or wait.",
   settling: "The exchange is closing bankrupt accounts. Try again in a moment.",
   cancel_only: "Its block was cancel-only, so that makers' cancels could catch up. Nothing traded. Send it again.",
-  placements_shed: "The exchange is busy. It took the cancel, and had no room for the new order. Check your open orders.",
+  placements_shed: "The exchange is busy. It took the cancel, and had no room for the new order.",
   would_cross: "Post-only, and it would have traded at once.",
   no_liquidity: "Too little on the book within its price.",
   nothing_to_reduce: "Reduce-only, and no position is left to reduce.",
