@@ -15,6 +15,9 @@ import (
 // reopeningTime is how long after cancel-only blocks a stop that finds no quote must stay armed.
 const reopeningTime = 5 * unit.Second
 
+// fillsThatSurelyFit is fewer than any block has room for, however its room is shared.
+const fillsThatSurelyFit = 2_800
+
 // A stop is an honest trader's armed order.
 type stop struct {
 	match.OpenOrder
@@ -71,6 +74,9 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 		if reopening && !told && !r.hadQuoteFor(s, result) {
 			r.report.Seen["stop that waits for quotes"]++
 			continue
+		}
+		if !reopening && outcome.Status == block.Armed && len(result.Fills) < fillsThatSurelyFit {
+			r.breach(StopsFire, "the stop of %v was cut short in a block of only %d fills", s.account, len(result.Fills))
 		}
 		if !told || outcome.Reason == refusal.BlockFull {
 			r.breach(StopsFire, "the stop of %v at %d did not fire at an index of %d", s.account, s.Order.TriggerPrice, index)

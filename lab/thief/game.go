@@ -36,7 +36,8 @@ type game struct {
 	height unit.Height
 	time   unit.Time
 
-	hasTWAPs bool // and all else that firstSeedWithTWAPs brings
+	hasTWAPs    bool // and all else that firstSeedWithTWAPs brings
+	hasAmbushes bool
 
 	lastID      unit.ID
 	lastDeposit uint64
@@ -68,7 +69,8 @@ func newGame(seed uint64) (*game, error) {
 		dice:   dice{rand.New(rand.NewPCG(seed, 0))},
 		report: Report{Breaches: map[Promise]string{}, Seen: map[string]int{}},
 
-		hasTWAPs: seed >= firstSeedWithTWAPs,
+		hasTWAPs:    seed >= firstSeedWithTWAPs,
+		hasAmbushes: seed >= firstSeedWithAmbushes,
 	}
 	g.genesis = testkit.Genesis(4, 1+g.IntN(3))
 	g.genesis.Insurance = pick(g.dice, 0, 10_000*unit.USD, 1_000_000*unit.USD)

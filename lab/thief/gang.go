@@ -30,6 +30,8 @@ const (
 	firstSeedWithKeys    = 20_000_000
 	// These games also have cancel-only blocks, and an Ethereum account's subaccount.
 	firstSeedWithTWAPs = 40_000_000
+	// These have the moves of ambush.go, and small spikes.
+	firstSeedWithAmbushes = 60_000_000
 )
 
 func newGang(g *game, seed uint64) *gang {
@@ -72,6 +74,9 @@ func newGang(g *game, seed uint64) *gang {
 	}
 	if g.hasTWAPs {
 		known = append(known, t.feedTWAP, t.blockSlices, t.shuffleSubaccounts, t.renewKey)
+	}
+	if g.hasAmbushes {
+		known = append(known, t.keepFarQuote, t.shieldStop, t.sellAtTheTop, t.drainStalePool)
 	}
 	for _, move := range known {
 		for range pick(g.dice, 0, 1, 1, 4) {

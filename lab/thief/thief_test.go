@@ -100,6 +100,15 @@ func TestLaterGamesHaveTWAPsSubaccountsAndCancelOnlyBlocks(t *testing.T) {
 	}
 }
 
+func TestTheLatestGamesHaveAmbushes(t *testing.T) {
+	seen := playGames(t, firstSeedWithAmbushes, 16)
+	for _, what := range []string{"small spike", "shield", "attempt to drain a stale pool", "stop that waits for quotes"} {
+		if seen[what] == 0 {
+			t.Errorf("no game had a %s", what)
+		}
+	}
+}
+
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 	for number := range 128 {
 		_, err := wire.Decode[envelope.Action]([]byte{byte(number)})

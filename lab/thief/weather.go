@@ -121,6 +121,11 @@ func (w *weather) advance(market unit.Market) {
 
 func (w *weather) planShock(market unit.Market) {
 	c := &w.markets[market]
+	if w.hasAmbushes && w.oneIn(4) {
+		w.report.Seen["small spike"]++
+		c.planned = []unit.Ticks{moved(c.price, w.sign()*w.between(0.05, 0.2)), c.price}
+		return
+	}
 	switch w.IntN(6) {
 	case 0:
 		w.report.Seen["gap"]++
