@@ -58,6 +58,7 @@ func newChain(t *testing.T, seed uint64, pace unit.Time) *chain {
 	g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address("rash"), Collateral: 400 * unit.USD})
 	g.Rules.FundingInterval, g.Rules.ImpactValue = 4*pace, unit.USD
 	g.Rules.FundingPeriod = 8 * g.Rules.FundingInterval
+	g.Rules.WithdrawalPause = 0 // With no volatility margin, rash can be rash enough to be deleveraged.
 	return &chain{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), genesis: g, matcher: match.New(g), state: ledger.New(g),
 		price: 100_000, pace: pace, blocks: make([]made, 1), signed: map[orderKey]envelope.Order{},
