@@ -15,15 +15,20 @@ type pebbleDisk struct{ vfs.FS }
 // names, which leaves a store that cannot be opened.
 func (d pebbleDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(d.PathBase(name), "marker.") {
-		dir, err := d.OpenDir(d.PathDir(name))
-		if err == nil {
-			err = errors.Join(dir.Sync(), dir.Close())
-		}
-		if err != nil {
+		if err := SyncDir(d.FS, d.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}
 	return withoutReserve(d.FS.Create(name, category))
+}
+
+// SyncDir is durable.SyncDir for a disk that may be simulated.
+func SyncDir(disk vfs.FS, path string) error {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (d pebbleDisk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {

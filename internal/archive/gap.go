@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -66,6 +67,18 @@ func (a *Archive) Gap() (gap Gap, found bool, err error) {
 		}
 	})
 	return gap, gap.To >= a.keptFrom(a.Height()), err
+}
+
+// WholeFrom is the height from which the archive has every block. With books, it is also not below the oldest Book.
+func (a *Archive) WholeFrom(books bool) (unit.Height, error) {
+	oldest, blockErr := a.ledgerStore.nextHeight(blockSpace, 0)
+	gap, _, gapErr := a.Gap()
+	from := max(cmp.Or(oldest, a.Height()+1), gap.To+1)
+	if !books {
+		return from, errors.Join(blockErr, gapErr)
+	}
+	oldest, bookErr := a.bookStore.nextHeight(bookSpace, 0)
+	return max(from, cmp.Or(oldest, a.Height()+1)), errors.Join(blockErr, gapErr, bookErr)
 }
 
 // Fill stores records for the top of a gap, from its To downwards. The caller

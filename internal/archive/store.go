@@ -8,9 +8,12 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -21,6 +24,9 @@ import (
 
 // memTableBytes holds several peak blocks. Pebble starts smaller and grows to it.
 const memTableBytes = 16 << 20
+
+// fullDiskPause is how long Pebble is made to wait before it tries again to write to a full disk.
+const fullDiskPause = time.Second
 
 // store is a Pebble database that answers ErrClosed once closed, where Pebble
 // would panic. A client's request may well outlive the node.
@@ -37,11 +43,64 @@ func openStore(dir string, disk vfs.FS, logger *slog.Logger, tunings ...func(*pe
 	for _, tune := range tunings {
 		tune(options)
 	}
-	s.db, err = pebble.Open(dir, options)
+	s.db, err = OpenPebble(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("archive: open %s: %w", dir, nameDamage(err))
 	}
 	return s, nil
+}
+
+// OpenPebble is pebble.Open for PebbleOptions. It takes no damaged store for a new one, and does not wait for room on a full disk.
+func OpenPebble(dir string, options *pebble.Options) (*pebble.DB, error) {
+	if err := checkMarkers(options.FS, dir); err != nil {
+		return nil, err
+	}
+	// Pebble tries a failed flush again at once and for ever, and its Open waits for one.
+	full := make(chan error, 1)
+	options.EventListener.BackgroundError = func(err error) {
+		options.Logger.Errorf("background error: %s", err)
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			select {
+			case full <- err:
+			default:
+			}
+			time.Sleep(fullDiskPause)
+		}
+	}
+	type opening struct {
+		db  *pebble.DB
+		err error
+	}
+	opened := make(chan opening, 1)
+	go func() {
+		db, err := pebble.Open(dir, options)
+		opened <- opening{db, err}
+	}()
+	select {
+	case o := <-opened:
+		return o.db, o.err
+	case err := <-full:
+		go func() {
+			if o := <-opened; o.err == nil {
+				_ = o.db.Close() // Nobody has used it.
+			}
+		}()
+		return nil, err
+	}
+}
+
+// checkMarkers refuses a store that has lost the marker of its manifest. Pebble would delete its tables, and replay its
+// log into an empty store. That marker is made before the format's and before any table, so a half-made store passes.
+func checkMarkers(disk vfs.FS, dir string) error {
+	names, _ := disk.List(dir) // If this fails, so will the opening, unless the store is new.
+	has := func(part string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, part) })
+	}
+	wasWhole := has("marker.format-version.") || has(".sst")
+	if wasWhole && !has("marker.manifest.") {
+		return fmt.Errorf("the marker of its manifest: %w", fs.ErrNotExist)
+	}
+	return nil
 }
 
 // PebbleOptions suit a store that is mostly appended to. Damage is reported to

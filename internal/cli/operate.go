@@ -18,6 +18,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/health"
+	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/remotesigner"
 	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -41,7 +42,7 @@ func checkCommand() *cobra.Command {
 	var dir, genesisFile string
 	cmd := &cobra.Command{
 		Use: "check --home DIR | --genesis FILE", Short: "Check a home folder as a start would, or print a genesis's hash",
-		Long: "Check a home folder's config, genesis, keys and TLS certificate. It changes nothing, so the validator may be running.",
+		Long: "Check a home folder's config, genesis, keys, TLS certificate and the format of its data. It changes nothing, so the validator may be running.",
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if genesisFile != "" {
@@ -59,6 +60,9 @@ func checkCommand() *cobra.Command {
 				if _, err := api.LoadCertificate(settings.TLSCertificate, settings.TLSKey); err != nil {
 					return fmt.Errorf("%w: api.tls_certificate: %w", config.ErrInvalid, err)
 				}
+			}
+			if err := node.CheckFormat(home.DataDir()); err != nil {
+				return err
 			}
 			describeHome(cmd.OutOrStdout(), home)
 			return nil

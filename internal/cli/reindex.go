@@ -16,9 +16,10 @@ func reindexCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "reindex --home DIR",
 		Short: "Build a stopped validator's history anew",
-		Long: "Throw away a stopped validator's history index, and build it from its archive. Orders that ended longer ago\n" +
-			"than keep_outcomes are not in the archive, and will be reported as missed.\n\n" +
-			"A validator that finds its index missing or damaged does the same by itself, while it runs.",
+		Long: "Check a stopped validator's history index, and index anew every block that its archive still holds.\n" +
+			"Whatever is older, and every account's past values, are kept as they are.\n\n" +
+			"Of a damaged index, all that can be read is copied, which needs room for a second. The old one is\n" +
+			"kept in data/history-aside-N. A validator that finds its index damaged does the same while it runs.",
 		Args: usage.Arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			home, err := config.Load(dir)

@@ -2,8 +2,9 @@ package config
 
 import (
 	"encoding/json"
-	"os"
 	"path/filepath"
+
+	"github.com/halyard-exchange/halyard/internal/durable"
 )
 
 // DirectoryFile holds a Directory.
@@ -22,5 +23,5 @@ func (d Directory) Write(dir string) (string, error) {
 	d.Genesis = GenesisFile
 	text, _ := json.MarshalIndent(d, "", "  ") // strings always marshal
 	path := filepath.Join(dir, DirectoryFile)
-	return path, os.WriteFile(path, append(text, '\n'), 0o644)
+	return path, durable.WriteFile(path, append(text, '\n'), 0o644)
 }

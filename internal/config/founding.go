@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/durable"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 )
 
@@ -28,7 +29,7 @@ func Enrol(dir string, claims Claims, c Config) (Card, error) {
 	if err := refuseExisting(filepath.Join(dir, KeyFile), filepath.Join(dir, NodeKeyFile), filepath.Join(dir, ConfigFile)); err != nil {
 		return card, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return card, err
 	}
 	return card, errors.Join(
@@ -48,7 +49,7 @@ func Assemble(dir string, g *genesis.Genesis, cards []Card) ([]Card, error) {
 	if err := cmp.Or(checkCards(g, cards), g.Validate(), refuseExisting(filepath.Join(dir, GenesisFile))); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := durable.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
 	return cards, errors.Join(writeJSON(filepath.Join(dir, cardsFile), cards), WriteGenesis(filepath.Join(dir, GenesisFile), g))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/halyard-exchange/halyard/internal/durable"
 	"github.com/halyard-exchange/halyard/internal/feed"
 	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -146,7 +147,7 @@ func Write(dir string, c Config, g *genesis.Genesis, key ed25519.PrivateKey) err
 	if err := c.Validate(g); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	if err := writeNewConsensusKey(dir, key); err != nil {
@@ -170,7 +171,7 @@ func WriteConfig(dir string, c Config) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, ConfigFile), text, 0o644)
+	return durable.WriteFile(filepath.Join(dir, ConfigFile), text, 0o644)
 }
 
 // ReadGenesis reads and validates a genesis file.
@@ -192,7 +193,7 @@ func WriteGenesis(path string, g *genesis.Genesis) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(text, '\n'), 0o644)
+	return durable.WriteFile(path, append(text, '\n'), 0o644)
 }
 
 // ReadKey reads a key file: a seed in hex, which only its owner may read.
@@ -218,5 +219,5 @@ func WriteKey(path string, key ed25519.PrivateKey) error {
 		return err
 	}
 	_, err = fmt.Fprintf(file, "%x\n", key.Seed())
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/durable"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -109,8 +110,5 @@ func (f *faucet) nextNumber() (uint64, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.last++
-	if err := os.WriteFile(f.path+".new", fmt.Appendln(nil, f.last), 0o600); err != nil {
-		return 0, err
-	}
-	return f.last, os.Rename(f.path+".new", f.path)
+	return f.last, durable.WriteFile(f.path, fmt.Appendln(nil, f.last), 0o600)
 }

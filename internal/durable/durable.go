@@ -9,7 +9,18 @@ import (
 )
 
 // WriteFile replaces a file's contents. After a crash the file has either all of its old contents or all of the new.
+// A file that exists keeps its mode, and a link to one stays a link.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
+	if existing, err := os.Stat(path); err == nil {
+		if !existing.Mode().IsRegular() { // A terminal or a pipe can be neither replaced nor synced.
+			return os.WriteFile(path, data, mode)
+		}
+		mode = existing.Mode().Perm()
+		path, err = filepath.EvalSymlinks(path)
+		if err != nil {
+			return err
+		}
+	}
 	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".draft-*")
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,5 +31,17 @@ func TestAFileIsReplacedWholeAndLeavesNoDraft(t *testing.T) {
 		if entries, err := os.ReadDir(folder); err != nil || len(entries) != 1 {
 			t.Errorf("%s holds %v, %v", folder, entries, err)
 		}
+	}
+}
+
+func TestAFileKeepsItsModeAndItsLinks(t *testing.T) {
+	dir := t.TempDir()
+	file, link := filepath.Join(dir, "file"), filepath.Join(dir, "link")
+	if err := errors.Join(WriteFile(file, nil, 0o600), os.Symlink(file, link), WriteFile(link, []byte("new"), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	info, err := os.Stat(file)
+	if err != nil || info.Mode().Perm() != 0o600 || info.Size() != 3 {
+		t.Errorf("the file is %v, %v", info, err)
 	}
 }

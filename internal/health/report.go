@@ -286,6 +286,6 @@ func (r *Report) warnings() (all []string) {
 	for _, lack := range r.Backfill.Gone {
 		warn(true, "no peer has the %s from %d down, which this node would keep", lack.Part, lack.Number)
 	}
-	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-*")
+	warn(r.Machine.DamagedFolders > 0, "damaged data has been set aside in data/damaged-* or data/history-aside-*")
 	return all
 }

@@ -2,8 +2,8 @@
 // trades, candles, finished orders, funding, transfers, and an account's value over time.
 //
 // The index follows the archive as any reader would, so nothing in consensus
-// waits for it, and it can be thrown away and built again from what the archive
-// still holds. An answer is whole, or names the spans of time that it lacks.
+// waits for it. It outlives the archive's blocks, so it is never thrown away: only what
+// the archive still holds is ever built again. An answer is whole, or names the spans of time that it lacks.
 //
 // Nearly 70,000 entries a second arrive at the peak, too many for a key each.
 // They are gathered in memory by account or market, and a segment of several
@@ -58,10 +58,11 @@ type Options struct {
 
 // Index is one validator's history.
 type Index struct {
-	dir     string
-	genesis *genesis.Genesis
-	archive *archive.Archive
-	options Options
+	dir      string
+	genesis  *genesis.Genesis
+	archive  *archive.Archive
+	options  Options
+	readOnly bool // It is an unfit index that is being salvaged.
 
 	// Each stream has a source of its own, and so its own height and gaps.
 	fills, money, orders *stream
@@ -72,47 +73,61 @@ type Index struct {
 	damage               *watch.Value[error]
 
 	mu sync.RWMutex // held for reading while db is in use by a query
-	db *pebble.DB   // nil once closed
+	db *pebble.DB   // nil once closed, and while it is replaced
 }
 
-// errUnfit says that the index on disk must be built anew.
+// errUnfit says that the index on disk must be replaced.
 var errUnfit = errors.New("the history index is unfit")
 
-// Open opens the index in dir. One that is missing, damaged or of another chain
-// is started afresh, and Run then fills it from the archive.
+// Open opens the index in dir. One that is missing is started afresh, and Run then fills it from the archive.
+// One that is damaged or of another chain is left for Run to replace, since that can take hours.
 func Open(dir string, g *genesis.Genesis, a *archive.Archive, options Options) (*Index, error) {
 	x := newIndex(dir, g, a, options)
-	err := x.open()
-	if errors.Is(err, errUnfit) {
-		err = x.restart(err)
-	}
-	if err != nil {
+	if err := x.resume(); err != nil {
 		return nil, errors.Join(fmt.Errorf("history: open %s: %w", dir, err), x.closeStore())
 	}
 	return x, nil
+}
+
+// resume leaves the store closed if the index is to be replaced.
+func (x *Index) resume() error {
+	if unfit := x.dir + unfitSuffix; x.exists(unfit) { // A crash came while it was being replaced.
+		if !x.exists(x.dir) {
+			return nil
+		}
+		if err := x.setAside(unfit); err != nil {
+			return err
+		}
+	}
+	err := x.open()
+	if errors.Is(err, errUnfit) {
+		return x.retire(err)
+	}
+	return err
 }
 
 func newIndex(dir string, g *genesis.Genesis, a *archive.Archive, options Options) *Index {
 	options.Keep, options.KeepUnfilled = cmp.Or(options.Keep, DefaultKeep), cmp.Or(options.KeepUnfilled, DefaultKeepUnfilled)
 	options.Logger, options.FS = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), cmp.Or(options.FS, vfs.Default)
 	x := &Index{dir: dir, genesis: g, archive: a, options: options, damage: watch.New[error](nil)}
-	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills)
-	x.money = newStream(x, "money", a.AwaitBlock, x.readMoney)
-	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders)
+	x.fills = newStream(x, "fills", a.AwaitBlock, x.readFills, accountFills, sliceFills, marketTrades, minuteCandles, hourCandles, dayCandles)
+	x.money = newStream(x, "money", a.AwaitBlock, x.readMoney, fundingRates, fundingPayments, transfers)
+	x.orders = newStream(x, "orders", a.AwaitBook, x.readOrders, filledOrders, unfilledOrders, twapOrders)
 	x.values = &sampler{index: x, reached: watch.New[unit.Height](0)}
 	return x
 }
 
 func (x *Index) streams() []*stream { return []*stream{x.fills, x.money, x.orders} }
 
-// formatVersion rises with any change to what is stored, which then is rebuilt.
+// formatVersion rises with any change to what is stored. An index of another version is set aside.
 const formatVersion = 1
 
 func (x *Index) open() (err error) {
 	x.damage.Store(nil)
 	options := archive.PebbleOptions(x.options.FS, x.options.Logger, x.damage.Store)
 	archive.ForOverlappingWrites(options)
-	if x.db, err = pebble.Open(x.dir, options); err != nil {
+	options.ReadOnly = x.readOnly
+	if x.db, err = archive.OpenPebble(x.dir, options); err != nil {
 		return nameDamage(err)
 	}
 	hash := x.genesis.Hash()
@@ -125,7 +140,7 @@ func (x *Index) open() (err error) {
 			return err
 		}
 	case !bytes.Equal(found, identity):
-		return fmt.Errorf("%w: it is of another genesis or version", errUnfit)
+		return errOtherChain
 	}
 	return errors.Join(x.loadFloors(), x.fills.load(), x.money.load(), x.orders.load(), x.values.load())
 }
@@ -148,18 +163,6 @@ func (x *Index) get(key []byte) ([]byte, error) {
 	return bytes.Clone(value), closer.Close()
 }
 
-// restart replaces the index by an empty one.
-func (x *Index) restart(why error) error {
-	x.options.Logger.Warn("building the history index anew", "why", why)
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	_ = x.closeStore() // a damaged store may well fail to close
-	if err := x.options.FS.RemoveAll(x.dir); err != nil {
-		return err
-	}
-	return x.open()
-}
-
 func (x *Index) closeStore() error {
 	db := x.db
 	if x.db = nil; db == nil {
@@ -179,9 +182,14 @@ func (x *Index) Close() (err error) {
 }
 
 // Run follows the archive until ctx ends or the disk fails. If the index turns
-// out to be damaged, it builds it anew.
+// out to be damaged, it replaces it.
 func (x *Index) Run(ctx context.Context) error {
 	for {
+		if x.db == nil {
+			if err := x.replace(ctx); err != nil {
+				return fmt.Errorf("history: %w", err)
+			}
+		}
 		group, following := errgroup.WithContext(ctx)
 		for _, s := range x.streams() {
 			group.Go(func() error { return contain.Panics(func() error { return s.follow(following) }) })
@@ -200,7 +208,7 @@ func (x *Index) Run(ctx context.Context) error {
 			return x.abandon(ctx, err)
 		}
 		if errors.Is(err, errUnfit) {
-			err = x.restart(err)
+			err = x.retire(err)
 		}
 		if err != nil {
 			return fmt.Errorf("history: %w", err)
@@ -219,11 +227,28 @@ func (x *Index) abandon(ctx context.Context, why error) error {
 	return errors.Join(ctx.Err(), err)
 }
 
-// Rebuild replaces the index in dir by one made from all that the archive holds
-// now. Nothing may be adding to the archive.
+// Rebuild indexes anew all that the archive holds, and keeps whatever is older. It first reads
+// the whole index, and replaces one that is damaged. Nothing may be adding to the archive.
 func Rebuild(ctx context.Context, dir string, g *genesis.Genesis, a *archive.Archive, options Options) error {
-	x := newIndex(dir, g, a, options)
-	if err := x.restart(errors.New("the operator asked")); err != nil {
+	x, err := Open(dir, g, a, options)
+	if err != nil {
+		return err
+	}
+	if x.db != nil {
+		err = copyKeys(ctx, x.db, nil, nil, nil)
+	}
+	if errors.Is(err, errUnfit) {
+		err = x.retire(err)
+	}
+	if err == nil && x.db == nil {
+		err = x.replace(ctx)
+	}
+	for _, s := range x.streams() {
+		if err == nil {
+			err = s.rewind(0)
+		}
+	}
+	if err != nil {
 		return errors.Join(err, x.closeStore())
 	}
 	var group errgroup.Group

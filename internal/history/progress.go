@@ -83,7 +83,7 @@ func timeBefore(h *block.Header) unit.Time {
 
 func (p *progress) note(h hole) {
 	if p.holes = append(slices.Clone(p.holes), h); len(p.holes) > maxHoles {
-		p.holes[1] = hole{Gap: Gap{p.holes[0].From, p.holes[1].To, Missed}}
+		p.holes[1] = hole{Gap: Gap{p.holes[0].From, max(p.holes[0].To, p.holes[1].To), Missed}}
 		p.holes = p.holes[1:]
 	}
 }

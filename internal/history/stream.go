@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -39,7 +40,8 @@ type stream struct {
 	name    string
 	ready   func(context.Context, unit.Height) error // waits for the source
 	source  source
-	mending int // counts the attempts that mended nothing, so that each hole has its turn
+	kinds   []kind // of its entries
+	mending int    // counts the attempts that mended nothing, so that each hole has its turn
 	reached *watch.Value[unit.Height]
 
 	mu sync.RWMutex
@@ -47,8 +49,8 @@ type stream struct {
 	tail *segment // not yet stored
 }
 
-func newStream(x *Index, name string, ready func(context.Context, unit.Height) error, source source) *stream {
-	return &stream{index: x, name: name, ready: ready, source: source, reached: watch.New[unit.Height](0)}
+func newStream(x *Index, name string, ready func(context.Context, unit.Height) error, source source, kinds ...kind) *stream {
+	return &stream{index: x, name: name, ready: ready, source: source, kinds: kinds, reached: watch.New[unit.Height](0)}
 }
 
 func (s *stream) load() error {
@@ -64,6 +66,18 @@ func (s *stream) load() error {
 	}
 	s.reached.Store(s.height)
 	return err
+}
+
+// epochs yields the start of each epoch, from that of a time on, in which the stream may have entries of a kind.
+func (s *stream) epochs(k kind, from unit.Time) iter.Seq[unit.Time] {
+	return func(yield func(unit.Time) bool) {
+		t := k.table()
+		last := max(s.time, s.index.values.time)
+		epoch := truncate(max(from, s.first, s.index.floors.Load().of(t)), t.epoch)
+		for s.first != 0 && epoch <= last && yield(epoch) {
+			epoch += t.epoch
+		}
+	}
 }
 
 func (s *stream) await(ctx context.Context, h unit.Height) error {
@@ -135,7 +149,7 @@ func (s *stream) take(r *archive.Record, add func(*segment)) error {
 	switch {
 	case r.Empty():
 	case s.root != unit.Hash{} && s.root != r.Header.Parent:
-		return fmt.Errorf("%w: block %d does not follow from those that it has", errUnfit, r.Height)
+		return fmt.Errorf("%w: block %d does not follow from those that it has", errOtherChain, r.Height)
 	case !s.tail.takes(r.Time):
 		if err := s.seal(); err != nil {
 			return err

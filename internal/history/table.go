@@ -45,7 +45,9 @@ var (
 	fleeting = &table{space: 'd', epoch: minute, pruned: UnfilledPruned, reversed: true}
 )
 
-func metaKey(name string) []byte { return append([]byte{'c'}, name...) }
+const metaSpace = 'c'
+
+func metaKey(name string) []byte { return append([]byte{metaSpace}, name...) }
 
 // A kind is one sort of entry. Its value is part of the keys on disk.
 type kind byte
@@ -102,6 +104,11 @@ func (t *table) appendEpoch(b []byte, at unit.Time) []byte {
 func (s series) appendKey(b []byte, at unit.Time) []byte {
 	b = append(append(s.kind.table().appendEpoch(b, at), byte(s.kind)), s.subject[:]...)
 	return binary.BigEndian.AppendUint64(b, uint64(at))
+}
+
+// keysOf is the range of the keys of one kind in the epoch that holds at.
+func (k kind) keysOf(at unit.Time) (start, end []byte) {
+	return append(k.table().appendEpoch(nil, at), byte(k)), append(k.table().appendEpoch(nil, at), byte(k+1))
 }
 
 // walk visits the values of a series whose keys' times are in w, until visit

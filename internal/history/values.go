@@ -45,7 +45,7 @@ func (v *Valuation) Profit() unit.Micros { return wide.Of(v.Equity).Sub(wide.Of(
 type flow struct{ inflow, volume wide.Int }
 
 // A sampler values every account from time to time. Unlike a stream it needs the ledger, of
-// which only the newest is kept, so a rebuilt index has no earlier valuations. One goroutine changes it.
+// which only the newest is kept, so valuations cannot be made again. One goroutine changes it.
 //
 // A node that jumps over blocks lacks their transfers, and so cannot tell a deposit from a
 // profit. It counts no profit from the sample before such a gap to the one after it.

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
+	"github.com/halyard-exchange/halyard/internal/durable"
 	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/history"
 )
 
 // The folders in a validator's data folder.
@@ -19,7 +21,8 @@ const (
 	anchorDir     = "anchor" // within bookDir
 	bookDir       = "book"
 	historyDir    = "history"
-	damagedPrefix = "damaged-" // and a time; it holds the first two as they were
+	damagedPrefix = "damaged-"  // and a time; it holds the first two as they were
+	returningDir  = "returning" // such a folder, once it has been decided to put its stores back
 )
 
 // maxSetAside is how often a disk is given another chance. Beyond that it is
@@ -57,23 +60,54 @@ func (d dataFolder) setAside(now time.Time) (string, error) {
 		return "", fmt.Errorf("it has been damaged %d times before: check the disk, then remove %s", maxSetAside, d.path(damagedPrefix+"*"))
 	}
 	aside := d.path(damagedPrefix + now.UTC().Format("20060102-150405.000"))
-	if err := os.Mkdir(aside, 0o700); err != nil {
+	if err := durable.MkdirAll(aside, 0o700); err != nil {
 		return "", err
 	}
 	return aside, moveStores(string(d), aside)
 }
 
-// reconsider puts back what was last set aside, if nothing has replaced it.
+// reconsider finishes any move that a crash has cut short. It then puts back what was last set aside, if nothing has replaced it.
 func (d dataFolder) reconsider() error {
+	if d.has(returningDir) {
+		return d.putBack()
+	}
 	asides := d.asides()
-	if len(asides) == 0 || !d.holdsNoBlock() {
+	if len(asides) == 0 {
 		return nil
 	}
-	aside := d.path(asides[len(asides)-1])
-	if err := moveStores(aside, string(d)); err != nil {
+	aside := dataFolder(d.path(asides[len(asides)-1]))
+	engineHasLeft := aside.has(engineDir) && !d.has(engineDir)
+	archiveHasStayed := d.has(archiveDir) && !aside.has(archiveDir)
+	if engineHasLeft && archiveHasStayed {
+		if err := durable.Rename(d.path(archiveDir), aside.path(archiveDir)); err != nil {
+			return err
+		}
+	}
+	if !d.holdsNoBlock() {
+		return nil
+	}
+	if err := durable.Rename(string(aside), d.path(returningDir)); err != nil {
 		return err
 	}
-	return os.Remove(aside)
+	return d.putBack()
+}
+
+func (d dataFolder) putBack() error {
+	if err := moveStores(d.path(returningDir), string(d)); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(d.path(returningDir)), durable.SyncDir(string(d)))
+}
+
+func (d dataFolder) has(name string) bool {
+	_, err := os.Stat(d.path(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// keptAside counts the folders that are kept until an operator removes them.
+func (d dataFolder) keptAside() int {
+	indexes, _ := fs.Glob(os.DirFS(string(d)), historyDir+history.AsideSuffix+"*") // fails only for a bad pattern
+	return len(d.asides()) + len(indexes)
 }
 
 func (d dataFolder) holdsNoBlock() bool {
@@ -86,7 +120,7 @@ func (d dataFolder) holdsNoBlock() bool {
 }
 
 // moveStores replaces the stores in one folder by those that another has. The
-// archive goes last, so that a move cut short by a crash is taken up again.
+// archive goes last, which is how reconsider knows a move that a crash has cut short.
 func moveStores(from, to string) error {
 	for _, name := range []string{engineDir, archiveDir} {
 		if _, err := os.Stat(filepath.Join(from, name)); errors.Is(err, fs.ErrNotExist) {
@@ -95,7 +129,7 @@ func moveStores(from, to string) error {
 		if err := os.RemoveAll(filepath.Join(to, name)); err != nil {
 			return err
 		}
-		if err := os.Rename(filepath.Join(from, name), filepath.Join(to, name)); err != nil {
+		if err := durable.Rename(filepath.Join(from, name), filepath.Join(to, name)); err != nil {
 			return err
 		}
 	}

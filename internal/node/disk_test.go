@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -74,5 +75,20 @@ func TestOnlyWrongBytesCountAsDamage(t *testing.T) {
 		if err == nil || damaged(err) {
 			t.Errorf("would be set aside, or started, after: %v", err)
 		}
+	}
+}
+
+// The empty archive is removed file by file to make way, and what a kill leaves of it cannot be opened.
+func TestAKillWhileTheEmptyStoresAreRemovedStillBringsTheOldOnesBack(t *testing.T) {
+	d := dataFolder(t.TempDir())
+	grow(t, d, 5)
+	aside, err := d.setAside(time.Now())
+	grow(t, d, 0)
+	manifests, _ := filepath.Glob(d.path(archiveDir, "ledger", "MANIFEST-*"))
+	for _, manifest := range manifests {
+		err = errors.Join(err, os.Remove(manifest))
+	}
+	if err := errors.Join(err, os.Rename(aside, d.path(returningDir)), d.reconsider()); err != nil || grow(t, d, 0) != 5 {
+		t.Errorf("the old data did not come back: %v", err)
 	}
 }

@@ -32,9 +32,12 @@ func (n *node) awaitLedger(ctx context.Context, atLeast unit.Height) (*ledger.St
 	return head.State, head.Height, err
 }
 
-// Reindex builds a stopped validator's history anew from its archive, and
+// Reindex builds anew the part of a stopped validator's history that its archive holds, and
 // returns the height that it reached. It needs no key.
 func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
+	if err := CheckFormat(cfg.Dir); err != nil {
+		return 0, err
+	}
 	data := dataFolder(cfg.Dir)
 	if _, err := os.Stat(data.path(archiveDir)); err != nil {
 		return 0, fmt.Errorf("there is no archive to index: %w", err)

@@ -61,7 +61,7 @@ func (n *node) report() health.Report {
 	if syscall.Statfs(n.Dir, &disk) == nil {
 		r.Machine.DiskFreeBytes, r.Machine.DiskBytes = disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
 	}
-	if r.Machine.DamagedFolders = len(dataFolder(n.Dir).asides()); n.certificate != nil {
+	if r.Machine.DamagedFolders = dataFolder(n.Dir).keptAside(); n.certificate != nil {
 		r.Machine.CertificateExpires = n.certificate.Expires()
 	}
 	if !r.Started {

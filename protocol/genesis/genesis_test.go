@@ -54,6 +54,7 @@ func TestValidateNamesTheMistake(t *testing.T) {
 		"same key":                      func(g *Genesis) { g.Validators[1].Key = g.Validators[0].Key },
 		"validator 1's power":           func(g *Genesis) { g.Validators[1].Power = math.MaxInt64 },
 		"block_interval_us":             func(g *Genesis) { g.Rules.BlockInterval = 0 },
+		"twice block_interval_us":       func(g *Genesis) { g.Rules.HaltGap = g.Rules.BlockInterval - 1 },
 		"threshold is 0":                func(g *Genesis) { g.Custodians.Threshold = 0 },
 		"threshold is 3":                func(g *Genesis) { g.Custodians.Threshold = 3 },
 		"custodian f381":                func(g *Genesis) { g.Custodians.Keys[1] = g.Custodians.Keys[0] },

@@ -96,6 +96,8 @@ func (r *Rules) validate(c *checker) {
 	within(c, "min_deposit", r.MinDeposit, 1, MaxMoney)
 	within(c, "report_life_us", r.ReportLife, unit.Second, hour)
 	within(c, "halt_gap_us", r.HaltGap, 0, hour)
+	// With a shorter gap, every block would follow a halt and be cancel-only.
+	c.require(r.HaltGap == 0 || r.HaltGap >= 2*r.BlockInterval, "halt_gap_us is %d; it must be 0, or at least twice block_interval_us", r.HaltGap)
 	within(c, "funding_period_us", r.FundingPeriod, unit.Second, 24*hour)
 	within(c, "funding_interval_us", r.FundingInterval, unit.Second, r.FundingPeriod)
 	within(c, "impact_value", r.ImpactValue, 1, MaxMoney)

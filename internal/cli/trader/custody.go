@@ -18,6 +18,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/client"
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
+	"github.com/halyard-exchange/halyard/internal/durable"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -100,7 +101,7 @@ func (s *session) saveReceipt(ctx context.Context, account unit.Address, id unit
 	}
 	path = cmp.Or(path, fmt.Sprintf("withdrawal-%d.json", id))
 	text, _ := json.MarshalIndent(receipt, "", "  ") // bytes always marshal
-	if err := os.WriteFile(path, append(text, '\n'), 0o644); err != nil {
+	if err := durable.WriteFile(path, append(text, '\n'), 0o644); err != nil {
 		return fmt.Errorf("%w: --out: %w", usage.Err, err)
 	}
 	return s.reportWithdrawal(w, path, "Give the receipt in "+path+" to a custodian.")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/cli/usage"
 	"github.com/halyard-exchange/halyard/internal/config"
+	"github.com/halyard-exchange/halyard/internal/durable"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -96,13 +97,13 @@ func newKey(_ context.Context, s *session, args []string) error {
 	}
 	_, key, err := ed25519.GenerateKey(nil)
 	if err == nil {
-		err = os.MkdirAll(keysDir(), 0o700)
+		err = durable.MkdirAll(keysDir(), 0o700)
 	}
 	if err == nil {
 		err = config.WriteKey(keyPath(name), key)
 	}
 	if err == nil && defaultKeyName() == "" {
-		err = os.WriteFile(defaultKeyPath(), []byte(name+"\n"), 0o600)
+		err = durable.WriteFile(defaultKeyPath(), []byte(name+"\n"), 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errKey, err)
@@ -155,7 +156,7 @@ func useKey(_ context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(defaultKeyPath(), []byte(view.Name+"\n"), 0o600); err != nil {
+	if err := durable.WriteFile(defaultKeyPath(), []byte(view.Name+"\n"), 0o600); err != nil {
 		return fmt.Errorf("%w: %w", errKey, err)
 	}
 	view.Default = true

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/internal/durable"
+)
+
+// formatMarker is an empty file that names the format of all that a data folder holds. Its number rises with any change
+// after which an older or a newer binary would misread that. It has no contents, so it cannot be garbled.
+const (
+	formatPrefix = "format-"
+	formatMarker = formatPrefix + "2"
+)
+
+// ErrOtherFormat says that a data folder was written by a binary that stores things differently.
+var ErrOtherFormat = errors.New("other_format")
+
+// CheckFormat returns ErrOtherFormat unless this binary can use a data folder, which need not exist. It changes nothing.
+// Without it, such a folder would be taken for a damaged one.
+func CheckFormat(dir string) error {
+	markers, _ := fs.Glob(os.DirFS(dir), formatPrefix+"*") // fails only for a bad pattern
+	if len(markers) == 0 && dataFolder(dir).has(archiveDir) {
+		markers = []string{formatPrefix + "1"} // That format had no marker.
+	}
+	if len(markers) == 0 || slices.Equal(markers, []string{formatMarker}) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s is of %s, and this binary needs %s; it has been left as it is, so run the binary that wrote it",
+		ErrOtherFormat, dir, markers[0], formatMarker)
+}
+
+// create makes the folder and marks its format, before anything else is put in it.
+func (d dataFolder) create() error {
+	if d.has(formatMarker) {
+		return nil
+	}
+	if err := durable.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	// An empty file cannot be torn, and a draft of it would look like the marker of another format.
+	marker, err := os.Create(d.path(formatMarker))
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Sync(), marker.Close(), durable.SyncDir(string(d)))
+}

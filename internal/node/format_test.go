@@ -1,0 +1,55 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
+)
+
+func contentsOf(t *testing.T, dir string) map[string]string {
+	files := map[string]string{}
+	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		text, err := os.ReadFile(path)
+		files[path] = string(text)
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return files
+}
+
+func TestDataOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
+	for name, change := range map[string]func(dataFolder) error{
+		"older": func(d dataFolder) error { return os.Remove(d.path(formatMarker)) },
+		"newer": func(d dataFolder) error { return os.Rename(d.path(formatMarker), d.path(formatPrefix+"99")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg := localNetwork(t, 1)[0]
+			api, stop := launch(t, cfg)
+			await(t, "a chain", api.GetStatus, &pb.GetStatusRequest{}, func(s *pb.GetStatusResponse) bool { return s.Height > 2 })
+			stop()
+			if err := errors.Join(CheckFormat(cfg.Dir), change(dataFolder(cfg.Dir))); err != nil {
+				t.Fatal(err)
+			}
+			before := contentsOf(t, cfg.Dir)
+			if _, err := Reindex(t.Context(), cfg); !errors.Is(err, ErrOtherFormat) {
+				t.Fatalf("reindex ended with %v", err)
+			}
+			if err := Run(t.Context(), cfg); !errors.Is(err, ErrOtherFormat) {
+				t.Errorf("the validator ended with %v", err)
+			}
+			if !maps.Equal(before, contentsOf(t, cfg.Dir)) {
+				t.Error("the folder was changed")
+			}
+		})
+	}
+}
