@@ -59,5 +59,5 @@ wrong size, a missing format marker), and a lone validator that hung in silence,
 - No real loss of power, and no run above 7 validators.
 - No lying peer has been run against the roll call, the fetcher or state sync. False commits, blocks, votes and records are tested
   one function at a time, and so is the recovered lock.
-- A validator that jumps never gets the raw blocks between, so if all did in turn, none would have them. All would have the fills.
+- A validator that jumps never gets the raw blocks between, so if all did in turn, none would have them. All would have the fills. [Bug 7](bug-07-replaced-disks.md) has since mended that.
 - Damage to an old record is noticed only when something reads it.

@@ -150,7 +150,7 @@ func TestTheFillsOfAJumpAreIndexedWhenTheyCome(t *testing.T) {
 	}
 }
 
-// lacksNotes checks that v admits to not knowing what no peer could prove to it.
+// lacksNotes checks that v admits to not knowing what it was given no notes of.
 func lacksNotes(t *testing.T, v, donor *validator) {
 	transfers, gaps := all(t, v.Transfers, ana, Page{})
 	if truth, _ := all(t, donor.Transfers, ana, Page{}); honest(t, "transfers", transfers, gaps, truth) == 0 {

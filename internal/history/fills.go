@@ -32,8 +32,7 @@ type Fill struct {
 	Deal
 	block.Party
 	Taker bool
-	// Detailed is false, and Effect zero, if this validator fetched the block's
-	// fills from a peer instead of applying it.
+	// Detailed is false, and Effect zero, if the archive had the block's fills without its notes.
 	Detailed bool
 	ledger.Effect
 }

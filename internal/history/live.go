@@ -20,7 +20,7 @@ type Block struct {
 
 	index  *Index
 	record *archive.Record
-	notes  *ledger.Notes // nil if the block's fills were fetched from a peer
+	notes  *ledger.Notes // nil if the archive lacks them
 }
 
 // Block waits for the block of a height. If the archive lacks it, the error is
@@ -83,7 +83,7 @@ func (b *Block) fill(sequence uint32, taker bool) Fill {
 
 func dealOf(f *block.Fill) Deal { return Deal{f.Kind, f.Market, f.TakerSide, f.Price, f.Size} }
 
-// Detailed reports whether this validator applied the block itself. If not, its
+// Detailed reports whether the archive has the block's notes. If not, its
 // transfers and funding are unknown, and its fills are not Detailed either.
 func (b *Block) Detailed() bool { return b.notes != nil }
 

@@ -31,8 +31,7 @@ type checker struct {
 	samples []record.Sample
 	// sampledAccounts are the honest validators' answers while the load ran.
 	sampledAccounts []*halyardv1.GetAccountResponse
-	liar            []bool              // by validator or observer: a lie fault had it at some time
-	joinedAt        map[int]unit.Height // see lateStarts
+	liar            []bool // by validator or observer: a lie fault had it at some time
 
 	guests guests
 
@@ -82,7 +81,6 @@ func open(dir string) (*checker, error) {
 	c := &checker{
 		Run: run, Verdict: &Verdict{hasVariety: run.Workload.Variety.Teams > 0}, network: network, samples: samples,
 		liar:     make([]bool, run.Workload.Network.Nodes()),
-		joinedAt: lateStarts(samples),
 		guests:   guestsOf(run.Workload),
 		traders:  map[unit.Address]*trader{},
 		numbered: map[uint32]*trader{},

@@ -102,16 +102,8 @@ var corruptions = []corruption{
 	{"other outcomes", SameChain, "validator 2 served outcomes", nil, func(r *telling) { r.served[2].Blocks[2].Statements = r.list(nil) }},
 	{"another ledger root", SameChain, "summary", nil, func(r *telling) { r.served[2].Blocks[2].Block.LedgerRoot = "00" }},
 	{"lost blocks", SameChain, "this much", nil, func(r *telling) { r.served[2].Blocks = r.served[2].Blocks[:4] }},
-	{"lost transactions", SameChain, "never away", func(s *story) { fault(s, workload.GossipCut, 2) }, func(r *telling) {
-		r.served[2].Blocks[2].Txs = record.NotKept
-	}},
-	{"transactions lost after a late start", SameChain, "never away", nil, func(r *telling) {
-		r.startLate(2, 2)
-		r.served[2].Blocks[2].Txs = record.NotKept
-	}},
-	{"transactions lost by one that started in time", SameChain, "never away", nil, func(r *telling) {
-		r.samples = append(r.samples, record.Sample{Validator: 2})
-		r.startLate(2, 3)
+	{"lost transactions", SameChain, "lacks the transactions", nil, func(r *telling) { r.served[2].Blocks[2].Txs = record.NotKept }},
+	{"transactions lost after a crash", SameChain, "lacks the transactions", func(s *story) { fault(s, workload.Crash, 2) }, func(r *telling) {
 		r.served[2].Blocks[2].Txs = record.NotKept
 	}},
 	{"a ledger that jumps", SameChain, "starts from", func(s *story) { s.at(5).Header.Parent[0]++ }, nil},
@@ -233,10 +225,6 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 			r.served[0].Blocks[2].Fills, r.served[0].BookHash = r.list(nil), "other"
 			r.served[0].Blocks[4] = r.serve(5, nil, 0, 1)
 			r.log = append(r.log, &record.Forgery{Validator: 0})
-		},
-		"a validator that starts late jumps": func(r *telling) {
-			r.startLate(2, 3)
-			r.served[2].Blocks[2].Txs = record.NotKept
 		},
 		"the usual pace after a lie": func(r *telling) { briefLie(r.story) },
 		"a liar restarts slowly": func(r *telling) {

@@ -318,15 +318,6 @@ func (r *telling) deliver(h int) {
 	}
 }
 
-// startLate has the lab launch a validator after the first block, and see it vote at a later height.
-func (r *telling) startLate(validator int, votesAt unit.Height) {
-	r.samples = append(r.samples,
-		record.Sample{At: 1, Validator: 0, Height: 1},
-		record.Sample{At: 2, Validator: validator},
-		record.Sample{At: 3, Validator: validator, Height: votesAt, Voting: true},
-	)
-}
-
 func (r *telling) commitEntry(b record.ServedBlock) *record.Commit {
 	return &record.Commit{At: r.time(int(b.Block.Height)), Height: unit.Height(b.Block.Height), Proof: must(proto.Marshal(b.Block.Proof))}
 }

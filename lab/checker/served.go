@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/lab/record"
-	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
@@ -105,9 +104,7 @@ func (c *checker) addServed(v int, proof claim, served *record.ServedBlock) {
 	b, err := c.chain.add(proof, fmt.Sprintf("validator %d", v))
 	if !c.liar[v] && c.expect(Committed, err == nil, h, "validator %d served a block with a bad proof: %v", v, err) {
 		c.expect(SameChain, summarises(served.Block, b), h, "validator %d's summary is not of the block that it proves", v)
-		excused := h <= c.joinedAt[v] || c.mayHaveJumped(v)
-		c.expect(SameChain, served.Txs != record.NotKept || excused, h,
-			"validator %d lacks the transactions, though it was never away", v)
+		c.expect(SameChain, served.Txs != record.NotKept, h, "validator %d lacks the transactions", v)
 	}
 	if err != nil {
 		return
@@ -124,35 +121,6 @@ func (c *checker) addServed(v int, proof claim, served *record.ServedBlock) {
 			b.offers[l][i].honest = append(b.offers[l][i].honest, v)
 		}
 	}
-}
-
-// lateStarts has the validators that the lab started when others had committed blocks already, as it
-// may across machines. Each may jump to the chain's head, so the map gives its height when it first voted.
-func lateStarts(samples []record.Sample) map[int]unit.Height {
-	inTimeOrder := slices.SortedStableFunc(slices.Values(samples), func(a, b record.Sample) int {
-		return cmp.Compare(a.At, b.At)
-	})
-	var chainBegan bool
-	startedLate := map[int]bool{} // has every validator that has been sampled, which is done from its launch on
-	joinedAt := map[int]unit.Height{}
-	for _, s := range inTimeOrder {
-		if _, sampled := startedLate[s.Validator]; !sampled {
-			startedLate[s.Validator] = chainBegan
-		}
-		if _, joined := joinedAt[s.Validator]; !joined && startedLate[s.Validator] && s.Voting {
-			joinedAt[s.Validator] = s.Height
-		}
-		chainBegan = chainBegan || s.Height > 0
-	}
-	return joinedAt
-}
-
-// mayHaveJumped reports whether a fault kept v from the blocks. Only that or a late start excuses a state sync.
-func (c *checker) mayHaveJumped(v int) bool {
-	return slices.ContainsFunc(c.network.Faults, func(f record.Fault) bool {
-		onlyOrders := f.Kind == workload.GossipCut || f.Kind == workload.GossipDelay
-		return !onlyOrders && strikes(f, v, c.validators())
-	})
 }
 
 // aDiskWasHarmed reports whether any fault of the run took a validator's saved book. Only that excuses

@@ -151,11 +151,12 @@ func (v *validator) collect(ctx context.Context, dir string, served *record.Serv
 	deadline := time.Now().Add(patience)
 	for height := unit.Height(1); height <= served.Final; height++ {
 		b, err := v.block(ctx, dir, height, true)
-		for notKept(err) && time.Now().Before(deadline) {
-			// After a state sync it lacks the txs for good, and the fills until it has fetched them.
-			if b, err = v.block(ctx, dir, height, false); notKept(err) && watch.Sleep(ctx, sampleInterval) != nil {
-				break
-			}
+		// After a state sync it lacks the block until it has fetched it.
+		for notKept(err) && time.Now().Before(deadline) && watch.Sleep(ctx, sampleInterval) == nil {
+			b, err = v.block(ctx, dir, height, true)
+		}
+		if notKept(err) { // The checker is told if only the transactions are missing.
+			b, err = v.block(ctx, dir, height, false)
 		}
 		if err != nil {
 			blocksErr = fmt.Errorf("block %d: %w", height, err)
