@@ -84,7 +84,7 @@ func TestARebuildKeepsWhatTheArchiveCannotGiveAgain(t *testing.T) {
 
 // damageOldestTable spoils the table that has the oldest trades and fills.
 func (v *validator) damageOldestTable() {
-	db := must(pebble.Open("history", &pebble.Options{FS: v.disk, ReadOnly: true}))
+	db := must(pebble.Open("history", archive.PebbleOptions(v.disk, v.options.Logger, func(error) {})))
 	levels := must(db.SSTables())
 	v.check(db.Close())
 	v.scribble(levels[len(levels)-1][0].BackingSSTNum.String() + ".sst")
