@@ -30,7 +30,7 @@ A hash in the header that resists forgery would need no anchor. It was set aside
 - By arithmetic, about 3 GB more disk at the peak. A copy is then up to 2.6 GB, so one donor with 1 Gbit/s would need a quarter of an hour for 40 askers.
   Trading is stopped meanwhile. Only small books were run: trading resumed in 3 to 8 s from a copy, and in 11 s by a reset after a false one.
 - A book that was itself fetched since the last anchor cannot be copied. If only such books are left, they are reset after 8 s, even if validators that are down have more.
-- Liars can put off a reset, by 40 s or by their downloads.
+- Liars can put off a reset, by 2 minutes or by their downloads.
 
 ## Tests
 

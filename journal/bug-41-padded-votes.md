@@ -22,4 +22,4 @@ Each consensus message is decoded twice. That was not measured. The other bounds
 
 ## Tests
 
-`TestALiarsEarlyVotesHoldNoMoreMemoryThanTheirBound`.
+`TestALiarsEarlyVotesHoldNoMoreMemoryThanTheirBound`. On a real process, 19 liars that padded votes and filled their lanes and meshes made it hold 2.4 GiB. Before, five made it hold 4.3.

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/durable"
@@ -26,7 +27,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
-	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -58,9 +58,11 @@ type AnchorFolder struct {
 	dir  string
 	cuts Cuts
 
-	mu      sync.Mutex
-	current *certified  // nil if there is no anchor. That of an empty book has no chunks and no signers.
-	next    unit.Height // of the anchor that is awaited or is being signed, or 0
+	// current is nil if there is no anchor. That of an empty book has no chunks and no signers.
+	current atomic.Pointer[certified]
+
+	mu   sync.Mutex  // held while the folder changes, which waits for the disk
+	next unit.Height // of the anchor that is awaited or is being signed, or 0
 }
 
 // OpenAnchors finds the anchor of an earlier run. Call it before cuts is told of any block, or it may free the anchor's.
@@ -70,7 +72,9 @@ func OpenAnchors(dir string, cuts Cuts) (*AnchorFolder, error) {
 	}
 	f := &AnchorFolder{dir: dir, cuts: cuts}
 	if encoded, err := os.ReadFile(filepath.Join(dir, certificateName)); err == nil {
-		f.current, _ = wire.Decode[certified](encoded) // A damaged anchor is as good as none.
+		if c, err := wire.Decode[certified](encoded); err == nil { // A damaged anchor is as good as none.
+			f.current.Store(c)
+		}
 	}
 	f.tidy()
 	return f, nil
@@ -80,11 +84,7 @@ func (f *AnchorFolder) path(height unit.Height, suffix string) string {
 	return filepath.Join(f.dir, fmt.Sprint(height, suffix))
 }
 
-func (f *AnchorFolder) anchor() *certified {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.current
-}
+func (f *AnchorFolder) anchor() *certified { return f.current.Load() }
 
 // expect says which anchor is to be written next. Any other that has not been signed is dropped.
 func (f *AnchorFolder) expect(height unit.Height) {
@@ -94,33 +94,55 @@ func (f *AnchorFolder) expect(height unit.Height) {
 	f.tidy()
 }
 
-// adopt makes files that have been written the anchor, unless it is a later one already. Nil leaves no anchor.
-func (f *AnchorFolder) adopt(c *certified) (err error) {
+// adoptSigned makes the expected anchor the current one. It does nothing if another is expected by now.
+func (f *AnchorFolder) adoptSigned(c *certified) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	path := filepath.Join(f.dir, certificateName)
-	switch {
-	case c == nil:
-		err = os.RemoveAll(path)
-	case f.current != nil && f.current.Height > c.Height:
+	if c.Height != f.next {
 		return nil
-	default:
-		err = durable.WriteFile(path, c.Append(nil), 0o600)
 	}
-	if err == nil {
-		f.current = c
-		f.tidy()
+	return f.adopt(c)
+}
+
+// adoptEmpty makes an anchor of a ledger at which the book is empty.
+func (f *AnchorFolder) adoptEmpty(head voter.Head) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.writeLedger(head.Height, head.State); err != nil {
+		return err
 	}
-	return err
+	return f.adopt(&certified{checkpoint: checkpoint{Height: head.Height}})
+}
+
+// adopt leaves alone an anchor that is later than c. It needs the lock.
+func (f *AnchorFolder) adopt(c *certified) error {
+	if current := f.anchor(); current != nil && current.Height > c.Height {
+		return nil
+	}
+	if err := durable.WriteFile(filepath.Join(f.dir, certificateName), c.Append(nil), 0o600); err != nil {
+		return err
+	}
+	f.current.Store(c)
+	f.tidy()
+	return nil
+}
+
+// drop leaves no anchor.
+func (f *AnchorFolder) drop() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.current.Store(nil)
+	f.tidy()
+	return os.RemoveAll(filepath.Join(f.dir, certificateName))
 }
 
 // tidy frees the files and the batches that neither the anchor nor the next one needs. It needs the lock.
 func (f *AnchorFolder) tidy() {
 	kept := map[string]bool{certificateName: true}
 	oldest := unit.Height(math.MaxUint64)
-	if f.current != nil {
-		kept[fmt.Sprint(f.current.Height)] = true
-		oldest = f.current.Height
+	if current := f.anchor(); current != nil {
+		kept[fmt.Sprint(current.Height)] = true
+		oldest = current.Height
 	}
 	if f.next != 0 {
 		kept[fmt.Sprint(f.next)] = true
@@ -158,6 +180,7 @@ func writeSynced(path string, fill func(*os.File) error) error {
 // An anchorer writes the anchors, and gathers their signatures.
 type anchorer struct {
 	Config
+	certificates chan *certified // to be saved, which a mesh's handler must not wait for
 
 	mu      sync.Mutex
 	own     *attestation // of the newest that it has written
@@ -172,7 +195,7 @@ type signedBy struct {
 }
 
 func newAnchorer(cfg Config) *anchorer {
-	return &anchorer{Config: cfg, signers: make([]*signedBy, len(cfg.Genesis.Validators))}
+	return &anchorer{Config: cfg, certificates: make(chan *certified, 1), signers: make([]*signedBy, len(cfg.Genesis.Validators))}
 }
 
 // run writes an anchor at each of their heights. A failure costs only that anchor.
@@ -236,12 +259,13 @@ func (a *anchorer) write(ctx context.Context, height unit.Height) error {
 // begin stops gathering signatures for the last anchor.
 func (a *anchorer) begin(height unit.Height) error {
 	a.mu.Lock()
-	defer a.mu.Unlock()
 	a.own, a.signed = nil, false
-	a.Anchors.expect(height)
 	a.misses++
-	if a.misses > maxMisses {
-		return a.Anchors.adopt(nil)
+	tooOld := a.misses > maxMisses
+	a.mu.Unlock()
+	a.Anchors.expect(height)
+	if tooOld {
+		return a.Anchors.drop()
 	}
 	return nil
 }
@@ -274,9 +298,10 @@ func (a *anchorer) onAnchor(from unit.Validator, m *attestation) {
 	if c == nil {
 		return
 	}
-	a.signed, a.misses = true, 0
-	if err := a.Anchors.adopt(c); err != nil {
-		a.Logger.Warn("could not save the book's anchor", "height", c.Height, "err", err)
+	select {
+	case a.certificates <- c:
+		a.signed, a.misses = true, 0
+	default: // The last is still being saved. The next signature to come will try again.
 	}
 }
 
@@ -303,16 +328,27 @@ func (a *anchorer) certificate() *certified {
 	return c
 }
 
-func (a *anchorer) repeatSignature(ctx context.Context) error {
-	for watch.Sleep(ctx, repeatSignatureEvery) == nil {
-		a.mu.Lock()
-		own := a.own
-		a.mu.Unlock()
-		if own != nil {
-			a.Control.Broadcast(mesh.KindAnchor, own.Append(nil))
+// gather repeats this validator's signature, and saves each anchor that f+1 have signed.
+func (a *anchorer) gather(ctx context.Context) error {
+	repeat := time.NewTicker(repeatSignatureEvery)
+	defer repeat.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case c := <-a.certificates:
+			if err := a.Anchors.adoptSigned(c); err != nil {
+				a.Logger.Warn("could not save the book's anchor", "height", c.Height, "err", err)
+			}
+		case <-repeat.C:
+			a.mu.Lock()
+			own := a.own
+			a.mu.Unlock()
+			if own != nil {
+				a.Control.Broadcast(mesh.KindAnchor, own.Append(nil))
+			}
 		}
 	}
-	return ctx.Err()
 }
 
 // anchorEmptyBooks makes an anchor of the ledger at genesis and after each reset.
@@ -324,18 +360,11 @@ func (a *anchorer) anchorEmptyBooks(ctx context.Context) error {
 			return err
 		}
 		lastRoot = head.State.Root()
-		if err := a.anchorEmptyBook(head); err != nil {
+		a.mu.Lock()
+		a.misses = 0
+		a.mu.Unlock()
+		if err := a.Anchors.adoptEmpty(head); err != nil {
 			a.Logger.Warn("could not save the book's anchor", "height", head.Height, "err", err)
 		}
 	}
-}
-
-func (a *anchorer) anchorEmptyBook(head voter.Head) error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if err := a.Anchors.writeLedger(head.Height, head.State); err != nil {
-		return err
-	}
-	a.misses = 0
-	return a.Anchors.adopt(&certified{checkpoint: checkpoint{Height: head.Height}})
 }

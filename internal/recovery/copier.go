@@ -13,6 +13,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -20,8 +21,9 @@ import (
 
 // A reset waits for whoever offers a copy, so each of these bounds how long a liar can put one off.
 const (
-	// writingWait is how long a peer may take to write its copy, once trading has stopped.
-	writingWait = 40 * time.Second
+	// These two begin when the reset would otherwise be due.
+	// writingWait is how long a peer may take to write its copy, and before that to read its own book back from disk.
+	writingWait = 2 * time.Minute
 	// blocksWait is how long this validator may take to fetch the blocks since a copy's anchor, if it jumped over them.
 	blocksWait = 10 * time.Minute
 	// copyTries is how often each peer's copy is tried.
@@ -34,7 +36,7 @@ const (
 // copyChunkBurst is how many chunks of copies a peer may get at full speed: 8 GiB, or three at the design peak.
 const copyChunkBurst = 16384
 
-// A copyOffer answers a want, if the sender's book is current and has an anchor.
+// A copyOffer answers a want, if the sender has a book and an anchor.
 type copyOffer struct {
 	Anchor unit.Height
 	Ledger unit.Hash  // the root after the last block in the copy
@@ -57,6 +59,7 @@ type copyDonor struct {
 
 	mu      sync.Mutex
 	written copyOffer
+	triedBy time.Time // when every honest peer will have had it, or will have failed to
 	failed  unit.Hash // the root for which no copy could be written
 }
 
@@ -71,14 +74,14 @@ func newCopyDonor(cfg Config) *copyDonor {
 
 // offer is nil if this validator has no copy to give for that head.
 func (d *copyDonor) offer(head voter.Head) *copyOffer {
-	anchor, root := d.Anchors.anchor(), head.State.Root()
+	anchor, root, book := d.Anchors.anchor(), head.State.Root(), d.Replica.Position.Load()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
 	case d.written.Ledger == root && d.has(d.written.Copy.Height):
 		written := d.written
 		return &written
-	case anchor == nil || d.failed == root || !isCurrent(d.Replica.Position.Load(), head):
+	case anchor == nil || d.failed == root || (!book.HasBook && !book.Restoring):
 		return nil
 	}
 	return &copyOffer{Anchor: anchor.Height, Ledger: root}
@@ -108,6 +111,14 @@ func (d *copyDonor) prepare(head voter.Head) {
 	d.Logger.Info("wrote a copy of the book, since too few can vouch for a checkpoint", "anchor", anchor.Height, "chunks", item.tree.Len(), "took", time.Since(began))
 	d.restock(item)
 	d.written = copyOffer{anchor.Height, o.Ledger, checkpoint{item.height, block.ListOf(item.tree)}}
+	d.triedBy = time.Now().Add(copyTries * (copySlack + copyPace*time.Duration(item.tree.Len())))
+}
+
+// mayBeFetching reports whether an honest peer may still be fetching the copy for the ledger with that root.
+func (d *copyDonor) mayBeFetching(root unit.Hash) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.written.Ledger == root && time.Now().Before(d.triedBy)
 }
 
 // A copySeeker gathers offers of copies, and fetches one.
@@ -119,7 +130,7 @@ type copySeeker struct {
 
 	// These belong to the seeker's goroutine, and begin afresh whenever a block changes the ledger.
 	ledger unit.Hash
-	since  time.Time
+	since  time.Time // when a reset was last not due
 	tried  map[unit.Validator]int
 }
 
@@ -153,12 +164,12 @@ func (s *copySeeker) recent(ledger unit.Hash) map[unit.Validator]*copyOffer {
 
 // choose picks at random among the copies that can be fetched now and have been tried least.
 // If there is none, it reports whether one is still to be waited for.
-func (s *copySeeker) choose(head voter.Head) (donor unit.Validator, chosen *copyOffer, awaited bool) {
+func (s *copySeeker) choose(head voter.Head, resetDue bool) (donor unit.Validator, chosen *copyOffer, awaited bool) {
 	offers := s.recent(head.State.Root())
 	if s.ledger != head.State.Root() || s.tried == nil {
 		s.ledger, s.since, s.tried = head.State.Root(), time.Time{}, map[unit.Validator]int{}
 	}
-	if s.since.IsZero() && len(offers) > 0 {
+	if s.since.IsZero() || !resetDue {
 		s.since = time.Now()
 	}
 	for _, i := range rand.Perm(len(s.Genesis.Validators)) {
@@ -186,13 +197,26 @@ func (s *copySeeker) hasBlocksAfter(anchor unit.Height, head voter.Head) bool {
 }
 
 // seek makes one attempt to get the book from a copy. It reports whether there is still any hope of that.
-func (s *copySeeker) seek(ctx context.Context) (hope bool) {
+//
+// It calls ask all the while. Otherwise liars could keep every seeker busy, and no honest holder would see the need for a copy.
+func (s *copySeeker) seek(ctx context.Context, resetDue bool, ask func()) (hope bool) {
 	head := s.Head.Load()
-	donor, o, awaited := s.choose(head)
+	donor, o, awaited := s.choose(head, resetDue)
 	if o == nil {
 		return awaited
 	}
 	s.tried[donor]++
+
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	asking.Go(func() {
+		defer cancel() // Once trading has resumed, there are books enough for a checkpoint.
+		for watch.Sleep(ctx, askEvery) == nil && s.Head.Load().State.Root() == head.State.Root() {
+			ask()
+		}
+	})
 	began := time.Now()
 	if err := s.adopt(ctx, donor, o.Copy, head); err != nil {
 		s.Logger.Warn("could not use a copy of the book", "donor", donor, "err", err)
@@ -203,12 +227,6 @@ func (s *copySeeker) seek(ctx context.Context) (hope bool) {
 }
 
 func (s *copySeeker) adopt(ctx context.Context, donor unit.Validator, c checkpoint, head voter.Head) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() { // Once trading has resumed, there are books enough for a checkpoint.
-		defer cancel()
-		_, _ = s.Head.Await(ctx, func(h voter.Head) bool { return h.State.Root() != head.State.Root() })
-	}()
 	book, err := s.rebuild(ctx, donor, c, head)
 	runtime.GC() // The rebuilt book's memory is outside Go's heap, but only a collection gives it back.
 	if err != nil {

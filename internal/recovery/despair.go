@@ -101,7 +101,7 @@ func (h holder) run(ctx context.Context, syncing func() bool) error {
 			h.copies.prepare(head)
 		}
 		overdue := waiting.enough(offers, now)
-		if overdue && s.resets.othersWant(root) {
+		if overdue && !h.copies.mayBeFetching(root) && s.resets.othersWant(root) {
 			s.Logger.Warn("consenting to a reset: too few books are in touch, and no other validator can take this one")
 			s.resets.sign(head.State)
 		}

@@ -89,7 +89,7 @@ func (s *Service) Run(ctx context.Context, syncing func() bool) error {
 	group.Go(func() error { return s.seeker.run(ctx, syncing) })
 	group.Go(func() error { return holder{s.seeker, s.agent, s.copies}.run(ctx, syncing) })
 	group.Go(func() error { return s.anchorer.run(ctx) })
-	group.Go(func() error { return s.anchorer.repeatSignature(ctx) })
+	group.Go(func() error { return s.anchorer.gather(ctx) })
 	group.Go(func() error { return s.anchorer.anchorEmptyBooks(ctx) })
 	return group.Wait()
 }

@@ -105,8 +105,8 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 			continue
 		}
 		state := s.Head.Load().State
-		mayGetCopy := s.copies.seek(ctx)
 		overdue := waiting.enough(offers, time.Now())
+		mayGetCopy := s.copies.seek(ctx, overdue, s.ask)
 		if at := s.Replica.Position.Load(); overdue && !mayGetCopy && !at.HasBook && !at.Restoring {
 			s.resets.sign(state)
 		}
