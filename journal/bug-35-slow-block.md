@@ -25,7 +25,21 @@ The proposer takes at most 8 s of overtime, and then offers an empty block. Each
 We did not let empty blocks alone lengthen the turn. Liars can make empty blocks, and would earn each other time (bug 44). And while too few
 validators have books, every empty block would take longer than the last, which would hold up the recovery that counts in blocks.
 
+### The work of one block
+
+- **Wide cancels, dead-man switches and closed positions** make orders *dead* at once, and a block sweeps out about 131,072 of them (`match/sweep.go`). The causes that are left wait in the
+  book and its checkpoint. A dead order never trades, fires or counts for funding.
+- **Lost keys, margin and the limit of open orders** are tested for accounts with about 131,072 orders in a block, and the others wait (`match/backing.go`). The ledger checks each fill meanwhile.
+- **An exit is armed** from its tag and its trailer, with no decoding.
+- **The crew** grows with the orders that are due to end, and not only with the envelopes.
+
+Accounts are dealt with whole, so each bound can be passed by one account's 200,000 orders. **A bankruptcy's plan is still made in one block,** and so is the work for each account whose switch fires.
+Those grow with positions and accounts, and rest on overtime.
+
 ## Cost
+
+When a block has more to end than its bounds, some orders get their outcomes in later blocks. Until then they show in the depth and count against their accounts' limits and margin, and
+takers spend steps on them. A grant of a key is refused while a lost key's orders wait. The book's checkpoint has a new kind of frame.
 
 One new message between validators, `progress`, which is sent only during slow matches. A liar whose cut really is slow to match can hold its
 turn for twice that long. The cost at the peak was not measured; no match there is expected to be so slow.
@@ -38,3 +52,5 @@ Work that is slow outside the witness's match, such as undoing one, gets no over
   With overtime alone, and the matcher still unbounded, the block that ended a million orders committed in its first round after 6.2 s. A trade followed
   13 s after the switches fired, and 5 s after the entries expired. Before, none came in the one and two minutes that were watched.
 - `TestATurnLastsAsLongAsItsMatchNeeds`, `TestLiarsCannotEarnOvertimeByTheirWord` and `TestEachEmptyBlockRaisesTheLimitOnOvertimeAndGivesNoneByItself`.
+- `TestOneBlockRemovesABoundedNumberOfOrdersHoweverTheyEnd` and `TestArmingAnExitDoesNotCostItsRequestsSize`. The matcher's model defers no work. So
+  `TestDeferredWorkIsDoneAndDeadOrdersNeverFill` plays its traffic with room for one order, and restores the book after every block.

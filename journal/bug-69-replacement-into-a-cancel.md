@@ -1,0 +1,30 @@
+# Bug 69: a replacement was turned into a cancel, which could end a stop
+
+**Status: fixed.**
+
+## How it showed
+
+A liar carried a replacement as "cancels only", a block ahead of the honest copy. The old order went and the new one was never placed. It could end a stop
+in that way while the stop was on its way, or by holding the replacement until its order had expired.
+
+## Cause
+
+A split cancel left no trace of who had ended the old order. Only open orders with a trigger were protected, and only against a stale ID.
+
+## Fix
+
+- A split cancel that ends the old order leaves a mark, and the whole copy is then placed, once.
+- A *guard* is an order that has a trigger, is reduce-only or is in a bracket. No split cancel ends an open one, and nor does a replacement that is stale or has expired.
+- A replacement whose new order is reduce-only is never split.
+
+A liar that alone was sent the replacement of a quote can still carry just its cancel. Validators must be able to do that in an overload. That also reaches a stop which has yet to
+arrive, if its replacement is a plain order that is not reduce-only.
+
+## Cost
+
+In an overload, the replacement of a reduce-only or bracketed order no longer goes ahead as a cancel, so the old order stays until it is sent again or cancelled.
+The book keeps one mark for 30 s for each split cancel.
+
+## Tests
+
+`TestALiarCannotTurnAReplacementIntoACancel`, `TestALiarCannotEndAStopByHoldingBackOrSplittingItsReplacement` and `TestAQuoteIsPlacedWhenItsReplacementComesWholeAfterItsCancel`.

@@ -1,0 +1,24 @@
+# Bug 70: a cancel by client id lost to a fill of its own block
+
+**Status: fixed.**
+
+## How it showed
+
+Two cancels of one account had the same ID. The second was by client id, its order was in the same block, and that order filled.
+
+## Cause
+
+A cancel by client id left no mark for orders on their way if its own ID had been used.
+
+## Fix
+
+It leaves the mark. To keep the marks within the message rate, each used ID has room for one such name. A further one cancels every earlier order that is still to be placed,
+as a cancel beyond the rate does.
+
+## Cost
+
+If three cancels for different client ids share one ID, other orders of that account that are on their way are cancelled too.
+
+## Tests
+
+`TestACancelByClientIDUnderAUsedIDBeatsTheFillsOfItsBlock`, and the model.

@@ -1,0 +1,25 @@
+# Bug 75: voters let a freed wallet's order fill a second time
+
+**Status: fixed.**
+
+## How it showed
+
+A minute after a wallet was removed, a block that offered its filled order as one of the key's own account passed a voter. It takes f+1 lying witnesses.
+
+## Cause
+
+A request names no account. The ledger forgot a binding once its orders were too old to arrive, but a voter takes a maker of any age.
+
+## Fix
+
+When a binding ends, the key's own account records the first ID that could not have been signed under it, and refuses older requests that name no account.
+The floor also passes through a key's reservation when it frees itself or its account closes. A fill now counts as a wallet's first use, whatever the witnesses say,
+since a payment would otherwise have freed the key with no floor.
+
+## Cost
+
+One more number in each account's record, which changes the ledger's format.
+
+## Tests
+
+`TestAnOrderOfAFreedWalletDoesNotFillAgainForItsOwnAccount`, `TestAWalletThatHasHadAFillIsNotFreedByAPayment` and `TestAKeyThatFreesItselfDoesNotBringItsOrdersToItsNewAccount`.
