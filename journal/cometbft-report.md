@@ -15,6 +15,8 @@ you are aware of these defects.
 | 4. A lock that is not released | f faulty votes, and one honest validator that lags | A height is never decided, even after the faulty have left |
 | 5. The size of a decoded commit | One peer | A message of 31 MiB allocates 7 GiB |
 | 6. A padded vote | One validator | A vote of 100 bytes holds 1 MiB for as long as it is kept |
+| 7. A lock that is lost with the log | Two crashes, or one very long height | An honest validator votes against its lock, which with f faulty ones forks the chain |
+| 8. A second vote that is not replayed | f faulty votes, and one restart | A validator comes back without a lock that it has precommitted on |
 
 We reproduced 1 and 2 in your own `consensus` package, with [the tests below](#tests). We saw all of them on networks of our application,
 which uses your state machine, log, stores and transport, but its own gossip. We have not attacked a network of stock nodes.
@@ -102,6 +104,30 @@ whatever holds the vote holds a megabyte. We met this in a queue of our own, whe
 `VoteSet`, and the parts in a `PartSet`, can be padded in the same way. We did not measure those.
 
 **Suggested fix.** Have the consensus reactor refuse, in `FilterMsgBytes`, a message that is longer than its own encoding, as we now do.
+
+## 7. A lock that is lost with the log
+
+The lock is kept only in the write-ahead log. `FilePV` remembers one signature, so once a validator has prevoted in a later round, nothing else shows its precommit.
+The log can be lost on a sound disk in two ways.
+
+- `repairWalFile` mends a torn end by creating the log anew and writing its entries again, with no sync. A crash during that, or a power cut soon after, leaves it empty or short.
+  The copy in `wal.CORRUPTED` is never read again.
+- The log's group deletes its oldest files at 1 GiB, even the one with the open height's `EndHeightMessage`. `catchupReplay` then fails, and `OnStart` logs that and goes on.
+
+Either way the validator starts unlocked, and prevotes for another block. With one faulty validator of four, we forked the chain so.
+
+**Suggested fix.** Keep the last precommit for a block beside the last signature, and restore the lock from it. Mend a torn end with `Truncate` and a sync.
+Our test is `TestACrashDoesNotMakeAValidatorForgetItsLock`.
+
+## 8. A second vote that is not replayed
+
+A `VoteSet` counts a validator's conflicting vote only for a block that some peer has claimed with `SetPeerMaj23`. The reactor makes that call directly, so the claim is not in the log, though
+the vote is. If that vote completed a polka, a replay refuses it, finds no polka, and leaves the validator neither locked nor with a valid block, although it has precommitted.
+
+In our application a separate guard keeps the lock, so the result was a halt: the validator prevoted for a block that nobody proposed again. By reading, a stock node would instead be free to prevote
+another block until a peer repeats the claim. We have not run that.
+
+**Suggested fix.** Log the claims, or count conflicting votes during a replay. Our test is `TestARestartAfterALockOnALiarsSecondVoteDoesNotHaltTheChain`.
 
 ## Tests
 

@@ -41,11 +41,13 @@ type judge struct {
 	signatures map[signingStep]cmtproto.BlockID
 	cancelled  map[unit.ID]time.Time // by quote: when every honest validator took its cancel
 	checked    map[*forge.Kind]int
+	locks      map[*machine]lock
 
 	lastCut     time.Time
 	lastBeyondF time.Time // when more than f were last faulty
 	lastUnwell  time.Time // when an honest validator was last down, stalled or starting
 	mayReset    bool      // so many saved books may have been lost that a block may declare the book empty
+	mayHalt     bool      // a block on which validators are locked may have been lost
 
 	usualStart *process // a restart from before the first lie
 }
@@ -71,7 +73,7 @@ func newJudge(w *world) *judge {
 	return &judge{
 		world: w, chain: []committed{{at: time.Now(), state: ledger.New(w.genesis)}},
 		signatures: map[signingStep]cmtproto.BlockID{}, cancelled: map[unit.ID]time.Time{},
-		checked: map[*forge.Kind]int{},
+		checked: map[*forge.Kind]int{}, locks: map[*machine]lock{},
 	}
 }
 
@@ -195,6 +197,7 @@ func (j *judge) sent(from *machine, m forge.Message) {
 	public := from.key.Public().(ed25519.PublicKey)
 	if vote := m.Vote(); vote != nil && bytes.Equal(vote.ValidatorAddress, cmted25519.PubKey(public).Address()) {
 		j.signed(signingStep{from, vote.Height, vote.Round, vote.Type}, vote.BlockID)
+		j.followLock(from, vote)
 	}
 	if p := m.Proposal(); p != nil {
 		step := signingStep{from, p.Height, p.Round, cmtproto.ProposalType}
@@ -212,10 +215,7 @@ func (j *judge) signed(step signingStep, id cmtproto.BlockID) {
 	if !seen || sameBlock(before, id) {
 		return
 	}
-	// docs/recovery.md: at the heights that were open when its disk was lost, a validator that the chain needs
-	// may contradict a message that none of its peers could hand back.
-	wasOpen := func(lostAt unit.Height) bool { return step.height >= int64(lostAt) && step.height <= int64(lostAt)+2 }
-	if !slices.ContainsFunc(step.signer.lostDiskAt, wasOpen) {
+	if !step.signer.mayHaveForgotten(step.height) {
 		j.fail("%v signed twice: a %v at height %d, round %d", step.signer, step.step, step.height, step.round)
 	}
 	j.count("second signatures excused by a lost disk")
@@ -239,7 +239,7 @@ func (j *judge) watchProgress() {
 		if len(unwell) > 0 {
 			j.lastUnwell = now
 		}
-		if powerOf(unwell)+powerOf(j.liars()) > j.f() {
+		if powerOf(unwell)+powerOf(j.liars()) > j.f() || j.mayHalt {
 			j.lastBeyondF = now
 		}
 		if now.Sub(latest(j.chain[j.height()].at, j.lastBeyondF)) > longestGap {

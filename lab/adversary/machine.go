@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,9 +51,12 @@ type machine struct {
 	backup  string   // an older copy of it
 	folders int      // how many it has had
 
-	// lostDiskAt lists the height of the chain each time that this machine lost its disk.
-	lostDiskAt []unit.Height
-	// amnesiac is set from then until the validator has come back.
+	// record is the record of signatures as the last crash left it, until the next process has it on its disk.
+	record *signrecord.File
+
+	// lostRecordAt lists the height of the chain each time that this machine lost its record of signatures.
+	lostRecordAt []unit.Height
+	// amnesiac is set from any loss of its disk until the validator has come back.
 	amnesiac bool
 
 	consensus map[*machine]*tappedEnd // its newest consensus connection to each peer
@@ -151,29 +155,61 @@ func (m *machine) crash() {
 	if m.process == nil {
 		return
 	}
-	left := m.disk
-	m.disk = m.copyDisk(left)
-	m.keepRecord(left)
+	m.keepRecord()
+	m.disk = m.copyDisk(m.disk)
 	m.process.host.Kill()
 	m.process.stop()
 	m.process = nil
 }
 
-// keepRecord gives the machine's disk the record of signatures from another, as the same file and not as a copy.
-func (m *machine) keepRecord(from string) {
-	if err := signrecord.Carry(recordOn(from), recordOn(m.disk), m.genesis.ChainID); err != nil {
-		m.fail("keeping %v's record: %v", m, err)
+// keepRecord reads the record of signatures at the instant of a crash. The disk that the next process gets is a
+// copy, and the validator would notice that, though here it stands for the same disk.
+func (m *machine) keepRecord() {
+	if m.record != nil {
+		return // The process crashed before it had the last one.
+	}
+	record, err := signrecord.Open(recordOn(m.disk), m.genesis.ChainID)
+	if err != nil {
+		m.fail("reading %v's record: %v", m, err)
+	}
+	if record.Loss == nil {
+		m.record = record
 	}
 }
 
-// loseDisk gives a machine that is down an empty disk, or its backup.
-func (m *machine) loseDisk(wiped bool) {
+// restoreRecord puts the record that was kept on the process's disk. That takes time, in which the process may crash.
+func (p *process) restoreRecord(disk string) {
+	if p.record == nil {
+		return
+	}
+	if err := p.record.SaveAs(recordOn(disk)); err != nil {
+		p.fail("restoring %v's record: %v", p, err)
+	}
+	if p.alive() {
+		p.record = nil
+	}
+}
+
+// loseDisk gives a machine that is down an empty disk, or its backup. If it keeps its record of signatures, it has
+// lost only the data folder, and not the folder with its keys.
+func (m *machine) loseDisk(wiped, keepsRecord bool) {
 	m.disk = m.newFolder()
 	if !wiped {
 		m.disk = m.copyDisk(m.backup)
 	}
-	m.lostDiskAt = append(m.lostDiskAt, m.judge.height())
 	m.amnesiac = true
+	if !keepsRecord {
+		m.record = nil
+		m.lostRecordAt = append(m.lostRecordAt, m.judge.height())
+	}
+}
+
+// mayHaveForgotten reports whether a height was open when the machine lost its record. By docs/recovery.md, it may
+// contradict there a message that none of its peers could hand back.
+func (m *machine) mayHaveForgotten(height int64) bool {
+	return slices.ContainsFunc(m.lostRecordAt, func(lostAt unit.Height) bool {
+		return height >= int64(lostAt) && height <= int64(lostAt)+2
+	})
 }
 
 // loseBook takes the checkpoint of the saved book from a machine that is down, so that it must ask its peers for one.
@@ -186,6 +222,7 @@ func (m *machine) loseBook() {
 func (p *process) alive() bool { return p.process == p }
 
 func (p *process) run(ctx context.Context, disk string) {
+	p.restoreRecord(disk)
 	setMeter(&p.work)
 	settings := p.settings
 	settings.Listen = config.Listen{

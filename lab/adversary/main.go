@@ -29,15 +29,16 @@ var planted string
 const hangAfter = 30 * time.Minute
 
 var (
-	first    = flag.Uint64("first", 1, "the first seed")
-	seeds    = flag.Uint64("seeds", 100, "how many seeds to run")
-	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many to run at once; each may need 2 GB of memory")
-	failures = flag.Int("failures", 20, "stop after this many")
-	expect   = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
-	twice    = flag.Bool("twice", false, "run each seed twice, and fail unless both runs commit the same chain")
-	verbose  = flag.Bool("v", false, "print the tactics, the faults, the blocks and the validators' logs")
-	debug    = flag.Bool("debug", false, "with -v, print debug logs too, which may change a seed's course")
-	child    = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
+	first     = flag.Uint64("first", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 100, "how many seeds to run")
+	jobs      = flag.Int("jobs", runtime.NumCPU(), "how many to run at once; each may need 2 GB of memory")
+	failures  = flag.Int("failures", 20, "stop after this many")
+	expect    = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
+	twice     = flag.Bool("twice", false, "run each seed twice, and fail unless both runs commit the same chain")
+	verbose   = flag.Bool("v", false, "print the tactics, the faults, the blocks and the validators' logs")
+	debug     = flag.Bool("debug", false, "with -v, print debug logs too, which may change a seed's course")
+	disasters = flag.Bool("disasters", false, "draw only disasters and blackouts, in which more than f validators fail")
+	child     = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
 )
 
 // A result is what a seed that passed did.
@@ -119,6 +120,9 @@ func replayCommand(seed uint64) string {
 	if planted != "" {
 		command += " UNDO=" + planted
 	}
+	if *disasters {
+		command += " ARGS=-disasters"
+	}
 	return command
 }
 
@@ -148,7 +152,7 @@ func spawn(seed uint64) (r result, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), hangAfter)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, self, "-child",
-		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug))
+		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug), fmt.Sprint("-disasters=", *disasters))
 	cmd.Dir = dir
 	// The seed collects its own garbage, at moments when that reorders nothing. The limit is for one that runs away.
 	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"}

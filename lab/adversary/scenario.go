@@ -133,47 +133,16 @@ func (w *world) crash(m *machine, losesDisk bool) {
 	what := "crashes, with the same disk"
 	if losesDisk {
 		wiped := chance(0.6)
-		m.loseDisk(wiped)
+		keepsRecord := chance(0.3)
+		m.loseDisk(wiped, keepsRecord)
 		what = "crashes, with an old disk"
 		if wiped {
 			what = "crashes, with a wiped disk"
 		}
+		if keepsRecord {
+			what += " but its record"
+		}
 	}
 	w.note("%v %s", m, what)
 	w.count(what)
-}
-
-// runDisaster has no liars. Any number of validators crash at once, and many may lose their disks, as long as
-// one that has the chain stays up. docs/recovery.md then promises no fork, and that trading resumes.
-func (w *world) runDisaster() {
-	w.count("disasters")
-	w.settings.KeepBlocks = oneOf[uint64](0, fewestKept)
-	w.begin()
-	time.Sleep(between(time.Second, 35*time.Second))
-
-	lossRate := oneOf(0, 0.5, 1, 1)
-	losesBooks := chance(0.5)
-	w.judge.mayReset = lossRate > 0 || losesBooks
-	struck := shuffled(w.machines)[:between(len(w.machines)/2, len(w.machines))]
-	if lossRate > 0 {
-		struck = struck[:min(len(struck), len(w.machines)-1)]
-	}
-	for _, m := range struck {
-		w.crash(m, chance(lossRate))
-		if losesBooks {
-			m.loseBook()
-		}
-		time.AfterFunc(between(0, oneOf(100*time.Millisecond, 3*time.Second)), m.start)
-	}
-
-	struckAt := time.Now()
-	rebuilt := func() bool {
-		top := w.judge.chain[w.judge.height()]
-		unwell := w.those(func(m *machine) bool { return !m.isBack() || !m.hasCurrentBook() })
-		return len(unwell) == 0 && top.fills > 0 && top.at.After(struckAt.Add(paceWindow))
-	}
-	if !poll(rebuildWithin, rebuilt) {
-		w.fail("%v after a disaster, not every validator is back and trading", rebuildWithin)
-	}
-	w.judge.compareBooks()
 }

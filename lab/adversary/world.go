@@ -81,9 +81,12 @@ func drawGenesis() *genesis.Genesis {
 
 func (w *world) run() result {
 	go collectGarbage()
-	if chance(0.1) {
+	switch draw := rand.Float64(); {
+	case *disasters && draw < 0.5, draw < 0.1:
 		w.runDisaster()
-	} else {
+	case *disasters, draw < 0.15:
+		w.runBlackout()
+	default:
 		w.runLies()
 	}
 	w.counts["simulated seconds"] = int(w.age().Seconds())
