@@ -31,6 +31,9 @@ func (e *Engine) Behind() (blocks uint64, stranded bool) {
 	return uint64(max(proven-open+1, 0)), proven >= open && e.fetcher.starved(open)
 }
 
+// NextBlockIsGone reports whether every peer says that it cannot serve the block that this validator needs next.
+func (e *Engine) NextBlockIsGone() bool { return e.poll.gone() }
+
 // PrepareJump fetches and stores the decided block of a height that is ahead.
 func (e *Engine) PrepareJump(ctx context.Context, height uint64) error {
 	b, err := e.awaitAhead(ctx, int64(height))

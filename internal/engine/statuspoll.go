@@ -397,6 +397,13 @@ func (p *statusPoll) survey(height int64) (proven int64, holders []int) {
 	return p.status.Proven(), p.status.Holders(height)
 }
 
+// gone reports whether every peer says that it cannot serve the block of the open height.
+func (p *statusPoll) gone() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.status.Gone(p.guard.Open(), time.Now())
+}
+
 // progress fills in all of a Progress but what concerns the remote signer.
 func (p *statusPoll) progress() Progress {
 	p.mu.Lock()

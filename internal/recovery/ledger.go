@@ -38,6 +38,7 @@ const (
 // Chain is the consensus engine; see package engine.
 type Chain interface {
 	Behind() (blocks uint64, stranded bool)
+	NextBlockIsGone() bool
 	BlockAhead(ctx context.Context, height uint64) (txs [][]byte, rootBefore []byte, err error)
 	PrepareJump(ctx context.Context, height uint64) error
 }
@@ -164,7 +165,8 @@ func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snap
 
 func (l *Ledgers) targets(chain Chain, need *jumpNeed) (targets, bool) {
 	behind, stranded := chain.Behind()
-	hasOrders := l.Replica.Position.Load().Book.Orders > 0
+	// A book is not worth waiting for once every peer has pruned the block that it needs next.
+	hasOrders := l.Replica.Position.Load().Book.Orders > 0 && !chain.NextBlockIsGone()
 	return need.targets(l.Head.Load().Height, behind, stranded, hasOrders, time.Now())
 }
 

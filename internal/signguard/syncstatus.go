@@ -147,6 +147,12 @@ func (s *SyncStatus) Proven() int64 {
 	return s.proven
 }
 
+// Gone reports whether every peer has just said that it cannot serve a block.
+func (s *SyncStatus) Gone(height int64, now time.Time) bool {
+	answered := func(peer int) bool { return now.Sub(s.peers[peer].Asked) < freshFor }
+	return s.powers.All(answered) && len(s.Holders(height)) == 0
+}
+
 // Holders lists the peers that say they can serve a block.
 func (s *SyncStatus) Holders(height int64) (peers []int) {
 	for peer, status := range s.peers {

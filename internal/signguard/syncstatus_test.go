@@ -49,3 +49,17 @@ func TestBeingCurrentNeedsRecentEvidence(t *testing.T) {
 	answer(59, 11, now)
 	expect("with proof of later blocks, whatever peers say", false)
 }
+
+func TestABlockIsGoneOnlyOnEveryPeersFreshWord(t *testing.T) {
+	s := NewSyncStatus(equalPowers(4), 2)
+	pruned := PeerStatus{Asked: epoch, Base: 50, Height: 114}
+	s.Hear(1, pruned)
+	s.Hear(2, pruned)
+	if s.Gone(3, epoch) {
+		t.Error("it is gone, though one peer has not answered")
+	}
+	s.Hear(3, PeerStatus{Asked: epoch, Base: 1, Height: 2})
+	if !s.Gone(3, epoch) || s.Gone(2, epoch) || s.Gone(3, epoch.Add(freshFor)) {
+		t.Error("it is not gone, or one that a peer holds is, or old answers count")
+	}
+}
