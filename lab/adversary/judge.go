@@ -173,6 +173,14 @@ func (j *judge) filled(height unit.Height, fill block.Fill) {
 	j.count("fills of quotes whose cancel was on its way")
 }
 
+// crashed is told of each crash. A cancel that no block has committed is only in memory, so it is lost once no
+// honest validator is running.
+func (j *judge) crashed() {
+	if len(j.those(func(m *machine) bool { return !m.liar && m.process != nil })) == 0 {
+		clear(j.cancelled)
+	}
+}
+
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // trueMessages names the count of each kind that honest validators send, which shows what the seeds never reach.

@@ -160,6 +160,7 @@ func (m *machine) crash() {
 	m.process.host.Kill()
 	m.process.stop()
 	m.process = nil
+	m.judge.crashed()
 }
 
 // keepRecord reads the record of signatures at the instant of a crash. The disk that the next process gets is a
