@@ -39,6 +39,8 @@ type statusPoll struct {
 	began   time.Time
 	wake    chan struct{}
 
+	savedDoubt int64 // the ForgotTo that is on record; only review uses it
+
 	mu     sync.Mutex
 	guard  *signguard.Guard
 	status *signguard.SyncStatus
@@ -92,6 +94,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		status:    signguard.NewSyncStatus(powers, applied),
 		peers:     make([]polledPeer, len(cfg.Validators)),
 	}
+	p.savedDoubt = record.ForgotTo
 	p.status.SetDisk(p.guard.Disk())
 	p.BaseReactor = *p2p.NewBaseReactor("status poll", p)
 	return p
@@ -284,7 +287,10 @@ func (p *statusPoll) review() {
 	forgotTo := p.guard.ForgotTo()
 	p.mu.Unlock()
 
-	p.saveDoubt(forgotTo)
+	if forgotTo != p.savedDoubt {
+		p.saveDoubt(forgotTo)
+		p.savedDoubt = forgotTo
+	}
 	for _, vote := range handedBack { // perhaps only some peers got it the first time
 		p.cast(vote)
 	}

@@ -91,7 +91,6 @@ func FuzzMessages(f *testing.F) {
 
 func TestARestartWaitsAMomentForThePeerThatKeptItsDisk(t *testing.T) {
 	needs := pollNeeds{seen: newSeenVotes(nil, signguard.PeerPowers{}), reachable: func(int) bool { return true }}
-	needs.saveDoubt = func(int64) {}
 	poll := newStatusPoll(testConfig("", 0, make([]string, 4)), 0, 2, signrecord.Record{}, needs)
 	poll.began = time.Now().Add(time.Hour) // so that the moment does not pass, however slow the machine
 	for _, wiped := range []int{1, 2} {

@@ -1,0 +1,26 @@
+# Bug 04: a wiped validator signed two votes
+
+**Status: fixed.**
+
+## How it showed
+
+A validator prevoted while only the proposer was up to see it. The proposer went down, the validator came back on an empty disk, and it prevoted otherwise in the same round.
+
+## Cause
+
+When the chain needed its vote, the sign guard went on from what a quorum had seen it sign, or after five seconds a third. The one peer that had the vote need not be among them.
+
+## Fix
+
+The loss of `data/` no longer loses the record of signatures ([bug 1](bug-01-lost-disks-fork.md)). If the record is lost too, the validator signs at a height in doubt only when
+*every* peer has handed back what it saw, or on an operator's go-ahead. A remote signer's record serves in place of its own ([bug 87](bug-87-unheard-signature.md)).
+
+A vote that no honest peer has kept cannot be learnt from anybody. To rule that out, the validator would have to halt for good, or store each vote at peers before it sends it.
+
+## Cost
+
+With f validators down and one more that has lost its record, the chain halts until they return or an operator steps in. Two tests that expected it to go on now give a go-ahead.
+
+## Tests
+
+`TestAWipedValidatorDoesNotContradictAVoteThatOnlyADownPeerSaw` failed, and passes with its control. `TestOnlyAVoteThatTheRecordLacksShowsItToBeOld` covers a rollback that a peer exposes.
