@@ -15,8 +15,8 @@ import (
 // reopeningTime is how long after cancel-only blocks a stop that finds no quote must stay armed.
 const reopeningTime = 5 * unit.Second
 
-// fillsThatSurelyFit is fewer than any block has room for, however its room is shared.
-const fillsThatSurelyFit = 2_800
+// fillsThatSurelyFit is half of what a block is sure to have room for.
+const fillsThatSurelyFit = 5_600
 
 // A stop is an honest trader's armed order.
 type stop struct {

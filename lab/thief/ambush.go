@@ -28,7 +28,9 @@ func (t *gang) shieldStop(member player) {
 	const envelopes = 18
 	for _, s := range t.referee.armedStops() {
 		o, index := &s.Order, t.weather.index(s.Order.Market)
-		if o.IsTWAP() || direction(o.Side)*float64(index-o.TriggerPrice) < 0 {
+		isDue := !o.IsTWAP() && direction(o.Side)*float64(index-o.TriggerPrice) >= 0
+		canTrade := !t.state.CancelOnly() && !t.state.Reopening() && !t.state.Stale(o.Market) && o.Side.Accepts(o.Price, index)
+		if !isDue || !canTrade || o.Size <= envelopes*envelope.MaxActions {
 			continue
 		}
 		t.report.Seen["shield"]++

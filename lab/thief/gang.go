@@ -76,7 +76,7 @@ func newGang(g *game, seed uint64) *gang {
 		known = append(known, t.feedTWAP, t.blockSlices, t.shuffleSubaccounts, t.renewKey)
 	}
 	if g.hasAmbushes {
-		known = append(known, t.keepFarQuote, t.shieldStop, t.sellAtTheTop, t.drainStalePool)
+		known = append(known, t.keepFarQuote, t.sellAtTheTop, t.drainStalePool)
 	}
 	for _, move := range known {
 		for range pick(g.dice, 0, 1, 1, 4) {
@@ -89,6 +89,9 @@ func newGang(g *game, seed uint64) *gang {
 func (t *gang) play() []*envelope.Envelope {
 	if len(t.crowd) > 0 && t.oneIn(12) {
 		t.flood()
+	}
+	if t.hasAmbushes && t.oneIn(2) { // The chance for this is too rare to leave to the draw of moves.
+		t.shieldStop(t.members[0])
 	}
 	for range t.IntN(4) {
 		pick(t.dice, t.moves...)(t.someMember())
