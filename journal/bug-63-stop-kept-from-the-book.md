@@ -25,4 +25,4 @@ One trigger can now use up to 16,384 steps. The block's bound on all triggers is
 ## Tests
 
 `TestAPoorerThiefCannotKeepAStopFromTheBookUntilItsOwnerIsLiquidated` passes. `TestAPoorerThiefCannotFillBlocksInFrontOfAStop`, with $98,000 against
-a victim of $600,000, is marked as an expected failure. The thief now plays shields.
+a victim of $600,000, is marked as an expected failure. The thief now plays shields, and with the bound of 2,048 put back it finds the bug in 5 of its 16 games with ambushes.

@@ -29,4 +29,4 @@ stop that meets a price over 2.5% from the index. `long_volatility_margin` and `
 ## Tests
 
 `TestAnIndexThatIsWrongForOneBlockCannotBeCashedThroughAFriend`, `TestMoneyCannotBeTradedOutOfAPoolWithAStalePosition`, and the script `attacks`. The ledger's model has both rules.
-With the threshold put back, the thief finds the bug in 2 of its 16 games with ambushes, and without the rule for stale pools in 6.
+With the threshold put back, the thief finds the bug within its 16 games with ambushes, and so it does without the rule for stale pools.
