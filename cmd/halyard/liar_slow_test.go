@@ -105,7 +105,7 @@ func TestNoClientMisreportsAnActionThroughASeededLiar(t *testing.T) {
 	}
 	running.Go(func() { runInTypeScript(t, forTypeScript, genesisPath, house.account()) })
 	running.Wait()
-	liar.held.Wait()
+	liar.retire()
 	judgeErrands(t, errands, effectsByAccount(t, witness))
 }
 

@@ -34,6 +34,7 @@ type seededLiar struct {
 	held       sync.WaitGroup // envelopes that it has yet to pass on
 
 	mu      sync.Mutex
+	retired bool
 	random  *rand.Rand
 	answers map[string][]byte // the first that it saw to each call, for repeating
 }
@@ -101,6 +102,11 @@ func (l *seededLiar) falseError() error {
 // passOn hands envelopes to one of the validators, after a delay.
 func (l *seededLiar) passOn(request *pb.SubmitRequest, delay time.Duration) {
 	validator := halyardv1connect.NewExchangeClient(http.DefaultClient, l.validators[l.draw(len(l.validators))])
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.retired {
+		return
+	}
 	l.held.Go(func() {
 		select {
 		case <-time.After(delay):
@@ -108,6 +114,14 @@ func (l *seededLiar) passOn(request *pb.SubmitRequest, delay time.Duration) {
 		case <-l.life.Done():
 		}
 	})
+}
+
+// retire waits until the liar has passed on all that it holds. It takes no more.
+func (l *seededLiar) retire() {
+	l.mu.Lock()
+	l.retired = true
+	l.mu.Unlock()
+	l.held.Wait()
 }
 
 // submit decides what to do with envelopes, and apart from that what to say of them.
