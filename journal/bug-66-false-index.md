@@ -21,4 +21,4 @@ A market order takes one more round trip, and is not signed in a halt. On the sc
 
 ## Tests
 
-`cmd/halyard/false_index_test.go`, `web/test/false-index.spec.ts`, and "the index comes with proof" in `client/typescript/test/devnet.test.ts`.
+`cmd/halyard/false_index_test.go`, `web/test/false-answers.spec.ts`, and "the index comes with proof" in `client/typescript/test/devnet.test.ts`.

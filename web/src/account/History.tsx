@@ -20,6 +20,10 @@ const GAPS: Record<string, string> = {
   book_reset: "The book was reset. Orders that were open then are not listed.",
 };
 
+/** Whether a page lacks blocks that the validator should have, so that its sums and its newest entries may be wrong. */
+export const lacksBlocks = (coverage?: api.Coverage) =>
+  coverage?.gaps.some(({ cause }) => cause === "missed" || cause === "trailing") ?? false;
+
 /** Says what a page of history is known to lack. */
 export function Gaps({ coverage }: { coverage?: api.Coverage }) {
   const notes = new Set([

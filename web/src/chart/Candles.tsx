@@ -1,5 +1,6 @@
 import type { api, Market } from "@halyard-exchange/client";
 import { type MouseEvent, useEffect, useMemo, useRef, useState } from "react";
+import { lacksBlocks } from "../account/History";
 import { SLOW, STEADY, usePoll } from "../data/poll";
 import { useSaved } from "../data/saved";
 import { Choice } from "../parts/Choice";
@@ -29,23 +30,25 @@ export interface Overlay {
   orders?: api.OpenOrder[];
 }
 
-/** Oldest first. After the first call it asks only for the newest that it has, and any since. */
+/** Oldest first. After the first call it asks only for the newest that it has, and any since, unless those had gaps. */
 function useCandles(market: Market, interval: Interval) {
-  const held = useMemo(() => ({ candles: [] as api.Candle[] }), [market, interval]);
-  return usePoll(
+  const held = useMemo(() => ({ candles: [] as api.Candle[], hasGaps: false }), [market, interval]);
+  const answer = usePoll(
     STEADY,
     async (client, options) => {
-      const range = { from: held.candles.at(-1)?.start, limit: MAX_CANDLES };
-      const { candles } = await client.query.listCandles(
+      const range = { from: held.hasGaps ? undefined : held.candles.at(-1)?.start, limit: MAX_CANDLES };
+      const { candles, coverage } = await client.query.listCandles(
         { market: market.name, intervalSeconds: SECONDS[interval], range },
         options,
       );
+      held.hasGaps = lacksBlocks(coverage);
       const byStart = new Map([...held.candles, ...candles].map((candle) => [candle.start, candle]));
       held.candles = [...byStart.values()].sort((a, b) => Number(a.start - b.start)).slice(-MAX_CANDLES);
       return held.candles;
     },
     [held],
   );
+  return { ...answer, hasGaps: held.hasGaps };
 }
 
 /** The account's newest fills in a market. They are unproved here: the table of fills proves them. */
@@ -137,8 +140,9 @@ export function Candles({ market, ...overlay }: { market: Market } & Overlay) {
         <div className="canvas" role="img" aria-label={["Candles", ...marks.map((mark) => mark.title)].join(", ")} ref={canvas} />
         {pen.prompt && <div className="pen" onClick={pen.click} onMouseMove={pen.move} />}
         <p className="legend">{pen.prompt ?? (candle && <Legend market={market} candle={candle} />)}</p>
+        {candles.hasGaps && <p className="notice">Some trades may be missing from these candles.</p>}
         {!candles.data && <Pending answer={candles} what="candles" />}
-        {candles.data?.length === 0 && <p className="notice">No trades yet, so no candles.</p>}
+        {candles.data?.length === 0 && !candles.hasGaps && <p className="notice">No trades yet, so no candles.</p>}
       </div>
     </>
   );

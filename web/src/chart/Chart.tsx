@@ -1,5 +1,6 @@
 import type { Market } from "@halyard-exchange/client";
 import { useState } from "react";
+import { lacksBlocks } from "../account/History";
 import { SLOW, usePoll } from "../data/poll";
 import { Choice } from "../parts/Choice";
 import { percent } from "../parts/format";
@@ -27,17 +28,21 @@ function FundingChart({ market }: { market: Market }) {
   const rates = usePoll(
     SLOW,
     async (client, options) => {
-      const { funding } = await client.query.listFunding({ market: market.name, range: { limit: MAX_RATES } }, options);
-      return funding.map(({ time, rate }) => ({ micros: time, value: Number(rate) })).reverse();
+      const { funding, coverage } = await client.query.listFunding({ market: market.name, range: { limit: MAX_RATES } }, options);
+      const points = funding.map(({ time, rate }) => ({ micros: time, value: Number(rate) })).reverse();
+      return { points, hasGaps: lacksBlocks(coverage) };
     },
     [market],
   );
   return (
     <div className="frame">
-      <TimeChart points={rates.data} format={(rate) => percent(rate, 4)} step={0.000001} />
+      <TimeChart points={rates.data?.points} format={(rate) => percent(rate, 4)} step={0.000001} />
       <p className="legend">The share of their value that longs paid shorts, at each funding</p>
       {!rates.data && <Pending answer={rates} what="funding rates" />}
-      {rates.data?.length === 0 && <p className="notice">No funding has been paid in this market yet.</p>}
+      {rates.data?.hasGaps && <p className="notice">Some payments of funding may be missing.</p>}
+      {rates.data?.points.length === 0 && !rates.data.hasGaps && (
+        <p className="notice">No funding has been paid in this market yet.</p>
+      )}
     </div>
   );
 }

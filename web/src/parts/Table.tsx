@@ -27,7 +27,8 @@ function labelsOf(headings: ReactNode[]): CSSProperties {
 }
 
 export function Table<T>({ what, answer, empty, headings, children }: Props<T>) {
-  if (!answer.data) return <Pending answer={answer} what={what} />;
+  // Old rows can be shown as stale, but an old lack of rows would pass for the present.
+  if (!answer.data || (answer.problem && answer.data.length === 0)) return <Pending answer={answer} what={what} />;
   if (answer.data.length === 0) return <p className="notice">{empty}</p>;
   return (
     <div className={answer.problem ? "scroll stale" : "scroll"}>

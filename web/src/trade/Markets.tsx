@@ -1,5 +1,6 @@
 import type { api, Market, Ticks } from "@halyard-exchange/client";
 import { type KeyboardEvent, memo, useMemo, useRef, useState } from "react";
+import { lacksBlocks } from "../account/History";
 import { useExchange } from "../data/live";
 import { type Answer, narrow, SLOW, usePoll } from "../data/poll";
 import { link } from "../data/route";
@@ -13,7 +14,7 @@ export interface Quote {
   market: Market;
   state: api.Market;
   index: Ticks;
-  /** The last 24 hours' trades. */
+  /** The last 24 hours' trades, unless some of them are missing. */
   day?: api.Candle;
 }
 
@@ -27,7 +28,7 @@ export function useQuotes(): Answer<Quote[]> {
       market,
       state,
       index: market.parsePrice(state.indexPrice),
-      day: days.data?.markets[market.index],
+      day: lacksBlocks(days.data?.coverage) ? undefined : days.data?.markets[market.index],
     });
     return narrow(exchange, ({ markets }) => genesis.markets.map((market) => quoteOf(market, markets[market.index]!)));
   }, [exchange, days]);

@@ -1,5 +1,6 @@
 import type { Market } from "@halyard-exchange/client";
 import { memo } from "react";
+import { lacksBlocks } from "../account/History";
 import { STEADY, usePoll } from "../data/poll";
 import { link } from "../data/route";
 import { clock, priceOf, sizeOf } from "../parts/format";
@@ -17,7 +18,8 @@ export const Tape = memo(function Tape({ market }: { market: Market }) {
   return (
     <>
       {!tape.data && <Pending answer={tape} what="trades" />}
-      {tape.data?.trades.length === 0 && <p className="notice">No trades yet.</p>}
+      {lacksBlocks(tape.data?.coverage) && <p className="note gaps">Some trades may be missing.</p>}
+      {tape.data?.trades.length === 0 && !lacksBlocks(tape.data.coverage) && <p className="notice">No trades yet.</p>}
       <div className={tape.problem ? "tape scroll stale" : "tape scroll"}>
         {tape.data?.trades.map((trade, rank) => (
           <a key={rank} className="line" href={link.fill(trade.height, trade.sequence)} tabIndex={rank ? -1 : 0}>

@@ -1,6 +1,6 @@
-// The validators that the page asks give a false index, and the book has only a far offer. What is signed must rest on the proved index.
+// The validators that the page asks give false or short answers.
 
-import { type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
+import { create, type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import { api } from "@halyard-exchange/client";
 import { expect, type Page } from "@playwright/test";
 import { fund, newest, place, test } from "./devnet";
@@ -37,4 +37,15 @@ test("a liar chooses neither the limit of a market order nor its size", async ({
     await expect(newest(page)).toContainText("Buy 0.01000 BTC");
     await expect(page.getByRole("list", { name: "Activity" }).getByRole("listitem")).toHaveCount(2);
   });
+});
+
+test("the market's trades and candles say when every validator's history has a gap", async ({ page, devnet }) => {
+  const addGap = ({ coverage }: { coverage?: api.Coverage }) => coverage!.gaps.push(create(api.GapSchema, { cause: "missed" }));
+  await falsify(page, /ListTrades/, api.ListTradesResponseSchema, addGap);
+  await falsify(page, /ListCandles/, api.ListCandlesResponseSchema, addGap);
+  await page.goto(devnet.url());
+  await expect(page.getByText("Some trades may be missing from these candles.")).toBeVisible();
+  await page.getByRole("radio", { name: "Trades" }).check();
+  await expect(page.getByText("Some trades may be missing.")).toBeVisible();
+  await expect(page.getByText("No trades yet.")).toBeHidden();
 });
