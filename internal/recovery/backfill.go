@@ -19,6 +19,8 @@ const (
 	lookEvery = 250 * time.Millisecond
 	// askAgainAfter is when peers are asked again for a block or a receipt that none of them had.
 	askAgainAfter = 30 * time.Second
+	// slowPage is the time from which a peer must rest after a page.
+	slowPage = time.Second
 	// noteEvery is how many items lie between two notes on the disk of how far a part has been sought.
 	noteEvery = 1024
 	// maxLooked bounds how many heights are looked at in the archive before the other parts have a turn.
@@ -36,11 +38,12 @@ type Verify func(commit []byte) (d engine.Decided, txsRoot []byte, err error)
 // a third of the power have given the same hash. An observer cannot weigh its upstreams, and so goes without them.
 type Backfill struct {
 	*pager
-	peers    int
-	loaded   voter.Head // the ledger that was on the disk at the start
-	verify   Verify
-	searches []*search // each depends only on those before it
-	status   *watch.Value[BackfillStatus]
+	peers      int
+	loaded     voter.Head // the ledger that was on the disk at the start
+	verify     Verify
+	restsUntil []time.Time // by peer
+	searches   []*search   // each depends only on those before it
+	status     *watch.Value[BackfillStatus]
 }
 
 // BackfillStatus says what a node still lacks. Each entry is the newest such item of its part.
@@ -74,6 +77,7 @@ type search struct {
 // NewBackfill registers its messages with the meshes, which must not have started.
 func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers int) *Backfill {
 	b := &Backfill{pager: newPager(cfg, a, txs, peers), peers: peers, loaded: cfg.Head.Load(), status: watch.New(BackfillStatus{})}
+	b.restsUntil = make([]time.Time, peers)
 	isObserver := int(cfg.Self) >= peers
 	for part := archive.Receipts; part <= archive.Endings; part++ {
 		if isObserver && needsVouching(part) {
@@ -273,14 +277,15 @@ func (b *Backfill) needOf(part archive.Part, h unit.Height) (need, error) {
 
 // ask puts a search's question to the peer whose turn it is, and stores what is true of the answer.
 func (b *Backfill) ask(ctx context.Context, s *search) error {
-	s.turn = (s.turn + 1) % b.peers
-	if s.turn == int(b.Self) {
-		s.turn = (s.turn + 1) % b.peers
+	peer, found := b.nextPeer(s, time.Now())
+	if !found {
+		return watch.Sleep(ctx, pageGap)
 	}
-	peer := unit.Validator(s.turn)
 	_, vouched := b.vouchedHash(s, s.next)
 	g := getPage{Part: s.part, Hashes: needsVouching(s.part) && !vouched, From: s.soughtTo + 1, To: s.next}
+	began := time.Now()
 	items, answered := b.fetch(ctx, peer, g)
+	b.restIfSlow(peer, began, time.Now())
 	if !answered {
 		return nil
 	}
@@ -303,6 +308,25 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 		return nil
 	}
 	return err
+}
+
+// nextPeer moves a search's turn on to a peer that is not resting.
+func (b *Backfill) nextPeer(s *search, now time.Time) (unit.Validator, bool) {
+	for range b.peers {
+		s.turn = (s.turn + 1) % b.peers
+		if s.turn != int(b.Self) && !now.Before(b.restsUntil[s.turn]) {
+			return unit.Validator(s.turn), true
+		}
+	}
+	return 0, false
+}
+
+// restIfSlow leaves a slow peer out for long enough to give each of the others as much time as it took.
+// So liars that stall get no more than their share of the time, however long they make a page last.
+func (b *Backfill) restIfSlow(peer unit.Validator, began, ended time.Time) {
+	if took := ended.Sub(began); took > slowPage {
+		b.restsUntil[peer] = ended.Add(took * time.Duration(max(b.peers-2, 0)))
+	}
 }
 
 // hear notes the hash that a peer has given for an item. Anything else means that it lacks the item.

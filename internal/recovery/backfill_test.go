@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -266,5 +267,29 @@ func TestABlockLargerThanAMessageComesInPieces(t *testing.T) {
 	}
 	if _, err := wire.Decode[piece](pieceOf(p.Archive, large, &g)); err != nil {
 		t.Errorf("a piece is over its limit: %v", err)
+	}
+}
+
+func TestLiarsThatStallGetNoMoreThanTheirShareOfTheTime(t *testing.T) {
+	const peers, liars, stall = 60, 19, time.Minute
+	b := &Backfill{pager: &pager{Config: Config{Self: peers - 1}}, peers: peers, restsUntil: make([]time.Time, peers)}
+	s, began := new(search), time.Now()
+	var stalled time.Duration
+	now := began
+	for now.Sub(began) < 24*time.Hour {
+		peer, found := b.nextPeer(s, now)
+		if !found {
+			t.Fatal("every peer is resting")
+		}
+		took := pageGap
+		if peer < liars {
+			took = stall
+			stalled += stall
+		}
+		b.restIfSlow(peer, now, now.Add(took))
+		now = now.Add(took)
+	}
+	if share := stalled.Seconds() / now.Sub(began).Seconds(); share > 0.34 {
+		t.Errorf("the liars took %.0f%% of the time", 100*share)
 	}
 }

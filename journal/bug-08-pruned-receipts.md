@@ -1,0 +1,25 @@
+# Bug 08: `keep_blocks` destroys the receipts of withdrawals
+
+**Status: fixed.**
+
+## How it showed
+
+With the recommended `keep_blocks` on every validator, a receipt that its trader had not fetched within a day was gone. The account had been debited.
+
+## Cause
+
+The receipt was part of the block's record, which was pruned.
+
+## Fix
+
+A block with withdrawals is also stored without its fills, under a key that is never pruned, in the same write as the ledger. The ledger counts withdrawals,
+so a node knows which receipts it lacks. It fetches those first, whatever `keep_blocks` is, and checks each against its commit.
+
+## Cost
+
+About 7 kB for ever, by arithmetic with 60 validators, for each block that has a withdrawal. If every block had one, that would be 2.4 GB a day which no setting frees.
+
+## Tests
+
+`TestAWithdrawalsReceiptOutlivesKeepBlocks` and `TestAWithdrawalsReceiptOutlivesThePruningOfOldBlocks` failed, and pass.
+`TestAReceiptOutlivesKeepBlocksAndTheReplacementOfEveryDisk` and `TestReceiptsAreFetchedWhateverKeepBlocksIs` cover the fetching.

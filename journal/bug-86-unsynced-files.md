@@ -1,0 +1,25 @@
+# Bug 86: receipts, the genesis and configs are empty after a power cut
+
+**Status: fixed.**
+
+## How it showed
+
+The power was cut 20 s after `withdraw`, `init`, `enrol`, `genesis`, `join` and `keys new` had succeeded. Every file that they had written, except the keys, had 0 bytes.
+
+## Cause
+
+None was synced. The keys were, but not their folders.
+
+## Fix
+
+Every command writes through `internal/durable`: a draft, a sync, a rename, and a sync of the folder and of any parent that is new. So does the devnet's faucet.
+A file that is replaced keeps its mode, and a link stays a link.
+
+## Cost
+
+Two syncs for each file. A command needs leave to write in the file's folder, and not only to the file.
+
+## Tests
+
+`TestWhatACommandHasMadeSurvivesAPowerCut` traces the syncs, and needs `strace`. On a real ext4 that was shut down 20 s after the commands, 21 files were empty before the fix and none after it.
+The receipt then verified, and the homes passed `check`.
