@@ -21,5 +21,5 @@ Two syncs for each file. A command needs leave to write in the file's folder, an
 
 ## Tests
 
-`TestWhatACommandHasMadeSurvivesAPowerCut` traces the syncs, and needs `strace`. On a real ext4 that was shut down 20 s after the commands, 21 files were empty before the fix and none after it.
+`TestWhatACommandHasMadeSurvivesAPowerCut` traces the syncs, and needs `strace`. On a real ext4 that was shut down 20 s after the commands, 18 files were empty before the fix and none after it.
 The receipt then verified, and the homes passed `check`.
