@@ -30,4 +30,5 @@ Two more syncs for each 16 MiB of blocks, which was not measured. Halyard now ha
 
 - `TestEveryValidatorStartsAgainAfterAPowerCut` drops every byte that no sync had covered. It failed on all four validators, and passes. It needs `strace`.
 - `TestASyncedWriteCoversTheWritesToEarlierJournals` checks the rule itself, and needs nothing.
-POWERCUT
+- On a real ext4, four validators under load were cut off after 20 s, and all started with the block that had been shown. The cut that is aimed at the
+  change of journals was tried twice on four cores, and its moment never came: the load gave too few fills there. So only the first test has covered that moment.

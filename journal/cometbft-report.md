@@ -17,6 +17,8 @@ you are aware of these defects.
 | 6. A padded vote | One validator | A vote of 100 bytes holds 1 MiB for as long as it is kept |
 | 7. A lock that is lost with the log | Two crashes, or one very long height | An honest validator votes against its lock, which with f faulty ones forks the chain |
 | 8. A second vote that is not replayed | f faulty votes, and one restart | A validator comes back without a lock that it has precommitted on |
+| 9. A large block's parts are not synced | A power cut, and a block of over 640 KiB | A committed block is torn, and the node never starts again |
+| 10. Pruning leaves headers behind | A retain height that is younger than the age of evidence | The block store grows without bound |
 
 We reproduced 1 and 2 in your own `consensus` package, with [the tests below](#tests). We saw all of them on networks of our application,
 which uses your state machine, log, stores and transport, but its own gossip. We have not attacked a network of stock nodes.
@@ -128,6 +130,27 @@ In our application a separate guard keeps the lock, so the result was a halt: th
 another block until a peer repeats the claim. We have not run that.
 
 **Suggested fix.** Log the claims, or count conflicting votes during a replay. Our test is `TestARestartAfterALockOnALiarsSecondVoteDoesNotHaltTheChain`.
+
+## 9. A large block's parts are not synced
+
+`saveBlockToBatch` (`store/store.go`) writes the parts of a block that has more than ten with `Set`, and counts on the `WriteSync` that follows. With the
+default backend that is not enough. When goleveldb's write buffer is full, `newMem` (`leveldb/db_state.go`, line 141, at 2ae1ddf) closes the old journal without syncing it.
+The later sync covers only the new journal, so the first parts are not durable until the background flush ends.
+
+After a power cut in that time, the store has the block's meta, commit and height, and lacks some parts. The application may have acted on the block.
+Every start fails with `error on replay: nil block` or a nil pointer. Nodes that began together change journals in the same block, so many fail at once.
+
+**Suggested fix.** Put all parts in the batch, or have the backend sync a journal before it begins the next. We do the latter, through a `storage.Storage`.
+goleveldb also does not sync the folder after it makes a journal. Our test is `TestEveryValidatorStartsAgainAfterAPowerCut`.
+
+## 10. Pruning leaves headers behind
+
+`PruneBlocks` (`store/store.go`) spares the meta and the commit of each block that evidence could still name. It then moves the base past them, and every later call
+starts from the base. So they are never deleted. `PruneStates` does the same with the records of validators. With the default age of 48 hours and a shorter retention,
+that is every block: we measured 1 kB for each with four validators.
+
+**Suggested fix.** Store the height up to which headers have been deleted, and go on from there. We set the age of evidence to one block, which we can
+because we check evidence ourselves. Our test is `TestKeepBlocksBoundsTheBlockStore`.
 
 ## Tests
 
