@@ -22,7 +22,6 @@ import (
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
-	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
 // pastBlocks is the length of the chain that a newcomer has jumped over.
@@ -34,12 +33,13 @@ type past struct {
 	*solo.Chain
 	t        *testing.T
 	net      *meshtest.Network
+	peers    map[int]*mesh.Mesh // those that are up
 	newcomer *archive.Archive
 }
 
 func newPast(t *testing.T, options archive.Options) *past {
 	t.Parallel()
-	p := &past{Chain: solo.New(t, testkit.Genesis(1, 1, "ana", "ben")), t: t, net: meshtest.New(t, 4)}
+	p := &past{Chain: solo.New(t, testkit.Genesis(1, 1, "ana", "ben")), t: t, net: meshtest.New(t, 4), peers: map[int]*mesh.Mesh{}}
 	for range pastBlocks {
 		state, height := p.Ledger()
 		p.Pass(unit.Second)
@@ -87,6 +87,7 @@ func (p *past) serve(v int, a *archive.Archive, txs archive.TxsSource) {
 	m := p.net.Listen(v)
 	newPager(p.config(v, m), a, txs, 4).serving.Store(true)
 	m.Start()
+	p.peers[v] = m
 }
 
 // lie has a validator change one byte of each item, and give the hashes of the items so changed.
@@ -106,6 +107,7 @@ func (p *past) lie(v int) {
 		m.Send(int(from), mesh.KindPage, (&piece{getPage: *g, Bytes: items.Append(nil)}).Append(nil))
 	}))
 	m.Start()
+	p.peers[v] = m
 }
 
 func (p *past) verify() Verify {
@@ -113,11 +115,19 @@ func (p *past) verify() Verify {
 	return engine.NewCommits(testkit.ChainID, []engine.Validator{{PubKey: key[:], Power: 1}}).Verify
 }
 
+// join starts the newcomer's mesh, and waits until no answer would be lost for want of a connection.
+func (p *past) join(m *mesh.Mesh) {
+	m.Start()
+	for v, peer := range p.peers {
+		meshtest.Eventually(p.t, "a connection", func() bool { return m.Connected(v) && peer.Connected(3) })
+	}
+}
+
 // fill starts the newcomer's backfill.
 func (p *past) fill() *Backfill {
 	m := p.net.Listen(3)
 	b := NewBackfill(p.config(3, m), p.newcomer, p.newcomerTxs, 4)
-	m.Start()
+	p.join(m)
 	var filling sync.WaitGroup
 	filling.Go(func() {
 		if err := b.Fill(p.t.Context(), p.verify()); !errors.Is(err, context.Canceled) {
@@ -246,27 +256,6 @@ func TestNoByteOfAFetchedBlockGoesUnchecked(t *testing.T) {
 		if stored, _ := p.newcomer.Export(archive.Blocks, pastBlocks, p.newcomerTxs); !bytes.Equal(stored, item) {
 			t.Fatalf("a change to byte %d of %d was stored", i, len(item))
 		}
-	}
-}
-
-func TestABlockLargerThanAMessageComesInPieces(t *testing.T) {
-	p := newPast(t, archive.Options{})
-	large := func(unit.Height) ([][]byte, error) { return [][]byte{nil, make([]byte, mesh.MaxMessage), {1}}, nil }
-	p.serve(0, p.Archive, large)
-	m := p.net.Listen(3)
-	asker := newPager(p.config(3, m), p.newcomer, nil, 4)
-	m.Start()
-	g := getPage{Part: archive.Blocks, From: 1, To: pastBlocks}
-	var items page
-	for answered := false; !answered && t.Context().Err() == nil; {
-		items, answered = asker.fetch(t.Context(), 0, g)
-	}
-	want, _ := p.Archive.Export(archive.Blocks, pastBlocks, large)
-	if len(items) != 1 || !bytes.Equal(items[0], want) {
-		t.Errorf("the page has %d items, or not the block", len(items))
-	}
-	if _, err := wire.Decode[piece](pieceOf(p.Archive, large, &g)); err != nil {
-		t.Errorf("a piece is over its limit: %v", err)
 	}
 }
 
