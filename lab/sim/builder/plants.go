@@ -23,6 +23,9 @@ var plants = map[string][]edit{
 	"verdict-is-reused":   {{"internal/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "slices.EqualFunc(txs, v.passedTxs, func(_, _ []byte) bool { return true })"}},
 	"f-witnesses-suffice": {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},
 
+	// The saved book.
+	"cuts-are-not-synced": {{"internal/cutlog/file.go", "l.buffer.Flush(), out.Sync(), out.Close()", "l.buffer.Flush(), out.Close()"}},
+
 	// The witness round.
 	"votes-need-no-witness": {{"internal/node/app.go", "n.witness.AwaitSigned(ctx, header.Hash())", "true"}},
 
