@@ -20,6 +20,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/savedbook"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -111,9 +112,38 @@ func (n *comebackNetwork) savedBookHeight(v int) unit.Height {
 	return saved.Label().Height
 }
 
+// requireCancelOnlyAfter looks at the first block above a height whose cut is later than a time.
+func (n *comebackNetwork) requireCancelOnlyAfter(height uint64, stoppedAt unit.Time) {
+	n.t.Helper()
+	for ; ; height++ {
+		b := await(n.t, "a block", n.apis[0].GetBlock, &pb.GetBlockRequest{Height: height}, nil).Block
+		if b.Empty || unit.Time(b.Time) <= stoppedAt {
+			continue
+		}
+		if !b.CancelOnly {
+			n.t.Errorf("trading resumed with block %d, which is not cancel-only", height)
+		}
+		return
+	}
+}
+
+// The three have forgotten any cancel that the fourth took meanwhile, and are enough to witness a cut that leaves it out.
+func TestTradingResumesWithCancelOnlyBlocksHoweverQuickTheRestart(t *testing.T) {
+	n := newComebackNetwork(t)
+	n.configs[0].Genesis.Rules.HaltGap = genesis.DefaultRules().HaltGap
+	n.start(everyValidator...)
+	n.ready(everyValidator...)
+	n.pass(0, 3)
+	before := n.status(0).GetHeight()
+	n.stop(1, 2, 3)
+	stoppedAt := unit.TimeOf(time.Now())
+	n.start(1, 2, 3)
+	n.requireCancelOnlyAfter(before, stoppedAt)
+}
+
 func TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll(t *testing.T) {
 	n := newComebackNetwork(t)
-	n.configs[0].Genesis.Rules.HaltGap = 2 * unit.Second
+	n.configs[0].Genesis.Rules.HaltGap = genesis.DefaultRules().HaltGap
 	for v := range n.configs {
 		n.configs[v].Settings.KeepBlocks = 64 // fewer than lie between the saved books and the ledgers
 	}
@@ -140,19 +170,10 @@ func TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll(t *testing.T) {
 	if first, last := n.savedBookHeight(0), n.savedBookHeight(3); first != 0 || last == 0 {
 		t.Fatalf("the test could not be set up: the saved books are of heights %d and %d", first, last)
 	}
-	time.Sleep(3 * time.Second)
 	n.start(everyValidator...)
 	n.requireOrders(orders, everyValidator...)
 
-	for height := before; ; height++ {
-		b := await(t, "a block", n.apis[0].GetBlock, &pb.GetBlockRequest{Height: height}, nil).Block
-		if !b.Empty && unit.Time(b.Time) > stoppedAt {
-			if !b.CancelOnly {
-				t.Errorf("trading resumed with block %d, which is not cancel-only", height)
-			}
-			break
-		}
-	}
+	n.requireCancelOnlyAfter(before, stoppedAt)
 	switchFired := func() bool { return n.status(0).GetBookOrders() == uint64(len(orders)) }
 	if !comebackWithin(time.Until(deadline)+30*time.Second, switchFired) {
 		t.Error("the dead-man switch has not cancelled its account's quote")

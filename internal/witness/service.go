@@ -97,6 +97,7 @@ type Service struct {
 	handle  map[mesh.Kind]func(from int, msg []byte)
 	matched [2]atomic.Pointer[takenUp] // see lastMatched
 	timing  timing
+	restart restart
 
 	signing       sync.Mutex                // held to change signedHeaders
 	signedHeaders *watch.Value[[]unit.Hash] // newest first
@@ -112,6 +113,7 @@ type Service struct {
 // New registers the round's messages with the mesh, which must not have started.
 func New(cfg Config) *Service {
 	s := &Service{Config: cfg, handle: map[mesh.Kind]func(int, []byte){}, signedHeaders: watch.New[[]unit.Hash](nil)}
+	s.restart.begin(unit.TimeOf(time.Now()))
 	for v := range cfg.Genesis.Validators {
 		s.desks = append(s.desks, newDesk(s, unit.Validator(v)))
 	}
