@@ -89,7 +89,7 @@ regressions: build ## Run the slow tests of past and open bugs, each in a proces
 storm: build ## Record real nodes under faults, and judge the record by audit/promises.md; pass flags in ARGS
 	@$(TIDILY) node audit/storm/storm.mjs $(or $(ARGS),--schedule within --seed 1 --observers 1 --seconds 60)
 
-faults: build ## Run VALIDATORS processes through lag, crashes and lies, and check every promise; 60 need about 24 cores and 5 GB of disk
+faults: build ## Run VALIDATORS processes through lag, crashes and lies, and check every promise; 60 need about 24 cores and 6 GB of disk
 	bin/halyard-lab run workloads/faults-in-brief.toml --validators $(VALIDATORS) --out out/faults
 
 sim: go ## Simulate SEEDS networks under faults, JOBS at a time, or replay one SEED

@@ -25,8 +25,8 @@ Only the last was built. The others fail by reasoning, so there was nothing to m
 | Write without a sync | It survives a crash of the process, but not a loss of power |
 | **Write and sync, beside the match** | Every witness writes all the gossip once: about 8 MB/s at the peak |
 
-The files are no part of the ledger. Each is written over as soon as a quorum's books have followed its block, so a validator has
-only a few. A witness with a slow disk signs late, and the first f+1 to sign make the certificate.
+The files are no part of the ledger. Each is written over once a quorum's books have followed its block, and
+[the validator's saved book](saved-book.md) no longer needs it. A witness with a slow disk signs late, and the first f+1 to sign make the certificate.
 
 ## How long books wait
 

@@ -16,6 +16,11 @@ const (
 	homeBytesPerMessage  = 30       // fills, outcomes and history
 	homeBytesPerPeerTime = 10 << 10 // a second's votes and price reports, of each validator
 	recordPerMessage     = 35
+
+	// The saved book has the batches of the newest messages, and up to three checkpoints with the anchors.
+	savedBytesPerMessage = 55
+	savedMessages        = 30e6
+	savedBytesPerOrder   = 3 * 110
 )
 
 // diskNeeded is about how many bytes a run of w on one machine leaves on its disk.
@@ -25,6 +30,7 @@ func diskNeeded(w *workload.Workload) float64 {
 		messages += p.Flow.Rate * p.Duration.Seconds()
 	}
 	home := homeBytes + homeBytesPerMessage*messages + homeBytesPerPeerTime*validators*w.Duration().Seconds()
+	home += savedBytesPerMessage*min(messages, savedMessages) + savedBytesPerOrder*float64(w.Book.RestingOrders)
 	return float64(w.Network.Nodes())*home + recordPerMessage*messages
 }
 

@@ -1,0 +1,32 @@
+# Bug 09: a restart dropped every resting order, stop and TWAP
+
+**Status: fixed.**
+
+## How it showed
+
+A quorum was stopped cleanly and started again, on intact disks. The book was reset, even if the other validators still had it.
+
+## Cause
+
+The book was only in memory.
+
+## Fix
+
+Each validator keeps a checkpoint and the batches since, and matches those blocks again at a start ([the design](saved-book.md)).
+
+The fix had a bug of its own, which the storm found. Three of four validators were back within 4 s, so the gap did not count as a halt. They had forgotten the
+gossip that had not committed, and their first block took quotes whose cancels the fourth held. A validator that has restarted now witnesses no cut within
+`halt_gap_us` of the last, unless the chain has gone on without it (`witness/restart.go`). So trading resumes with cancel-only blocks.
+
+## Cost
+
+[Measured](saved-book.md#cost) with 2.3 million orders and one core for each validator: a checkpoint takes 2 s, and trading resumed 18 s after all were killed,
+which is over the lab's 15 s. The peak was not run. The data folder's format changed.
+
+## Tests
+
+- `TestRestingOrdersSurviveACleanRestart`, `TestAnOrderFillsAfterEveryValidatorWasKilled` and `TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll`.
+- `TestASecondPowerCutDuringTheReplayLosesNothing`, `TestADamagedOrOldSavedBookIsHarmless` and `TestTradingResumesWithCancelOnlyBlocksHoweverQuickTheRestart`.
+- The tests of `internal/savedbook`, `internal/replica/disk_test.go` and `internal/archive/steps_test.go`.
+- The simulator, the adversary, the lab's checker and the audit now refuse a reset unless a disk was harmed. The simulator finds the planted bug `cuts-are-not-synced`.
+  Where they want a reset, they remove the saved books.

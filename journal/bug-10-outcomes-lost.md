@@ -1,0 +1,31 @@
+# Bug 10: committed outcomes were lost, even one that a client was told
+
+**Status: fixed.**
+
+## How it showed
+
+All validators crashed at once. A transfer had moved money, and its outcome was `not_kept` everywhere. After a power cut, so was a `cancelled` that a client had been given.
+
+## Cause
+
+Only a book works outcomes out, and it showed them before they were written. The crash took every book, so nobody could work them out again.
+
+## Fix
+
+[The book outlives the crash](saved-book.md), and its replay gives the outcomes again. Three orders of events make that hold:
+
+1. A witness syncs a cut's batches before it signs, so a block that commits during the crash can be followed afterwards.
+2. A book shows a block's outcomes only once that block's batches are synced on its own disk.
+3. A checkpoint frees the batches before it only once their outcomes are synced.
+
+Outcomes can still be lost if every validator stops at once and the saved books are lost too.
+
+## Cost
+
+That of [bug 9](bug-09-restart-drops-orders.md). A validator that did not witness a block now waits for one sync, beside its match, before it shows the outcomes. That was not timed.
+
+## Tests
+
+`TestACommittedTransferHasAnOutcomeAfterEveryValidatorCrashes`, `TestAnOutcomeThatAClientWasToldSurvivesAPowerCut`, `TestOutcomesAreShownOnlyOnceTheirCutIsOnDisk` and
+`TestACheckpointWaitsForItsOutcomesAndTheBookDoesNotRunFarAhead`. The simulator, the lab's checker and the audit refuse a block with no outcomes unless a disk was harmed.
+Twenty rounds of killing four real processes during a stream of transfers lost none. Before, the first round did.
