@@ -24,6 +24,7 @@ A taker's share is small, 384 to 512 trades for all together, so a small account
 
 A full block can have up to 512 fewer trades of the 11,234 that are sure to fit, and a quarter fewer for placements while a slice is due. A block may take 4,096 more steps.
 Funding ignores the sample after a block that ends with room for 3,744 trades or fewer, where it was 2,808. Each block makes one more pass over its placements.
+With this and the other changes to the rules of money, `BenchmarkFollow/300k` took 296 ms a block where it took 285 ms. That is one run of each, side by side on a busy machine.
 
 ## Tests
 

@@ -318,3 +318,11 @@ func TestAnOrderInACancelOnlyBlockIsToldWhy(t *testing.T) {
 	bid := v.sign(ben, buy(1, 1001))
 	v.trade(bid).has(first+".code", "cancel_only", first+".error", fmt.Sprintf("Order %d would have traded…", bid.ID(0)))
 }
+
+func TestAKeyWithNoAccountCanLeaveTheStrangerWhoApprovedIt(t *testing.T) {
+	v := newChain(t).serve()
+	approval := envelope.Action{Kind: envelope.GrantKey, Account: &envelope.AccountAction{Address: nobody.Address()}}
+	v.trade(v.sign(ana, approval)).has("status", "ok")
+	v.trade(v.sign(nobody, approval)).has("status", "ok")
+	v.post("/exchange", v.sign(nobody, buy(1, 990)).json).has("status", "err", "response", "User or API Wallet 0x…")
+}
