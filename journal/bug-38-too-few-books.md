@@ -19,6 +19,8 @@ A checkpoint needed f+1 vouchers, because the header's digest of the book can be
   with no book takes those from one peer, and matches the blocks again against its own headers (`recovery/copy.go`).
 - **If no copy can be had, the reset comes by itself** (`recovery/despair.go`). Those who have a book consent too, but only after f+1 others have, and only if they
   cannot get f+1 signatures for a checkpoint. If they can, they pass those on, and that checkpoint needs only one donor.
+- Liars could witness with the last honest holder, vouch to nobody, and wait for its anchor to age. So a holder that f+1 have asked for 35 s, and that cannot get
+  f+1 signatures, stops witnessing until they have its copy.
 
 A hash in the header that resists forgery would need no anchor. It was set aside: it costs work for every order, and changes the header for every client.
 
@@ -28,12 +30,14 @@ A hash in the header that resists forgery would need no anchor. It was set aside
 - Every validator writes one more checkpoint every 256 blocks, or every 1,024 with 3 million orders, **all at the same height**. By earlier figures that is 1 to 9 s of
   a core every four minutes at the peak. Its effect on latency there was not measured.
 - By arithmetic, about 3 GB more disk at the peak. A copy is then up to 2.6 GB, so one donor with 1 Gbit/s would need a quarter of an hour for 40 askers.
-  Trading is stopped meanwhile. Only small books were run: trading resumed in 3 to 8 s from a copy, and in 11 s by a reset after a false one.
+  Trading is stopped meanwhile. That size was not run. With 250,000 orders and 9,600 messages a second, on four real validators that shared four cores, the longest gap between cuts
+  was 11 s (`workloads/audit/one-book-left.toml` at a scale of 0.08). With a few orders, trading resumed in 4 to 7 s from a copy, and in 14 s by a reset after a false one.
 - A book that was itself fetched since the last anchor cannot be copied. If only such books are left, they are reset after 8 s, even if validators that are down have more.
 - Liars can put off a reset, by 2 minutes or by their downloads.
 
 ## Tests
 
-`TestOneHonestBookIsEnough` (the holder stays up or restarts; the others jump; the anchor is false), `TestACopyIsTakenOnlyIfItProvesItself` and `TestWhenAValidatorDespairsOfABook`.
+`TestOneHonestBookIsEnough` (the holder stays up or restarts; the others jump; the anchor is false), `TestALiarCannotKeepOthersFromTheLastHonestBook`, `TestACopyIsTakenOnlyIfItProvesItself` and `TestWhenAValidatorDespairsOfABook`.
 With the saved books kept and removed: `TestCrashesOfOneValidatorAtATimeDoNotEndTrading`, `TestTradingResumesWithOneBookLeftAndOneValidatorDown`,
-`TestTradingResumesWithOneValidatorDownAfterOthersRestart`, and the case that first showed it on real processes. The simulator no longer stops liars to end this stall.
+`TestTradingResumesWithOneValidatorDownAfterOthersRestart`, and the case that first showed it on real processes. The simulator no longer stops liars to end this stall,
+and the adversary draws it, and finds it when the fix is undone.

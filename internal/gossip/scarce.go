@@ -53,9 +53,15 @@ func (g *Gossip) awaited(height unit.Height) bool {
 	return waiting >= validators.OneHonest()
 }
 
+// Abstain has Save refuse every cut, or ends that. It is for a validator whose book the others must first be given.
+func (g *Gossip) Abstain(abstains bool) { g.abstains.Store(abstains) }
+
 // mayWitness fails while the blocks that other books await take up one and a half times the retention. At twice the
 // retention the oldest would be dropped, and this validator may be its only honest holder.
 func (g *Gossip) mayWitness() error {
+	if g.abstains.Load() {
+		return errTooFarAhead
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	limit := g.cfg.RetainBytes * 3 / 2

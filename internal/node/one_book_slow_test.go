@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
@@ -87,6 +88,59 @@ func TestOneHonestBookIsEnough(t *testing.T) {
 				if !slices.Equal(open, want) {
 					t.Errorf("validator %d has the orders %v, want %v", v, open, want)
 				}
+			}
+		})
+	}
+}
+
+// A stingyMesh sends no message of some kinds.
+type stingyMesh struct {
+	mesh.Network
+	withheld []mesh.Kind
+}
+
+func (m stingyMesh) Send(to int, kind mesh.Kind, msg []byte) bool {
+	return slices.Contains(m.withheld, kind) || m.Network.Send(to, kind, msg)
+}
+
+func (m stingyMesh) Broadcast(kind mesh.Kind, msg []byte) {
+	if !slices.Contains(m.withheld, kind) {
+		m.Network.Broadcast(kind, msg)
+	}
+}
+
+// Two validators of four lose their books. A liar has one, and witnesses with the last honest holder, so trading goes
+// on. It vouches to nobody, and offers a copy that it never sends. The two must get the book all the same.
+func TestALiarCannotKeepOthersFromTheLastHonestBook(t *testing.T) {
+	const liar, holder = 2, 3
+	silent := []mesh.Kind{mesh.KindOffer, mesh.KindChunk, mesh.KindCopyChunk, mesh.KindCertified, mesh.KindAnchor}
+	for name, withheld := range map[string][]mesh.Kind{
+		"it signs a checkpoint for the holder alone": silent,
+		"it signs nothing":                           slices.Concat(silent, []mesh.Kind{mesh.KindAttestation}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newComebackNetwork(t)
+			stingy := func(m mesh.Network) mesh.Network { return stingyMesh{m, withheld} }
+			n.configs[liar].Taps.Control, n.configs[liar].Taps.Orders = stingy, stingy
+			n.start(0, 1, 2, 3)
+			n.ready(0, 1, 2, 3)
+			n.do(holder, "ana", comebackQuote(), "resting")
+
+			n.stop(0, 1)
+			booksRemoved.befall(t, n.configs[:liar]...)
+			n.start(0, 1)
+			began := time.Now()
+			for v := range liar {
+				if !comebackWithin(90*time.Second, func() bool { return n.status(v).GetHasBook() }) {
+					t.Fatalf("validator %d has had no book for 90 s:%s", v, n.describe(0, 1, holder))
+				}
+				if orders := n.status(v).GetBookOrders(); orders != 1 {
+					t.Errorf("validator %d's book has %d orders, want 1", v, orders)
+				}
+			}
+			t.Logf("both had the book after %v", time.Since(began).Round(time.Second))
+			if !n.trades(holder, 15*time.Second) {
+				t.Errorf("trading has not resumed:%s", n.describe(0, 1, holder))
 			}
 		})
 	}

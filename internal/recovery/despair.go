@@ -31,6 +31,10 @@ const (
 	stalledAfter = 2
 	// signaturesWait is how long those who claim a book have to sign a checkpoint, before a holder writes a copy.
 	signaturesWait = 10 * time.Second
+	// While trading goes on, a holder asks for signatures once f+1 have asked for a book for usualWait.
+	// It stops witnessing once it has got too few for abstainAfter, which is time enough to write the largest book twice.
+	usualWait    = 10 * time.Second
+	abstainAfter = 25 * time.Second
 )
 
 // A despair times how long no book has been on offer. The zero despair has just begun to.
@@ -58,55 +62,77 @@ func (d *despair) enough(s survey, now time.Time) bool {
 	return noBooks || fewBooks || unproven
 }
 
-// A holder is what a validator with a current book does while trading has stopped and f+1 ask for a book.
+// A holder is what a validator with a current book does while f+1 ask for one in vain.
 //
 // It has the other holders sign a checkpoint. With the signatures of f+1, its own is enough for anybody, so it passes
 // them on. If it cannot get them, it writes a copy that proves itself. If f+1 consent to a reset all the same, it
 // consents too. So liars cannot block a reset by claiming books, nor bring one about while any honest book can be had.
+//
+// A copy is of use only while trading has stopped. If liars keep it going with this validator as their one honest
+// witness, the validator stops witnessing, since they could otherwise keep the others without books for ever.
 type holder struct {
 	seeker *seeker
 	agent  *agent
 	copies *copyDonor
+
+	root    unit.Hash // the ledger's
+	stood   time.Time // since when the ledger has had that root
+	wanted  time.Time // since when f+1 have been asking
+	unsure  time.Time // since when it has been asking for signatures in vain
+	waiting despair
 }
 
-func (h holder) run(ctx context.Context, syncing func() bool) error {
+func (h *holder) run(ctx context.Context, syncing func() bool) error {
 	defer h.copies.close()
-	s := h.seeker
-	var root unit.Hash
-	var stood time.Time  // since when the ledger has had that root
-	var needed time.Time // since when others have needed this book in vain
-	var waiting despair
 	for watch.Sleep(ctx, askEvery) == nil {
 		h.copies.restock(nil)
-		head, now := s.Head.Load(), time.Now()
-		if head.State.Root() != root {
-			root, stood = head.State.Root(), now
-		}
-		stalled := now.Sub(stood) >= stalledFor
-		wanted := h.agent.askingPower() >= s.Genesis.Validators.OneHonest()
-		if !stalled || !wanted || syncing() || !isCurrent(s.Replica.Position.Load(), head) {
-			needed, waiting = now, despair{}
-			continue
-		}
-		offers := s.survey()
-		offers.offers[s.Self] = &offer{HasBook: true}
-		s.ask()
-		if h.passOnSignatures() {
-			needed, waiting = now, despair{}
-			continue
-		}
-		with, without := offers.books()
-		tooFew := with < s.Genesis.Validators.OneHonest() && with+without >= s.Genesis.Validators.Quorum()
-		if tooFew || now.Sub(needed) >= signaturesWait {
-			h.copies.prepare(head)
-		}
-		overdue := waiting.enough(offers, now)
-		if overdue && !h.copies.mayBeFetching(root) && s.resets.othersWant(root) {
-			s.Logger.Warn("consenting to a reset: too few books are in touch, and no other validator can take this one")
-			s.resets.sign(head.State)
-		}
+		h.seeker.Abstain(h.step(h.seeker.Head.Load(), syncing(), time.Now()))
 	}
 	return ctx.Err()
+}
+
+func (h *holder) step(head voter.Head, syncing bool, now time.Time) (abstain bool) {
+	s := h.seeker
+	if head.State.Root() != h.root {
+		h.root, h.stood, h.waiting = head.State.Root(), now, despair{}
+	}
+	book := s.Replica.Position.Load()
+	if syncing || !book.HasBook || h.agent.askingPower() < s.Genesis.Validators.OneHonest() {
+		h.wanted, h.unsure, h.waiting = now, now, despair{}
+		return false
+	}
+	stalled := now.Sub(h.stood) >= stalledFor
+	if stalled && !isCurrent(book, head) {
+		h.unsure, h.waiting = now, despair{}
+		return false
+	}
+	usualWayMayDo := !stalled && now.Sub(h.wanted) < usualWait
+	if usualWayMayDo || h.passOnSignatures() {
+		h.unsure, h.waiting = now, despair{}
+		return false
+	}
+	if stalled {
+		h.giveOrGiveUp(head, now)
+	}
+	return now.Sub(h.unsure) >= abstainAfter && h.copies.offer(head) != nil
+}
+
+// giveOrGiveUp writes a copy, and consents to a reset once that has come to nothing.
+func (h *holder) giveOrGiveUp(head voter.Head, now time.Time) {
+	s := h.seeker
+	offers := s.survey()
+	offers.offers[s.Self] = &offer{HasBook: true}
+	s.ask()
+	with, without := offers.books()
+	tooFew := with < s.Genesis.Validators.OneHonest() && with+without >= s.Genesis.Validators.Quorum()
+	if tooFew || now.Sub(h.unsure) >= signaturesWait {
+		h.copies.prepare(head)
+	}
+	overdue := h.waiting.enough(offers, now)
+	if overdue && !h.copies.mayBeFetching(h.root) && s.resets.othersWant(h.root) {
+		s.Logger.Warn("consenting to a reset: too few books are in touch, and no other validator can take this one")
+		s.resets.sign(head.State)
+	}
 }
 
 // isCurrent reports whether a book has followed every block but, perhaps, the last empty ones.
@@ -115,7 +141,7 @@ func isCurrent(book replica.Position, head voter.Head) bool {
 }
 
 // passOnSignatures tells everyone of the checkpoints here that f+1 have signed, and reports whether there are any.
-func (h holder) passOnSignatures() bool {
+func (h *holder) passOnSignatures() bool {
 	all := h.agent.certify(&want{h.seeker.Replica.AdoptsFrom()})
 	if len(all) > 0 {
 		h.seeker.Control.Broadcast(mesh.KindCertified, wire.AppendList(nil, all))

@@ -38,10 +38,13 @@ type Config struct {
 	Control, Orders mesh.Network
 	Head            *watch.Value[voter.Head]
 	Replica         *replica.Replica
-	Dir             string        // for checkpoints, which do not outlive the process
-	Anchors         *AnchorFolder // only a Service needs this and Blocks
-	Blocks          Blocks
+	Dir             string // for checkpoints, which do not outlive the process
 	Logger          *slog.Logger
+
+	// Only a Service needs these.
+	Anchors *AnchorFolder
+	Blocks  Blocks
+	Abstain func(bool) // stops this validator witnessing, or lets it go on
 }
 
 // Service is both sides of recovery: it seeks a book, and it helps those who do.
@@ -87,7 +90,8 @@ func (s *Service) Run(ctx context.Context, syncing func() bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.donor.run(ctx, syncing) })
 	group.Go(func() error { return s.seeker.run(ctx, syncing) })
-	group.Go(func() error { return holder{s.seeker, s.agent, s.copies}.run(ctx, syncing) })
+	holding := &holder{seeker: s.seeker, agent: s.agent, copies: s.copies}
+	group.Go(func() error { return holding.run(ctx, syncing) })
 	group.Go(func() error { return s.anchorer.run(ctx) })
 	group.Go(func() error { return s.anchorer.gather(ctx) })
 	group.Go(func() error { return s.anchorer.anchorEmptyBooks(ctx) })

@@ -86,6 +86,8 @@ func (w *world) run() result {
 		w.runDisaster()
 	case *disasters, draw < 0.15:
 		w.runBlackout()
+	case draw < 0.2:
+		w.runFewBooks()
 	default:
 		w.runLies()
 	}
