@@ -46,6 +46,11 @@ const (
 	bookSuffix      = ".book"
 )
 
+// signedAsAnchor differs from signed, so that a liar cannot pass off an anchor as a checkpoint that its signers serve.
+func (m *checkpoint) signedAsAnchor(chainID string) []byte {
+	return signature.Message("halyard/anchor", chainID, m.Append(nil))
+}
+
 // Cuts is the batches of followed blocks, on disk; see package cutlog.
 type Cuts interface {
 	KeepAfterAnchor(height unit.Height)
@@ -247,7 +252,7 @@ func (a *anchorer) write(ctx context.Context, height unit.Height) error {
 		return err
 	}
 	c := checkpoint{height, block.ListOf(chunks.tree())}
-	own := &attestation{c, signature.Sign(a.Key, c.signed(a.Genesis.ChainID))}
+	own := &attestation{c, signature.Sign(a.Key, c.signedAsAnchor(a.Genesis.ChainID))}
 	a.mu.Lock()
 	a.own = own
 	a.mu.Unlock()
@@ -315,7 +320,7 @@ func (a *anchorer) certificate() *certified {
 		}
 		if !s.checked {
 			s.checked = true
-			s.good = signature.Verify(a.Genesis.Validators[v].Node(), c.signed(a.Genesis.ChainID), s.Signature)
+			s.good = signature.Verify(a.Genesis.Validators[v].Node(), c.signedAsAnchor(a.Genesis.ChainID), s.Signature)
 		}
 		if s.good {
 			c.Signers = append(c.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: s.Signature})

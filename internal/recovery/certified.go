@@ -40,8 +40,8 @@ func (o *certifiedOffers) onCertified(from int, msg []byte) {
 }
 
 // newest takes the recent offers, and returns the newest usable checkpoint among them. Its donors are all who made
-// one, so that a liar who passes on true signatures and no chunks does not have the download to itself.
-func (o *certifiedOffers) newest(usable func(unit.Height) bool) (best checkpoint, donors []unit.Validator) {
+// one and all who offer it in the usual way, so that a liar who passes on true signatures does not have the download to itself.
+func (o *certifiedOffers) newest(usual survey, usable func(unit.Height) bool) (best checkpoint, donors []unit.Validator) {
 	o.mu.Lock()
 	offers := o.offers
 	o.offers = map[unit.Validator]certifiedOffer{}
@@ -58,5 +58,12 @@ func (o *certifiedOffers) newest(usable func(unit.Height) bool) (best checkpoint
 	if best.Height == 0 {
 		return best, nil
 	}
-	return best, slices.Sorted(maps.Keys(offers))
+	for v := range unit.Validator(len(o.genesis.Validators)) {
+		_, passedOn := offers[v]
+		holds := usual.offers[v] != nil && slices.Contains(usual.offers[v].Checkpoints, best)
+		if passedOn || holds {
+			donors = append(donors, v)
+		}
+	}
+	return best, donors
 }

@@ -185,7 +185,7 @@ func readCopy(from io.Reader, cfg Config, head voter.Head) (*match.Matcher, erro
 		return nil, err
 	}
 	empty := anchor.Chunks.Count == 0
-	if anchor.Height > head.Height || (!empty && !anchor.valid(cfg.Genesis)) {
+	if anchor.Height > head.Height || (!empty && !anchor.validFor(cfg.Genesis, anchor.signedAsAnchor(cfg.Genesis.ChainID))) {
 		return nil, errors.New("its anchor is in the future, or is not signed by f+1")
 	}
 	root, err := cfg.Blocks.rootAfter(anchor.Height, head)

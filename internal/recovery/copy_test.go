@@ -30,7 +30,7 @@ func TestACopyIsTakenOnlyIfItProvesItself(t *testing.T) {
 	signedBy := func(c checkpoint, validators ...int) *certified {
 		all := &certified{checkpoint: c}
 		for _, v := range validators {
-			signed := signature.Sign(testkit.ValidatorKey(v), c.signed(g.ChainID))
+			signed := signature.Sign(testkit.ValidatorKey(v), c.signedAsAnchor(g.ChainID))
 			all.Signers = append(all.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: signed})
 		}
 		return all

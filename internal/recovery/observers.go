@@ -65,10 +65,11 @@ func (m *certified) Read(r *wire.Reader) {
 }
 
 // valid reports whether at least one honest validator has signed.
-func (m *certified) valid(g *genesis.Genesis) bool {
+func (m *certified) valid(g *genesis.Genesis) bool { return m.validFor(g, m.signed(g.ChainID)) }
+
+func (m *certified) validFor(g *genesis.Genesis, message []byte) bool {
 	var batch signature.Batch
 	var power int64
-	message := m.signed(g.ChainID)
 	for i, e := range m.Signers {
 		inOrder := i == 0 || m.Signers[i-1].Validator < e.Validator
 		if !inOrder || int(e.Validator) >= len(g.Validators) {

@@ -97,7 +97,7 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 		offers := s.survey()
 		best, donors := offers.best(s.Replica.CanAdopt)
 		if donors == nil {
-			best, donors = s.certified.newest(s.Replica.CanAdopt)
+			best, donors = s.certified.newest(offers, s.Replica.CanAdopt)
 		}
 		if donors != nil {
 			s.adopt(ctx, best, donors)
