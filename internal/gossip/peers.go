@@ -37,6 +37,7 @@ type peer struct {
 	shunnedUntil    unit.Time // it did not deliver what it advertised
 	mistrustedUntil unit.Time // the same, for longer
 	emptyUntil      unit.Time // it failed to fill a gap, which unlike a lead is no matter of branches
+	withholdsUntil  unit.Time // its lane had to be pulled for a cut; see withheld.go
 	exposedUntil    unit.Time // a fork of its lane was passed on
 	complainedUntil unit.Time // it was told of a batch of its lane that had to be pulled
 

@@ -171,6 +171,17 @@ func (w *Walk) Batches() ([]Checked, error) {
 	return batches, nil
 }
 
+// Pulled lists the lanes in which w has had to wait for a batch that its origin did not push.
+func (w *Walk) Pulled() (origins []unit.Validator) {
+	wasPulled := func(e *entry) bool { return e.route == Relayed && e.arrived > w.since }
+	for _, t := range w.trails {
+		if slices.ContainsFunc(t.found, wasPulled) {
+			origins = append(origins, t.origin)
+		}
+	}
+	return origins
+}
+
 // A Gap is a stretch of one lane that a Walk still lacks.
 type Gap struct {
 	Want

@@ -1,0 +1,35 @@
+# Bug 67: a cut is committed long after it was witnessed
+
+**Status: partly fixed.**
+
+## How it showed
+
+The first of eight liars in a row had a cut witnessed and kept it. The last proposed it, and it filled a quote 9 s after every honest validator had taken the
+cancel. They could have dropped it if the price had moved the other way.
+
+## Cause
+
+A cut's time was checked only as it was witnessed. Neither a certificate nor a validator's memory of its own match ever expired.
+
+## Fix
+
+A validator gives no prevote of its own to a cut that is older than 2.5 s plus the turn's deadline and [overtime](bug-35-slow-block.md) (`witness/dates.go`).
+The engine holds the proposal until over a third of the power has prevoted for it, in any round. So a locked block always passes, and clocks that differ cost a round.
+
+**What is left.** Liars can get those prevotes while the cut is fresh: they show the block to one honest validator, add their own, and let the round fail.
+A later liar of the same height can then still commit it. Asking for a quorum's prevotes would not help, since they would show it to 22 and keep back their own.
+Nor would ending an endorsement at a quorum for nil: they can lock one honest validator, which prevents such a quorum. A voter cannot tell
+that from an honest lock, for which it must vote, so we did not change the rules of locks for it.
+
+The option is shorter for [bug 44](bug-44-turns-in-a-row.md): it lasts for the liars' turns in a row, at about half a second each. Liars can also still propose
+a fresh cut of old batches, as [the guarantees](../docs/guarantees.md#lies-that-gain-something) describe.
+
+## Cost
+
+A proposer whose clock is about 3 s slow loses its turns. No format changed.
+
+## Tests
+
+- `TestLiarsCannotCommitACutLongAfterItWasWitnessed` failed before, and passes. The shorter stall alone might pass it, so `TestACertificateIsNotEnoughForACutThatIsFarFromTheClock`
+  and `TestACutThatHasBeenKeptIsOutdated` show the rule itself.
+- `TestLiarsCannotKeepAnEndorsementForALaterRound` shows what is left, in the count of votes alone, and is expected to fail.
