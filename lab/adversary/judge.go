@@ -29,6 +29,8 @@ const (
 	// longestHidden is how long after all honest validators took a cancel an order may be signed that still
 	// fills its quote. The promise is 1.25 s by a witness's arrival times, and the rest is for the journey.
 	longestHidden = 2500 * time.Millisecond
+	// mostPostdated is how far ahead of the true time a committed cut may be.
+	mostPostdated = 5 * time.Second
 	// formsChecked is how many honest messages of each kind are held against the adversary's idea of them.
 	formsChecked = 100
 )
@@ -94,6 +96,7 @@ func (a judgedApp) Apply(d engine.Decided) ([32]byte, error) {
 }
 
 func (j *judge) applied(p *process, d engine.Decided, root unit.Hash) {
+	defer swapClock(swapClock(nil)) // The judge goes by the true time.
 	j.extending.Lock()
 	defer j.extending.Unlock()
 	var header cmtproto.SignedHeader
@@ -141,6 +144,9 @@ func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
 	}
 	if b.Header.Reset && !j.mayReset {
 		j.fail("block %d resets the book, though f+1 honest validators were never without theirs", height)
+	}
+	if ahead := time.Until(b.Header.Time.Clock()); ahead > mostPostdated {
+		j.fail("block %d is dated %v ahead, though a third of the clocks are right", height, ahead)
 	}
 	for _, fill := range result.Fills {
 		j.filled(height, fill)
@@ -242,7 +248,7 @@ func (j *judge) watchProgress() {
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		now := time.Now()
 		unwell := j.those(func(m *machine) bool {
-			return !m.liar && (!m.isBack() || now.Before(m.process.host.StalledUntil))
+			return !m.liar && (!m.isBack() || now.Before(m.process.host.StalledUntil) || m.ahead != 0)
 		})
 		if len(unwell) > 0 {
 			j.lastUnwell = now

@@ -45,6 +45,7 @@ type machine struct {
 	ip       netip.Addr
 	distance time.Duration
 	liar     bool
+	ahead    time.Duration // by how much its wall clock is
 
 	process *process // nil while it is down
 	disk    string   // the folder that its next process will use
@@ -225,6 +226,7 @@ func (p *process) alive() bool { return p.process == p }
 func (p *process) run(ctx context.Context, disk string) {
 	p.restoreRecord(disk)
 	setMeter(&p.work)
+	swapClock(p.clockError)
 	settings := p.settings
 	settings.Listen = config.Listen{
 		API: p.address(apiPort), Admin: p.address(adminPort),

@@ -62,7 +62,7 @@ func main() {
 
 func runChild() {
 	simulate(*first, func() {
-		_ = json.NewEncoder(os.Stdout).Encode(newWorld().run()) // the parent notices a failure
+		_ = json.NewEncoder(os.Stdout).Encode(runSeed(*first)) // the parent notices a failure
 		os.Exit(0)
 	})
 }

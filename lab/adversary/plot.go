@@ -39,6 +39,8 @@ type act struct {
 	// pardoned is explained at pardoner.
 	pardoned bool
 	censors  *censorship // or nil
+	// mutes has them send nothing of what the honest validators inside them would.
+	mutes bool
 }
 
 // A story is the liars' lanes as they were made up for one victim.
@@ -140,6 +142,9 @@ func (a *act) tacticsFor(when trigger, kind *forge.Kind, liar *machine) (tactics
 // blocks is nil on a link that carries no blocks.
 func (p *plot) sending(liar, to *machine, m forge.Message, blocks *forge.Assembler) {
 	a := p.act
+	if a != nil && a.mutes {
+		return
+	}
 	if blocks != nil {
 		whole, piece := blocks.Add(m)
 		waitsForWhole := piece && a != nil && len(a.tacticsFor(onSending, forge.Block, liar)) > 0

@@ -21,6 +21,8 @@ var (
 	currentMeter = runtime.Meter
 	// awaitIdle returns when every other goroutine is waiting.
 	awaitIdle = runtime.AwaitIdle
+	// swapClock sets by how many nanoseconds this goroutine's wall clock is ahead, and those of all that it starts.
+	swapClock = runtime.SwapClock
 )
 
 // These exist only in the engine as lab/sim/builder edits it.
@@ -37,4 +39,5 @@ func replaceSystem(w *world) {
 	net.SimulatedListen = w.listen
 	os.SimulatedSync = w.syncDisk
 	signal.Ignoring = true
+	runtime.SteadyClock = true
 }

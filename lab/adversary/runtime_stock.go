@@ -8,6 +8,7 @@ var (
 	setMeter     func(*uint64)
 	currentMeter func() *uint64
 	awaitIdle    func()
+	swapClock    func(func() int64) func() int64
 	minSketched  *int
 	maxDirect    *int64
 )

@@ -38,10 +38,10 @@ type world struct {
 	counts map[string]int
 }
 
-func newWorld() *world {
+func newWorld(validators int) *world {
 	cmtrand.Seed(rand.Int64()) // CometBFT's own source, which picks what to gossip
 	w := &world{processes: map[*uint64]*process{}, trace: sha256.New(), counts: map[string]int{}}
-	w.genesis = drawGenesis()
+	w.genesis = drawGenesis(validators)
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
 	w.settings = config.Default()
 	w.settings.StateSyncAfter = oneOf(8, w.settings.StateSyncAfter)
@@ -67,8 +67,12 @@ func newWorld() *world {
 	return w
 }
 
-func drawGenesis() *genesis.Genesis {
-	g := testkit.Genesis(oneOf(4, 4, 4, 5, 7, 7, 7, 7, 7, 7, 7, 10), markets, traderNames...)
+// drawGenesis draws the number of validators too, if that is 0.
+func drawGenesis(validators int) *genesis.Genesis {
+	if validators == 0 {
+		validators = oneOf(4, 4, 4, 5, 7, 7, 7, 7, 7, 7, 7, 10)
+	}
+	g := testkit.Genesis(validators, markets, traderNames...)
 	g.Time = time.Now().UTC()
 	g.Draw = fmt.Sprint(rand.Uint64())
 	if chance(0.15) {
@@ -79,8 +83,20 @@ func drawGenesis() *genesis.Genesis {
 	return g
 }
 
-func (w *world) run() result {
-	go collectGarbage()
+// runSeed plays one seed. Two in every twenty have a scenario of their own.
+func runSeed(seed uint64) result {
+	switch {
+	case *disasters:
+	case seed%20 == 10:
+		return newWorld(0).run((*world).runWrongClocks)
+	case seed%20 == 0:
+		return newWorld(spendersNetwork).run((*world).runSpenders)
+	}
+	return newWorld(0).run((*world).runDrawn)
+}
+
+// runDrawn draws the scenario.
+func (w *world) runDrawn() {
 	switch draw := rand.Float64(); {
 	case *disasters && draw < 0.5, draw < 0.1:
 		w.runDisaster()
@@ -91,6 +107,11 @@ func (w *world) run() result {
 	default:
 		w.runLies()
 	}
+}
+
+func (w *world) run(scenario func(*world)) result {
+	go collectGarbage()
+	scenario(w)
 	w.counts["simulated seconds"] = int(w.age().Seconds())
 	w.count(fmt.Sprintf("networks of %2d", len(w.machines)))
 	return result{hex.EncodeToString(w.trace.Sum(nil)), w.counts}

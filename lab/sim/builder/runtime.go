@@ -34,6 +34,9 @@ var runtimeEdits = []edit{
 		}
 		now += bubble.now
 		sec, nsec = now/1e9, int32(now%1e9)
+		if SteadyClock {
+			return sec, nsec, bubble.now
+		}
 `},
 	{"runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{\n", `var isIdleInSynctest = [len(waitReasonStrings)]bool{
 	waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,
@@ -68,6 +71,9 @@ var libraryEdits = []edit{
 
 const runtimeAdditions = `
 var (
+	// SteadyClock gives times a monotonic reading, so that only the wall clock of a goroutine can be wrong.
+	SteadyClock bool
+
 	simulating bool
 	timersRand uint64 // for the system stack, on which timers run
 )
