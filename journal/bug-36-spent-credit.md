@@ -27,3 +27,4 @@ for 15 s for a stale cut. No format changed.
 
 `TestLiarsThatSpendTheirCreditDoNotStopTradingForGood`, on 16 whole validators, failed before and passes with its control.
 `TestAWitnessDoesNotInsistOnANewIncarnationThatAProposerMayBeUnableToReach` and `TestALongRunOfEmptyBlocksBringsACutThatReadsNothing` show the two rules.
+The adversary now has liars that spend their credit. With the fix undone (`9-spent-credit`), it found the stall in 2 of 6 such seeds.

@@ -30,3 +30,6 @@ If a quorum's clocks are wrong together, which in a network of one is any wrong 
 
 `TestOneLiarAndOneWrongClockDoNotStopTradingForGood` failed before, and passes. Also `TestABlockThatIsDatedAheadNeedsAQuorumOfClocks`,
 `TestACertificateIsNotEnoughForACutThatIsFarFromTheClock`, `TestABlockThatIsDatedAheadErasesNoHistory` and `TestThePruningClockTrustsNoLeap`.
+
+On four real processes, two clocks were a year ahead for 20 s. Orders filled afterwards, before and after a restart of all, and the earlier fill was still listed.
+The adversary now steps clocks. With the fix undone (`8-postdated-cut`), it found the bug in 4 of 12 such seeds. With the fix, 71 of 71 passed.

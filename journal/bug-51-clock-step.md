@@ -34,3 +34,5 @@ its clock far ahead still prunes its outcomes early, since it has seen no leap.
 `TestALaneTakesOrdersOnceItsClockIsRightAgain`, `TestAnEarlyCancelIsCarriedOnceTheClockIsRightAgain`, `TestAProposerGetsBlocksOnceItsClockIsRightAgain`,
 `TestOldOutcomesAreDroppedOnceTheClockIsRightAgain`, `TestALeapOfTheClockIsRememberedForAsLongAsOutcomesAreKept`, `TestAMeterMeasuresOnceItsClockIsRightAgain`,
 `TestALanesStampsFollowAClockThatIsSetBack`, and those of `client/clock_leap_test.go`.
+
+On four real processes, one clock was an hour ahead for 2 s. That validator took an order 30 s later, and it filled.
