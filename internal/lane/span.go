@@ -14,7 +14,7 @@ import (
 // Span is what the lanes carry between two cuts: one block's input.
 type Span struct {
 	Reports   []block.Report       // the last of each lane that has one, by validator
-	Envelopes []*envelope.Envelope // verified, in order of (stamp, origin, position)
+	Envelopes []*envelope.Envelope // verified, in the order that order.go describes
 	Origins   []unit.Validator     // of each envelope
 	Work      []Work               // of each lane's batches, the void ones included
 	Sound     []bool               // of each lane: none of its batches was void
@@ -44,15 +44,19 @@ func Merge(batches []Checked, lanes int) Span {
 			span.Reports = append(span.Reports, *report)
 		}
 	}
+	draw := newDraw(batches, lanes)
 	slices.SortFunc(batches, func(a, b Checked) int {
 		return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Number, b.Number))
 	})
+	queues := newAccountQueues(batches, count)
+	slices.SortStableFunc(batches, draw.compare)
 	span.Envelopes = make([]*envelope.Envelope, 0, count)
 	span.Origins = make([]unit.Validator, 0, count)
 	for _, c := range batches {
-		span.Envelopes = append(span.Envelopes, c.Contents.Envelopes...)
-		for range c.Contents.Envelopes {
-			span.Origins = append(span.Origins, c.Origin)
+		for _, placeOf := range c.Contents.Envelopes {
+			next := queues.pop(placeOf.Account)
+			span.Envelopes = append(span.Envelopes, next.envelope)
+			span.Origins = append(span.Origins, next.origin)
 		}
 	}
 	return span
