@@ -21,7 +21,7 @@ They keep each account's envelopes in order, whichever lanes carried them. And t
 **Two traders who send to different validators within one block are now ordered by lot, and no longer by time.** Priority between blocks, and within a lane, is as before.
 All validators and observers must have the same rule. No encoding changed.
 
-Merging 30,000 envelopes of 20,000 accounts takes about 5 ms where it took 0.2 ms, on a busy machine. The peak was not run.
+Merging 30,000 envelopes of 20,000 accounts takes 6 to 11 ms where it took 0.2 ms, on a busy machine. The peak was not run.
 
 A liar still draws one lot for each lane that carries its order, and is always in a backlog's first slot. A lying proposer can try several cuts to win the draw in its own block.
 

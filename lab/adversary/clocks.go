@@ -1,10 +1,14 @@
 package main
 
-import (
-	"time"
-)
+import "time"
 
 func (m *machine) clockError() int64 { return int64(m.ahead) }
+
+// useClock gives this goroutine another wall clock for a while. Nil is the true one.
+func useClock(clockError func() int64) (restore func()) {
+	own := swapClock(clockError)
+	return func() { swapClock(own) }
+}
 
 // runWrongClocks has the wall clocks of some validators step away together, as with one bad source of time, and come
 // back. They may be any number short of a quorum. Nobody lies: to the others, a wrong clock is as bad as a liar's date.

@@ -96,7 +96,7 @@ func (a judgedApp) Apply(d engine.Decided) ([32]byte, error) {
 }
 
 func (j *judge) applied(p *process, d engine.Decided, root unit.Hash) {
-	defer swapClock(swapClock(nil)) // The judge goes by the true time.
+	defer useClock(nil)() // The judge goes by the true time.
 	j.extending.Lock()
 	defer j.extending.Unlock()
 	var header cmtproto.SignedHeader

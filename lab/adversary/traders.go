@@ -57,7 +57,7 @@ func (t *traders) sign(trader string, actions ...envelope.Action) *envelope.Enve
 
 // submit reports whether the validator took the envelope into its lane.
 func (t *traders) submit(m *machine, e *envelope.Envelope) bool {
-	defer swapClock(swapClock(m.clockError))
+	defer useClock(m.clockError)()
 	parts := m.running()
 	return parts != nil && parts.Gossip.Publish(e) == nil
 }
@@ -73,9 +73,9 @@ func (t *traders) reportPrices() {
 	for ; ; time.Sleep(reportEvery / time.Duration(len(t.machines))) {
 		for _, m := range shuffled(t.machines)[:2] {
 			if parts := m.running(); parts != nil {
-				own := swapClock(m.clockError)
+				restore := useClock(m.clockError)
 				parts.Gossip.Report([]unit.Ticks{t.genesis.Markets[0].StartPrice(), t.genesis.Markets[1].StartPrice()})
-				swapClock(own)
+				restore()
 			}
 		}
 	}
