@@ -16,7 +16,7 @@ The notes give a stale market a premium of 0.
 
 ## Cost
 
-None. No header commits to the notes.
+None beyond the notes of such a block, which are part of what the ledger's root commits to.
 
 ## Tests
 

@@ -17,7 +17,7 @@ Where a figure was not known, the API gave an estimate or a part of it.
 | `executedNtl` valued missing slices at the index | It is left out unless all of them are known |
 | `l2Book` with `nSigFigs` could show a last level that was too small | It reads up to 20,000 prices. A level that may go on beyond them is left out, and `partial` is set |
 | `cumLedger`, `cumVlm` and `portfolio` counted from when the node began | They count from genesis if the node can. Otherwise that time is in `missedMs`, and the two totals are left out |
-| `cumFunding.allTime` starts again if the account is emptied | **Open.** The ledger must forget an emptied account, or anyone could fill it for nothing. The history keeps payments for 30 days and may have gaps, so it cannot supply the total, nor tell when to leave it out. The clients' types require the field |
+| `cumFunding.allTime` starts again if the account is emptied | **Open.** The ledger must forget an emptied account, or anyone could fill it for nothing. The history keeps payments for 30 days and may have gaps, so it cannot supply the total, nor tell when to leave it out. A total that each node kept for itself would make nodes give different states of one account at one height. The clients' types require the field |
 | `/early` says `resting` before any block has | The caller asks for this by its URL, and the clients know no status for "sent". The reply now has a `note` that says what it is, besides having no `height` |
 | `received` may be said of a forgery | Unchanged. It says that the bytes arrived, and promises nothing |
 | An answer about the present could be 4 s old | That is bug 22 |
