@@ -17,7 +17,8 @@ and making a page of much of a new block takes one of four. An address has one t
 
 ## Cost
 
-The same 200 streams hold 16 MiB if each follows one account, and 104 MiB if they follow all. A stream beyond the budget ends with `overloaded`, and can resume.
+The same 200 streams hold 16 MiB if each follows one account, and 104 MiB if they follow all. On a devnet, after 60,000 orders a second, 600 unread streams took a validator from 0.27 to 0.38 GB;
+before the fix, after twice that load, they took one from 0.47 to 2.08 GB. The effect on the budget of work was not measured again. A stream beyond the budget ends with `overloaded`, and can resume.
 One address's streams catch up on one core. A block of several pages is filtered again for each, and may be read again from the disk. Those costs were not measured.
 
 ## Tests
