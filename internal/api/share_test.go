@@ -20,7 +20,7 @@ func TestAnAddressGetsAnEighthOfABound(t *testing.T) {
 	equal(t, "its eighth", greedy.TryAcquire(4) && greedy.TryAcquire(6), true)
 	equal(t, "more", greedy.TryAcquire(1), false)
 	equal(t, "one large piece for another", other.TryAcquire(20), true)
-	equal(t, "the rest for the exempt", exempt.TryAcquire(25) && exempt.TryAcquire(25), true)
+	equal(t, "the rest for the exempt", exempt.TryAcquire(20) && exempt.TryAcquire(30), true)
 	equal(t, "beyond the total", exempt.TryAcquire(1), false)
 	greedy.Release(10)
 	other.Release(20)
