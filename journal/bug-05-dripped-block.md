@@ -27,3 +27,4 @@ is found, which by arithmetic is up to 6 s with 19. Nothing was run on 60 valida
 ## Tests
 
 `TestLiarsThatDripABlocksBatchesDoNotResetTheBook`: every book now follows in 4 s, and in 2 s in the control. `TestABlockIsNotForgottenWhileItsBatchesArrive`.
+The adversary draws liars that drip, and finds books given up when the first part of the fix is undone.

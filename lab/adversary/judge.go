@@ -49,7 +49,7 @@ type judge struct {
 	lastBeyondF time.Time // when more than f were last faulty
 	lastUnwell  time.Time // when an honest validator was last down, stalled or starting
 	mayReset    bool      // so many saved books may have been lost that a block may declare the book empty
-	mayHalt     bool      // a block on which validators are locked may have been lost
+	mayHalt     bool      // a block on which validators are locked may have been lost, or the batches of one are held up
 
 	usualStart *process // a restart from before the first lie
 }

@@ -77,8 +77,16 @@ func (t meshTap) identify(kind mesh.Kind, data []byte) forge.Message {
 
 func (t meshTap) Send(to int, kind mesh.Kind, data []byte) bool {
 	p := t.owner
+	if !p.alive() || to == int(p.id) || to < 0 || to >= len(p.machines) {
+		return t.Network.Send(to, kind, data)
+	}
+	if p.drip != nil {
+		data = p.drip.alter(p.machine, p.machines[to], t.identify(kind, data), kind)
+		if data == nil {
+			return true
+		}
+	}
 	switch {
-	case !p.alive() || to == int(p.id) || to < 0 || to >= len(p.machines):
 	case !p.liar:
 		p.judge.sent(p.machine, t.identify(kind, data))
 	case t.Connected(to):

@@ -32,6 +32,7 @@ type world struct {
 	machines  []*machine
 	processes map[*uint64]*process // by meter
 	plot      *plot
+	drip      *drip // or nil
 	judge     *judge
 
 	trace  hash.Hash
@@ -104,6 +105,8 @@ func (w *world) runDrawn() {
 		w.runBlackout()
 	case draw < 0.2:
 		w.runFewBooks()
+	case draw < 0.25:
+		w.runDrip()
 	default:
 		w.runLies()
 	}
