@@ -230,7 +230,7 @@ func dripABlock(t *testing.T, drips bool) {
 
 	for attempt := uint64(0); !p.committed(); attempt++ {
 		if attempt == 8 {
-			t.Skip("the liars' block did not commit, so the test shows nothing")
+			t.Fatal("the test could not be set up: the liars' block did not commit")
 		}
 		p.commitSecret(t, block.Tip{Incarnation: 1<<50 + 10*attempt}, secretBytes)
 	}
@@ -356,7 +356,7 @@ func (p *dripPlot) commitSecret(t *testing.T, tip block.Tip, bytes int) {
 	select {
 	case <-struck:
 	case <-time.After(150 * time.Second):
-		t.Skip("the lying proposer got no turn, so the test shows nothing")
+		t.Fatal("the test could not be set up: the lying proposer got no turn")
 	}
 	now := head.Load().Height
 	ctx, cancel = context.WithTimeout(t.Context(), 10*time.Second)
