@@ -13,7 +13,7 @@ A first cut read all of a lane that the proposer had, whether or not any witness
 
 ## Fix
 
-- The deadline doubles only once a third of the power has wasted turns or is down, so that an honest proposer is among them (`conduct/turn.go`).
+- The deadline doubles only once a third of the power has wasted turns, is down or trails, so that an honest proposer is among them (`conduct/turn.go`).
 - Only validators that are down, or say that their books trail, lengthen it. Between two cuts each can do that or use its own turn, and not both.
 - A penalty runs from the next cut.
 - A validator that has waited 150 ms for pulls in reading a cut notes which lanes that was. For two minutes its own first cuts read those only as far as over a third of
@@ -24,7 +24,7 @@ number. A proposer cannot hold back what so many advertise, since the witnesses 
 
 ## Cost
 
-If the deadline really is too short, and no validator's own work shows it, a network of 60 now loses 20 turns before it grows, and not 5. That is about 10 s in place of 3.
+If the deadline really is too short, with every validator well and no validator's own work to show it, a network of 60 now loses 20 turns before it grows, and not 5. That is about 10 s in place of 3.
 Networks of up to 13 are as before. A lane that has had to be pulled may be read about half a second late for two minutes, in the turns of those who pulled it. None of that was measured on 60 validators.
 
 ## Tests

@@ -50,9 +50,11 @@ type record struct {
 	asked   unit.Height   // the last height for which it asked for witnesses
 	silent  bool          // it let its last turn pass without asking
 
+	isUnfit bool // when Shortfall was last called, it was down or said that its book trails
+
 	// These are about the time since the last block with a cut.
 	hasWasted bool // it has been penalised for a wasted turn
-	wasUnfit  bool // it has been down, or has said that its book trails
+	wasUnfit  bool // it has been unfit
 
 	penalty      time.Duration // the length of its last
 	overdueUntil time.Time     // the end of that

@@ -29,6 +29,8 @@ const (
 	// The deadline doubles with each wasted turn once a third of the power has wasted turns in a row. An honest
 	// proposer is then among them, so the fault is the deadline's. Any sooner, liars could earn each other time.
 	maxDoublings = 6
+	// Validators whose books trail count towards that third, but leave at least likelyLiars turns to be wasted.
+	likelyLiars = 4
 	// One doubling is taken back after so many useful blocks.
 	blocksToHalve = 32
 
@@ -98,8 +100,8 @@ func (s *Standing) Shortfall(isDown, trails []bool) (down, trailing int64) {
 	defer s.mu.Unlock()
 	for v := range s.records {
 		r := &s.records[v]
-		isUnfit := isDown[v] || trails[v]
-		if !isUnfit || r.hasWasted {
+		r.isUnfit = isDown[v] || trails[v]
+		if !r.isUnfit || r.hasWasted {
 			continue
 		}
 		r.wasUnfit = true
@@ -130,9 +132,7 @@ func (s *Standing) WastedInARow() int {
 func (s *Standing) Deadline(down, trailing int64) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// The more validators are down, the fewer can be lying, and so the sooner wasted turns count against the deadline.
-	liarsLeft := max(s.validators.OneHonest()-1-down, 0)
-	doublings := max(s.doublings, min(s.turnsOf(s.wastedPower-liarsLeft), maxDoublings))
+	doublings := max(s.doublings, min(s.turnsOf(s.wastedPower-s.liarsLeft(down, trailing)), maxDoublings))
 
 	needed := max(lateFactor*s.medianWait(), travelTime+workFactor*s.medianWork())
 	deadline := max(needed, leastDeadline<<doublings)
@@ -140,10 +140,19 @@ func (s *Standing) Deadline(down, trailing int64) time.Duration {
 	return deadline + extra + s.turn.excused
 }
 
+// liarsLeft is the power whose turns may be wasted before the deadline is blamed. The more validators are faulty
+// in other ways, the fewer can be lying.
+func (s *Standing) liarsLeft(down, trailing int64) int64 {
+	mostFaulty := s.validators.OneHonest() - 1
+	least := min(likelyLiars*s.averagePower(), max(mostFaulty-down, 0))
+	return max(mostFaulty-max(down, trailing), least)
+}
+
+func (s *Standing) averagePower() int64 { return s.validators.Power() / int64(len(s.validators)) }
+
 // turnsOf is how many validators of average power have that much, rounded up.
 func (s *Standing) turnsOf(power int64) int {
-	average := s.validators.Power() / int64(len(s.validators))
-	return int((max(power, 0) + average - 1) / average)
+	return int((max(power, 0) + s.averagePower() - 1) / s.averagePower())
 }
 
 // partOfAThird is that power as a part of a third of all, and at most 1.
@@ -252,7 +261,14 @@ func (s *Standing) wasteTurn(now time.Time) {
 	r.hasWasted = true
 	s.wastedInARow++
 	s.wastedPower += s.validators[s.turn.proposer].Power
-	if s.wastedPower >= s.validators.OneHonest() {
+	var unfit int64
+	for v, other := range s.records {
+		if other.isUnfit && !other.hasWasted {
+			unfit += s.validators[v].Power
+		}
+	}
+	// A doubling that outlasts the stall never comes before likelyLiars turns, however many are down.
+	if s.wastedPower > s.liarsLeft(0, unfit) {
 		s.doublings = min(s.doublings+1, maxDoublings)
 		s.blocksSinceDoubling = 0
 	}

@@ -190,6 +190,7 @@ func TestNineteenLiarsInARowCannotEarnEachOtherTime(t *testing.T) {
 		"they only wait":                  func(int, int) bool { return false },
 		"those whose turn is over go":     func(liar, proposer int) bool { return liar < proposer },
 		"all but the proposer are down":   func(liar, proposer int) bool { return liar != proposer },
+		"all are down, the proposer too":  func(int, int) bool { return true },
 		"half are down until their turns": func(liar, proposer int) bool { return liar > max(proposer, liars/2) },
 	} {
 		s := newStanding()
@@ -220,5 +221,26 @@ func TestAPenaltyRunsFromTheEndOfTheStall(t *testing.T) {
 	s.Decided(Decision{Height: 1, Maker: 1}, resumed)
 	if !s.Suspects(0, 2, 0, resumed.Add(firstPenalty-1)) || s.Suspects(0, 2, 0, resumed.Add(firstPenalty)) {
 		t.Error("the proposer that wasted its turn is not passed over for exactly one penalty of trading")
+	}
+}
+
+// With no witness to spare, honest proposers do need longer, and more than f are faulty whoever is wasting turns.
+func TestTheDeadlineGrowsSoonWhileAThirdOfTheBooksTrail(t *testing.T) {
+	s := newStanding()
+	giveBlocks(s, 1, 60, atOnce)
+	isDown, trails := make([]bool, 60), make([]bool, 60)
+	for v := 40; v < 60; v++ {
+		trails[v] = true
+	}
+	for failed, doublings := range []int{0, 0, 0, 0, 0, 1, 2} {
+		s.Awaiting(unit.Validator(failed), 61, 0, now)
+		if got := s.Deadline(s.Shortfall(isDown, trails)); got != 2*leastDeadline<<doublings {
+			t.Fatalf("after %d failed turns the deadline is %v", failed, got)
+		}
+		s.Awaiting(unit.Validator(failed), 61, leastDeadline, now)
+	}
+	s.Decided(Decision{Height: 61, Maker: 6}, now)
+	if got := s.Deadline(s.Shortfall(isDown, trails)); got != 8*leastDeadline {
+		t.Errorf("one block took the deadline back to %v", got)
 	}
 }
