@@ -15,10 +15,13 @@ opened, because the records of an earlier account at that address may be gone. A
 
 The document states the rule, and the model's accounts remember when they were opened. The probes are unchanged, and so is the ledger.
 
+A later run of `make model` then failed in 4 of its 1,000 worlds, on the same probe. Its ID lay in a span that the ledger had folded, which is also right. When that happens
+depends on the ledger's review of its records. So the model accepts that refusal, but only for an ID between two filled orders of that account which are too old to arrive.
+
 ## Cost
 
 None.
 
 ## Tests
 
-`TestLedgerAgreesWithModelOnAnOrderOlderThanItsAccount` replays three of the seeds that failed. 100,000 blocks from seed 900001 pass.
+`TestLedgerAgreesWithModelOnAnOrderOlderThanItsAccount` replays three of the seeds that failed. `TestLedgerAgreesWithModelOnAnOrderInAFoldedSpan` replays the later four.

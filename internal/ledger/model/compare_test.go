@@ -129,6 +129,9 @@ func (w *world) probeTrade() {
 		makerCode, takerCode := d.Trade(sides[0], sides[1], lots)
 		d.Rollback(mark)
 		_, v := w.x.try(sides[0], sides[1], lots)
+		if v == allowed && takerCode == refusal.OrderClosed && w.x.mayBeFolded(sides[1]) {
+			v = "folded"
+		}
 		w.x.seen.verdict("probe", v)
 		if (makerCode == refusal.None && takerCode == refusal.None) != (v == allowed) {
 			w.failf("%d lots of %v %+v with %v %+v: the ledger says %q, %q and the model %q", lots,

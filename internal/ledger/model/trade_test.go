@@ -248,3 +248,16 @@ func (x *exchange) collect(m *market, fees num) {
 	share := fees.mul(rate(x.g.Rules.InsuranceShare)).ceil()
 	x.fund, x.treasury = x.fund.add(share), x.treasury.add(fees.sub(share))
 }
+
+// mayBeFolded reports whether an order that is not open lies between two of its account's that have had fills, and
+// that are too old to arrive. The ledger may then have closed its ID. Whether it has depends on how far its review has got.
+func (x *exchange) mayBeFolded(e *envelope.Excerpt) bool {
+	var hasEarlier, hasLater bool
+	for order := range x.filled {
+		if order.account == e.Account && order.id.Time() < x.time-x.g.Rules.NonceBehind {
+			hasEarlier = hasEarlier || order.id <= e.ID()
+			hasLater = hasLater || order.id >= e.ID()
+		}
+	}
+	return hasEarlier && hasLater
+}
