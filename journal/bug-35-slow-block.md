@@ -50,7 +50,7 @@ Work that is slow outside the witness's match, such as undoing one, gets no over
 
 - `TestDeadManSwitchesThatFireTogetherDoNotStopTradingForGood` and `TestEntriesThatExpireTogetherDoNotStopTradingForGood`, on four real processes.
   With overtime alone, and the matcher still unbounded, the block that ended a million orders committed in its first round after 6.2 s. A trade followed
-  13 s after the switches fired, and 5 s after the entries expired. Before, none came in the one and two minutes that were watched.
+  13 s after the switches fired, and 5 s after the entries expired. With the bounds on work as well, that was 5 s and 1 s. Before, none came in the one and two minutes that were watched.
 - `TestATurnLastsAsLongAsItsMatchNeeds`, `TestLiarsCannotEarnOvertimeByTheirWord` and `TestEachEmptyBlockRaisesTheLimitOnOvertimeAndGivesNoneByItself`.
 - `TestOneBlockRemovesABoundedNumberOfOrdersHoweverTheyEnd` and `TestArmingAnExitDoesNotCostItsRequestsSize`. The matcher's model defers no work. So
   `TestDeferredWorkIsDoneAndDeadOrdersNeverFill` plays its traffic with room for one order, and restores the book after every block.

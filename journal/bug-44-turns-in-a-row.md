@@ -29,7 +29,7 @@ Networks of up to 13 are as before. A lane that has had to be pulled may be read
 
 ## Tests
 
-- `TestLiarsWithTurnsInARowDoNotStopTradingForLong`: the longest wait fell from 32 s to 5.2 s.
+- `TestLiarsWithTurnsInARowDoNotStopTradingForLong`: the longest wait fell from 32 s to 5.2 s. With 19 of 60 it could not be run: four cores were too few for the honest 41 to get going.
 - `TestNineteenLiarsInARowCannotEarnEachOtherTime`: 19 of 60 get under 11 s of deadlines, whatever they pretend. The time for their rounds to fail, and for their cuts to be matched, comes on top.
 - `TestALiarsBatchesDoNotCostAnHonestProposerItsTurn`: one turn of six was lost, where all six had been.
 - `TestAPenaltyRunsFromTheEndOfTheStall` and `TestALaneThatHasSpoiledACutIsReadOnlyAsFarAsOthersHaveIt`.
