@@ -36,10 +36,14 @@ var plants = map[string][]edit{
 		{"protocol/block/certificate.go", "h.Parent), g.Validators.Quorum()", "h.Parent), g.Validators.OneHonest()"},
 		{"internal/recovery/reset.go", "validators.Quorum()", "validators.OneHonest()"},
 		{"internal/recovery/seeker.go", "without >= s.validators.Quorum()", "without >= s.validators.OneHonest()"},
+		{"internal/recovery/seeker.go", "overdue && !mayGetCopy", "(overdue || offers.hopeless()) && (true || mayGetCopy)"},
 	},
 	"nobody-asks-for-a-reset": {{"internal/recovery/seeker.go", "\t\t\ts.resets.sign(state)\n", "\t\t\t_ = state\n"}},
 
 	// Gossip.
-	"gaps-are-not-pulled":               {{"internal/gossip/repair.go", "\t\tr.ask(key, gap.Want, peer)\n", "\t\t_ = peer\n"}},
+	"gaps-are-not-pulled": {
+		{"internal/gossip/repair.go", "\t\tr.ask(key, gap.Want, peer)\n", "\t\t_ = peer\n"},
+		{"internal/gossip/repair.go", "if r.holdsUpBooks(gap) {", "if false {"},
+	},
 	"lost-batches-are-awaited-for-ever": {{"internal/gossip/forgotten.go", "= g.doubt.forgotten(height, c, validators, now)", "= c.past >= validators.Quorum() && g.doubt.forgotten(height, c, validators, now)"}},
 }
