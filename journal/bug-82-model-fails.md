@@ -25,3 +25,4 @@ None.
 ## Tests
 
 `TestLedgerAgreesWithModelOnAnOrderOlderThanItsAccount` replays three of the seeds that failed. `TestLedgerAgreesWithModelOnAnOrderInAFoldedSpan` replays the later four.
+Since then `make model` has passed from seed 1799152181000, and so have the 100,000 blocks of the run that failed.
