@@ -3,6 +3,7 @@ package engine
 import (
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -29,8 +30,10 @@ func TestRepairCarriesVotesAndBlocksAroundABrokenLink(t *testing.T) {
 
 func TestStalledValidatorCatchesUpAndVotesAgain(t *testing.T) {
 	w := newNetwork(t, 4)
-	resume := make(chan struct{})
-	w.apps[3].onApply = func(Decided) error { <-resume; return nil }
+	resumed := make(chan struct{})
+	resume := sync.OnceFunc(func() { close(resumed) })
+	defer resume() // A validator that is still stalled when the test fails could not be stopped.
+	w.apps[3].onApply = func(Decided) error { <-resumed; return nil }
 	for i := range w.configs {
 		w.apps[i].pace = 0
 		w.configs[i].Absent = func(v int) bool { return v == 3 }
@@ -41,7 +44,7 @@ func TestStalledValidatorCatchesUpAndVotesAgain(t *testing.T) {
 	for i := range w.engines[3].direct.links { // as if it had lagged beyond all that it could hold
 		w.engines[3].direct.links[i].inbox.release(position{height: math.MaxInt64}, nil)
 	}
-	close(resume)
+	resume()
 	w.reach(w.apps[1].height()+2, 1, 2, 3)
 }
 

@@ -147,6 +147,11 @@ type network struct {
 
 func newNetwork(t *testing.T, n int) *network {
 	t.Parallel()
+	return anotherNetwork(t, n)
+}
+
+// anotherNetwork is newNetwork for a test that already runs in parallel.
+func anotherNetwork(t *testing.T, n int) *network {
 	w := &network{t: t, engines: make([]*Engine, n)}
 	addresses := freeAddresses(t, n)
 	for i := range n {

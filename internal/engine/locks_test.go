@@ -16,28 +16,15 @@ import (
 // is last. They then vote no more. That validator is locked, and every other block lacks its vote.
 func TestALockThatOnlyOneValidatorHasDoesNotWaitForItsTurn(t *testing.T) {
 	const n, height = 7, 8
-	w := newNetwork(t, n)
-	order := w.rotation() // height 8 falls to the first of them again
+	w, puppets, encoded := awaitFirstLiarsTurn(t, n, height)
+	order := w.rotation()
 	liars, honest, shown, locked := order[:2], order[2:], order[4:], order[6]
-	puppets := map[int]*puppet{}
-	for _, v := range liars {
-		puppets[v] = &puppet{height: height, block: make(chan []byte, 1)}
-		w.configs[v].Tap = func(inner p2p.Reactor) p2p.Reactor {
-			puppets[v].Reactor = inner
-			return puppets[v]
-		}
-	}
-	w.start(w.all()...)
 	send := func(from, to int, m p2p.Envelope) {
 		peer, _ := puppets[from].peers.Load(w.configs[to].peerID(to))
 		peer.(p2p.Peer).Send(m)
 	}
 
-	var encoded cmtproto.Block
-	if err := encoded.Unmarshal(<-puppets[liars[0]].block); err != nil || encoded.Header.Height != height {
-		t.Skip("the first liar's turn came at another height: run it again")
-	}
-	block, err := types.BlockFromProto(&encoded)
+	block, err := types.BlockFromProto(encoded)
 	if err != nil {
 		t.Fatal(err)
 	}

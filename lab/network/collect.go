@@ -115,7 +115,7 @@ func (n *Network) collectAccounts(ctx context.Context, from []*validator) error 
 	if len(from) == 0 {
 		return nil
 	}
-	markets, err := ask(ctx, callTimeout, from[0].api.GetMarkets, &halyardv1.GetMarketsRequest{})
+	markets, err := askUntilCurrent(ctx, from[0].api.GetMarkets, &halyardv1.GetMarketsRequest{})
 	if err != nil {
 		return fmt.Errorf("validator %d: markets: %w", from[0].index, err)
 	}
@@ -125,7 +125,7 @@ func (n *Network) collectAccounts(ctx context.Context, from []*validator) error 
 	for i, a := range n.Genesis.Accounts {
 		group.Go(func() (err error) {
 			v := from[i%len(from)]
-			if accounts[i], err = ask(ctx, callTimeout, v.api.GetAccount, &halyardv1.GetAccountRequest{Account: a.Address.String()}); err != nil {
+			if accounts[i], err = askUntilCurrent(ctx, v.api.GetAccount, &halyardv1.GetAccountRequest{Account: a.Address.String()}); err != nil {
 				return fmt.Errorf("validator %d: account %v: %w", v.index, a.Address, err)
 			}
 			return nil
@@ -168,23 +168,50 @@ func (v *validator) collect(ctx context.Context, dir string, served *record.Serv
 	if served.BookHash == "" {
 		last = min(last, v.sample().BookHeight) // a stream would wait for the rest
 	}
-	for from := unit.Height(1); from <= last; {
-		var err error
-		if from, err = v.statements(ctx, dir, served.Blocks[:last], from); err != nil {
-			return errors.Join(blocksErr, fmt.Errorf("outcomes at height %d: %w", from, err))
+	return errors.Join(blocksErr, v.collectOutcomes(ctx, dir, served.Blocks[:last], patience))
+}
+
+// collectOutcomes fills in the statements of blocks. A validator that is still working them out, or fetching them,
+// ends its stream with catching_up. It is asked again until its patience has run out.
+func (v *validator) collectOutcomes(ctx context.Context, dir string, blocks []record.ServedBlock, patience time.Duration) error {
+	deadline := time.Now().Add(patience)
+	for from := unit.Height(1); int(from) <= len(blocks); {
+		next, err := v.statements(ctx, dir, blocks, from)
+		if catchingUp(err) && time.Now().Before(deadline) {
+			err = watch.Sleep(ctx, sampleInterval)
+		}
+		if err != nil {
+			return fmt.Errorf("outcomes at height %d: %w", next, err)
+		}
+		from = next
+	}
+	return nil
+}
+
+// askUntilCurrent asks again, for up to callTimeout, while a validator cannot confirm that it has the newest block.
+func askUntilCurrent[Q, A any](ctx context.Context,
+	call func(context.Context, *connect.Request[Q]) (*connect.Response[A], error), question *Q,
+) (*A, error) {
+	deadline := time.Now().Add(callTimeout)
+	for {
+		answer, err := ask(ctx, callTimeout, call, question)
+		if !catchingUp(err) || time.Now().After(deadline) {
+			return answer, err
+		}
+		if err := watch.Sleep(ctx, sampleInterval); err != nil {
+			return nil, err
 		}
 	}
-	return blocksErr
 }
 
 func (v *validator) collectLies(ctx context.Context, served *record.Served) error {
-	answer, err := ask(ctx, callTimeout, v.api.ListLies, &halyardv1.ListLiesRequest{})
+	answer, err := askUntilCurrent(ctx, v.api.ListLies, &halyardv1.ListLiesRequest{})
 	served.Lies = answer.GetLies()
 	return err
 }
 
 func (v *validator) block(ctx context.Context, dir string, height unit.Height, withTxs bool) (record.ServedBlock, error) {
-	answer, err := ask(ctx, callTimeout, v.api.GetBlock, &halyardv1.GetBlockRequest{
+	answer, err := askUntilCurrent(ctx, v.api.GetBlock, &halyardv1.GetBlockRequest{
 		Height: uint64(height), Format: halyardv1.Format_FORMAT_PROVED, WithTxs: withTxs,
 	})
 	if err != nil {
@@ -248,6 +275,8 @@ func skipNotKept(at unit.Height, err error) (unit.Height, error) {
 }
 
 func notKept(err error) bool { return refusalIn(err).GetCode() == refusal.NotKept.String() }
+
+func catchingUp(err error) bool { return refusalIn(err).GetCode() == refusal.CatchingUp.String() }
 
 // refusalIn is the refusal that an API error carries, or nil.
 func refusalIn(err error) *halyardv1.Refusal {

@@ -50,6 +50,9 @@ func (v *validator) inflict(h harm) error {
 
 // garble overwrites up to a page in the middle of a file.
 func garble(path string, entry fs.DirEntry, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // A validator that was wiped may not have made its data folder yet.
+	}
 	if err != nil || entry.IsDir() {
 		return err
 	}
