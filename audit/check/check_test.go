@@ -77,7 +77,17 @@ func answers(method, pattern, replacement string) func(*record.Call) {
 	}
 }
 
-var refuseEveryEnvelope = answers("Submit", `"received":\s*true`, `"refusal":{"code":"overloaded"}`)
+var refuseEveryEnvelope = refuseEveryEnvelopeWith("overloaded")
+
+func refuseEveryEnvelopeWith(code string) func(*record.Call) {
+	return answers("Submit", `"received":\s*true`, `"refusal":{"code":"`+code+`"}`)
+}
+
+// allWipedLongAgo has every validator lose its disk at time 0, which it moves to minutes before the first block.
+func allWipedLongAgo(s *record.Start) {
+	s.Zero -= 180 * wire.Million
+	s.Faults = []record.Fault{{Kind: "wipe", To: time.Second, Validators: []int{0, 1, 2, 3}}}
+}
 
 func nobodyLies(s *record.Start) {
 	s.Faults = slices.DeleteFunc(slices.Clone(s.Faults), func(f record.Fault) bool { return f.Kind == "lie" })
@@ -198,6 +208,10 @@ var corruptions = []corruption{
 		name: "the book is reset after a mere crash of all", breaks: BookKept,
 		start: allCrash, block: func(b *block) { b.Reset = b.Height == 101 },
 	},
+	{
+		name: "the book is reset for disks that were lost long ago", breaks: BookKept,
+		start: allWipedLongAgo, block: func(b *block) { b.Reset = b.Height == 101 },
+	},
 	{name: "outcomes are lost in a mere crash of all", breaks: Outcomes, start: allCrash, block: func(b *block) {
 		b.hasOutcomes = b.hasOutcomes && b.Height != 100
 		b.Reset = b.Height == 101
@@ -231,6 +245,8 @@ var corruptions = []corruption{
 		b.Reset = b.Height == 101
 	}},
 	{name: "a cancel of an open order is shed", breaks: CancelsPass, call: refuseEveryEnvelope},
+	{name: "a cancel of an open order is left until the node is current", breaks: CancelsPass, call: refuseEveryEnvelopeWith("catching_up")},
+	{name: "a cancel of an open order is held to a rate", breaks: CancelsPass, call: refuseEveryEnvelopeWith("rate_limited")},
 	{name: "a refused envelope takes effect", breaks: Refusals, call: refuseEveryEnvelope},
 	{name: "a request that was not sent takes effect", breaks: Refusals, call: func(c *record.Call) {
 		if c.Method == "/exchange" {
@@ -304,6 +320,20 @@ func TestCancelOnlyTimeIsBounded(t *testing.T) {
 		}
 		if got := c.Findings[CancelOnly].Violations == 0; got != kept {
 			t.Errorf("%s: kept is %v, not %v", seconds, got, kept)
+		}
+	}
+}
+
+func TestBlocksMayComeBetweenTwoHaltsAndInNeither(t *testing.T) {
+	halt := func(from, to time.Duration) record.Fault {
+		return record.Fault{Kind: "pause", From: from * time.Second, To: to * time.Second, Validators: []int{2, 3}}
+	}
+	plan := record.Plan{Duration: time.Minute, Endpoints: make([]string, 4), Faults: []record.Fault{halt(6, 21), halt(23, 40)}}
+	for second, kept := range map[time.Duration]bool{12: false, 20: true, 22: true, 23: true, 30: false} {
+		c := &checker{Verdict: &Verdict{Findings: map[Promise]Finding{}}, Start: &record.Start{Plan: plan}}
+		c.checkHalts([]time.Duration{second * time.Second})
+		if got := c.Findings[Halts].Violations == 0; got != kept {
+			t.Errorf("with a block at %d s, kept is %v", second, got)
 		}
 	}
 }

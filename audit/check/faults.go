@@ -17,6 +17,9 @@ var (
 	lags      = []string{"gossip_delay", "gossip_cut"}
 )
 
+// settlingTime is how long after its end a fault may still excuse something (P42 in audit/promises.md).
+const settlingTime = 60 * time.Second
+
 // struck is the validators that suffer faults of those kinds at any time from one to another.
 // It leaves out observers, so a fault of theirs excuses nothing.
 func (c *checker) struck(from, to time.Duration, kinds []string) map[int]bool {
@@ -51,6 +54,16 @@ func (c *checker) hasNoQuorum(at time.Duration) bool {
 	return 3*max(upOnSide[true], upOnSide[false]) <= 2*c.Validators()
 }
 
+// hasNoQuorumThroughout reports whether that is so from one time to another, with no break between two halts.
+func (c *checker) hasNoQuorumThroughout(from, to time.Duration) bool {
+	for at := from; at <= to; at += step {
+		if !c.hasNoQuorum(at) {
+			return false
+		}
+	}
+	return true
+}
+
 // wasHeldByPartition reports whether a block can be the one that was under way when the quorum was lost, and whose last
 // votes a partition then kept apart. It commits when that partition ends, even if some of its voters have stopped since.
 // So it must have been cut while there was a quorum, and first be heard of just after a partition's end.
@@ -63,12 +76,14 @@ func (c *checker) wasHeldByPartition(b *block, heard time.Duration) bool {
 	})
 }
 
-// checkReset allows the book to be reset only once over two thirds of the validators have restarted, and some have lost their disks.
+// checkReset allows the book to be reset only if over two thirds of the validators have lately restarted, and some
+// have lately lost their disks. A reset has the time of the last cut, so no stall makes a fault too old to count.
 func (c *checker) checkReset(b *block) {
-	c.expect(BookKept, !b.Reset || 3*len(c.struck(0, c.elapsed(b.seen), restarts)) > 2*c.Validators(),
-		"height %d resets the book, though a third or more never lost theirs", b.Height)
+	from, to := c.elapsed(b.Time)-settlingTime, c.elapsed(b.seen)
+	c.expect(BookKept, !b.Reset || 3*len(c.struck(from, to, restarts)) > 2*c.Validators(),
+		"height %d resets the book, though a third or more have not lost theirs", b.Height)
 	if b.Reset {
-		c.expect(BookKept, len(c.struck(0, c.elapsed(b.seen), losesDisk)) > 0,
+		c.expect(BookKept, len(c.struck(from, to, losesDisk)) > 0,
 			"height %d resets the book, though every validator has kept its disk", b.Height)
 	}
 }

@@ -20,7 +20,7 @@ func (c *checker) mayLackOutcomes(b *block) bool {
 	}
 	// The audit may have heard of the block only once the validators were back, so go by the block's own time.
 	at := c.elapsed(b.Time)
-	if len(c.struck(0, at+haltMargin, losesDisk)) == 0 {
+	if len(c.struck(at-settlingTime, at+haltMargin, losesDisk)) == 0 {
 		return false
 	}
 	for v := range c.Validators() {

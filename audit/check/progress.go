@@ -68,7 +68,7 @@ func (c *checker) checkStatuses() {
 		}
 	}
 	c.checkWaits(Live, "block", all, c.Duration)
-	c.checkWaits(Live, "block that trades", trading, c.Duration)
+	c.checkWaits(Live, "block with a cut", trading, c.Duration)
 	c.checkWaits(Trading, "fill of a guest", filling, c.elapsed(c.lastSigned))
 	c.noteWitnesses(trading, books)
 	c.checkHalts(decided)
@@ -106,9 +106,8 @@ func (c *checker) checkWaits(p Promise, what string, times []time.Duration, unti
 }
 
 func (c *checker) checkHalts(times []time.Duration) {
-	halted := c.hasNoQuorum
 	for at := time.Duration(0); at < c.Duration; at += time.Second {
-		if halted(at-haltMargin) && halted(at) && halted(at+haltMargin) {
+		if c.hasNoQuorumThroughout(at-haltMargin, at+haltMargin) {
 			c.expect(Halts, !slices.ContainsFunc(times, func(t time.Duration) bool { return t.Truncate(time.Second) == at }),
 				"a block came at %v, when no quorum should have been in touch", at)
 		}

@@ -76,7 +76,7 @@ func (c *checker) checkNothingSent(a *action) {
 	c.expect(Refusals, a.read == 0 || overtaken, "/exchange said of every copy that nothing was sent, yet a block read %v", a)
 }
 
-// checkCancelPasses requires that a cancel is not shed if its order was open, as of the height of the answer.
+// checkCancelPasses requires that a cancel is taken if its order was open, as of the height of the answer.
 func (c *checker) checkCancelPasses(cancel *action, call *record.Call) {
 	r, ok := c.receiptOf(call)
 	o := c.actions[name{cancel.account, cancel.Target}]
@@ -87,7 +87,7 @@ func (c *checker) checkCancelPasses(cancel *action, call *record.Call) {
 	if o.ended != 0 && o.ended <= r.height+1 {
 		return
 	}
-	if c.hasNoQuorum(c.elapsed(call.At)) && r.refusal != "catching_up" {
+	if c.hasNoQuorum(c.elapsed(call.At)) {
 		c.saw("cancels: of open orders, answered during a halt")
 	}
 	if r.refusal != "" {
@@ -95,8 +95,18 @@ func (c *checker) checkCancelPasses(cancel *action, call *record.Call) {
 	} else {
 		c.noteCancelDelay(o, call)
 	}
-	c.expect(CancelsPass, r.refusal != "overloaded",
+	c.expect(CancelsPass, !turnsAway(r.refusal, cancel),
 		"at %.1f s validator %d answered %s to a cancel of %v", c.second(call.At), call.Validator, call.Response, o)
+}
+
+// turnsAway reports whether a code refuses a cancel of an open order for the state of the node, or for load.
+// The codes unknown_outcome and placements_shed say that the cancel was taken. A guest never uses up its allowance of cancels.
+func turnsAway(code string, cancel *action) bool {
+	if code == "catching_up" {
+		// A node that is not current says this of a key that its ledger does not allow. It always knows the account's own.
+		return cancel.envelope.Signer == cancel.account
+	}
+	return code == "overloaded" || code == "rate_limited"
 }
 
 // noteCancelDelay counts the cancels that a node received, and that still let their order outlive a few blocks.

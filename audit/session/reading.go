@@ -14,6 +14,8 @@ import (
 const (
 	pagesPerVisit = 12 // a follower then resumes at another validator
 	historySpan   = 4 * wire.Million
+	// gapPatience is how long a node that has jumped may take to fetch a height that it skipped.
+	gapPatience = 10 * time.Second
 )
 
 // read follows the chain, and keeps asking random validators about the present and the past.
@@ -39,20 +41,41 @@ func (s *session) read(ctx context.Context) {
 	})
 }
 
-// follow reads every height in order. It passes over one only if as many validators as there are have not kept it.
+// follow reads every height in order. It passes over one only if the nodes keep saying that they have not kept it.
 func (s *session) follow(ctx context.Context, method string) {
-	for due, refusals := s.first, 0; sleep(ctx, 10*time.Millisecond); {
+	var missing gap
+	for due := s.first; sleep(ctx, 10*time.Millisecond); {
 		next, last := s.visit(ctx, s.anyServer(), method, due, pagesPerVisit)
 		if next > due {
-			due, refusals = next, 0
+			due = next
+			missing = gap{}
 		} else if strings.Contains(last.Error, "not_kept") {
-			refusals++
-			if refusals > 2*len(s.Servers()) {
+			missing.noteRefusal(time.Now())
+			if missing.isFinal(time.Now(), len(s.Servers())) {
 				s.askWholeBlock(ctx, due)
-				due, refusals = due+1, 0
+				due++
+				missing.refusals = 0
 			}
 		}
 	}
+}
+
+// A gap is a run of heights that nodes say they have not kept.
+type gap struct {
+	met      time.Time // when its first height was first refused
+	refusals int       // of the height that is due
+}
+
+func (g *gap) noteRefusal(now time.Time) {
+	if g.met.IsZero() {
+		g.met = now
+	}
+	g.refusals++
+}
+
+// isFinal reports whether to give up on the height that is due.
+func (g *gap) isFinal(now time.Time, servers int) bool {
+	return g.refusals > 2*servers && now.Sub(g.met) > gapPatience
 }
 
 func (s *session) visit(ctx context.Context, validator int, method string, from int64, pages int) (int64, *record.Call) {

@@ -26,6 +26,8 @@ const (
 	// longestGap is how long the chain may go without a block, or without a cut, while at most f are faulty.
 	// It is the limit of the promises live and trading in docs/lab.md.
 	longestGap = 15 * time.Second
+	// longestClosed is the same for blocks in which an order can fill: P40 in audit/promises.md.
+	longestClosed = 30 * time.Second
 	// longestHidden is how long after all honest validators took a cancel an order may be signed that still
 	// fills its quote. The promise is 1.25 s by a witness's arrival times, and the rest is for the journey.
 	longestHidden = 2500 * time.Millisecond
@@ -46,6 +48,7 @@ type judge struct {
 	locks      map[*machine]lock
 
 	lastCut     time.Time
+	lastOpen    time.Time // when the last block came in which an order could fill
 	lastBeyondF time.Time // when more than f were last faulty
 	lastUnwell  time.Time // when an honest validator was last down, stalled or starting
 	mayReset    bool      // so many saved books may have been lost that a block may declare the book empty
@@ -59,7 +62,7 @@ type committed struct {
 	id    cmtproto.BlockID
 	at    time.Time
 	state *ledger.State
-	cut   bool // the block is not empty
+	open  bool // an order could fill in the block
 	fills int
 }
 
@@ -158,10 +161,13 @@ func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
 	}
 	j.counts["fills"] += len(result.Fills)
 	next.state = result.State
-	next.cut = true
+	next.open = !b.Header.CancelOnly && !b.Header.Reset
 	next.fills = len(result.Fills)
 	j.chain = append(j.chain, next)
 	j.lastCut = time.Now()
+	if next.open {
+		j.lastOpen = j.lastCut
+	}
 }
 
 // filled checks that a fill does not take a quote whose cancel the liars have hidden.
@@ -243,7 +249,7 @@ func (j *judge) logged(p *process, line string) {
 	}
 }
 
-// watchProgress requires blocks, and cuts in them, whenever at most f validators are faulty.
+// watchProgress requires blocks, cuts in them, and that orders can fill, whenever at most f validators are faulty.
 func (j *judge) watchProgress() {
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		now := time.Now()
@@ -261,6 +267,9 @@ func (j *judge) watchProgress() {
 		}
 		if now.Sub(latest(j.lastCut, j.lastBeyondF)) > longestGap {
 			j.fail("trading: no block has had a cut for %v", longestGap)
+		}
+		if now.Sub(latest(j.lastOpen, j.lastBeyondF)) > longestClosed {
+			j.fail("trading: no order could fill for %v", longestClosed)
 		}
 	}
 }

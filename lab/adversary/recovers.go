@@ -25,12 +25,12 @@ const (
 
 // A pace is what the network did in one paceWindow.
 type pace struct {
-	cuts, fills int
+	open, fills int
 	mostWork    uint64 // of any honest validator
 }
 
 func (p pace) String() string {
-	return fmt.Sprintf("%d blocks with a cut and %d fills, for %d MB of work", p.cuts, p.fills, p.mostWork>>20)
+	return fmt.Sprintf("%d blocks that could trade and %d fills, for %d MB of work", p.open, p.fills, p.mostWork>>20)
 }
 
 func (j *judge) measurePace() (p pace) {
@@ -42,8 +42,8 @@ func (j *judge) measurePace() (p pace) {
 	time.Sleep(paceWindow)
 	for _, b := range j.chain[from+1:] {
 		p.fills += b.fills
-		if b.cut {
-			p.cuts++
+		if b.open {
+			p.open++
 		}
 	}
 	for process, before := range workBefore {
@@ -58,7 +58,7 @@ func (j *judge) requireRecovery(usual pace) {
 	time.Sleep(recoverWithin)
 	cutBefore := j.chain[j.height()].state.Cut()
 	now := j.measurePace()
-	if now.cuts*slowdownAllowed < usual.cuts || now.fills == 0 || now.mostWork > extraWorkAllowed*usual.mostWork {
+	if now.open*slowdownAllowed < usual.open || now.fills == 0 || now.mostWork > extraWorkAllowed*usual.mostWork {
 		j.fail("recovers: %v after the last lie, %v brought %v; before the first, %v",
 			recoverWithin, paceWindow, now, usual)
 	}

@@ -14,9 +14,8 @@ const (
 	reopeningTime    = 5 * unit.Second         // for which triggers wait for quotes, from the first ordinary block
 )
 
-// cancelOnlyTime follows how long blocks have been cancel-only. Such a block has a cut, so checkStalls counts
-// it as progress, and the other rules excuse it from liquidating and from firing triggers. Without a bound
-// on them, a network that never traded again would keep every promise.
+// cancelOnlyTime follows how long blocks have been cancel-only. The other rules excuse such a block from
+// liquidating and from firing triggers. This bounds their share of all time, as checkProgress bounds each spell.
 type cancelOnlyTime struct {
 	lastCut unit.Time
 	resumed unit.Time // the time of the first cut after the last halt

@@ -73,6 +73,13 @@ func keepEveryDisk(r *telling) {
 	lost.Kind, lost.Validators = workload.Crash, []int{0, 1, 2, 3}
 }
 
+// loseTheBookLongAgo moves the story's lost book to well before its first block.
+func loseTheBookLongAgo(r *telling) {
+	lost := &r.network.Faults[len(r.network.Faults)-1]
+	lost.Began = r.time(0) - 2*settlingTime
+	lost.Ended = lost.Began
+}
+
 var corruptions = []corruption{
 	{"a commit of half", Committed, "power 2", nil, func(r *telling) { r.served[1].Blocks[2] = r.serve(3, r.at(3), 0, 2) }},
 	{"a client believes half", Committed, "a client believed", nil, func(r *telling) {
@@ -182,6 +189,13 @@ var corruptions = []corruption{
 	{"a crash resets the book", SameBook, "kept its disk", nil, keepEveryDisk},
 	{"a crash loses outcomes", Outcomes, "kept its disk", nil, func(r *telling) {
 		keepEveryDisk(r)
+		for v := range r.served {
+			r.served[v].Blocks[1].Statements = record.NotKept
+		}
+	}},
+	{"a disk that was lost long ago resets the book", SameBook, "kept its disk", nil, loseTheBookLongAgo},
+	{"a disk that was lost long ago loses outcomes", Outcomes, "kept its disk", nil, func(r *telling) {
+		loseTheBookLongAgo(r)
 		for v := range r.served {
 			r.served[v].Blocks[1].Statements = record.NotKept
 		}

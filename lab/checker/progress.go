@@ -14,17 +14,26 @@ import (
 // block. It is also how long one has to resume, after a spell with too many faults.
 const maxStall = 15 * unit.Second
 
-// checkProgress checks that blocks kept committing, and that they kept reading orders.
+// maxClosed is the longest that such a network may go without a block in which an order can fill (P40 in
+// audit/promises.md). It is longer than maxStall, since blocks are cancel-only for a while after a stall.
+const maxClosed = 30 * unit.Second
+
+// checkProgress checks that blocks kept committing, that they kept reading orders, and that those could fill.
 func (c *checker) checkProgress() {
 	if c.Zero == 0 {
 		return
 	}
 	blocks, cuts := c.sightings()
 	n, f := c.validators(), (c.validators()-1)/3
-	c.checkStalls(Live, blocks, func(faulty, _ int) bool { return faulty <= f })
+	canCommit := func(faulty, _ int) bool { return faulty <= f }
 	// A cut needs f+1 witnesses, and a validator that lags cannot be one.
-	c.checkStalls(Trading, cuts, func(faulty, lagging int) bool { return faulty <= f && n-faulty-lagging > f })
-	c.checkPaceAfterLies(cuts)
+	canCut := func(faulty, lagging int) bool { return faulty <= f && n-faulty-lagging > f }
+	trading := c.withoutCancelOnly(cuts)
+	c.checkStalls(Live, "none", blocks, maxStall, canCommit)
+	c.checkStalls(Trading, "none", cuts, maxStall, canCut)
+	c.checkStalls(Trading, "none in which an order can fill", trading, maxClosed, canCut)
+	c.checkPaceAfterLies(cuts, trading)
+	c.checkPaceAfterFaults(cuts, trading)
 	c.checkRestarts()
 }
 
@@ -56,15 +65,20 @@ func (c *checker) sightings() (blocks, cuts []sighting) {
 	return blocks, cuts
 }
 
+// withoutCancelOnly leaves, of the blocks with a cut, those in which an order can fill.
+func (c *checker) withoutCancelOnly(cuts []sighting) []sighting {
+	return slices.DeleteFunc(slices.Clone(cuts), func(s sighting) bool { return c.chain.at(s.height).header.CancelOnly })
+}
+
 // checkStalls looks between each two sightings of the run for a long stretch in which progress was owed.
-func (c *checker) checkStalls(p Promise, sightings []sighting, owed func(faulty, lagging int) bool) {
+func (c *checker) checkStalls(p Promise, what string, sightings []sighting, limit unit.Time, owed func(faulty, lagging int) bool) {
 	end := c.loadEnd()
 	last := sighting{at: c.Zero}
 	for _, next := range append(sightings, sighting{at: end}) {
 		if next.at = min(next.at, end); next.at > last.at {
 			stall := c.longestOwed(last.at, next.at, owed)
-			c.expect(p, stall <= maxStall, last.height, "none followed from %v to %v of the run, though for %v of that the faults were tolerable",
-				(last.at - c.Zero).Duration(), (next.at - c.Zero).Duration(), stall.Duration())
+			c.expect(p, stall <= limit, last.height, "%s followed from %v to %v of the run, though for %v of that the faults were tolerable",
+				what, (last.at - c.Zero).Duration(), (next.at - c.Zero).Duration(), stall.Duration())
 		}
 		last = sighting{max(last.at, next.at), next.height}
 	}

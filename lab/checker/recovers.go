@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// recoveryTime is how long after a lie the network has to get back to its usual pace.
 	recoveryTime = 10 * unit.Second
+	// settlingTime is the same after faults of any kind (P42 in audit/promises.md).
+	settlingTime = 60 * unit.Second
 	// The pace is then measured for paceWindow, or for as much of it as is free of faults. Less than
 	// minPaceWindow holds too few blocks to judge by, before the lies or after them.
 	paceWindow    = 10 * unit.Second
@@ -43,9 +46,9 @@ func (p period) pace(sightings []sighting) float64 {
 	return float64(count) / p.length().Duration().Seconds()
 }
 
-// checkPaceAfterLies checks that recoveryTime after each lie, blocks with a cut come about as often
-// as they did before the first fault. A lie that another fault follows too closely is not judged.
-func (c *checker) checkPaceAfterLies(cuts []sighting) {
+// checkPaceAfterLies checks that recoveryTime after each lie, blocks that can trade come about as often
+// as blocks with a cut did before the first fault. A lie that another fault follows too closely is not judged.
+func (c *checker) checkPaceAfterLies(cuts, trading []sighting) {
 	usual := c.beforeFaults()
 	var judged []period
 	lied := false
@@ -65,15 +68,44 @@ func (c *checker) checkPaceAfterLies(cuts []sighting) {
 
 		turnsTaken := 1 - float64(absent)/float64(c.validators())
 		required := usual.pace(cuts) * turnsTaken * paceTolerance
-		c.expect(Recovers, after.pace(cuts) >= required, heightAt(cuts, after.from),
-			"%v after a lie, %.1f blocks a second had a cut, against %.1f before the faults",
-			recoveryTime.Duration(), after.pace(cuts), usual.pace(cuts))
-		c.measured("from %v after a lie, %.1f blocks a second had a cut; before the faults, %.1f",
-			recoveryTime.Duration(), after.pace(cuts), usual.pace(cuts))
+		c.expect(Recovers, after.pace(trading) >= required, heightAt(cuts, after.from),
+			"%v after a lie, %.1f blocks a second could trade, against %.1f before the faults",
+			recoveryTime.Duration(), after.pace(trading), usual.pace(cuts))
+		c.measured("from %v after a lie, %.1f blocks a second could trade; before the faults, %.1f",
+			recoveryTime.Duration(), after.pace(trading), usual.pace(cuts))
 	}
 	if lied && len(judged) == 0 {
 		c.note("the pace after the lies is unchecked: that needs %v with no fault before them, and %v after",
 			minPaceWindow.Duration(), (recoveryTime + minPaceWindow).Duration())
+	}
+}
+
+// checkPaceAfterFaults checks the pace in every paceWindow from settlingTime after the last fault to the end of the load.
+// So it also sees a network that seems to recover, and collapses later.
+func (c *checker) checkPaceAfterFaults(cuts, trading []sighting) {
+	usual := c.beforeFaults()
+	if f := (c.validators() - 1) / 3; c.liarCount() > f || usual.length() < minPaceWindow {
+		return
+	}
+	var calm unit.Time
+	for _, f := range c.network.Faults {
+		if f.Began != 0 {
+			calm = max(calm, cmp.Or(f.Ended, c.loadEnd()))
+		}
+	}
+	if calm == 0 {
+		return
+	}
+	for from := calm + settlingTime; from+paceWindow <= c.loadEnd(); from += paceWindow {
+		after := period{from, from + paceWindow}
+		if c.busiestRate(after) > c.busiestRate(usual) || c.isFlooded(after) {
+			continue
+		}
+		c.expect(Recovers, after.pace(trading) >= usual.pace(cuts)*paceTolerance, heightAt(cuts, from),
+			"%v after the last fault, %.1f blocks a second could trade, against %.1f before the first",
+			(from - calm).Duration(), after.pace(trading), usual.pace(cuts))
+		c.measured("from %v after the last fault, %.1f blocks a second could trade; before the first, %.1f",
+			(from - calm).Duration(), after.pace(trading), usual.pace(cuts))
 	}
 }
 
@@ -99,7 +131,8 @@ func (c *checker) quietAfter(lie record.Fault) (quiet period, absent int) {
 	quiet.to = min(quiet.from+paceWindow, c.loadEnd())
 	var departures []record.Fault
 	for _, f := range c.network.Faults {
-		if f.Began == 0 || f.Ended != 0 && f.Ended <= lie.Ended {
+		// A fault that is due to end with the lie may end a moment after it.
+		if f.Began == 0 || f.Ended != 0 && f.Ended <= lie.Ended+unit.Second {
 			continue
 		}
 		strikesHonest := slices.ContainsFunc(f.Validators, func(v int) bool { return !c.liar[v] })

@@ -123,12 +123,14 @@ func (c *checker) addServed(v int, proof claim, served *record.ServedBlock) {
 	}
 }
 
-// aDiskWasHarmed reports whether any fault of the run took a validator's saved book. Only that excuses
-// a reset, or a block with no outcomes: crashes and losses of power do not, however many there are.
-func (c *checker) aDiskWasHarmed() bool {
+// aDiskWasHarmed reports whether a fault took a validator's saved book later than settlingTime before a block's time.
+// Only that excuses a reset, or a block with no outcomes. Crashes and losses of power do not, however many there are,
+// and nor does a loss after which the network went on cutting for so long. A reset has the time of the last cut.
+func (c *checker) aDiskWasHarmed(header *block.Header) bool {
 	isValidator := func(v int) bool { return v < c.validators() }
 	return slices.ContainsFunc(c.network.Faults, func(f record.Fault) bool {
-		return f.Kind.HarmsDisk() && f.Began != 0 && slices.ContainsFunc(f.Validators, isValidator)
+		isLongPast := f.Ended != 0 && f.Ended+settlingTime < header.Time
+		return f.Kind.HarmsDisk() && f.Began != 0 && !isLongPast && slices.ContainsFunc(f.Validators, isValidator)
 	})
 }
 

@@ -27,6 +27,7 @@ type judge struct {
 
 	lastCarried []unit.Time // by lane: the stamp of its newest committed batch
 	lastTraded  unit.ID     // the newest order that has rested and then traded
+	lastOpen    unit.Height // the newest block in which an order could fill
 }
 
 // committed is the truth at one height.
@@ -84,6 +85,9 @@ func (j *judge) decided(height unit.Height, p *proposal) {
 	if b.Header.Reset {
 		j.reset(height, b.Certificate)
 		return
+	}
+	if !b.Header.CancelOnly {
+		j.lastOpen = height
 	}
 	j.witnessed(height, b.Certificate)
 	j.readCut(&b.Header, before.state.Cut(), b.Body.Cut)

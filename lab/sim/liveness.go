@@ -16,6 +16,8 @@ const (
 	recoverWithin = 60 * time.Second
 	// maxStall is the longest gap between blocks that are not empty, while at most f fail.
 	maxStall = 15 * time.Second
+	// maxClosed is the same for blocks in which an order can fill: P40 in audit/promises.md.
+	maxClosed = 30 * time.Second
 )
 
 func (j *judge) watchProgress() {
@@ -31,6 +33,18 @@ func (j *judge) watchProgress() {
 			j.note("a stall of %v", stall)
 			j.count(fmt.Sprint("stalls over ", maxStall/2, " with at most f faulty"))
 		}
+	}
+}
+
+// watchTrading requires blocks that are neither empty nor cancel-only.
+func (j *judge) watchTrading() {
+	for {
+		last := j.lastOpen
+		ctx, cancel := context.WithTimeout(context.Background(), maxClosed)
+		if !j.await(ctx, func() bool { return j.lastOpen != last }) {
+			j.fail("no order could fill for %v, though no more than f have failed", maxClosed)
+		}
+		cancel()
 	}
 }
 

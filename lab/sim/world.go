@@ -85,6 +85,7 @@ func (w *world) run() result {
 	go w.traders.movePrices()
 	if w.withinF {
 		go w.judge.watchProgress()
+		go w.judge.watchTrading()
 	}
 	w.storm()
 	w.judge.awaitRecovery()

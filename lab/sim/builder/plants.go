@@ -18,10 +18,11 @@ var plants = map[string][]edit{
 	"reset-keeps-the-book": {{"internal/replica/follow.go", "\tr.cfg.Logger.Warn(\"the book was reset", "\tif old := r.matcher; old != nil {\n\t\tdefer func() { r.matcher = old }()\n\t}\n\tr.cfg.Logger.Warn(\"the book was reset"}},
 
 	// The ledger and its disk.
-	"fees-vanish":         {{"internal/ledger/trade.go", "d.treasury.Add(fees.Sub(share))", "d.treasury"}},
-	"save-is-not-synced":  {{"internal/archive/store.go", "b.Commit(pebble.Sync)", "b.Commit(pebble.NoSync)"}},
-	"verdict-is-reused":   {{"internal/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "slices.EqualFunc(txs, v.passedTxs, func(_, _ []byte) bool { return true })"}},
-	"f-witnesses-suffice": {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},
+	"fees-vanish":          {{"internal/ledger/trade.go", "d.treasury.Add(fees.Sub(share))", "d.treasury"}},
+	"save-is-not-synced":   {{"internal/archive/store.go", "b.Commit(pebble.Sync)", "b.Commit(pebble.NoSync)"}},
+	"cancel-only-for-35-s": {{"internal/budget/cancelonly.go", "protecting || m.resumed != 0\n", "protecting || m.resumed != 0 || now < unit.TimeOf(g.Time)+35*unit.Second\n"}},
+	"verdict-is-reused":    {{"internal/voter/voter.go", "slices.EqualFunc(txs, v.passedTxs, slices.Equal)", "slices.EqualFunc(txs, v.passedTxs, func(_, _ []byte) bool { return true })"}},
+	"f-witnesses-suffice":  {{"protocol/block/certificate.go", "h.Hash()), g.Validators.OneHonest()", "h.Hash()), g.Validators.OneHonest()-1"}},
 
 	// The saved book.
 	"cuts-are-not-synced": {{"internal/cutlog/file.go", "l.buffer.Flush(), out.Sync(), out.Close()", "l.buffer.Flush(), out.Close()"}},

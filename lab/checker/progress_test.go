@@ -1,0 +1,110 @@
+package checker
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
+	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const timelineZero = 1000 * unit.Second
+
+// faultOfOne strikes validator 0 from one second of a timeline to another.
+func faultOfOne(kind workload.FaultKind, from, to float64) record.Fault {
+	at := func(second float64) unit.Time { return timelineZero + unit.Time(second*float64(unit.Second)) }
+	return record.Fault{Kind: kind, Validators: []int{0}, Began: at(from), Ended: at(to)}
+}
+
+// judgeTimeline checks the progress of four validators. Each character is one second,
+// at whose end comes an ordinary block (o), a cancel-only one (c), or none (-).
+func judgeTimeline(seconds string, faults ...record.Fault) *Verdict {
+	file := fmt.Appendf(nil, "scale = 0.002\nphase = [{ duration_s = %d }]", len(seconds))
+	run := &record.Run{Genesis: testkit.Genesis(validators, 1), Workload: must(workload.Parse(file, workload.Overrides{}))}
+	run.Zero = timelineZero
+	c := &checker{Run: run, Verdict: new(Verdict), network: &record.Network{Faults: faults}, liar: make([]bool, validators)}
+	c.chain = newChain(run.Genesis, c.liar, c.Verdict)
+	r := &replay{checker: c}
+	for i, kind := range seconds {
+		if kind == '-' {
+			continue
+		}
+		c.chain.height++
+		header := &block.Header{Height: c.chain.height, Time: timelineZero + unit.Time(i+1)*unit.Second, CancelOnly: kind == 'c'}
+		c.chain.blocks[header.Height] = []*committed{{height: header.Height, header: header, seen: header.Time}}
+		r.checkCancelOnly(header)
+	}
+	c.checkProgress()
+	return c.Verdict
+}
+
+type timelineCase struct {
+	seconds string
+	faults  []record.Fault
+	kept    bool
+}
+
+func judgeTimelines(t *testing.T, p Promise, cases map[string]timelineCase) {
+	t.Helper()
+	for name, c := range cases {
+		found := judgeTimeline(c.seconds, c.faults...).Findings[p]
+		if kept := found.Violations == 0; kept != c.kept {
+			t.Errorf("%s: that %v is kept is %v, with the evidence %q", name, p, kept, found.Evidence)
+		}
+	}
+}
+
+func TestTradingTakesBlocksInWhichAnOrderCanFill(t *testing.T) {
+	repeat := strings.Repeat
+	twoDown := faultOfOne(workload.Crash, 1, 60)
+	twoDown.Validators = []int{0, 1}
+	judgeTimelines(t, Trading, map[string]timelineCase{
+		"a halt, and the longest spell after it": {"o------" + repeat("c", 20) + "o", nil, true},
+		"a spell after too many were down":       {"o" + repeat("-", 60) + repeat("c", 20) + "o", []record.Fault{twoDown}, true},
+		"every cut follows a halt":               {"o" + repeat("------c", 20), nil, false},
+		"slow blocks stretch a spell":            {"o" + repeat("---c", 12) + "o", nil, false},
+	})
+}
+
+func TestTheUsualPaceMustReturnAndLast(t *testing.T) {
+	repeat := strings.Repeat
+	before := repeat("o", 10)
+	lie := []record.Fault{faultOfOne(workload.Lie, 10, 20)}
+	lieAndLag := append(lie, faultOfOne(workload.GossipDelay, 15, 20.01))
+	crash := []record.Fault{faultOfOne(workload.Crash, 10, 20)}
+	judgeTimelines(t, Recovers, map[string]timelineCase{
+		"the usual pace after a lie":          {repeat("o", 40), lie, true},
+		"cancel-only blocks after a lie":      {repeat("o", 28) + repeat("c", 12), lie, false},
+		"a lag ends a moment after the lie":   {before + repeat("---o", 8), lieAndLag, false},
+		"slow for a minute after a crash":     {before + repeat("---o", 17) + repeat("o", 60), crash, true},
+		"slow for good after a crash":         {before + repeat("---o", 30), crash, false},
+		"a collapse 80 s after a crash ended": {repeat("o", 100) + repeat("---o", 8), crash, false},
+	})
+}
+
+// The promise is the usual pace, and the checker is content with half.
+func TestALastingLossOfAThirdOfThePaceIsCaught(t *testing.T) {
+	if knownbug.Open(t, 83, "that recovers is kept is true") {
+		return
+	}
+	seconds := strings.Repeat("o", 10) + strings.Repeat("oo-", 60)
+	judgeTimelines(t, Recovers, map[string]timelineCase{
+		"two thirds of the pace": {seconds, []record.Fault{faultOfOne(workload.Lie, 10, 20)}, false},
+	})
+}
+
+// A stall that lasts just as long as a tolerable fault would have lasted for ever if the fault had.
+func TestAStallForTheWholeOfAShortFaultIsCaught(t *testing.T) {
+	if knownbug.Open(t, 83, "that trading is kept is true") {
+		return
+	}
+	seconds := strings.Repeat("o", 10) + strings.Repeat("-", 13) + strings.Repeat("o", 10)
+	judgeTimelines(t, Trading, map[string]timelineCase{
+		"one is cut off for 13 s": {seconds, []record.Fault{faultOfOne(workload.Partition, 10, 23)}, false},
+	})
+}
