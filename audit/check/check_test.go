@@ -89,6 +89,16 @@ func allWipedLongAgo(s *record.Start) {
 	s.Faults = []record.Fault{{Kind: "wipe", To: time.Second, Validators: []int{0, 1, 2, 3}}}
 }
 
+// askedLater makes the answers to a method stale, by moving their questions.
+func askedLater(method string, by time.Duration) func(*record.Call) {
+	return func(c *record.Call) {
+		if c.Method == method {
+			c.At += by.Microseconds()
+			c.Done += by.Microseconds()
+		}
+	}
+}
+
 func nobodyLies(s *record.Start) {
 	s.Faults = slices.DeleteFunc(slices.Clone(s.Faults), func(f record.Fault) bool { return f.Kind == "lie" })
 }
@@ -179,6 +189,8 @@ var corruptions = []corruption{
 	{name: "history has a silent gap", breaks: History, call: answers("ListAccountFills", `"fills"`, `"lost"`)},
 	{name: "a reply overstates a fill", breaks: Hyperliquid, call: answers("/exchange", `"totalSz":"`, `"totalSz":"1`)},
 	{name: "old answers pass as current", breaks: Current, call: answers("GetStatus", `"height":\s*"1(\d\d)"`, `"height":"$1"`)},
+	{name: "accounts are a second old", breaks: Current, call: askedLater("GetAccount", time.Second)},
+	{name: "depth is a second old", breaks: Current, call: askedLater("GetDepth", time.Second)},
 	{name: "an observer answers during a halt", breaks: Current, start: func(s *record.Start) { s.Observers = len(s.Endpoints) }},
 	{name: "an honest validator is accused", breaks: NoSlander, start: nobodyLies},
 	{name: "the chain stops early", breaks: Live, start: func(s *record.Start) { s.Duration += longestWait }},

@@ -11,10 +11,9 @@ import (
 const (
 	longestWait = 15 * time.Second // docs/lab.md: for a block, and for one that trades
 	step        = 100 * time.Millisecond
-	// docs/recovery.md: an answer may be four blocks behind and four seconds stale. One more is for the asking.
-	staleBlocks  = 4
-	staleFor     = 5 * wire.Million
-	bookMayTrail = 8 // blocks behind the ledger, by the same document
+	// A node that keeps up is at most four blocks behind and four seconds stale. One more is for the asking.
+	staleBlocks = 4
+	staleFor    = 5 * wire.Million
 	// haltMargin is how far from its time a fault that is done by hand may begin or end.
 	haltMargin = 5 * time.Second
 )
@@ -74,10 +73,17 @@ func (c *checker) checkStatuses() {
 	c.checkHalts(decided)
 }
 
+// checkCurrent requires an answer about the present to take in every block that the audit held when it asked
+// (docs/recovery.md). Only an observer may be a little stale, and only if a liar could have been its source.
 func (c *checker) checkCurrent(call *record.Call, height int64) {
-	later := c.blocks[max(height+staleBlocks+1, c.Height)]
-	c.expect(Current, later == nil || call.At-later.seen <= staleFor,
-		"at %.1f s validator %d answered %s as of height %d, long after the chain had left it", c.second(call.At), call.Validator, call.Method, height)
+	var allowance int64
+	somebodyLies := len(c.struck(0, c.elapsed(call.Done), []string{"lie"})) > 0
+	if c.IsObserver(call.Validator) && somebodyLies {
+		allowance = staleFor
+	}
+	later := c.blocks[max(height+1, c.Height)]
+	c.expect(Current, later == nil || call.At-later.seen <= allowance,
+		"at %.1f s validator %d answered %s as of height %d, after the chain had left it", c.second(call.At), call.Validator, call.Method, height)
 	// An observer goes by the age of its newest block alone, so it must fall silent in a halt too (docs/observers.md).
 	if newest := c.blocks[height]; newest != nil && c.IsObserver(call.Validator) {
 		c.expect(Current, call.At-newest.seen <= staleFor,

@@ -78,11 +78,11 @@ func (c *checker) snapshots() map[int64][]func() {
 		}
 	})
 	each(c, OpenOrders, "GetOpenOrders", func(call *record.Call, q question, s servedOrders) {
-		c.checkCurrent(call, int64(s.Height)+bookMayTrail)
+		c.checkCurrent(call, int64(s.Height))
 		at(s.Height, func() { c.compareOrders(call, q.Account, s) })
 	})
 	each(c, OpenOrders, "GetDepth", func(call *record.Call, _ question, s servedDepth) {
-		c.checkCurrent(call, int64(s.Height)+bookMayTrail)
+		c.checkCurrent(call, int64(s.Height))
 		at(s.Height, func() { c.compareDepth(call, s) })
 	})
 	return checks
