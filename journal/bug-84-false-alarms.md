@@ -1,0 +1,36 @@
+# Bug 84: false alarms, and tests that need a quiet machine
+
+**Status: fixed.**
+
+## How it showed
+
+Runs with new seeds on a busy machine failed though no promise was broken. Two tests in `internal/engine` could skip themselves, and one hung when it failed.
+
+## Cause
+
+- The lab took `catching_up` for a failure when it collected outcomes. It also gave up when `damaged_disk` struck a home with no data folder.
+- The audit's `halts` looked for a quorum at three moments, 5 s apart. Seed 90128 had one between them, from 15.4 to 17.7 s and again just after 20 s.
+- The audit gave up on a height after three refusals, 10 ms apart, if it had only one node to ask. An observer that has jumped fetches ten heights a second.
+- Two tests skipped themselves if a liar that was slow to start had been passed over.
+- `TestStalledValidatorCatchesUpAndVotesAgain` left its validator stalled when it failed, and then waited for it to stop.
+- Three tests judge by real time. On starved cores a proposer really is late, and two windows of blocks really do differ.
+
+## Fix
+
+- The collector asks again while a validator is catching up, within its patience. A home with no data has nothing to damage.
+- `halts` wants no quorum at any moment within 5 s of the block.
+- The audit waits 10 s at a run of heights that are not kept before it passes over them.
+- The two tests start their liars first. If the first still misses its turn, before any lie, they start another network, and they fail after ten.
+- The stalled validator is released however the test ends.
+- `TestProposerIsNotTimedWhileAQuorumIsStillInTheRoundBefore` and the two tests of double votes moved, unchanged, to `make regressions`, where each has a process and four cores.
+
+The other tests of `internal/engine` still time out if sixteen of them share one core. Their patience is 90 s, and was left so.
+The one failure of `TestNoDoubleVotesLeaveNoLastingCost` was never seen again, so that load caused it is likely and not proven.
+
+## Cost
+
+None to the validator. The audit may follow outcomes 10 s late after some have really been lost.
+
+## Tests
+
+`TestAValidatorThatIsCatchingUpIsAskedAgain`, `TestADiskWithNoDataCanBeDamaged`, `TestBlocksMayComeBetweenTwoHaltsAndInNeither` and `TestAHeightIsNotGivenUpWhileALoneNodeMayBeFetchingIt`.
