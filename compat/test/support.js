@@ -13,7 +13,13 @@ export const socketURL = (validator) => `${devnet.endpoints[validator].replace("
 export function connect({ address, privateKey }, validator, Exchange = ccxt.hyperliquid) {
   const url = devnet.endpoints[validator];
   const api = { public: url, private: url, ws: { public: socketURL(validator) } };
-  return new Exchange({ walletAddress: address, privateKey, urls: { api }, options: { sandboxMode: true }, enableRateLimit: false });
+  return new Exchange({
+    walletAddress: address,
+    privateKey,
+    urls: { api },
+    options: { sandboxMode: true },
+    enableRateLimit: false,
+  });
 }
 
 /** Posts JSON as it is, and gives the reply whatever its HTTP status. */
