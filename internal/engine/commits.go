@@ -108,6 +108,26 @@ func (c *Commits) checkCommit(encoded *cmtproto.Commit) (commit *types.Commit, e
 	return commit, err
 }
 
+// isPolka reports whether the signatures in the form of a commit are a quorum's prevotes for its block.
+func (c *Commits) isPolka(encoded *cmtproto.Commit) bool {
+	polka, err := types.CommitFromProto(encoded)
+	if err != nil || !polka.BlockID.IsComplete() || polka.Size() != c.validators.Size() {
+		return false
+	}
+	var power int64
+	for i, validator := range c.validators.Validators {
+		if polka.Signatures[i].BlockIDFlag != types.BlockIDFlagCommit {
+			continue
+		}
+		vote := polka.GetVote(int32(i)).ToProto()
+		vote.Type = cmtproto.PrevoteType
+		if validator.PubKey.VerifySignature(types.VoteSignBytes(c.chainID, vote), vote.Signature) {
+			power += validator.VotingPower
+		}
+	}
+	return 3*power > 2*c.validators.TotalVotingPower()
+}
+
 func (c *Commits) decidedBy(header types.SignedHeader, txs [][]byte) (Decided, error) {
 	signed, err := header.ToProto().Marshal()
 	return Decided{

@@ -41,7 +41,7 @@ func (q *question) Read(r *wire.Reader) {
 }
 
 // An answer says where its sender is, and what it has seen the asker sign.
-// Only the commit, the votes and the proposal can be checked.
+// Only the commit, the votes, the proposal and the lock can be checked.
 type answer struct {
 	Asked        int64
 	Base, Height int64            // the blocks that it can serve
@@ -51,6 +51,9 @@ type answer struct {
 	Disk         signguard.Disk
 	Votes        []*cmtproto.Vote
 	Proposal     *cmtproto.Proposal
+	// Lock is the block that the sender has last precommitted at the height Open, if any. It has the form of a commit,
+	// but its signatures are the prevotes behind the lock. There are none if the sender has lost its log.
+	Lock *cmtproto.Commit
 }
 
 func (a *answer) Append(b []byte) []byte {
@@ -61,7 +64,7 @@ func (a *answer) Append(b []byte) []byte {
 	for _, vote := range a.Votes {
 		b = appendProto(b, vote)
 	}
-	return b
+	return appendProto(b, a.Lock)
 }
 
 func (a *answer) Read(r *wire.Reader) {
@@ -76,6 +79,7 @@ func (a *answer) Read(r *wire.Reader) {
 			a.Votes = append(a.Votes, vote)
 		}
 	}
+	a.Lock = readCommit(r)
 }
 
 // getBlock asks for a decided block.

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -17,17 +18,19 @@ func TestACommitOfEmptySignaturesIsRefusedBeforeItIsDecoded(t *testing.T) {
 	commit := bytes.Repeat([]byte{4<<3 | byte(protowire.BytesType), 0}, size/2)
 	block := wire.AppendBytes(wire.AppendBytes(nil, commit), "")
 	header := protowire.AppendBytes(protowire.AppendTag(nil, 2, protowire.BytesType), commit)
-	var status []byte
-	for range 5 {
-		status = wire.AppendInt(status, int64(0))
+	// The large commit takes a marker's place, so that it is where an answer has one, whatever the other fields are.
+	marker := &cmtproto.Commit{Height: 1}
+	answerWith := func(a *answer) []byte {
+		return bytes.Replace(a.Append(nil), appendProto(nil, marker), wire.AppendBytes(nil, commit), 1)
 	}
-	status = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(status, commit), ""), uint64(0))
+	status, lock := answerWith(&answer{Commit: marker}), answerWith(&answer{Lock: marker})
 	cfg := testConfig("", 0, make([]string, 60))
 	commits := NewCommits(cfg.ChainID, cfg.Validators)
 
 	for name, decode := range map[string]func(){
 		"a block":         func() { _, _ = wire.Decode[sentBlock](block) },
 		"an answer":       func() { _, _ = wire.Decode[answer](status) },
+		"a lock":          func() { _, _ = wire.Decode[answer](lock) },
 		"a signed header": func() { _, _, _ = commits.Verify(header) },
 	} {
 		var before, after runtime.MemStats

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -112,8 +113,16 @@ func (s *signer) consultRemote() bool {
 
 // retrieveNil asks for nil in place of a vote that has just been refused. A signer that shows no record may have
 // signed nil at that step, for a validator that was cut off, and then it repeats its signature.
+//
+// A signer may also refuse for a passing reason, and would then sign nil afresh. So a prevote for the lock is left
+// as it is, since a quorum's prevotes for nil release every lock.
 func (s *signer) retrieveNil(vote cmtproto.Vote) {
 	if !s.refused.Load() || len(vote.BlockID.Hash) == 0 {
+		return
+	}
+	lock := s.recorded().Lock
+	isForLock := lock != nil && bytes.Equal(vote.BlockID.Hash, lock.BlockID.Hash)
+	if vote.Type == cmtproto.PrevoteType && isForLock {
 		return
 	}
 	vote.BlockID = cmtproto.BlockID{}

@@ -165,3 +165,43 @@ func TestAValidatorWhoseSignerRefusesDoesNotSayThatItVotes(t *testing.T) {
 		t.Error("it says that it votes")
 	}
 }
+
+// flaky is a remote signer that refuses its first few requests, as one does whose hardware is busy.
+type flaky struct {
+	forgetful
+	refusals int
+}
+
+func (f *flaky) SignVote(v *cmtproto.Vote) error {
+	if f.refusals > 0 {
+		f.refusals--
+		return signrecord.ErrRefused
+	}
+	return f.forgetful.SignVote(v)
+}
+
+// A quorum's prevotes for nil release every lock, so a locked validator must not add to them.
+func TestARefusalDoesNotTurnAPrevoteForTheLockIntoNil(t *testing.T) {
+	cfg := testConfig(t.TempDir(), 0, []string{""}).withDefaults()
+	remote := &flaky{forgetful: forgetful{key: testKey(0)}}
+	cfg.Remote = remote
+	cast := make(chan cmtproto.Vote, 1)
+	s, err := openSigner(cfg, 0, signerNeeds{cast: func(vote cmtproto.Vote) { cast <- vote }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	hash := bytes.Repeat([]byte{'a'}, 32)
+	locked := cmtproto.BlockID{Hash: hash, PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash}}
+	if err := s.sign(&cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 5, BlockID: locked}); err != nil {
+		t.Fatal(err)
+	}
+
+	remote.refusals = 2
+	if err := s.sign(&cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 5, Round: 1, BlockID: locked}); err == nil {
+		t.Fatal("the signer did not refuse")
+	}
+	go s.makeUp(t.Context())
+	if vote := <-cast; !bytes.Equal(vote.BlockID.Hash, hash) {
+		t.Errorf("it is locked, and prevoted for %q", vote.BlockID.Hash)
+	}
+}

@@ -193,6 +193,27 @@ func (s *seenVotes) handBack(validator int, a *answer) {
 		func(v *cmtproto.Vote) bool { return v == nil })
 }
 
+// showLock returns a lock with the prevotes behind it, as an answer has them, or nil if it is not of that height.
+func (s *seenVotes) showLock(lock *cmtproto.Vote, height int64) *cmtproto.Commit {
+	if lock == nil || lock.Height != height {
+		return nil
+	}
+	shown := &cmtproto.Commit{Height: height, Round: lock.Round, BlockID: lock.BlockID}
+	ballots := s.counted(height)
+	if ballots == nil {
+		return shown
+	}
+	prevotes := ballots.Prevotes(lock.Round)
+	for i := range int32(prevotes.Size()) {
+		signature := types.NewCommitSigAbsent()
+		if vote := prevotes.GetByIndex(i); vote != nil && bytes.Equal(vote.BlockID.Hash, lock.BlockID.Hash) {
+			signature = vote.CommitSig()
+		}
+		shown.Signatures = append(shown.Signatures, *signature.ToProto())
+	}
+	return shown
+}
+
 // polka looks up the hash for which a quorum prevoted in a round of a height.
 func (s *seenVotes) polka(height int64) signguard.Polka {
 	return func(round int32) ([]byte, bool) {

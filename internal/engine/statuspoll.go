@@ -53,6 +53,10 @@ type pollNeeds struct {
 	seen   *seenVotes
 	// checkCommit verifies that a quorum precommitted a block.
 	checkCommit func(*cmtproto.Commit) (*types.Commit, error)
+	// isPolka reports whether the signatures are a quorum's prevotes for the block.
+	isPolka func(*cmtproto.Commit) bool
+	// lock returns this validator's last precommit for a block, or nil.
+	lock func() *cmtproto.Vote
 	// replayed reports whether consensus has replayed its log, before which seen may lack votes.
 	replayed func() bool
 	// reachable reports whether a validator is up, as far as this one can tell.
@@ -101,7 +105,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 }
 
 func (p *statusPoll) GetChannels() []*p2p.ChannelDescriptor {
-	answerBytes := int(types.MaxCommitBytes(len(p.peers))) + (maxHandedBack+2)*maxSignedBytes
+	answerBytes := 2*int(types.MaxCommitBytes(len(p.peers))) + (maxHandedBack+2)*maxSignedBytes
 	return []*p2p.ChannelDescriptor{
 		channel(questionChannel, 6, 2, maxSignedBytes),
 		channel(answerChannel, 6, 2, answerBytes),
@@ -155,6 +159,10 @@ func (p *statusPoll) answer(to int, q *question) *answer {
 	if !replayed {
 		a.Open = 0 // the log may hold more of the asker's votes
 	}
+	askerIsInDoubt := q.SignsFrom > a.Open
+	if askerIsInDoubt {
+		a.Lock = p.seen.showLock(p.lock(), a.Open)
+	}
 	return a
 }
 
@@ -184,13 +192,21 @@ func (p *statusPoll) hear(from int, a *answer) {
 	asked := p.began.Add(min(time.Duration(a.Asked), time.Since(p.began)))
 	p.status.Hear(from, signguard.PeerStatus{Asked: asked, Base: a.Base, Height: a.Height, Disk: a.Disk})
 	p.guard.Hear(from, a.forGuard())
+	showsLock := a.Lock != nil && a.Lock.Height == a.Open && a.Open == p.guard.Open()
+	if showsLock && p.guard.NeedsProofOfLock(from) && p.isPolka(a.Lock) {
+		p.guard.ProveLock(from)
+	}
 	p.status.SetDisk(p.guard.Disk())
 	p.poke()
 }
 
 // forGuard is the part of an answer that concerns signing.
 func (a *answer) forGuard() signguard.Answer {
-	return signguard.Answer{Open: a.Open, SignsFrom: a.SignsFrom, Disk: a.Disk, Votes: a.Votes, Proposal: a.Proposal}
+	heard := signguard.Answer{Open: a.Open, SignsFrom: a.SignsFrom, Disk: a.Disk, Votes: a.Votes, Proposal: a.Proposal}
+	if a.Lock != nil {
+		heard.Lock = &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: a.Lock.Height, Round: a.Lock.Round, BlockID: a.Lock.BlockID}
+	}
+	return heard
 }
 
 func (p *statusPoll) poke() {

@@ -35,6 +35,8 @@ func (e *Engine) pollNeeds() pollNeeds {
 		blocks:      e.stores.blocks,
 		seen:        e.seen,
 		checkCommit: e.commits.checkCommit,
+		isPolka:     e.commits.isPolka,
+		lock:        func() *cmtproto.Vote { return e.signer.recorded().Lock },
 		replayed:    e.running.Load,
 		reachable:   e.reachable,
 		cast:        e.cast,

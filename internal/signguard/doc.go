@@ -59,6 +59,8 @@
 //
 //   - For rule 1, it needs the answers of a quorum of others whose disks are [Intact], or else of every peer.
 //   - For rule 3, every peer must hand back, since any one may hold a vote that the others lack.
+//   - Its precommit may have decided a block, though no peer has kept that vote. So it takes the latest lock of any
+//     peer for its own, and waits until it has been shown the prevotes behind that lock.
 //
 // If the peers cannot be had, it waits for them or for an operator's go-ahead. The doubt ends when the chain has
 // passed the heights that rule 1 found.

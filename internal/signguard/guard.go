@@ -48,6 +48,8 @@ type Answer struct {
 	// Votes and Proposal are what the peer says that it saw this validator sign.
 	Votes    []*cmtproto.Vote
 	Proposal *cmtproto.Proposal
+	// Lock is the peer's own last precommit for a block, if that is at the height Open. It need not be signed.
+	Lock *cmtproto.Vote
 }
 
 // A Guard decides what a validator may sign. The package comment has its rules.
@@ -82,6 +84,9 @@ type openHeight struct {
 	signed     signedBefore
 	cleared    bool
 	postponed  []cmtproto.Vote // in the order in which consensus asked for them
+
+	peerLocks  map[int]*cmtproto.Vote // by validator: the Lock of its last answer from this height
+	provenLock *cmtproto.Vote         // the latest of those whose polka has been verified
 }
 
 // New returns the guard of a validator that has just started, and whose open height is the one given.
@@ -105,6 +110,7 @@ func (g *Guard) Enter(height int64, now time.Time) {
 		return
 	}
 	g.open = openHeight{height: height, since: now, handedBack: make([]bool, len(g.answered))}
+	g.open.peerLocks = map[int]*cmtproto.Vote{}
 	g.Prove(height-1, nil)
 	g.recallRemembered()
 }
@@ -127,6 +133,7 @@ func (g *Guard) Hear(peer int, answer Answer) {
 	}
 	if answer.Open == g.open.height {
 		g.open.handedBack[peer] = true
+		g.open.peerLocks[peer] = answer.Lock
 	}
 	for _, vote := range answer.Votes {
 		g.hearVote(vote)
@@ -175,6 +182,7 @@ func (g *Guard) Review(now time.Time) (justCleared bool) {
 	if justCleared {
 		g.open.cleared = true
 		g.everCleared = true
+		g.adoptProvenLock()
 	}
 	if g.settled {
 		return justCleared
@@ -274,7 +282,7 @@ func (g *Guard) Release(polka Polka) (votes []cmtproto.Vote) {
 		if vote.Type == cmtproto.PrevoteType && signed.lockedIn(vote.Round, polka) {
 			vote.BlockID = signed.lock.BlockID
 		}
-		if g.contradictsDecision(&vote) {
+		if g.contradictsDecision(&vote) || signed.undercutsLock(&vote) {
 			vote.BlockID = cmtproto.BlockID{}
 		}
 		g.Signing(&vote)

@@ -105,9 +105,29 @@ func (g *Guard) heard(peer int) bool {
 	return g.answered[peer] && g.peerDisks[peer] != Outdated
 }
 
-// heardAtOpenHeight reports whether a peer has also handed back what it saw at the open height.
+// heardAtOpenHeight reports whether a peer has also handed back what it saw at the open height, and its lock there
+// is accounted for.
 func (g *Guard) heardAtOpenHeight(peer int) bool {
-	return g.heard(peer) && g.open.handedBack[peer]
+	return g.heard(peer) && g.open.handedBack[peer] && !g.NeedsProofOfLock(peer)
+}
+
+// NeedsProofOfLock reports whether the validator waits for the polka behind a peer's lock. It may have precommitted
+// that block too, and so decided it, though no peer has kept that vote. But a liar must not choose what it votes for.
+func (g *Guard) NeedsProofOfLock(peer int) bool {
+	return g.Disk() == Doubted && roundOf(g.open.peerLocks[peer]) > roundOf(g.open.provenLock)
+}
+
+// ProveLock notes that a quorum prevoted for a peer's lock. The caller must have verified those votes.
+func (g *Guard) ProveLock(peer int) {
+	g.open.provenLock = later(g.open.provenLock, g.open.peerLocks[peer])
+}
+
+// adoptProvenLock has the validator behave as if it had precommitted the latest block that a peer is locked on.
+// If any block was decided up to that round, it is this one.
+func (g *Guard) adoptProvenLock() {
+	if g.open.provenLock != nil {
+		g.open.signed.lock = later(g.open.signed.lock, g.open.provenLock)
+	}
 }
 
 // Unheard lists the peers for which the validator must wait, unless it is given a go-ahead. There are none if it has

@@ -149,3 +149,30 @@ func TestOnlyIntactDisksMakeAValidatorCurrent(t *testing.T) {
 		}
 	}
 }
+
+func TestALostRecordTakesAPeersLockOnlyWithItsPolka(t *testing.T) {
+	lock := voteBy(3, cmtproto.PrecommitType, 1, 'a')
+	g := guardWith(4, 10, lostRecord)
+	hearFrom(g, 2, 0, Intact)
+	g.Hear(3, Answer{Open: 10, SignsFrom: unknown, Lock: lock})
+	if g.Review(muchLater) || !slices.Equal(g.Unheard(), []int{3}) {
+		t.Fatalf("it waits for %v, and not for the polka behind the lock of peer 3", g.Unheard())
+	}
+	g.ProveLock(3)
+	if !g.Review(muchLater) {
+		t.Fatal("the polka has not cleared the height")
+	}
+	for _, step := range []struct {
+		asked *cmtproto.Vote
+		want  []byte
+	}{
+		{voteBy(0, cmtproto.PrevoteType, 0, 'b'), lock.BlockID.Hash},
+		{voteBy(0, cmtproto.PrecommitType, 0, 'b'), nil},
+		{voteBy(0, cmtproto.PrevoteType, 2, 0), lock.BlockID.Hash},
+	} {
+		g.Postpone(*step.asked)
+		if got := g.Release(noPolka); len(got) != 1 || !bytes.Equal(got[0].BlockID.Hash, step.want) {
+			t.Errorf("asked for %v, it released %v", step.asked, got)
+		}
+	}
+}

@@ -97,6 +97,12 @@ func (s signedBefore) lockedIn(round int32, polka Polka) bool {
 	return true
 }
 
+// undercutsLock reports whether a vote is for another block than the lock's, in the lock's round or an earlier one.
+// Only a lock that was adopted from a peer can be so far ahead.
+func (s signedBefore) undercutsLock(vote *cmtproto.Vote) bool {
+	return vote.Round <= roundOf(s.lock) && !bytes.Equal(vote.BlockID.Hash, s.lock.BlockID.Hash)
+}
+
 // signedVote reports whether a vote bears this validator's signature.
 func (c Config) signedVote(vote *cmtproto.Vote) bool {
 	return wellFormed(vote.BlockID) && c.verify(types.VoteSignBytes(c.ChainID, vote), vote.Signature)

@@ -47,7 +47,17 @@ func (w *world) runDisaster() {
 			w.putOutOfReach(m, outage)
 		}
 	}
-	w.putOutOfReach(survivor, outage)
+	allAreStruck := struck > len(others)
+	if allAreStruck {
+		w.count("disasters that strike all")
+		w.crash(survivor, false)
+		if losesBooks {
+			survivor.loseBook()
+		}
+		time.AfterFunc(outage, func() { w.startSoon(survivor) })
+	} else {
+		w.putOutOfReach(survivor, outage)
+	}
 	w.judge.mayHalt = w.mayHaltAfterDisaster()
 	time.Sleep(outage)
 	if w.judge.mayHalt {

@@ -133,6 +133,7 @@ type (
 		Commit                                     *cmtproto.Commit
 		Proposal                                   *cmtproto.Proposal
 		Votes                                      []*cmtproto.Vote
+		Lock                                       *cmtproto.Commit
 	}
 	getBlock  struct{ Height int64 }
 	sentBlock struct {
