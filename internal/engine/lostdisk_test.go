@@ -3,6 +3,8 @@ package engine
 import (
 	"errors"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,7 +42,7 @@ func (w *network) goAhead(v, height int) {
 // Validator 1 is down, so every vote counts. While 0 is held up, 3 prevotes the
 // block, loses its disk, and comes back of a mind to prevote nil.
 func TestLostDiskInMidHeightSignsNothingTwice(t *testing.T) {
-	for _, disk := range []string{"empty", "old"} {
+	for _, disk := range []string{"empty", "old", "snapshot"} {
 		t.Run(disk, func(t *testing.T) {
 			w, caught := newNetwork(t, 4), new(doubleVotes)
 			for i := range w.configs {
@@ -59,10 +61,15 @@ func TestLostDiskInMidHeightSignsNothingTwice(t *testing.T) {
 			w.start(0, 2, 3)
 			w.reach(3, 0, 2, 3)
 			backup, kept := t.TempDir(), 0
-			if disk == "old" {
+			if disk != "empty" {
 				w.engines[3].Stop()
 				if err := os.CopyFS(backup, os.DirFS(w.configs[3].Dir)); err != nil {
 					t.Fatal(err)
+				}
+				if disk == "snapshot" { // Its record looks true, until a peer hands back the vote.
+					if err := w.engines[3].signer.record.SaveAs(filepath.Join(backup, lastSignatureFile)); err != nil {
+						t.Fatal(err)
+					}
 				}
 				kept = w.apps[3].height()
 				w.start(3)
@@ -113,4 +120,50 @@ func TestValidatorsThatLostTheChainDoNotBeginAnother(t *testing.T) {
 	time.Sleep(3 * signguard.StragglerWait) // ample for a quorum to begin, were it willing
 	w.start(0)
 	w.reach(w.apps[0].height()+3, w.all()...)
+}
+
+// Every validator goes back to an old copy of its data, but keeps its record. They halt, until their operators follow
+// "Giving up blocks that nobody has" in docs/operating.md.
+func TestBlocksThatNobodyHasAreGivenUpOnlyByOperators(t *testing.T) {
+	w := newNetwork(t, 4)
+	stopAll := func() {
+		for _, e := range w.engines {
+			e.Stop()
+		}
+	}
+	w.start(w.all()...)
+	w.reach(3, w.all()...)
+	stopAll()
+	backups, kept := make([]string, 4), make([]int, 4)
+	for v, cfg := range w.configs {
+		backups[v], kept[v] = t.TempDir(), w.apps[v].height()
+		if err := os.CopyFS(backups[v], os.DirFS(cfg.Dir)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	newestKept := slices.Max(kept)
+	w.start(w.all()...)
+	w.reach(newestKept+8, w.all()...)
+	stopAll()
+
+	for v := range w.configs {
+		w.configs[v].Record = filepath.Join(w.configs[v].Dir, lastSignatureFile)
+		w.configs[v].Dir, w.apps[v].durable = backups[v], kept[v]
+	}
+	w.start(w.all()...)
+	for _, e := range w.engines {
+		await(t, "each to say that it has signed above its blocks", func() bool { return e.Progress().SignedAt > 0 })
+	}
+	stopAll()
+
+	for _, cfg := range w.configs {
+		logs, _ := filepath.Glob(filepath.Join(cfg.Dir, "wal*")) // The pattern is well formed.
+		for _, path := range append(logs, cfg.Record) {
+			if err := os.RemoveAll(path); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	w.start(w.all()...)
+	w.reach(newestKept+10, w.all()...)
 }

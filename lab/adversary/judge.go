@@ -17,6 +17,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 	"github.com/halyard-exchange/halyard/lab/adversary/forge"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -235,7 +236,9 @@ func (j *judge) signed(step signingStep, id cmtproto.BlockID) {
 	if !seen || sameBlock(before, id) {
 		return
 	}
-	if !step.signer.mayHaveForgotten(step.height) {
+	vote := &cmtproto.Vote{Type: step.step, Height: step.height, Round: step.round}
+	wasKept := step.step != cmtproto.ProposalType && step.signer.peerHasKept(signrecord.VoteStep(vote))
+	if wasKept || !step.signer.mayHaveForgotten(step.height) {
 		j.fail("%v signed twice: a %v at height %d, round %d", step.signer, step.step, step.height, step.round)
 	}
 	j.count("second signatures excused by a lost disk")

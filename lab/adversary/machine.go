@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cometbft/cometbft/p2p"
 
 	"github.com/halyard-exchange/halyard/internal/config"
 	"github.com/halyard-exchange/halyard/internal/engine"
@@ -57,6 +58,8 @@ type machine struct {
 
 	// lostRecordAt lists the height of the chain each time that this machine lost its record of signatures.
 	lostRecordAt []unit.Height
+	// keptBy is the last of its votes that each honest process had at the last of those times.
+	keptBy map[*process]signrecord.Step
 	// amnesiac is set from any loss of its disk until the validator has come back.
 	amnesiac bool
 
@@ -70,6 +73,8 @@ type process struct {
 	stop   context.CancelFunc
 	meshes map[forge.Link]mesh.Network
 	parts  *node.Parts // nil until it has loaded its disk
+
+	lastVotes map[p2p.ID]signrecord.Step // by peer
 
 	work      uint64 // the bytes that it has allocated
 	startedAt time.Time
@@ -140,7 +145,7 @@ func (m *machine) start() {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &process{
 		machine: m, host: m.network.NewHost(m.ip, m.distance), stop: stop,
-		meshes: map[forge.Link]mesh.Network{}, startedAt: time.Now(),
+		meshes: map[forge.Link]mesh.Network{}, lastVotes: map[p2p.ID]signrecord.Step{}, startedAt: time.Now(),
 	}
 	m.process = p
 	m.processes[&p.work] = p
@@ -203,6 +208,7 @@ func (m *machine) loseDisk(wiped, keepsRecord bool) {
 	if !keepsRecord {
 		m.record = nil
 		m.lostRecordAt = append(m.lostRecordAt, m.judge.height())
+		m.noteKeptVotes()
 	}
 }
 
@@ -236,7 +242,7 @@ func (p *process) run(ctx context.Context, disk string) {
 		Genesis: p.genesis, Key: p.key, Settings: settings, Dir: disk, Record: recordOn(disk), Logger: p.logger(),
 		Taps: node.Taps{
 			Control: p.tapMesh(forge.Control), Orders: p.tapMesh(forge.Orders), Annex: p.tapMesh(forge.Annex),
-			App: p.tapApp, Lanes: p.tapLanes, Monitor: p.tapMonitor,
+			App: p.tapApp, Lanes: p.tapLanes, Monitor: p.tapMonitor, Consensus: p.tapVotes,
 		},
 	})
 	switch {
