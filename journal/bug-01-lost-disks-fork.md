@@ -42,3 +42,9 @@ a restart of all and a wiped `data/` resume unaided, and a copied home waits for
 `TestOnlyIntactDisksMakeAValidatorCurrent` hold the rules. The outside cases `old-disks` and `empty-disks` keep their promises, and `workloads/disasters` neither fork nor sign twice.
 
 The adversary's disasters now lose any number of disks while the survivors are out of reach. With `UNDO=lost-disks ARGS=-disasters` it found a validator signing at a long-decided height within 16 seeds.
+
+## Attempts to break the fix
+
+The rules for doubt, the go-ahead and the service's sandbox were read, and the one fork that was found is in [bug 4](bug-04-wiped-validator-signs-twice.md).
+`TestBlocksThatNobodyHasAreGivenUpOnlyByOperators` follows the guide's steps for giving up blocks on four engines, without ledgers or books, and they work.
+A snapshot whose record looks true is now a case of `TestLostDiskInMidHeightSignsNothingTwice`, and passes.

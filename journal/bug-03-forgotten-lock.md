@@ -29,3 +29,8 @@ That takes a height of over 1 GiB of messages, and then a crash of them all.
 
 The adversary now checks the locking rule on every prevote, and its blackouts take every log away while some validator is locked.
 With `UNDO=forgotten-lock ARGS=-disasters` it found a forgotten lock within 15 seeds.
+
+## Attempts to break the fix
+
+The lock was followed through the record, the guard and the replay by reading, and the adversary's blackouts were run again. A restart loses it nowhere.
+The fix of [bug 87](bug-87-unheard-signature.md) could break it, and is mended.

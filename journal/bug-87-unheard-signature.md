@@ -27,3 +27,8 @@ but an unheard vote for a *block* that it no longer has stays with such a signer
 `TestAValidatorWhoseSignerRefusesDoesNotSayThatItVotes` cover the rest.
 
 On real processes, with three of four running, 12 replacements of a machine and 72 kills, pauses, rollbacks and wipes were each followed by blocks, and nobody was caught signing twice.
+
+## Attempts to break the fix
+
+The fix could break a lock. A signer that refused twice for a passing reason was asked for nil, and signed that afresh, in place of a prevote for the locked block.
+Such a prevote is no longer replaced. `TestARefusalDoesNotTurnAPrevoteForTheLockIntoNil` failed, and passes.

@@ -32,16 +32,19 @@ func (s lossy) Receive(e p2p.Envelope) {
 // two of the three lose their disks. The third still has the block and its lock. It answers the status poll, but its
 // votes are slow. Nobody lies, and the other three must not decide another block.
 func TestValidatorsThatForgotTheirPrecommitsKeepAPeersLock(t *testing.T) {
-	const height = 5
 	w := newNetwork(t, 4)
-	turn := func(later int) int { return w.configs[0].Turns[(height-1+later)%4] }
-	forgetters, laggard, keeper := []int{turn(0), turn(1)}, turn(2), turn(3)
+	var (
+		armed    atomic.Bool
+		held     atomic.Int64 // the height whose proposal waits for release
+		proposer int
+		release  = make(chan struct{})
 
-	var mu sync.Mutex
-	precommits := map[int32][]byte{} // the hash that each validator precommitted in round 0
+		mu         sync.Mutex
+		precommits = map[int32][]byte{} // the hash that each validator precommitted at that height
+	)
 	isPrecommit := func(e p2p.Envelope) bool {
 		m, isVote := e.Message.(*cmtcons.Vote)
-		if !isVote || m.Vote.Height != height || m.Vote.Type != cmtproto.PrecommitType {
+		if !isVote || m.Vote.Height != held.Load() || m.Vote.Type != cmtproto.PrecommitType {
 			return false
 		}
 		mu.Lock()
@@ -49,18 +52,30 @@ func TestValidatorsThatForgotTheirPrecommitsKeepAPeersLock(t *testing.T) {
 		precommits[m.Vote.ValidatorIndex] = m.Vote.BlockID.Hash
 		return true
 	}
-	for v := range w.configs {
+	for v, app := range w.apps {
 		w.configs[v].Tap = func(r p2p.Reactor) p2p.Reactor { return lossy{r, isPrecommit} }
-		w.configs[v].ProposeTimeout = patience
-	}
-	release := make(chan struct{})
-	w.apps[turn(0)].onPropose = func(int32) {
-		if w.apps[turn(0)].height() == height-1 {
-			<-release
+		w.configs[v].ProposeTimeout = 20 * time.Second
+		app.onPropose = func(round int32) {
+			if round == 0 && armed.CompareAndSwap(true, false) {
+				proposer = v
+				held.Store(int64(app.height() + 1))
+				<-release
+			}
 		}
 	}
 	w.start(w.all()...)
-	w.reach(height-1, w.all()...)
+	for _, e := range w.engines {
+		await(t, "each to sign beyond its heights in doubt", func() bool {
+			e.poll.mu.Lock()
+			defer e.poll.mu.Unlock()
+			return !e.poll.guard.InDoubt(e.poll.guard.Open())
+		})
+	}
+	armed.Store(true)
+	await(t, "a proposal to be held", func() bool { return held.Load() > 0 })
+	height := held.Load()
+	forgetters, laggard, keeper := []int{proposer, (proposer + 1) % 4}, (proposer+2)%4, (proposer+3)%4
+	w.reach(int(height)-1, w.all()...)
 	w.engines[laggard].Stop()
 	close(release)
 	await(t, "three precommits", func() bool {
@@ -92,10 +107,10 @@ func TestValidatorsThatForgotTheirPrecommitsKeepAPeersLock(t *testing.T) {
 	w.start(w.all()...)
 	await(t, "a block, or the rounds of all but the keeper to fail", func() bool {
 		open, round := w.engines[laggard].Round()
-		return open > height || round >= 3
+		return int64(open) > height || round >= 3
 	})
 	slow.Store(false)
-	w.reach(height+2, w.all()...)
+	w.reach(int(height)+2, w.all()...)
 	if got := w.engines[laggard].stores.blocks.LoadBlock(height).Hash(); !bytes.Equal(got, decided) {
 		t.Errorf("a quorum precommitted block %X at height %d, and then block %X was decided there", decided, height, got)
 	}

@@ -143,7 +143,9 @@ func TestBlocksThatNobodyHasAreGivenUpOnlyByOperators(t *testing.T) {
 	}
 	newestKept := slices.Max(kept)
 	w.start(w.all()...)
-	w.reach(newestKept+8, w.all()...)
+	for _, e := range w.engines {
+		await(t, "each to sign well above the copies", func() bool { return e.signer.last().height > int64(newestKept+4) })
+	}
 	stopAll()
 
 	for v := range w.configs {
