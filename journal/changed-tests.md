@@ -240,3 +240,28 @@ on the same verified votes, asked again as each round begins. If a block is deci
 over a third of the power are locked on it from that round. A later polka for anything else needs one of their prevotes,
 and so an earlier such polka. There can be no first one. A validator that has lost its log may not know its last lock,
 but the sign guard then applies the same rule to the precommit that its peers hand back.
+
+## The tests of signing
+
+Somebody who wrote none of them read the changes that came with the fixes of bugs 1, 3, 4 and 87. No limit was raised.
+
+These had become weaker, and are strict again:
+
+| Test | What had been lost | What was done |
+|---|---|---|
+| The adversary's disasters | One validator always kept its saved book, and crashed only if it was put out of reach. So no disaster took every book, as some did before | A disaster may strike all again |
+| `TestLostDiskInMidHeightSignsNothingTwice` | Its old disk is now known for a copy, so no engine was tested with an old record that it trusts | It has a third case, a snapshot |
+| `TestACommitOfEmptySignaturesIsRefusedBeforeItIsDecoded` | An answer gained a field, and the test's hand-made answer did not. Its large commit was no longer in a commit's place | The answer is made by the encoder |
+
+These stand:
+
+| Test | Verdict |
+|---|---|
+| The go-ahead in `TestLostDiskInMidHeightSignsNothingTwice` | The old test was wrong. It had a validator with no record sign while a peer was down, which is bug 4. With the votes that are handed back ignored, the new one still reports double votes |
+| Bug 87's control "both disks are lost" | The old control was wrong. The victim sees just what bug 4's does, and that one must wait. The control keeps its 30 s, from the go-ahead |
+| `TestGuardGoesOnFromWhatIsHandedBack`, `TestATornEndIsCutOffBeforeCometBFTSeesIt` | They are stricter |
+| `TestStartRefuses` | A missing record no longer stops a start. `TestEveryKindOfRestoreLeavesDoubt` and `TestWhoseWordALostRecordTakes` hold what happens instead |
+| The test of FilePV's record, the harnesses' new records, and `forget-the-chain` | They follow the code. They were only read |
+| The adversary's excuse for a second signature | It was narrower than before, but too wide: it would have excused a vote that a peer could hand back. It no longer does, if that peer is still running. What is left cannot be avoided, but [it hid a fork](bug-04-wiped-validator-signs-twice.md) |
+| The adversary's excuse for a halt | It covers only a lock on a block that no undamaged validator is locked on, and blackouts, which are new. No earlier seed could keep a record and lose its log. Forks are still judged |
+| The adversary's cancels after all have crashed | A cancel that no block has committed is only in memory, and was never confirmed as saved |
