@@ -59,12 +59,15 @@ type parcel struct {
 	resent  bool
 
 	mayHaveLeft bool // an upstream may have been given it
+	untracked   bool // the observer has no room to keep its cancels, so only the trader can send them again
 }
 
 // settle gives the trader a verdict. A refusal tells a trader that it is safe to sign the same again,
 // so none is given once the envelope may have left: an upstream that refuses it may be lying.
 func (p *parcel) settle(verdict error) {
 	switch {
+	case hasIt(verdict) && p.untracked:
+		p.answer(gate.ErrInDoubt)
 	case hasIt(verdict):
 		p.answer(nil)
 	case p.mayHaveLeft:

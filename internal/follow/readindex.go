@@ -20,8 +20,10 @@ const (
 	// A question waits for indexPatience, which leaves time to try a second upstream.
 	indexPatience = 3 * indexWait
 	// Calls begin at least indexGap apart, or indexRetry after one that has failed.
+	// One that is slow holds the next up for at most indexOverlap.
 	indexGap      = 4 * time.Millisecond
 	indexRetry    = 50 * time.Millisecond
+	indexOverlap  = 100 * time.Millisecond
 	maxIndexBytes = 16
 )
 
@@ -98,8 +100,10 @@ func (a *IndexAsker) leave(u *upstream, why error) {
 	}
 }
 
-// Run makes the calls that questions wait for, one at a time, until ctx ends.
+// Run makes the calls that questions wait for, until ctx ends.
 func (a *IndexAsker) Run(ctx context.Context) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	for {
 		select {
 		case <-a.wake:
@@ -111,17 +115,37 @@ func (a *IndexAsker) Run(ctx context.Context) error {
 		a.next = &indexCall{done: make(chan struct{})}
 		a.mu.Unlock()
 
-		call.from = a.ups.source.Load()
-		call.index, call.err = askIndex(ctx, call.from)
+		calls.Go(func() { a.ask(ctx, call) })
 		pause := indexGap
-		if call.err != nil {
-			a.leave(call.from, fmt.Errorf("asked for the newest height: %w", call.err))
-			pause = indexRetry
+		select {
+		case <-call.done:
+			if call.err != nil {
+				pause = indexRetry
+			}
+		case <-time.After(indexOverlap):
 		}
-		close(call.done)
 		if err := watch.Sleep(ctx, pause); err != nil {
 			return err
 		}
+	}
+}
+
+// ask makes a call, and then judges the source by how soon the ledger has reached its index.
+// Questions cannot be left to judge that, since they may give up first.
+func (a *IndexAsker) ask(ctx context.Context, call *indexCall) {
+	timely, cancel := context.WithTimeout(ctx, lateAfter)
+	defer cancel()
+	call.from = a.ups.source.Load()
+	call.index, call.err = askIndex(ctx, call.from)
+	if call.err != nil {
+		a.leave(call.from, fmt.Errorf("asked for the newest height: %w", call.err))
+		close(call.done)
+		return
+	}
+	close(call.done)
+	_, _ = a.head.Await(timely, func(head voter.Head) bool { return head.Height >= call.index }) // timely tells how it ended
+	if errors.Is(timely.Err(), context.DeadlineExceeded) && a.ups.hasRested(call.from) {
+		a.leave(call.from, errors.New("it is slow to confirm the newest block"))
 	}
 }
 
