@@ -169,7 +169,7 @@ func (c *Client) newestOf(ctx context.Context, fetch func(*Conn, context.Context
 		if b.Height > newest.Height {
 			newest = b
 		}
-		if time.Since(b.Time.Clock()) > 2*c.config.Patience {
+		if !c.isRecent(b) {
 			return errOld
 		}
 		return nil

@@ -72,6 +72,12 @@ export class Conn {
     }
   }
 
+  /** The node's newest block, however far behind that may be. */
+  async claimedBlock(signal: AbortSignal): Promise<Block> {
+    const status = await this.api.getStatus({}, { signal });
+    return this.block(Number(status.height), signal);
+  }
+
   /** Checks a block that must be at the given height, unless that is 0. */
   async verify(claimed: ClaimedBlock | undefined, height: number): Promise<Block> {
     const [block] = await this.verifyRun([claimed?.proof], height);

@@ -174,6 +174,31 @@ export class Pool {
     return this.#newestOf((conn, signal) => conn.lastBlock(signal), signal);
   }
 
+  /**
+   * Asks all nodes at once for their own newest blocks, and gives the highest. The node that gave it is preferred from then on.
+   * It waits for no more once a block is recent.
+   */
+  async newestClaimed(): Promise<Block | undefined> {
+    const { patienceMs } = this.options;
+    const asking = this.scope();
+    let newest: Block | undefined;
+    const ask = async (conn: Conn) => {
+      const block = await this.attempt((signal) => conn.claimedBlock(signal), patienceMs, asking.signal);
+      if (newest && block.height <= newest.height) return;
+      newest = block;
+      this.#preferred = conn;
+      if (this.#isRecent(block)) asking.end();
+    };
+    await Promise.allSettled(this.conns.map(ask));
+    asking.end();
+    this.throwIfEnded();
+    return newest;
+  }
+
+  #isRecent(block: Block): boolean {
+    return this.now() - block.time <= 2 * 1000 * this.options.patienceMs;
+  }
+
   async #newestOf(fetch: (conn: Conn, signal: AbortSignal) => Promise<Block>, signal?: AbortSignal): Promise<Block> {
     let newest: Block | undefined;
     try {
@@ -181,7 +206,7 @@ export class Pool {
         const block = await fetch(conn, signal);
         if (block.height < proved) throw new Behind(block.height, proved);
         if (!newest || block.height > newest.height) newest = block;
-        if (this.now() - block.time > 2 * 1000 * this.options.patienceMs) throw new Error("its newest block is old");
+        if (!this.#isRecent(block)) throw new Error("its newest block is old");
       }, signal);
     } catch (error) {
       this.throwIfEnded();

@@ -1,6 +1,6 @@
 // Getting one account's actions into blocks, and hearing what became of them.
 
-import { type Action, mayWait, type Order } from "./action.js";
+import { type Action, isCancel, mayWait, type Order } from "./action.js";
 import type { Block } from "./block.js";
 import type { Conn } from "./conn.js";
 import { blamesRequest, HalyardError } from "./errors.js";
@@ -15,7 +15,7 @@ import { type Envelope, MAX_ACTIONS, type Signer } from "./signer.js";
 import type { OpenSocket } from "./socket.js";
 import { type Fills, type Filter, type Outcomes, readOutcomes } from "./stream.js";
 import { type Ticket, Tracker } from "./ticket.js";
-import { sleep } from "./wait.js";
+import { sleep, unlessAborted, Verdict } from "./wait.js";
 
 const MAX_ENVELOPES = 128; // in one request
 /** The most actions that one `send` takes. */
@@ -47,6 +47,8 @@ export class Sender {
   readonly #outbox: Outbox;
   #timer?: ReturnType<typeof setTimeout>;
   #tracking?: Promise<void>;
+  /** Is given when a cancel waits for the height to start from. */
+  #cancelWaits = new Verdict<void>();
   #idleBlocks = 0;
   /** The newest, which may have ended. */
   #session?: Session;
@@ -71,7 +73,9 @@ export class Sender {
   async send(actions: Action[]): Promise<Ticket[]> {
     if (actions.length > MAX_SEND)
       throw new HalyardError("too_large", `${actions.length} actions; send at most ${MAX_SEND} at a time`);
-    await this.track();
+    const tracking = this.track();
+    if (actions.some(isCancel)) this.#cancelWaits.give();
+    await tracking;
     this.pool.throwIfEnded();
     const now = this.pool.now();
     const batches = splitIntoEnvelopes(actions, MAX_ACTIONS).map((batch) => batch.map((a) => this.#withExpiry(a)));
@@ -188,13 +192,32 @@ export class Sender {
   /** Follows the account's outcomes, if nothing does. It finds the height to start from first, so that none of a later send is missed. */
   track(): Promise<void> {
     this.#idleBlocks = 0;
-    return (this.#tracking ??= this.pool.lastBlock().then(
+    return (this.#tracking ??= this.#findStart().then(
       ({ height }) => void this.#settle(height + 1),
       (error) => {
         this.#tracking = undefined;
         throw error;
       },
     ));
+  }
+
+  /**
+   * Gives the last block. Every node takes cancels, even in a halt. So if one waits, and the last block does not come within
+   * the patience, any proved block will do. To start from an old one is slower, but no outcome is missed.
+   */
+  async #findStart(): Promise<Block> {
+    const cancelWaits = (this.#cancelWaits = new Verdict());
+    const last = this.pool.lastBlock();
+    const patience = this.pool.scope(undefined, this.pool.options.patienceMs);
+    try {
+      return await unlessAborted(last, patience.signal);
+    } catch {
+      await Promise.race([last.catch(() => {}), cancelWaits.promise]);
+      const claimed = cancelWaits.given ? await this.pool.newestClaimed() : undefined;
+      return claimed ?? last;
+    } finally {
+      patience.end();
+    }
   }
 
   #readSession(conn: Conn, from: number, signal: AbortSignal): AsyncGenerator<Settled> {

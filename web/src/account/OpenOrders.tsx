@@ -4,7 +4,7 @@ import { type Answer, narrow } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
 import { dateTime, priceOf, sizeOf, words } from "../parts/format";
-import { Table } from "../parts/Table";
+import { Pending, Table } from "../parts/Table";
 import type { OpenOrdersPage } from "./account";
 import { Send } from "./Send";
 
@@ -75,6 +75,14 @@ export const OpenOrders = memo(function OpenOrders({ address, page }: { address:
       Cancel all
     </Send>
   );
+  // In a halt no node lists orders, but every node takes a cancel.
+  if (orders.problem && !orders.data?.length)
+    return (
+      <>
+        <Pending answer={orders} what="open orders" />
+        {own && <p className="notice">{cancelAll}</p>}
+      </>
+    );
   return (
     <Table what="open orders" answer={orders} empty="No open orders." headings={[...ORDER_HEADINGS, cancelAll]}>
       {(order) => {

@@ -1,0 +1,92 @@
+package client
+
+// This file finds the block from which a Client follows its account, if it has a cancel to send.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/halyardv1"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func hasCancel(actions []envelope.Action) bool {
+	return slices.ContainsFunc(actions, func(a envelope.Action) bool { return a.Kind.IsCancel() })
+}
+
+// connectToSend is Connect for a Client that has something to send. Every node takes cancels, even in a halt,
+// so nothing but a proved block is needed to send those.
+func (c *Client) connectToSend(ctx context.Context, cancels bool) error {
+	if cancels {
+		return c.connectFrom(ctx, c.promptBlock)
+	}
+	return c.Connect(ctx)
+}
+
+// promptBlock is LastBlock if that comes soon, as it does past one silent node, and
+// otherwise the best that any node can prove. To start from an old block is slower, but no outcome is missed.
+func (c *Client) promptBlock(ctx context.Context) (Block, error) {
+	prompt, cancel := context.WithTimeout(ctx, c.config.Patience*3/2)
+	defer cancel()
+	b, err := c.LastBlock(prompt)
+	if errors.Is(err, ErrFork) || err == nil && c.isRecent(b) {
+		return b, err
+	}
+	b, err = c.newestClaimed(ctx, b)
+	if err != nil || b.Height > 0 {
+		return b, err
+	}
+	return c.LastBlock(ctx)
+}
+
+// newestClaimed asks all nodes at once for their own newest blocks, and gives the highest of those and one that is known.
+// The node that gave it is preferred from then on. It waits for no more once a block is recent, and fails only on a fork.
+func (c *Client) newestClaimed(ctx context.Context, known Block) (Block, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Patience)
+	defer cancel()
+	type answer struct {
+		index int
+		block Block
+		err   error
+	}
+	answers := make(chan answer, len(c.conns))
+	for index, conn := range c.conns {
+		go func() {
+			b, err := conn.claimedBlock(ctx)
+			answers <- answer{index, b, err}
+		}()
+	}
+	newest := known
+	var fork error
+	for range c.conns {
+		a := <-answers
+		if errors.Is(a.err, ErrFork) {
+			fork = a.err
+		}
+		if a.err == nil && a.block.Height >= newest.Height {
+			newest = a.block
+			c.preferred.Store(int64(a.index))
+		}
+		if c.isRecent(newest) {
+			cancel()
+		}
+	}
+	return newest, fork
+}
+
+// isRecent judges by our own clock.
+func (c *Client) isRecent(b Block) bool { return time.Since(b.Time.Clock()) <= 2*c.config.Patience }
+
+// claimedBlock is the node's newest block, however far behind that may be.
+func (c *Conn) claimedBlock(ctx context.Context) (Block, error) {
+	status, err := c.API().GetStatus(ctx, connect.NewRequest(&halyardv1.GetStatusRequest{}))
+	if err != nil {
+		return Block{}, refusalIn(err)
+	}
+	return c.Block(ctx, unit.Height(status.Msg.Height))
+}
