@@ -110,3 +110,19 @@ func TestACancelOutlastsTheBlocksThatACutOffObserverCatchesUpOn(t *testing.T) {
 		}
 	})
 }
+
+// The gate forwards every copy of a cancel that an upstream has refused, and that upstream can send it copies itself.
+func TestCopiesOfACancelDoNotKeepItFromTheOtherUpstreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		noRoom := refusal.Errorf(refusal.Overloaded, "no room")
+		f, cancel := trackedCancel(t, 2, noRoom)
+		for range 8 {
+			time.Sleep(250 * time.Millisecond)
+			f.Took(unit.TimeOf(time.Now()), nil)
+			f.tracker.sent(f.ups.all[0], []*parcel{{Envelope: cancel.Envelope}}, verdicts{noRoom}, time.Now())
+		}
+		if len(f.queues[1].takeAll()) == 0 {
+			t.Error("two seconds after the first upstream refused the cancel, it has not been offered to the second")
+		}
+	})
+}
