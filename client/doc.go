@@ -12,7 +12,8 @@
 //
 //   - A cancel is sent until it has an outcome or its order has ended, through halts and
 //     failovers. It goes to another validator after each Patience, whatever the last one
-//     said, and is signed again before its nonce is too old.
+//     said, and is signed again before its nonce is too old. A new Client can send one in a halt,
+//     through any node that answers.
 //   - When a validator is busy, the Client holds back all of its placements for about half
 //     a second, and then for up to about two. Cancels do not wait for that.
 //   - An order is not sent once it is older than Config.StaleAfter. If it was to replace

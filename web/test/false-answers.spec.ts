@@ -3,7 +3,7 @@
 import { create, type DescMessage, fromBinary, type MessageShape, toBinary } from "@bufbuild/protobuf";
 import { api } from "@halyard-exchange/client";
 import { expect, type Page } from "@playwright/test";
-import { fund, newest, place, test } from "./devnet";
+import { draft, fund, newest, place, test } from "./devnet";
 
 test.use({ bots: false });
 
@@ -48,4 +48,17 @@ test("the market's trades and candles say when every validator's history has a g
   await page.getByRole("radio", { name: "Trades" }).check();
   await expect(page.getByText("Some trades may be missing.")).toBeVisible();
   await expect(page.getByText("No trades yet.")).toBeHidden();
+});
+
+test("a liar that withholds the index cannot have a market order signed by an old one", async ({ page, devnet }) => {
+  await devnet.pinIndex("BTC", "65000");
+  await fund(page, devnet.url());
+  await draft(page, "Buy", "0.01");
+  await expect(page.getByRole("button", { name: "Buy BTC" })).toBeEnabled();
+  await page.route(/GetIndex/, (route) => route.abort());
+  await expect(page.getByText("No recent block proves an index price")).toBeVisible();
+  await expect(page.getByRole("button", { name: "Buy BTC" })).toBeDisabled();
+
+  await draft(page, "Buy", "0.01", "64000");
+  await expect(page.getByRole("button", { name: "Buy BTC" })).toBeEnabled();
 });

@@ -13,7 +13,7 @@ import {
 import { positionExits, WHOLE_POSITION } from "@halyard-exchange/client";
 import { type ReactNode, useState } from "react";
 import { act, type Step } from "../data/activity";
-import { useExchange, useOwnAccount, useProvedIndex } from "../data/live";
+import { useExchange, useOwnAccount, useIndexIsOld, useProvedIndex } from "../data/live";
 import { ONCE, usePoll } from "../data/poll";
 import { useSession } from "../data/session";
 import { Choice } from "../parts/Choice";
@@ -87,6 +87,7 @@ export const MarginDialog = ({ market }: { market: Market }) => (
 function Reduce({ market, position }: Props) {
   const { client } = useSession();
   const index = useProvedIndex(market);
+  const indexIsOld = useIndexIsOld();
   const holding = holdingOf(market, position);
   const held = abs(holding.size);
   const [type, setType] = useState<"market" | "limit">("market");
@@ -98,7 +99,7 @@ function Reduce({ market, position }: Props) {
     figure(type === "limit" ? priceText : position.indexPrice, (text) => market.parsePrice(text)),
   );
   const tooLarge = size && size > held ? `The position is only ${sizeOf(market, held)} ${market.name}.` : undefined;
-  const ready = size && price && index && !tooLarge;
+  const ready = size && price && index && !tooLarge && !(type === "market" && indexIsOld);
   const profit = ready ? (profitAt(market, holding, price) * size) / held : undefined;
   const send = () => {
     const atMarket = closeAtMarket(market, position, index!, size);

@@ -1,6 +1,6 @@
 import type { Address, api, Market } from "@halyard-exchange/client";
 import type { ReactNode } from "react";
-import { useProvedIndex } from "../data/live";
+import { useIndexIsOld, useProvedIndex } from "../data/live";
 import type { Answer } from "../data/poll";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
@@ -38,6 +38,7 @@ function exitsText(market: Market, position: api.Position, exits: api.OpenOrder[
 
 function Row({ market, p, orders, own }: { market: Market; p: api.Position; orders: api.OpenOrder[]; own: boolean }) {
   const index = useProvedIndex(market);
+  const indexIsOld = useIndexIsOld();
   const margin = p.isolated ? p.margin : p.initialMargin;
   const exits = TRIGGER_KINDS.map((kind) => exitsText(market, p, exitsOf(p, orders, kind))).join(" / ");
   return (
@@ -77,7 +78,10 @@ function Row({ market, p, orders, own }: { market: Market; p: api.Position; orde
             >
               Reduce
             </button>
-            <Send what={`Close ${p.market} at market`} action={index ? () => closeAtMarket(market, p, index) : undefined}>
+            <Send
+              what={`Close ${p.market} at market`}
+              action={index && !indexIsOld ? () => closeAtMarket(market, p, index) : undefined}
+            >
               Close
             </Send>
           </div>

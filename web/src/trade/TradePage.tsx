@@ -5,7 +5,7 @@ import { Balances } from "../account/Balances";
 import { Holdings } from "../account/Holdings";
 import { Activity } from "../Activity";
 import { Chart } from "../chart/Chart";
-import { useOwnAccount, useProvedIndex } from "../data/live";
+import { useIndexIsOld, useOwnAccount, useProvedIndex } from "../data/live";
 import { usePhone } from "../data/phone";
 import { link } from "../data/route";
 import { useSession } from "../data/session";
@@ -83,6 +83,7 @@ function Desk({ market, quote }: { market: Market; quote?: Quote }) {
   const phone = usePhone();
   const account = useOwnAccount();
   const index = useProvedIndex(market);
+  const indexIsOld = useIndexIsOld();
   const [step, setStep] = useState(1n);
   const form = useRef<OrderFormHandle>(null);
   const depth = useDepth(market, levelsFor(step));
@@ -94,7 +95,7 @@ function Desk({ market, quote }: { market: Market; quote?: Quote }) {
       <section className="panel side" aria-label="Your orders and account">
         <OrderForm
           market={market}
-          setting={stake && depth.data && { market, state: quote?.state, stake, index: index!, depth: depth.data }}
+          setting={stake && depth.data && { market, state: quote?.state, stake, index: index!, indexIsOld, depth: depth.data }}
           ref={form}
         />
         {!phone && <Activity />}

@@ -108,6 +108,8 @@ export function writeSize(setting: Setting, inDollars: boolean, terms: Omit<Inte
 }
 
 export function stepsOf(setting: Setting, draft: Draft, intent: Intent): Step[] {
+  const restsOnIndex = draft.type === "market" || (draft.type === "twap" && draft.inDollars);
+  if (restsOnIndex && setting.indexIsOld) throw new Error("No recent block proves an index price. Give a limit, or wait.");
   if (draft.type === "trigger") return [triggerStep(setting, draft, intent)];
   if (draft.type === "scale") return scaleSteps(setting, draft, intent);
   if (draft.type === "twap") return [twapStep(setting, draft, intent)];

@@ -17,6 +17,7 @@ export interface Setting {
   stake: Stake;
   /** As a block proves it. */
   index: Ticks;
+  indexIsOld: boolean;
   depth: Depth;
 }
 
