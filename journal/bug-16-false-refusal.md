@@ -30,3 +30,7 @@ Scripts that matched `error: insufficient_margin` from a gate now get `error: un
 
 `cmd/halyard/false_refusal_slow_test.go`, `web/test/false-refusal.spec.ts`, and `TestMoneyComesAndGoes` for the proved replay.
 `cmd/halyard/liar_slow_test.go` runs both clients and the command against a seeded liar, and holds each of their claims against the blocks.
+
+## Attempts to break the fix
+
+Both clients, the command, the screen's list of activity and Hyperliquid's API were read for a place that takes a receipt of `unknown_outcome` for a refusal, and none was found. No new test was written.

@@ -23,3 +23,8 @@ In a long halt an observer holds up to 65,536 envelopes, or 32 MiB, as was its b
 ## Tests
 
 `TestACancelInDoubtIsSentAgainHoweverTheSecondUpstreamFailed` and `TestACancelOutlastsALongHaltAndTheRestartOfItsOnlyUpstream` in `internal/follow`.
+
+## Attempts to break the fix
+
+An observer that had been cut off for over 32 s counted the blocks that it caught up on against a cancel's life, and gave it up unsent.
+Only cuts that are later than its last sending count now (`TestACancelOutlastsTheBlocksThatACutOffObserverCatchesUpOn`).

@@ -26,3 +26,7 @@ While it catches up by blocks it changes its source every 5 s. Each lying upstre
 
 `TestAnUpstreamThatSendsBlocksInBurstsCannotHoldAnObserverBack`, `TestAnUpstreamThatPadsItsLedgerCannotKeepAnObserverFromStarting` and
 `TestOneUpstreamThatDripsAFalseLedgerDoesNotHoldUpAnObserver` in `internal/node`.
+
+## Attempts to break the fix
+
+A liar had a fourth way, by being slow with the read index that the fix of bug 22 added. It is fixed, and told in that bug's file. The three ways above were only read again.

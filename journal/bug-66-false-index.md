@@ -22,3 +22,8 @@ A market order takes one more round trip, and is not signed in a halt. On the sc
 ## Tests
 
 `cmd/halyard/false_index_test.go`, `web/test/false-answers.spec.ts`, and "the index comes with proof" in `client/typescript/test/devnet.test.ts`.
+
+## Attempts to break the fix
+
+The screen kept its last proved index for ever if later ones were withheld, so a liar that was its only endpoint could choose a price of any age.
+It now signs nothing by an index that it has had for over 10 s ("a liar that withholds the index" in `web/test/false-answers.spec.ts`).

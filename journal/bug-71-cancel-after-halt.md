@@ -26,3 +26,9 @@ Early cancels fill their 16 MiB for longer in a halt. Past that the validator re
 ## Tests
 
 `TestACancelThatWaitedOutAHaltIsCarriedWhenTheFirstBlockTakesItsOrder` and `TestAnEarlyCancelIsCarriedHoweverLateInItsWaitItsOrderComes`, and the gate's own.
+
+## Attempts to break the fix
+
+The gate took cancels in a halt, but a client that had just started often sent none. It needed a block from a validator that votes, which no observer or lone survivor is, and it asked paused validators in turn until its time ran out.
+A client with a cancel now asks all nodes at once if that takes long, and starts from the best block that any proves; if all are far behind, it then replays old blocks. A screen that was loaded in a halt had no button to cancel with, and now has "Cancel all".
+The tests are `TestANewClientCanCancelInAHalt`, `client/typescript/test/halt.test.ts` and `web/test/halt.spec.ts`.

@@ -22,3 +22,7 @@ About 5 MB for the set, which holds at least the last 65,536 such envelopes.
 ## Tests
 
 `TestCopiesOfOneEnvelopeDoNotSpendAnAccountsAllowance` and `TestCopiesOfAShedEnvelopeDoNotSpendAnAccountsAllowance` in `internal/gate`.
+
+## Attempts to break the fix
+
+By reading only: copies are now free, but a validator's queue knows them and does not carry them twice. At an observer they could put off a cancel's resend, which is fixed and told in the file of bug 24.

@@ -22,3 +22,7 @@ A replacement that was shed and is never placed takes the nonce window (30 s) to
 ## Tests
 
 `TestAReplacementIsNotCalledDroppedWhileItCanStillBePlaced` in `client`, and its twin in `client/typescript/test`.
+
+## Attempts to break the fix
+
+Both clients' inferences were read against the book's rules for split, overtaken and stale replacements. No other case was found in which one that is called dropped can be placed, and no new test was written.
