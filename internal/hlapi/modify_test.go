@@ -109,3 +109,44 @@ func TestAModifyWhoseNewOrderIsCancelledOnItsWayIsNotSaidToHaveChangedNothing(t 
 	v.commit(modify)
 	v.about(ana, "openOrders").has("#", 0)
 }
+
+// Any validator that has seen a modify can carry its cancel alone, a block or more before the whole request.
+func TestAModifyWhoseCancelWentAheadIsNotSaidToHaveChangedNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		replacement envelope.Action
+		delay       unit.Time
+	}{
+		"the new order would cross":        {buy(1, 1002, postOnly), 0},
+		"the whole request comes too late": {buy(1, 991), hour / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newChain(t).serve()
+			v.rest(ben, sell(1, 1001))
+			old := v.rest(ana, buy(1, 990))
+			order := c.replacement.Order
+			order.Replaces = old.Nonce
+			nonce := v.nonce.Add(1)
+			m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(nonce*1000), testkit.Place(order)))
+			m.Type = eip712.Modify
+			m.ExpiresAfter = uint64(nonce + 1000)
+			answered := v.send(signed{json: hyperliquid.SignMessage(ana, m).JSON()})
+			modify := v.TakeLane()[0]
+			v.commit(modify.WithoutPlacements())
+			v.about(ana, "openOrders").has("#", 0)
+
+			v.Pass(c.delay)
+			v.commit(modify)
+			v.about(ana, "openOrders").has("#", 0)
+			(<-answered).has("status", "ok").says(first+".error", "canceled all the same")
+		})
+	}
+}
+
+func TestAModifyOfAnOrderThatHasEndedFailsAsAWhole(t *testing.T) {
+	v := newChain(t).serve()
+	old := v.rest(ana, buy(1, 990))
+	v.rest(ana, cancel(old.Nonce))
+	m := must(hyperliquid.MessageOf(v.Genesis, unit.ID(v.nonce.Add(1)*1000), buy(1, 991, func(o *envelope.Order) { o.Replaces = old.Nonce })))
+	m.Type = eip712.Modify
+	v.trade(signed{json: hyperliquid.SignMessage(ana, m).JSON()}).has("status", "err", "code", "order_closed")
+}

@@ -207,9 +207,10 @@ func (r *result) problem(x *explainer, i int) *failure {
 	return x.refusal(i, r.Reason, r.height)
 }
 
-// mayHaveCancelled reports whether action i is a modification whose cancel had an effect, or may yet. A cancel by
-// client ID also reaches an order that no block has had. And if the new order was itself cancelled
-// on its way, the modification may still come, and then cancels the old one.
+// mayHaveCancelled reports whether action i is a modification whose cancel may have had an effect, or may yet.
+// The block that decides it need not show that. Any validator can carry the cancel alone in an earlier block, and if the
+// new order was cancelled on its way, the cancel comes in a later one. A cancel by client ID also reaches an order
+// that no block has had. So the cancel is known to have failed only if it named an ID, and the block refused it.
 func (r *result) mayHaveCancelled(e *envelope.Envelope, i int) bool {
 	if r.replaced != 0 {
 		return true
@@ -219,7 +220,8 @@ func (r *result) mayHaveCancelled(e *envelope.Envelope, i int) bool {
 		return false
 	}
 	_, byName := e.ReplacedName(i)
-	return r.Status == block.Cancelled || (byName && r.Status != block.Expired)
+	cancelWasRefused := r.Status == block.Dropped && (r.Reason == refusal.OrderClosed || r.Reason == refusal.NonceTooNew)
+	return byName || !cancelWasRefused
 }
 
 // status is "resting" for an order that is open after its block, even if part
@@ -233,7 +235,7 @@ func (r *result) status(x *explainer, i int) any {
 		case r.replaced != 0:
 			status.Error += fmt.Sprintf(" (The old order %d has been canceled all the same.)", r.replaced)
 		case r.mayHaveCancelled(e, i):
-			status.Error += " (The old order may yet be canceled all the same.)"
+			status.Error += " (The old order may have been, or may yet be, canceled all the same.)"
 		}
 		return status
 	} else if a.Kind != envelope.Place {
