@@ -13,13 +13,18 @@ The search looked at the history's gaps only if it had found nothing.
 ## Fix
 
 A search by client ID that finds an ended order now refuses if any gap lies after that end: `not_kept` for missed blocks or a reset, and `catching_up` for a book or an index that trails.
-It also refuses if it gave up part of the search. Orders that never filled are pruned after an hour, and that gap counts only if the order found was replaced. Otherwise no
-filled order could be found by client ID after an hour. So a client ID that is used again for an order which never fills gives the earlier order once the later is pruned.
+It also refuses if it gave up part of the search. Orders that never filled are pruned after an hour, and that gap counts too, since one of them may have used the client ID again.
+The refusal gives the ID of the order that was found.
 
 ## Cost
 
-After a gap, a node cannot give by client ID an order that ended before the gap. Asking by the order's ID still works. Not measured.
+After a gap, a node cannot give by client ID an order that ended before the gap. So an order that filled over an hour ago (`history.keep_unfilled`) is no longer given by client ID at all.
+Asking by the order's ID still works. Not measured.
 
 ## Tests
 
-`TestAnOrderThatFilledInAGapIsNotCalledCanceled` in `internal/hlapi`.
+`TestAnOrderThatFilledInAGapIsNotCalledCanceled` in `internal/hlapi`. `TestAPrunedOrderIsNotTakenForAnEarlierOneWithItsClientID` in `internal/history`.
+
+## Attempts to break the fix
+
+The first fix did not count the pruning of unfilled orders as a gap. A test used a filled order's client ID again, cancelled that order and waited, and was told that it had filled. That is now refused. Keeping the names of unfilled orders was rejected, since they arrive at nearly 70,000 a second at the peak.

@@ -143,19 +143,17 @@ func doubt(gaps []Gap) error {
 }
 
 // doubtLast says why the last order of its name that was found might not be the last. gaps are those since it ended.
+// One in the unfilled orders alone counts too, since the name may have been used again for an order that never filled.
 func doubtLast(found *Order, gaps []Gap) error {
-	for _, g := range slices.Backward(gaps) {
-		switch {
-		case g.Cause == Trailing:
-			return doubt([]Gap{g})
-		case g.Cause == UnfilledPruned && found.Reason != refusal.Replaced:
-			// Orders that never filled are kept for a shorter time, and nothing suggests that there was one.
-		default:
-			return refusal.Errorf(refusal.NotKept, "a later order may have had that client ID: this validator's history has a gap (%v) "+
-				"after the last that it knows; ask another, or ask by the order's ID", g.Cause)
-		}
+	if len(gaps) == 0 {
+		return nil
 	}
-	return nil
+	cause := gaps[len(gaps)-1].Cause
+	if cause == Trailing {
+		return doubt(gaps)
+	}
+	return refusal.Errorf(refusal.NotKept, "order %d had that client ID, but so may a later one: this validator's history "+
+		"has a gap (%v) after it; ask another, or ask by the order's ID", found.ID, cause)
 }
 
 func (x *Index) readOrders(r *archive.Record) (func(*segment), error) {
