@@ -102,6 +102,7 @@ type exchange struct {
 	followed                  *Bound
 	queries, replays, renders *turns
 	stallTimeout, maxPause    time.Duration
+	messageTimeout            time.Duration
 
 	patience patience
 }
@@ -114,7 +115,7 @@ func newExchange(node Node, archive *archive.Archive) *exchange {
 		genesisResponse: sync.OnceValues(func() (*pb.GetGenesisResponse, error) { return describeGenesis(g) }),
 		followed:        NewBound(maxFollowed),
 		queries:         newTurns(maxQueries), replays: newTurns(maxReplays), renders: newTurns(maxRenders),
-		stallTimeout: stallTimeout, maxPause: maxPause,
+		stallTimeout: stallTimeout, maxPause: maxPause, messageTimeout: messageTimeout,
 	}
 	if node.CatchingUp() {
 		x.patience.exhaust(time.Now())

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -106,8 +107,18 @@ type meter struct {
 	unclaimed int64 // the reader's: read since the last claim
 	cutShort  bool  // the writer's: part of the response was left out
 
+	// These are the reader's too, in a call with no time limit of its own.
+	startTimeout func() *time.Timer // for a large message; nil in other calls
+	timeout      *time.Timer        // nil unless such a message is being read
+
 	mu   sync.Mutex
 	held int64
+}
+
+// limitMessages has stop called if a message that is large enough to draw on the budget takes too long to arrive.
+// It must come before the first Read, and the reader must call claim when it ends.
+func (m *meter) limitMessages(limit time.Duration, stop func()) {
+	m.startTimeout = func() *time.Timer { return time.AfterFunc(limit, stop) }
 }
 
 // hold takes n more bytes, or gives them back if n is negative.
@@ -127,6 +138,10 @@ func (m *meter) hold(n int64) bool {
 // claim returns how much has been read since it was last called. A stream
 // releases that once it is done with the message.
 func (m *meter) claim() (n int64) {
+	if m.timeout != nil {
+		m.timeout.Stop()
+		m.timeout = nil
+	}
 	n, m.unclaimed = m.unclaimed, 0
 	return n
 }
@@ -142,6 +157,10 @@ func (m *meter) Read(p []byte) (int, error) {
 		return 0, connectError(refusalMessage(errBusy))
 	}
 	m.unclaimed += int64(n)
+	becameLarge := m.unclaimed > freeBytes && m.timeout == nil
+	if becameLarge && m.startTimeout != nil {
+		m.timeout = m.startTimeout()
+	}
 	return n, err
 }
 

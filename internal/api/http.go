@@ -14,6 +14,9 @@ import (
 // transport's buffers are full, before it is dropped.
 const stallTimeout = 10 * time.Second
 
+// messageTimeout is how long a request may take to arrive, and so may each large message of a stream or a session.
+const messageTimeout = 30 * time.Second
+
 // NewServer returns a server for a handler of this package. It speaks HTTP/1
 // and, for gRPC, HTTP/2, with or without TLS. End it with Close: Shutdown would wait
 // for streams, which never finish.
@@ -28,7 +31,7 @@ func NewServer(handler http.Handler) *http.Server {
 		Protocols:         protocols,
 		MaxHeaderBytes:    64 << 10,
 		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       30 * time.Second, // streams lift this
+		ReadTimeout:       messageTimeout,   // streams lift this
 		WriteTimeout:      60 * time.Second, // and this
 		IdleTimeout:       5 * time.Minute,
 		HTTP2: &http.HTTP2Config{

@@ -86,6 +86,8 @@ func (x *exchange) admitAll(ctx context.Context, from submitter) error {
 	}
 	start(func() error {
 		defer close(queue)
+		from.limitMessages(x.messageTimeout, from.stopReading)
+		defer from.claim()
 		return readSubmissions(ctx, from, queue, room)
 	})
 	start(func() error {
