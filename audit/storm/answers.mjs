@@ -241,7 +241,10 @@ export function answers(j) {
         const equity =
           index && want?.positions.reduce((sum, p, m) => sum + p.size * lotValue(markets[m], index[m]) - p.cost, want.balance);
         fresh(native ? 61 : 90, height);
-        agree(64, `${name} ${address}@${height}`, answer, q);
+        // A node that has missed a payment of funding says that its allTime is partial. All else must still agree.
+        const certain = JSON.stringify(answer, (key, value) => (["allTime", "partialFunding"].includes(key) ? undefined : value));
+        if (!native) agree(64, `${name} ${address}@${height} but for allTime`, JSON.parse(certain), q);
+        if (!answer.assetPositions?.some((p) => p.position.partialFunding)) agree(64, `${name} ${address}@${height}`, answer, q);
         check(65, true);
         if (native) check(11, micros(answer.collateral) >= 0n, "negative collateral", who);
         if (native && want && !accountOf(address).fills.length)

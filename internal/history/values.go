@@ -41,8 +41,11 @@ type Valuation struct {
 // Profit is all that trading, fees and funding have brought, whether realised or not.
 func (v *Valuation) Profit() unit.Micros { return wide.Of(v.Equity).Sub(wide.Of(v.Inflow)).Micros() }
 
-// A flow is what one account has moved and traded since the last sample.
-type flow struct{ inflow, volume wide.Int }
+// A flow is what one account has moved, traded and paid in funding since the last sample.
+type flow struct {
+	inflow, volume wide.Int
+	funding        FundingTotals
+}
 
 // A sampler values every account from time to time. Unlike a stream it needs the ledger, of
 // which only the newest is kept, so valuations cannot be made again. One goroutine changes it.
@@ -67,6 +70,8 @@ type lastSample struct {
 	nextDue unit.Time
 	resumed unit.Time // the end of the last gap
 	missed  unit.Time // the length of all gaps
+
+	missedFunding bool // a payment of funding lay in a gap
 }
 
 func lastValuationKey(account unit.Address) []byte { return append(metaKey("value/"), account[:]...) }
@@ -147,6 +152,10 @@ func (s *sampler) flowsUpTo(ctx context.Context, height unit.Height) (flows map[
 			addFlow(flows, t.To, flow{inflow: wide.Of(t.Amount)})
 			addFlow(flows, t.From, flow{inflow: wide.Of(-t.Amount)})
 		}
+		for i := range b.notes.Holders {
+			holder := &b.notes.Holders[i]
+			addFlow(flows, holder.Account, flow{funding: paymentOf(holder, b.notes.Funding)})
+		}
 	}
 	delete(flows, unit.Address{}) // the other end of deposits and withdrawals
 	return flows, true, nil
@@ -154,12 +163,12 @@ func (s *sampler) flowsUpTo(ctx context.Context, height unit.Height) (flows map[
 
 func addFlow(flows map[unit.Address]flow, account unit.Address, f flow) {
 	sum := flows[account]
-	flows[account] = flow{sum.inflow.Add(f.inflow), sum.volume.Add(f.volume)}
+	flows[account] = flow{sum.inflow.Add(f.inflow), sum.volume.Add(f.volume), sum.funding.plus(f.funding)}
 }
 
 // sample stores a valuation of every account in s.state, and of those that have been emptied since the last.
 func (s *sampler) sample() error {
-	return s.store(s.state, s.height, s.lastSample, accountsOf(s.state, s.flows), s.present)
+	return s.store(s.state, s.height, s.lastSample, s.flows, s.present)
 }
 
 // accountsOf lists the accounts that exist or have had a flow.
@@ -191,7 +200,7 @@ func (s *sampler) begin(ctx context.Context, state *ledger.State, height unit.He
 	for _, opening := range s.index.genesis.Accounts {
 		addFlow(flows, opening.Address, flow{inflow: wide.Of(opening.Collateral)})
 	}
-	return s.store(state, height, lastSample{}, accountsOf(state, flows), func(account unit.Address) (Valuation, error) {
+	return s.store(state, height, lastSample{}, flows, func(account unit.Address) (Valuation, error) {
 		total := flows[account]
 		return Valuation{Time: state.Time(), Equity: state.Equity(account), Inflow: total.inflow.Micros(), Volume: total.volume.Micros()}, nil
 	})
@@ -206,7 +215,8 @@ func (s *sampler) resume(state *ledger.State, height unit.Height) error {
 		gapBegan = min(unit.TimeOf(s.index.genesis.Time), state.Time()-1)
 	}
 	next.missed += state.Time() - gapBegan
-	return s.store(state, height, next, slices.Collect(state.Addresses()), func(account unit.Address) (Valuation, error) {
+	next.missedFunding = next.missedFunding || lastFundingDue(state) > gapBegan
+	return s.store(state, height, next, nil, func(account unit.Address) (Valuation, error) {
 		v, err := s.last(account)
 		v.revalue(state.Equity(account))
 		v.Time, v.Missed = state.Time(), next.missed
@@ -220,8 +230,11 @@ func (v *Valuation) revalue(equity unit.Micros) {
 	v.Equity = equity
 }
 
-// store writes a sample of state, and moves on to it.
-func (s *sampler) store(state *ledger.State, height unit.Height, next lastSample, accounts []unit.Address, value func(unit.Address) (Valuation, error)) error {
+// store writes a sample of state, and moves on to it. flows are those since the last sample.
+func (s *sampler) store(
+	state *ledger.State, height unit.Height, next lastSample, flows map[unit.Address]flow, value func(unit.Address) (Valuation, error),
+) error {
+	accounts := accountsOf(state, flows)
 	next.sampled, next.time = height, state.Time()
 	next.nextDue = next.time + max(shortestPause, pausePerAccount*unit.Time(len(accounts)))
 	b := s.index.db.NewBatch()
@@ -231,6 +244,9 @@ func (s *sampler) store(state *ledger.State, height unit.Height, next lastSample
 		if err = cmp.Or(err, putValuation(b, account, &v)); err != nil {
 			return err
 		}
+	}
+	if err := s.putFunding(b, flows); err != nil {
+		return err
 	}
 	if err := b.Set(metaKey("sample"), next.Append(nil), nil); err != nil {
 		return err
@@ -333,7 +349,7 @@ func (l *lastSample) Append(b []byte) []byte {
 	for _, t := range []unit.Time{l.time, l.nextDue, l.resumed, l.missed} {
 		b = wire.AppendInt(b, t)
 	}
-	return b
+	return wire.AppendBool(b, l.missedFunding)
 }
 
 // Read decodes l.
@@ -342,6 +358,7 @@ func (l *lastSample) Read(r *wire.Reader) {
 	for _, t := range []*unit.Time{&l.time, &l.nextDue, &l.resumed, &l.missed} {
 		*t = wire.Int[unit.Time](r)
 	}
+	l.missedFunding = r.Bool()
 }
 
 // Append encodes v.

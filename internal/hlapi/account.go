@@ -54,6 +54,9 @@ type position struct {
 	MarginUsed     dollars    `json:"marginUsed"`
 	MaxLeverage    int64      `json:"maxLeverage"`
 	CumFunding     cumFunding `json:"cumFunding"`
+	// PartialFunding is Halyard's own. It says that this node has missed a payment, so that allTime counts only from
+	// when the account was last emptied. To leave allTime out would keep a bot with strict types from connecting.
+	PartialFunding bool `json:"partialFunding,omitempty"`
 }
 
 // cumFunding is positive for what has been paid.
@@ -85,12 +88,18 @@ func (s *Server) clearinghouse(p present, user unit.Address) *clearinghouse {
 		CrossMaintenance: dollars(view.MaintenanceMargin), Withdrawable: dollars(view.MayWithdraw),
 		Positions: []assetPosition{}, Time: millis(p.time), Height: p.height,
 	}
+	funding, fundingIsWhole := s.History.FundingOfAllTime(user, p.state)
 	for i := range view.Positions {
 		v := &view.Positions[i]
 		if v.Size == 0 {
 			continue
 		}
 		described := s.describePosition(v)
+		if fundingIsWhole {
+			described.CumFunding.AllTime = dollars(funding[v.Market])
+		} else {
+			described.PartialFunding = true
+		}
 		c.Positions = append(c.Positions, assetPosition{"oneWay", described})
 		value := dollars(v.Cost + v.Unrealised)
 		c.Margin.add(value, described.MarginUsed)

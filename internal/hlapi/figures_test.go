@@ -8,7 +8,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/history"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/internal/testkit/solo"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
@@ -79,9 +78,6 @@ func TestTotalsAreOfAllTimeOrLeftOut(t *testing.T) {
 }
 
 func TestFundingOfAllTimeOutlivesAnEmptiedAccount(t *testing.T) {
-	if knownbug.Open(t, 34, "allTime is 0, want 10") {
-		return
-	}
 	const allTime = "assetPositions.0.position.cumFunding.allTime"
 	v := newChain(t).serve()
 	v.rest(ana, sell(10, 1000))
@@ -107,5 +103,20 @@ func TestFundingOfAllTimeOutlivesAnEmptiedAccount(t *testing.T) {
 	v.rest(ana, pay(ben.Address(), 10_000*unit.USD))
 	v.rest(ana, sell(1, 1000))
 	v.rest(ben, buy(1, 1000))
+	eventually(t, "the totals are whole", func() bool { return v.about(ben, "clearinghouseState").at(partialFunding) == "<absent>" })
 	v.about(ben, "clearinghouseState").has(allTime, 10)
+}
+
+const partialFunding = "assetPositions.0.position.partialFunding"
+
+func TestFundingOfAllTimeSaysThatItLacksAPayment(t *testing.T) {
+	c := newChain(t)
+	v := c.serve()
+	v.rest(ana, sell(10, 1000))
+	v.rest(ben, buy(10, 1000), buy(20, 1008))
+	eventually(t, "the totals are whole", func() bool { return v.about(ben, "clearinghouseState").at(partialFunding) == "<absent>" })
+	c.stopHistory()
+	c.Pass(hour)
+	c.Commit()
+	v.about(ben, "clearinghouseState").has(partialFunding, true)
 }
