@@ -207,6 +207,9 @@ func TestSendTakesASecondOpinion(t *testing.T) {
 		if (err != nil) != errors.Is(err, ErrUnknownOutcome) || refusal.CodeOf(err) != refusal.None {
 			t.Errorf("%s: Send passes a validator's word off as a verdict: %v", name, err)
 		}
+		if (err != nil) != (test.want != refusal.None) {
+			t.Errorf("%s: Send returns %v", name, err)
+		}
 		err = tickets[0].Received(deadline(t))
 		received := len(validators[len(validators)-1].received) == 1
 		if refusal.CodeOf(err) != test.want || (err == nil) != received || len(tickets) != 1 {
@@ -235,6 +238,9 @@ func TestARefusalIsNotReportedIfAnEarlierOfferMayHaveArrived(t *testing.T) {
 		tickets, err := c.Send(deadline(t), Place(bid))
 		if refusal.CodeOf(tickets[0].Received(deadline(t))) != test.want || (err != nil) != test.fails {
 			t.Errorf("%+v: got %v", test, err)
+		}
+		if refusal.CodeOf(err) != refusal.None {
+			t.Errorf("%+v: Send passes a validator's word off as a verdict: %v", test, err)
 		}
 	}
 }

@@ -253,6 +253,17 @@ These had become weaker, and are strict again:
 | `TestLostDiskInMidHeightSignsNothingTwice` | Its old disk is now known for a copy, so no engine was tested with an old record that it trusts | It has a third case, a snapshot |
 | `TestACommitOfEmptySignaturesIsRefusedBeforeItIsDecoded` | An answer gained a field, and the test's hand-made answer did not. Its large commit was no longer in a commit's place | The answer is made by the encoder |
 
+## The tests of the APIs and the clients
+
+Somebody who wrote none of them read every change since af213d3 to an existing test of both APIs, the gate, observers, the history, both clients, the command, `compat/` and the screen.
+No limit was raised, and no seed was changed. These had become weaker, and are strict again:
+
+| Test | What had been lost | What was done |
+|---|---|---|
+| `TestSendTakesASecondOpinion` | The old test asserted bug 16. But the new one let `Send` fail with an unknown outcome even when a validator had received the order | `Send` must fail exactly when the validators refuse |
+| `TestARefusalIsNotReportedIfAnEarlierOfferMayHaveArrived` | It checked the ticket's receipt, and no longer that the error of `Send` has no refusal's code | It checks both |
+| `TestBeingCurrentNeedsRecentEvidence` | The peers that are enough went rightly from 19 to 20, but too few were still 18 | Too few are 19 |
+
 These stand:
 
 | Test | Verdict |
@@ -265,3 +276,23 @@ These stand:
 | The adversary's excuse for a second signature | It was narrower than before, but too wide: it would have excused a vote that a peer could hand back. It no longer does, if that peer is still running. What is left cannot be avoided, but [it hid a fork](bug-04-wiped-validator-signs-twice.md) |
 | The adversary's excuse for a halt | It covers only a lock on a block that no undamaged validator is locked on, and blackouts, which are new. No earlier seed could keep a record and lose its log. Forks are still judged |
 | The adversary's cancels after all have crashed | A cancel that no block has committed is only in memory, and was never confirmed as saved |
+
+| Observers and nodes that are behind, in `follow`, `gate`, `api` and `hlapi` | They asserted bugs 24, 25 and 71. Each now requires `unknown_outcome` as exactly, and two also count what was passed on. `gate/behind_test.go` still requires that an order is refused |
+| The audit's `checkRefusals` | It excuses `unknown_outcome`, which is no refusal, and nothing else |
+| `TestTheCancelOfAModificationIsSentOnInAHalt` | It asserted bug 26. The old order must still go |
+| `TestNothingIsInferredAcrossLostOutcomes`, and `TestAReplacementAlwaysRemovesTheOldOrder` in both clients | They asserted bugs 29 and 89. The same endings are required, once they can be proved |
+| `TestAClientsCancelsGetThrough` | The replacement may now rest or be shed, which real time decides. Its ticket must agree with the validator, and the old order must go |
+| Refusals at a gate, in the command, the devnet's audit, the TypeScript client and the screen | They asserted bug 16. The same code or text is required, and in all but the audit an unknown outcome too |
+| The screen's test of a halt | It allows a 503 only from the halt until the waiting order has ended, as bug 22's fix demands. It was only read |
+| `TestAClientLearnsThatTheBookWasLost` | It now removes the saved books. A new test has the plain restart |
+| `TestCollateralStaysPositiveWhenTheBalanceDoesNot` and `TestHistoryAddsUpToTheLedger` | They turn the volatility margin off, so as to reach the states that they check. No assertion changed |
+| The history's model of valuations | It counts from genesis, and is stricter |
+| `compat/` | It signs for testnet, so it no longer covers two sources at once. Its replayed withdrawal waits until all four validators have the first, so it no longer sends a copy to one that lags |
+| The harnesses of `api`, `hlapi` and `history`, and `TestEarlyAcknowledgementIsOnlyForOrdersThatWouldRest` | They follow new types and fields |
+| `audit/storm` | Compared token by token with the review's copy, it differs only in its domains, its attestations and in losing the allowance of 4.4 s, which only a socket's pushes keep |
+
+The reviews' tests of these bugs were compared with their patches, line by line. Three differ in their set-up, and one fails where it skipped; none lost an assertion.
+`TestACancelInDoubtIsSentAgainWhateverTheSecondUpstreamSaid` was not taken in, since another shows the same bug. It was run, and passes.
+`TestATraderWhoIsToldThatItsNewOrderWasShedDoesNotGetItTwice` now ends early, because the promise that it tests is no longer made. The test after it checks the new answer.
+
+The author of this check then changed one rule of the storm, which nobody else has read. Two nodes may differ about `cumFunding.allTime` at one height if one of them says that its total is partial.

@@ -35,7 +35,7 @@ func TestBeingCurrentNeedsRecentEvidence(t *testing.T) {
 	answer(20, 1<<40, now)
 	expect("after claims of a great height, with no commit", true)
 	now = now.Add(currentFor)
-	answer(18, 9, now)
+	answer(19, 9, now)
 	expect("cut off with less than a third", false)
 
 	paused := now
