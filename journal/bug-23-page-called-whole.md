@@ -26,3 +26,7 @@ A reply may have a whole block's fills beyond its 2,000. None of this was measur
 
 `TestAPageThatEndsAfterTheValidatorsNewestBlockIsNotCalledWhole`, `TestEveryFillOfABusyBlockCanBeListedByTime` and `TestAListWhoseEndHasPassedWaitsForABlockBeyondIt` in `internal/hlapi`.
 On real processes, the case `closed-range` of `audit/storm/reproduce.mjs`.
+
+## Attempts to break the fix
+
+The waits for an `endTime` and for the book were read against the cache of depths, and no stale answer was found. The waiting itself held up cancels on a socket, which is [bug 90](bug-90-cancel-behind-a-question.md).

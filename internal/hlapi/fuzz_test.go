@@ -50,7 +50,7 @@ func FuzzSocket(f *testing.F) {
 		k := &socket{
 			Server: v.server, outbox: newOutbox(v.server.queued.ShareOf(t.Context())),
 			subscriptions: v.server.feed.places.ShareOf(t.Context()), newTopics: v.server.feed.topicPlaces.ShareOf(t.Context()),
-			posts: semaphore.NewWeighted(1), topics: map[topic]struct{}{},
+			posts: semaphore.NewWeighted(1), questions: semaphore.NewWeighted(1), topics: map[topic]struct{}{},
 		}
 		ctx, end := context.WithCancelCause(t.Context())
 		k.end = end

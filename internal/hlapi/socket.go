@@ -20,9 +20,12 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Bounds on one socket. Beyond either, it is not read for a while.
+// Bounds on one socket. Beyond any, it is not read for a while.
 const (
 	maxPosts = 1024 // actions that wait for a block
+	// maxQuestions bounds the queries that are answered while the socket is read on. They may have questionBytes each.
+	maxQuestions  = 32
+	questionBytes = 512
 	// chatRate is of messages a second, but for actions that the gate takes:
 	// those have their account's limit.
 	chatRate  = 100
@@ -54,6 +57,8 @@ type socket struct {
 	posts  *semaphore.Weighted
 	work   sync.WaitGroup
 
+	questions *semaphore.Weighted
+
 	subscriptions, newTopics api.Share // of its address
 
 	// These belong to the feed's lock.
@@ -72,7 +77,7 @@ func (s *Server) upgrade(early bool) http.Handler {
 			Server: s, early: early, cork: api.NewCork(w, s.times.stall), outbox: newOutbox(s.queued.ShareOf(r.Context())),
 			subscriptions: s.feed.places.ShareOf(r.Context()), newTopics: s.feed.topicPlaces.ShareOf(r.Context()),
 			chat: rate.NewLimiter(chatRate, chatBurst), shed: rate.NewLimiter(shedRate, shedRate),
-			posts: semaphore.NewWeighted(maxPosts), topics: map[topic]struct{}{},
+			posts: semaphore.NewWeighted(maxPosts), questions: semaphore.NewWeighted(maxQuestions), topics: map[topic]struct{}{},
 		}
 		// Any origin may connect: authority lies in signatures, never in cookies.
 		conn, err := websocket.Accept(k.cork, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
@@ -268,17 +273,31 @@ func (k *socket) postAction(ctx context.Context, c *command) *rate.Limiter {
 	return k.chat
 }
 
+// postInfo answers on another goroutine if it can, since a query may wait for a quorum or a block, and the next message may be a cancel.
 func (k *socket) postInfo(ctx context.Context, c *command) {
+	id, payload := c.ID, c.Request.Payload
+	hasRoom := len(payload) <= questionBytes && k.questions.TryAcquire(1)
+	if !hasRoom {
+		k.answerInfo(ctx, id, payload)
+		return
+	}
+	k.work.Go(k.contained(func() {
+		defer k.questions.Release(1)
+		k.answerInfo(ctx, id, payload)
+	}))
+}
+
+func (k *socket) answerInfo(ctx context.Context, id, payload json.RawMessage) {
 	var q query
 	var reply json.RawMessage
-	err := decode(c.Request.Payload, &q)
+	err := decode(payload, &q)
 	if err == nil {
 		reply, err = k.ask(ctx, &q)
 	}
 	if err != nil {
-		k.answer(c.ID, "error", k.failureOf(err).Response)
+		k.answer(id, "error", k.failureOf(err).Response)
 	} else {
-		k.answer(c.ID, "info", object{"type": q.Type, "data": reply})
+		k.answer(id, "info", object{"type": q.Type, "data": reply})
 	}
 }
 

@@ -255,3 +255,20 @@ func TestASpentBudgetLeavesRoomForThoseWhoKeepPace(t *testing.T) {
 		t.Error("a letter followed a gap")
 	}
 }
+
+// A question can wait for a quorum or a block, and in a halt that is long.
+func TestACancelDoesNotWaitBehindAQuestionOnItsSocket(t *testing.T) {
+	v := newChain(t).serve(func(s *Server) { s.times.trail = time.Hour })
+	const post = `{"method":"post","id":%d,"request":{"type":%q,"payload":%s}}`
+	ask := v.rest(ana, sell(1, 1001))
+	state, _ := v.Ledger()
+	question := fmt.Sprintf(`{"type":"userFillsByTime","user":"%v","startTime":1,"endTime":%d}`, ana.Address(), millis(state.Time())+1)
+	c := v.dial().say(post, 1, "info", question).say(post, 2, "action", v.sign(ana, cancel(ask.ID(0))).json)
+	eventually(t, "the cancel is gossiped", func() bool { return v.Gossiped() == 1 })
+
+	v.Pass(unit.Second)
+	v.commit()
+	if answered := c.next().at("data.response.type") + " " + c.next().at("data.response.type"); answered != "info action" && answered != "action info" {
+		t.Errorf("the answers are of the types %s", answered)
+	}
+}
