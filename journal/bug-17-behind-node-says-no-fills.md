@@ -32,3 +32,7 @@ so the command holds an order's fills against its proved total, and reads whole 
 `TestAValidatorThatIsBehindDoesNotCallItsLastBlockThePresent` and `TestAStreamWithNoCursorDoesNotReplayWhatAValidatorCatchesUpOn` in `internal/hlapi`.
 `TestAWipedValidatorDoesNotSayThatThereWereNoFills` in `internal/node`. On real processes, the case `old-disk-answers` of `audit/storm/reproduce.mjs`.
 The clients' part: `cmd/halyard/short_fills_slow_test.go`, `client/present_test.go` and `client/typescript/test/short-fills.test.ts`.
+
+## Attempts to break the fix
+
+The node's lists, streams and sessions were read for a cursor in a gap, beyond the head, and at a node that is behind, and no false `more` was found. A session with no `from` is refused by a node that is not current before it reads a cancel. That was left, since the refusal is plain and both clients always give `from`.

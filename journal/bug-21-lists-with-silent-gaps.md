@@ -25,3 +25,7 @@ A node with a gap refuses these lists until it has fetched the gap from its peer
 In `internal/hlapi`: `TestAListFromTimeZeroIsWholeOrFails`, `TestAListFromAStartTimeOfZeroIsWholeOrRefused`, `TestTheLatestFillsAndPaymentsDoNotSilentlySpanAGap`,
 `TestTheHistoryOfOrdersDoesNotLeaveOutAFilledOrderInSilence`, `TestHistoricalOrdersDoesNotSilentlySkipARestart`, `TestSliceFillsByTimeAreWholeOrRefusedAfterAJump`, `TestACandleThatSpansAGapIsNotSent` and `TestASnapshotThatIsRefusedLeavesTheSocketOpen`.
 `TestHyperliquidHistoryHasNoSilentHoleAfterAStateSync` in `internal/node`. On real processes, the case `history-from-zero` of `audit/storm/reproduce.mjs`.
+
+## Attempts to break the fix
+
+Each list, snapshot and candle was traced to `checkCovered`, by reading, with gaps at either end of a page and an index that trails. No silent gap was found, but for the empty `portfolio` under [bug 34](bug-34-smaller-false-answers.md).

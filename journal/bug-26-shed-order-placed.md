@@ -22,3 +22,7 @@ The HTTP status of this case is 504 in place of 503, and Hyperliquid's API no lo
 ## Tests
 
 `TestATraderWhoIsToldThatItsNewOrderWasShedDoesNotGetItTwice` and `TestAShedModificationIsCalledUnknownAndNamesItsNewOrder` in `internal/hlapi`.
+
+## Attempts to break the fix
+
+A shed modification was followed to the block that has it whole, and no answer says that it cannot be placed. A failure there was called `err` although the old order had gone, which is mended under [bug 20](bug-20-modify-changed-nothing.md).

@@ -21,3 +21,7 @@ The first subscriber may get the events of a few blocks from just before it subs
 ## Tests
 
 `TestAnOrderThatIsOpenAfterSubscribingEndsOnTheSocket` and `TestTheFirstSubscriberGetsWhatTheBookHasYetToFollow` in `internal/hlapi`. The first passes with either half of the fix, and the second needs the feed's.
+
+## Attempts to break the fix
+
+The feed was read for a first subscriber, a later one, and a snapshot that is made after the feed has moved on. No skipped update was found. No test was added.

@@ -34,3 +34,7 @@ A node that has jumped over a payment sets `partialFunding` from then on, so two
 
 `TestTheValueOfATWAPIsNotEstimated`, `TestAMergedLevelHasAllItsPrices` and `TestTotalsAreOfAllTimeOrLeftOut` in `internal/hlapi`, with `TestFundingOfAllTimeOutlivesAnEmptiedAccount`
 and `TestFundingOfAllTimeSaysThatItLacksAPayment`. `TestTotalsOfFundingSurviveACrashButNotAMissedPayment` in `internal/history`.
+
+## Attempts to break the fix
+
+While the valuations trailed, a new account's `portfolio` was empty, and `cumLedger` and `cumVlm` could be 2 s old. `TestTotalsAreNotGivenFromBeforeAConfirmedPayment` showed that. Those queries now wait for the confirmed height, or refuse; a socket's pushes may still be that old. The value of a TWAP and the merged levels were read, and no false figure was found.

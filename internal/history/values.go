@@ -294,13 +294,18 @@ func (s *sampler) present(account unit.Address) (Valuation, error) {
 	}, err
 }
 
+// AwaitValuations waits until the accounts have been valued at a height, or a later one.
+func (x *Index) AwaitValuations(ctx context.Context, height unit.Height) error {
+	_, err := x.values.reached.Await(ctx, func(reached unit.Height) bool { return reached >= height })
+	return err
+}
+
 // Valuations lists all that are kept of an account, oldest first, and then one of the newest
 // block. The older they are, the further apart. An account that never had anything has none.
 func (x *Index) Valuations(ctx context.Context, account unit.Address) (all []Valuation, err error) {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	head := x.archive.Height()
-	_, _ = x.values.reached.Await(waiting, func(h unit.Height) bool { return h >= head }) // the last valuation's time says how far it came
+	_ = x.AwaitValuations(waiting, x.archive.Height()) // the last valuation's time says how far it came
 	err = x.fills.read(ctx, 0, nil, func(v *view) error {
 		now, err := x.values.lockedPresent(account)
 		for _, g := range valueGrains {

@@ -47,6 +47,16 @@ func (s *Server) awaitEnd(ctx context.Context, end unit.Time) (unit.Height, erro
 	}
 }
 
+// awaitTotals waits until the accounts' valuations take in a height.
+func (s *Server) awaitTotals(ctx context.Context, height unit.Height) error {
+	patience, cancel := context.WithTimeout(ctx, s.times.trail)
+	defer cancel()
+	if s.History.AwaitValuations(patience, height) != nil {
+		return errNoHistory
+	}
+	return nil
+}
+
 // checkCovered refuses a list that lacks part of its span up to a height. What is
 // too old to be kept does not count, nor does a reset of the book, of which no node lists anything.
 func checkCovered[T any](list history.List[T], upTo unit.Height) error {

@@ -120,3 +120,16 @@ func TestFundingOfAllTimeSaysThatItLacksAPayment(t *testing.T) {
 	c.Commit()
 	v.about(ben, "clearinghouseState").has(partialFunding, true)
 }
+
+func TestTotalsAreNotGivenFromBeforeAConfirmedPayment(t *testing.T) {
+	c := newChain(t)
+	eventually(t, "the first valuation", func() bool { _, err := c.History().Valuation(ben.Address()); return err == nil })
+	v := c.serve(func(s *Server) { s.times.trail = 500 * time.Millisecond })
+	c.stopHistory()
+	payment := envelope.Action{Kind: envelope.Transfer, Account: &envelope.AccountAction{Address: nobody.Address(), Amount: 500 * unit.USD}}
+	c.Commit(c.sign(ben, payment).Envelope)
+	v.about(nobody, "clearinghouseState").has("marginSummary.accountValue", 500)
+	for _, kind := range []string{"portfolio", "webData2", "userRateLimit", "referral"} {
+		v.about(nobody, kind).has("code", "catching_up")
+	}
+}

@@ -90,9 +90,9 @@ var replies = map[string]reply{
 	"predictedFundings":      shared(0, (*Server).predictedFundings),
 	"perpsAtOpenInterestCap": cheap(0, func(s *Server, r request) any { return s.atOpenInterestCap(r.present) }),
 
-	"webData2":         {aUser | theBook, true, (*Server).askWebData2},
-	"userRateLimit":    {aUser, true, (*Server).userRateLimit},
-	"referral":         {aUser, true, (*Server).referral},
+	"webData2":         {aUser | theBook | theTotals, true, (*Server).askWebData2},
+	"userRateLimit":    {aUser | theTotals, true, (*Server).userRateLimit},
+	"referral":         {aUser | theTotals, true, (*Server).referral},
 	"preTransferCheck": ofAccount(0, (*Server).preTransferCheck),
 
 	"clearinghouseState": ofAccount(0, func(s *Server, r request) any { return s.clearinghouse(r.present, r.user) }),
@@ -114,7 +114,7 @@ var replies = map[string]reply{
 	"recentTrades":                {aCoin, true, (*Server).recentTrades},
 	"candleSnapshot":              {aCoin | anInterval | aSpan, true, (*Server).candles},
 	"fundingHistory":              {aCoin | aSpan, true, (*Server).fundingHistory},
-	"portfolio":                   {aUser, true, (*Server).portfolio},
+	"portfolio":                   {aUser | theTotals, true, (*Server).portfolio},
 	"userFunding":                 {aUser | aSpan, true, (*Server).userFunding},
 	"userNonFundingLedgerUpdates": {aUser | aSpan, true, (*Server).ledgerUpdates},
 }
@@ -141,6 +141,11 @@ func (s *Server) ask(ctx context.Context, q *query) (text json.RawMessage, err e
 	}
 	if r.confirmed, err = s.confirm(ctx, q, how.takes); err != nil {
 		return nil, err
+	}
+	if how.takes&theTotals != 0 {
+		if err := s.awaitTotals(ctx, r.confirmed); err != nil {
+			return nil, err
+		}
 	}
 	answer := func() (err error) {
 		if r.present, err = s.now(); err != nil {

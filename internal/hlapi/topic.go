@@ -25,9 +25,10 @@ const (
 	anInterval
 	aRounding
 	anAggregation
-	// These two are no fields of a query. They say what its answer must wait for.
+	// These are no fields of a query. They say what its answer must wait for.
 	theBook
 	aSpan
+	theTotals
 )
 
 const (
