@@ -154,6 +154,7 @@ func TestMoneyComesAndGoes(t *testing.T) {
 	id := u.says("withdraw 20 bank --json --key carol --out "+receipt, `"id": "(\d+)"`)
 	u.says("account carol", `WITHDRAWABLE\n1100.50 `)
 	u.run("receipt get %s carol --out %s", id, again)
+	u.says("withdraw all bank --key carol --out "+filepath.Join(u.home, "rest.json"), `Withdrawal number 2: 1100.5 USD`)
 
 	signal(syscall.SIGINT)
 	u.fails("status", "unreachable")

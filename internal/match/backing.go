@@ -179,6 +179,9 @@ func (r *run) chooseReviews() {
 		if t.keysChanged {
 			r.book.Defer(t.Account, book.LostKey, unit.ID(dueSince(t)))
 		}
+		if t.mayBePoorer && r.excessOrders(t) == t.Weight() {
+			r.killOpen(t, book.Emptied) // The ledger may take its keys or close it, and a later payment must not undo that.
+		}
 	}
 	r.enlargeCrew(orders)
 }

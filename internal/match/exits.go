@@ -191,8 +191,7 @@ func (r *run) endWithPosition(t *trader, market unit.Market, position book.Posit
 			r.room.tied--
 		}
 	} else if t.OpenCount() > 0 {
-		t.kill(book.Closed(market, position), unit.ID(r.book.Arrivals()+1))
-		r.mayHoldDeadOrders = true
+		r.killOpen(t, book.Closed(market, position))
 	}
 }
 

@@ -101,7 +101,8 @@ func (s *script) start(d *datadriven.TestData) {
 	s.state, s.matcher = ledger.New(g), New(g)
 	l := &s.matcher.limits
 	for name, field := range map[string]*int{"trades": &l.trades, "steps": &l.steps, "wasted": &l.wasted, "expiries": &l.expiries, "stranded": &l.stranded,
-		"trigger-steps": &l.triggerSteps, "slice-steps": &l.sliceSteps, "actions": &l.actions, "strangers": &l.strangers} {
+		"trigger-steps": &l.triggerSteps, "slice-steps": &l.sliceSteps, "actions": &l.actions, "strangers": &l.strangers,
+		"sweeps": &l.sweeps, "reviews": &l.reviews} {
 		d.MaybeScanArgs(s.t, name, field)
 	}
 }

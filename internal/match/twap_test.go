@@ -122,7 +122,10 @@ func TestStopsThatUseEveryStepDoNotDelayASlice(t *testing.T) {
 	for range stops / envelope.MaxActions {
 		envelopes = append(envelopes, v.sign("thief", slices.Repeat([]envelope.Action{idle}, envelope.MaxActions)...))
 	}
-	r := v.commit(envelopes...)
+	r := v.commit(append(envelopes, v.sign("thief", idle))...)
+	if left := v.matcher.OpenOrders(testkit.Address("thief")); len(left) != 1 {
+		t.Fatalf("the stops should use every step and leave one of them armed, but %d are", len(left))
+	}
 	if len(r.Fills) != 1 {
 		t.Fatalf("beside the stops, the block has the fills %+v", r.Fills)
 	}

@@ -109,6 +109,8 @@ func TestAPaymentDoesNotEndTheOrdersOfAWalletInUse(t *testing.T) {
 	v.want("the wallet's first order", v.request("bot", bid), "resting")
 	v.want("a stranger's payment", v.request("mal", pay("bot")), "refused key_not_allowed")
 	v.want("its next order", v.request("bot", bid), "resting")
+	v.want("its holder's payment", v.request("eve", pay("bot")), "done")
+	v.commit()
 	if open := v.matcher.OpenOrders(wallet("eve")); len(open) != 2 {
 		t.Errorf("the account has %d of the wallet's two orders", len(open))
 	}
@@ -131,6 +133,7 @@ func TestAPaymentDoesNotEndTheOrdersOfAnApprovedNativeKey(t *testing.T) {
 	}
 	v.want("the key's first order", order, "resting")
 	v.want("a stranger's payment", v.request("mal", payment), "refused key_not_allowed")
+	v.want("its holder's payment", v.request("eve", payment), "done")
 	v.commit()
 	if open := v.matcher.OpenOrders(wallet("eve")); len(open) != 1 {
 		t.Errorf("the key has %d open orders, and not its one", len(open))

@@ -181,18 +181,29 @@ func (r *replay) followOutcome(h unit.Height, outcome report) {
 // mayBeParted reports whether o is a replacement whose cancel a validator may carry ahead of the rest.
 func (o *order) mayBeParted() bool { return !o.hasTrigger() && !o.reduceOnly }
 
+// mayHaveBeenParted reports whether such a cancel may have ended o. None ends an open guard.
+func (o *order) mayHaveBeenParted() bool {
+	isGuard := o.hasTrigger() || o.reduceOnly
+	return o.wasReplaced && !(isGuard && o.wasOpen())
+}
+
 // checkReplacement checks, at its first outcome, that a replacement is placed only if it is what
 // ended the old order. So the two are never both open, and never both fill in full.
 func (r *replay) checkReplacement(h unit.Height, first report) {
 	if !first.wasOpen() && first.filled == 0 {
-		if first.Reason == refusal.OrderClosed {
+		switch first.Reason {
+		case refusal.OrderClosed:
 			r.Effects[ReplacementDropped]++
+		case refusal.WouldCross, refusal.NoLiquidity, refusal.InsufficientMargin, refusal.OutsideBand, refusal.TooManyOrders:
+			if old := first.terms.replaced; old != nil {
+				old.succeeded = true // It met the book, so no other replacement can be what ended the old order.
+			}
 		}
 		return
 	}
 	r.Effects[ReplacementPlaced]++
 	old := first.terms.replaced
-	endedIt := old != nil && old.end == block.Cancelled && (old.ended == h || old.wasReplaced && first.mayBeParted())
+	endedIt := old != nil && old.end == block.Cancelled && (old.ended == h || old.mayHaveBeenParted() && first.mayBeParted())
 	if !r.expect(Replacements, endedIt && !old.succeeded, h,
 		"%v was placed, though it is not what ended %v", first.order, old) {
 		return
