@@ -27,3 +27,8 @@ Making the setting an account action was rejected: it would spend the allowance 
 
 `TestADeadManSwitchOutlivesAReset`, with switches that were set, renewed, disarmed or had fired. `TestAgreesWithModel` compares the ledger's switches with the model's after
 every block. `TestOnlyThePoorestAreRefusedWhenABlockCannotCarryEverySwitch`.
+
+## Attempts to break the fix
+
+The code was read for a setting that the matcher makes and a voter refuses, and for a new book's first block being undone or stacked on. Random signed traffic with room for one
+setting a block also passed a voter. Nothing was found.

@@ -27,3 +27,8 @@ A key that has freed itself can trade 5 s later.
 ## Tests
 
 `TestTheOrdersOfAFundedAccountDoNotGoToAStranger`, `TestAKeyWithNoAccountCanFreeItselfAndDeposit` and `TestAKeyThatFreesItselfDoesNotBringItsOrdersToItsNewAccount`.
+
+## Attempts to break the fix
+
+Each order of approval, use, removal, payment and self-approval was followed through the code, and none puts a victim's money behind a stranger's binding. The case that only the gate refuses
+is not this bug's: that account can be paid by nobody but the holder, so the victim's own deposit is still refused.

@@ -30,6 +30,7 @@ validators have books, every empty block would take longer than the last, which 
 - **Wide cancels, dead-man switches and closed positions** make orders *dead* at once, and a block sweeps out about 131,072 of them (`match/sweep.go`). The causes that are left wait in the
   book and its checkpoint. A dead order never trades, fires or counts for funding.
 - **Lost keys, margin and the limit of open orders** are tested for accounts with about 131,072 orders in a block, and the others wait (`match/backing.go`). The ledger checks each fill meanwhile.
+- **An account that is emptied while its review must wait** has all its orders made dead. **A post-only order or a modification** removes the dead orders that it comes upon first.
 - **An exit is armed** from its tag and its trailer, with no decoding.
 - **The crew** grows with the orders that are due to end, and not only with the envelopes.
 
@@ -54,3 +55,11 @@ Work that is slow outside the witness's match, such as undoing one, gets no over
 - `TestATurnLastsAsLongAsItsMatchNeeds`, `TestLiarsCannotEarnOvertimeByTheirWord` and `TestEachEmptyBlockRaisesTheLimitOnOvertimeAndGivesNoneByItself`.
 - `TestOneBlockRemovesABoundedNumberOfOrdersHoweverTheyEnd` and `TestArmingAnExitDoesNotCostItsRequestsSize`. The matcher's model defers no work. So
   `TestDeferredWorkIsDoneAndDeadOrdersNeverFill` plays its traffic with room for one order, and restores the book after every block.
+- The script `deferred-work`, and `TestADeadOrderDoesNotStandInForItsNamesake`.
+
+## Attempts to break the fix
+
+The deferred work had three faults, now fixed: an emptied account's orders, even those of a key that it had lost, filled after a new deposit and grant; a dead order
+had a post-only order dropped with `would_cross`; and a modification by client id went by a dead namesake, and so cost an entry its stop.
+Before those fixes, 48 seeds of 300 signed blocks with room for one order or none, with wallets, halts, stacked blocks and restores, found no two books or checkpoints that differ, no block that a voter refuses, and no order that ends twice.
+Dead orders still show in the depth and in their account's list until they are swept, as the rules say.

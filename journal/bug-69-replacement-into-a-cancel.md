@@ -28,3 +28,8 @@ The book keeps one mark for 30 s for each split cancel.
 ## Tests
 
 `TestALiarCannotTurnAReplacementIntoACancel`, `TestALiarCannotEndAStopByHoldingBackOrSplittingItsReplacement` and `TestAQuoteIsPlacedWhenItsReplacementComesWholeAfterItsCancel`.
+
+## Attempts to break the fix
+
+With deferred sweeps, a dead order of the same client id hid a guard, which a split cancel then ended. That is fixed, with `TestADeadOrderDoesNotStandInForItsNamesake`.
+A liar that alone has a quote's replacement and carries just its cancel is not this bug's case, since the same envelope is still placed when it is sent to another validator in time.

@@ -23,3 +23,7 @@ One more number in each account's record, which changes the ledger's format.
 ## Tests
 
 `TestAnOrderOfAFreedWalletDoesNotFillAgainForItsOwnAccount`, `TestAWalletThatHasHadAFillIsNotFreedByAPayment` and `TestAKeyThatFreesItselfDoesNotBringItsOrdersToItsNewAccount`.
+
+## Attempts to break the fix
+
+The code was read for a way to lose the floor, through a key that frees itself, a reserved key, or an account that is closed and opened again. None was found, and no new test was run.

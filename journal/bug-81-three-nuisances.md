@@ -25,3 +25,8 @@ One amount, which was always refused, now has a meaning in the protocol.
 ## Tests
 
 `TestAStrangersTextCannotSteerTheTerminal`, `TestAGiftDoesNotSpoilAWithdrawalOfEverything` and `TestAnAccountThatAHaircutLeavesAsDustKeepsNoOrders`.
+
+## Attempts to break the fix
+
+`halyard withdraw all` now runs against a devnet in `TestMoneyComesAndGoes`, and its receipt has the whole balance. An account that lost its keys while its review was deferred kept their
+orders in the depth if it was then paid, which is fixed with bug 35.

@@ -296,3 +296,23 @@ The reviews' tests of these bugs were compared with their patches, line by line.
 `TestATraderWhoIsToldThatItsNewOrderWasShedDoesNotGetItTwice` now ends early, because the promise that it tests is no longer made. The test after it checks the new answer.
 
 The author of this check then changed one rule of the storm, which nobody else has read. Two nodes may differ about `cumFunding.allTime` at one height if one of them says that its total is partial.
+
+## The tests of the rules of money
+
+These are the changes that came with bugs 13, 27, 35, 62 to 64, 68 to 70, 74, 79, 81 and 82. Each was read against what it replaced.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `lab/checker`'s `checkReplacement` | A quote's replacement may be placed after the block that ended the old order | The old rule was wrong after bug 69, but the new one was too loose. It passed the replacement of an open guard, and one placed after a rival had met the book and been dropped. Both fail again, though no doctored record tries them |
+| `TestStopsThatUseEveryStepDoNotDelayASlice` | The slice now fills | Right, but nothing showed any more that the stops use every step. Now one of them must be left armed |
+| The script `twap` | The same | Right, but it had lost the case of a slice that finds no room and keeps its turn. That is back |
+| `TestAPaymentDoesNotEndTheOrdersOf…`, both | A stranger's payment is refused | Right, but no payment was made at all. The holder now pays, and the orders must stay |
+| `TestAgreesWithModel`, and the matcher's model | New rules, with the bounds on deferred work at their real values | As strict as before. The model has no deferred work, so `TestDeferredWorkIsDoneAndDeadOrdersNeverFill` now also has a voter check each block, and stacks one on it |
+| Three tests of wallets in `ledger` | The holder pays, and not a third party | They had asserted bug 27. As strict, and the gate must now refuse a poorer wallet too |
+| `lab/checker`, the audit and the thief, on reopening | Triggers wait near the index, and last slices wait | The old rules allowed bug 62. Each new excuse ends with the 5 s of reopening, and the lab and the thief now fail a far fill. The audit does not look for one |
+| The ledger's model, `lab/checker` and the thief, on margin | The greater of the usual margin and the way back | They follow the rule exactly |
+| The scripts `attacks`, `audit-index-spike`, `risk` and `shared-room` | Recorded again | Two thefts that paid are now refused. The three other margins that moved are each the way back. `shared-room` has another bound and the same output |
+| `TestHistoryAddsUpToTheLedger`, `TestCollateralStaysPositiveWhenTheBalanceDoesNot` | No volatility margin in their genesis | They stand. Neither tests margin, and with it neither reaches the state that it does test. The seed and the assertions are the same |
+| `TestABidThatFullBlocksShieldDoesNotSetFunding` | Its seller has $1,000 | It stands. A rich seller now gets through, and then no bid is shielded |
+| The ledger's model, on old orders | Accepts `order_closed` for an order older than its account, or between two old filled orders | It stands. The first is exact. The second allows either answer, but only for a probe's taker, and with that code |
+| `TestTheLargestBlockFits`, and two planted bugs | The list of switches, and a renamed variable | As strict |

@@ -18,12 +18,14 @@ func (r *run) cancelAlone(t *trader, e posting) {
 		if !e.Cancels(i) || e.ID(i) > r.newest {
 			continue
 		}
-		switch {
-		case e.Actions[i].Kind != envelope.Place:
+		if e.Actions[i].Kind != envelope.Place {
 			r.cancelAction(t, e.Envelope, i)
-		case r.voided(t, e.Envelope), r.replacesGuard(t, e.Envelope, i):
-			// The old order stays. No trader has agreed to lose a stop with nothing in its place.
-		default:
+			continue
+		}
+		r.endDeadTargets(t, e.Envelope, i)
+		// No trader has agreed to lose a stop with nothing in its place.
+		oldOrderStays := r.voided(t, e.Envelope) || r.replacesGuard(t, e.Envelope, i)
+		if !oldOrderStays {
 			r.cancelReplaced(t, e.Envelope, i)
 		}
 	}

@@ -63,6 +63,7 @@ type coroner struct {
 
 func newCoroner(t *testing.T, seed uint64, seen map[string]int) *coroner {
 	traffic := newTraffic(seed)
+	traffic.signed = true
 	g := traffic.genesis
 	c := &coroner{T: t, traffic: traffic, matcher: New(g), steady: New(g), state: ledger.New(g), dead: map[subjectOf]string{}, seen: seen}
 	c.mayBeDead = map[subjectOf]bool{}
@@ -97,6 +98,10 @@ func (c *coroner) commit(in Input, cancels []*envelope.Envelope) {
 	if r.Header != c.steady.Run(c.state, in).Header {
 		c.Fatalf("height %d: the restored book and the steady one differ", in.Height)
 	}
+	if _, err := c.state.Check(in.Height, testkit.Certify(c.traffic.genesis, r.Header, r.Body)); err != nil {
+		c.Fatalf("height %d: a voter refuses the block: %v", in.Height, err)
+	}
+	c.matcher.Stack(r.State, Input{Height: in.Height + 1, Time: in.Time + unit.Second, Cut: in.Cut}) // It never commits.
 	c.matcher.Commit()
 	c.steady.Commit()
 	for _, e := range cancels {
