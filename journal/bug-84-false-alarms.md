@@ -13,6 +13,7 @@ Runs with new seeds on a busy machine failed though no promise was broken. Two t
 - The audit gave up on a height after three refusals, 10 ms apart, if it had only one node to ask. An observer that has jumped fetches ten heights a second.
 - Two tests skipped themselves if a liar that was slow to start had been passed over.
 - `TestStalledValidatorCatchesUpAndVotesAgain` left its validator stalled when it failed, and then waited for it to stop.
+- `TestTheCheckerReportsAForkByTooManyLiars` failed once in six runs, because its liars lost every one of twelve rounds and so made no fork. Why they did was not traced.
 - Three tests judge by real time. On starved cores a proposer really is late, and two windows of blocks really do differ.
 
 ## Fix
@@ -21,8 +22,11 @@ Runs with new seeds on a busy machine failed though no promise was broken. Two t
 - `halts` wants no quorum at any moment within 5 s of the block.
 - The audit waits 10 s at a run of heights that are not kept before it passes over them.
 - The two tests start their liars first. If the first still misses its turn, before any lie, they start another network, and they fail after ten.
+- The liars get another run, up to five, if none of their proposals committed. Any other run must show a fork, as before.
 - The stalled validator is released however the test ends.
 - `TestProposerIsNotTimedWhileAQuorumIsStillInTheRoundBefore` and the two tests of double votes moved, unchanged, to `make regressions`, where each has a process and four cores.
+
+The audit was run again through a single observer that loses its disk (seed 90131), and kept every promise that it exercised.
 
 The other tests of `internal/engine` still time out if sixteen of them share one core. Their patience is 90 s, and was left so.
 The one failure of `TestNoDoubleVotesLeaveNoLastingCost` was never seen again, so that load caused it is likely and not proven.

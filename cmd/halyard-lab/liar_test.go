@@ -47,12 +47,34 @@ func expectLiesToFail(t *testing.T, file string) {
 	}
 }
 
+// In some runs none of the liars' proposals commits. That gives the checker nothing to find, so they get another run.
+// In any other, it must report a fork.
 func TestTheCheckerReportsAForkByTooManyLiars(t *testing.T) {
-	dir := t.TempDir()
-	if err := lab(t, "run", "testdata/two-liars.toml", "--out", dir, "--halyard", must(os.Executable())); err == nil {
-		t.Error("the run passed")
+	const runs = 5
+	for range runs {
+		dir := t.TempDir()
+		err := lab(t, "run", "testdata/two-liars.toml", "--out", dir, "--halyard", must(os.Executable()))
+		verdict := must(checker.Check(t.Context(), dir))
+		if verdict.Findings[checker.NoFork].Violations > 0 {
+			if err == nil {
+				t.Error("the run passed")
+			}
+			return
+		}
+		if committedLies(t, dir) > 0 {
+			t.Fatalf("no fork was found:\n%v", verdict)
+		}
 	}
-	if verdict := must(checker.Check(t.Context(), dir)); verdict.Findings[checker.NoFork].Violations == 0 {
-		t.Errorf("no fork was found:\n%v", verdict)
+	t.Errorf("the liars did not fork the chain in %d runs", runs)
+}
+
+// committedLies is how many of the liars' proposals committed, by the report of a run with one lie.
+func committedLies(t *testing.T, dir string) int {
+	var r struct {
+		Lies []struct{ Proposals struct{ Committed int } }
 	}
+	if err := json.Unmarshal(must(os.ReadFile(filepath.Join(dir, report.File))), &r); err != nil {
+		t.Fatal(err)
+	}
+	return r.Lies[0].Proposals.Committed
 }
