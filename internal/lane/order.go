@@ -5,6 +5,7 @@ package lane
 // Nobody can check a stamp more closely than clocks and the network allow, which is longer than a block lasts. If
 // the stamps decided, a liar would always be first. So lots are drawn for the order of the lanes, and the stamps only
 // divide a backlog into slots. They also keep each account's own envelopes in order, whichever lanes carried them.
+// A liar can still use that for an account that keeps an envelope in every lane; see journal/bug-72-backdated-stamps.md.
 
 import (
 	"bytes"
@@ -64,34 +65,47 @@ func (d draw) compare(a, b Checked) int {
 }
 
 // accountQueues gives out each account's envelopes in the order of their stamps.
+//
+// An envelope may so come before its place in the draw, but never after it. Anybody can put an account's old envelopes
+// into a lane, and could otherwise push that account's new ones back.
 type accountQueues struct {
-	all   []queued
-	first map[unit.Address]int // the index in all of each account's next
+	all    []queued
+	starts []int                // the index in all of each batch's first envelope
+	first  map[unit.Address]int // the index in all of each account's next
 }
 
 type queued struct {
 	envelope *envelope.Envelope
 	origin   unit.Validator
-	next     int // the index of the same account's next, if it has one
+	next     int // the index of the same account's next, or the length of all
 }
 
 // newAccountQueues takes batches in the order of their stamps, which hold so many envelopes.
 func newAccountQueues(batches []Checked, count int) accountQueues {
-	q := accountQueues{all: make([]queued, count), first: make(map[unit.Address]int, count)}
+	q := accountQueues{all: make([]queued, count), starts: make([]int, len(batches)), first: make(map[unit.Address]int, count)}
 	i := count
-	for _, c := range slices.Backward(batches) {
+	for b, c := range slices.Backward(batches) {
 		for _, e := range slices.Backward(c.Contents.Envelopes) {
 			i--
-			q.all[i] = queued{e, c.Origin, q.first[e.Account]}
+			next, hasNext := q.first[e.Account]
+			if !hasNext {
+				next = count
+			}
+			q.all[i] = queued{e, c.Origin, next}
 			q.first[e.Account] = i
 		}
+		q.starts[b] = i
 	}
 	return q
 }
 
-// pop must be called at most once for each of the account's envelopes.
-func (q accountQueues) pop(account unit.Address) queued {
-	next := q.all[q.first[account]]
-	q.first[account] = next.next
-	return next
+// takeThrough adds to a span the envelope with that index, after the earlier ones of its account. None is added twice.
+func (q accountQueues) takeThrough(index int, span *Span) {
+	account := q.all[index].envelope.Account
+	i := q.first[account]
+	for ; i <= index; i = q.all[i].next {
+		span.Envelopes = append(span.Envelopes, q.all[i].envelope)
+		span.Origins = append(span.Origins, q.all[i].origin)
+	}
+	q.first[account] = i
 }

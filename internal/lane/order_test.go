@@ -8,6 +8,7 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -75,6 +76,38 @@ func TestTheDrawKeepsTheOrderOfALaneOfAnAccountAndOfABacklog(t *testing.T) {
 		if !before(0, 1) || !before(4, 3) || !slices.Equal(order[4:], []int{5, 2}) {
 			t.Fatalf("block %d takes them in the order %v", block, order)
 		}
+	}
+}
+
+// frontRuns counts the blocks of 100 in which the list's first envelope, which is a liar's, goes before its last.
+func frontRuns(t *testing.T, list []sealed) (count int) {
+	for block := range 100 {
+		order := mergeOrder(t, block, 4, list)
+		if slices.Index(order, 0) < slices.Index(order, len(list)-1) {
+			count++
+		}
+	}
+	return count
+}
+
+// The liar has seen the victim's order. It backdates its own, and puts any old envelope of the victim's beside it.
+func TestAReplayedEnvelopeDoesNotPushItsAccountsOrderBack(t *testing.T) {
+	const liar, victim = 1, 2
+	list := []sealed{{0, blockBegan - 2, liar}, {0, blockBegan - 1, victim}, {1, blockBegan, victim}}
+	if count := frontRuns(t, list); count > 70 {
+		t.Errorf("the liar went before its victim in %d blocks of 100", count)
+	}
+}
+
+// The liar's account keeps an envelope that does nothing at the front of every lane, and then backdates its real order.
+func TestAnAccountCannotKeepAPlaceForABackdatedOrder(t *testing.T) {
+	if knownbug.Open(t, 72, "the liar went before its victim") {
+		return
+	}
+	const liar, victim = 1, 2
+	list := []sealed{{0, blockBegan - 1, liar}, {1, blockBegan, liar}, {1, blockBegan + 1, victim}}
+	if count := frontRuns(t, list); count > 70 {
+		t.Errorf("the liar went before its victim in %d blocks of 100", count)
 	}
 }
 

@@ -49,14 +49,16 @@ func Merge(batches []Checked, lanes int) Span {
 		return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Number, b.Number))
 	})
 	queues := newAccountQueues(batches, count)
-	slices.SortStableFunc(batches, draw.compare)
+	drawn := make([]int, len(batches))
+	for b := range drawn {
+		drawn[b] = b
+	}
+	slices.SortStableFunc(drawn, func(a, b int) int { return draw.compare(batches[a], batches[b]) })
 	span.Envelopes = make([]*envelope.Envelope, 0, count)
 	span.Origins = make([]unit.Validator, 0, count)
-	for _, c := range batches {
-		for _, placeOf := range c.Contents.Envelopes {
-			next := queues.pop(placeOf.Account)
-			span.Envelopes = append(span.Envelopes, next.envelope)
-			span.Origins = append(span.Origins, next.origin)
+	for _, b := range drawn {
+		for i := range batches[b].Contents.Envelopes {
+			queues.takeThrough(queues.starts[b]+i, &span)
 		}
 	}
 	return span
