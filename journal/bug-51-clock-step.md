@@ -17,6 +17,7 @@ Several values kept the greatest time that they had seen.
 
 - When the clock goes back, admission makes every time that it remembers no later than now (`admission/rewind.go`).
 - A proposer's requests, a lane's stamps and the meters of capacity follow the clock back.
+- So does the time of a validator's start, before which it witnesses only cuts that end a halt (`witness/restart.go`).
 - Pruning passes over outcomes that are stamped in the future. After the clock has leapt ahead it prunes none for `keep_outcomes`, by the monotonic clock.
 
 ### In the clients
@@ -36,3 +37,8 @@ its clock far ahead still prunes its outcomes early, since it has seen no leap.
 `TestALanesStampsFollowAClockThatIsSetBack`, and those of `client/clock_leap_test.go`.
 
 On four real processes, one clock was an hour ahead for 2 s. That validator took an order 30 s later, and it filled.
+
+## Attempts to break the fix
+
+A validator that had started with its clock an hour ahead witnessed nothing once the clock was right, since the rule for restarts waited for the chain to pass its start.
+That is fixed, and `TestAValidatorThatStartedWithItsClockAheadWitnessesOnceItIsRight` failed before.

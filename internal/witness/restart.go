@@ -31,8 +31,13 @@ func (r *restart) forbids(parent *ledger.State, cutTime unit.Time) bool {
 }
 
 // witnessed notes that this validator has signed for a cut of that time.
-func (r *restart) witnessed(cutTime unit.Time) {
-	for since := r.since.Load(); int64(cutTime) < since; since = r.since.Load() {
-		r.since.CompareAndSwap(since, int64(cutTime))
+func (r *restart) witnessed(cutTime unit.Time) { r.lowerTo(cutTime) }
+
+// followClock sees that the start is not in the future, as it would be if the clock was ahead then and is right now.
+func (r *restart) followClock(now unit.Time) { r.lowerTo(now + maxAhead) }
+
+func (r *restart) lowerTo(t unit.Time) {
+	for since := r.since.Load(); int64(t) < since; since = r.since.Load() {
+		r.since.CompareAndSwap(since, int64(t))
 	}
 }
