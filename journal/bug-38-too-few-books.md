@@ -21,6 +21,8 @@ A checkpoint needed f+1 vouchers, because the header's digest of the book can be
   cannot get f+1 signatures for a checkpoint. If they can, they pass those on, and that checkpoint needs only one donor.
 - Liars could witness with the last honest holder, vouch to nobody, and wait for its anchor to age. So a holder that f+1 have asked for 35 s, and that cannot get
   f+1 signatures, stops witnessing until they have its copy.
+- A holder is content with f+1 signatures only if fewer than f+1 askers find that checkpoint too old. A checkpoint is asked of all its signers. After such a download has failed, the
+  offers of all whose offers have ever failed are put off for a minute, in which the asker goes on asking and consents to no reset (`recovery/certified.go`).
 
 A hash in the header that resists forgery would need no anchor. It was set aside: it costs work for every order, and changes the header for every client.
 
@@ -33,7 +35,7 @@ A hash in the header that resists forgery would need no anchor. It was set aside
   Trading is stopped meanwhile. That size was not run. With 250,000 orders and 9,600 messages a second, on four real validators that shared four cores, the longest gap between cuts
   was 11 s (`workloads/audit/one-book-left.toml` at a scale of 0.08). With a few orders, trading resumed in 4 to 7 s from a copy, and in 14 s by a reset after a false one.
 - A book that was itself fetched since the last anchor cannot be copied. If only such books are left, they are reset after 8 s, even if validators that are down have more.
-- Liars can put off a reset, by 2 minutes or by their downloads.
+- Liars can put off a reset, by 2 minutes or by their downloads. While an honest holder lives whose book has no anchor, they can put it off for as long as they pass on signatures for checkpoints that it has discarded.
 
 ## Tests
 
@@ -41,3 +43,10 @@ A hash in the header that resists forgery would need no anchor. It was set aside
 With the saved books kept and removed: `TestCrashesOfOneValidatorAtATimeDoNotEndTrading`, `TestTradingResumesWithOneBookLeftAndOneValidatorDown`,
 `TestTradingResumesWithOneValidatorDownAfterOthersRestart`, and the case that first showed it on real processes. The simulator no longer stops liars to end this stall,
 and the adversary draws it, and finds it when the fix is undone.
+
+## Attempts to break the fix
+
+One liar of four kept two validators without a book for the 90 s that were watched, by passing on true signatures for checkpoints that only it would then be asked for; they now have it in 15 s
+(a third case of `TestALiarCannotKeepOthersFromTheLastHonestBook`, and `TestLiarsCannotKeepASeekerBusyWithOldSignatures`). Liars could also content the last holder with signatures for a checkpoint
+too old for the askers, so that it neither wrote a copy nor abstained (`TestAHolderIsNotSatisfiedWithSignaturesThatTheAskersCannotUse`); the reset that could follow was not run. Both are fixed.
+Reading found no way to pass off a false book, or to get a holder's consent without an honest validator's.

@@ -1,14 +1,18 @@
 package node
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -109,18 +113,48 @@ func (m stingyMesh) Broadcast(kind mesh.Kind, msg []byte) {
 	}
 }
 
+// A lateMesh passes on signed checkpoints only when their other signers have ceased to offer them.
+type lateMesh struct {
+	mesh.Network
+	parts *atomic.Pointer[Parts]
+}
+
+func (m lateMesh) Broadcast(kind mesh.Kind, msg []byte) {
+	const delay = 32 // blocks, in which four more checkpoints are written
+	if kind != mesh.KindCertified {
+		m.Network.Broadcast(kind, msg)
+		return
+	}
+	head := m.parts.Load().Head
+	due := head.Load().Height + delay
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+		defer cancel()
+		if _, err := head.Await(ctx, func(h voter.Head) bool { return h.Height >= due }); err == nil {
+			m.Network.Broadcast(kind, msg)
+		}
+	}()
+}
+
 // Two validators of four lose their books. A liar has one, and witnesses with the last honest holder, so trading goes
 // on. It vouches to nobody, and offers a copy that it never sends. The two must get the book all the same.
 func TestALiarCannotKeepOthersFromTheLastHonestBook(t *testing.T) {
 	const liar, holder = 2, 3
-	silent := []mesh.Kind{mesh.KindOffer, mesh.KindChunk, mesh.KindCopyChunk, mesh.KindCertified, mesh.KindAnchor}
+	mean := []mesh.Kind{mesh.KindOffer, mesh.KindChunk, mesh.KindCopyChunk, mesh.KindAnchor}
+	silent := slices.Concat(mean, []mesh.Kind{mesh.KindCertified})
 	for name, withheld := range map[string][]mesh.Kind{
-		"it signs a checkpoint for the holder alone": silent,
-		"it signs nothing":                           slices.Concat(silent, []mesh.Kind{mesh.KindAttestation}),
+		"it signs a checkpoint for the holder alone":                 silent,
+		"it signs nothing":                                           slices.Concat(silent, []mesh.Kind{mesh.KindAttestation}),
+		"it passes on signed checkpoints late, and never sends them": slices.Concat(mean, []mesh.Kind{mesh.KindAttestation}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newComebackNetwork(t)
-			stingy := func(m mesh.Network) mesh.Network { return stingyMesh{m, withheld} }
+			var liarsParts atomic.Pointer[Parts]
+			n.configs[liar].Taps.App = func(app engine.App, parts Parts) engine.App {
+				liarsParts.Store(&parts)
+				return app
+			}
+			stingy := func(m mesh.Network) mesh.Network { return stingyMesh{lateMesh{m, &liarsParts}, withheld} }
 			n.configs[liar].Taps.Control, n.configs[liar].Taps.Orders = stingy, stingy
 			n.start(0, 1, 2, 3)
 			n.ready(0, 1, 2, 3)

@@ -3,6 +3,8 @@ package recovery
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -36,4 +38,39 @@ func TestASignedCheckpointIsAlsoFetchedFromItsHonestSigner(t *testing.T) {
 			t.Errorf("%s: the donors are %v, want %v", name, donors, test.donors)
 		}
 	}
+}
+
+// The checkpoint's honest signer no longer offers it, and may even have discarded it.
+func TestLiarsCannotKeepASeekerBusyWithOldSignatures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const liar, holder = 2, 3
+		g := testkit.Genesis(4, 1)
+		c := certified{checkpoint: checkpoint{8, block.List{Count: 1}}}
+		for _, v := range []int{liar, holder} {
+			signed := signature.Sign(testkit.ValidatorKey(v), c.signed(g.ChainID))
+			c.Signers = append(c.Signers, block.Endorsement{Validator: unit.Validator(v), Signature: signed})
+		}
+		offers := newCertifiedOffers(g)
+		donorsOfOfferBy := func(v int) []unit.Validator {
+			offers.onCertified(v, wire.AppendList(nil, []certified{c}))
+			_, donors := offers.newest(survey{validators: g.Validators}, func(unit.Height) bool { return true })
+			return donors
+		}
+		if donors := donorsOfOfferBy(liar); !slices.Contains(donors, holder) {
+			t.Errorf("the donors are %v, without the honest signer", donors)
+		}
+		offers.failed()
+
+		time.Sleep(usualWait + abstainAfter + stalledFor + signaturesWait)
+		if donorsOfOfferBy(liar) != nil || !offers.hasPutOff() {
+			t.Error("the liar is tried again before a holder has had time to begin a copy")
+		}
+		if donorsOfOfferBy(holder) == nil {
+			t.Error("a peer whose offers have never failed is ignored")
+		}
+		time.Sleep(certifiedRest)
+		if donorsOfOfferBy(liar) == nil || offers.hasPutOff() {
+			t.Error("one failure is held against a peer for ever")
+		}
+	})
 }

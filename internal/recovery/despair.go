@@ -5,6 +5,7 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
@@ -140,11 +141,14 @@ func isCurrent(book replica.Position, head voter.Head) bool {
 	return book.HasBook && book.Height+unit.Height(head.Idle) >= head.Height
 }
 
-// passOnSignatures tells everyone of the checkpoints here that f+1 have signed, and reports whether there are any.
+// passOnSignatures tells everyone of the checkpoints here that f+1 have signed, and reports whether any is of use.
+// Liars may sign only those that are too old for the askers.
 func (h *holder) passOnSignatures() bool {
 	all := h.agent.certify(&want{h.seeker.Replica.AdoptsFrom()})
 	if len(all) > 0 {
 		h.seeker.Control.Broadcast(mesh.KindCertified, wire.AppendList(nil, all))
 	}
-	return len(all) > 0
+	return slices.ContainsFunc(all, func(c certified) bool {
+		return h.agent.powerAskingAfter(c.Height) < h.seeker.Genesis.Validators.OneHonest()
+	})
 }

@@ -1,8 +1,19 @@
 package recovery
 
 import (
+	"io"
+	"log/slog"
 	"testing"
 	"time"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/mesh"
+	"github.com/halyard-exchange/halyard/internal/replica"
+	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/internal/voter"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/protocol/signature"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 func TestWhenAValidatorDespairsOfABook(t *testing.T) {
@@ -44,3 +55,37 @@ func TestAMomentWithFewBooksIsNoGroundForAReset(t *testing.T) {
 		}
 	}
 }
+
+// Two of four ask for a book, and can use none from before height 100. A liar signs one of the holder's checkpoints.
+// The holder gives no copy for as long as it has signatures to pass on, so they must be of use.
+func TestAHolderIsNotSatisfiedWithSignaturesThatTheAskersCannotUse(t *testing.T) {
+	const liar, self, adoptsFrom = 2, 3, 100
+	for signedHeight, isOfUse := range map[unit.Height]bool{adoptsFrom - 4: false, adoptsFrom: true} {
+		g, quiet := testkit.Genesis(4, 1), slog.New(slog.DiscardHandler)
+		cfg := Config{
+			Genesis: g, Self: self, Key: testkit.ValidatorKey(self), Control: silence{}, Head: watch.New(voter.Head{}), Dir: t.TempDir(),
+			Replica: replica.New(replica.Config{Lanes: noLanes{}, Logger: quiet}, 0, ledger.New(g)),
+		}
+		h := &holder{seeker: newSeeker(cfg, nil), agent: newAgent(newDonor(cfg))}
+		defer h.agent.close()
+		item, err := h.agent.write(signedHeight, func(w io.Writer) error { return WriteLedger(w, ledger.New(g)) })
+		if err != nil {
+			t.Fatal(err)
+		}
+		h.agent.restock(item)
+		c := h.agent.checkpoints()[0]
+		h.agent.heard[liar] = attestations{{c, signature.Sign(testkit.ValidatorKey(liar), c.signed(g.ChainID))}}
+		stillAsking := time.Now().Add(time.Hour)
+		h.agent.ration.ask(0, want{adoptsFrom}, 0, stillAsking)
+		h.agent.ration.ask(1, want{adoptsFrom}, 0, stillAsking)
+
+		if got := h.passOnSignatures(); got != isOfUse {
+			t.Errorf("with signatures for height %d, the holder is satisfied: %v", signedHeight, got)
+		}
+	}
+}
+
+// silence is a mesh that carries nothing.
+type silence struct{ mesh.Network }
+
+func (silence) Broadcast(mesh.Kind, []byte) {}

@@ -106,11 +106,20 @@ func (d *donor) askedSince(v unit.Validator, t time.Time) bool {
 }
 
 // askingPower is the power of the validators that are asking for a book.
-func (d *donor) askingPower() (power int64) {
+func (d *donor) askingPower() int64 {
+	return d.powerAsking(func(*asker) bool { return true })
+}
+
+// powerAskingAfter is the power of those that are asking for a book, and cannot use a checkpoint as old as that height.
+func (d *donor) powerAskingAfter(height unit.Height) int64 {
+	return d.powerAsking(func(a *asker) bool { return a.from > height })
+}
+
+func (d *donor) powerAsking(counts func(*asker) bool) (power int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for v := range d.Genesis.Validators {
-		if d.ration.askers[v].asking(time.Now()) {
+		if a := &d.ration.askers[v]; a.asking(time.Now()) && counts(a) {
 			power += d.Genesis.Validators[v].Power
 		}
 	}

@@ -95,23 +95,35 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 			return err
 		}
 		offers := s.survey()
-		best, donors := offers.best(s.Replica.CanAdopt)
-		if donors == nil {
-			best, donors = s.certified.newest(offers, s.Replica.CanAdopt)
-		}
-		if donors != nil {
-			s.adopt(ctx, best, donors)
+		if s.tryCheckpoint(ctx, offers) {
 			waiting = despair{}
 			continue
 		}
 		state := s.Head.Load().State
-		overdue := waiting.enough(offers, time.Now())
+		overdue := waiting.enough(offers, time.Now()) && !s.certified.hasPutOff()
 		mayGetCopy := s.copies.seek(ctx, overdue, s.ask)
 		if at := s.Replica.Position.Load(); overdue && !mayGetCopy && !at.HasBook && !at.Restoring {
 			s.resets.sign(state)
 		}
 	}
 	return nil
+}
+
+// tryCheckpoint fetches a checkpoint that f+1 offer, or else one that they have signed. It reports whether there was one to try.
+func (s *seeker) tryCheckpoint(ctx context.Context, offers survey) bool {
+	if best, donors := offers.best(s.Replica.CanAdopt); donors != nil {
+		s.adopt(ctx, best, donors)
+		return true
+	}
+	best, donors := s.certified.newest(offers, s.Replica.CanAdopt)
+	if donors == nil {
+		return false
+	}
+	adopted := s.adopt(ctx, best, donors)
+	if !adopted {
+		s.certified.failed()
+	}
+	return true
 }
 
 // ask leaves out the peers whose chunks could not arrive, so that they write none.
@@ -124,14 +136,15 @@ func (s *seeker) ask() {
 	}
 }
 
-func (s *seeker) adopt(ctx context.Context, c checkpoint, donors []unit.Validator) {
+func (s *seeker) adopt(ctx context.Context, c checkpoint, donors []unit.Validator) (adopted bool) {
 	began := time.Now()
 	if err := s.fetch(ctx, c, donors, func(r io.Reader) error { return s.Replica.Adopt(c.Height, r) }); err != nil {
 		s.Logger.Warn("could not fetch a checkpoint", "height", c.Height, "err", err)
-		return
+		return false
 	}
 	s.rest.begin(time.Now())
 	s.Logger.Info("recovered the book", "height", c.Height, "chunks", c.Chunks.Count, "took", time.Since(began))
+	return true
 }
 
 // survey is what each validator that answered says that it has.
