@@ -29,3 +29,7 @@ Both need f liars and one more fault.
 ## Tests
 
 `TestWhenABlockIsForgotten` for the wait. `TestTheBookSurvivesOneLiarAndOneLostDisk` shows what remains, and is marked as expected to fail.
+
+## Attempts to break the fix
+
+The rules for giving up a book were attacked by reading only, with liars that advertise any height or fall silent. No way was found to make f+1 honest books give up while their batches come or their holder is silent.

@@ -33,3 +33,7 @@ If a quorum's clocks are wrong together, which in a network of one is any wrong 
 
 On four real processes, two clocks were a year ahead for 20 s. Orders filled afterwards, before and after a restart of all, and the earlier fill was still listed.
 The adversary now steps clocks. With the fix undone (`8-postdated-cut`), it found the bug in 4 of 12 such seeds. With the fix, 71 of 71 passed.
+
+## Attempts to break the fix
+
+The rule was attacked by reading only, for a halt on a locked block or among clocks that differ. None was found: a lock has a quorum's prevotes, which release the proposal, and late rounds offer blocks with no date.

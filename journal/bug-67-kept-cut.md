@@ -33,3 +33,8 @@ A proposer whose clock is about 3 s slow loses its turns. No format changed.
 - `TestLiarsCannotCommitACutLongAfterItWasWitnessed` failed before, and passes. The shorter stall alone might pass it, so `TestACertificateIsNotEnoughForACutThatIsFarFromTheClock`
   and `TestACutThatHasBeenKeptIsOutdated` show the rule itself.
 - `TestLiarsCannotKeepAnEndorsementForALaterRound` shows what is left, in the count of votes alone, and is expected to fail.
+
+## Attempts to break the fix
+
+The rule for old cuts was read for a halt on a locked block or on slow hosts, and none was found. `TestLiarsCannotCommitACutLongAfterItWasWitnessed` used to skip itself if its one taker
+missed the liar's block. It now sends a taker for every cut, and fails if it cannot be set up.

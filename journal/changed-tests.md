@@ -316,3 +316,24 @@ These are the changes that came with bugs 13, 27, 35, 62 to 64, 68 to 70, 74, 79
 | `TestABidThatFullBlocksShieldDoesNotSetFunding` | Its seller has $1,000 | It stands. A rich seller now gets through, and then no bid is shielded |
 | The ledger's model, on old orders | Accepts `order_closed` for an order older than its account, or between two old filled orders | It stands. The first is exact. The second allows either answer, but only for a probe's taker, and with that code |
 | `TestTheLargestBlockFits`, and two planted bugs | The list of switches, and a renamed variable | As strict |
+
+## The tests of turns and of catching up
+
+Somebody who wrote none of them read each change against what it replaced. Fourteen files of the reviews' tests on whole validators were compared with their patches, line by line.
+No limit was raised, and no wait or seed was changed.
+
+| Change | Verdict |
+|---|---|
+| `TestTheDeadlineGrowsWhileTurnsFailAndShrinksAgain` | The old one asserted bug 44. The new one is as exact at every turn, and `TestTheDeadlineGrowsSoonWhileAThirdOfTheBooksTrail` keeps the old schedule where it still holds |
+| `TestNoConstantCapsAFastMachine` | The old one asserted bug 78. But with 20 ms blocks, nothing showed any more that the new cap is not too low at the usual interval. `TestOnlyWhatBlocksCarryCapsAFastMachineAtTheUsualInterval` now does |
+| The simulator's stand-in for the engine | It copies two rules of the real one, and no check changed |
+| `TestOnlyCommittedBatchesAreRationed` | It stands. The old assertion is kept for a block that most books have followed, and the new rule has its own |
+| `TestWhenABlockIsForgotten` | The old row asserted bug 14. The new one is watched for a day, and an added row keeps the case that must still end |
+| The simulator's `reformIfStuck`, and the adversary's excuse for a pruned survivor | Both are gone, which is stricter. The two planted bugs that were edited still remove what their names say |
+| The five files of tests of stalls | They differ from their patches only in running with the saved books both kept and removed, and in one kept record of signatures. Without that record, the validator is in bug 4's case and must wait |
+| The adversary's wrong clocks | A validator counts as faulty only while its clock is wrong, and only in the new seeds. The check of a cut's date is new, and holds in all seeds |
+| The adversary's drips and lost books | These were not declared. A halt is excused only during a drip, which has more than f faults, and neither excuses a reset |
+| `TestLiarsCannotCommitACutLongAfterItWasWitnessed` | It could skip itself. It now tries its set-up at every cut, and fails if that never works |
+
+The adversary's four new scenarios take about a fifth of its seeds from the old ones, so the same number of seeds now draws fewer random lies. Those of clocks and of credit
+are seeds 10 and 20 of every twenty, which the eight seeds of CI do not reach.

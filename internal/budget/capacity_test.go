@@ -210,3 +210,10 @@ func TestCheapWorkDoesNotRaiseTheCapacityBeyondWhatBlocksCarry(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWhatBlocksCarryCapsAFastMachineAtTheUsualInterval(t *testing.T) {
+	const rate = 4 * lane.MaxBlockWork * 2 / 3 // of four of the largest blocks a second; a budget is at most 70% of a capacity
+	if got := bounded(newMachine(New(validators)).repeat(calm(rate, 50), 100), validators); got < rate {
+		t.Errorf("the budget is %d for a machine that carries %d with half of its cores", got, rate)
+	}
+}

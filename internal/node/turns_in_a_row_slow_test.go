@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -132,7 +131,6 @@ type cutKeeper struct {
 	taker func()
 	kept  chan [][]byte
 	held  chan struct{} // closed once the cut is kept
-	once  sync.Once
 }
 
 type cutKeeperLanes struct {
@@ -142,7 +140,7 @@ type cutKeeperLanes struct {
 
 func (l cutKeeperLanes) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
 	if l.armed.Load() {
-		l.once.Do(l.taker)
+		l.taker() // for every cut, since one may be lent or given up
 	}
 	return l.Lanes.Choose(from, credits, room)
 }
@@ -201,7 +199,7 @@ func TestLiarsCannotCommitACutLongAfterItWasWitnessed(t *testing.T) {
 			await(t, "a receipt", w.apis[v].Submit, request, func(r *pb.SubmitResponse) bool { return r.Receipts[0].Received })
 		}
 	}
-	quote := sign("ana", testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 100, Expiry: 10_000}))
+	quote := sign("ana", testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 10_000, Expiry: 10_000}))
 	send(quote, w.turns[0])
 	w.status(func(s *pb.GetStatusResponse) bool { return s.BookOrders == 1 })
 
@@ -209,8 +207,8 @@ func TestLiarsCannotCommitACutLongAfterItWasWitnessed(t *testing.T) {
 	k.armed.Store(true)
 	select {
 	case <-k.held:
-	case <-time.After(30 * time.Second):
-		t.Skip("the first liar made no block with a fill, so the test shows nothing")
+	case <-time.After(2 * time.Minute):
+		t.Fatal("the test could not be set up: the first liar made no block with a fill")
 	}
 	height := w.status(nil).Height
 	send(sign("ana", envelope.Action{Kind: envelope.Cancel, Target: quote.Nonce}), w.turns[:n-liars]...)
