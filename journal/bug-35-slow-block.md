@@ -64,7 +64,4 @@ had a post-only order dropped with `would_cross`; and a modification by client i
 Before those fixes, 48 seeds of 300 signed blocks with room for one order or none, with wallets, halts, stacked blocks and restores, found no two books or checkpoints that differ, no block that a voter refuses, and no order that ends twice.
 Dead orders still show in the depth and in their account's list until they are swept, as the rules say.
 
-
-## Attempts to break the fix
-
 Overtime was attacked by reading only. False `progress` messages, for any height or proposer, earn nothing unless an honest witness reports as much, and a second request in a round earns nothing.

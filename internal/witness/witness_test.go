@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -273,6 +274,11 @@ func TestAProposerWithTwoHeightsInARowKeepsTheBlockThatItHasReady(t *testing.T) 
 	n.send(1, "ana", order(unit.Sell), 0)
 	first := n.propose(0)
 	ready, v := n.prepare(1, first), n.validators[1]
+	// Two others are enough to certify the block. This test's turns would not let its proposer take it up after the commit.
+	meshtest.Eventually(t, "it has witnessed its own block", func() bool {
+		header, err := wire.Decode[block.Header](ready[0])
+		return err == nil && slices.Contains(v.signedHeaders.Load(), header.Hash())
+	})
 	n.decide(0, first)
 	var own voter.Head
 	meshtest.Eventually(t, "it has matched its own block", func() bool {
