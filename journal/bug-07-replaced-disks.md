@@ -47,3 +47,10 @@ Replaying the skipped blocks would also have made the notes. It was rejected, be
 - On real processes, after all four disks were replaced in turn, all four validators had the transfer, its outcome, the signed orders and the filled order.
 - `internal/recovery/backfill_test.go`: every part beside a liar, no terms on one peer's word, a change to each byte of a block, a block of over 32 MiB, and peers that stall.
 - `internal/history/mend_test.go`, and `TestTheWaitForReadyLastsUntilTheBackfillHasEnded`.
+
+## Attempts to break the fix
+
+A second reading found two holes, each shown by a test that failed and now passes.
+A peer whose book only trailed said that it lacked a block's terms, and with one liar's denial the newcomer gave up those terms and finished orders for good; such a peer now says that it cannot tell yet
+(`TestNothingIsGivenUpBecauseAPeersBookTrails`). And the index mended a hole only from its top, so one block whose outcomes nobody had hid every older finished order; the hole is now split there
+(`TestABlockWhoseOutcomesAreLostHidesNoOlderOrder`). The first costs time: `--wait ready` can now wait for a peer's book.

@@ -23,3 +23,7 @@ About 7 kB for ever, by arithmetic with 60 validators, for each block that has a
 
 `TestAWithdrawalsReceiptOutlivesKeepBlocks` and `TestAWithdrawalsReceiptOutlivesThePruningOfOldBlocks` failed, and pass.
 `TestAReceiptOutlivesKeepBlocksAndTheReplacementOfEveryDisk` and `TestReceiptsAreFetchedWhateverKeepBlocksIs` cover the fetching.
+
+## Attempts to break the fix
+
+The writing, pruning and fetching of receipts were read for a crash, a jump or a liar's page that loses one or stores a false one. None was found, and no new test was run.

@@ -27,3 +27,7 @@ A disk sized by the guide does not have that room once the index is full.
 ## Tests
 
 `TestARebuildKeepsWhatTheArchiveCannotGiveAgain` and `TestDamageTakesOnlyWhatCannotBeRead`, on an index of some days whose archive has only the last 60 blocks.
+
+## Attempts to break the fix
+
+The rewind and the salvage were read for a crash at each rename and write, and no loss was found. No new test was run.

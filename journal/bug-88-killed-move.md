@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `TestAKillWhileDataIsMovedDoesNotPartTheStores` failed, and passes with its three controls. `TestAKillWhileTheEmptyStoresAreRemovedStillBringsTheOldOnesBack` covers the way back.
+
+## Attempts to break the fix
+
+The setting aside and putting back of the stores were read for a crash between any two renames, and no loss was found. No new test was run.

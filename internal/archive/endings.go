@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -76,6 +78,19 @@ func (a *Archive) encodedEndings(h unit.Height) ([]byte, error) {
 		return book.encodeEndings(), nil
 	}
 	return a.bookStore.get(numbered(endingsSpace, h))
+}
+
+// LastEndings is the greatest height, from low to high, of a block of which any ending is here. It is 0 if there is none.
+func (a *Archive) LastEndings(low, high unit.Height) (last unit.Height, err error) {
+	err = a.bookStore.scan(endingsSpace, func(it *pebble.Iterator) {
+		for it.SeekLT(numbered(endingsSpace, high+1)); it.Valid() && heightOf(it.Key()) >= low; it.Prev() {
+			if count := wire.NewReader(it.Value()).Count(math.MaxInt32); count > 0 {
+				last = heightOf(it.Key())
+				return
+			}
+		}
+	})
+	return last, err
 }
 
 // pruneEndings drops those of the blocks that are no longer kept.

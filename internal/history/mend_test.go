@@ -11,7 +11,8 @@ import (
 )
 
 // backfill gives v the blocks of its gap from a donor, with their notes, and one of the parts that come from the book.
-func (v *validator) backfill(donor *validator, part archive.Part) {
+// That part is left out for the heights in lost.
+func (v *validator) backfill(donor *validator, part archive.Part, lost ...unit.Height) {
 	gap, _, err := v.archive.Gap()
 	v.check(err)
 	for ; gap.To >= gap.From; gap.To-- {
@@ -19,7 +20,7 @@ func (v *validator) backfill(donor *validator, part archive.Part) {
 		record := must(archive.DecodeBlock(gap.To, export(archive.Blocks)))
 		v.check(v.archive.Fill(gap, []*archive.Record{record}))
 		switch {
-		case record.Header.Statements.Count == 0:
+		case record.Header.Statements.Count == 0, slices.Contains(lost, gap.To):
 		case part == archive.Terms:
 			v.check(v.archive.PublishFetched(record, export(archive.Statements)))
 			v.check(v.archive.FillTerms(record, export(archive.Terms)))
@@ -95,4 +96,28 @@ func TestOrdersThatFilledComeBackFromTheirEndings(t *testing.T) {
 	same(t, "causes", causes(gaps), []Cause{UnfilledPruned})
 	unfilled := func(o Order) bool { return o.Filled == 0 }
 	same(t, "orders that filled", slices.DeleteFunc(orders, unfilled), slices.DeleteFunc(truth, unfilled))
+}
+
+// A block's outcomes can be lost on every validator, as those of the last block before a reset may be.
+func TestABlockWhoseOutcomesAreLostHidesNoOlderOrder(t *testing.T) {
+	c := newChain(t, 9, minute)
+	options := Options{Keep: forever.Keep, KeepUnfilled: time.Minute}
+	donor, v := c.validator(forever).run(), c.validator(options)
+	c.grow(40)
+	lost := c.height() - 5
+	for c.blocks[lost].book == nil || len(c.blocks[lost].book.Statements) == 0 {
+		lost--
+	}
+	v.check(v.archive.Jump(c.state, c.height()))
+	v.boot(options)
+	c.grow(10)
+	v.run().follow().backfill(donor.follow(), archive.Endings, lost)
+	v.growUntilMended()
+
+	orders, gaps := all(t, v.Orders, ana, Page{Limit: MaxLimit})
+	truth := c.orders(ana, block.Status.Ends)
+	honest(t, "orders", orders, gaps, truth)
+	same(t, "causes", causes(gaps), []Cause{Missed, UnfilledPruned})
+	excused := func(o Order) bool { return o.Filled == 0 || o.Height == lost }
+	same(t, "orders that filled", slices.DeleteFunc(orders, excused), slices.DeleteFunc(truth, excused))
 }

@@ -209,9 +209,12 @@ func (s *stream) mend() error {
 	i := open[s.mending%len(open)]
 	p, h := s.progress, s.holes[i]
 	g, resets, err := s.refetch(&h)
-	if err != nil || h == s.holes[i] {
-		s.mending++
+	if err != nil {
 		return err
+	}
+	if h == s.holes[i] {
+		s.mending++
+		return s.splitHole(i)
 	}
 	p.holes = slices.Clone(s.holes[:i])
 	if h.high >= h.low {
@@ -225,6 +228,31 @@ func (s *stream) mend() error {
 		return err
 	}
 	return s.store(p, g)
+}
+
+// splitHole is for a hole whose top cannot be read. A block's outcomes may be lost for good, and that must not hide the
+// orders that ended before it. So if the archive has any of those, their part becomes a hole of its own.
+func (s *stream) splitHole(i int) error {
+	if s != s.index.orders || len(s.holes) == maxHoles {
+		return nil
+	}
+	whole := s.holes[i]
+	height, err := s.index.archive.LastEndings(whole.low, whole.high-1)
+	if err != nil || height == 0 {
+		return err
+	}
+	r, _, err := s.fetch(height)
+	if notKept(err) || errors.Is(err, archive.ErrNotYet) {
+		return nil
+	} else if err != nil || r.Time >= whole.To {
+		return err
+	}
+	older := hole{Gap{whole.From, r.Time, Missed}, whole.low, height}
+	newer := hole{Gap{r.Time + 1, whole.To, Missed}, height + 1, whole.high}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.holes = slices.Concat(s.holes[:i], []hole{older, newer}, s.holes[i+1:])
+	return nil
 }
 
 // refetch makes a segment of the top of a hole, and shrinks the hole by it. It also returns

@@ -88,6 +88,8 @@ func NewBackfill(cfg Config, a *archive.Archive, txs archive.TxsSource, peers in
 	return b
 }
 
+func comesFromTheBook(part archive.Part) bool { return part >= archive.Statements }
+
 func needsVouching(part archive.Part) bool { return part == archive.Terms || part == archive.Endings }
 
 func neverGivenUp(part archive.Part) bool { return part == archive.Receipts || part == archive.Blocks }
@@ -291,7 +293,7 @@ func (b *Backfill) ask(ctx context.Context, s *search) error {
 	}
 	items = items[:min(uint64(len(items)), g.To-g.From+1)]
 	if len(items) == 0 {
-		items = page{nil}
+		return nil // The peer cannot tell yet, and is asked again in its turn.
 	}
 	for i, item := range items {
 		if len(item) == 0 || g.Hashes {

@@ -110,6 +110,29 @@ func (p *past) lie(v int) {
 	p.peers[v] = m
 }
 
+// deny has a validator say at once that it lacks whatever it is asked for.
+func (p *past) deny(v int) {
+	m := p.net.Listen(v)
+	m.Handle(mesh.KindGetPage, mesh.Decoded(func(from unit.Validator, g *getPage) {
+		nothing := make(page, g.To-g.From+1)
+		m.Send(int(from), mesh.KindPage, (&piece{getPage: *g, Bytes: nothing.Append(nil)}).Append(nil))
+	}))
+	m.Start()
+	p.peers[v] = m
+}
+
+// awaitQuestions returns once the newcomer has asked a peer about a part and turned to another, or has ended its backfill.
+func (p *past) awaitQuestions(peer unit.Validator, part archive.Part, b *Backfill) {
+	wasAsked := false
+	meshtest.Eventually(p.t, "the peer to be asked", func() bool {
+		status := b.Status()
+		isAsked := b.asked.Load() == peer
+		seeksOnlyPart := len(status.Fetching) == 1 && status.Fetching[0].Part == part
+		wasAsked = wasAsked || isAsked && seeksOnlyPart
+		return wasAsked && !isAsked || status.Begun && len(status.Fetching) == 0
+	})
+}
+
 func (p *past) verify() Verify {
 	key := p.Genesis.Validators[0].Key
 	return engine.NewCommits(testkit.ChainID, []engine.Validator{{PubKey: key[:], Power: 1}}).Verify
@@ -198,6 +221,32 @@ func TestWhatNoCommitProvesIsNotTakenFromOnePeer(t *testing.T) {
 		t.Error("it took terms on one peer's word")
 	}
 	p.serve(2, p.Archive, p.Txs)
+	p.awaitEnd(b)
+	p.mustHave(2, archive.Terms, archive.Endings)
+}
+
+// A peer's book trails under load, and while it is replayed after a restart. With the liar's denial, that peer's
+// "I lack it" would leave too few to vouch, and the newcomer would never ask again.
+func TestNothingIsGivenUpBecauseAPeersBookTrails(t *testing.T) {
+	p := newPast(t, archive.Options{})
+	p.deny(0)
+	p.serve(1, p.Archive, p.Txs)
+	trailing := p.open(archive.Options{FS: vfs.NewMem()})
+	p.serve(2, trailing, p.Txs)
+	b := p.fill()
+	p.awaitQuestions(2, archive.Terms, b)
+
+	for height := range unit.Height(pastBlocks + 1) {
+		record, err := p.Archive.Block(height + 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		book, err := p.Archive.Book(record)
+		if err != nil {
+			t.Fatal(err)
+		}
+		trailing.PublishBook(book.Height, book.Statements, book.Terms, book.Depth)
+	}
 	p.awaitEnd(b)
 	p.mustHave(2, archive.Terms, archive.Endings)
 }

@@ -139,6 +139,7 @@ func (m *piece) Read(r *wire.Reader) {
 }
 
 // A page is as many items as its sender cares to give. One that the sender lacks is empty.
+// It ends before an item that the sender's book has yet to reach, so it may have none.
 type page [][]byte
 
 func (m *page) Append(b []byte) []byte {
