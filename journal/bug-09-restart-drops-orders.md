@@ -30,3 +30,11 @@ which is over the lab's 15 s. The peak was not run. The data folder's format cha
 - The tests of `internal/savedbook`, `internal/replica/disk_test.go` and `internal/archive/steps_test.go`.
 - The simulator, the adversary, the lab's checker and the audit now refuse a reset unless a disk was harmed. The simulator finds the planted bug `cuts-are-not-synced`.
   Where they want a reset, they remove the saved books.
+
+## Attempts to break the fix
+
+The order of syncs was read for a crash at each step, for a second crash, and for a reset or a jump during the replay, and no loss was found there.
+Two faults in reading saved cuts back were shown by tests that failed and now pass: the timer that gives up a book ran while the book's own disk was still being read, so disks that all stalled
+for 20 s could have ended in a reset (`TestABookIsNotGivenUpWhileItsOwnDiskIsBeingRead`); and a cut that committed only after the replay was sought from peers but not on the own disk
+(`TestACutThatCommitsOnlyAfterARestartIsReadFromTheOwnDisk`). A jump and then a restart of all, on whole validators, loses nothing (`TestTheBookOfAValidatorThatJumpedOutlivesARestartOfAll`),
+unless every other book is lost too, which is [bug 38](bug-38-too-few-books.md).

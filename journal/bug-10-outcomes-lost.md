@@ -29,3 +29,7 @@ That of [bug 9](bug-09-restart-drops-orders.md). A validator that did not witnes
 `TestACommittedTransferHasAnOutcomeAfterEveryValidatorCrashes`, `TestAnOutcomeThatAClientWasToldSurvivesAPowerCut`, `TestOutcomesAreShownOnlyOnceTheirCutIsOnDisk` and
 `TestACheckpointWaitsForItsOutcomesAndTheBookDoesNotRunFarAhead`. The simulator, the lab's checker and the audit refuse a block with no outcomes unless a disk was harmed.
 Twenty rounds of killing four real processes during a stream of transfers lost none. Before, the first round did.
+
+## Attempts to break the fix
+
+The paths by which a checkpoint frees batches were read for one that does so before their outcomes are synced. None was found, and no new test was run.

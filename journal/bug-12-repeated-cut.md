@@ -24,3 +24,7 @@ The list of each file's batches is kept in memory, at about 150 bytes a batch. T
 ## Tests
 
 `TestACutThatIsAskedForRepeatedlyDoesNotPushOutACommittedOne`, `TestATornCutIsSavedAgain` and `TestTheCutsSinceTheCheckpointAreKeptWhateverTheirSize`.
+
+## Attempts to break the fix
+
+The cut log was read for a cut that is freed or written over while a checkpoint, an anchor or a peer needs it, and for files that pile up. Neither was found, and no new test was run.

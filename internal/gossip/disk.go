@@ -29,6 +29,11 @@ func (g *Gossip) awaitsReload(gap lane.Gap) bool {
 	return g.reloaded < gap.Height && gap.Height <= g.cfg.Cuts.Restored()
 }
 
+// isReloading reports whether a committed block lacks batches for which this validator's own disk has yet to be read.
+func (g *Gossip) isReloading(height unit.Height) bool {
+	return slices.ContainsFunc(g.store.AppendGaps(nil), func(gap lane.Gap) bool { return gap.Height == height && g.awaitsReload(gap) })
+}
+
 // reloadLoop reads saved cuts back into the store, as far ahead of the book as peers would be asked for them.
 // What the disk lacks, or has damaged, is then pulled like any other gap.
 func (g *Gossip) reloadLoop(ctx context.Context) {

@@ -20,11 +20,15 @@ const (
 // Forgotten reports whether the batches of the block at height are no longer to be had. A book that waits for them
 // should keep asking. A blank book is one that has followed no cut since genesis or a reset.
 //
-// It is false for as long as the batches keep arriving, however slowly. It is also false for as long as a validator
-// that may have them is silent, if the books that wait for them are enough to trade. Nothing else keeps it false.
+// It is false for as long as the batches keep arriving, however slowly, or are being read from this validator's own
+// disk. It is also false for as long as a validator that may have them is silent, if the books that wait for them are
+// enough to trade. Nothing else keeps it false.
 func (g *Gossip) Forgotten(height unit.Height, blank bool) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.isReloading(height) {
+		return false
+	}
 	c := census{blank: blank, gathered: g.store.BytesOf(func(h unit.Height) bool { return h == height })}
 	validators, now := g.cfg.Genesis.Validators, g.now()
 	for i := range g.peers {
