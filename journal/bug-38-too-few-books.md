@@ -1,6 +1,6 @@
 # Bug 38: trading stops for as long as too few books are in touch
 
-**Status: fixed.**
+**Status: partly fixed.** A book that was fetched since the last anchor is not yet enough by itself.
 
 ## How it showed
 
@@ -50,3 +50,7 @@ One liar of four kept two validators without a book for the 90 s that were watch
 (a third case of `TestALiarCannotKeepOthersFromTheLastHonestBook`, and `TestLiarsCannotKeepASeekerBusyWithOldSignatures`). Liars could also content the last holder with signatures for a checkpoint
 too old for the askers, so that it neither wrote a copy nor abstained (`TestAHolderIsNotSatisfiedWithSignaturesThatTheAskersCannotUse`); the reset that could follow was not run. Both are fixed.
 Reading found no way to pass off a false book, or to get a holder's consent without an honest validator's.
+
+A validator jumped and fetched a book, and the other three then lost theirs before the next anchor was signed. The book was reset, though an honest validator had all of it on disk.
+This is the limit that is listed under Cost, and `TestTheBookOfAValidatorThatJumpedIsEnoughByItself` now shows it as an expected failure.
+No fix was tried; one would be for the donors of a checkpoint to sign it as an anchor, and for the fetcher to keep it as its own.
