@@ -337,3 +337,22 @@ No limit was raised, and no wait or seed was changed.
 
 The adversary's four new scenarios take about a fifth of its seeds from the old ones, so the same number of seeds now draws fewer random lies. Those of clocks and of credit
 are seeds 10 and 20 of every twenty, which the eight seeds of CI do not reach.
+
+## The tests of the saved book and the stores
+
+Somebody who wrote none of them read each change against the test that it replaced. No limit or wait was made longer. One workload had been overlooked, and is strict again.
+
+| Change | Verdict |
+|---|---|
+| `workloads/audit/crash-after-reset.toml`, which was not changed | **Weaker, and now restored.** Its crashes no longer reset the book, so it had ceased to test a crash after a reset. Both are now `lost_book`, at the same times |
+| `TestAClientLearnsThatTheBookWasLost` (b73660f) | It stands. The old one needed a kill to lose the book, which was bug 9. It removes the saved books and asserts the same, and a new test covers the mere kill |
+| The simulator's `lost book` (b73660f) | It is stricter: two new checks, and none removed. A new kind of fault changes what each seed draws, but the old kinds are all still drawn |
+| The lab's and the audit's rules for resets and lost outcomes, and the story's `lost_book` (6c3222d) | They are stricter. The story's reset had no cause, which is now a fault. The added fault lasts no time, so it excuses no stall |
+| Crashes that became `lost_book` in six workloads (6c3222d) | They stand. Each keeps its time and its validators, and again forces the fetch or the reset that it was there for |
+| The adversary's restarts and disasters (6c3222d) | They are as strict, and a disaster that harms no disk may no longer reset. Its measured restarts all fetch a book, so it puts no bound on the time of a replay |
+| Checkpoints every 32 blocks in the simulator and the adversary (a6e8d73) | It adds coverage. The real period is met by `TestOrdersStopsTWAPsAndADeadManSwitchSurviveAPowerCutOfAll` |
+| The lab's estimate of room (18a6c5e) | It judges nothing |
+| `TestEmptyValidatorSyncsItsStateVotesAndFetchesThePast` (bbf317c) | It is stricter. The old one required bug 7. The new one compares every block with its transactions, and still proves that a jump landed on block 15 or later |
+| The lab's `same_chain` and its collector (2d0a730) | They are stricter. Two excuses are gone, the collector's patience is as it was, and a block that still lacks its transactions fails the run |
+| `FuzzMessages`, the forged pages and history's harness (bbf317c) | They only follow the new formats |
+| `TestABlockLargerThanAMessageComesInPieces` (66ac028) | It is stricter: it moved to the slow tests, and no longer asks again until it is answered |
