@@ -1,0 +1,27 @@
+# Bug 92: an open socket is shown an old book while its node catches up
+
+**Status: open.**
+
+## How it showed
+
+In [the check of the promises](../audit/results.md), the storm's schedule `observers` with seed 285785 cut two observers and their upstream off from the quorum for 4.7 s.
+As they caught up, three of Hyperliquid's sockets were sent an `l2Book` that the chain had left 5.0 s before. P90 allows 4 s.
+The message had its own true time, and on the socket that was traced a newer book followed 49 ms later.
+
+## Cause
+
+The fix of [bug 22](bug-22-stale-answers.md) confirms a subscription only as it begins. After that, `feed.show` relies on the lease and on `BookLag`.
+The record does not say which of them let this message through. The test shows one way: the missed blocks arrive together, so the newest renews the lease,
+and the book has only just begun to trail, though the block that it is at is old. The only other bound is 10 s on the block's age.
+
+## Fix
+
+None has been tried. A state replaces the last, so the feed could leave out the state of a block that is old.
+
+## Cost
+
+None so far.
+
+## Tests
+
+`TestASocketIsNotShownTheBookOfABlockThatTheChainLeftLongAgo` is marked as an expected failure.
