@@ -54,6 +54,15 @@ export function report({ cases, broken, figures }) {
   return Object.keys(broken).length ? 1 : 0;
 }
 
+// cancelWentAhead is whether an earlier block carried out only the cancel in this request's replacement of an order.
+// A validator that sheds the placement asks for that, and the new order is placed if the request later comes whole.
+function cancelWentAhead(j, old, request) {
+  const REPLACED = 26,
+    end = old?.end,
+    cameFirst = (attempt) => attempt.sentAt <= j.blocks[end.height - 1].seenAt;
+  return end?.status === "cancelled" && end.reason === REPLACED && request.attempts.some(cameFirst);
+}
+
 function chain(j) {
   const { record, check } = j;
   j.blocks = [];
@@ -389,7 +398,11 @@ function replay(j) {
       check(19, !a.end && o.filled <= totalOf(a), "ended twice, or a false total", where);
       if (first && a.replaces && !ENDS.includes(o.status)) {
         const old = j.actions.get(`${a.account}:${a.replaces}`);
-        check(58, cancelled.has(old), "a replacement that ended nothing", where);
+        check(58, cancelled.has(old) || cancelWentAhead(j, old, r), "a replacement that ended nothing", where);
+        if (old) {
+          check(58, !old.successor, "two replacements of one order were placed", where);
+          old.successor = a;
+        }
       }
       if (!ENDS.includes(o.status)) {
         a.since ??= height;
