@@ -173,7 +173,7 @@ added or tightened test, were all caught. One of them, folding IDs that can stil
 A reviewer who wrote none of Halyard, and none of its checkers, listed the promises from the requirements, the README and `docs/`.
 It then made 14 runs of [the audit](../audit/README.md) and three of the lab alone, two to five at a time on a shared machine of 32 cores, whose load often stood near 50.
 The lab's clients were at most 9 ms late at p99 in the 14. It changed no schedule, limit, checker or validator code.
-[The results](../audit/results.md) have each run's seed and each row's count. Four of the runs were on fadff42, and the rest on bf98cf0.
+`git show af213d3:audit/results.md` has each run's seed and each row's count. Four of the runs were on fadff42, and the rest on bf98cf0.
 
 **No answer was wrong, and nothing confirmed was lost. `trading` broke once, and is not fixed.** Two more runs failed by the checker's mistake.
 
