@@ -10,10 +10,109 @@ things stood when it was written; [docs/](../docs/architecture.md) says how they
 | Consensus | [how votes travel](consensus-gossip.md), [overlapping the witness round](overlapping-the-witness-round.md), [voting on one's own match](voting-on-ones-own-match.md), [passing over proposers](passing-over-proposers.md), [the order of turns](order-of-turns.md), [deadlines for proposers](proposer-deadlines.md), [whose word counts about a height](whose-word-counts.md), [the engine's layout](engine-layout.md), [checking blocks before CometBFT does](block-intake.md), [a report for its maintainers](cometbft-report.md) |
 | The book | [its layout](book-layout.md), [order ids](order-ids.md), [exits](exits.md), [TWAP orders](twap.md), [bounds on matching](matching-bounds.md), [sharing a block](sharing-a-block.md), [real depth and funding](real-depth.md), [outcomes that name their envelope](outcome-fingerprints.md), [the speed of matching](matching-speed.md), [matching on several cores](parallel-matching.md), [winning back what new rules cost](winning-back-the-peak.md), [placements on several cores](parallel-placements.md), [cheaper fills](cheaper-fills.md), [giving way to a match](giving-way-to-a-match.md) |
 | The ledger | [its state](ledger-state.md), [records of orders, and the price of a gigabyte](order-records.md), [liquidation](liquidation.md), [the rules of risk](risk-rules.md), [where prices come from](prices.md), [what each theft gained](attack-gains.md), [a second review of the money](second-money-review.md), [a third](third-money-review.md) and [a fourth](fourth-money-review.md), [stops in a reopening book](reopening.md) |
-| Coming back | [restarts](consensus-restarts.md), [lost disks](lost-disks.md), [a lost book](book-recovery.md), [a book that trails](trailing-book.md), [falling behind](falling-behind.md), [memory and restarts under faults](memory-under-faults.md), [outcomes from peers](outcomes-from-peers.md) |
+| Coming back | [restarts](consensus-restarts.md), [lost disks](lost-disks.md), [a lost book](book-recovery.md), [the saved book](saved-book.md), [a book that trails](trailing-book.md), [falling behind](falling-behind.md), [memory and restarts under faults](memory-under-faults.md), [outcomes from peers](outcomes-from-peers.md) |
 | Speed and overload | [the baseline](baseline.md), [what a validator costs](validator-cost.md), [cheaper signatures](signatures.md), [twice the peak, and what still misses](twice-the-peak.md), [earlier figures](earlier-performance.md), [large blocks](large-blocks.md), [faults at the full rate](faults-at-the-peak.md), [past the limit](overload.md), [one budget of work](work-budget.md), [keeping blocks short](short-blocks.md), [carrying copies once](copies.md), [useful cancels without a book, and short halts](cancels-without-a-book.md), [takers at the cap, and liquidations in cancel-only blocks](takers-and-liquidations-at-the-limit.md) |
 | The API | [admission](api-admission.md), [streams](api-streams.md), [a session for each bot](sessions.md), [observers](observers.md), [history](history-index.md), [answers that were wrong](wrong-answers.md) |
 | Hyperliquid's clients | [their signatures](eip712.md), [checking those in batches](wallet-batches.md), [answering them](hyperliquid-answers.md), [their subaccounts](subaccounts.md), [the rest of their calls](hyperliquid-calls.md), [a crowd of them](crowd-benchmark.md) |
 | Traders and operators | [a client that trusts no validator](client-trust.md), [resending cancels](resending.md), [the TypeScript client](typescript-client.md), [the trading screen](web-screen.md), [a wallet on the screen](web-wallet.md), [operators](operators.md), [a new user's trial](new-user.md) |
 | The lab | [its load](lab-load.md), [its relays](lab-relays.md), [across machines](lab-across-machines.md), [long runs](lab-long-runs.md), [judging an overload](lab-overload.md), [drawn workloads](drawn-workloads.md), [what the tests cost](test-cost.md), [its checker](history-checker.md), [recovery and untold lies](lab-recovers.md), [every order type under faults](lab-variety.md) |
 | Finding bugs | [the simulator](simulator.md), [the adversary](adversary.md), [the thief](thief.md), [a surplus from haircuts](haircut-surplus.md), [the ledger's model](ledger-model.md), [liars](liars.md), [planted bugs](planted-bugs.md), [an audit of the promises](fault-audit.md), [a second review of the protocol](second-protocol-review.md), [a third](third-protocol-review.md), [a review of the fault tests](fault-test-review.md), [tests that were changed](changed-tests.md), [a review of our own cryptography](signature-review.md), [the outside audit](audit.md), [attacks](attacks.md), [a second review of lanes and the budget](second-lanes-review.md), [every bug found](bugs.md) |
+
+## The numbered bugs
+
+Our own reviews found these. Each file says how the bug showed, what caused it, how it was fixed or what was tried, what that cost, and which tests show it.
+
+| | Bug | Status |
+|---|---|---|
+| 1 | [Validators on old or empty disks forked the chain](bug-01-lost-disks-fork.md) | fixed |
+| 2 | [A power cut tears a block that clients have seen](bug-02-torn-block.md) | fixed |
+| 3 | [A validator with an intact disk forgot its lock](bug-03-forgotten-lock.md) | fixed |
+| 4 | [A wiped validator signed two votes](bug-04-wiped-validator-signs-twice.md) | fixed |
+| 5 | [Liars that answer pulls slowly have every order dropped](bug-05-dripped-block.md) | fixed |
+| 6 | [Validators that are one block behind throw away their books](bug-06-needless-jump.md) | fixed |
+| 7 | [Replacing disks one at a time erases old blocks, transfers and signed orders](bug-07-replaced-disks.md) | fixed |
+| 8 | [`keep_blocks` destroys the receipts of withdrawals](bug-08-pruned-receipts.md) | fixed |
+| 9 | [A restart dropped every resting order, stop and TWAP](bug-09-restart-drops-orders.md) | fixed |
+| 10 | [Committed outcomes were lost, even one that a client was told](bug-10-outcomes-lost.md) | fixed |
+| 11 | [The only honest holder of a block's batches prunes them](bug-11-sole-holder-prunes.md) | fixed |
+| 12 | [A cut that was asked for again and again pushed committed ones off the disk](bug-12-repeated-cut.md) | fixed |
+| 13 | [A reset disarmed every dead-man switch](bug-13-dead-man-after-a-reset.md) | fixed |
+| 14 | [The book is reset although most honest validators hold it](bug-14-liars-and-a-lost-disk.md) | **partly fixed** |
+| 15 | [`reindex`, or damage to the index, deletes history that cannot be rebuilt](bug-15-reindex-deletes-history.md) | fixed |
+| 16 | [A payment that was made is reported as refused](bug-16-false-refusal.md) | fixed |
+| 17 | [A node that was behind said that there were no fills](bug-17-behind-node-says-no-fills.md) | fixed |
+| 18 | [An order that filled in part is reported as unfilled](bug-18-reset-hides-partial-fill.md) | fixed |
+| 19 | [An order that filled was called cancelled, when asked for by client ID](bug-19-filled-order-called-cancelled.md) | fixed |
+| 20 | [A `modify` that "changed nothing" had cancelled the old order](bug-20-modify-changed-nothing.md) | fixed |
+| 21 | [Hyperliquid's lists and snapshots left out fills, orders and payments in silence](bug-21-lists-with-silent-gaps.md) | fixed |
+| 22 | [A node answered about the present from old state](bug-22-stale-answers.md) | fixed |
+| 23 | [A page of history was called whole when it was not, and paging lost the fills of a busy block](bug-23-page-called-whole.md) | fixed |
+| 24 | [An observer repeated a liar's verdict as its own](bug-24-observer-repeats-verdicts.md) | fixed |
+| 25 | [An observer said "received" of a cancel that nobody had](bug-25-cancel-in-doubt.md) | fixed |
+| 26 | [An order that was said to be shed was placed](bug-26-shed-order-placed.md) | fixed |
+| 27 | [A funded trader's orders filled in a stranger's account](bug-27-orders-in-a-strangers-account.md) | fixed |
+| 28 | [`PastFills` repeats fills, or asks for ever](bug-28-past-fills-repeat-and-loop.md) | fixed |
+| 29 | [A ticket ends while its order rests](bug-29-ticket-ends-while-order-rests.md) | fixed |
+| 30 | [An envelope that is posted twice is reported as refused](bug-30-post-again.md) | fixed |
+| 31 | [The command signs another order than was typed](bug-31-misread-orders.md) | fixed |
+| 32 | [A socket skipped an order's update](bug-32-socket-skips-an-update.md) | fixed |
+| 33 | [Funding that was not paid was listed as paid](bug-33-funding-not-paid.md) | fixed |
+| 34 | [Smaller answers that the documents admitted to be false](bug-34-smaller-false-answers.md) | fixed |
+| 35 | [One block that is too slow to match stops trading for good](bug-35-slow-block.md) | fixed |
+| 36 | [Liars that spend their credit stop trading for good](bug-36-spent-credit.md) | fixed |
+| 37 | [A restart after a lock on a liar's second vote halted the chain](bug-37-unreplayed-polka.md) | fixed |
+| 38 | [Trading stops for as long as too few books are in touch](bug-38-too-few-books.md) | **partly fixed** |
+| 39 | [An empty book from a replayed reset stops trading for ten minutes](bug-39-empty-book.md) | fixed |
+| 40 | [A cut dated in the future stops trading, and erases history](bug-40-postdated-cut.md) | fixed |
+| 41 | [Padded votes run every validator out of memory](bug-41-padded-votes.md) | fixed |
+| 42 | [Streams of old blocks took a node's memory and processor](bug-42-streams-hold-old-blocks.md) | fixed |
+| 43 | [A backlog that came in conflicting orders blocks every cut](bug-43-crossed-backlog.md) | fixed |
+| 44 | [Liars in a row stop trading for minutes, and can have honest proposers passed over](bug-44-turns-in-a-row.md) | **partly fixed** |
+| 45 | [Memory grows without bound while no cut commits](bug-45-heard-orders.md) | fixed |
+| 46 | [An observer that read slowly held gigabytes at its upstream](bug-46-slow-observer-holds-ledgers.md) | fixed |
+| 47 | [The disk fills although `keep_blocks` is set](bug-47-disk-fills.md) | fixed |
+| 48 | [The chain stays halted beside a survivor that has the whole ledger](bug-48-only-survivor.md) | fixed |
+| 49 | [One flipped bit in the block store, and a validator never starts again](bug-49-flipped-journal.md) | fixed |
+| 50 | [One flipped bit silenced a validator that said that it voted](bug-50-flipped-record.md) | fixed |
+| 51 | [A validator or a client stays broken after its clock is right again](bug-51-clock-step.md) | fixed |
+| 52 | [One lying upstream kept an observer out of service](bug-52-observer-held-back.md) | fixed |
+| 53 | [One answer kills a bot](bug-53-one-answer-kills-client.md) | fixed |
+| 54 | [A client never hears an outcome again](bug-54-session-stuck-at-pruned-block.md) | fixed |
+| 55 | [A skipped propose step stalled a restarted validator](bug-55-skipped-propose-step.md) | fixed |
+| 56 | [A jump takes longer as the chain ages](bug-56-slow-jump.md) | fixed |
+| 57 | [A home of another format is taken for damaged, and a genesis that cannot trade is accepted](bug-57-formats.md) | fixed |
+| 58 | [Rationing of checkpoints stops trading](bug-58-rationed-checkpoints.md) | fixed |
+| 59 | [A panic in serving clients ended the validator, and a replay that hung did so at every start](bug-59-panics-and-hung-replays.md) | fixed |
+| 60 | [Repair never resent a vote in a network of four, and a start on a full disk could hang](bug-60-repair-and-full-disk.md) | fixed |
+| 61 | [A network stayed slow after its faults had ended](bug-61-stays-slow.md) | **open** |
+| 62 | [After a pause, stops were sold to a stranger's far bid, or were ended](bug-62-stops-after-a-pause.md) | fixed |
+| 63 | [A stop was kept from the book until its owner was liquidated](bug-63-stop-kept-from-the-book.md) | **partly fixed** |
+| 64 | [An index that was wrong for one block, or stale, was cashed at a bystander's expense](bug-64-wrong-index-cashed.md) | fixed |
+| 65 | [One address could take all subscriptions, query turns or bytes](bug-65-one-address-takes-all.md) | fixed |
+| 66 | [A liar chooses the price limit of a market order](bug-66-false-index.md) | fixed |
+| 67 | [A cut is committed long after it was witnessed](bug-67-kept-cut.md) | **partly fixed** |
+| 68 | [Every TWAP was starved, and wash trades shut out ordinary takers](bug-68-starved-slices-and-takers.md) | fixed |
+| 69 | [A replacement was turned into a cancel, which could end a stop](bug-69-replacement-into-a-cancel.md) | fixed |
+| 70 | [A cancel by client id lost to a fill of its own block](bug-70-cancel-by-name-under-a-used-id.md) | fixed |
+| 71 | [A cancel is forgotten as a halt ends, or refused by a node that is not current](bug-71-cancel-after-halt.md) | fixed |
+| 72 | [Backdated stamps go first in every block](bug-72-backdated-stamps.md) | **partly fixed** |
+| 73 | [A stranger spent an account's allowance for cancels](bug-73-copies-spend-allowance.md) | fixed |
+| 74 | [Money that is only held buys every validator's memory](bug-74-memory-for-little-money.md) | **partly fixed** |
+| 75 | [Voters let a freed wallet's order fill a second time](bug-75-freed-wallet-fills-twice.md) | fixed |
+| 76 | [Signatures for Hyperliquid's mainnet were good here, and ours there](bug-76-mainnet-signatures.md) | fixed |
+| 77 | [A genesis may name keys for which anyone can sign, and attestations outlive their network](bug-77-weak-genesis-keys.md) | fixed |
+| 78 | [Cheap work raises the budget beyond what blocks carry](bug-78-cheap-work.md) | fixed |
+| 79 | [A bid that nobody could reach set the funding rate](bug-79-funding-at-the-cap.md) | fixed |
+| 80 | [A witness no longer checked a block as a voter does](bug-80-witness-checks-as-voter.md) | fixed |
+| 81 | [A destination could write to a terminal, a gift spoiled a withdrawal of everything, and dead orders stayed in the depth](bug-81-three-nuisances.md) | fixed |
+| 82 | [`make model` failed on 8% of its seeds](bug-82-model-fails.md) | fixed |
+| 83 | [Checks that are weaker than their promises](bug-83-weak-checks.md) | **partly fixed** |
+| 84 | [False alarms, and tests that need a quiet machine](bug-84-false-alarms.md) | fixed |
+| 85 | [A kill during a rebuild hides history, and one missing file makes the archive delete its tables](bug-85-killed-rebuild.md) | fixed |
+| 86 | [Receipts, the genesis and configs are empty after a power cut](bug-86-unsynced-files.md) | fixed |
+| 87 | [A replaced validator with a remote signer halted the chain](bug-87-unheard-signature.md) | fixed |
+| 88 | [A kill while data is set aside parts its two stores](bug-88-killed-move.md) | fixed |
+| 89 | [A replacement is called dropped while it can still be placed](bug-89-replacement-called-dropped.md) | fixed |
+| 90 | [A cancel waited behind a question on its socket](bug-90-cancel-behind-a-question.md) | fixed |
+| 91 | [Outcomes are lost if every validator crashes and loses its saved book](bug-91-outcomes-lost-with-every-book.md) | **open** |
+| 92 | [An open socket is shown an old book while its node catches up](bug-92-stale-book-on-a-socket.md) | fixed |

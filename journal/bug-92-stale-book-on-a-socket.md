@@ -1,6 +1,6 @@
 # Bug 92: an open socket is shown an old book while its node catches up
 
-**Status: open.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -16,12 +16,12 @@ and the book has only just begun to trail, though the block that it is at is old
 
 ## Fix
 
-None has been tried. A state replaces the last, so the feed could leave out the state of a block that is old.
+A state replaces the last, so the feed leaves out that of a block whose successor is itself over 2 s old (`feed.wasLeftLongAgo`). Trades, fills and updates of orders are still all sent.
 
 ## Cost
 
-None so far.
+A socket gets no book, price or account state while its node works through old blocks. It gets the present one afterwards.
 
 ## Tests
 
-`TestASocketIsNotShownTheBookOfABlockThatTheChainLeftLongAgo` is marked as an expected failure.
+`TestASocketIsNotShownTheBookOfABlockThatTheChainLeftLongAgo` in `internal/hlapi`.

@@ -229,7 +229,7 @@ func startSlowBlockNetwork(t *testing.T, dollars map[string]int64) *slowBlockNet
 	for name, amount := range dollars {
 		g.Accounts = append(g.Accounts, genesis.Account{Address: testkit.Address(name), Collateral: unit.Micros(amount) * unit.USD})
 	}
-	at := func(port int) string { return fmt.Sprint("127.0.0.1:", 13700+port) }
+	at := freePorts(t)
 	n := &audited{T: t, g: g, api: "http://" + at(0), clients: map[string]*client.Client{}}
 	for i := range g.Markets {
 		n.prices = append(n.prices, g.Markets[i].StartPrice())

@@ -304,7 +304,7 @@ func (f *feed) show(a *audience, record *archive.Record) []any {
 		return nil
 	}
 	p, err := f.now()
-	if err != nil {
+	if err != nil || f.wasLeftLongAgo(record) {
 		return nil
 	}
 	state, err := c.state(f.Server, p, a.topic)
@@ -320,6 +320,19 @@ func (f *feed) show(a *audience, record *archive.Record) []any {
 		a.best = best
 	}
 	return []any{state}
+}
+
+// oldestState is how long after the chain has left a block its state may still be shown.
+const oldestState = 2 * time.Second
+
+// wasLeftLongAgo reports whether the block after this one is old too. A node that gets the blocks that it missed all at
+// once is current again before its book has followed them, and the states on the way are no longer the present.
+func (f *feed) wasLeftLongAgo(record *archive.Record) bool {
+	if f.Archive.Height() <= record.Height {
+		return false
+	}
+	next, err := f.Archive.Block(record.Height + 1)
+	return err != nil || time.Since(next.Time.Clock()) > oldestState
 }
 
 func (f *feed) deliver(audiences []*audience, texts [][][]byte, height unit.Height) {

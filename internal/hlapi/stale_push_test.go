@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -22,9 +21,6 @@ func (n trailingBook) Depth(m unit.Market, levels int) (bids, asks []block.Level
 // the node is current again, and its book has only just begun to trail. An open socket may be closed, or told nothing yet.
 func TestASocketIsNotShownTheBookOfABlockThatTheChainLeftLongAgo(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 92, "which the chain had left") {
-		return
-	}
 	const away = 5 * time.Second
 	c := newChain(t)
 	v := c.serve(func(s *Server) { s.Node = trailingBook{c} })
