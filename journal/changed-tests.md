@@ -356,3 +356,22 @@ Somebody who wrote none of them read each change against the test that it replac
 | The lab's `same_chain` and its collector (2d0a730) | They are stricter. Two excuses are gone, the collector's patience is as it was, and a block that still lacks its transactions fails the run |
 | `FuzzMessages`, the forged pages and history's harness (bbf317c) | They only follow the new formats |
 | `TestABlockLargerThanAMessageComesInPieces` (66ac028) | It is stricter: it moved to the slow tests, and no longer asks again until it is answered |
+
+## A second look
+
+Somebody who wrote none of these changes read each against what it replaced. No network was run, so nothing was tightened. Four checks are weaker than they need be, and are marked so.
+
+| Change | Verdict |
+|---|---|
+| The audit's `halts` (b7807e3) | The old rule was wrong: it forbade a block at a time when the plan itself left a quorum, between two halts. The new one excuses only the 5 s around such a break, which is the margin that the ends of every halt already had |
+| The audit's wait on `not_kept` (b7807e3) | It stands. A node may refuse a height that it is still fetching ([recovery](../docs/recovery.md)), and a height that never comes is judged as before. The 10 s are for a whole run of heights, so a lone node that takes longer can still raise a false alarm |
+| `audit/check/testdata/short.zst` (b7807e3) | It stands. The old record was judged again, and breaks only `cancels_pass`, once, and `current`, four times: the refusal of bug 71 and the old answers of bug 22. The new one is the third of three. That was a choice of a fixture on which every corruption can act, and no corruption was removed |
+| `trading`, `recovers`, `cancels_pass`, `current`, and the excuses for resets (b7807e3, cfc7ec7) | All are stricter. No limit was raised |
+| The lab's collector, and `damaged_disk` with no data (5de34cf) | They stand. The collector asks again only on `catching_up`, for a bounded time, and then fails as before |
+| The engine's two tests that skipped themselves (5de34cf) | They are stricter. Only the set-up is repeated, before any lie, and it fails in the end |
+| The engine's tests that moved to `make regressions` (5de34cf) | They assert the same, but **no longer run under the race detector** |
+| `TestTheCheckerReportsAForkByTooManyLiars` (d22986e) | It repeats a set-up, and hides no failure of the exchange: the test is of the checker, and it needs liars beyond f to succeed. It cannot pass unless a fork is found. But it is **weaker than it need be.** Whether a lie committed is read from the same collected blocks that the checker reads, so a collector that now and then lost one side of a fork would get another run. A repeated run's error is thrown away unseen. Why twelve lies in a row failed is still not known. The corruptions of `TestEveryCorruptionIsCaught` cover the checker's own rule |
+| The storm's P58 (42dc83b) | The old rule was wrong since bug 69, because a replacement's cancel may go ahead of it. The new one is **weaker than it need be.** It does not know which request ended the old order, and counts as a successor only an order that stays open. So if one replacement ends the order and fills at once, a second may be placed unnoticed. To count one that has filled would close most of that |
+| The storm's P64 (08c7cfe) | The old rule was wrong, because an answer may now say that one figure is partial. All other fields must still agree, and so must that figure wherever it is called whole. It is **weaker than it need be:** it asks for no cause, so a node that always set `partialFunding` would pass. `TestFundingOfAllTimeOutlivesAnEmptiedAccount` would fail on that |
+| `TestLiarsCannotCommitACutLongAfterItWasWitnessed` (ffdd76e) | It is stricter. The longer wait is only for the set-up, whose failure was a skip. The larger quote outlasts the added takers, and the 5 s are as they were. As before, it does not check that the last liar got to propose the kept cut |
+| `TestAProposerWithTwoHeightsInARowKeepsTheBlockThatItHasReady` (733d892) | It stands. The added wait brings about the state that the test already required, and the assertion is the same |
