@@ -30,8 +30,11 @@ import (
 
 // The period is the distance between two checkpoints. It bounds the batches on disk and the time of a replay.
 const (
-	// A period has at most periodBlocks blocks that are not empty.
-	periodBlocks = 512
+	// A block takes time to replay however little it holds, and a small book takes little to write. So a period has
+	// one block that is not empty for every itemsPerBlock orders and records, but from periodBlocks to mostPeriodBlocks.
+	periodBlocks     = 64
+	mostPeriodBlocks = 512
+	itemsPerBlock    = 1000
 	// It has about workPerItem units of work for each order and each record of the ledger, so that checkpoints
 	// cost a fixed share of all work. At the design peak that is over a minute. It has at least leastPeriodWork.
 	workPerItem     = 4
@@ -248,7 +251,8 @@ func (r *Replica) noteProgress(usage []block.Usage, state *ledger.State) {
 	}
 	items := float64(r.matcher.Summary().Orders) + float64(state.Records())
 	byWork := float64(work) / max(workPerItem*items, leastPeriodWork)
-	r.saving.progress.Store(r.saving.progress.Load() + max(byWork, 1.0/periodBlocks))
+	byBlocks := 1 / min(max(items/itemsPerBlock, periodBlocks), mostPeriodBlocks)
+	r.saving.progress.Store(r.saving.progress.Load() + max(byWork, byBlocks))
 }
 
 // awaitSlowDisk keeps the book from getting ever further from its checkpoint.
