@@ -113,6 +113,6 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 87 | [A replaced validator with a remote signer halted the chain](bug-87-unheard-signature.md) | fixed |
 | 88 | [A kill while data is set aside parts its two stores](bug-88-killed-move.md) | fixed |
 | 89 | [A replacement is called dropped while it can still be placed](bug-89-replacement-called-dropped.md) | fixed |
-| 90 | [A cancel waited behind a question on its socket](bug-90-cancel-behind-a-question.md) | fixed |
+| 90 | [A cancel waited behind a question on its socket](bug-90-cancel-behind-a-question.md) | **partly fixed** |
 | 91 | [Outcomes are lost if every validator crashes and loses its saved book](bug-91-outcomes-lost-with-every-book.md) | **open** |
 | 92 | [An open socket is shown an old book while its node catches up](bug-92-stale-book-on-a-socket.md) | fixed |

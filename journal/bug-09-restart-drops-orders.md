@@ -38,3 +38,8 @@ Two faults in reading saved cuts back were shown by tests that failed and now pa
 for 20 s could have ended in a reset (`TestABookIsNotGivenUpWhileItsOwnDiskIsBeingRead`); and a cut that committed only after the replay was sought from peers but not on the own disk
 (`TestACutThatCommitsOnlyAfterARestartIsReadFromTheOwnDisk`). A jump and then a restart of all, on whole validators, loses nothing (`TestTheBookOfAValidatorThatJumpedOutlivesARestartOfAll`),
 unless every other book is lost too, which is [bug 38](bug-38-too-few-books.md).
+
+## A fault of the first fix
+
+`make faults` restarts all 60 validators at its end. With a checkpoint only every 512 blocks, each replayed all 354 blocks of the run, and the slowest took 26.5 s where the limit was 18 s.
+A small book is now saved every 64 blocks, and the slowest took 7 s. The period of a book of over half a million orders is as it was.

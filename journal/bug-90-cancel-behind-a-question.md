@@ -1,6 +1,6 @@
 # Bug 90: A cancel waited behind a question on its socket
 
-**Status: fixed.**
+**Status: partly fixed.**
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Answers to queries may come in any order, as those to actions already did. Each 
 
 ## Tests
 
-`TestACancelDoesNotWaitBehindAQuestionOnItsSocket` in `internal/hlapi`.
+`TestACancelDoesNotWaitBehindAQuestionOnItsSocket` in `internal/hlapi`. `TestACancelDoesNotWaitBehindManyQuestionsOnItsSocket` shows what is left, and is expected to fail.
 
 ## Attempts to break the fix
 

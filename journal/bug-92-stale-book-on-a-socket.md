@@ -16,7 +16,7 @@ and the book has only just begun to trail, though the block that it is at is old
 
 ## Fix
 
-A state replaces the last, so the feed leaves out that of a block whose successor is itself over 2 s old (`feed.wasLeftLongAgo`). Trades, fills and updates of orders are still all sent.
+A state replaces the last, so the feed leaves out that of a block whose successor is itself over 4 s old (`feed.wasLeftLongAgo`). Trades, fills and updates of orders are still all sent.
 
 ## Cost
 
@@ -24,7 +24,7 @@ A socket gets no book, price or account state while its node works through old b
 
 ## Tests
 
-`TestASocketIsNotShownTheBookOfABlockThatTheChainLeftLongAgo` in `internal/hlapi`.
+`TestASocketIsNotShownTheBookOfABlockThatTheChainLeftLongAgo` and `TestASocketIsShownTheBookOfABlockThatWasSlowToCommit` in `internal/hlapi`.
 
 ## Attempts to break the fix
 
@@ -32,9 +32,7 @@ No way was found to have an old state shown. The test fails without the fix and 
 
 - By reading, a node that applies the missed blocks one at a time has no successor to judge by. But old votes do not renew its lease, so it shows nothing once they are 4 s old.
 - By reading, a state is never older than the block that is judged, and a subscription's first state is still confirmed with a quorum.
-- The check trusts the node's clock, and comes before the socket's queue. A clock that is behind, or a slow reader, adds to the 2 s.
+- The check trusts the node's clock, and comes before the socket's queue. A clock that is behind, or a slow reader, adds to the 4 s.
 
-**The fix can leave an open socket with no states at all, and does not say so.** It goes by the time of the successor's cut, and not by when that committed.
-In a trial, every block was 3 s old when it arrived, and the book stayed one block behind. For all 12 s the socket stayed open and got no `l2Book`, though the chain had only just left each of those books.
-Without the fix it was sent one, as it was with fresh blocks. A network that takes over 2 s from a cut to its commit could bring that about, and the client would keep its last book meanwhile.
-To close a socket whose states have been left out for some seconds would tell the client. That has not been tried.
+The first version of the fix allowed 2 s, and so showed no book at all while every block took 3 s from its cut to its commit. It now allows the 4 s of P90.
+A network that is slower still, or a book that stays over 4 s behind, leaves a socket without states until the socket is closed at 10 s.

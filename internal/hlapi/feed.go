@@ -323,7 +323,8 @@ func (f *feed) show(a *audience, record *archive.Record) []any {
 }
 
 // oldestState is how long after the chain has left a block its state may still be shown.
-const oldestState = 2 * time.Second
+// It is counted from the next block's own time, which is earlier than its commit.
+const oldestState = 4 * time.Second
 
 // wasLeftLongAgo reports whether the block after this one is old too. A node that gets the blocks that it missed all at
 // once is current again before its book has followed them, and the states on the way are no longer the present.
