@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/watch"
@@ -26,16 +27,25 @@ func (n *Network) sampleAccounts(ctx context.Context, zero time.Time) error {
 	interval := time.Second * time.Duration(n.Workload.Network.Nodes()) / accountSamplesPerSecond
 	return n.each(func(v *validator) error {
 		random := rand.New(rand.NewPCG(uint64(n.Workload.Seed), uint64(v.index)))
+		var questions sync.WaitGroup // They overlap, since an answer may take longer than the interval.
+		defer questions.Wait()
 		for watch.Sleep(ctx, interval) == nil {
 			group := groups[random.IntN(len(groups))]
-			question := &halyardv1.GetAccountRequest{Account: group[random.IntN(len(group))].String()}
-			answer, err := ask(ctx, statusTimeout, v.api.GetAccount, question)
-			if err == nil { // a validator that is down or behind owes no answer
-				v.accountSamples = append(v.accountSamples, answer)
-			}
+			account := group[random.IntN(len(group))]
+			questions.Go(func() { v.sampleAccount(ctx, account) })
 		}
 		return nil
 	})
+}
+
+func (v *validator) sampleAccount(ctx context.Context, account unit.Address) {
+	answer, err := ask(ctx, statusTimeout, v.api.GetAccount, &halyardv1.GetAccountRequest{Account: account.String()})
+	if err != nil {
+		return // A validator that is down or behind owes no answer.
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.accountSamples = append(v.accountSamples, answer)
 }
 
 // accountsToSample gives the groups that get equal shares of the questions: any trader, the tenth of

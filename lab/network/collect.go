@@ -26,7 +26,9 @@ const (
 	// callTimeout bounds one question to a validator that should know the answer.
 	callTimeout = time.Minute
 
-	accountReaders = 8
+	// accountReaders is how many accounts are asked for at once. Each answer waits for a round trip to a quorum,
+	// which the questions that arrive together share. It is below what a validator allows one address.
+	accountReaders = 256
 )
 
 // Collect waits for every validator to catch up, and saves in the record what

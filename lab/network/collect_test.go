@@ -3,6 +3,7 @@ package network
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -12,7 +13,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1/halyardv1connect"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -81,6 +85,60 @@ func TestAValidatorThatIsCatchingUpIsAskedAgain(t *testing.T) {
 	}
 	if err := lateValidator(t, 1<<40).collectOutcomes(t.Context(), dir, blocks, 0); !catchingUp(err) {
 		t.Errorf("a validator that never catches up gives %v", err)
+	}
+}
+
+// A distantExchange takes a second over each account, as a validator may whose quorum is far away and busy.
+type distantExchange struct {
+	halyardv1connect.UnimplementedExchangeHandler
+}
+
+func (distantExchange) GetMarkets(context.Context, *connect.Request[halyardv1.GetMarketsRequest]) (*connect.Response[halyardv1.GetMarketsResponse], error) {
+	return connect.NewResponse(&halyardv1.GetMarketsResponse{}), nil
+}
+
+func (distantExchange) GetAccount(ctx context.Context, _ *connect.Request[halyardv1.GetAccountRequest]) (*connect.Response[halyardv1.GetAccountResponse], error) {
+	return connect.NewResponse(&halyardv1.GetAccountResponse{Height: 1}), watch.Sleep(ctx, time.Second)
+}
+
+func distantValidator(t *testing.T) *validator {
+	_, handler := halyardv1connect.NewExchangeHandler(distantExchange{})
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return &validator{api: halyardv1connect.NewExchangeClient(newClient(), server.URL)}
+}
+
+func TestAccountsAreCollectedSoonThoughEachAnswerWaitsForAQuorum(t *testing.T) {
+	const accounts = 1000 // a twentieth of the design peak's
+	n := &Network{Config: Config{Dir: t.TempDir(), Genesis: &genesis.Genesis{Accounts: make([]genesis.Account, accounts)}}}
+	if err := record.ClearNetwork(n.Dir); err != nil {
+		t.Fatal(err)
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := n.collectAccounts(ctx, []*validator{distantValidator(t)}); err != nil {
+		t.Fatal(err)
+	}
+	collected, err := record.ReadAccounts(n.Dir)
+	if err != nil || len(collected) != accounts {
+		t.Errorf("the record has %d accounts of %d, with %v", len(collected), accounts, err)
+	}
+}
+
+func TestAccountsAreSampledAsOftenThoughEachAnswerWaitsForAQuorum(t *testing.T) {
+	const seconds = 6
+	w, err := workload.Parse(fmt.Appendf(nil, "phase = [{duration_s = %d}]", seconds), workload.Overrides{Scale: 0.001, Validators: 4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	v := distantValidator(t)
+	n := &Network{Config: Config{Workload: w}, validators: []*validator{v}}
+	if err := n.sampleAccounts(t.Context(), time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	if len(v.accountSamples) <= seconds {
+		t.Errorf("%d accounts were sampled in %d s, as if each question waited for the last", len(v.accountSamples), seconds)
 	}
 }
 

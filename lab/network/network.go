@@ -82,13 +82,18 @@ type Network struct {
 	log          record.Network
 }
 
+// newClient makes the client for the lab's own questions.
+func newClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: accountReaders}}
+}
+
 // Start returns once every validator is voting and has a book. If it fails,
 // nothing is left running.
 func Start(ctx context.Context, cfg Config) (*Network, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	n := &Network{Config: cfg, client: &http.Client{Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: accountReaders}}}
+	n := &Network{Config: cfg, client: newClient()}
 	if cfg.Part == nil {
 		n.log.Origin = cfg.Describe("local")
 	}

@@ -33,7 +33,7 @@ type validator struct {
 	api    halyardv1connect.ExchangeClient // direct: the lab's own questions meet no delay or fault
 	admin  halyardv1connect.AdminClient
 
-	accountSamples []*halyardv1.GetAccountResponse // written during Run, and read after it
+	accountSamples []*halyardv1.GetAccountResponse // written under mu during Run, and read after it
 	firstStart     time.Duration                   // how long it took; 0 if this machine has lost power since
 
 	mu           sync.Mutex
