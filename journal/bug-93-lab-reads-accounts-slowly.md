@@ -19,7 +19,8 @@ The lab asks for 256 accounts at a time, and those that reach a validator togeth
 
 ## Cost
 
-None to a validator. With the light load, the whole of collecting and judging took 15 s.
+None to a validator. With the light load, the whole of collecting and judging took 15 s. At the design peak, measured for 50 s on a busy machine, they took 72 s, and no promise was broken.
+The run of 120 s was not repeated to its end.
 
 Any client that asks about many accounts one after another is slowed as the lab was. That is part of the cost of bug 22's fix, and the remedy is the same.
 
