@@ -4,7 +4,7 @@ package main
 // through relays. Its blocks are a few kilobytes, so honest validators would otherwise do neither.
 // They also have books saved often, since a seed is over in a few hundred blocks.
 var sizeEdits = []edit{
-	{"internal/replica/disk.go", "periodBlocks = 512", "periodBlocks = 32"},
+	{"internal/replica/disk.go", "periodBlocks     = 64", "periodBlocks     = 32"},
 	{"internal/engine/sketch.go", "len(largest) < minOmitted", "len(largest) < SimulatedMinOmitted"},
 	{"internal/engine/sketch.go", "// A sketch is a", "var SimulatedMinOmitted = minOmitted\n\n// A sketch is a"},
 	{"internal/engine/direct.go", "> maxDirectBytes\n", "> SimulatedMaxDirectBytes\n"},
