@@ -58,10 +58,11 @@ $(WEB_APP): web/node_modules/.installed $(TS_CLIENT) web/index.html web/vite.con
 test: lint ## Lint, run every test under the race detector, the book's model at full length, and short runs of the simulator and the adversary
 	@echo $(GO) test -race ...
 	@$(GO) test -race -timeout 20m $(SKIP_SLOW) $(OTHER_PACKAGES)
+	@$(MAKE) --no-print-directory test-internal/engine
 	@$(MAKE) --no-print-directory -j $$((($(JOBS) + 7) / 8)) test-long
 
-# Each of these gets eight cores, or else the machine to itself.
-test-long: $(firstword $(NETWORK_TESTS)) test-node $(NETWORK_TESTS) test-sim test-adversary test-thefts test-book
+# Each of these gets eight cores, or else the machine to itself. The engine's tests run dozens of networks at once, and always do.
+test-long: $(firstword $(NETWORK_TESTS)) test-node $(filter-out test-internal/engine,$(NETWORK_TESTS)) test-sim test-adversary test-thefts test-book
 
 $(NETWORK_TESTS): test-%:
 	@$(TIDILY) $(GO) test -race -timeout 20m -count 1 $(SKIP_SLOW) ./$*

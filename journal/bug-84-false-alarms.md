@@ -38,3 +38,8 @@ None to the validator. The audit may follow outcomes 10 s late after some have r
 ## Tests
 
 `TestAValidatorThatIsCatchingUpIsAskedAgain`, `TestADiskWithNoDataCanBeDamaged`, `TestBlocksMayComeBetweenTwoHaltsAndInNeither` and `TestAHeightIsNotGivenUpWhileALoneNodeMayBeFetchingIt`.
+
+## One more such test
+
+`TestPartsGoOnlyToThoseWhoCannotCompleteASketch` failed once in `make test`, beside three other packages' networks. One sketch that takes over 100 ms of real time has its validator ask for parts again,
+which is right, and fails the test. It has moved unchanged to `make regressions`, and the engine's other tests now have the machine to themselves.
