@@ -26,8 +26,12 @@ const (
 	// haltedAfter is how long a head must stand for the chain to count as halted.
 	// The head itself is then offered: those who restarted have no earlier ledger.
 	haltedAfter = 3 * time.Second
+	// freshOffersAfter is how long it takes for peers to hear a want, write out a ledger, and offer it.
+	// Until then they offer only what they wrote for earlier askers, whose blocks they may have pruned since.
+	freshOffersAfter = 3 * askEvery / 2
 	// landingWait bounds the wait for the block that goes with a ledger.
-	landingWait = 30 * time.Second
+	// The wait ends after landingPatience if there is a newer ledger to try.
+	landingWait, landingPatience = 30 * time.Second, 5 * time.Second
 	// strandedWithBook is how much longer a validator that is only a little behind waits for its next block
 	// if its book has orders. It is time enough to ask every peer, and for a slow link to clear.
 	strandedWithBook = time.Minute
@@ -129,12 +133,16 @@ func (l *Ledgers) prepare(s Snapshot, halted bool) *shelved {
 // been prepared. Blocks go on being applied meanwhile, and may win the race.
 func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snapshot, error) {
 	need := jumpNeed{farBehind: farBehind}
+	var wants wantRun
 	for watch.Sleep(ctx, askEvery/2) == nil {
 		targets, needed := l.targets(chain, &need)
 		if !needed {
 			continue
 		}
-		l.Control.Broadcast(mesh.KindLedgerWant, (&want{targets.from}).Append(nil))
+		l.ask(targets.from)
+		if wants.extend(time.Now()) < freshOffersAfter {
+			continue
+		}
 		offers := l.finder.survey()
 		best, donors := offers.best(func(h unit.Height) bool { return h >= targets.from })
 		if donors == nil && targets.urgent {
@@ -161,6 +169,22 @@ func (l *Ledgers) Seek(ctx context.Context, chain Chain, farBehind uint64) (Snap
 		return Snapshot{best.Height, state}, nil
 	}
 	return Snapshot{}, ctx.Err()
+}
+
+func (l *Ledgers) ask(from unit.Height) {
+	l.Control.Broadcast(mesh.KindLedgerWant, (&want{from}).Append(nil))
+}
+
+// A wantRun is a series of wants with no pause so long that peers would stop writing out ledgers.
+type wantRun struct{ first, last time.Time }
+
+// extend notes a want, and returns how long the run has lasted.
+func (r *wantRun) extend(now time.Time) time.Duration {
+	if now.Sub(r.last) >= askLife {
+		r.first = now
+	}
+	r.last = now
+	return now.Sub(r.first)
 }
 
 func (l *Ledgers) targets(chain Chain, need *jumpNeed) (targets, bool) {
@@ -199,7 +223,7 @@ func (n *jumpNeed) targets(head unit.Height, behind uint64, stranded, hasOrders 
 
 // fetch trusts no donor: the ledger must have the root that its committed block gives.
 func (l *Ledgers) fetch(ctx context.Context, chain Chain, c checkpoint, donors []unit.Validator) (state *ledger.State, err error) {
-	root, err := rootAfter(ctx, chain, c.Height)
+	root, err := l.awaitRoot(ctx, chain, c.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -215,9 +239,29 @@ func (l *Ledgers) fetch(ctx context.Context, chain Chain, c checkpoint, donors [
 	return state, chain.PrepareJump(ctx, uint64(c.Height))
 }
 
-// rootAfter is the ledger's root after the committed block of a height that is ahead.
+// awaitRoot waits for the block that gives a ledger's root. Every peer may have pruned that block,
+// and nothing proves so. If it does not come soon, peers are therefore asked for a newer ledger.
+func (l *Ledgers) awaitRoot(ctx context.Context, chain Chain, height unit.Height) (unit.Hash, error) {
+	for began := time.Now(); ; {
+		root, err := rootAfter(ctx, chain, height)
+		waited := time.Since(began)
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || waited > landingWait {
+			return root, err
+		}
+		if waited < landingPatience {
+			continue
+		}
+		l.ask(height + 1)
+		_, donors := l.finder.survey().best(func(h unit.Height) bool { return h > height })
+		if donors != nil {
+			return root, errors.New("its block has not come, and a newer ledger is on offer")
+		}
+	}
+}
+
+// rootAfter is the ledger's root after the committed block of a height that is ahead. It waits only briefly for that block.
 func rootAfter(ctx context.Context, chain Chain, height unit.Height) (root unit.Hash, err error) {
-	ctx, cancel := context.WithTimeout(ctx, landingWait)
+	ctx, cancel := context.WithTimeout(ctx, askEvery)
 	defer cancel()
 	txs, rootBefore, err := chain.BlockAhead(ctx, uint64(height))
 	if err != nil {
