@@ -95,7 +95,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 69 | [A replacement was turned into a cancel, which could end a stop](bug-69-replacement-into-a-cancel.md) | fixed |
 | 70 | [A cancel by client id lost to a fill of its own block](bug-70-cancel-by-name-under-a-used-id.md) | fixed |
 | 71 | [A cancel is forgotten as a halt ends, or refused by a node that is not current](bug-71-cancel-after-halt.md) | fixed |
-| 72 | [Backdated stamps go first in every block](bug-72-backdated-stamps.md) | **partly fixed** |
+| 72 | [Backdated stamps go first in every block](bug-72-backdated-stamps.md) | fixed |
 | 73 | [A stranger spent an account's allowance for cancels](bug-73-copies-spend-allowance.md) | fixed |
 | 74 | [Money that is only held buys every validator's memory](bug-74-memory-for-little-money.md) | **partly fixed** |
 | 75 | [Voters let a freed wallet's order fill a second time](bug-75-freed-wallet-fills-twice.md) | fixed |

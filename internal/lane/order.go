@@ -4,8 +4,12 @@ package lane
 //
 // Nobody can check a stamp more closely than clocks and the network allow, which is longer than a block lasts. If
 // the stamps decided, a liar would always be first. So lots are drawn for the order of the lanes, and the stamps only
-// divide a backlog into slots. They also keep each account's own envelopes in order, whichever lanes carried them.
-// A liar can still use that for an account that keeps an envelope in every lane; see journal/bug-72-backdated-stamps.md.
+// divide a backlog into slots.
+//
+// The stamps also keep each account's own envelopes in order, whichever lanes carried them. An account that is in several
+// lanes therefore leaves them all, and draws one lot of its own. If its envelopes came forward to the first of those
+// lanes, a liar could keep a place in each for an order that it backdates. If they went back to the last, a liar could
+// push any account behind itself by replaying one of that account's envelopes.
 
 import (
 	"bytes"
@@ -24,7 +28,7 @@ const slotLength = 500 * unit.Millisecond
 type draw struct {
 	// start is when the first slot begins. Every earlier stamp is in that slot too.
 	start unit.Time
-	lots  []unit.Hash // by lane
+	seed  unit.Hash
 }
 
 // newDraw takes a block's batches by origin and then by number.
@@ -32,7 +36,7 @@ type draw struct {
 // The lots depend on every lane's last batch, so an origin cannot know its own when it seals one. The start is no
 // earlier than some honest lane's first stamp, so liars cannot have a slot to themselves.
 func newDraw(batches []Checked, lanes int) draw {
-	d := draw{lots: make([]unit.Hash, lanes)}
+	var d draw
 	var firstStamps []unit.Time
 	var tips []byte
 	for i, c := range batches {
@@ -48,10 +52,7 @@ func newDraw(batches []Checked, lanes int) draw {
 		slices.Sort(firstStamps)
 		d.start = firstStamps[min(mostLiars, len(firstStamps)-1)]
 	}
-	seed := unit.Sum(tips)
-	for origin := range d.lots {
-		d.lots[origin] = unit.Sum(wire.AppendUint(seed[:], uint64(origin)))
-	}
+	d.seed = unit.Sum(tips)
 	return d
 }
 
@@ -60,52 +61,76 @@ func (d draw) slot(stamp unit.Time) uint64 {
 	return (uint64(max(stamp, d.start)) - uint64(d.start)) / uint64(slotLength)
 }
 
-func (d draw) compare(a, b Checked) int {
-	return cmp.Or(cmp.Compare(d.slot(a.Stamp), d.slot(b.Stamp)), bytes.Compare(d.lots[a.Origin][:], d.lots[b.Origin][:]))
+// An entrant is what one lot is drawn for: a lane, or an account that is in several.
+type entrant struct {
+	lot       unit.Hash
+	envelopes []*envelope.Envelope
+	origins   []unit.Validator
 }
 
-// accountQueues gives out each account's envelopes in the order of their stamps.
-//
-// An envelope may so come before its place in the draw, but never after it. Anybody can put an account's old envelopes
-// into a lane, and could otherwise push that account's new ones back.
-type accountQueues struct {
-	all    []queued
-	starts []int                // the index in all of each batch's first envelope
-	first  map[unit.Address]int // the index in all of each account's next
+// enter draws the lot for a lane's number or an account's address.
+func (d draw) enter(name []byte) *entrant {
+	return &entrant{lot: unit.Sum(append(d.seed[:], name...))}
 }
 
-type queued struct {
-	envelope *envelope.Envelope
-	origin   unit.Validator
-	next     int // the index of the same account's next, or the length of all
-}
-
-// newAccountQueues takes batches in the order of their stamps, which hold so many envelopes.
-func newAccountQueues(batches []Checked, count int) accountQueues {
-	q := accountQueues{all: make([]queued, count), starts: make([]int, len(batches)), first: make(map[unit.Address]int, count)}
-	i := count
-	for b, c := range slices.Backward(batches) {
-		for _, e := range slices.Backward(c.Contents.Envelopes) {
-			i--
-			next, hasNext := q.first[e.Account]
-			if !hasNext {
-				next = count
-			}
-			q.all[i] = queued{e, c.Origin, next}
-			q.first[e.Account] = i
+// fill adds to a span the envelopes of a block's batches, which it takes in the order of their stamps.
+func (d draw) fill(span *Span, batches []Checked) {
+	for len(batches) > 0 {
+		slot := d.slot(batches[0].Stamp)
+		end := 1
+		for end < len(batches) && d.slot(batches[end].Stamp) == slot {
+			end++
 		}
-		q.starts[b] = i
+		for _, e := range d.entrants(batches[:end]) {
+			span.Envelopes = append(span.Envelopes, e.envelopes...)
+			span.Origins = append(span.Origins, e.origins...)
+		}
+		batches = batches[end:]
 	}
-	return q
 }
 
-// takeThrough adds to a span the envelope with that index, after the earlier ones of its account. None is added twice.
-func (q accountQueues) takeThrough(index int, span *Span) {
-	account := q.all[index].envelope.Account
-	i := q.first[account]
-	for ; i <= index; i = q.all[i].next {
-		span.Envelopes = append(span.Envelopes, q.all[i].envelope)
-		span.Origins = append(span.Origins, q.all[i].origin)
+// entrants divides one slot's envelopes, and returns the parts in the order of their lots.
+func (d draw) entrants(batches []Checked) (all []*entrant) {
+	accounts := map[unit.Address]*entrant{}
+	for _, account := range inSeveralLanes(batches) {
+		if accounts[account] == nil {
+			accounts[account] = d.enter(account[:])
+			all = append(all, accounts[account])
+		}
 	}
-	q.first[account] = i
+	lanes := map[unit.Validator]*entrant{}
+	for _, c := range batches {
+		if lanes[c.Origin] == nil {
+			lanes[c.Origin] = d.enter(wire.AppendUint(nil, c.Origin))
+			all = append(all, lanes[c.Origin])
+		}
+		own := lanes[c.Origin]
+		for _, e := range c.Contents.Envelopes {
+			to := cmp.Or(accounts[e.Account], own)
+			to.envelopes = append(to.envelopes, e)
+			to.origins = append(to.origins, c.Origin)
+		}
+	}
+	slices.SortFunc(all, func(a, b *entrant) int { return bytes.Compare(a.lot[:], b.lot[:]) })
+	return all
+}
+
+// inSeveralLanes lists the accounts whose envelopes are in the batches of more than one origin. It may repeat them.
+func inSeveralLanes(batches []Checked) (accounts []unit.Address) {
+	count := 0
+	for _, c := range batches {
+		count += len(c.Contents.Envelopes)
+	}
+	firstLane := make(map[unit.Address]unit.Validator, count)
+	for _, c := range batches {
+		for _, e := range c.Contents.Envelopes {
+			origin, seen := firstLane[e.Account]
+			if !seen {
+				firstLane[e.Account] = c.Origin
+			} else if origin != c.Origin {
+				accounts = append(accounts, e.Account)
+			}
+		}
+	}
+	return accounts
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
@@ -101,13 +100,26 @@ func TestAReplayedEnvelopeDoesNotPushItsAccountsOrderBack(t *testing.T) {
 
 // The liar's account keeps an envelope that does nothing at the front of every lane, and then backdates its real order.
 func TestAnAccountCannotKeepAPlaceForABackdatedOrder(t *testing.T) {
-	if knownbug.Open(t, 72, "the liar went before its victim") {
-		return
-	}
 	const liar, victim = 1, 2
 	list := []sealed{{0, blockBegan - 1, liar}, {1, blockBegan, liar}, {1, blockBegan + 1, victim}}
 	if count := frontRuns(t, list); count > 70 {
 		t.Errorf("the liar went before its victim in %d blocks of 100", count)
+	}
+}
+
+// Each list has the liar's real order first and its victim's last. The rest is what the liar adds to better its chance.
+func TestAnAccountHasOneChanceHoweverManyLanesItUses(t *testing.T) {
+	const liar, victim = 1, 2
+	for name, list := range map[string][]sealed{
+		"a place and a replay":     {{0, blockBegan - 2, liar}, {0, blockBegan - 1, victim}, {1, blockBegan, liar}, {1, blockBegan + 1, victim}},
+		"its order in three lanes": {{0, blockBegan - 1, liar}, {1, blockBegan, liar}, {2, blockBegan, liar}, {3, blockBegan, victim}},
+		"a replay in three lanes": {
+			{0, blockBegan - 2, liar}, {0, blockBegan - 1, victim}, {1, blockBegan - 1, victim}, {2, blockBegan - 1, victim}, {3, blockBegan, victim},
+		},
+	} {
+		if count := frontRuns(t, list); count < 35 || count > 65 {
+			t.Errorf("with %s, the liar went before its victim in %d blocks of 100", name, count)
+		}
 	}
 }
 

@@ -48,19 +48,9 @@ func Merge(batches []Checked, lanes int) Span {
 	slices.SortFunc(batches, func(a, b Checked) int {
 		return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Number, b.Number))
 	})
-	queues := newAccountQueues(batches, count)
-	drawn := make([]int, len(batches))
-	for b := range drawn {
-		drawn[b] = b
-	}
-	slices.SortStableFunc(drawn, func(a, b int) int { return draw.compare(batches[a], batches[b]) })
 	span.Envelopes = make([]*envelope.Envelope, 0, count)
 	span.Origins = make([]unit.Validator, 0, count)
-	for _, b := range drawn {
-		for i := range batches[b].Contents.Envelopes {
-			queues.takeThrough(queues.starts[b]+i, &span)
-		}
-	}
+	draw.fill(&span, batches)
 	return span
 }
 
