@@ -29,6 +29,9 @@ func (p *process) tapLanes(lanes witness.Lanes) witness.Lanes {
 }
 
 func (c censor) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	if c.plot.row != nil {
+		return from
+	}
 	a := c.plot.act
 	if a == nil || a.censors == nil {
 		return c.Lanes.Choose(from, credits, room)

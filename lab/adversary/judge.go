@@ -49,6 +49,7 @@ type judge struct {
 	locks      map[*machine]lock
 
 	lastCut     time.Time
+	lastCutBy   int       // the validator that made it
 	lastOpen    time.Time // when the last block came in which an order could fill
 	lastBeyondF time.Time // when more than f were last faulty
 	lastUnwell  time.Time // when an honest validator was last down, stalled or starting
@@ -166,6 +167,7 @@ func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
 	next.fills = len(result.Fills)
 	j.chain = append(j.chain, next)
 	j.lastCut = time.Now()
+	j.lastCutBy = d.Proposer
 	if next.open {
 		j.lastOpen = j.lastCut
 	}

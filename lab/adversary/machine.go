@@ -262,6 +262,9 @@ func (p *process) tapApp(app engine.App, parts node.Parts) engine.App {
 		p.count("state syncs, or disks set aside")
 	}
 	p.parts = &parts
+	if p.liar && p.row != nil {
+		return rowApp{app, p.row, parts}
+	}
 	if p.liar {
 		return app
 	}

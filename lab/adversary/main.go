@@ -38,6 +38,7 @@ var (
 	verbose   = flag.Bool("v", false, "print the tactics, the faults, the blocks and the validators' logs")
 	debug     = flag.Bool("debug", false, "with -v, print debug logs too, which may change a seed's course")
 	disasters = flag.Bool("disasters", false, "draw only disasters and blackouts, in which more than f validators fail")
+	rowAmong  = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
 	child     = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
 )
 
@@ -123,6 +124,9 @@ func replayCommand(seed uint64) string {
 	if *disasters {
 		command += " ARGS=-disasters"
 	}
+	if *rowAmong > 0 {
+		command += fmt.Sprint(" ARGS=-row=", *rowAmong)
+	}
 	return command
 }
 
@@ -152,10 +156,14 @@ func spawn(seed uint64) (r result, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), hangAfter)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, self, "-child",
-		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug), fmt.Sprint("-disasters=", *disasters))
+		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug), fmt.Sprint("-disasters=", *disasters),
+		fmt.Sprint("-row=", *rowAmong))
 	cmd.Dir = dir
 	// The seed collects its own garbage, at moments when that reorders nothing. The limit is for one that runs away.
 	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"}
+	if *rowAmong > 0 {
+		cmd.Env = cmd.Env[:2] // A large network needs more than the limit.
+	}
 	var complaint strings.Builder
 	cmd.Stderr = &complaint
 	if *verbose {

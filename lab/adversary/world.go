@@ -33,6 +33,7 @@ type world struct {
 	processes map[*uint64]*process // by meter
 	plot      *plot
 	drip      *drip // or nil
+	row       *row  // or nil
 	judge     *judge
 
 	trace  hash.Hash
@@ -87,6 +88,8 @@ func drawGenesis(validators int) *genesis.Genesis {
 // runSeed plays one seed. Two in every twenty have a scenario of their own.
 func runSeed(seed uint64) result {
 	switch {
+	case *rowAmong > 0:
+		return newWorld(*rowAmong).run(func(w *world) { w.runRow(seed) })
 	case *disasters:
 	case seed%20 == 10:
 		return newWorld(0).run((*world).runWrongClocks)

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/node"
+	"github.com/halyard-exchange/halyard/internal/watch"
+	"github.com/halyard-exchange/halyard/lab/adversary/forge"
+	"github.com/halyard-exchange/halyard/protocol/block"
+)
+
+// A waste is a way for a liar to use up its turn.
+type waste string
+
+const (
+	idle      waste = "propose nothing"
+	split     waste = "show an empty block to a few at the last moment"
+	lateEmpty waste = "commit an empty block at the last moment"
+	lateCut   waste = "commit a cut that reads nothing at the last moment"
+)
+
+var wastes = []waste{idle, split, lateEmpty, lateCut}
+
+const (
+	// farthest is the distance of every host in a row's network, so that each message takes 100 ms.
+	farthest = 50 * time.Millisecond
+	// honestFirst is the share of the validators that have a turn before the liars do. So few leave the liars most of the
+	// turns from which a new network learns how long to wait.
+	honestFirst = 6
+)
+
+// A row is f liars whose turns are adjacent. They never vote, so every step waits for the last honest validator.
+type row struct {
+	*world
+	waste waste
+	few   []*machine // the honest validators that are shown a split block
+}
+
+// runRow has a row of liars waste their turns in the first lap of a new network. The seed picks how.
+func (w *world) runRow(seed uint64) {
+	turns := w.genesis.Turns()
+	first := max(len(turns)/honestFirst, 2)
+	last := first + int(w.f()) - 1
+	for i, v := range turns {
+		w.machines[v].distance = farthest
+		w.machines[v].liar = first <= i && i <= last
+		w.machines[v].power = 1
+		w.genesis.Validators[v].Power = 1
+	}
+	w.row = &row{world: w, waste: wastes[seed%uint64(len(wastes))], few: w.honest()[:2]}
+	w.begin()
+
+	var longest time.Duration
+	for read, lastRead := w.honestTips(), time.Now(); w.judge.lastMaker(turns) <= last; time.Sleep(10 * time.Millisecond) {
+		longest = max(longest, time.Since(lastRead))
+		if longest > longestGap {
+			w.fail("trading: %d liars in a row %s, and no block has read an honest lane for %v", w.f(), w.row.waste, longestGap)
+		}
+		if tips := w.honestTips(); !slices.Equal(tips, read) {
+			read, lastRead = tips, time.Now()
+		}
+	}
+	w.counts["milliseconds of stall, if liars in a row "+string(w.row.waste)] = int(longest.Milliseconds())
+}
+
+// honestTips is how far blocks have read the honest lanes.
+func (w *world) honestTips() (tips []block.Tip) {
+	cut := w.judge.chain[w.judge.height()].state.Cut()
+	for _, m := range w.honest() {
+		tips = append(tips, cut[m.id])
+	}
+	return tips
+}
+
+// lastMaker is the place among the turns of the validator that made the last block with a cut.
+func (j *judge) lastMaker(turns []int) int {
+	if j.lastCut.IsZero() {
+		return 0
+	}
+	return slices.Index(turns, j.lastCutBy)
+}
+
+// withholds reports whether a liar keeps a message from a validator.
+func (r *row) withholds(to *machine, m forge.Message) bool {
+	if to.liar || !slices.Contains(forge.ConsensusKinds, m.Kind) {
+		return false
+	}
+	return m.Kind == forge.Vote || r.waste == idle || r.waste == split && !slices.Contains(r.few, to)
+}
+
+// A rowApp is a liar's part in a row.
+type rowApp struct {
+	engine.App
+	*row
+	parts node.Parts
+}
+
+func (a rowApp) Propose(ctx context.Context, height uint64, round int32) (txs [][]byte) {
+	const margin = 2*farthest + 30*time.Millisecond
+	due := latest(time.Now(), a.parts.Head.Load().Earliest().Clock())
+	if a.waste == lateCut {
+		txs = a.App.Propose(ctx, height, round) // Its censor chooses the cut.
+	}
+	_ = watch.Sleep(ctx, time.Until(due.Add(a.parts.Deadline()-margin)))
+	return txs
+}
