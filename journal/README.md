@@ -114,7 +114,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 88 | [A kill while data is set aside parts its two stores](bug-88-killed-move.md) | fixed |
 | 89 | [A replacement is called dropped while it can still be placed](bug-89-replacement-called-dropped.md) | fixed |
 | 90 | [A cancel waited behind a question on its socket](bug-90-cancel-behind-a-question.md) | **partly fixed** |
-| 91 | [Outcomes are lost if every validator crashes and loses its saved book](bug-91-outcomes-lost-with-every-book.md) | **open** |
+| 91 | [Outcomes are lost if every validator crashes and loses its saved book](bug-91-outcomes-lost-with-every-book.md) | fixed |
 | 92 | [An open socket is shown an old book while its node catches up](bug-92-stale-book-on-a-socket.md) | fixed |
 | 93 | [The lab took minutes to read the accounts after a run](bug-93-lab-reads-accounts-slowly.md) | fixed |
 | 94 | [A validator with an empty disk never caught up where peers prune their blocks](bug-94-ledger-of-a-pruned-block.md) | fixed |

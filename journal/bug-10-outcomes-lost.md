@@ -18,7 +18,7 @@ Only a book works outcomes out, and it showed them before they were written. The
 2. A book shows a block's outcomes only once that block's batches are synced on its own disk.
 3. A checkpoint frees the batches before it only once their outcomes are synced.
 
-Outcomes can still be lost if every validator stops at once and the saved books are lost too.
+That still lost outcomes if every validator stopped at once and the saved books were lost too, which was [bug 91](bug-91-outcomes-lost-with-every-book.md).
 
 ## Cost
 

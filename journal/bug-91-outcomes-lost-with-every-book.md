@@ -1,6 +1,6 @@
 # Bug 91: outcomes are lost if every validator crashes and loses its saved book
 
-**Status: open.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -11,18 +11,27 @@ The transfers were still listed by `ListTransfers`, and nothing false was said. 
 
 ## Cause
 
-This is what the fix of [bug 10](bug-10-outcomes-lost.md) left, and [recovery.md](../docs/recovery.md#outcomes-without-a-book) admits it. A block commits to its outcomes, but does not hold them.
-Only a book can work them out, from the block's batches, and it does so after the commit. The book and the batches are both in `data/book`.
+This is what the fix of [bug 10](bug-10-outcomes-lost.md) left. A block commits to its outcomes, but does not hold them.
+Only a book can work them out, from the block's batches, and it did so after the commit. The book and the batches are both in `data/book`.
 
 ## Fix
 
-None has been tried. A witness could sync a cut's outcomes before it signs, outside `data/book`, which would put a large write on the path of every block.
-For account actions alone, the block's body says what was done, but a client could not prove that against the root of the outcomes.
+A witness syncs a block's outcomes, with their orders' terms and the changes of depth, in its archive before it signs (`internal/archive/witnessed.go`).
+Every committed block has an honest witness, so its outcomes are on a disk before it commits.
+
+They are stored by height and header. If the block commits and the book is late or lost, they are shown as if a peer had sent them, and peers can fetch them.
+Once the book has skipped that height, the terms are stored too, so the history of orders has no gap. A block that lost, or whose book has been written, is dropped.
+Heights that are still open may hold 512 MiB, beyond which the validator witnesses no more until the next block.
+
+What is left is the loss of every copy: each honest witness loses its whole archive before any other validator has written the outcomes.
 
 ## Cost
 
-None so far.
+One synced write between the match and the signature, for each block that has an outcome. Alone, on a busy machine, it took a median of 1 ms for one outcome,
+and 7 ms (at most 23) for 30,000, which is a block of the peak. It was not measured on a network. Outcomes are written to the disk twice. The archive has one more kind of key, and no message changed.
 
 ## Tests
 
-`TestACommittedTransferHasAnOutcomeAfterEverySavedBookIsLost` is marked as an expected failure. Its control, in which one book is lost, passes.
+- `TestACommittedTransferHasAnOutcomeAfterEverySavedBookIsLost` failed, and passes.
+- `internal/archive/witnessed_test.go`: two power cuts, rival blocks, a jump, and the bound.
+- The simulator no longer excuses lost outcomes when only saved books were lost.

@@ -55,5 +55,4 @@ proposer's cuts counted against the bound for a moment after they had lost, and 
 
 If every validator is killed at once, the last block's outcomes may be on no disk, since a book writes them just after the commit. A witness
 could save them with the batches. But they exist only once the match has ended, so that write and its sync would be in series with every block.
-I did not build it. No answer is wrong as things stand: the API says `not_kept`, both clients end a ticket with `no_outcome` once they have passed
-such a block, and the fills are in the block itself. [recovery.md](../docs/recovery.md#outcomes-without-a-book) says so.
+It was left out at first, and built for [bug 91](bug-91-outcomes-lost-with-every-book.md).

@@ -82,6 +82,7 @@ type Archive struct {
 	books                  *shelf[*Book]
 	fetched                *shelf[*Outcomes]
 	sought                 *watch.Value[func(unit.Height) bool]
+	witnessed              witnessed
 
 	mu      sync.Mutex
 	unsaved []*Record // published since the last Save
@@ -121,7 +122,7 @@ func Open(dir string, options Options) (*Archive, error) {
 	lastBlock, blockErr := a.savedHeight()
 	lastBook, bookErr := a.bookStore.lastHeight(bookSpace)
 	lastFetched, fetchedErr := a.bookStore.lastHeight(fetchedSpace)
-	if err := errors.Join(blockErr, bookErr, fetchedErr); err != nil {
+	if err := errors.Join(blockErr, bookErr, fetchedErr, a.witnessed.load(a.bookStore)); err != nil {
 		return nil, errors.Join(err, a.close())
 	}
 	a.blocks = newShelf(lastBlock, recentBlocks, a.readBlock)
@@ -152,9 +153,10 @@ const (
 	withdrawalIDSpace = 'i' // + account + ID: a number
 
 	// In the books' store.
-	bookSpace    = 'o' // + height + part
-	fetchedSpace = 'f' // likewise, for statements from peers
-	endingsSpace = 'e' // + height
+	bookSpace      = 'o' // + height + part
+	fetchedSpace   = 'f' // likewise, for statements from peers
+	endingsSpace   = 'e' // + height
+	witnessedSpace = 'd' // + height + the header's hash
 )
 
 // numbered makes a key that sorts by n.

@@ -128,6 +128,11 @@ func (a *Archive) FillTerms(r *Record, item []byte) error {
 	if err := book.readRest(item); err != nil {
 		return err
 	}
+	return a.fillBook(r, book)
+}
+
+// fillBook stores the Book of a block that the book has skipped. It is kept as if it had been written at the block's time.
+func (a *Archive) fillBook(r *Record, book *Book) error {
 	return a.bookStore.write(func(b *batch) { unwritten{book: book}.put(b, r.Time, nil) })
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	pb "github.com/halyard-exchange/halyard/protocol/halyardv1"
 )
 
@@ -15,9 +14,6 @@ import (
 func TestACommittedTransferHasAnOutcomeAfterEverySavedBookIsLost(t *testing.T) {
 	for name, losers := range map[string][]int{"control: one is lost": {3}, "all are lost": {0, 1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {
-			if len(losers) == 4 && knownbug.Open(t, 91, "moved the money, and no validator has its outcome") {
-				return
-			}
 			n := newComebackNetwork(t)
 			for v := range n.configs {
 				n.configs[v].Taps.App = func(app engine.App, _ Parts) engine.App { return crashAtTransfer{app} }

@@ -51,8 +51,11 @@ func (f *fetcher) run(ctx context.Context, syncing func() bool) error {
 	var lastOld time.Time
 	for ctx.Err() == nil {
 		head := f.Archive.Height()
-		waiting := f.review(head)
 		due := f.BookLag() >= grace
+		if err := f.takeWitnessed(head, due); err != nil {
+			return err
+		}
+		waiting := f.review(head)
 		for _, h := range waiting {
 			live := h+liveHeights > head && !syncing()
 			if (!due && h > f.Archive.BookHeight()) || (!live && time.Since(lastOld) < tick) {
@@ -69,6 +72,14 @@ func (f *fetcher) run(ctx context.Context, syncing func() bool) error {
 		f.awaitChange(ctx, head, len(waiting) > 0)
 	}
 	return ctx.Err()
+}
+
+// takeWitnessed lets this validator be its own first donor, for the blocks that it witnessed and its book has not followed.
+func (f *fetcher) takeWitnessed(head unit.Height, bookIsLate bool) error {
+	if bookIsLate {
+		return f.Archive.SettleWitnessed(head)
+	}
+	return f.Archive.SettleWitnessed(f.Archive.BookHeight())
 }
 
 // awaitChange waits for the next block, or for a tick if there is work left.

@@ -93,7 +93,8 @@ func pageOf(a *archive.Archive, txs archive.TxsSource, g *getPage) (items page) 
 	}
 	var last []byte
 	for number := g.To; number >= max(g.From, 1) && len(items) < pageItems && room > 0; number-- {
-		mayYetCome := comesFromTheBook(g.Part) && unit.Height(number) > a.BookHeight()
+		height := unit.Height(number)
+		mayYetCome := comesFromTheBook(g.Part) && (height > a.BookHeight() || a.HasWitnessed(height))
 		item, _ := a.Export(g.Part, number, txs) // What cannot be read is not here. The archive reports its own damage.
 		if item == nil && mayYetCome {
 			break // To say that it is lacking could make the asker give it up for good.

@@ -73,7 +73,7 @@ func newNetwork(t *testing.T, changes ...func(*genesis.Rules)) *network {
 		g.Committed(0, state, nil)
 		r := replica.New(replica.Config{Lanes: g, Publish: func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}, Logger: quiet}, 0, state)
 		v := voter.New(0, state)
-		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, Rehearse: v.Rehearse, Standing: conduct.NewStanding(n.genesis.Validators), Logger: quiet})
+		s := New(Config{Genesis: n.genesis, Self: self, Key: key, Control: c, Lanes: g, Head: v.Head, Replica: r, SaveOutcomes: func(*match.Result) error { return nil }, Rehearse: v.Rehearse, Standing: conduct.NewStanding(n.genesis.Validators), Logger: quiet})
 		n.validators, meshes = append(n.validators, &validator{s, v, g}), append(meshes, c, o)
 	}
 	for _, v := range n.validators {

@@ -38,6 +38,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/gossip"
 	"github.com/halyard-exchange/halyard/internal/lane"
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
@@ -83,6 +84,8 @@ type Config struct {
 	Standing *conduct.Standing
 	// Calm, if set, reports that this validator may propose without a certificate just now.
 	Calm func() bool
+	// SaveOutcomes returns once what a block would do is on disk, apart from the book; see package archive.
+	SaveOutcomes func(*match.Result) error
 	// Rehearse is given each block that this validator signs; see package voter.
 	Rehearse func(proposer unit.Validator, parent *ledger.State, witnessed *ledger.Result)
 	Logger   *slog.Logger

@@ -141,8 +141,9 @@ func (j *judge) anyBookWasLost() bool {
 }
 
 // requireOutcomes checks that, unless a disk was lost, some honest validator serves the outcomes of every block up to that height.
+// To lose the saved book alone is no excuse.
 func (j *judge) requireOutcomes(last unit.Height) {
-	if j.anyBookWasLost() {
+	if slices.ContainsFunc(j.machines, func(m *machine) bool { return m.liar == nil && m.wipedAt != 0 }) {
 		return
 	}
 	j.count("networks that kept every disk")
