@@ -54,3 +54,8 @@ A second reading found two holes, each shown by a test that failed and now passe
 A peer whose book only trailed said that it lacked a block's terms, and with one liar's denial the newcomer gave up those terms and finished orders for good; such a peer now says that it cannot tell yet
 (`TestNothingIsGivenUpBecauseAPeersBookTrails`). And the index mended a hole only from its top, so one block whose outcomes nobody had hid every older finished order; the hole is now split there
 (`TestABlockWhoseOutcomesAreLostHidesNoOlderOrder`). The first costs time: `--wait ready` can now wait for a peer's book.
+
+A third attempt found that a node could say `Whole past: yes` while it lacked what it was to keep. Nothing was fetched after `keep_blocks` or `keep_outcomes` was raised,
+or after the store of outcomes was lost (`TestRaisingKeepBlocksMakesAGapOfWhatWasPruned`, `TestWhatMayHaveGoneIsSoughtAgain`). A start now makes a gap of what was pruned, and searches again (`internal/archive/retention.go`).
+So `--wait ready` can take as long after raising either setting as after replacing a disk.
+The rule of equal hashes from over a third of the power was read and found sound: one of those peers is honest, and has the item from its own book or by the same rule.

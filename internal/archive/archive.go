@@ -22,6 +22,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,6 +84,7 @@ type Archive struct {
 	fetched                *shelf[*Outcomes]
 	sought                 *watch.Value[func(unit.Height) bool]
 	witnessed              witnessed
+	pruningPaused          atomic.Pointer[func() bool]
 
 	mu      sync.Mutex
 	unsaved []*Record // published since the last Save
@@ -141,7 +143,7 @@ func (a *Archive) KeepOutcomes() time.Duration { return a.keepOutcomes }
 // A key's first byte says what it holds.
 const (
 	// In the ledger's store.
-	metaSpace         = 'm' // the genesis hash, the ledger's root, the last jump, and how far each Part has been sought
+	metaSpace         = 'm' // the genesis hash, the ledger's root, the last jump, what is kept, and how far each Part has been sought
 	stateSpace        = 's' // + the ledger's own key
 	blockSpace        = 'b' // + height
 	notesSpace        = 'n' // + height

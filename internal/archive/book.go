@@ -162,7 +162,8 @@ func (a *Archive) writeBooks() {
 		}
 		// A clock that has leapt ahead makes every stamp look old. After keepOutcomes, those from before the leap truly are.
 		leaps.observe(unit.TimeOf(now), now.Sub(started))
-		if err == nil && now.Sub(pruned) >= a.keepOutcomes/prunesPerKeep && !leaps.leaptWithin(a.keepOutcomes) {
+		pruningIsDue := now.Sub(pruned) >= a.keepOutcomes/prunesPerKeep && !leaps.leaptWithin(a.keepOutcomes)
+		if err == nil && pruningIsDue && a.mayPrune() {
 			cutoff := unit.TimeOf(now.Add(-a.keepOutcomes))
 			err, pruned = errors.Join(a.prune(bookSpace, cutoff), a.prune(fetchedSpace, cutoff), a.pruneEndings()), now
 		}

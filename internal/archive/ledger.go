@@ -13,9 +13,6 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// pruneEvery is how many blocks are dropped at a time.
-const pruneEvery = 16
-
 // ErrOtherGenesis says that the disk belongs to another network.
 var ErrOtherGenesis = errors.New("wrong_genesis")
 
@@ -34,7 +31,7 @@ func (a *Archive) LoadLedger(g *genesis.Genesis) (*ledger.State, unit.Height, er
 		return nil, 0, fmt.Errorf("archive: load the ledger: %w", err)
 	case saved == nil:
 		state := ledger.New(g)
-		return state, 0, a.Save(nil, state)
+		return state, 0, errors.Join(a.Save(nil, state), a.reviewRetention())
 	case !bytes.Equal(saved, hash[:]):
 		return nil, 0, fmt.Errorf("%w: the data on disk is of genesis %x, not %v; restore that genesis, or start from an empty data folder", ErrOtherGenesis, saved, hash)
 	}
@@ -42,7 +39,7 @@ func (a *Archive) LoadLedger(g *genesis.Genesis) (*ledger.State, unit.Height, er
 	if err != nil {
 		return nil, 0, fmt.Errorf("archive: load the ledger: %w", err)
 	}
-	return state, a.Height(), nil
+	return state, a.Height(), a.reviewRetention()
 }
 
 func (a *Archive) readLedger(g *genesis.Genesis) (state *ledger.State, err error) {
@@ -85,11 +82,7 @@ func (a *Archive) save(prev, next *ledger.State, height unit.Height) error {
 		}
 		for _, record := range records {
 			record.put(b)
-			if a.keepBlocks > 0 && record.Height%pruneEvery == 0 {
-				b.deleteRange([]byte{blockSpace}, numbered(blockSpace, a.keptFrom(record.Height)))
-				b.deleteRange([]byte{txsSpace}, numbered(txsSpace, a.keptFrom(record.Height)))
-				b.deleteRange([]byte{notesSpace}, numbered(notesSpace, a.keptFrom(record.Height)))
-			}
+			a.pruneBlocks(b, record.Height)
 		}
 	})
 	if err != nil {

@@ -42,7 +42,9 @@ func Reindex(ctx context.Context, cfg Config) (height unit.Height, err error) {
 	if _, err := os.Stat(data.path(archiveDir)); err != nil {
 		return 0, fmt.Errorf("there is no archive to index: %w", err)
 	}
-	a, err := archive.Open(data.path(archiveDir), archive.Options{Logger: cfg.Logger})
+	a, err := archive.Open(data.path(archiveDir), archive.Options{
+		KeepOutcomes: cfg.Settings.KeepOutcomes.Duration, KeepBlocks: cfg.Settings.KeepBlocks, Logger: cfg.Logger,
+	})
 	if err != nil {
 		return 0, fmt.Errorf("%w (is the validator still running?)", err)
 	}

@@ -1,0 +1,109 @@
+package archive
+
+// This file drops old blocks, and finds out at a start what has been dropped or lost and is now to be kept.
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+	"github.com/halyard-exchange/halyard/protocol/wire"
+)
+
+// pruneEvery is how many blocks are dropped at a time.
+const pruneEvery = 16
+
+var (
+	// prunedKey holds the greatest height that has been dropped since the last start.
+	prunedKey = []byte{metaSpace, 'p'}
+	// retentionKey holds how many blocks, and how long outcomes, were to be kept at the last start.
+	retentionKey = []byte{metaSpace, 'k'}
+)
+
+// PausePruningWhile keeps all blocks and outcomes for as long as needed reports true. It replaces any earlier call.
+func (a *Archive) PausePruningWhile(needed func() bool) { a.pruningPaused.Store(&needed) }
+
+func (a *Archive) mayPrune() bool {
+	needed := a.pruningPaused.Load()
+	return needed == nil || !(*needed)()
+}
+
+// pruneBlocks adds to a batch the dropping of old blocks, if that is due at this height.
+func (a *Archive) pruneBlocks(b *batch, head unit.Height) {
+	from := a.keptFrom(head)
+	if from == 1 || head%pruneEvery != 0 || !a.mayPrune() {
+		return
+	}
+	for _, space := range []byte{blockSpace, txsSpace, notesSpace} {
+		b.deleteRange([]byte{space}, numbered(space, from))
+	}
+	b.put(prunedKey, binary.AppendUvarint(nil, uint64(from-1)))
+}
+
+// reviewRetention lets the backfill see what this start is to keep and the disk no longer has.
+func (a *Archive) reviewRetention() error {
+	return errors.Join(a.makeGapOfPruned(), a.reopenSearches())
+}
+
+// makeGapOfPruned makes one gap of the blocks that were dropped, and of the gaps among them.
+// It is filled only if KeepBlocks has been raised, as no gap is below the blocks that are to be kept.
+func (a *Archive) makeGapOfPruned() error {
+	value, err := a.ledgerStore.get(prunedKey)
+	if err != nil || value == nil {
+		return err
+	}
+	last, _ := binary.Uvarint(value)
+	pruned := unit.Height(last)
+	gap := Gap{1, pruned}
+	err = a.ledgerStore.scan(gapSpace, func(it *pebble.Iterator) {
+		if it.SeekLT(numbered(gapSpace, pruned+1)) {
+			to, _ := binary.Uvarint(it.Value())
+			gap.To = max(gap.To, unit.Height(to))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return a.ledgerStore.write(func(b *batch) {
+		b.deleteRange([]byte{gapSpace}, numbered(gapSpace, pruned+1))
+		gap.put(b)
+		b.put(prunedKey, nil)
+	})
+}
+
+// reopenSearches takes back SoughtTo for the parts that come from the book. It goes back to the beginning
+// if more is to be kept than at the last start, and to the end of the books' store if that has lost its newest writes.
+func (a *Archive) reopenSearches() error {
+	blocks := a.keepBlocks
+	if blocks == 0 {
+		blocks = math.MaxUint64
+	}
+	before, err := a.ledgerStore.get(retentionKey)
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(before)
+	blocksBefore := wire.Uint[unit.Height](r)
+	outcomesBefore := wire.Int[time.Duration](r)
+	limit := uint64(a.BookHeight())
+	if blocks > blocksBefore || a.keepOutcomes > outcomesBefore {
+		limit = 0
+	}
+	for part := Statements; part <= Endings; part++ {
+		sought, err := a.SoughtTo(part)
+		if err == nil && sought > limit {
+			err = a.SetSoughtTo(part, limit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if blocks == blocksBefore && a.keepOutcomes == outcomesBefore {
+		return nil
+	}
+	return a.ledgerStore.write(func(b *batch) { b.put(retentionKey, wire.AppendInt(wire.AppendUint(nil, blocks), a.keepOutcomes)) })
+}

@@ -1,0 +1,81 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+func TestRaisingKeepBlocksMakesAGapOfWhatWasPruned(t *testing.T) {
+	const keep, lastPruned = 5, pruneEvery - 5
+	for name, jump := range map[string]unit.Height{"no jump": 0, "a jump below the pruning": 3, "a jump across it": lastPruned + 2} {
+		t.Run(name, func(t *testing.T) {
+			options := Options{FS: vfs.NewMem(), KeepBlocks: keep}
+			c := newChain(t, options)
+			if jump > 0 {
+				if err := c.Jump(c.state, jump); err != nil {
+					t.Fatal(err)
+				}
+				c.reopen(options)
+			}
+			for c.height < pruneEvery {
+				c.idle()
+			}
+			c.reopen(options)
+			if gap, found, _ := c.Gap(); found != (jump > lastPruned) {
+				t.Errorf("with the same setting, the gap is %v (%v)", gap, found)
+			}
+
+			options.KeepBlocks = 0
+			c.reopen(options)
+			want := Gap{1, max(lastPruned, jump)}
+			if gap, found, err := c.Gap(); err != nil || !found || gap != want {
+				t.Errorf("it is to keep all blocks, and lacks %v, but its gap is %v (%v, %v)", want, gap, found, err)
+			}
+		})
+	}
+}
+
+func TestWhatMayHaveGoneIsSoughtAgain(t *testing.T) {
+	const sought = 3
+	for name, change := range map[string]struct {
+		keepBlocks   uint64
+		keepOutcomes time.Duration
+		loseOutcomes bool
+		want         uint64
+	}{
+		"control: nothing has changed": {keepBlocks: 100, keepOutcomes: time.Hour, want: sought},
+		"control: less is kept":        {keepBlocks: 99, keepOutcomes: time.Minute, want: sought},
+		"more blocks are kept":         {keepBlocks: 101, keepOutcomes: time.Hour},
+		"all blocks are kept":          {keepOutcomes: time.Hour},
+		"more outcomes are kept":       {keepBlocks: 100, keepOutcomes: 2 * time.Hour},
+		"the outcomes' store is lost":  {keepBlocks: 100, keepOutcomes: time.Hour, loseOutcomes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			c := newChain(t, Options{FS: disk, KeepBlocks: 100, KeepOutcomes: time.Hour})
+			c.trade(sought, true)
+			for part := Statements; part <= Endings; part++ {
+				if err := c.SetSoughtTo(part, sought); err != nil {
+					t.Fatal(err)
+				}
+			}
+			err := c.Close()
+			if err == nil && change.loseOutcomes {
+				err = disk.RemoveAll("data/outcomes")
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.open(Options{FS: disk, KeepBlocks: change.keepBlocks, KeepOutcomes: change.keepOutcomes})
+			for part := Statements; part <= Endings; part++ {
+				if got, err := c.SoughtTo(part); err != nil || got != change.want {
+					t.Errorf("%v count as sought up to %d, not %d (%v)", part, got, change.want, err)
+				}
+			}
+		})
+	}
+}
