@@ -30,4 +30,8 @@ A disk sized by the guide does not have that room once the index is full.
 
 ## Attempts to break the fix
 
-The rewind and the salvage were read for a crash at each rename and write, and no loss was found. No new test was run.
+The rewind and the salvage were read for a crash at each rename and write, and no loss was found there. A later attempt found two ways in which `reindex` still lost history, each shown by a test that failed and now passes.
+
+- If it was cut short, the next run could prune blocks before the index had read them again (`TestARebuildThatWasCutShortLosesNothingToPruning`).
+  The index now records what a rewind has deleted, and the archive prunes nothing until that is made good, nor while an index is being replaced. So the disk grows for that long.
+- It deleted the finished orders of blocks that the index had read and a newer archive's book had skipped (`TestARebuildKeepsTheOrdersOfBlocksThatTheBookSkipped`). The rewind now stops above such a block.

@@ -197,6 +197,7 @@ type validator struct {
 	*Index
 	chain            *chain
 	archiveDisk      vfs.FS
+	keepBlocks       uint64 // from the next boot on
 	disk             *vfs.MemFS
 	archive          *archive.Archive
 	saved            *ledger.State
@@ -219,7 +220,7 @@ func (v *validator) boot(options Options) {
 		return c.matcher.OpenOrders(account), c.height(), nil
 	}
 	options.AwaitLedger = v.awaitLedger
-	v.archive = must(archive.Open("archive", archive.Options{FS: v.archiveDisk}))
+	v.archive = must(archive.Open("archive", archive.Options{FS: v.archiveDisk, KeepBlocks: v.keepBlocks}))
 	var err error
 	v.saved, _, err = v.archive.LoadLedger(c.genesis)
 	v.Index, v.stopRun = must(Open("history", c.genesis, v.archive, options)), func() {}

@@ -71,6 +71,7 @@ type Index struct {
 	pruningClock         pruningClock                 // only the stream of fills uses it
 	days                 atomic.Pointer[List[Candle]] // the last answer of Days
 	damage               *watch.Value[error]
+	replacing            atomic.Bool // No block is indexed meanwhile.
 
 	mu sync.RWMutex // held for reading while db is in use by a query
 	db *pebble.DB   // nil once closed, and while it is replaced
@@ -86,6 +87,8 @@ func Open(dir string, g *genesis.Genesis, a *archive.Archive, options Options) (
 	if err := x.resume(); err != nil {
 		return nil, errors.Join(fmt.Errorf("history: open %s: %w", dir, err), x.closeStore())
 	}
+	x.replacing.Store(x.db == nil)
+	a.PausePruningWhile(x.needsOldBlocks)
 	return x, nil
 }
 
@@ -243,13 +246,18 @@ func Rebuild(ctx context.Context, dir string, g *genesis.Genesis, a *archive.Arc
 	if err == nil && x.db == nil {
 		err = x.replace(ctx)
 	}
-	for _, s := range x.streams() {
-		if err == nil {
-			err = s.rewind(0)
-		}
-	}
 	if err != nil {
 		return errors.Join(err, x.closeStore())
+	}
+	return errors.Join(x.reindex(ctx), x.Close())
+}
+
+// reindex takes each stream back as far as the archive allows, and then on to the archive's end.
+func (x *Index) reindex(ctx context.Context) error {
+	for _, s := range x.streams() {
+		if err := s.rewind(0); err != nil {
+			return err
+		}
 	}
 	var group errgroup.Group
 	for _, s := range x.streams() {
@@ -263,7 +271,7 @@ func Rebuild(ctx context.Context, dir string, g *genesis.Genesis, a *archive.Arc
 			return err
 		})
 	}
-	return errors.Join(group.Wait(), x.Close())
+	return group.Wait()
 }
 
 // Height is how far the index has come: with what blocks did to the ledger, and

@@ -3,6 +3,7 @@ package history
 // This file takes a stream back to an earlier block, so that it indexes the blocks since then anew.
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 
 // rewind deletes a stream's entries from about that time on, but none that the archive could not give again.
 // It is one write, so a crash leaves the stream as it was or wholly rewound. The stream must not be running.
+// The archive then prunes nothing until the stream has caught up, however many restarts that takes.
 func (s *stream) rewind(since unit.Time) error {
 	if s.height > s.index.archive.Height()+archive.MaxUnsaved {
 		return nil // The archive has been replaced by one that lacks these blocks.
@@ -34,17 +36,80 @@ func (s *stream) rewind(since unit.Time) error {
 			return err
 		}
 	}
-	if err := errors.Join(b.Set(metaKey(s.name), p.Append(nil), nil), b.Commit(pebble.Sync)); err != nil {
+	owed := binary.AppendUvarint(nil, max(s.owed.Load(), uint64(s.height)))
+	if err := errors.Join(b.Set(metaKey(s.name), p.Append(nil), nil), b.Set(s.owedKey(), owed, nil)); err != nil {
+		return err
+	}
+	if err := b.Commit(pebble.Sync); err != nil {
 		return err
 	}
 	return s.load()
+}
+
+// owedKey holds the height that a stream had reached before it was last rewound.
+func (s *stream) owedKey() []byte { return metaKey("owed/" + s.name) }
+
+// loadOwed follows the loading of the stream's progress.
+func (s *stream) loadOwed() error {
+	value, err := s.index.get(s.owedKey())
+	owed, _ := binary.Uvarint(value)
+	if owed <= uint64(s.height) {
+		owed = 0
+	}
+	s.owed.Store(owed)
+	return err
+}
+
+// settleOwed lets the archive prune again, once all that a rewind deleted has been indexed anew and stored.
+func (s *stream) settleOwed() error {
+	if owed := s.owed.Load(); owed == 0 || uint64(s.height) < owed {
+		return nil
+	}
+	if err := s.seal(); err != nil {
+		return err
+	}
+	s.owed.Store(0)
+	return nil
+}
+
+// needsOldBlocks reports whether the archive has the only copy of something that the index should hold.
+func (x *Index) needsOldBlocks() bool {
+	owes := func(s *stream) bool { return s.owed.Load() != 0 }
+	return x.replacing.Load() || slices.ContainsFunc(x.streams(), owes)
+}
+
+// readableFrom is the height from which the archive can give again all that the stream has read.
+func (s *stream) readableFrom() (unit.Height, error) {
+	a := s.index.archive
+	first, err := a.WholeFrom(s == s.index.orders)
+	if err != nil || s != s.index.orders {
+		return first, err
+	}
+	// The index may be older than the archive, whose book may have skipped blocks that the index has read.
+	for h := min(s.height, a.Height()); h >= first; h-- {
+		held, err := a.Holds(archive.Terms, h)
+		if err != nil {
+			return 0, err
+		}
+		wasMissed := slices.ContainsFunc(s.holes, func(missed hole) bool { return missed.low <= h && h <= missed.high })
+		if held || wasMissed {
+			continue
+		}
+		_, _, err = s.fetch(h)
+		if notKept(err) || errors.Is(err, archive.ErrNotYet) {
+			return h + 1, nil
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return first, nil
 }
 
 // turningPoint returns the stream's progress as it was before a whole minute, and that minute. No segment spans two
 // minutes. The minute is the first, from about since on, after which the archive has all that the stream needs.
 func (s *stream) turningPoint(since unit.Time) (p progress, cut unit.Time, err error) {
 	a := s.index.archive
-	first, err := a.WholeFrom(s == s.index.orders)
+	first, err := s.readableFrom()
 	if err != nil {
 		return p, 0, err
 	}

@@ -32,6 +32,7 @@ var errOtherChain = fmt.Errorf("%w: it is of another chain or version", errUnfit
 // retire closes an unfit index and moves it away. Queries are refused until replace has ended.
 func (x *Index) retire(why error) error {
 	x.options.Logger.Warn("replacing the history index", "why", why)
+	x.replacing.Store(true)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	_ = x.closeStore() // a damaged store may well fail to close
@@ -67,7 +68,9 @@ func (x *Index) replace(ctx context.Context) error {
 				return err
 			}
 		}
+		s.owed.Store(max(s.owed.Load(), uint64(x.archive.Height())))
 	}
+	x.replacing.Store(false)
 	return nil
 }
 

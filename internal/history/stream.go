@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -43,6 +44,7 @@ type stream struct {
 	kinds   []kind // of its entries
 	mending int    // counts the attempts that mended nothing, so that each hole has its turn
 	reached *watch.Value[unit.Height]
+	owed    atomic.Uint64 // the height up to which it has yet to make good a rewind or a replacement, or 0
 
 	mu sync.RWMutex
 	progress
@@ -65,7 +67,7 @@ func (s *stream) load() error {
 		}
 	}
 	s.reached.Store(s.height)
-	return err
+	return cmp.Or(err, s.loadOwed())
 }
 
 // epochs yields the start of each epoch, from that of a time on, in which the stream may have entries of a kind.
@@ -115,6 +117,9 @@ func (s *stream) advance() error {
 		err = s.skipTo(missing.KeptFrom - 1)
 	} else if err == nil {
 		err = s.take(record, add)
+	}
+	if err == nil {
+		err = s.settleOwed()
 	}
 	if err != nil {
 		return err
