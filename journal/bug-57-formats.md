@@ -18,8 +18,13 @@ A folder that has an archive and no marker is of format 1. `halt_gap_us` must be
 
 ## Cost
 
-Data from before this change does not load, and there is no conversion. If the marker alone is lost, the validator stops with that error, and does not mend itself.
+Data from before this change does not load, and there is no conversion.
 
 ## Tests
 
 `TestDataOfAnotherFormatIsRefusedAndLeftAlone`, and a case of `TestValidateNamesTheMistake`.
+
+## Attempts to break the fix
+
+The loss of the marker alone made intact data look like format 1, and the validator never started again. The archive's folder now has a second marker, and a start makes
+whichever is missing (`TestTheLossOfOneMarkerDoesNotChangeTheFormat`).

@@ -12,6 +12,7 @@ import (
 
 // formatMarker is an empty file that names the format of all that a data folder holds. Its number rises with any change
 // after which an older or a newer binary would misread that. It has no contents, so it cannot be garbled.
+// The archive's folder has a second, so that the loss of one file does not make the data look older than it is.
 const (
 	formatPrefix = "format-"
 	formatMarker = formatPrefix + "2"
@@ -24,6 +25,9 @@ var ErrOtherFormat = errors.New("other_format")
 // Without it, such a folder would be taken for a damaged one.
 func CheckFormat(dir string) error {
 	markers, _ := fs.Glob(os.DirFS(dir), formatPrefix+"*") // fails only for a bad pattern
+	if len(markers) == 0 {
+		markers, _ = fs.Glob(os.DirFS(dataFolder(dir).path(archiveDir)), formatPrefix+"*")
+	}
 	if len(markers) == 0 && dataFolder(dir).has(archiveDir) {
 		markers = []string{formatPrefix + "1"} // That format had no marker.
 	}
@@ -36,6 +40,13 @@ func CheckFormat(dir string) error {
 
 // create makes the folder and marks its format, before anything else is put in it.
 func (d dataFolder) create() error {
+	if err := d.mark(); err != nil {
+		return err
+	}
+	return dataFolder(d.path(archiveDir)).mark()
+}
+
+func (d dataFolder) mark() error {
 	if d.has(formatMarker) {
 		return nil
 	}

@@ -29,7 +29,9 @@ func contentsOf(t *testing.T, dir string) map[string]string {
 
 func TestDataOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	for name, change := range map[string]func(dataFolder) error{
-		"older": func(d dataFolder) error { return os.Remove(d.path(formatMarker)) },
+		"older": func(d dataFolder) error {
+			return errors.Join(os.Remove(d.path(formatMarker)), os.Remove(d.path(archiveDir, formatMarker)))
+		},
 		"newer": func(d dataFolder) error { return os.Rename(d.path(formatMarker), d.path(formatPrefix+"99")) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -51,5 +53,18 @@ func TestDataOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 				t.Error("the folder was changed")
 			}
 		})
+	}
+}
+
+func TestTheLossOfOneMarkerDoesNotChangeTheFormat(t *testing.T) {
+	d := dataFolder(t.TempDir())
+	if err := errors.Join(d.create(), os.MkdirAll(d.path(archiveDir), 0o700), os.Remove(d.path(formatMarker))); err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckFormat(string(d)); err != nil {
+		t.Fatal(err)
+	}
+	if err := d.create(); err != nil || !d.has(formatMarker) {
+		t.Errorf("the marker has not been made again: %v", err)
 	}
 }
