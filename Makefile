@@ -79,7 +79,7 @@ test-sim:
 	+@$(SIM) SEEDS=20 ARGS='-twice -eip712'
 
 test-adversary:
-	+@$(MAKE) --no-print-directory adversary SEEDS=8 JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
+	+@$(MAKE) --no-print-directory adversary SEEDS=14 JOBS=$$(($(JOBS) < 8 ? $(JOBS) : 8))
 
 test-node: build node-packages ## Run the Node packages' tests, which start devnets of bin/halyard
 	@$(TIDILY) $(call NPM_RUN,test)

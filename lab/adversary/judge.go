@@ -86,6 +86,8 @@ func newJudge(w *world) *judge {
 
 func (j *judge) height() unit.Height { return unit.Height(len(j.chain) - 1) }
 
+func (j *judge) top() committed { return j.chain[j.height()] }
+
 // judgedApp shows the judge each block that an honest validator applies.
 type judgedApp struct {
 	engine.App
@@ -169,6 +171,10 @@ func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
 	j.lastCut = time.Now()
 	j.lastCutBy = d.Proposer
 	if next.open {
+		if closed := time.Since(latest(j.lastOpen, j.lastBeyondF)); closed > longestGap {
+			j.note("no order could fill for %v", closed)
+			j.count(fmt.Sprint("times that no order could fill for over ", longestGap))
+		}
 		j.lastOpen = j.lastCut
 	}
 }
@@ -264,7 +270,8 @@ func (j *judge) watchProgress() {
 		if len(unwell) > 0 {
 			j.lastUnwell = now
 		}
-		if powerOf(unwell)+powerOf(j.liars()) > j.f() || j.mayHalt {
+		faulty := slices.DeleteFunc(unwell, (*machine).isOverdue)
+		if powerOf(faulty)+powerOf(j.liars()) > j.f() || j.mayHalt {
 			j.lastBeyondF = now
 		}
 		if now.Sub(latest(j.chain[j.height()].at, j.lastBeyondF)) > longestGap {
@@ -276,6 +283,21 @@ func (j *judge) watchProgress() {
 		if now.Sub(latest(j.lastOpen, j.lastBeyondF)) > longestClosed {
 			j.fail("trading: no order could fill for %v", longestClosed)
 		}
+	}
+}
+
+// isOverdue reports whether a validator has had its time to start, on its own disk and with nothing else wrong.
+// It then no longer counts as faulty, or else a stall that kept it from starting would excuse itself.
+func (m *machine) isOverdue() bool {
+	p := m.process
+	return p != nil && !m.amnesiac && m.ahead == 0 && time.Since(latest(p.startedAt, p.host.StalledUntil)) > restartWithin
+}
+
+// requireTradingAfterHalt waits for a block in which an order can fill. It begins when the last of many crashes is over.
+func (j *judge) requireTradingAfterHalt() {
+	from := time.Now()
+	if !poll(longestClosed, func() bool { return j.lastOpen.After(from) }) {
+		j.fail("trading: no order could fill for %v after the last crash", longestClosed)
 	}
 }
 

@@ -53,6 +53,9 @@ type machine struct {
 	backup  string   // an older copy of it
 	folders int      // how many it has had
 
+	// unplugged is the host whose power was cut, until the next start. Its peers learn only then that it had gone.
+	unplugged *simnet.Host
+
 	// record is the record of signatures as the last crash left it, until the next process has it on its disk.
 	record *signrecord.File
 
@@ -107,15 +110,6 @@ func (m *machine) newFolder() string {
 	return fmt.Sprint(m, "-", m.folders)
 }
 
-// copyDisk returns a copy of a folder as it is at this instant.
-func (m *machine) copyDisk(folder string) string {
-	copied := m.newFolder()
-	if err := os.CopyFS(copied, os.DirFS(folder)); err != nil && !os.IsNotExist(err) {
-		m.fail("copying %v's disk: %v", m, err)
-	}
-	return copied
-}
-
 // running returns the parts of the validator that runs here, or nil.
 func (m *machine) running() *node.Parts {
 	if m.process == nil {
@@ -141,6 +135,10 @@ func (m *machine) hasCurrentBook() bool {
 func (m *machine) start() {
 	if m.process != nil {
 		return
+	}
+	if m.unplugged != nil {
+		m.unplugged.Replug()
+		m.unplugged = nil
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	p := &process{

@@ -29,17 +29,17 @@ var planted string
 const hangAfter = 30 * time.Minute
 
 var (
-	first     = flag.Uint64("first", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", 100, "how many seeds to run")
-	jobs      = flag.Int("jobs", runtime.NumCPU(), "how many to run at once; each may need 2 GB of memory")
-	failures  = flag.Int("failures", 20, "stop after this many")
-	expect    = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
-	twice     = flag.Bool("twice", false, "run each seed twice, and fail unless both runs commit the same chain")
-	verbose   = flag.Bool("v", false, "print the tactics, the faults, the blocks and the validators' logs")
-	debug     = flag.Bool("debug", false, "with -v, print debug logs too, which may change a seed's course")
-	disasters = flag.Bool("disasters", false, "draw only disasters and blackouts, in which more than f validators fail")
-	rowAmong  = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
-	child     = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
+	first    = flag.Uint64("first", 1, "the first seed")
+	seeds    = flag.Uint64("seeds", 100, "how many seeds to run")
+	jobs     = flag.Int("jobs", runtime.NumCPU(), "how many to run at once; each may need 2 GB of memory")
+	failures = flag.Int("failures", 20, "stop after this many")
+	expect   = flag.Bool("expect-failure", false, "succeed at the first seed that fails, and only then")
+	twice    = flag.Bool("twice", false, "run each seed twice, and fail unless both runs commit the same chain")
+	verbose  = flag.Bool("v", false, "print the tactics, the faults, the blocks and the validators' logs")
+	debug    = flag.Bool("debug", false, "with -v, print debug logs too, which may change a seed's course")
+	only     = flag.String("only", "", "pass over the seeds of all scenarios but these, as in disaster,blackout")
+	rowAmong = flag.Int("row", 0, "run only networks of this size, in which f liars waste adjacent turns")
+	child    = flag.Bool("child", false, "run the first seed in this process, with its disks in the current folder")
 )
 
 // A result is what a seed that passed did.
@@ -54,11 +54,20 @@ func main() {
 	case simulate == nil:
 		fmt.Fprintln(os.Stderr, `The adversary needs its own build: run "make adversary".`)
 		os.Exit(2)
+	case slices.ContainsFunc(strings.FieldsFunc(*only, isComma), isNoScenario):
+		fmt.Fprintf(os.Stderr, "-only=%s names a scenario that docs/adversary.md does not list.\n", *only)
+		os.Exit(2)
 	case *child:
 		runChild()
 	case runAll() == *expect:
 		os.Exit(1)
 	}
+}
+
+func isComma(r rune) bool { return r == ',' }
+
+func isNoScenario(name string) bool {
+	return !slices.ContainsFunc(rota, func(s scenario) bool { return s.name == name })
 }
 
 func runChild() {
@@ -80,7 +89,7 @@ func (t *tally) add(seed uint64, r result, err error) {
 	defer t.mu.Unlock()
 	if err != nil {
 		t.failed++
-		fmt.Printf("seed %d FAILED: %v\n  replay: %s\n", seed, err, replayCommand(seed))
+		fmt.Printf("seed %d (%s) FAILED: %v\n  replay: %s\n", seed, scenarioOf(seed).name, err, replayCommand(seed))
 		return
 	}
 	t.passed++
@@ -100,6 +109,9 @@ func runAll() (ok bool) {
 	var running errgroup.Group
 	running.SetLimit(*jobs)
 	for seed := *first; seed < *first+*seeds && !t.enough(); seed++ {
+		if *only != "" && !slices.Contains(strings.Split(*only, ","), scenarioOf(seed).name) {
+			continue
+		}
 		running.Go(func() error {
 			r, err := try(seed)
 			t.add(seed, r, err)
@@ -120,9 +132,6 @@ func replayCommand(seed uint64) string {
 	command := fmt.Sprintf("make adversary SEED=%d", seed)
 	if planted != "" {
 		command += " UNDO=" + planted
-	}
-	if *disasters {
-		command += " ARGS=-disasters"
 	}
 	if *rowAmong > 0 {
 		command += fmt.Sprint(" ARGS=-row=", *rowAmong)
@@ -156,8 +165,7 @@ func spawn(seed uint64) (r result, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), hangAfter)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, self, "-child",
-		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug), fmt.Sprint("-disasters=", *disasters),
-		fmt.Sprint("-row=", *rowAmong))
+		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug), fmt.Sprint("-row=", *rowAmong))
 	cmd.Dir = dir
 	// The seed collects its own garbage, at moments when that reorders nothing. The limit is for one that runs away.
 	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"}

@@ -8,7 +8,10 @@ import (
 	"os/signal"
 	"runtime"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/replica"
 )
 
 // These exist only in the runtime as lab/sim/builder edits it.
@@ -37,7 +40,9 @@ var (
 func replaceSystem(w *world) {
 	net.SimulatedDial = w.dial
 	net.SimulatedListen = w.listen
-	os.SimulatedSync = w.syncDisk
+	os.SimulatedSync = w.sync
+	vfs.Default = fullSyncs{vfs.Default}
+	replica.SimulatedMatch = w.matching
 	signal.Ignoring = true
 	runtime.SteadyClock = true
 }

@@ -13,4 +13,4 @@ var (
 	maxDirect    *int64
 )
 
-func replaceSystem(w *world) { _, _, _ = w.dial, w.listen, w.syncDisk }
+func replaceSystem(w *world) { _ = []any{w.dial, w.listen, w.sync, w.matching, fullSyncs{}} }

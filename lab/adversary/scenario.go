@@ -81,7 +81,7 @@ func (w *world) begin() {
 		if !poll(beginWithin, m.isBack) {
 			w.fail("%v of a new network has not started", m)
 		}
-		m.backup = m.copyDisk(m.disk)
+		m.backup = m.backUp()
 	}
 }
 
@@ -128,9 +128,15 @@ func (w *world) harass(end time.Time) {
 	}
 }
 
+// crash kills a validator or cuts its power, and may also take its disk.
 func (w *world) crash(m *machine, losesDisk bool) {
-	m.crash()
 	what := "crashes, with the same disk"
+	if chance(0.5) {
+		what = "crashes, in a power cut"
+		m.cutPower()
+	} else {
+		m.crash()
+	}
 	if losesDisk {
 		wiped := chance(0.6)
 		keepsRecord := chance(0.3)

@@ -32,8 +32,10 @@ type world struct {
 	machines  []*machine
 	processes map[*uint64]*process // by meter
 	plot      *plot
-	drip      *drip // or nil
-	row       *row  // or nil
+	drip      *drip           // or nil
+	row       *row            // or nil
+	slowness  slowness        // or nil
+	synced    map[inode]int64 // how many bytes of each file would outlast a power cut
 	judge     *judge
 
 	trace  hash.Hash
@@ -42,7 +44,7 @@ type world struct {
 
 func newWorld(validators int) *world {
 	cmtrand.Seed(rand.Int64()) // CometBFT's own source, which picks what to gossip
-	w := &world{processes: map[*uint64]*process{}, trace: sha256.New(), counts: map[string]int{}}
+	w := &world{processes: map[*uint64]*process{}, synced: map[inode]int64{}, trace: sha256.New(), counts: map[string]int{}}
 	w.genesis = drawGenesis(validators)
 	w.outside = w.network.NewHost(netip.MustParseAddr("10.0.1.1"), 0)
 	w.settings = config.Default()
@@ -85,39 +87,47 @@ func drawGenesis(validators int) *genesis.Genesis {
 	return g
 }
 
-// runSeed plays one seed. Two in every twenty have a scenario of their own.
+// A scenario is a kind of seed.
+type scenario struct {
+	name       string
+	play       func(*world)
+	validators int // or 0 if that is drawn
+}
+
+var (
+	lies     = scenario{name: "lies", play: (*world).runLies}
+	storm    = scenario{name: "storm", play: (*world).runStorm}
+	disaster = scenario{name: "disaster", play: (*world).runDisaster}
+)
+
+// rota gives each seed its scenario, from seed 1 on and round and round. Every kind comes early, so that a short run has them all.
+var rota = []scenario{
+	{name: "spenders", play: (*world).runSpenders, validators: spendersNetwork},
+	{name: "clocks", play: (*world).runWrongClocks},
+	{name: "slow", play: (*world).runSlowMatches},
+	{name: "drip", play: (*world).runDrip},
+	{name: "books", play: (*world).runFewBooks},
+	{name: "blackout", play: (*world).runBlackout},
+	disaster, storm,
+	lies, lies, lies, lies, lies, lies, lies, lies,
+	disaster, storm, storm, lies,
+}
+
+func scenarioOf(seed uint64) scenario {
+	if *rowAmong > 0 {
+		return scenario{name: "row", play: func(w *world) { w.runRow(seed) }, validators: *rowAmong}
+	}
+	return rota[(seed-1)%uint64(len(rota))]
+}
+
 func runSeed(seed uint64) result {
-	switch {
-	case *rowAmong > 0:
-		return newWorld(*rowAmong).run(func(w *world) { w.runRow(seed) })
-	case *disasters:
-	case seed%20 == 10:
-		return newWorld(0).run((*world).runWrongClocks)
-	case seed%20 == 0:
-		return newWorld(spendersNetwork).run((*world).runSpenders)
-	}
-	return newWorld(0).run((*world).runDrawn)
+	s := scenarioOf(seed)
+	return newWorld(s.validators).run(s.play)
 }
 
-// runDrawn draws the scenario.
-func (w *world) runDrawn() {
-	switch draw := rand.Float64(); {
-	case *disasters && draw < 0.5, draw < 0.1:
-		w.runDisaster()
-	case *disasters, draw < 0.15:
-		w.runBlackout()
-	case draw < 0.2:
-		w.runFewBooks()
-	case draw < 0.25:
-		w.runDrip()
-	default:
-		w.runLies()
-	}
-}
-
-func (w *world) run(scenario func(*world)) result {
+func (w *world) run(play func(*world)) result {
 	go collectGarbage()
-	scenario(w)
+	play(w)
 	w.counts["simulated seconds"] = int(w.age().Seconds())
 	w.count(fmt.Sprintf("networks of %2d", len(w.machines)))
 	return result{hex.EncodeToString(w.trace.Sum(nil)), w.counts}
@@ -160,9 +170,6 @@ func (w *world) dial(address string) (net.Conn, error) {
 		return accepted
 	})
 }
-
-// syncDisk makes a sync take time, so that a crash can come between two writes.
-func (w *world) syncDisk() { time.Sleep(between(500*time.Microsecond, 2*time.Millisecond)) }
 
 // note formats its line even when it is not printed, because formatting a map draws a random number.
 func (w *world) note(format string, args ...any) {

@@ -41,6 +41,8 @@ type Host struct {
 	nextPort uint16
 	open     []net.Conn
 	dead     bool
+	// silenced are the connections that it had when it was unplugged.
+	silenced []*conn
 }
 
 // NewHost adds a host. A byte takes the sum of both ends' distances to arrive.
@@ -60,6 +62,29 @@ func (h *Host) Kill() {
 		_ = socket.Close() // it may be closed already
 	}
 	h.open = nil
+}
+
+// Unplug makes a Kill that follows it a loss of power: the other ends of the host's connections are told nothing.
+func (h *Host) Unplug() {
+	for _, socket := range h.open {
+		if c, direct := socket.(*conn); direct && c.in.hosts != nil {
+			c.in.silent++
+			c.out.silent++
+			h.silenced = append(h.silenced, c)
+		}
+	}
+}
+
+// Replug lets them find out, as they do from a machine that has started again and knows none of its old connections.
+func (h *Host) Replug() {
+	for _, c := range h.silenced {
+		for _, s := range []*stream{c.in, c.out} {
+			s.silent--
+			s.reader.wake()
+			s.writer.wake()
+		}
+	}
+	h.silenced = nil
 }
 
 // Listen binds an address, given as ip:port.
@@ -150,6 +175,8 @@ type stream struct {
 	bytes    int
 	busyTill time.Time // when the last byte written will have left
 
+	silent int // how many of its ends are unplugged
+
 	writerClosed, readerClosed bool
 	reader, writer             waiter
 }
@@ -222,7 +249,7 @@ func (c *conn) Read(p []byte) (int, error) {
 			return 0, net.ErrClosed
 		case s.reader.expired():
 			return 0, os.ErrDeadlineExceeded
-		case len(s.segments) == 0 && s.writerClosed:
+		case len(s.segments) == 0 && s.writerClosed && s.silent == 0:
 			return 0, io.EOF
 		case len(s.segments) == 0:
 			s.reader.wait(time.Time{})
@@ -252,7 +279,7 @@ func (c *conn) Write(p []byte) (int, error) {
 		switch {
 		case s.writerClosed:
 			return 0, net.ErrClosed
-		case s.readerClosed:
+		case s.readerClosed && s.silent == 0:
 			return 0, syscall.ECONNRESET
 		case s.writer.expired():
 			return 0, os.ErrDeadlineExceeded

@@ -62,8 +62,8 @@ var libraryEdits = []edit{
 		"if SimulatedDial != nil { return SimulatedDial(address) }\n"},
 	{"net/dial.go", listen, "var SimulatedListen func(address string) (Listener, error)\n" + listen +
 		"if SimulatedListen != nil { return SimulatedListen(address) }\n"},
-	{"os/file_posix.go", fileSync, "var SimulatedSync func()\n" + fileSync +
-		"if SimulatedSync != nil { SimulatedSync(); return f.checkValid(\"sync\") }\n"},
+	{"os/file_posix.go", fileSync, "var SimulatedSync func(*File)\n" + fileSync +
+		"if SimulatedSync != nil { SimulatedSync(f); return f.checkValid(\"sync\") }\n"},
 
 	// CometBFT's log listens for SIGHUP. A goroutine that waits for a signal would keep the clock from moving.
 	{"os/signal/signal.go", notify, "var Ignoring bool\n" + notify + "if Ignoring { return }\n"},
