@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
@@ -23,6 +24,8 @@ const (
 	// maxDirectBytes is the most that a proposer uploads to spare its block the
 	// extra hop through relays.
 	maxDirectBytes = 4 << 20
+	// doubtRelaysFor is how long after a failed round a proposer does not rely on relays alone.
+	doubtRelaysFor = time.Minute
 )
 
 // direct wraps CometBFT's consensus reactor. A validator sends
@@ -35,6 +38,8 @@ type direct struct {
 	links   []link // by validator
 	repair  *repair
 	sent    position // of our last proposal; belongs to the consensus goroutine
+
+	lastFailure atomic.Pointer[time.Time] // see doubtsRelays
 
 	// See wish.go.
 	streak   streak
@@ -204,13 +209,16 @@ func (d *direct) sendBlock(proposal *types.Proposal, txs types.Txs, set *types.P
 		d.sendToAll(pack(SketchChannel, s))
 	}
 	throughRelays := set.ByteSize()*int64(len(d.indexes)-len(spared)) > maxDirectBytes
+	onlyThroughRelays := throughRelays && !d.doubtsRelays(time.Now())
 	for v := range d.links {
-		if spared[v] || !throughRelays {
+		if spared[v] || !onlyThroughRelays {
 			d.links[v].send(head)
 		}
 	}
 	if throughRelays {
 		d.sendThroughRelays(head, parts, spared)
+	}
+	if onlyThroughRelays {
 		return
 	}
 	for _, part := range parts {
@@ -221,6 +229,16 @@ func (d *direct) sendBlock(proposal *types.Proposal, txs types.Txs, set *types.P
 		}
 	}
 }
+
+// doubtsRelays reports whether a round has failed lately, so that a block must go straight to each peer as well.
+// Relays may have been the cause: what a liar does not pass on comes through repair, later than the proposer's deadline.
+func (d *direct) doubtsRelays(now time.Time) bool {
+	last := d.lastFailure.Load()
+	return last != nil && now.Sub(*last) < doubtRelaysFor
+}
+
+// noteFailure is told that a round of the open height has been waited for in vain.
+func (d *direct) noteFailure(now time.Time) { d.lastFailure.Store(&now) }
 
 func messagesOf(proposal *cmtproto.Proposal, set *types.PartSet) (head p2p.Envelope, parts []p2p.Envelope) {
 	for i := range int(set.Total()) {

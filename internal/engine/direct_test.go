@@ -157,6 +157,32 @@ func TestRelaysBringEachLiveValidatorEachPartOnce(t *testing.T) {
 	}
 }
 
+// Bug 95: liars that were relays kept every honest proposer's block from their groups, round after round.
+func TestAfterAFailedRoundABlockDoesNotDependOnRelays(t *testing.T) {
+	const n, parts = 14, 6
+	for _, c := range []struct {
+		failedAgo time.Duration
+		want      int
+	}{{0, parts}, {doubtRelaysFor / 2, parts}, {doubtRelaysFor, 0}} {
+		mesh, received := fakeMesh(t, n)
+		proposer := mesh[0].engine.schedule.proposer(position{height: 1})
+		for v, d := range mesh {
+			if v != proposer {
+				d.links = make([]link, n) // It passes nothing on.
+			}
+		}
+		mesh[proposer].noteFailure(time.Now().Add(-c.failedAgo))
+		mesh[proposer].sendBlock(fakeBlock(parts))
+		for v, messages := range received {
+			direct := slices.DeleteFunc(messages, func(m message) bool { return m.ChannelID == relayChannel })
+			got := max(len(direct)-1, 0) // The proposal comes first.
+			if v != proposer && got != c.want {
+				t.Errorf("%v after a failed round, validator %d was sent %d parts directly, not %d", c.failedAgo, v, got, c.want)
+			}
+		}
+	}
+}
+
 func TestRelayServesOnlyTheProposerAndOnlyOneBlock(t *testing.T) {
 	mesh, received := fakeMesh(t, 9)
 	proposer := mesh[0].engine.schedule.proposer(position{height: 1})
