@@ -118,3 +118,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 92 | [An open socket is shown an old book while its node catches up](bug-92-stale-book-on-a-socket.md) | fixed |
 | 93 | [The lab took minutes to read the accounts after a run](bug-93-lab-reads-accounts-slowly.md) | fixed |
 | 94 | [A validator with an empty disk never caught up where peers prune their blocks](bug-94-ledger-of-a-pruned-block.md) | fixed |
+| 95 | [Liars that do not relay a block have honest proposers passed over](bug-95-silent-relays.md) | fixed |
