@@ -19,8 +19,11 @@ var errSlowList = errors.New("it lists fills slowly")
 
 // PastFills gives the blocks between two heights, inclusive, in which any of the accounts traded, or anyone
 // if none is named. It fails unless validators have read the whole range: one that is behind gives way to the next.
-// Each fill is verified, but a liar can leave some out; Fills with a Complete subscription is the remedy.
+// Each fill is verified. If accounts are named, a liar can leave some out; to name none, and choose here, is the remedy.
 func (c *Client) PastFills(ctx context.Context, from, to unit.Height, accounts ...unit.Address) ([]*Fills, error) {
+	if len(accounts) == 0 {
+		return c.allFills(ctx, max(from, 1), to)
+	}
 	list := &fillList{at: Cursor{Height: max(from, 1)}, to: to, wanted: newAccountSet(accounts)}
 	for !list.isWhole() {
 		// A validator's turn is many calls, so it is bounded by ctx, and each call by the patience.
@@ -31,6 +34,29 @@ func (c *Client) PastFills(ctx context.Context, from, to unit.Height, accounts .
 		}
 	}
 	return joinPages(list.pages), nil
+}
+
+// allFills reads every block of a range, since a list passes over blocks with no proof that they have no fills.
+func (c *Client) allFills(ctx context.Context, from, to unit.Height) (blocks []*Fills, err error) {
+	if to < from {
+		return nil, nil
+	}
+	// A stream would wait for a block that no validator has.
+	if _, err := c.Block(ctx, to); err != nil {
+		return nil, err
+	}
+	for b, err := range c.Fills(ctx, Subscription{From: Cursor{Height: from}}) {
+		if err != nil {
+			return nil, err
+		}
+		if len(b.Fills) > 0 {
+			blocks = append(blocks, b)
+		}
+		if b.Height == to {
+			break
+		}
+	}
+	return blocks, nil
 }
 
 // A fillList is the fills of a range, as far as they have been read.

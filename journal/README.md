@@ -119,3 +119,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 93 | [The lab took minutes to read the accounts after a run](bug-93-lab-reads-accounts-slowly.md) | fixed |
 | 94 | [A validator with an empty disk never caught up where peers prune their blocks](bug-94-ledger-of-a-pruned-block.md) | fixed |
 | 95 | [Liars that do not relay a block have honest proposers passed over](bug-95-silent-relays.md) | fixed |
+| 102 | [A liar can leave fills out of a list of everyone's](bug-102-hidden-past-fills.md) | fixed |

@@ -252,15 +252,28 @@ export class Client {
   }
 
   /**
-   * The fills between two heights, inclusive. It rejects unless validators have read the whole range. Each fill is proved,
-   * but a liar can leave some out: `fills` with a complete subscription is the remedy.
+   * The fills between two heights, inclusive. It rejects unless validators have read the whole range. Each fill is proved.
+   * If accounts or markets are named, a liar can leave some out: to name none, and choose here, is the remedy.
    */
   async pastFills(range: Abortable & { from: number; to: number; accounts?: Address[]; markets?: string[] }): Promise<Fill[]> {
     const filter = new Filter(
       range.accounts,
       range.markets?.map((name) => this.market(name)),
     );
+    if (filter.complete) return this.#allFills(Math.max(range.from, 1), range.to, range.signal);
     return new FillList(this.#pool, range.from, range.to, filter).read(range.signal);
+  }
+
+  /** Reads every block of a range, since a list passes over blocks with no proof that they have no fills. */
+  async #allFills(from: number, to: number, signal?: AbortSignal): Promise<Fill[]> {
+    if (to < from) return [];
+    await this.block(to, { signal }); // A stream would wait for a block that no validator has.
+    const batches: Fill[][] = [];
+    for await (const { height, fills } of this.fills({ from, signal })) {
+      batches.push(fills);
+      if (height === to) return batches.flat();
+    }
+    throw signal?.reason ?? new HalyardError("closed", "the client was closed");
   }
 
   /**

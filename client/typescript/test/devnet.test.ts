@@ -136,6 +136,11 @@ describe("on a devnet of four validators", { concurrency: true, timeout: 180_000
     );
     assert.deepEqual(await taker.fill(fill), fill);
     assert.deepEqual(await taker.pastFills({ from: 1, to: fill.height, accounts: [taker.account!] }), [fill]);
+    const everyones = await taker.pastFills({ from: 1, to: fill.height });
+    assert.deepEqual(
+      everyones.filter((f) => f.taker.account === taker.account),
+      [fill],
+    );
     await untilAsks(2n * size);
     const { fills: listed } = await eventually(
       () => maker.query.listAccountFills({ account: maker.account }),
