@@ -175,7 +175,19 @@ func TestLiarsThatDripABlocksBatchesDoNotResetTheBook(t *testing.T) {
 	t.Run("the liars answer with one batch", func(t *testing.T) { dripABlock(t, true) })
 }
 
+// The liars' block may come too late for its turn. Its proposer is then passed over for minutes, so they try again on a new network.
 func dripABlock(t *testing.T, drips bool) {
+	var committed bool
+	for attempt := 0; !committed && !t.Failed(); attempt++ {
+		if attempt == 8 {
+			t.Fatal("the test could not be set up: the liars' block did not commit")
+		}
+		t.Run("network", func(t *testing.T) { committed = tryToDripABlock(t, drips) })
+	}
+}
+
+// tryToDripABlock reports whether the liars' block has committed. If so, it has judged what followed.
+func tryToDripABlock(t *testing.T, drips bool) bool {
 	const (
 		n           = 16
 		secretBytes = 44 << 20
@@ -228,11 +240,10 @@ func dripABlock(t *testing.T, drips bool) {
 		status(v, func(s *pb.GetStatusResponse) bool { return s.BookOrders == 1 })
 	}
 
-	for attempt := uint64(0); !p.committed(); attempt++ {
-		if attempt == 8 {
-			t.Fatal("the test could not be set up: the liars' block did not commit")
-		}
-		p.commitSecret(t, block.Tip{Incarnation: 1<<50 + 10*attempt}, secretBytes)
+	p.commitSecret(t, block.Tip{Incarnation: 1 << 50}, secretBytes)
+	if !p.committed() {
+		t.Log("the liars' block did not commit; they try again")
+		return false
 	}
 	committed := time.Now()
 	var height uint64
@@ -261,7 +272,7 @@ func dripABlock(t *testing.T, drips bool) {
 			if t.Logf("every honest book had followed it after %v", took); took > 15*time.Second {
 				t.Errorf("trading stopped for %v", took)
 			}
-			return
+			return true
 		}
 		time.Sleep(250 * time.Millisecond)
 	}
@@ -271,6 +282,7 @@ func dripABlock(t *testing.T, drips bool) {
 		}
 	}
 	t.Errorf("trading has stopped for %v", lieFor)
+	return true
 }
 
 // commitSecret makes one attempt to commit so many bytes of the origin's lane that only the holder and the liars have.
@@ -355,15 +367,11 @@ func (p *dripPlot) commitSecret(t *testing.T, tip block.Tip, bytes int) {
 	p.mu.Unlock()
 	select {
 	case <-struck:
-	case <-time.After(150 * time.Second):
-		t.Fatal("the test could not be set up: the lying proposer got no turn")
+	case <-time.After(30 * time.Second):
+		return // The lying proposer got no turn.
 	}
 	now := head.Load().Height
 	ctx, cancel = context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	_, _ = head.Await(ctx, func(h voter.Head) bool { return p.committed() || h.Height > now+3 })
-	if !p.committed() {
-		t.Log("the liars' block did not commit; they try again")
-		p.stretch.Store(nil)
-	}
 }

@@ -128,7 +128,7 @@ func TestValidatorsOneBlockBehindKeepTheirBooks(t *testing.T) {
 }
 
 func hoardCommits(t *testing.T, hoardFor time.Duration, attempts int) {
-	const liar, slow = 2, 3
+	const liar, slow, maxMisfires = 2, 3, 4
 	victims := []int{0, 1}
 	configs, link := localNetwork(t, 4), new(stallingLink)
 	for _, name := range []string{"maker", "taker"} {
@@ -192,7 +192,7 @@ func hoardCommits(t *testing.T, hoardFor time.Duration, attempts int) {
 		t.Fatal("the test could not be set up: the order does not rest")
 	}
 
-	var lost int
+	var lost, misfires int
 	for attempt := 1; attempt <= attempts; attempt++ {
 		before := []int32{lives[0].Load(), lives[1].Load()}
 		small := testkit.Place(envelope.Order{Side: unit.Sell, Price: 100_000, Size: 2, Expiry: 100_000})
@@ -204,10 +204,22 @@ func hoardCommits(t *testing.T, hoardFor time.Duration, attempts int) {
 		liarsTap.armed.Store(true)
 		sweep := testkit.Place(envelope.Order{Side: unit.Buy, TimeInForce: envelope.IOC, Price: 100_000, Size: 2 * hoardedQuotes / 8, Expiry: 100_000})
 		submit("taker", 1, slices.Repeat([]envelope.Action{sweep}, 8)...)
-		status(slow, func(s *pb.GetStatusResponse) bool {
+		decided := comebackWithin(15*time.Second, func() bool {
 			h := liarsTap.hoarded.Load()
-			return h != 0 && int64(s.Height) == h
+			return h != 0 && int64(status(slow, nil).Height) == h
 		})
+		if !decided { // A late proposal spoilt the round, so the liar has no commit to hoard. That attempt does not count.
+			misfires++
+			if misfires > maxMisfires {
+				t.Fatal("the test could not be set up: the liar's precommit decided no block")
+			}
+			liarsTap.armed.Store(false)
+			liarsTap.release.Store(true)
+			link.held.Store(false)
+			settle()
+			attempt--
+			continue
+		}
 		time.Sleep(hoardFor)
 		liarsTap.release.Store(true)
 		var waiting sync.WaitGroup
