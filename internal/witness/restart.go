@@ -7,7 +7,9 @@ package witness
 // has gone on without it, a validator that has started witnesses only cuts that are late enough to count as a halt.
 
 import (
+	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/protocol/unit"
@@ -15,29 +17,43 @@ import (
 
 // A restart knows which cuts were made since this validator started. It is safe for concurrent use.
 type restart struct {
-	// since is a time that no cut from before the start can have, or that of a cut witnessed since if that is earlier.
-	since atomic.Int64
+	began        atomic.Pointer[time.Time] // only its monotonic reading is used
+	startedAt    atomic.Int64              // by the wall clock as it is now
+	firstWitness atomic.Int64              // the time of the earliest cut witnessed since
 }
 
-func (r *restart) begin(now unit.Time) { r.since.Store(int64(now + maxAhead)) }
+func (r *restart) begin(now unit.Time) {
+	began := time.Now()
+	r.began.Store(&began)
+	r.startedAt.Store(int64(now))
+	r.firstWitness.Store(math.MaxInt64)
+}
+
+// since is a time that no cut from before the start can have, or that of a cut witnessed since if that is earlier.
+func (r *restart) since() unit.Time {
+	return min(unit.Time(r.startedAt.Load())+maxAhead, unit.Time(r.firstWitness.Load()))
+}
 
 // forbids reports whether a cut of that time after parent would resume trading as if nothing had happened.
 func (r *restart) forbids(parent *ledger.State, cutTime unit.Time) bool {
 	g := parent.Genesis()
 	isFirstCut := parent.Time() == unit.TimeOf(g.Time)
-	chainWentOn := parent.Time() >= unit.Time(r.since.Load())
+	chainWentOn := parent.Time() >= r.since()
 	isHalt := cutTime-parent.Time() > g.Rules.HaltGap
 	return !isFirstCut && !chainWentOn && !isHalt
 }
 
 // witnessed notes that this validator has signed for a cut of that time.
-func (r *restart) witnessed(cutTime unit.Time) { r.lowerTo(cutTime) }
-
-// followClock sees that the start is not in the future, as it would be if the clock was ahead then and is right now.
-func (r *restart) followClock(now unit.Time) { r.lowerTo(now + maxAhead) }
-
-func (r *restart) lowerTo(t unit.Time) {
-	for since := r.since.Load(); int64(t) < since; since = r.since.Load() {
-		r.since.CompareAndSwap(since, int64(t))
+func (r *restart) witnessed(cutTime unit.Time) {
+	for first := r.firstWitness.Load(); int64(cutTime) < first; first = r.firstWitness.Load() {
+		r.firstWitness.CompareAndSwap(first, int64(cutTime))
 	}
+}
+
+// followClock dates the start afresh, since the wall clock may have been wrong then. If it was ahead, the validator
+// would wait for the chain to get there. If it was behind, every old cut would seem to have come after the start.
+func (r *restart) followClock() {
+	now := time.Now()
+	uptime := now.Sub(*r.began.Load())
+	r.startedAt.Store(int64(unit.TimeOf(now.Add(-uptime))))
 }
