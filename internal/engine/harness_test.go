@@ -161,7 +161,21 @@ func anotherNetwork(t *testing.T, n int) *network {
 			t.Fatal(err)
 		}
 	}
+	t.Cleanup(w.explainFailure)
 	return w
+}
+
+// explainFailure logs where each validator had come to. A high round shows a slow machine, and a low one a stall.
+func (w *network) explainFailure() {
+	if !w.t.Failed() {
+		return
+	}
+	for i, e := range w.engines {
+		if e != nil {
+			height, round := e.Round()
+			w.t.Logf("validator %d ended at height %d, round %d, with %+v", i, height, round, e.Progress())
+		}
+	}
 }
 
 func (w *network) all() (indexes []int) {

@@ -122,13 +122,11 @@ func (s *signer) recorded() signrecord.Record {
 	return s.record.Record()
 }
 
-// saveDoubt writes into the record the last height at which it may lack a signature.
-func (s *signer) saveDoubt(forgotTo int64) {
+// learn writes into the record what the sign guard has learnt from the peers.
+func (s *signer) learn(learnt signrecord.Record) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.record.SetForgotTo(forgotTo); err != nil {
-		s.fail(err)
-	}
+	return s.stopIfUnsaved(s.record.Learn(learnt))
 }
 
 // last is the position of the last signature on record.

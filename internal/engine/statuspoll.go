@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,7 +41,7 @@ type statusPoll struct {
 	began   time.Time
 	wake    chan struct{}
 
-	savedDoubt int64 // the ForgotTo that is on record; only review uses it
+	onRecord signrecord.Record // what was last given to learn; only review uses it
 
 	mu     sync.Mutex
 	guard  *signguard.Guard
@@ -63,8 +65,8 @@ type pollNeeds struct {
 	reachable func(validator int) bool
 	// cast sends a vote that is signed already, and signAndCast signs it first.
 	cast, signAndCast func(cmtproto.Vote)
-	// saveDoubt writes into the record the last height at which it may lack a signature.
-	saveDoubt func(forgotTo int64)
+	// learn writes into the record what the guard has learnt.
+	learn func(signrecord.Record) error
 	// reviewed is called whenever there may be news of blocks to fetch.
 	reviewed func()
 }
@@ -98,7 +100,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		status:    signguard.NewSyncStatus(powers, applied),
 		peers:     make([]polledPeer, len(cfg.Validators)),
 	}
-	p.savedDoubt = record.ForgotTo
+	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo}
 	p.status.SetDisk(p.guard.Disk())
 	p.BaseReactor = *p2p.NewBaseReactor("status poll", p)
 	return p
@@ -162,8 +164,27 @@ func (p *statusPoll) answer(to int, q *question) *answer {
 	askerIsInDoubt := q.SignsFrom > a.Open
 	if askerIsInDoubt {
 		a.Lock = p.seen.showLock(p.lock(), a.Open)
+		p.handBackFromCommit(to, a)
 	}
 	return a
+}
+
+// handBackFromCommit adds a validator's precommit in the newest commit, unless the answer has a vote of that height
+// or a later one. This validator may have restarted, and so have forgotten every other sign that the asker's record is old.
+func (p *statusPoll) handBackFromCommit(validator int, a *answer) {
+	isAsLate := func(vote *cmtproto.Vote) bool { return vote.Height >= a.Height }
+	if len(a.Votes) == maxHandedBack || slices.ContainsFunc(a.Votes, isAsLate) {
+		return
+	}
+	commit := p.blocks.LoadSeenCommit(a.Height)
+	if commit == nil {
+		return
+	}
+	for i, signature := range commit.Signatures {
+		if bytes.Equal(signature.ValidatorAddress, p.seen.addresses[validator]) {
+			a.Votes = append(a.Votes, commit.GetVote(int32(i)).ToProto())
+		}
+	}
 }
 
 func (p *statusPoll) ask(peer p2p.Peer) {
@@ -300,12 +321,14 @@ func (p *statusPoll) review() {
 			"height", p.guard.Open(), "votes", len(handedBack), "locked", p.guard.Locked())
 	}
 	due := p.guard.Release(p.seen.polka(p.guard.Open()))
-	forgotTo := p.guard.ForgotTo()
+	learnt := p.guard.Learnt()
 	p.mu.Unlock()
 
-	if forgotTo != p.savedDoubt {
-		p.saveDoubt(forgotTo)
-		p.savedDoubt = forgotTo
+	if learnt != p.onRecord {
+		if err := p.learn(learnt); err != nil {
+			return // The engine has failed.
+		}
+		p.onRecord = learnt
 	}
 	for _, vote := range handedBack { // perhaps only some peers got it the first time
 		p.cast(vote)

@@ -41,7 +41,7 @@ func (e *Engine) pollNeeds() pollNeeds {
 		reachable:   e.reachable,
 		cast:        e.cast,
 		signAndCast: e.signer.signAndCast,
-		saveDoubt:   e.signer.saveDoubt,
+		learn:       e.signer.learn,
 		reviewed:    func() { e.fetcher.poke() },
 	}
 }

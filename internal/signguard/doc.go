@@ -5,7 +5,8 @@
 // A snapshot of the whole machine leaves no such trace, so rules 1 to 4 apply at every start, as a second defence.
 //
 // The validator learns from its peers what it may sign. It does that with a status poll: it asks every peer for its
-// newest commit, and for the votes that it has seen the asker sign.
+// newest commit, and for the votes that it has seen the asker sign. Those include the asker's precommit in that
+// commit, which outlasts the peer's own restarts.
 //
 // Below, a quorum is over two thirds of the voting power, and a third is enough to include one honest validator
 // or to deny the rest a quorum. Both count the validator itself. The open height is the one that the validator is
@@ -60,7 +61,8 @@
 //   - For rule 1, it needs the answers of a quorum of others whose disks are [Intact], or else of every peer.
 //   - For rule 3, every peer must hand back, since any one may hold a vote that the others lack.
 //   - Its precommit may have decided a block, though no peer has kept that vote. So it takes the latest lock of any
-//     peer for its own, and waits until it has been shown the prevotes behind that lock.
+//     peer for its own, and waits until it has been shown the prevotes behind that lock. That lock is
+//     written into the record too.
 //
 // If the peers cannot be had, it waits for them or for an operator's go-ahead. The doubt ends when the chain has
 // passed the heights that rule 1 found.

@@ -71,6 +71,7 @@ type Guard struct {
 	forgotTo   int64            // the highest height at which it may have signed what its record does not show
 	lastSigned signrecord.Step  // the last that it is known to have signed
 	remembered []*cmtproto.Vote // its recorded votes of heights that have yet to open
+	learntLock *cmtproto.Vote   // the record's LearntLock
 	hasGoAhead bool
 
 	open openHeight
@@ -85,8 +86,7 @@ type openHeight struct {
 	cleared    bool
 	postponed  []cmtproto.Vote // in the order in which consensus asked for them
 
-	peerLocks  map[int]*cmtproto.Vote // by validator: the Lock of its last answer from this height
-	provenLock *cmtproto.Vote         // the latest of those whose polka has been verified
+	peerLocks map[int]*cmtproto.Vote // by validator: the Lock of its last answer from this height
 }
 
 // New returns the guard of a validator that has just started, and whose open height is the one given.
@@ -182,7 +182,6 @@ func (g *Guard) Review(now time.Time) (justCleared bool) {
 	if justCleared {
 		g.open.cleared = true
 		g.everCleared = true
-		g.adoptProvenLock()
 	}
 	if g.settled {
 		return justCleared
@@ -308,7 +307,7 @@ func (g *Guard) HandedBack() (votes []cmtproto.Vote) {
 	return votes
 }
 
-// Locked reports whether peers have handed back a precommit for a block at the open height.
+// Locked reports whether the guard knows of a lock at the open height.
 func (g *Guard) Locked() bool {
 	return g.open.signed.lock != nil
 }

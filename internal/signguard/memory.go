@@ -39,6 +39,22 @@ func (g *Guard) ForgotTo() int64 {
 	return g.forgotTo
 }
 
+// Learnt returns what must be added to the validator's record before it signs anything more. The peers from whom it
+// learnt that may be gone at its next start.
+//
+// The messages that were handed back are needed only after a go-ahead. Otherwise the doubt is on record, and so
+// every peer is asked again.
+func (g *Guard) Learnt() signrecord.Record {
+	signed := g.open.signed
+	learnt := signrecord.Record{ForgotTo: g.ForgotTo(), LearntLock: signed.lock}
+	if g.hasGoAhead {
+		learnt.Proposal = signed.proposal
+		learnt.Prevote = signed.prevote
+		learnt.Precommit = signed.precommit
+	}
+	return learnt
+}
+
 // LastSigned returns the highest height at which the validator is known to have signed.
 func (g *Guard) LastSigned() int64 {
 	return g.lastSigned.Height
@@ -56,6 +72,10 @@ func (g *Guard) Remember(record signrecord.Record) {
 		g.highestSigned = max(g.highestSigned, last.Height)
 		g.open.cleared = false // To clear the height again sends what the record has added.
 	}
+	if record.LearntLock != nil {
+		g.learntLock = record.LearntLock
+		g.highestSigned = max(g.highestSigned, g.learntLock.Height) // This puts its height in doubt.
+	}
 	g.remembered = append(g.remembered, record.Votes()...)
 	g.recallRemembered()
 }
@@ -70,6 +90,7 @@ func (g *Guard) recallRemembered() {
 		}
 	}
 	g.remembered = later
+	g.adoptLock(g.learntLock)
 }
 
 // Signing notes a vote that is about to be signed, so that it is no surprise when a peer hands it back.
@@ -114,19 +135,20 @@ func (g *Guard) heardAtOpenHeight(peer int) bool {
 // NeedsProofOfLock reports whether the validator waits for the polka behind a peer's lock. It may have precommitted
 // that block too, and so decided it, though no peer has kept that vote. But a liar must not choose what it votes for.
 func (g *Guard) NeedsProofOfLock(peer int) bool {
-	return g.Disk() == Doubted && roundOf(g.open.peerLocks[peer]) > roundOf(g.open.provenLock)
+	mayHaveForgotten := g.Disk() == Doubted || g.hasGoAhead
+	return mayHaveForgotten && roundOf(g.open.peerLocks[peer]) > roundOf(g.open.signed.lock)
 }
 
 // ProveLock notes that a quorum prevoted for a peer's lock. The caller must have verified those votes.
 func (g *Guard) ProveLock(peer int) {
-	g.open.provenLock = later(g.open.provenLock, g.open.peerLocks[peer])
+	g.adoptLock(g.open.peerLocks[peer])
 }
 
-// adoptProvenLock has the validator behave as if it had precommitted the latest block that a peer is locked on.
+// adoptLock has the validator behave as if it had precommitted a block for which a quorum prevoted.
 // If any block was decided up to that round, it is this one.
-func (g *Guard) adoptProvenLock() {
-	if g.open.provenLock != nil {
-		g.open.signed.lock = later(g.open.signed.lock, g.open.provenLock)
+func (g *Guard) adoptLock(lock *cmtproto.Vote) {
+	if lock != nil && lock.Height == g.open.height {
+		g.open.signed.lock = later(g.open.signed.lock, lock)
 	}
 }
 
@@ -158,7 +180,7 @@ func (g *Guard) GoAhead(height int64) error {
 	case g.Disk() == Intact:
 		return errors.New("this validator has forgotten nothing, and needs no go-ahead")
 	}
-	g.forgotTo = 0
+	g.forgotTo = height
 	g.hasGoAhead = true
 	return nil
 }

@@ -20,6 +20,8 @@ type stored struct {
 	Proposal []byte   `json:"proposal"`
 	Votes    [][]byte `json:"votes"`
 
+	LearntLock []byte `json:"learnt_lock,omitempty"`
+
 	// Checksum covers all the rest.
 	Checksum string `json:"checksum"`
 }
@@ -62,6 +64,13 @@ func encode(r Record, from origin) ([]byte, error) {
 		}
 		s.Votes = append(s.Votes, encoded)
 	}
+	if r.LearntLock != nil {
+		encoded, err := r.LearntLock.Marshal()
+		if err != nil {
+			return nil, err
+		}
+		s.LearntLock = encoded
+	}
 	s.Checksum = s.checksum()
 	return json.MarshalIndent(s, "", "  ")
 }
@@ -87,6 +96,12 @@ func decode(text []byte) (Record, origin, error) {
 			return Record{}, origin{}, err
 		}
 		r = r.withVote(vote)
+	}
+	if s.LearntLock != nil {
+		r.LearntLock = new(cmtproto.Vote)
+		if err := r.LearntLock.Unmarshal(s.LearntLock); err != nil {
+			return Record{}, origin{}, err
+		}
 	}
 	return r, s.origin, nil
 }

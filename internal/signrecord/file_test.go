@@ -173,3 +173,10 @@ func TestTheRecordOfAnotherChainHoldsNothingBack(t *testing.T) {
 		t.Errorf("it believes %+v", f.Record())
 	}
 }
+
+// The superuser can write to any folder that exists, so a missing one stands for one that is read-only.
+func TestAFolderThatCannotBeWrittenIsFoundAtTheStart(t *testing.T) {
+	if _, err := Open(filepath.Join(t.TempDir(), "missing", FileName), chainID); err == nil {
+		t.Error("it is opened, and only the first signature would fail")
+	}
+}

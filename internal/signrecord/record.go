@@ -29,11 +29,14 @@ type Record struct {
 	Precommit *cmtproto.Vote
 	Lock      *cmtproto.Vote // the last precommit that was for a block, and not for nil
 
+	// LearntLock is a later lock than Lock, which the key may have had in what it forgot. It need not be signed.
+	LearntLock *cmtproto.Vote
+
 	// ForgotTo is the highest height at which the key may have signed something that this record does not show.
 	ForgotTo int64
 }
 
-// Votes lists the votes that are not nil.
+// Votes lists the signed votes that are not nil.
 func (r Record) Votes() (votes []*cmtproto.Vote) {
 	for _, vote := range []*cmtproto.Vote{r.Lock, r.Prevote, r.Precommit} {
 		if vote != nil {
@@ -57,6 +60,20 @@ func (r Record) withVote(vote cmtproto.Vote) Record {
 	r.Precommit = later(r.Precommit, &vote)
 	if len(vote.BlockID.Hash) > 0 {
 		r.Lock = later(r.Lock, &vote)
+	}
+	return r
+}
+
+// with returns the record with the messages of another added, where they are the last of their kinds.
+func (r Record) with(other Record) Record {
+	for _, vote := range other.Votes() {
+		r = r.withVote(*vote)
+	}
+	if proposalStep(other.Proposal).After(proposalStep(r.Proposal)) {
+		r.Proposal = other.Proposal
+	}
+	if VoteStep(other.LearntLock).After(VoteStep(r.Lock)) {
+		r.LearntLock = later(r.LearntLock, other.LearntLock)
 	}
 	return r
 }

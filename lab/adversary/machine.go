@@ -173,7 +173,7 @@ func (m *machine) keepRecord() {
 	if m.record != nil {
 		return // The process crashed before it had the last one.
 	}
-	record, err := signrecord.Open(recordOn(m.disk), m.genesis.ChainID)
+	record, err := signrecord.Read(recordOn(m.disk), m.genesis.ChainID)
 	if err != nil {
 		m.fail("reading %v's record: %v", m, err)
 	}
