@@ -48,3 +48,13 @@ The adversary's disasters now lose any number of disks while the survivors are o
 The rules for doubt, the go-ahead and the service's sandbox were read, and the one fork that was found is in [bug 4](bug-04-wiped-validator-signs-twice.md).
 `TestBlocksThatNobodyHasAreGivenUpOnlyByOperators` follows the guide's steps for giving up blocks on four engines, without ledgers or books, and they work.
 A snapshot whose record looks true is now a case of `TestLostDiskInMidHeightSignsNothingTwice`, and passes.
+
+A second attempt found four gaps, each with a test that failed before its fix:
+
+- A snapshot was exposed only by votes that a peer held in memory or in the open height's log. A peer now also hands back the asker's signature in its newest
+  commit, which outlasts a restart (`TestACommitShowsThatASnapshotIsOld`). That costs one read of a commit for each question from a validator in doubt.
+  A rollback of which no peer in reach has any sign still cannot be told from a power cut.
+- Without times of birth, a copy that got its original's inode number was believed. The file's handle now stands in (`TestACopyIsKnownWithoutTimesOfBirth`, which hides the times of a real file system).
+- A process that was killed between the record's rename and the folder's sync left a version that the next one used, and that a power cut could still take back.
+  The folder is now synced at the start (`TestOpenSyncsTheFolderThatAKilledProcessMayNotHave`).
+- A home that could not be written failed only at the first signature. It now stops the start (`TestAFolderThatCannotBeWrittenIsFoundAtTheStart`).

@@ -34,3 +34,8 @@ It also halts if that validator is needed while a peer has kept its lock and los
 
 The excuse for a vote that no peer has kept hid a fork with no liar, which is described above. `TestValidatorsThatForgotTheirPrecommitsKeepAPeersLock` reverted
 a decided block in three runs of three, and now passes. A step may still be signed twice if no peer has kept the first vote, and the adversary now excuses only that.
+
+A second attempt broke the adoption of a lock. What the peers had shown was kept only in memory, while a go-ahead ended the doubt on disk. So a restart just after one
+lost the lock and the votes, and so did a restart followed by the loss of the peer's disk. A lock that was shown just after a go-ahead was ignored.
+The learnt lock is now written into the record, and after a go-ahead the votes too, in the same write that ends the doubt. That is one more optional field, and a few more syncs after a lost record.
+`TestALockThatWasLearntFromAPeerIsKept` failed in four cases, as did `TestAVoteThatWasHandedBackOutlivesAGoAheadAndARestart` and `TestARestartNeedsNoSecondGoAhead`. All pass.

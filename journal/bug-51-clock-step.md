@@ -42,3 +42,5 @@ On four real processes, one clock was an hour ahead for 2 s. That validator took
 
 A validator that had started with its clock an hour ahead witnessed nothing once the clock was right, since the rule for restarts waited for the chain to pass its start.
 That is fixed, and `TestAValidatorThatStartedWithItsClockAheadWitnessesOnceItIsRight` failed before.
+One that had started with its clock behind took every old cut for one made since, and so let trading resume with no cancel-only blocks. The start is now dated afresh from the
+monotonic clock at each request. `TestAValidatorThatStartedWithItsClockBehindStillWaitsForAHalt` failed before.

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
@@ -249,12 +250,14 @@ func TestALockOutlivesItsLog(t *testing.T) {
 	address = w.engines[gone].addresses[victim]
 	for v := range w.configs {
 		w.configs[v].Absent = func(v int) bool { return v == gone }
+		w.configs[v].ProposeTimeout = time.Hour // If round 0 failed, the lost votes would let no other begin.
 	}
 	w.start(order[:3]...)
 	locked := w.awaitLock(victim, height)
 
 	for _, v := range order[:3] {
 		w.engines[v].Stop()
+		w.configs[v].ProposeTimeout = DefaultProposeTimeout
 	}
 	for range 2 {
 		addFatalTimeout(w, victim, height)
