@@ -9,6 +9,7 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"github.com/halyard-exchange/halyard/internal/signguard"
 	"github.com/halyard-exchange/halyard/internal/skip"
 	"github.com/halyard-exchange/halyard/internal/watch"
 )
@@ -96,8 +97,10 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 	facts.NoQuorum = waited < splitWindow && e.lacksQuorum(w.at)
 
 	isPeer := proposer >= 0 && proposer != e.self
-	if isPeer && skip.Decide(facts) == skip.None && e.canJudge() {
-		left := e.cfg.Monitor.Awaiting(proposer, uint64(w.at.height), waited)
+	w.noteSittingOut(e.poll.sittingOut(), now)
+	isTimed := isPeer && !w.isExcused(now) && e.canJudge()
+	if isTimed && skip.Decide(facts) == skip.None {
+		left := e.cfg.Monitor.Awaiting(proposer, uint64(w.at.height), min(waited, now.Sub(w.excusedUntil)))
 		w.setDeadline(now.Add(left))
 		facts.PastDeadline = left <= 0
 	}
@@ -107,7 +110,7 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 		return
 	}
 	e.logSkip(w.at, proposer, reason)
-	if reason == skip.Overdue && isPeer && e.canJudge() {
+	if reason == skip.Overdue && isTimed {
 		e.cfg.Monitor.Overdue(proposer)
 	}
 	if reason.Skips() {
@@ -243,9 +246,23 @@ type wait struct {
 	began   time.Time
 	latest  time.Time // to begin, since the quorum's votes may have been lost
 
+	satOut       bool      // this validator was sitting out when it last looked
+	excusedUntil time.Time // the proposer may have been sitting out too, and is timed only from then
+
 	arrived  atomic.Bool               // the block has come, and is being checked
 	deadline atomic.Pointer[time.Time] // nil unless the Monitor has set one
 }
+
+// noteSittingOut excuses the proposer while this validator sits out. If they restarted together, the proposer's sign
+// guard may clear the height as much as StragglerWait later than this one's.
+func (w *wait) noteSittingOut(sitsOut bool, now time.Time) {
+	if sitsOut || w.satOut {
+		w.excusedUntil = now.Add(signguard.StragglerWait)
+	}
+	w.satOut = sitsOut
+}
+
+func (w *wait) isExcused(now time.Time) bool { return now.Before(w.excusedUntil) }
 
 func (w *wait) setDeadline(deadline time.Time) { w.deadline.Store(&deadline) }
 

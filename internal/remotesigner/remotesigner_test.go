@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -121,9 +122,12 @@ func TestTheSignerRemembersAcrossRestarts(t *testing.T) {
 
 func TestNoSignatureLeavesUnrecorded(t *testing.T) {
 	p := newPair(t)
-	p.server.Record = filepath.Join(t.TempDir(), "missing", "last")
+	p.server.Record = filepath.Join(t.TempDir(), "last")
 	link, stop := p.listen(), p.serve()
 	p.await("the signer", link.Connected)
+	if err := os.Remove(filepath.Dir(p.server.Record)); err != nil {
+		t.Fatal(err)
+	}
 	if signed, ended := link.SignVote(prevote(1, 'a')), stop(); signed == nil || ended == nil {
 		t.Errorf("signing gave %v, and the signer ended with %v", signed, ended)
 	}

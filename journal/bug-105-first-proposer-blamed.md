@@ -1,0 +1,25 @@
+# Bug 105: after a joint start the first proposer was passed over
+
+**Status: fixed.**
+
+## How it showed
+
+In about one run of nine, the two liars of `TestTheCheckerReportsAForkByTooManyLiars` never forked the chain. In every log that was read, all validators had found the
+first proposer overdue at height 1, and then passed it over. It happened to be a liar. If its first lie fell in a turn that the others skipped, the liars were caught
+for nothing, and got no other turn.
+
+## Cause
+
+A round's wait began at the start, but nobody can propose until the sign guard has cleared the height, about a second later. All that time was then held against the proposer.
+
+## Fix
+
+A validator that has sat out in a round times its proposer only from one second after that ends, since the proposer's guard may take so much longer.
+
+## Cost
+
+A proposer that really is late in such a round can hold it one second longer, within the propose timeout. That is at most one round in each of two heights after a restart.
+
+## Tests
+
+`TestTheWaitForAQuorumToStartIsNotHeldAgainstTheFirstProposer` failed, and passes.
