@@ -120,3 +120,4 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 94 | [A validator with an empty disk never caught up where peers prune their blocks](bug-94-ledger-of-a-pruned-block.md) | fixed |
 | 95 | [Liars that do not relay a block have honest proposers passed over](bug-95-silent-relays.md) | fixed |
 | 102 | [A liar can leave fills out of a list of everyone's](bug-102-hidden-past-fills.md) | fixed |
+| 105 | [After a joint start the first proposer was passed over](bug-105-first-proposer-blamed.md) | fixed |
