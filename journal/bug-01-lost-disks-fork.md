@@ -58,3 +58,4 @@ A second attempt found four gaps, each with a test that failed before its fix:
 - A process that was killed between the record's rename and the folder's sync left a version that the next one used, and that a power cut could still take back.
   The folder is now synced at the start (`TestOpenSyncsTheFolderThatAKilledProcessMayNotHave`).
 - A home that could not be written failed only at the first signature. It now stops the start (`TestAFolderThatCannotBeWrittenIsFoundAtTheStart`).
+The guide's steps for a restore, a go-ahead and giving up blocks were followed on four real processes with books, and work.
