@@ -1,6 +1,6 @@
 # Bug 38: trading stops for as long as too few books are in touch
 
-**Status: partly fixed.** A book that was fetched since the last anchor is not yet enough by itself.
+**Status: fixed.**
 
 ## How it showed
 
@@ -23,6 +23,10 @@ A checkpoint needed f+1 vouchers, because the header's digest of the book can be
   f+1 signatures, stops witnessing until they have its copy.
 - A holder is content with f+1 signatures only if fewer than f+1 askers find that checkpoint too old. A checkpoint is asked of all its signers. After such a download has failed, the
   offers of all whose offers have ever failed are put off for a minute, in which the asker goes on asking and consents to no reset (`recovery/certified.go`).
+- **A fetched book has an anchor before it is used** (`recovery/inherit.go`). Donors sign the checkpoints that they offer, and the asker keeps the checkpoint with f+1 signatures.
+  One that takes a copy keeps its anchor and its batches.
+- **Liars cannot put a reset off for ever.** While trading has stopped, a holder serves a checkpoint that it has discarded from its newest, which has the same bytes. So old signatures now give the asker the book.
+  A download of a copy earns time only for as many bytes as a true one would have. An offer takes back no consent, so liars cannot spend their tries on one validator after another.
 
 A hash in the header that resists forgery would need no anchor. It was set aside: it costs work for every order, and changes the header for every client.
 
@@ -34,12 +38,17 @@ A hash in the header that resists forgery would need no anchor. It was set aside
 - By arithmetic, about 3 GB more disk at the peak. A copy is then up to 2.6 GB, so one donor with 1 Gbit/s would need a quarter of an hour for 40 askers.
   Trading is stopped meanwhile. That size was not run. With 250,000 orders and 9,600 messages a second, on four real validators that shared four cores, the longest gap between cuts
   was 11 s (`workloads/audit/one-book-left.toml` at a scale of 0.08). With a few orders, trading resumed in 4 to 7 s from a copy, and in 14 s by a reset after a false one.
-- A book that was itself fetched since the last anchor cannot be copied. If only such books are left, they are reset after 8 s, even if validators that are down have more.
-- Liars can put off a reset, by 2 minutes or by their downloads. While an honest holder lives whose book has no anchor, they can put it off for as long as they pass on signatures for checkpoints that it has discarded.
+- A fetched book is written to disk twice, and each offer comes with signatures. The time that this adds was not measured.
+- Outside a devnet, a validator's `keep_blocks` is at least 16,384, since a copy is checked against the blocks since its anchor.
+- Liars can still delay a reset: by 2 or 10 minutes in all, and by two tries each. A try lasts 5 s, and as long as a true copy would take at 1 MB/s. By arithmetic, 19 liars get about 4 minutes
+  with a small book, and at the design peak over a day, if they spend 100 GB of true data on each validator. Some delay cannot be avoided: until its last byte, a liar's copy is the same as that of an honest holder
+  on a slow link, and to give up on that one loses every order. Only fetching from all at once would shorten it, which was not built. All of this needs every honest book to be lost, or all but f.
+- An anchor is dropped once three in a row have not been signed, to bound the disk. That takes more than f faults for 768 blocks, while trading goes on and fewer than f+1 ask for a book.
 
 ## Tests
 
 `TestOneHonestBookIsEnough` (the holder stays up or restarts; the others jump; the anchor is false), `TestALiarCannotKeepOthersFromTheLastHonestBook`, `TestACopyIsTakenOnlyIfItProvesItself` and `TestWhenAValidatorDespairsOfABook`.
+`TestTheBookOfAValidatorThatJumpedIsEnoughByItself` and `TestABookThatCameAsACopyIsEnoughByItself` for fetched books, and `recovery/put_off_test.go` for the liars' delays.
 With the saved books kept and removed: `TestCrashesOfOneValidatorAtATimeDoNotEndTrading`, `TestTradingResumesWithOneBookLeftAndOneValidatorDown`,
 `TestTradingResumesWithOneValidatorDownAfterOthersRestart`, and the case that first showed it on real processes. The simulator no longer stops liars to end this stall,
 and the adversary draws it, and finds it when the fix is undone.
@@ -52,5 +61,9 @@ too old for the askers, so that it neither wrote a copy nor abstained (`TestAHol
 Reading found no way to pass off a false book, or to get a holder's consent without an honest validator's.
 
 A validator jumped and fetched a book, and the other three then lost theirs before the next anchor was signed. The book was reset, though an honest validator had all of it on disk.
-This is the limit that is listed under Cost, and `TestTheBookOfAValidatorThatJumpedIsEnoughByItself` now shows it as an expected failure.
-No fix was tried; one would be for the donors of a checkpoint to sign it as an anchor, and for the fetcher to keep it as its own.
+That is fixed, as above.
+
+A second reading found three more faults, which are fixed. A holder whose anchor was replaced while it wrote its copy never tried again, and liars could time that with their signatures
+(`TestACopyIsWrittenAgainIfItsAnchorWasReplacedMeanwhile`). A `keep_blocks` below the anchor's age left nothing to check a copy against (`TestAValidatorKeepsTheBlocksThatTheLastBookIsCheckedAgainst`).
+And an anchor was synced in one piece, by all validators at once, so that every vote's sync could wait behind hundreds of megabytes (`TestAnAnchorIsSyncedAsItIsWritten`).
+No vote or match waits for an anchor otherwise, but writing it still takes a core of every validator for some seconds. Whether the sync or the core halved the pace on a busy machine was not measured.

@@ -176,12 +176,23 @@ const DevnetPrefix = "devnet"
 // more than archive.MaxUnsaved, the blocks that a restart may have to replay.
 const minKeepBlocks = 64
 
+// validatorKeepBlocks is the least for a validator that guards real money. If too few books are left, the last is
+// checked against all the blocks since its anchor (see package recovery), and it is reset if those are gone.
+const validatorKeepBlocks = 16384
+
+func (c *Config) fewestKeptBlocks(g *genesis.Genesis) uint64 {
+	if c.IsObserver() || strings.HasPrefix(g.ChainID, DevnetPrefix+"-") {
+		return minKeepBlocks
+	}
+	return validatorKeepBlocks
+}
+
 // Validate reports all that is wrong with c on the network of g.
 func (c *Config) Validate(g *genesis.Genesis) error {
 	problems := []error{
 		within("propose_timeout", c.ProposeTimeout.Duration, 2*g.Rules.BlockInterval.Duration(), time.Minute),
 		within("keep_outcomes", c.KeepOutcomes.Duration, time.Second, 366*24*time.Hour),
-		within("keep_blocks", cmp.Or(c.KeepBlocks, minKeepBlocks), minKeepBlocks, math.MaxInt32),
+		within("keep_blocks", cmp.Or(c.KeepBlocks, validatorKeepBlocks), c.fewestKeptBlocks(g), math.MaxInt32),
 		within("state_sync_after", c.StateSyncAfter, 1, math.MaxInt32),
 		within("history.keep", c.History.Keep.Duration, 24*time.Hour, 10*366*24*time.Hour),
 		within("history.keep_unfilled", c.History.KeepUnfilled.Duration, time.Minute, 24*time.Hour),

@@ -111,3 +111,18 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestAValidatorKeepsTheBlocksThatTheLastBookIsCheckedAgainst(t *testing.T) {
+	g, configs := network()
+	g.Validators = make(genesis.Validators, len(configs))
+	for _, c := range []struct {
+		chainID string
+		keep    uint64
+		valid   bool
+	}{{"main", 0, true}, {"main", 16384, true}, {"main", 1000, false}, {DevnetPrefix + "-1", 64, true}} {
+		g.ChainID, configs[0].KeepBlocks = c.chainID, c.keep
+		if err := configs[0].Validate(g); (err == nil) != c.valid {
+			t.Errorf("keep_blocks = %d on %s: %v", c.keep, c.chainID, err)
+		}
+	}
+}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/mesh"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 func TestTheBookOfAValidatorThatJumpedOutlivesARestartOfAll(t *testing.T) {
@@ -16,10 +15,35 @@ func TestTheBookOfAValidatorThatJumpedOutlivesARestartOfAll(t *testing.T) {
 }
 
 func TestTheBookOfAValidatorThatJumpedIsEnoughByItself(t *testing.T) {
-	if knownbug.Open(t, 38, `has the orders \[\]`) {
-		return
-	}
 	restartAfterAJump(t, 0, 1, 2)
+}
+
+// The book of validator 3 goes to validator 0 as a copy. All the others then lose theirs again.
+func TestABookThatCameAsACopyIsEnoughByItself(t *testing.T) {
+	n := newComebackNetwork(t)
+	for v := range n.configs {
+		n.configs[v].Taps.Control = func(m mesh.Network) mesh.Network { return anchorless{m} }
+	}
+	n.start(everyValidator...)
+	n.ready(everyValidator...)
+	orders := n.placeOneOfEach()
+	n.requireOrders(orders, 3)
+
+	// Validator 1 asks for a book but fetches none, and so cannot be the second to vouch for a checkpoint.
+	n.stop(everyValidator...)
+	booksRemoved.befall(t, n.configs[:3]...)
+	askingInVain := n.configs[1].Taps.Control
+	n.configs[1].Taps.Control = func(m mesh.Network) mesh.Network {
+		return stingyMesh{askingInVain(m), []mesh.Kind{mesh.KindCopyGet, mesh.KindGet, mesh.KindBookless}}
+	}
+	n.start(0, 1, 3)
+	n.requireOrders(orders, 0)
+
+	n.stop(everyValidator...)
+	n.configs[1].Taps.Control = askingInVain
+	booksRemoved.befall(t, n.configs[1], n.configs[3])
+	n.start(everyValidator...)
+	n.requireOrders(orders, everyValidator...)
 }
 
 // An anchorless validator gives no peer its signature of an anchor. So the test ends before the next, however slowly it runs.

@@ -5,7 +5,8 @@ package recovery
 // A header's digest of the book can be forged, so a checkpoint needs the word of f+1 validators, and those who have
 // lost their books can no longer give it. So they give it beforehand. Every few minutes all write a checkpoint at the
 // same height and sign it, and each keeps the newest that f+1 have signed, with the batches since. An empty book, at
-// genesis or after a reset, needs no signature, since its ledger shows that it is empty. copy.go uses the anchor.
+// genesis or after a reset, needs no signature, since its ledger shows that it is empty. copy.go uses the anchor,
+// and inherit.go gives one to a book that is fetched.
 
 import (
 	"bufio"
@@ -28,6 +29,7 @@ import (
 	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 	"github.com/halyard-exchange/halyard/protocol/wire"
@@ -51,9 +53,15 @@ func (m *checkpoint) signedAsAnchor(chainID string) []byte {
 	return signature.Message("halyard/anchor", chainID, m.Append(nil))
 }
 
+// validAsAnchor takes either signature, since each says that the signer's own book gave the checkpoint.
+func (m *certified) validAsAnchor(g *genesis.Genesis) bool {
+	return m.validFor(g, m.signedAsAnchor(g.ChainID)) || m.valid(g)
+}
+
 // Cuts is the batches of followed blocks, on disk; see package cutlog.
 type Cuts interface {
 	KeepAfterAnchor(height unit.Height)
+	Save(height unit.Height, cut block.Cut, batches []*lane.Batch) error
 	Load(height unit.Height) []*lane.Batch
 }
 
@@ -66,8 +74,10 @@ type AnchorFolder struct {
 	// current is nil if there is no anchor. That of an empty book has no chunks and no signers.
 	current atomic.Pointer[certified]
 
-	mu   sync.Mutex  // held while the folder changes, which waits for the disk
-	next unit.Height // of the anchor that is awaited or is being signed, or 0
+	mu       sync.Mutex  // held while the folder changes, which waits for the disk
+	next     unit.Height // of the anchor that is awaited or is being signed, or 0
+	incoming *certified  // the anchor that is being fetched, if any
+	misses   int         // anchors in a row that have been expected and not adopted
 }
 
 // OpenAnchors finds the anchor of an earlier run. Call it before cuts is told of any block, or it may free the anchor's.
@@ -92,11 +102,18 @@ func (f *AnchorFolder) path(height unit.Height, suffix string) string {
 func (f *AnchorFolder) anchor() *certified { return f.current.Load() }
 
 // expect says which anchor is to be written next. Any other that has not been signed is dropped.
-func (f *AnchorFolder) expect(height unit.Height) {
+// So is the current one, after too many of those.
+func (f *AnchorFolder) expect(height unit.Height) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	defer f.tidy()
 	f.next = height
-	f.tidy()
+	f.misses++
+	if f.misses <= maxMisses {
+		return nil
+	}
+	f.current.Store(nil)
+	return os.RemoveAll(filepath.Join(f.dir, certificateName))
 }
 
 // adoptSigned makes the expected anchor the current one. It does nothing if another is expected by now.
@@ -128,26 +145,20 @@ func (f *AnchorFolder) adopt(c *certified) error {
 		return err
 	}
 	f.current.Store(c)
+	f.misses = 0
 	f.tidy()
 	return nil
 }
 
-// drop leaves no anchor.
-func (f *AnchorFolder) drop() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.current.Store(nil)
-	f.tidy()
-	return os.RemoveAll(filepath.Join(f.dir, certificateName))
-}
-
-// tidy frees the files and the batches that neither the anchor nor the next one needs. It needs the lock.
+// tidy frees the files and the batches that no anchor needs, present or to come. It needs the lock.
 func (f *AnchorFolder) tidy() {
 	kept := map[string]bool{certificateName: true}
 	oldest := unit.Height(math.MaxUint64)
-	if current := f.anchor(); current != nil {
-		kept[fmt.Sprint(current.Height)] = true
-		oldest = current.Height
+	for _, anchor := range []*certified{f.anchor(), f.incoming} {
+		if anchor != nil {
+			kept[fmt.Sprint(anchor.Height)] = true
+			oldest = min(oldest, anchor.Height)
+		}
 	}
 	if f.next != 0 {
 		kept[fmt.Sprint(f.next)] = true
@@ -164,22 +175,10 @@ func (f *AnchorFolder) tidy() {
 }
 
 func (f *AnchorFolder) writeLedger(height unit.Height, state *ledger.State) error {
-	return writeSynced(f.path(height, ledgerSuffix), func(file *os.File) error {
+	return f.writeFile(height, ledgerSuffix, func(file io.Writer) error {
 		buffered := bufio.NewWriter(file)
 		return errors.Join(WriteLedger(buffered, state), buffered.Flush())
 	})
-}
-
-func writeSynced(path string, fill func(*os.File) error) error {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := fill(file); err != nil {
-		return err
-	}
-	return file.Sync()
 }
 
 // An anchorer writes the anchors, and gathers their signatures.
@@ -191,7 +190,6 @@ type anchorer struct {
 	own     *attestation // of the newest that it has written
 	signers []*signedBy  // by validator: the last that each has sent
 	signed  bool         // f+1 have signed own
-	misses  int          // anchors in a row that were not written or not signed
 }
 
 type signedBy struct {
@@ -236,7 +234,7 @@ func (a *anchorer) write(ctx context.Context, height unit.Height) error {
 	}
 	var state *ledger.State
 	var chunks *chunker
-	err := writeSynced(a.Anchors.path(height, bookSuffix), func(file *os.File) error {
+	err := a.Anchors.writeFile(height, bookSuffix, func(file io.Writer) error {
 		chunks = &chunker{file: file}
 		// The ledger is at hand when the book has just reached its height, and may not be once the book has been written.
 		w := &firstWrite{Writer: chunks, before: func() { state = a.Replica.LedgerAt(height) }}
@@ -265,14 +263,8 @@ func (a *anchorer) write(ctx context.Context, height unit.Height) error {
 func (a *anchorer) begin(height unit.Height) error {
 	a.mu.Lock()
 	a.own, a.signed = nil, false
-	a.misses++
-	tooOld := a.misses > maxMisses
 	a.mu.Unlock()
-	a.Anchors.expect(height)
-	if tooOld {
-		return a.Anchors.drop()
-	}
-	return nil
+	return a.Anchors.expect(height)
 }
 
 // A firstWrite calls before ahead of its first Write.
@@ -305,7 +297,7 @@ func (a *anchorer) onAnchor(from unit.Validator, m *attestation) {
 	}
 	select {
 	case a.certificates <- c:
-		a.signed, a.misses = true, 0
+		a.signed = true
 	default: // The last is still being saved. The next signature to come will try again.
 	}
 }
@@ -365,9 +357,6 @@ func (a *anchorer) anchorEmptyBooks(ctx context.Context) error {
 			return err
 		}
 		lastRoot = head.State.Root()
-		a.mu.Lock()
-		a.misses = 0
-		a.mu.Unlock()
 		if err := a.Anchors.adoptEmpty(head); err != nil {
 			a.Logger.Warn("could not save the book's anchor", "height", head.Height, "err", err)
 		}

@@ -53,7 +53,7 @@ func (o *certifiedOffers) onCertified(from int, msg []byte) {
 
 // newest takes the recent offers, and returns the newest usable checkpoint among them. Its donors are all who made
 // one, signed it or offer it in the usual way, so that a liar who passes on true signatures does not have the download to itself.
-func (o *certifiedOffers) newest(usual survey, usable func(unit.Height) bool) (checkpoint, []unit.Validator) {
+func (o *certifiedOffers) newest(usual survey, usable func(unit.Height) bool) (certified, []unit.Validator) {
 	o.mu.Lock()
 	offers := o.offers
 	o.offers = map[unit.Validator]certifiedOffer{}
@@ -73,7 +73,7 @@ func (o *certifiedOffers) newest(usual survey, usable func(unit.Height) bool) (c
 		}
 	}
 	if best.Height == 0 {
-		return checkpoint{}, nil
+		return certified{}, nil
 	}
 	var donors []unit.Validator
 	for v := range unit.Validator(len(o.genesis.Validators)) {
@@ -84,7 +84,7 @@ func (o *certifiedOffers) newest(usual survey, usable func(unit.Height) bool) (c
 			donors = append(donors, v)
 		}
 	}
-	return best.checkpoint, donors
+	return best, donors
 }
 
 // failed notes that the checkpoint which newest last gave could not be fetched.

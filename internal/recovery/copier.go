@@ -60,7 +60,7 @@ type copyDonor struct {
 	mu      sync.Mutex
 	written copyOffer
 	triedBy time.Time // when every honest peer will have had it, or will have failed to
-	failed  unit.Hash // the root for which no copy could be written
+	failed  copyOffer // the promise that could not be kept. Another anchor gets another try, since it may have been the cause.
 }
 
 func newCopyDonor(cfg Config) *copyDonor {
@@ -81,10 +81,14 @@ func (d *copyDonor) offer(head voter.Head) *copyOffer {
 	case d.written.Ledger == root && d.has(d.written.Copy.Height):
 		written := d.written
 		return &written
-	case anchor == nil || d.failed == root || (!book.HasBook && !book.Restoring):
+	case anchor == nil || (!book.HasBook && !book.Restoring):
 		return nil
 	}
-	return &copyOffer{Anchor: anchor.Height, Ledger: root}
+	promise := copyOffer{Anchor: anchor.Height, Ledger: root}
+	if promise == d.failed {
+		return nil
+	}
+	return &promise
 }
 
 func (d *copyDonor) onWant(from unit.Validator) {
@@ -105,7 +109,7 @@ func (d *copyDonor) prepare(head voter.Head) {
 	defer d.mu.Unlock()
 	if err != nil {
 		d.Logger.Warn("could not write a copy of the book", "anchor", anchor.Height, "err", err)
-		d.failed = o.Ledger
+		d.failed = copyOffer{Anchor: anchor.Height, Ledger: o.Ledger}
 		return
 	}
 	d.Logger.Info("wrote a copy of the book, since too few can vouch for a checkpoint", "anchor", anchor.Height, "chunks", item.tree.Len(), "took", time.Since(began))
@@ -247,10 +251,11 @@ func (s *copySeeker) rebuild(ctx context.Context, donor unit.Validator, c checkp
 	d := s.newDownload(ctx, c, []unit.Validator{donor})
 	d.unvouched = true
 	d.pace = copyPace
+	d.earning = 0
 	d.waited = giveUpAfter - copySlack
 	s.download.Store(d)
 	defer s.download.Store(nil)
-	matcher, err := readCopy(d, s.Config, head)
+	matcher, err := readCopy(d, s.Config, head, func(bytes int64) { d.earning += bytes })
 	if err != nil {
 		return nil, err
 	}

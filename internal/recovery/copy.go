@@ -30,7 +30,16 @@ import (
 const (
 	maxCertificateBytes = 128 << 10
 	maxLedgerBytes      = maxLedgerChunks * chunkBytes
-	maxBatchesBytes     = 2 * 128 * int64(lane.MaxBlockWork)
+	maxBatchesBytes     = bytesPerWork * int64(lane.MaxBlockWork)
+)
+
+const (
+	// bytesPerWork is twice what a unit of a batch's work can take.
+	bytesPerWork = 2 * 128
+	// An anchor's ledger is given the time for ledgerShrinkage times the present one. A larger one must come faster.
+	ledgerShrinkage = 4
+	// maxCopyBlocks bounds the blocks with a cut since an anchor: three periods of anchors with 12 million orders, and some to spare.
+	maxCopyBlocks = 16384
 )
 
 // A Blocks gives the transactions of a block of this validator's own chain.
@@ -173,80 +182,117 @@ func readSection(r *bufio.Reader, limit int64) ([]byte, error) {
 	return io.ReadAll(section)
 }
 
-// readCopy gives the book after the head. It is safe on hostile bytes, and fails at the first section that is false.
-func readCopy(from io.Reader, cfg Config, head voter.Head) (*match.Matcher, error) {
-	r := bufio.NewReader(from)
-	encoded, err := readSection(r, maxCertificateBytes)
+// readCopy gives the book after the head, and keeps the copy's anchor and batches as this validator's own. It is safe on
+// hostile bytes, and fails at the first section that is false. Before each section it tells expect about how large a
+// true one is, by what this validator knows without the donor's word.
+func readCopy(from io.Reader, cfg Config, head voter.Head, expect func(bytes int64)) (*match.Matcher, error) {
+	r := &copyReader{bufio.NewReader(from), cfg, expect}
+	anchor, anchorState, err := r.anchor(head)
 	if err != nil {
 		return nil, err
 	}
-	anchor, err := wire.Decode[certified](encoded)
+	kept, err := cfg.Anchors.inherit(anchor)
 	if err != nil {
 		return nil, err
 	}
-	empty := anchor.Chunks.Count == 0
-	if anchor.Height > head.Height || (!empty && !anchor.validFor(cfg.Genesis, anchor.signedAsAnchor(cfg.Genesis.ChainID))) {
-		return nil, errors.New("its anchor is in the future, or is not signed by f+1")
-	}
-	root, err := cfg.Blocks.rootAfter(anchor.Height, head)
+	defer kept.close()
+	matcher, err := r.book(anchor.Chunks, anchorState, kept.book)
 	if err != nil {
 		return nil, err
 	}
-	section, err := nextSection(r, maxLedgerBytes)
-	if err != nil {
-		return nil, err
-	}
-	state, err := ReadLedgerWithRoot(section, cfg.Genesis, root)
-	if err != nil {
-		return nil, err
-	}
-	var matcher *match.Matcher
-	switch {
-	case !empty:
-		matcher, err = readAnchorBook(r, cfg, anchor.Chunks)
-	case replica.StartsEmpty(state):
-		matcher = match.New(cfg.Genesis)
-	default:
-		err = errors.New("its anchor's book was not empty")
-	}
-	if err != nil {
-		return nil, err
-	}
+	state, matched := anchorState, 0
 	for b, err := range cfg.Blocks.between(anchor.Height, head.Height) {
 		if err != nil {
 			return nil, err
 		}
-		state, err = matchAgain(r, matcher, state, b)
+		matched++
+		if matched > maxCopyBlocks {
+			return nil, errors.New("its anchor is older than any that an honest validator keeps")
+		}
+		state, err = r.matchAgain(matcher, state, b)
 		if err != nil {
 			return nil, fmt.Errorf("block %d: %w", b.Header.Height, err)
 		}
 	}
-	return matcher, nil
+	return matcher, kept.commit(anchorState)
 }
 
-// readAnchorBook restores nothing until all the bytes have proved to be those that were signed.
-func readAnchorBook(r *bufio.Reader, cfg Config, signed block.List) (*match.Matcher, error) {
-	section, err := nextSection(r, int64(signed.Count)*chunkBytes)
+// A copyReader reads the sections of a copy, in their order.
+type copyReader struct {
+	from   *bufio.Reader
+	cfg    Config
+	expect func(bytes int64)
+}
+
+// anchor reads the certificate and the ledger.
+func (r *copyReader) anchor(head voter.Head) (*certified, *ledger.State, error) {
+	var present byteCounter
+	if err := WriteLedger(&present, head.State); err != nil {
+		return nil, nil, err
+	}
+	r.expect(ledgerShrinkage * int64(present))
+	encoded, err := readSection(r.from, maxCertificateBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	anchor, err := wire.Decode[certified](encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	empty := anchor.Chunks.Count == 0
+	if anchor.Height > head.Height || (!empty && !anchor.validAsAnchor(r.cfg.Genesis)) {
+		return nil, nil, errors.New("its anchor is in the future, or is not signed by f+1")
+	}
+	root, err := r.cfg.Blocks.rootAfter(anchor.Height, head)
+	if err != nil {
+		return nil, nil, err
+	}
+	section, err := nextSection(r.from, maxLedgerBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	state, err := ReadLedgerWithRoot(section, r.cfg.Genesis, root)
+	return anchor, state, err
+}
+
+type byteCounter int64
+
+func (c *byteCounter) Write(p []byte) (int, error) {
+	*c += byteCounter(len(p))
+	return len(p), nil
+}
+
+// book writes the anchor's book to kept. It restores nothing until all the bytes have proved to be those that were signed.
+func (r *copyReader) book(signed block.List, state *ledger.State, kept *draft) (*match.Matcher, error) {
+	if signed.Count == 0 {
+		if !replica.StartsEmpty(state) {
+			return nil, errors.New("its anchor's book was not empty")
+		}
+		return match.New(r.cfg.Genesis), nil
+	}
+	size := int64(signed.Count) * chunkBytes
+	r.expect(size)
+	section, err := nextSection(r.from, size)
 	if err != nil {
 		return nil, err
 	}
-	spooled, err := writeChunked(cfg.Dir, 0, func(w io.Writer) error {
-		_, err := io.Copy(w, section)
-		return err
-	})
-	if err != nil {
+	chunks := &chunker{file: kept}
+	written, err := io.Copy(chunks, section)
+	if err := errors.Join(err, chunks.finish()); err != nil {
 		return nil, err
 	}
-	defer spooled.file.Close()
-	if block.ListOf(spooled.tree) != signed {
+	if block.ListOf(chunks.tree()) != signed {
 		return nil, errors.New("its anchor's book is not the one that was signed")
 	}
-	return match.Restore(cfg.Genesis, spooled.contents())
+	return match.Restore(r.cfg.Genesis, io.NewSectionReader(kept.file, 0, written))
 }
 
-// matchAgain reads a block's batches, applies them to the book, and returns the ledger after the block.
-func matchAgain(r *bufio.Reader, matcher *match.Matcher, parent *ledger.State, b *block.Block) (*ledger.State, error) {
-	section, err := readSection(r, maxBatchesBytes)
+// matchAgain reads a block's batches, applies them to the book, saves them, and returns the ledger after the block.
+func (r *copyReader) matchAgain(matcher *match.Matcher, parent *ledger.State, b *block.Block) (*ledger.State, error) {
+	for _, used := range b.Body.Usage {
+		r.expect(bytesPerWork * int64(used.Work))
+	}
+	section, err := readSection(r.from, maxBatchesBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -268,7 +314,7 @@ func matchAgain(r *bufio.Reader, matcher *match.Matcher, parent *ledger.State, b
 		return nil, errors.New("the match gives another header")
 	}
 	matcher.Commit()
-	return result.State, nil
+	return result.State, r.cfg.Anchors.cuts.Save(b.Header.Height, b.Body.Cut, batches)
 }
 
 // spanOf checks signatures only in the lanes for which the block's witnesses do not vouch.

@@ -2,17 +2,29 @@ package recovery
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"log/slog"
 	"testing"
 
+	"github.com/halyard-exchange/halyard/internal/cutlog/cutlogtest"
 	"github.com/halyard-exchange/halyard/internal/ledger"
 	"github.com/halyard-exchange/halyard/internal/match"
+	"github.com/halyard-exchange/halyard/internal/replica"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/internal/voter"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/signature"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
+
+func newAnchors(t *testing.T) *AnchorFolder {
+	anchors, err := OpenAnchors(t.TempDir(), cutlogtest.Empty())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return anchors
+}
 
 func TestACopyIsTakenOnlyIfItProvesItself(t *testing.T) {
 	const anchorHeight = 8
@@ -62,13 +74,43 @@ func TestACopyIsTakenOnlyIfItProvesItself(t *testing.T) {
 			}
 		}
 		onlyEmptyBlocks := func(unit.Height) ([][]byte, error) { return nil, nil }
-		cfg := Config{Genesis: g, Blocks: onlyEmptyBlocks, Dir: t.TempDir()}
+		cfg := Config{Genesis: g, Blocks: onlyEmptyBlocks, Dir: t.TempDir(), Anchors: newAnchors(t)}
 		head := voter.Head{Height: anchorHeight + 3, State: test.head}
-		if _, err := readCopy(bytes.NewReader(given.Bytes()), cfg, head); (err == nil) != test.taken {
+		if _, err := readCopy(bytes.NewReader(given.Bytes()), cfg, head, func(int64) {}); (err == nil) != test.taken {
 			t.Errorf("%s: %v", name, err)
 		}
-		if _, err := readCopy(io.LimitReader(&given, 20), cfg, head); err == nil {
+		if _, err := readCopy(io.LimitReader(&given, 20), cfg, head, func(int64) {}); err == nil {
 			t.Errorf("%s: taken though it was cut short", name)
 		}
+	}
+}
+
+// Liars can keep back their signatures of the next anchor until a holder is writing its copy. The old anchor's files then go.
+func TestACopyIsWrittenAgainIfItsAnchorWasReplacedMeanwhile(t *testing.T) {
+	g, quiet := testkit.Genesis(4, 1), slog.New(slog.DiscardHandler)
+	head := voter.Head{Height: 9, State: ledger.New(g)}
+	cfg := Config{
+		Genesis: g, Dir: t.TempDir(), Logger: quiet, Anchors: newAnchors(t),
+		Replica: replica.New(replica.Config{Lanes: noLanes{}, Logger: quiet}, head.Height, head.State),
+	}
+	anchorAt := func(height unit.Height) {
+		if err := cfg.Anchors.adoptEmpty(voter.Head{Height: height, State: head.State}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cfg.Blocks = func(height unit.Height) ([][]byte, error) {
+		if height < 8 {
+			anchorAt(8)
+			return nil, errors.New("what the old anchor needs has been freed")
+		}
+		return nil, nil
+	}
+	anchorAt(0)
+	d := newCopyDonor(cfg)
+	defer d.close()
+	d.prepare(head)
+	d.prepare(head)
+	if o := d.offer(head); o == nil || o.Anchor != 8 || o.Copy.Chunks.Count == 0 {
+		t.Errorf("the holder offers %+v, and so the book would be reset", o)
 	}
 }

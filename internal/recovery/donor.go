@@ -30,7 +30,9 @@ func (d *donor) onWant(from unit.Validator, w *want) {
 	d.offer(from)
 }
 
+// offer sends the signatures too, which the asker keeps with its book as the anchor.
 func (d *donor) offer(to unit.Validator) {
+	d.attest(to)
 	at := d.Replica.Position.Load()
 	o := offer{at.HasBook || at.Restoring, d.checkpoints()}
 	d.Control.Send(int(to), mesh.KindOffer, o.Append(nil))

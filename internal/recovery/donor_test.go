@@ -39,7 +39,7 @@ func TestADonorWritesOnlyOnceItIsCurrentAndThenOffersUnasked(t *testing.T) {
 		state, head := ledger.New(g), watch.New(voter.Head{})
 		publish := func(unit.Height, []block.Statement, []match.Terms, []block.Level) {}
 		book := replica.New(replica.Config{Lanes: noLanes{}, Publish: publish, Logger: quiet}, 0, state)
-		d := newDonor(Config{Genesis: g, Control: out, Head: head, Replica: book, Dir: t.TempDir(), Logger: quiet})
+		d := newDonor(Config{Genesis: g, Key: testkit.ValidatorKey(0), Control: out, Head: head, Replica: book, Dir: t.TempDir(), Logger: quiet})
 		go book.Follow(t.Context())
 		go d.run(t.Context(), func() bool { return head.Load().Height <= 20 })
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -37,6 +38,7 @@ type download struct {
 	arrived    chan struct{}
 	pace       time.Duration // see leastPace
 	unvouched  bool          // only its donor vouches for the checkpoint
+	earning    int64         // how many more bytes may earn time
 	waited     time.Duration // by the reader, less what the chunks read have earned
 	unread     []byte        // of the chunk before next
 
@@ -90,6 +92,7 @@ func (p *pendingChunk) release() {
 
 func newDownload(ctx context.Context, c checkpoint, donors []unit.Validator, ask func(unit.Validator, get)) *download {
 	d := &download{ctx: ctx, checkpoint: c, ask: ask, pace: leastPace, arrived: make(chan struct{}, 1), pending: map[uint32]*pendingChunk{}}
+	d.earning = math.MaxInt64
 	for _, i := range rand.Perm(len(donors)) {
 		d.enlist(donors[i])
 	}
@@ -143,6 +146,7 @@ func (d *download) Read(p []byte) (int, error) {
 		}
 		if len(d.unread) > 0 {
 			d.waited -= d.earned()
+			d.earning -= int64(len(d.unread))
 		} else if err := d.wait(); err != nil {
 			return 0, err
 		}
@@ -153,8 +157,10 @@ func (d *download) Read(p []byte) (int, error) {
 }
 
 // earned is the time that the chunk just taken has earned. A lone donor chooses its own chunks, and could make them tiny.
+// It could also send far more of them than a true answer has.
 func (d *download) earned() time.Duration {
-	if d.unvouched && len(d.unread) < chunkBytes {
+	isTiny := d.unvouched && len(d.unread) < chunkBytes
+	if isTiny || d.earning <= 0 {
 		return 0
 	}
 	return d.pace

@@ -141,8 +141,15 @@ type outlet struct {
 	sent map[int]int
 }
 
-func (outlet) Queued(int) int                            { return 0 }
-func (o outlet) Send(to int, _ mesh.Kind, _ []byte) bool { o.sent[to]++; return true }
+func (outlet) Queued(int) int { return 0 }
+
+// Send counts all but the signatures that go with an offer.
+func (o outlet) Send(to int, kind mesh.Kind, _ []byte) bool {
+	if kind != mesh.KindAttestation {
+		o.sent[to]++
+	}
+	return true
+}
 
 func TestAPeerCannotGetChunksForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -116,14 +116,14 @@ func (d *donor) attestations() (all attestations) {
 	return all
 }
 
-// An agent gathers the validators' signatures for this validator's observers.
+// An agent gathers the validators' signatures of checkpoints, for this validator's observers and for itself.
 type agent struct {
 	*donor
 	asks *rate.Limiter // of the wants that it sends, however many observers ask
 
 	heardMu sync.Mutex
-	heard   []attestations // by validator; verified
-	awaited []bool         // by validator: it has been asked since its last answer was verified
+	heard   signatures
+	awaited []bool // by validator: it has been asked since its last answer was verified
 }
 
 func newAgent(d *donor) *agent {
@@ -131,7 +131,7 @@ func newAgent(d *donor) *agent {
 	return &agent{
 		donor:   d,
 		asks:    rate.NewLimiter(rate.Every(askEvery/2), 1),
-		heard:   make([]attestations, validators),
+		heard:   make(signatures, validators),
 		awaited: make([]bool, validators),
 	}
 }
@@ -162,21 +162,50 @@ func (a *agent) certify(w *want) (all []certified) {
 	}
 	a.heard[a.Self] = a.attestations()
 	for _, own := range a.heard[a.Self] {
-		c := certified{checkpoint: own.checkpoint}
-		var power int64
-		for v, theirs := range a.heard {
-			i := slices.IndexFunc(theirs, func(x attestation) bool { return x.checkpoint == own.checkpoint })
-			if i >= 0 {
-				signer := block.Endorsement{Validator: unit.Validator(v), Signature: theirs[i].Signature}
-				c.Signers = append(c.Signers, signer)
-				power += a.Genesis.Validators[v].Power
-			}
-		}
+		c, power := a.heard.certificate(own.checkpoint, a.Genesis.Validators)
 		if power >= a.Genesis.Validators.OneHonest() {
 			all = append(all, c)
 		}
 	}
 	return all
+}
+
+// expectAnswers lets each validator's next attestations be verified.
+func (a *agent) expectAnswers() {
+	a.heardMu.Lock()
+	defer a.heardMu.Unlock()
+	for v := range a.awaited {
+		a.awaited[v] = true
+	}
+}
+
+func (a *agent) signatures() signatures {
+	a.heardMu.Lock()
+	defer a.heardMu.Unlock()
+	return slices.Clone(a.heard)
+}
+
+// signatures is each validator's last attestations, which have been verified.
+type signatures []attestations
+
+func (s signatures) of(v unit.Validator, c checkpoint) (_ signature.Signature, signed bool) {
+	i := slices.IndexFunc(s[v], func(x attestation) bool { return x.checkpoint == c })
+	if i < 0 {
+		return signature.Signature{}, false
+	}
+	return s[v][i].Signature, true
+}
+
+// certificate is all the signatures of one checkpoint, and the power behind them.
+func (s signatures) certificate(c checkpoint, validators genesis.Validators) (all certified, power int64) {
+	all.checkpoint = c
+	for v := range unit.Validator(len(s)) {
+		if sig, signed := s.of(v, c); signed {
+			all.Signers = append(all.Signers, block.Endorsement{Validator: v, Signature: sig})
+			power += validators[v].Power
+		}
+	}
+	return all, power
 }
 
 // AnswerWant answers an observer's message of mesh.KindWant. It returns nil if that is malformed.
@@ -235,7 +264,7 @@ func (s *ObserverSeeker) Run(ctx context.Context, syncing func() bool) error {
 			continue
 		}
 		if best, donors := s.newest(); donors != nil {
-			s.seeker.adopt(ctx, best, donors)
+			s.seeker.adopt(ctx, &certified{checkpoint: best}, donors)
 			continue
 		}
 		w := want{s.seeker.Replica.AdoptsFrom()}

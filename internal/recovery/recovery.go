@@ -62,6 +62,7 @@ func New(cfg Config) *Service {
 	resets := newResets(cfg)
 	s := &Service{resets: resets, donor: newDonor(cfg), seeker: newSeeker(cfg, resets)}
 	s.agent = newAgent(s.donor)
+	s.seeker.agent = s.agent
 	s.anchorer = newAnchorer(cfg)
 	s.copies = newCopyDonor(cfg)
 	s.seeker.copies = newCopySeeker(cfg)

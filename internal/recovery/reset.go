@@ -48,6 +48,16 @@ func (r *resets) sign(state *ledger.State) {
 	r.cfg.Control.Broadcast(mesh.KindBookless, m.Append(nil))
 }
 
+// repeat gives this validator's word again, if it has given it for that ledger.
+func (r *resets) repeat(state *ledger.State) {
+	r.mu.Lock()
+	given := r.latest[r.cfg.Self].Ledger == state.Root()
+	r.mu.Unlock()
+	if given {
+		r.sign(state)
+	}
+}
+
 func (r *resets) onBookless(from unit.Validator, m *bookless) {
 	g := r.cfg.Genesis
 	if signature.Verify(g.Validators[from].Node(), block.ResetMessage(g.ChainID, m.Ledger), m.Signature) {

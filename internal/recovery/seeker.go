@@ -30,7 +30,8 @@ const (
 type seeker struct {
 	*finder
 	certified *certifiedOffers
-	copies    *copySeeker // nil for an observer, as resets is
+	copies    *copySeeker // nil for an observer, as agent and resets are
+	agent     *agent
 	resets    *resets
 	rest      rest
 	trend     trend
@@ -101,7 +102,7 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 		}
 		state := s.Head.Load().State
 		overdue := waiting.enough(offers, time.Now()) && !s.certified.hasPutOff()
-		mayGetCopy := s.copies.seek(ctx, overdue, s.ask)
+		mayGetCopy := s.copies.seek(ctx, overdue, s.keepAsking)
 		if at := s.Replica.Position.Load(); overdue && !mayGetCopy && !at.HasBook && !at.Restoring {
 			s.resets.sign(state)
 		}
@@ -109,25 +110,38 @@ func (s *seeker) seek(ctx context.Context, syncing func() bool) error {
 	return nil
 }
 
-// tryCheckpoint fetches a checkpoint that f+1 offer, or else one that they have signed. It reports whether there was one to try.
+// tryCheckpoint fetches a checkpoint that f+1 have signed, and prefers one that they also offer.
+// It reports whether there was one to try.
 func (s *seeker) tryCheckpoint(ctx context.Context, offers survey) bool {
-	if best, donors := offers.best(s.Replica.CanAdopt); donors != nil {
-		s.adopt(ctx, best, donors)
+	heard := s.agent.signatures()
+	if best, donors := offers.signedIn(heard).best(s.Replica.CanAdopt); donors != nil {
+		signed, _ := heard.certificate(best, s.Genesis.Validators)
+		s.adopt(ctx, &signed, donors)
 		return true
 	}
 	best, donors := s.certified.newest(offers, s.Replica.CanAdopt)
 	if donors == nil {
 		return false
 	}
-	adopted := s.adopt(ctx, best, donors)
+	adopted := s.adopt(ctx, &best, donors)
 	if !adopted {
 		s.certified.failed()
 	}
 	return true
 }
 
+// keepAsking is called while a copy is being fetched. A mere offer of one takes back no consent to a reset, or liars
+// could keep one validator after another busy, and no quorum would consent at one time.
+func (s *seeker) keepAsking() {
+	s.ask()
+	if !s.Replica.Position.Load().HasBook {
+		s.resets.repeat(s.Head.Load().State)
+	}
+}
+
 // ask leaves out the peers whose chunks could not arrive, so that they write none.
 func (s *seeker) ask() {
+	s.agent.expectAnswers()
 	w := want{s.Replica.AdoptsFrom()}
 	for v := range s.Genesis.Validators {
 		if time.Since(s.Orders.LastHeard(v)) < offerLife {
@@ -136,9 +150,9 @@ func (s *seeker) ask() {
 	}
 }
 
-func (s *seeker) adopt(ctx context.Context, c checkpoint, donors []unit.Validator) (adopted bool) {
+func (s *seeker) adopt(ctx context.Context, c *certified, donors []unit.Validator) (adopted bool) {
 	began := time.Now()
-	if err := s.fetch(ctx, c, donors, func(r io.Reader) error { return s.Replica.Adopt(c.Height, r) }); err != nil {
+	if err := s.fetch(ctx, c.checkpoint, donors, func(r io.Reader) error { return s.adoptAsAnchor(c, r) }); err != nil {
 		s.Logger.Warn("could not fetch a checkpoint", "height", c.Height, "err", err)
 		return false
 	}
@@ -151,6 +165,20 @@ func (s *seeker) adopt(ctx context.Context, c checkpoint, donors []unit.Validato
 type survey struct {
 	validators genesis.Validators
 	offers     map[unit.Validator]*offer
+}
+
+// signedIn leaves out the checkpoints that those who offer them have not signed.
+func (s survey) signedIn(heard signatures) survey {
+	offers := map[unit.Validator]*offer{}
+	for v, o := range s.offers {
+		offers[v] = &offer{HasBook: o.HasBook}
+		for _, c := range o.Checkpoints {
+			if _, signed := heard.of(v, c); signed {
+				offers[v].Checkpoints = append(offers[v].Checkpoints, c)
+			}
+		}
+	}
+	return survey{s.validators, offers}
 }
 
 // best is the newest usable checkpoint for which f+1 vouch, and who they are.

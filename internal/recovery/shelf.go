@@ -54,6 +54,7 @@ func newShelf(cfg Config, chunkKind mesh.Kind) *shelf {
 // shelved is a checkpoint on disk.
 type shelved struct {
 	height unit.Height
+	since  unit.Height // the checkpoints on the shelf from that height to this one have had the same bytes
 	file   *os.File
 	tree   merkle.Tree
 	bytes  uint64
@@ -85,9 +86,12 @@ func (s *shelf) onGet(from unit.Validator, g *get) {
 }
 
 // chunk is the answer to a get, or nil if that chunk is not here.
+//
+// While trading has stopped, every checkpoint has the same bytes, and the newest stands in for those that have been
+// discarded. Otherwise liars could keep a seeker busy for ever, with true signatures of checkpoints that are gone.
 func (s *shelf) chunk(g *get) []byte {
 	for _, item := range s.use() {
-		if item.height != g.Height || int(g.Index) >= item.tree.Len() {
+		if g.Height < item.since || g.Height > item.height || int(g.Index) >= item.tree.Len() {
 			continue
 		}
 		data := make([]byte, chunkBytes)
@@ -112,6 +116,9 @@ func (s *shelf) restock(item *shelved) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if item != nil {
+		if n := len(s.items); n > 0 && s.items[n-1].tree.Root() == item.tree.Root() {
+			item.since = min(item.since, s.items[n-1].since)
+		}
 		s.items, s.lastUse = append(s.items, item), time.Now()
 	}
 	for len(s.items) > s.keeps || (len(s.items) > 0 && time.Since(s.lastUse) > keepUnused) {
@@ -143,7 +150,7 @@ func writeChunked(dir string, height unit.Height, contents func(io.Writer) error
 		file.Close()
 		return nil, err
 	}
-	return &shelved{height: height, file: file, tree: w.tree(), bytes: w.bytes}, nil
+	return &shelved{height: height, since: height, file: file, tree: w.tree(), bytes: w.bytes}, nil
 }
 
 func (s *shelved) contents() io.Reader { return io.NewSectionReader(s.file, 0, int64(s.bytes)) }
@@ -151,7 +158,7 @@ func (s *shelved) contents() io.Reader { return io.NewSectionReader(s.file, 0, i
 // chunker writes to a file. Each full chunk is hashed and written on another
 // goroutine while the next is filled, since a peer is waiting for the last.
 type chunker struct {
-	file  *os.File
+	file  io.Writer
 	chunk []byte // being filled
 
 	// The rest may be read only after storing.Wait.

@@ -111,6 +111,11 @@ func (r *Replica) CanAdopt(height unit.Height) bool {
 // book. It leaves alone a book that has got as far. The old book stands still
 // meanwhile: to replay what it missed would cost it and its peers as much again.
 func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
+	return r.AdoptAfter(height, checkpoint, func(*ledger.State) error { return nil })
+}
+
+// AdoptAfter is Adopt, but calls whenRead with the checkpoint's ledger before the book is saved or used.
+func (r *Replica) AdoptAfter(height unit.Height, checkpoint io.Reader, whenRead func(*ledger.State) error) error {
 	if at := r.Position.Load(); at.HasBook && at.Height >= height {
 		return nil
 	}
@@ -134,7 +139,10 @@ func (r *Replica) Adopt(height unit.Height, checkpoint io.Reader) error {
 	var adopted func(unit.Time)
 	err := r.saveAsRead(height, s.after, checkpoint, func(book io.Reader) (err error) {
 		matcher, adopted, err = r.readBook(s.after.Genesis(), book)
-		return err
+		if err != nil {
+			return err
+		}
+		return whenRead(s.after)
 	})
 	if err != nil {
 		return fmt.Errorf("restoring the book of height %d: %w", height, err)

@@ -32,7 +32,10 @@ var plants = map[string][]edit{
 
 	// Recovery.
 	"chunks-are-not-checked": {{"internal/recovery/download.go", "!d.checkpoint.Chunks.Holds(int(c.Index), c.Data, c.Path)", "false"}},
-	"one-voucher-suffices":   {{"internal/recovery/seeker.go", "power[c] >= s.validators.OneHonest()", "power[c] > 0"}},
+	"one-voucher-suffices": {
+		{"internal/recovery/seeker.go", "power[c] >= s.validators.OneHonest()", "power[c] > 0"},
+		{"internal/recovery/seeker.go", "offers.signedIn(heard)", "offers"},
+	},
 	"f+1-can-reset": {
 		{"protocol/block/certificate.go", "h.Parent), g.Validators.Quorum()", "h.Parent), g.Validators.OneHonest()"},
 		{"internal/recovery/reset.go", "validators.Quorum()", "validators.OneHonest()"},
