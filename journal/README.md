@@ -37,7 +37,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 11 | [The only honest holder of a block's batches prunes them](bug-11-sole-holder-prunes.md) | fixed |
 | 12 | [A cut that was asked for again and again pushed committed ones off the disk](bug-12-repeated-cut.md) | fixed |
 | 13 | [A reset disarmed every dead-man switch](bug-13-dead-man-after-a-reset.md) | fixed |
-| 14 | [The book is reset although most honest validators hold it](bug-14-liars-and-a-lost-disk.md) | **partly fixed** |
+| 14 | [The book is reset although most honest validators hold it](bug-14-liars-and-a-lost-disk.md) | fixed |
 | 15 | [`reindex`, or damage to the index, deletes history that cannot be rebuilt](bug-15-reindex-deletes-history.md) | fixed |
 | 16 | [A payment that was made is reported as refused](bug-16-false-refusal.md) | fixed |
 | 17 | [A node that was behind said that there were no fills](bug-17-behind-node-says-no-fills.md) | fixed |
@@ -61,7 +61,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 35 | [One block that is too slow to match stops trading for good](bug-35-slow-block.md) | fixed |
 | 36 | [Liars that spend their credit stop trading for good](bug-36-spent-credit.md) | fixed |
 | 37 | [A restart after a lock on a liar's second vote halted the chain](bug-37-unreplayed-polka.md) | fixed |
-| 38 | [Trading stops for as long as too few books are in touch](bug-38-too-few-books.md) | **partly fixed** |
+| 38 | [Trading stops for as long as too few books are in touch](bug-38-too-few-books.md) | fixed |
 | 39 | [An empty book from a replayed reset stops trading for ten minutes](bug-39-empty-book.md) | fixed |
 | 40 | [A cut dated in the future stops trading, and erases history](bug-40-postdated-cut.md) | fixed |
 | 41 | [Padded votes run every validator out of memory](bug-41-padded-votes.md) | fixed |

@@ -28,3 +28,7 @@ is found, which by arithmetic is up to 6 s with 19. Nothing was run on 60 valida
 
 `TestLiarsThatDripABlocksBatchesDoNotResetTheBook`: every book now follows in 4 s, and in 2 s in the control. `TestABlockIsNotForgottenWhileItsBatchesArrive`.
 The adversary draws liars that drip, and finds books given up when the first part of the fix is undone.
+
+## Attempts to break the fix
+
+By reading: a holder that does not advertise the block was asked only while every claimant was shunned, which 19 slow liars never are. It now gets a turn; see [bug 14](bug-14-liars-and-a-lost-disk.md).

@@ -23,3 +23,7 @@ Validators that have been silent for 10 s do not count. Not measured at the peak
 ## Tests
 
 `TestTheOnlyHonestHolderKeepsABlockThatNoOtherBookHasFollowed`. The whole attack was not run.
+
+## Attempts to break the fix
+
+By reading only. The bound counts bytes, so liars could still outrun the other books by 2,048 small blocks, after which those are given up. The holder's own book is then copied to them, so no order is lost.

@@ -1,6 +1,6 @@
 # Bug 14: the book is reset although most honest validators hold it
 
-**Status: partly fixed.**
+**Status: fixed.** The book outlives f liars and one lost disk. It cannot be made to outlive f liars and any two, as is shown below.
 
 ## How it showed
 
@@ -9,26 +9,48 @@ every book was given up and reset.
 
 ## Cause
 
-A commit proves only one honest copy of a batch. No book can skip the batch, since it may hold committed cancels.
+A commit proved only one honest copy of a batch. No book can skip the batch, since it may hold committed cancels.
 
 ## Fix
 
-**The ten minutes are gone.** While f+1 books wait for a block, they wait for as long as any validator is silent. A witness that is paused, cut off or down
-for any time now costs only that time. With the fix of bug 5, its batches are also passed on within seconds while it is up.
+**A commit now proves two honest copies.** A validator proposes a block, or prevotes for it, only if it has saved the block's batches, or if f+2 have
+signed or prevoted for it (`witness/saved.go`, `engine/saved.go`). A witness has saved them anyway. Any other validator waits 100 ms for the others' word, and then fetches
+and saves them, for which it needs no book. So f+1 books are still enough to trade.
 
-**The lost disk remains,** if it is lost in those seconds. Nothing can be done afterwards, as no copy is left. To prevent it, a block would need f+2 witnesses,
-and one more for each further disk. That was not built, because it cannot be had together with the promise about lag: blocks must commit while f validators are faulty
-and a third has not seen an order. That leaves 21 witnesses of 60, or 2 of 4, and nobody can tell whether f of those lie. So among 60 the most that any rule could
-do is to survive one such disk and not two. Among four, as in the test, no rule can survive one.
+A quorum has at least two honest members. If neither relied on others, each has saved the batches. Otherwise take the first honest validator that did. It saw the word of f+2,
+of whom two are honest, and those gave it earlier, so each of them has saved the batches.
+
+The second holder may not advertise the block, so books that get nothing from those who do ask every other peer in turn (`gossip/scarce.go`).
+
+**The ten minutes are gone.** While f+1 books wait for a block, they wait for as long as any validator is silent.
+
+We first argued that this could not be had among four: with one validator down and one lagging, only two hold the batches. But that is two faults of four, since the
+brief counts a lag as a fault, and even then the laggard need only fetch the batches. Among 60, with 19 down and 20 lagging, 21 hold them, which is just enough.
+
+## What is impossible
+
+**No rule survives f liars and two lost disks among 60,** if a block must commit without delay while 19 are down and 20 have not seen its orders. Call the 19 D, the 20 L and the other 21 W. In that run, W and L
+commit the block, and only W has its batches. Now let 19 of W be liars that have so far behaved in the same way, and let D be honest and slow. No member of W or L has received anything different, so
+the block commits again. The liars then withhold the batches, and the two honest members of W lose their disks. No honest validator has a copy.
+To survive k disks, f+1+k must hold the batches before the commit, and each further one would be a laggard for whom the block waits.
+
+**No part of the book can be kept once a block's batches are gone.** Take any order that rested before the block, and that the block did not fill wholly. Its cancel may have been in those batches, and its owner may hold a proof of that.
+The block has only hashes of the cut and of the outcomes, and a digest of the book. They can confirm a guess of all that the batches did, but not of one order's fate. So the order can be kept only at the risk of
+filling it after its committed cancel. Applying the block's fills does not help, as it says nothing of cancels. Only a block that listed them would, and the brief keeps cancels out of the ledger.
 
 ## Cost
 
-If the witness never comes back, trading stays stopped until its key is started on some machine. It used to resume after ten minutes, without the orders.
-Both need f liars and one more fault.
+- No format changes. A validator that is no witness waits for 21 prevotes of 60 instead of 20, and for 3 of 4 instead of 2. It now waits for those under a certificate too, unless that has f+2 signers.
+  That is one crossing of the network. A proposer that has borrowed its cut waits for one more signature.
+- If only f+1 witness a block, it waits 100 ms and a fetch longer. If no other validator can get its batches, it does not commit. Among four, that takes one validator down and another cut off from gossip, which used to trade.
+- Latency at the peak was not measured.
+- If both holders stay away, trading stays stopped until the key of each is started on some machine. That takes f liars and two more faults.
+- A validator with about a third of the power or more may be the only honest member of a quorum. Its disk is then not covered.
 
 ## Tests
 
-`TestWhenABlockIsForgotten` for the wait. `TestTheBookSurvivesOneLiarAndOneLostDisk` shows what remains, and is marked as expected to fail.
+`TestTheBookSurvivesOneLiarAndOneLostDisk`, `TestABlockCommitsOnlyIfTwoHonestValidatorsHaveSavedIt`, `TestABlockWithFewWitnessesIsSavedByWhoeverVotesForIt` and
+`TestAPeerThatDoesNotClaimABlockIsAskedOnceThoseWhoDoHaveGivenNothing`. `TestWhenABlockIsForgotten` for the wait. The simulator's engine follows the new rule.
 
 ## Attempts to break the fix
 

@@ -24,3 +24,7 @@ If liars hide the first block after a reset for that long, the empty books are g
 
 `TestAnEmptyBookFromAnOldLedgerDoesNotHoldUpTheReset` and `TestTradingResumesAfterACrashOfAllJustAfterAReset`, each with the saved books kept and removed. With them
 removed, trading resumes in 11 to 13 s. `TestABlankBookWaitsForNobodyWhoIsDown`. Also the case that first showed it, on real processes.
+
+## Attempts to break the fix
+
+By reading only: no way was found to make a book with orders count as blank, and a blank one that is given up too soon is copied from the block's witness.

@@ -21,3 +21,7 @@ While trading has stopped, liars can have a checkpoint written every eight block
 ## Tests
 
 `TestADebtorDoesNotWaitWhileTradingHasStopped`. It was not run on whole validators, since the debt takes millions of orders.
+
+## Attempts to break the fix
+
+By reading only. Liars that ask all through a stall can put donors of a large book out of step, but trading stops for want of books only when too few are left to vouch anyway, and a copy is not rationed.

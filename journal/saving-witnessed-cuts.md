@@ -3,6 +3,8 @@
 **Decision.** A witness writes a cut's batches to its disk while it matches them, and signs once they are synced. A book waits up to
 10 minutes for a validator that may have its batches.
 
+[Bug 14](bug-14-liars-and-a-lost-disk.md) has since removed that limit, and made a block wait for a second honest disk.
+
 ## The problem
 
 [The adversary](adversary.md#a-reset-that-one-liar-and-one-crash-brought-about) reset the book with one liar and one crash. A certificate

@@ -1,7 +1,7 @@
 // Package cutlog keeps on disk the batches of the cuts that this validator has witnessed or followed.
 //
 // It keeps them for two reasons. Of a certificate's f+1 witnesses only one need be honest, and liars
-// can give a batch to that one alone. No book can follow the block without the batch. So a witness
+// can give a batch to that one and a single voter, which saves it too. No book can follow the block without the batch. So a witness
 // saves a cut's batches before it signs, and serves them until a quorum's books have followed the block.
 // And the validator's own book is rebuilt after a restart from its last checkpoint and the cuts since;
 // see package savedbook. The cuts since the anchor are kept too, so that a peer can check this book; see package recovery.

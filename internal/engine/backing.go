@@ -55,7 +55,7 @@ var errEndorsed = errors.New("enough of the power has prevoted for it")
 // offerProposal gives CometBFT a peer's proposal as soon as this validator may prevote for its block.
 func (e *Engine) offerProposal(proposal *types.Proposal, txs [][]byte) {
 	if e.backsNow(txs) {
-		comet.QueueProposal(e.state, proposal)
+		e.offerBacked(proposal, txs)
 		return
 	}
 	at := position{proposal.Height, proposal.Round}
@@ -75,7 +75,7 @@ func (e *Engine) offerProposal(proposal *types.Proposal, txs [][]byte) {
 		backed := e.awaitBacking(ctx, txs)
 		e.held.CompareAndSwap(held, nil)
 		if backed || errors.Is(context.Cause(ctx), errEndorsed) {
-			comet.QueueProposal(e.state, proposal)
+			e.offerBacked(proposal, txs)
 		}
 	}()
 }

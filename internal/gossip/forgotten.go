@@ -7,8 +7,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// A book that is given up may be one of the last, and then every resting order goes with it. One honest
-// witness has each committed block's batches on its disk, so they are lost only if that disk is.
+// A book that is given up may be one of the last, and then every resting order goes with it. Two honest
+// validators have each committed block's batches on their disks, so they are lost only if both disks are.
 const (
 	// shortDoubt is how long the batches are sought, with none arriving, once nobody who is silent need be waited
 	// for. It is time enough to find one that has them among f that claim to.

@@ -103,17 +103,19 @@ func (r *round) holdsUpBooks(gap lane.Gap) bool {
 }
 
 // bestSupplier picks among the peers that claim a block, by what they have delivered and not by what they say. It
-// keeps to one that is fast, and otherwise tries each of the others once. If all are slow, it leaves every other pull
-// to bestSource, since a peer may have become faster, or may hold the batches without having followed the block.
+// keeps to one that is fast, and otherwise tries each of the others once. If all are slow, every other pull
+// goes to another peer, which may have saved the batches for its vote without having followed the block.
 func (r *round) bestSupplier(gap lane.Gap) (supplier unit.Validator, ok bool) {
 	var fastest *supply
-	var untried []unit.Validator
+	var untried, unclaiming []unit.Validator
 	for id := range unit.Validator(len(r.peers)) {
 		p := &r.peers[id]
 		switch {
-		case id == r.cfg.Self || !p.hasBlock(gap.Height) || !r.audible(id):
-		case !p.supply.known(r.now):
+		case id == r.cfg.Self || !r.audible(id):
+		case !p.supply.known(r.now) && p.hasBlock(gap.Height):
 			untried = append(untried, id)
+		case !p.supply.known(r.now):
+			unclaiming = append(unclaiming, id)
 		case fastest == nil || p.supply.pace > fastest.pace:
 			supplier, fastest = id, &p.supply
 		}
@@ -125,6 +127,8 @@ func (r *round) bestSupplier(gap lane.Gap) (supplier unit.Validator, ok bool) {
 		return untried[rand.IntN(len(untried))], true
 	case fastest != nil && fastest.pace > 0 && rand.IntN(2) == 0:
 		return supplier, true
+	case len(unclaiming) > 0:
+		return unclaiming[rand.IntN(len(unclaiming))], true
 	}
 	return r.bestSource(gap)
 }

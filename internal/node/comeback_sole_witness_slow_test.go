@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/mesh"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 // As TestTheBookSurvivesACrashOfItsOnlyHonestWitness, but the witness comes back on an empty disk. Validators 0 and 1
@@ -14,9 +13,6 @@ func TestTheBookSurvivesOneLiarAndOneLostDisk(t *testing.T) {
 	const soleWitness, liar = 2, 3
 	for name, wiped := range map[string][]int{"control: the witness keeps its disk": {liar}, "it loses its disk": {soleWitness, liar}} {
 		t.Run(name, func(t *testing.T) {
-			if len(wiped) > 1 && knownbug.Open(t, 14, "one liar and one lost disk have dropped every resting order") {
-				return
-			}
 			n := newComebackNetwork(t)
 			for _, v := range []int{soleWitness, liar} {
 				n.configs[v].Taps.Orders = func(m mesh.Network) mesh.Network { return partialMesh{m, 4, []int{0, 1}} }

@@ -30,7 +30,8 @@ type dripPlot struct {
 	validators       int
 	liars            []int
 	proposer, origin int // two of the liars
-	holder           int // the one honest validator that is shown the cut
+	holder           int // the one honest validator that is shown the cut, and passes it on
+	mute             int // is shown it too, since a block needs two, but none of its batches gets through
 	drips            bool
 
 	orders []mesh.Network // by liar, as they are before the filter
@@ -73,7 +74,7 @@ func (m dripMesh) Send(to int, kind mesh.Kind, msg []byte) bool {
 	case mesh.KindRelay, mesh.KindServed, mesh.KindLoan, mesh.KindOffer:
 		return true
 	case mesh.KindRequest:
-		if m.committed() || (m.self == m.proposer && to != m.holder) {
+		if m.committed() || (m.self == m.proposer && to != m.holder && to != m.mute) {
 			return true
 		}
 	case mesh.KindVerdict:
@@ -133,6 +134,20 @@ func (m dripMesh) denyBook(to int) {
 	m.Network.Send(to, mesh.KindBookless, append(root[:], consent[:]...))
 }
 
+// A patientMonitor sets the lying proposer no deadline until its block has committed. On a busy machine its witnesses
+// would miss that, and it would then be passed over for minutes.
+type patientMonitor struct {
+	engine.Monitor
+	*dripPlot
+}
+
+func (m patientMonitor) Awaiting(proposer int, height uint64, waited time.Duration) time.Duration {
+	if proposer == m.proposer && !m.committed() {
+		return time.Minute
+	}
+	return m.Monitor.Awaiting(proposer, height, waited)
+}
+
 // dripLanes has the lying proposer name the secret batches in one cut.
 type dripLanes struct {
 	witness.Lanes
@@ -168,7 +183,7 @@ func (p *dripPlot) give(to int, batches ...*lane.Batch) {
 }
 
 // Five of sixteen lie, and nobody crashes. The liars commit one large block whose batches a single honest validator
-// holds, as any block's may be. That validator stays up and answers every pull. The liars then answer each pull with
+// can give, as any block's may be. That validator stays up and answers every pull. The liars then answer each pull with
 // one batch, so the other books, which ask at random, need over 20 s. They are getting on all the while.
 func TestLiarsThatDripABlocksBatchesDoNotResetTheBook(t *testing.T) {
 	t.Run("control: the liars answer in full", func(t *testing.T) { dripABlock(t, false) })
@@ -199,7 +214,7 @@ func tryToDripABlock(t *testing.T, drips bool) bool {
 	turns := g.Turns()
 	p := &dripPlot{
 		validators: n, liars: []int{turns[0], turns[3], turns[6], turns[9], turns[12]}, // no two in a row
-		proposer: turns[0], origin: turns[3], holder: turns[7], drips: drips,
+		proposer: turns[0], origin: turns[3], holder: turns[7], mute: turns[10], drips: drips,
 		orders: make([]mesh.Network, n), parts: make([]atomic.Pointer[Parts], n),
 	}
 	watched := turns[1]
@@ -218,6 +233,10 @@ func tryToDripABlock(t *testing.T, drips bool) bool {
 			cfg.Taps.Control = func(m mesh.Network) mesh.Network { return dripMesh{m, p, v} }
 		} else {
 			honest = append(honest, v)
+		}
+		cfg.Taps.Monitor = func(m engine.Monitor) engine.Monitor { return patientMonitor{m, p} }
+		if v == p.mute {
+			cfg.Taps.Orders = func(m mesh.Network) mesh.Network { return stingyMesh{m, []mesh.Kind{mesh.KindRelay}} }
 		}
 		if v == p.proposer {
 			cfg.Taps.Lanes = func(lanes witness.Lanes) witness.Lanes { return dripLanes{lanes, p} }
@@ -285,7 +304,7 @@ func tryToDripABlock(t *testing.T, drips bool) bool {
 	return true
 }
 
-// commitSecret makes one attempt to commit so many bytes of the origin's lane that only the holder and the liars have.
+// commitSecret makes one attempt to commit so many bytes of the origin's lane that only the insiders have.
 func (p *dripPlot) commitSecret(t *testing.T, tip block.Tip, bytes int) {
 	head := p.parts[p.proposer].Load().Head
 	everyone := func(b *lane.Batch) {
@@ -328,7 +347,7 @@ func (p *dripPlot) commitSecret(t *testing.T, tip block.Tip, bytes int) {
 	defer cancel()
 	_, _ = head.Await(ctx, func(h voter.Head) bool { return int(h.Height)%p.validators == p.validators-6 })
 	p.stretch.Store(&lane.Want{From: tip, To: end})
-	insiders := append([]int{p.holder}, p.liars...)
+	insiders := append([]int{p.holder, p.mute}, p.liars...)
 	var giving sync.WaitGroup
 	for _, v := range insiders {
 		giving.Go(func() {

@@ -26,7 +26,8 @@ type Hosted struct {
 	Monitor engine.Monitor
 	Absent  func(validator int) bool
 	Backs   func(ctx context.Context, txs [][]byte) bool
-	// Premature is as in engine.Config.
+	// Saves and Premature are as in engine.Config.
+	Saves     func(ctx context.Context, txs [][]byte) bool
 	Premature func(txs [][]byte) bool
 
 	Archive *archive.Archive
@@ -46,7 +47,7 @@ func Host(cfg Config, self unit.Validator, control, annex, orders mesh.Network, 
 		return nil, err
 	}
 	return &Hosted{
-		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent, Backs: n.backs, Premature: premature,
+		App: n.newApp(), Monitor: monitor{n}, Absent: monitor{n}.absent, Backs: n.backs, Saves: n.witness.AwaitSaved, Premature: premature,
 		Archive: n.archive, Saver: n.saver, Gossip: n.gossip, Replica: n.replica, Voter: n.voter, node: n,
 	}, nil
 }

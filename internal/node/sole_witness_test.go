@@ -31,17 +31,20 @@ func (m partialMesh) Broadcast(kind mesh.Kind, msg []byte) {
 	}
 }
 
-// A liar gives a batch to one honest validator, and the two certify a cut that reads it. The honest
-// one crashes before it has passed the batch on, and the liar leaves. This once reset the book.
+// A liar gives a batch to two honest validators, which are the fewest that can commit a cut that reads it. The liar
+// leaves before the batch has been passed on, one of the two crashes, and nothing of the other's ever gets through.
 func TestTheBookSurvivesACrashOfItsOnlyHonestWitness(t *testing.T) {
 	t.Parallel()
-	const validators, soleWitness, liar = 4, 2, 3
+	const validators, mute, soleWitness, liar = 4, 1, 2, 3
 	configs := localNetwork(t, validators)
 	apis := make([]halyardv1connect.ExchangeClient, validators)
 	stops := make([]func(), validators)
 	for v, cfg := range configs {
+		if v == mute {
+			cfg.Taps.Orders = func(m mesh.Network) mesh.Network { return stingyMesh{m, []mesh.Kind{mesh.KindRelay}} }
+		}
 		if v == soleWitness || v == liar {
-			cfg.Taps.Orders = func(m mesh.Network) mesh.Network { return partialMesh{m, validators, []int{0, 1}} }
+			cfg.Taps.Orders = func(m mesh.Network) mesh.Network { return partialMesh{m, validators, []int{0}} }
 		} else {
 			cfg.Taps.App = func(app engine.App, parts Parts) engine.App {
 				go reportPrice(t.Context(), parts, 100_000)

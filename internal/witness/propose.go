@@ -337,6 +337,9 @@ func (s *Service) gather(
 	if q.Source != s.Self {
 		loanDue = time.After(refusalWait)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var saved chan bool // nil until there is a block whose batches may be on one honest disk only
 	for {
 		select {
 		case a := <-answers.queue:
@@ -353,6 +356,11 @@ func (s *Service) gather(
 				}
 			case *result:
 				t.keep(m)
+			}
+		case isSaved := <-saved:
+			if isSaved {
+				milestone.Certified.Passed(t.request)
+				return t.txs(), nil
 			}
 		case <-impatience.C:
 			for range max(1, t.leader.asked) { // doubling, so that f who sign and do not deliver cost log f waits
@@ -372,9 +380,14 @@ func (s *Service) gather(
 		if t.leader.asked == 0 && (!alone || t.certified()) {
 			askNext()
 		}
-		if txs := t.txs(); txs != nil {
+		txs := t.txs()
+		if txs != nil && s.headerToSave(txs) == nil {
 			milestone.Certified.Passed(t.request)
 			return txs, nil
+		}
+		if txs != nil && saved == nil {
+			saved = make(chan bool, 1)
+			go func() { saved <- s.awaitSaved(ctx, &head, txs) }()
 		}
 		if t.lost(time.Since(began) < refusalWait) {
 			return nil, errors.New("the witnesses refused it")

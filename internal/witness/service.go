@@ -10,6 +10,8 @@
 //   - Otherwise it first gathers f+1 equal signatures, the block's certificate. That takes a
 //     round trip, but it can try another cut if one fails, and nobody's vote waits for a match.
 //
+// A block also needs its batches on two honest disks; see saved.go.
+//
 // The proposer is simply one of its own witnesses. So one whose book trails
 // runs the same round: it borrows a cut, and fetches the block from a witness.
 //
@@ -21,7 +23,7 @@
 // The judgements made here (clocks, whether a cut is level, whose turn it is)
 // are local and may differ between honest validators. That can cost a round or
 // an empty block. It cannot split a vote for good, since a vote on a certified
-// block depends only on its date (dates.go), and a failed round ends the calm.
+// block depends only on its date (dates.go) and on batches that can be fetched, and a failed round ends the calm.
 package witness
 
 import (
@@ -101,6 +103,7 @@ type Service struct {
 	matched [2]atomic.Pointer[takenUp] // see lastMatched
 	timing  timing
 	restart restart
+	savings chan saving
 
 	signing       sync.Mutex                // held to change signedHeaders
 	signedHeaders *watch.Value[[]unit.Hash] // newest first
@@ -116,6 +119,7 @@ type Service struct {
 // New registers the round's messages with the mesh, which must not have started.
 func New(cfg Config) *Service {
 	s := &Service{Config: cfg, handle: map[mesh.Kind]func(int, []byte){}, signedHeaders: watch.New[[]unit.Hash](nil)}
+	s.savings = make(chan saving)
 	s.restart.begin(unit.TimeOf(time.Now()))
 	for v := range cfg.Genesis.Validators {
 		s.desks = append(s.desks, newDesk(s, unit.Validator(v)))
@@ -143,6 +147,7 @@ func (s *Service) Serve(ctx context.Context, turns Turns) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s.serving.Store(&serving{ctx, turns})
 	group.Go(func() error { return s.timing.follow(ctx, s.Head) })
+	group.Go(func() error { return s.serveSavings(ctx, group) })
 	for _, d := range s.desks {
 		group.Go(func() error { return d.serve(ctx, turns) })
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/wire"
 )
 
-// runDrip has the liars commit blocks whose batches only one honest validator holds. That one's link is too slow to pass
-// them on, which is one fault more than f, so trading may stop. The liars then serve them a batch at a time.
+// runDrip has the liars commit blocks whose batches only two honest validators hold. Their links are too slow to pass
+// them on, which is more faults than f, so trading may stop. The liars then serve them a batch at a time.
 // No book may be given up while they come, and all must recover afterwards.
 func (w *world) runDrip() {
 	w.count("drips")
@@ -28,8 +28,10 @@ func (w *world) runDrip() {
 		batches: map[unit.Hash]*lane.Batch{}, served: map[dripped]time.Time{},
 	}
 	time.Sleep(between(2*time.Second, 5*time.Second)) // for the liars' lanes to grow
-	w.drip.holder = oneOf(w.honest()...)
-	w.note("the liars give their lanes to %v alone, and drip them to the others every %v", w.drip.holder, w.drip.every)
+	first := oneOf(w.honest()...)
+	second := oneOf(w.those(func(m *machine) bool { return !m.liar && m != first })...)
+	w.drip.holders = []*machine{first, second}
+	w.note("the liars give their lanes to %v alone, and drip them to the others every %v", w.drip.holders, w.drip.every)
 
 	hasNoBook := func(m *machine) bool { return !m.liar && !m.running().Replica.Position.Load().HasBook }
 	for end := time.Now().Add(between(30*time.Second, 40*time.Second)); time.Now().Before(end); {
@@ -49,7 +51,7 @@ func (w *world) runDrip() {
 // A drip decides what becomes of the liars' batches.
 type drip struct {
 	*world
-	holder  *machine // or nil while nobody is given them
+	holders []*machine // or nil while nobody is given them
 	every   time.Duration
 	batches map[unit.Hash]*lane.Batch
 	served  map[dripped]time.Time
@@ -71,7 +73,7 @@ func (d *drip) alter(from, to *machine, m forge.Message, kind mesh.Kind) []byte 
 			break
 		}
 		d.batches[b.Hash] = b
-		if !to.liar && to != d.holder {
+		if !to.liar && !slices.Contains(d.holders, to) {
 			return nil
 		}
 	case mesh.KindEntrust, mesh.KindOffer:

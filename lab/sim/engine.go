@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/archive"
@@ -190,9 +191,36 @@ func (e *engine) mayVoteFor(p *proposal) bool {
 	return endorsed
 }
 
+// watchSaving is the engine's rule for the batches of a round's block: this validator has saved them, or f+2 have
+// voted for it. The first call of isSafe begins the saving, which lasts until ctx ends.
+func (e *engine) watchSaving(ctx context.Context, r *round) (isSafe func() bool) {
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	var begun bool
+	var saved atomic.Bool
+	return func() bool {
+		p := r.proposal
+		ayes := e.world.power(func(m *machine) bool { return p.ayes[m.id] })
+		isOwn := p.author == e.id
+		if e.liar != nil || isOwn || saved.Load() || ayes >= e.genesis.Validators.TwoHonest() || e.Saves(ended, p.txs) {
+			return true
+		}
+		if !begun {
+			begun = true
+			go func() { saved.Store(e.Saves(ctx, p.txs)) }()
+		}
+		return false
+	}
+}
+
 // awaitProposal reports whether the round's block came while it was worth waiting for.
 func (e *engine) awaitProposal(r *round, proposer *machine, timeout time.Duration) bool {
-	arrived := func() bool { return r.proposal != nil && proposer.side == e.side && e.mayVoteFor(r.proposal) }
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	isSafe := e.watchSaving(ctx, r)
+	arrived := func() bool {
+		return r.proposal != nil && proposer.side == e.side && e.mayVoteFor(r.proposal) && isSafe()
+	}
 	for began := time.Now(); e.chain.round == r && !arrived(); {
 		waited, other := time.Since(began), proposer != e.machine
 		facts := e.facts(int(proposer.id), r.number)

@@ -38,6 +38,16 @@ func (vs Validators) Quorum() int64 { return 2*vs.Power()/3 + 1 }
 // OneHonest is the least power that the faulty cannot muster, f+1: 20 of 60.
 func (vs Validators) OneHonest() int64 { return (vs.Power() + 2) / 3 }
 
+// TwoHonest is the least power that the faulty and any one other validator cannot muster, f+2: 21 of 60.
+// It is at most a quorum, which matters only if one validator has about a third of the power.
+func (vs Validators) TwoHonest() int64 {
+	var largest int64
+	for i := range vs {
+		largest = max(largest, vs[i].Power)
+	}
+	return min(vs.OneHonest()+largest, vs.Quorum())
+}
+
 // Find is the validator that has that key, as either of its two.
 func (vs Validators) Find(key unit.Key) (unit.Validator, bool) {
 	for i := range vs {

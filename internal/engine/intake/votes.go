@@ -167,14 +167,18 @@ func (r Rules) powerOf(counts func(index int) bool) (power int64) {
 // round up to last, as shown by the prevotes of over a third of the power.
 func (r Rules) Endorsed(hash []byte, counted *cstypes.HeightVoteSet, last int32) bool {
 	for round := last; round >= 0; round-- {
-		prevotes := counted.Prevotes(round)
-		power := r.powerOf(func(index int) bool {
-			vote := prevotes.GetByIndex(int32(index))
-			return vote != nil && bytes.Equal(vote.BlockID.Hash, hash)
-		})
-		if r.overAThird(power) {
+		if r.overAThird(r.PrevotingPower(hash, counted, round)) {
 			return true
 		}
 	}
 	return false
+}
+
+// PrevotingPower is the power that has prevoted for a header in one round.
+func (r Rules) PrevotingPower(hash []byte, counted *cstypes.HeightVoteSet, round int32) int64 {
+	prevotes := counted.Prevotes(round)
+	return r.powerOf(func(index int) bool {
+		vote := prevotes.GetByIndex(int32(index))
+		return vote != nil && bytes.Equal(vote.BlockID.Hash, hash)
+	})
 }
