@@ -24,3 +24,7 @@ None in running. It is one more reliance on CometBFT's behaviour.
 ## Tests
 
 `TestARestartAfterALockOnALiarsSecondVoteDoesNotHaltTheChain` halted for its 30 s, and now passes in 3 s. `TestAClaimMadeBeforeTheStartCountsASecondVote` holds CometBFT to the reliance.
+
+## Attempts to break the fix
+
+The replay was read for a forged first vote, for a second vote that is logged before its claim, and for a power cut between a polka and its precommit. Nothing was found. No new attack was run.

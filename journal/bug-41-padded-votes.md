@@ -23,3 +23,7 @@ Each consensus message is decoded twice. That was not measured. The other bounds
 ## Tests
 
 `TestALiarsEarlyVotesHoldNoMoreMemoryThanTheirBound`. On a real process, 19 liars that padded votes and filled their lanes and meshes made it hold 2.4 GiB. Before, five made it hold 4.3.
+
+## Attempts to break the fix
+
+The filter was read against each kind of consensus message, the relay channel, sketches and the status poll's answers, for padding that a shorter encoding elsewhere could hide, and for decoded messages that outgrow their bytes. Nothing was found. No new attack was run.

@@ -21,3 +21,7 @@ Powers are no finer than one part in 50,000. A genesis with finer ones no longer
 ## Tests
 
 `TestAJumpIsQuickOnAnOldChainWhateverThePowers`, which passes because that genesis is refused, and `TestAJumpStepsThroughFewTurnsWithTheFinestPowersAllowed`, which jumps to height 2^50.
+
+## Attempts to break the fix
+
+The rotation was stepped for 150 random sets of 2 to 61 powers, some scaled and some lopsided, from random orders of turns. Its repeat was always found within three times the bound's measure, the total power over the common scale.

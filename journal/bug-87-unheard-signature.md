@@ -32,3 +32,7 @@ On real processes, with three of four running, 12 replacements of a machine and 
 
 The fix could break a lock. A signer that refused twice for a passing reason was asked for nil, and signed that afresh, in place of a prevote for the locked block.
 Such a prevote is no longer replaced. `TestARefusalDoesNotTurnAPrevoteForTheLockIntoNil` failed, and passes.
+
+A second attempt found another way. A validator with a lost record chose its vote while its signer was away, and had it signed when the signer came, although the
+signer's record then showed a lock on another block. No vote of a height in doubt is now chosen before the signer has shown its record.
+`TestNoVoteIsChosenBeforeTheRemoteSignerHasShownItsLock` failed, and passes.

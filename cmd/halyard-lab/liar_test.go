@@ -47,7 +47,8 @@ func expectLiesToFail(t *testing.T, file string) {
 	}
 }
 
-// In some runs none of the liars' proposals commits. That gives the checker nothing to find, so they get another run.
+// If the liars' first lie falls in a turn that the others skip, as after a late block, they are caught for nothing and
+// none of their proposals commits. That gives the checker nothing to find, so they get another run.
 // In any other, it must report a fork.
 func TestTheCheckerReportsAForkByTooManyLiars(t *testing.T) {
 	const runs = 5

@@ -10,12 +10,14 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/halyard-exchange/halyard/internal/signguard"
+	"github.com/halyard-exchange/halyard/internal/signrecord"
 )
 
 // A relearner is the status poll and the signer of validator 0 of four, at height 10. It began with no record.
 type relearner struct {
 	t      *testing.T
 	cfg    Config
+	signer *signer
 	poll   *statusPoll
 	signed []cmtproto.Vote
 }
@@ -30,10 +32,13 @@ func (r *relearner) restart() {
 	signer, err := openSigner(r.cfg, 0, signerNeeds{
 		cast: func(vote cmtproto.Vote) { r.signed = append(r.signed, vote) },
 		fail: func(err error) { r.t.Fatal(err) },
+
+		remember: func(record signrecord.Record) { r.poll.remember(record) },
 	})
 	if err != nil {
 		r.t.Fatal(err)
 	}
+	r.signer = signer
 	r.poll = newStatusPoll(r.cfg, 0, 8, signer.recorded(), pollNeeds{
 		seen:        newSeenVotes(nil, signguard.PeerPowers{}),
 		isPolka:     func(*cmtproto.Commit) bool { return true },
@@ -149,5 +154,37 @@ func TestARestartNeedsNoSecondGoAhead(t *testing.T) {
 	r.hear(1, ofTheBlockBefore)
 	if _, signed := r.prevote(0, 'a'); !signed {
 		t.Errorf("it signs nothing, and waits for %v", r.poll.guard.Unheard())
+	}
+}
+
+// recording is a remote signer that shows a record.
+type recording struct {
+	forgetful
+	record signrecord.Record
+}
+
+func (r *recording) Record() (signrecord.Record, error) { return r.record, nil }
+
+// No honest peer has kept the validator's precommit, and its signer, which has, connects late.
+func TestNoVoteIsChosenBeforeTheRemoteSignerHasShownItsLock(t *testing.T) {
+	r := newRelearner(t)
+	lock := r.ownVote(cmtproto.PrecommitType, 10, 'a')[0]
+	remote := &recording{forgetful{key: r.cfg.Key}, signrecord.Record{Precommit: lock, Lock: lock}}
+	remote.away.Store(true)
+	r.cfg.Remote = remote
+	r.restart()
+	for peer := 1; peer < 4; peer++ {
+		r.hear(peer, answer{})
+	}
+	r.prevote(1, 'b')
+
+	remote.away.Store(false)
+	r.signer.consultRemote()
+	for _, vote := range r.signer.missed { // as makeUp does
+		r.signer.signAndCast(vote)
+	}
+	r.poll.review()
+	if prevote := r.signer.recorded().Prevote; prevote == nil || !bytes.Equal(prevote.BlockID.Hash, lock.BlockID.Hash) {
+		t.Errorf("it prevoted %v, and not for the locked block", prevote)
 	}
 }

@@ -47,6 +47,9 @@ type statusPoll struct {
 	guard  *signguard.Guard
 	status *signguard.SyncStatus
 	peers  []polledPeer // by validator
+	// awaitsSigner says that the remote signer has yet to show its record. That may hold a lock which no peer has kept,
+	// so no vote of a height in doubt is chosen until then.
+	awaitsSigner bool
 }
 
 // pollNeeds is all that the status poll uses of the rest of the engine.
@@ -100,6 +103,7 @@ func newStatusPoll(cfg Config, self int, applied int64, record signrecord.Record
 		status:    signguard.NewSyncStatus(powers, applied),
 		peers:     make([]polledPeer, len(cfg.Validators)),
 	}
+	_, p.awaitsSigner = cfg.Remote.(recordKeeper)
 	p.onRecord = signrecord.Record{ForgotTo: record.ForgotTo}
 	p.status.SetDisk(p.guard.Disk())
 	p.BaseReactor = *p2p.NewBaseReactor("status poll", p)
@@ -259,6 +263,7 @@ func (p *statusPoll) remember(record signrecord.Record) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.guard.Remember(record)
+	p.awaitsSigner = false
 	p.status.SetDisk(p.guard.Disk())
 	p.poke()
 }
@@ -320,7 +325,10 @@ func (p *statusPoll) review() {
 		p.logger.Info("the chain needs this validator's vote; it goes on from what its peers saw it sign",
 			"height", p.guard.Open(), "votes", len(handedBack), "locked", p.guard.Locked())
 	}
-	due := p.guard.Release(p.seen.polka(p.guard.Open()))
+	var due []cmtproto.Vote
+	if !p.awaitsSigner {
+		due = p.guard.Release(p.seen.polka(p.guard.Open()))
+	}
 	learnt := p.guard.Learnt()
 	p.mu.Unlock()
 
