@@ -245,7 +245,8 @@ func (p *process) run(ctx context.Context, disk string) {
 	})
 	switch {
 	case !p.alive():
-		_ = os.RemoveAll(disk) // or else it goes when the seed ends
+		_ = os.RemoveAll(disk)       // or else it goes when the seed ends
+		p.parts, p.meshes = nil, nil // so that their memory is freed
 	case p.liar:
 		p.note("the liar %v stopped: %v", p, err)
 		p.count("liars that stopped")

@@ -168,7 +168,7 @@ func spawn(seed uint64) (r result, err error) {
 		fmt.Sprint("-first=", seed), fmt.Sprint("-v=", *verbose), fmt.Sprint("-debug=", *debug), fmt.Sprint("-row=", *rowAmong))
 	cmd.Dir = dir
 	// The seed collects its own garbage, at moments when that reorders nothing. The limit is for one that runs away.
-	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"}
+	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB"}
 	if *rowAmong > 0 {
 		cmd.Env = cmd.Env[:2] // A large network needs more than the limit.
 	}

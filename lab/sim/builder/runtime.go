@@ -25,6 +25,13 @@ var runtimeEdits = []edit{
 	{"proc.go", "func retake(now int64) uint32 {\n", "func retake(now int64) uint32 {\n\tif simulating {\n\t\treturn 0\n\t}\n"},
 	{"sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn 1"},
 
+	// When over 256 goroutines are ready, some go to the global queue. That is served only when the thread's own is empty,
+	// and not at every 61st switch, since the collector's switches count too and their number depends on real time.
+	{"proc.go", "\tif pp.schedtick%61 == 0 && ", "\tif !simulating && pp.schedtick%61 == 0 && "},
+
+	// Nor does a collection empty any sync.Pool. Its moment depends on the heap's layout, and a refill may draw a random number.
+	{"mgc.go", "\tif poolcleanup != nil {\n", "\tif poolcleanup != nil && !simulating {\n"},
+
 	// A goroutine's clock may be wrong, and reading it may block. Simulated time
 	// passes even for those who wait on a mutex that the blocked one holds.
 	{"time.go", "\t\tsec = bubble.now / (1000 * 1000 * 1000)\n\t\tnsec = int32(bubble.now % (1000 * 1000 * 1000))\n", `
