@@ -12,14 +12,21 @@ func useClock(clockError func() int64) (restore func()) {
 
 // runWrongClocks has the wall clocks of some validators step away together, as with one bad source of time, and come
 // back. They may be any number short of a quorum. Nobody lies: to the others, a wrong clock is as bad as a liar's date.
+// Some restart while their clocks are wrong, and up to f others may be down throughout.
 func (w *world) runWrongClocks() {
 	w.count("seeds with wrong clocks")
+	if chance(0.3) {
+		w.corrupt(false)
+	}
 	w.begin()
 	usual := w.judge.measurePace()
+	for _, m := range w.liars() {
+		m.crash()
+	}
 	for range between(1, 3) {
 		var wrong []*machine
 		room := between(1, w.genesis.Validators.Quorum()-1)
-		for _, m := range shuffled(w.machines) {
+		for _, m := range shuffled(w.honest()) {
 			if powerOf(wrong)+m.power <= room {
 				wrong = append(wrong, m)
 			}
@@ -28,6 +35,10 @@ func (w *world) runWrongClocks() {
 		w.note("the clocks of %v step by %v", wrong, step)
 		for _, m := range wrong {
 			m.ahead = step
+			if chance(0.25) {
+				w.crash(m, false)
+				m.start()
+			}
 		}
 		time.Sleep(between(100*time.Millisecond, 10*time.Second))
 		w.note("every clock is right again")

@@ -28,7 +28,7 @@ func (w *world) runFewBooks() {
 	time.Sleep(time.Second)
 
 	struckAt := time.Now()
-	if !poll(resumeWithin, func() bool { return w.judge.lastCut.After(struckAt) }) {
+	if !poll(resumeWithin, func() bool { return w.judge.lastOpen.After(struckAt) }) {
 		w.fail("trading has stopped for %v, though %d have the book and only %v are down", resumeWithin, holders, down)
 	}
 	for _, m := range down {

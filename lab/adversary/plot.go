@@ -64,12 +64,12 @@ func newPlot(w *world) *plot {
 
 // beginAct ends the act before, with whatever it had yet to send.
 func (p *plot) beginAct() {
-	a := &act{backsAll: chance(0.15), keepsStories: chance(0.6), pardoned: chance(0.6)}
+	a := &act{backsAll: chance(0.15), keepsStories: chance(0.6), pardoned: chance(0.6), mutes: chance(0.08)}
 	honest := shuffled(p.honest())
 	split := between(1, len(honest)-1)
 	a.sides = [2][]*machine{honest[:split], honest[split:]}
 	p.act = a
-	p.note("a new act; backs all: %v, keeps stories: %v, pardoned: %v", a.backsAll, a.keepsStories, a.pardoned)
+	p.note("a new act; backs all: %v, keeps stories: %v, pardoned: %v, mutes: %v", a.backsAll, a.keepsStories, a.pardoned, a.mutes)
 	if chance(0.2) {
 		a.censors = &censorship{oneOf(honest, honest, a.sides[0]), oneOf(0, between(0, 2*time.Second))}
 		p.note("  tactic: censor the lanes of %v, after %v", a.censors.lanes, a.censors.stall)

@@ -3,6 +3,7 @@ package main
 // This file follows how much of each file has been synced, so that a power cut can take the rest.
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -72,22 +73,27 @@ func (m *machine) backUp() string {
 }
 
 // cutPower crashes a machine without a word to its peers. Each file loses some or all of what was added to it since
-// its last sync. The names of files stay as they are.
+// its last sync, and may have zeros in its place. The names of files stay as they are.
 func (m *machine) cutPower() {
 	if m.process != nil {
 		m.unplugged = m.process.host
 		m.unplugged.Unplug()
 	}
 	m.crash()
-	losesAll := chance(0.5)
+	losesAll, keepsSizes := chance(0.5), chance(0.3)
 	m.eachFile(m.disk, func(path string, info fs.FileInfo) error {
 		kept := min(m.synced[inodeOf(info)], info.Size())
 		if !losesAll {
 			kept = oneOf(kept, between(kept, info.Size()), info.Size())
 		}
-		m.synced[inodeOf(info)] = kept
 		m.counts["bytes lost in power cuts"] += int(info.Size() - kept)
-		return os.Truncate(filepath.Join(m.disk, path), kept)
+		size := kept
+		if keepsSizes {
+			size = info.Size()
+		}
+		m.synced[inodeOf(info)] = size
+		path = filepath.Join(m.disk, path)
+		return errors.Join(os.Truncate(path, kept), os.Truncate(path, size))
 	})
 }
 

@@ -114,9 +114,7 @@ func (w *world) harass(end time.Time) {
 		switch {
 		case m.process == nil || powerOf(otherBooks) < w.genesis.Validators.OneHonest():
 		case chance(0.2):
-			w.note("%v's links stall for %v", m, away)
-			w.count("stalls")
-			m.process.host.StalledUntil = time.Now().Add(away)
+			w.stall(m, away)
 		default:
 			untrusted := w.those(func(o *machine) bool { return o.liar || o.amnesiac || o == m })
 			w.crash(m, powerOf(untrusted) <= w.f() && chance(0.7))
@@ -126,6 +124,12 @@ func (w *world) harass(end time.Time) {
 			time.AfterFunc(away, m.start)
 		}
 	}
+}
+
+func (w *world) stall(m *machine, length time.Duration) {
+	w.note("%v's links stall for %v", m, length)
+	w.count("stalls")
+	m.process.host.StalledUntil = time.Now().Add(length)
 }
 
 // crash kills a validator or cuts its power, and may also take its disk.

@@ -7,17 +7,19 @@ import (
 )
 
 // runStorm crashes validators again and again, any number at once and often while they start, by kills and by power
-// cuts. No disk is lost, so nothing excuses a reset, a second signature or a halt that outlasts the storm.
+// cuts. Some are only cut off for a while. Disks and books are lost only within f, so nothing excuses a reset, or a
+// halt that outlasts the storm.
 // Up to f others may lie meanwhile, or be down from the storm's beginning and never come back.
 func (w *world) runStorm() {
 	w.count("crash storms")
 	w.settings.KeepBlocks = oneOf[uint64](0, 0, fewestKept)
-	if chance(0.7) {
-		w.corrupt(false)
+	lossRate := oneOf(0, 0.5)
+	if chance(0.7 - lossRate) {
+		w.corrupt(lossRate > 0)
 	}
 	w.begin()
 	usual := w.judge.measurePace()
-	time.Sleep(between(0, 6*time.Second))
+	time.Sleep(between(0, oneOf(6*time.Second, 20*time.Second)))
 
 	liarsLeave := chance(0.5)
 	if liarsLeave {
@@ -36,12 +38,23 @@ func (w *world) runStorm() {
 		struck := honest[:oneOf(1, 1, between(1, len(honest)), len(honest))]
 		longest := min(oneOf(100*time.Millisecond, time.Second, 4*time.Second), time.Until(end))
 		for _, m := range struck {
-			w.crash(m, false)
-			time.AfterFunc(between(0, longest), m.start)
+			w.strike(m, between(0, longest), lossRate)
 		}
 	}
 	w.endLies()
 	w.judge.requireTradingAfterHalt()
 	w.judge.requireRecovery(usual)
 	w.judge.compareBooks()
+}
+
+// strike takes one validator away for a time.
+func (w *world) strike(m *machine, away time.Duration, lossRate float64) {
+	if m.process != nil && chance(0.15) {
+		w.stall(m, away)
+		return
+	}
+	untrusted := w.those(func(o *machine) bool { return o.liar || o.amnesiac || o == m })
+	losesDisk := powerOf(untrusted) <= w.f() && chance(lossRate)
+	w.crash(m, losesDisk)
+	time.AfterFunc(away, m.start)
 }
