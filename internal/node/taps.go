@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/halyard-exchange/halyard/internal/archive"
 	"github.com/halyard-exchange/halyard/internal/engine"
 	"github.com/halyard-exchange/halyard/internal/follow"
 	"github.com/halyard-exchange/halyard/internal/gossip"
@@ -37,6 +38,7 @@ type Parts struct {
 	Head    *watch.Value[voter.Head]
 	Replica *replica.Replica
 	Gossip  *gossip.Gossip
+	Archive *archive.Archive
 	// Deadline is how long this validator would now wait for another's block.
 	Deadline func() time.Duration
 }
@@ -52,5 +54,5 @@ func (n *node) tappedApp() engine.App {
 	if n.Taps.App == nil {
 		return n.newApp()
 	}
-	return n.Taps.App(n.newApp(), Parts{n.voter.Head, n.replica, n.gossip, monitor{n}.deadline})
+	return n.Taps.App(n.newApp(), Parts{n.voter.Head, n.replica, n.gossip, n.archive, monitor{n}.deadline})
 }

@@ -30,6 +30,7 @@ func (w *world) runDisaster() {
 
 	lossRate := oneOf(0, 0.5, 1, 1)
 	losesBooks := chance(0.5)
+	w.judge.lostBeyondF = lossRate > 0
 	w.judge.mayReset = lossRate > 0 || losesBooks
 	outage := oneOf(0, between(time.Second, 20*time.Second))
 	struck := between(len(others)/2, len(others)+1)
@@ -76,6 +77,7 @@ func (w *world) runDisaster() {
 		w.fail("%v after a disaster, not every validator is back and trading", rebuildWithin)
 	}
 	w.judge.compareBooks()
+	w.judge.requireWholePast()
 }
 
 // leaveBehind may crash the first few machines, with up to f of the power, and let the chain go on without them.

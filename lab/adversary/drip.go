@@ -46,6 +46,7 @@ func (w *world) runDrip() {
 	w.judge.mayHalt = false
 	w.judge.requireRecovery(usual)
 	w.judge.compareBooks()
+	w.judge.requireWholePast()
 }
 
 // A drip decides what becomes of the liars' batches.

@@ -39,4 +39,5 @@ func (w *world) runFewBooks() {
 		w.fail("%v after the loss of their books, %v are not back", rebuildWithin, w.those(unwell))
 	}
 	w.judge.compareBooks()
+	w.judge.requireWholePast()
 }

@@ -24,11 +24,8 @@ import (
 )
 
 const (
-	// longestGap is how long the chain may go without a block, or without a cut, while at most f are faulty.
-	// It is the limit of the promises live and trading in docs/lab.md.
+	// longestGap is how long the chain may go without a block in which an order can fill, while at most f are faulty.
 	longestGap = 15 * time.Second
-	// longestClosed is the same for blocks in which an order can fill: P40 in audit/promises.md.
-	longestClosed = 30 * time.Second
 	// longestHidden is how long after all honest validators took a cancel an order may be signed that still
 	// fills its quote. The promise is 1.25 s by a witness's arrival times, and the rest is for the journey.
 	longestHidden = 2500 * time.Millisecond
@@ -54,6 +51,7 @@ type judge struct {
 	lastBeyondF time.Time // when more than f were last faulty
 	lastUnwell  time.Time // when an honest validator was last down, stalled or starting
 	mayReset    bool      // so many saved books may have been lost that a block may declare the book empty
+	lostBeyondF bool      // more than f validators may have lost their data
 	mayHalt     bool      // a block on which validators are locked may have been lost, or the batches of one are held up
 
 	usualStart *process // a restart from before the first lie
@@ -171,10 +169,6 @@ func (j *judge) extend(d engine.Decided, id cmtproto.BlockID) {
 	j.lastCut = time.Now()
 	j.lastCutBy = d.Proposer
 	if next.open {
-		if closed := time.Since(latest(j.lastOpen, j.lastBeyondF)); closed > longestGap {
-			j.note("no order could fill for %v", closed)
-			j.count(fmt.Sprint("times that no order could fill for over ", longestGap))
-		}
 		j.lastOpen = j.lastCut
 	}
 }
@@ -280,8 +274,8 @@ func (j *judge) watchProgress() {
 		if now.Sub(latest(j.lastCut, j.lastBeyondF)) > longestGap {
 			j.fail("trading: no block has had a cut for %v", longestGap)
 		}
-		if now.Sub(latest(j.lastOpen, j.lastBeyondF)) > longestClosed {
-			j.fail("trading: no order could fill for %v", longestClosed)
+		if now.Sub(latest(j.lastOpen, j.lastBeyondF)) > longestGap {
+			j.fail("trading: no order could fill for %v", longestGap)
 		}
 	}
 }
@@ -291,14 +285,6 @@ func (j *judge) watchProgress() {
 func (m *machine) isOverdue() bool {
 	p := m.process
 	return p != nil && !m.amnesiac && m.ahead == 0 && time.Since(latest(p.startedAt, p.host.StalledUntil)) > restartWithin
-}
-
-// requireTradingAfterHalt waits for a block in which an order can fill. It begins when the last of many crashes is over.
-func (j *judge) requireTradingAfterHalt() {
-	from := time.Now()
-	if !poll(longestClosed, func() bool { return j.lastOpen.After(from) }) {
-		j.fail("trading: no order could fill for %v after the last crash", longestClosed)
-	}
 }
 
 // compareBooks requires the honest validators' books to be equal, byte for byte.

@@ -46,6 +46,7 @@ func (w *world) runLies() {
 	w.judge.requireRecovery(usual)
 	w.judge.requireRestarts()
 	w.judge.compareBooks()
+	w.judge.requireWholePast()
 }
 
 // corrupt chooses as many liars as there may be, often with their turns to propose in a row. Or it chooses

@@ -40,6 +40,7 @@ func (w *world) runSlowMatches() {
 	}
 	w.judge.requireRecovery(usual)
 	w.judge.compareBooks()
+	w.judge.requireWholePast()
 }
 
 // drawCosts draws for each machine a time near the one given, since no two are equally fast.

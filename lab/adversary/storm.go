@@ -42,9 +42,13 @@ func (w *world) runStorm() {
 		}
 	}
 	w.endLies()
-	w.judge.requireTradingAfterHalt()
+	calm := time.Now()
+	if !poll(rebuildWithin, func() bool { return w.judge.lastOpen.After(calm) }) {
+		w.fail("%v after a storm of crashes, no order can fill", rebuildWithin)
+	}
 	w.judge.requireRecovery(usual)
 	w.judge.compareBooks()
+	w.judge.requireWholePast()
 }
 
 // strike takes one validator away for a time.
