@@ -55,7 +55,7 @@ func (w *world) runDisaster() {
 		if losesBooks {
 			survivor.loseBook()
 		}
-		time.AfterFunc(outage, func() { w.startSoon(survivor) })
+		w.inflictAfter(outage, func() { w.startSoon(survivor) })
 	} else {
 		w.putOutOfReach(survivor, outage)
 	}
@@ -67,6 +67,7 @@ func (w *world) runDisaster() {
 		return
 	}
 
+	w.faultsToCome.Wait()
 	struckAt := time.Now()
 	rebuilt := func() bool {
 		top := w.judge.chain[w.judge.height()]
@@ -100,11 +101,19 @@ func (w *world) startSoon(m *machine) {
 	time.AfterFunc(wait, m.start)
 	if chance(0.3) {
 		w.count("second crashes during a start")
-		time.AfterFunc(wait+between(time.Millisecond, oneOf(100*time.Millisecond, 2*time.Second)), func() {
+		w.inflictAfter(wait+between(time.Millisecond, oneOf(100*time.Millisecond, 2*time.Second)), func() {
 			w.crash(m, false)
 			m.start()
 		})
 	}
+}
+
+// inflictAfter calls a function later, which may crash a machine. The judge waits for that before it looks for a recovery.
+func (w *world) inflictAfter(wait time.Duration, fault func()) {
+	w.faultsToCome.Go(func() {
+		time.Sleep(wait)
+		fault()
+	})
 }
 
 // putOutOfReach stalls a machine's links for a time, or has it down for that time with its disk intact.

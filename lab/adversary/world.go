@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"slices"
+	"sync"
 	"time"
 
 	cmtrand "github.com/cometbft/cometbft/libs/rand"
@@ -37,6 +38,8 @@ type world struct {
 	slowness  slowness        // or nil
 	synced    map[inode]int64 // how many bytes of each file would outlast a power cut
 	judge     *judge
+
+	faultsToCome sync.WaitGroup // see inflictAfter
 
 	trace  hash.Hash
 	counts map[string]int
