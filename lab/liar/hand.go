@@ -3,6 +3,8 @@ package liar
 import (
 	"math/rand/v2"
 	"slices"
+
+	"github.com/halyard-exchange/halyard/lab/workload"
 )
 
 // maxMisses is how many turns a liar waits for a chance to make a move before it goes on to the next.
@@ -62,21 +64,36 @@ func shuffledDeck(seed int64, s Spell) []move {
 	return append(firstVariants, laterVariants...)
 }
 
-// played notes that the first card's lie was told.
-func (h *hand) played() {
-	h.cards[0].told = true
-	h.rotate()
+// choices lists the places of the cards to try in one turn, in order. The first card comes last if it only
+// repeats a lie, while there are others that no liar has told.
+func (h *hand) choices(wasTold func(workload.Behaviour) bool) (places []int) {
+	if !wasTold(h.cards[0].behaviour) {
+		return []int{0}
+	}
+	for place, c := range h.cards {
+		if !wasTold(c.behaviour) {
+			places = append(places, place)
+		}
+	}
+	return append(places, 0)
+}
+
+// played notes that the lie of the card in that place was told.
+func (h *hand) played(place int) {
+	h.cards[place].told = true
+	h.moveToBack(place)
 }
 
 // missed notes that a turn gave the first card nothing to work with.
 func (h *hand) missed() {
 	h.misses++
 	if h.misses == maxMisses {
-		h.rotate()
+		h.moveToBack(0)
 	}
 }
 
-func (h *hand) rotate() {
-	h.cards = append(h.cards[1:], h.cards[0])
+func (h *hand) moveToBack(place int) {
+	moved := h.cards[place]
+	h.cards = append(slices.Delete(h.cards, place, place+1), moved)
 	h.misses = 0
 }

@@ -136,10 +136,34 @@ func TestALiarRepeatsNoLieUntilItHasToldThemAll(t *testing.T) {
 		}
 		for range moves {
 			told[string(h.cards[0].behaviour)+h.cards[0].variant] = true
-			h.played()
+			h.played(0)
 		}
 		if len(told) != len(moves) {
 			t.Errorf("in %d turns, liar %d told only %v", len(moves), v, told)
+		}
+	}
+}
+
+// Each liar has one turn, and those that were dealt one of the lies have no luck in theirs.
+func TestAccomplicesTellTheLieOfALiarThatHadNoLuck(t *testing.T) {
+	w, err := workload.Load("../../workloads/faults-in-brief.toml", workload.Overrides{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	spell := Spell{Liars: turnOf(19).coalition(), Behaviours: w.Faults[len(w.Faults)-1].Behaviours}
+	for _, unlucky := range shuffledDeck(w.Seed, spell) {
+		listener := new(liar)
+		for _, v := range spell.Liars {
+			h := deal(w.Seed, spell, v)
+			if h.cards[0].behaviour != unlucky.behaviour {
+				chosen := h.cards[h.choices(listener.wasTold)[0]]
+				listener.hearBoast(boastKind, []byte(boastPrefix+chosen.behaviour))
+			}
+		}
+		for _, m := range shuffledDeck(w.Seed, spell) {
+			if !listener.wasTold(m.behaviour) {
+				t.Errorf("with no luck for %s, nobody told %s", unlucky.behaviour, m.behaviour)
+			}
 		}
 	}
 }

@@ -26,6 +26,9 @@ func (l *liar) tapControl(m mesh.Network) mesh.Network {
 // Handle lets the liar answer first. It does no work, so its answer is the quickest.
 func (t controlTap) Handle(kind mesh.Kind, handle func(from int, msg []byte)) {
 	t.Network.Handle(kind, func(from int, msg []byte) {
+		if t.hearBoast(kind, msg) {
+			return
+		}
 		if !t.intercept(from, kind, msg) {
 			handle(from, msg)
 		}
