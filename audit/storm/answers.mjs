@@ -15,6 +15,36 @@ const excerpt = (a, b) => {
   return a.slice(Math.max(0, at - 60), at + 60);
 };
 
+// A node's history may take so long to open, or to read a block.
+const HISTORY_LAG_MS = 15_000;
+
+// fundingPayments lists the blocks that paid funding.
+function fundingPayments({ record, blocks }) {
+  const founded = 1000 * Date.parse(record.genesis.time),
+    period = (block) => Math.floor((block.header.time - founded) / record.genesis.rules.funding_interval_us),
+    cuts = blocks.filter((b) => b.header && !b.header.reset);
+  return cuts.filter((block, i) => period(block) > (i ? period(cuts[i - 1]) : 0));
+}
+
+// mayLackFunding is whether a node has a cause, by docs/hyperliquid-server.md, not to know an account's funding of all time.
+function mayLackFunding(j, q, height) {
+  j.payments ??= fundingPayments(j);
+  const since = q.sentAt - HISTORY_LAG_MS,
+    statuses = j.record.statuses.filter((s) => s.node === q.node),
+    wasCurrent = statuses.some((s) => s.at < since && s.current),
+    isJustBack =
+      !wasCurrent || j.faulty(q.node, since, q.doneAt) || statuses.some((s) => !s.current && s.at > since && s.at < q.doneAt);
+  if (isJustBack) return true;
+  // It may not have read the last payment, or may have read one that is later than the answer's height.
+  const readsInTimeMs = Math.min(HISTORY_LAG_MS, j.record.genesis.rules.funding_interval_us / 2000);
+  if (j.payments.some((b) => b.seenAt > q.sentAt - readsInTimeMs && b.seenAt < q.doneAt + 1000)) return true;
+  // It has missed payments only if it has lost its disk, or has been far enough behind to jump.
+  if (!j.payments.some((b) => b.height <= height)) return false;
+  const lostItsDisk = j.spells.some((s) => s.node === q.node && ["wipe", "old"].includes(s.what) && s.from < q.doneAt),
+    farBehind = Number(j.record.flags["sync-after"]) / 2;
+  return lostItsDisk || statuses.some((s, i) => s.at < q.doneAt && s.height - (statuses[i - 1]?.height ?? 0) > farBehind);
+}
+
 export function answers(j) {
   const { record, check, blocks } = j,
     { markets } = record.genesis,
@@ -244,7 +274,9 @@ export function answers(j) {
         // A node that has missed a payment of funding says that its allTime is partial. All else must still agree.
         const certain = JSON.stringify(answer, (key, value) => (["allTime", "partialFunding"].includes(key) ? undefined : value));
         if (!native) agree(64, `${name} ${address}@${height} but for allTime`, JSON.parse(certain), q);
-        if (!answer.assetPositions?.some((p) => p.position.partialFunding)) agree(64, `${name} ${address}@${height}`, answer, q);
+        if (answer.assetPositions?.some((p) => p.position.partialFunding))
+          check(64, mayLackFunding(j, q, height), "funding is called partial with no cause", who);
+        else agree(64, `${name} ${address}@${height}`, answer, q);
         check(65, true);
         if (native) check(11, micros(answer.collateral) >= 0n, "negative collateral", who);
         if (native && want && !accountOf(address).fills.length)

@@ -25,6 +25,31 @@ const paid = (r, wallet) =>
 
 const SPOILERS = [
   [
+    58,
+    "a replacement that filled at once had ended nothing",
+    (r) => {
+      const placed = new Set(
+          [...r.statements.values()]
+            .flat(2)
+            .filter((o) => o.status === "resting")
+            .map((o) => `${o.account}:${o.id}`),
+        ),
+        firstOutcomes = [...r.statements.values()].flat(2).filter((o) => o.envelope),
+        filledAtOnce = new Set(firstOutcomes.filter((o) => o.status === "filled").map((o) => `${o.account}:${o.id}`)),
+        actions = r.requests.flatMap((x) => x.actions),
+        taker = actions.find((a) => filledAtOnce.has(`${a.account}:${a.id}`) && !a.replaces),
+        replacement = actions.find((a) => a.replaces && placed.has(`${a.account}:${a.id}`));
+      taker.replaces = replacement.replaces;
+    },
+  ],
+  [
+    64,
+    "funding is always called partial",
+    (r) => {
+      for (const q of r.questions) for (const p of q.answer?.assetPositions ?? []) p.position.partialFunding = true;
+    },
+  ],
+  [
     2,
     "another block at one node",
     (r) => {

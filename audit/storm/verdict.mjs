@@ -396,7 +396,8 @@ function replay(j) {
       }
       if (a.kind !== "place") continue;
       check(19, !a.end && o.filled <= totalOf(a), "ended twice, or a false total", where);
-      if (first && a.replaces && !ENDS.includes(o.status)) {
+      const metTheBook = !ENDS.includes(o.status) || o.filled > 0n;
+      if (first && a.replaces && metTheBook) {
         const old = j.actions.get(`${a.account}:${a.replaces}`);
         check(58, cancelled.has(old) || cancelWentAhead(j, old, r), "a replacement that ended nothing", where);
         if (old) {
