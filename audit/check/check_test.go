@@ -350,6 +350,37 @@ func TestBlocksMayComeBetweenTwoHaltsAndInNeither(t *testing.T) {
 	}
 }
 
+func TestAGapOfOverTenSecondsNeedsTooManyFaults(t *testing.T) {
+	for _, x := range []struct {
+		gap  time.Duration
+		down []int
+		kept bool
+	}{
+		{10 * time.Second, []int{0}, true},
+		{11 * time.Second, []int{0}, false},
+		{11 * time.Second, []int{0, 1}, true},
+	} {
+		crash := record.Fault{Kind: "crash", From: time.Second, To: 2 * time.Second, Validators: x.down}
+		plan := record.Plan{Duration: time.Minute, Endpoints: make([]string, 4), Faults: []record.Fault{crash}}
+		c := &checker{Verdict: &Verdict{Findings: map[Promise]Finding{}}, Start: &record.Start{Plan: plan}}
+		c.checkGaps([]time.Duration{time.Second, time.Second + x.gap})
+		if got := c.Findings[Live].Violations == 0; got != x.kept {
+			t.Errorf("for a gap of %v with %v down, kept is %v", x.gap, x.down, got)
+		}
+	}
+}
+
+func TestARichIsolatedGuestLacksMarginOnlyIfItHasAPosition(t *testing.T) {
+	for size, fair := range map[int64]bool{0: false, 1: true} {
+		rich := &account{balance: 100_000 * wire.Million, isolated: true, size: size}
+		c := &checker{accounts: map[wire.Address]*account{"": rich}, last: &block{Block: &wire.Block{Height: 1}}}
+		drop := report{action: new(action), Outcome: wire.Outcome{Status: wire.Dropped, Reason: insufficientMargin}}
+		if got := c.fairDrop(drop, nil); got != fair {
+			t.Errorf("with a position of %d, that the drop is fair is %v", size, got)
+		}
+	}
+}
+
 func TestEveryLieMustBeToldAndMustFail(t *testing.T) {
 	for row, want := range map[string]string{
 		`"behaviour": "censor", "attempts": 2, "proposals": {"refused": {"certificate": 1}}`:                 "<nil>",

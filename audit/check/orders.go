@@ -179,7 +179,10 @@ func (c *checker) fairDrop(r report, all []report) bool {
 	case keyNotAllowed:
 		return o.envelope.Signer != o.account && c.last.Time >= owner.keys[o.envelope.Signer]
 	case insufficientMargin:
-		return owner.equity(c.market.Value(o.Price)) < 10_000*wire.Million || owner.isolated
+		// An isolated pool may be poor though its owner is rich. With no position there is no such pool.
+		tradedNow := len(owner.fills) > 0 && owner.fills[len(owner.fills)-1].height == c.last.Height
+		hadIsolatedPool := owner.isolated && (owner.size != 0 || tradedNow)
+		return owner.equity(c.market.Value(o.Price)) < 10_000*wire.Million || hadIsolatedPool
 	case selfTrade:
 		isOwnTaker := func(other report) bool {
 			return other.account == o.account && !other.isTWAP() && crosses(other.action)

@@ -10,6 +10,7 @@ import (
 
 const (
 	longestWait = 15 * time.Second // docs/lab.md: for a block, and for one that trades
+	longestGap  = 10 * time.Second // P39: for a block, unless too many were faulty in the longestWait before
 	step        = 100 * time.Millisecond
 	// A node that keeps up is at most four blocks behind and four seconds stale. One more is for the asking.
 	staleBlocks = 4
@@ -67,6 +68,7 @@ func (c *checker) checkStatuses() {
 		}
 	}
 	c.checkWaits(Live, "block", all, c.Duration)
+	c.checkGaps(all)
 	c.checkWaits(Live, "block with a cut", trading, c.Duration)
 	c.checkWaits(Trading, "fill of a guest", filling, c.elapsed(c.lastSigned))
 	c.noteWitnesses(trading, books)
@@ -109,6 +111,22 @@ func (c *checker) checkWaits(p Promise, what string, times []time.Duration, unti
 		}
 	}
 	c.saw("waits: the longest for a %s, with at most f faulty, was %v from %v", what, longest, began.Round(step))
+}
+
+// checkGaps holds the blocks to longestGap wherever the network was not recovering from too many faults.
+func (c *checker) checkGaps(times []time.Duration) {
+	times = slices.Sorted(slices.Values(times))
+	for i := 1; i < len(times); i++ {
+		from, to := times[i-1], times[i]
+		if from < 0 || to-from <= longestGap {
+			continue
+		}
+		excused := false
+		for at := from - longestWait; at < to; at += step {
+			excused = excused || c.tooMany(at, slices.Concat(faulty, lags))
+		}
+		c.expect(Live, excused, "no block from %v to %v, though at most f were faulty", from, to)
+	}
 }
 
 func (c *checker) checkHalts(times []time.Duration) {

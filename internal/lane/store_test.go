@@ -1,6 +1,7 @@
 package lane_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"math"
@@ -276,6 +277,23 @@ func TestBlockSpaceIsSharedFairlyAndStaysLevel(t *testing.T) {
 	}
 	if err := w.store.Judge(w.cut, cut, credits); !errors.Is(err, lane.ErrNotLevel) {
 		t.Errorf("starving the busy lane: %v", err)
+	}
+	// The busy lane is owed every batch that fits in its quota.
+	const quota = lane.MaxBlockWork / 8
+	cut[2] = w.cut[2]
+	busy, _ := w.walk(block.Cut{2: w.origins[2].Tip, 7: {}})
+	slices.SortFunc(busy, func(a, b lane.Checked) int { return cmp.Compare(a.Number, b.Number) })
+	var read lane.Work
+	for _, next := range busy {
+		isOwed := read+next.Work() <= quota
+		if err := w.store.Judge(w.cut, cut, credits); errors.Is(err, lane.ErrNotLevel) != isOwed {
+			t.Errorf("reading %d of the busy lane, whose quota is %d: %v", read, quota, err)
+		}
+		read += next.Work()
+		cut[2] = next.Tip()
+	}
+	if read <= quota {
+		t.Errorf("the busy lane has only %d", read)
 	}
 }
 

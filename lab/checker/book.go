@@ -92,6 +92,22 @@ func (b *book) best(m unit.Market, side unit.Side) *order {
 	return l.queue[0]
 }
 
+// hadBetterThan reports whether an order at a better price than o's has rested from before block h until now.
+// No taker of that block can then have got as far as o.
+func (b *book) hadBetterThan(o *order, h unit.Height) (found bool) {
+	if b == nil {
+		return false
+	}
+	b.levels(o.market, o.side).Scan(func(key unit.Ticks, l *level) bool {
+		if key >= rank(o.side, o.price) {
+			return false
+		}
+		found = slices.ContainsFunc(l.queue, func(other *order) bool { return other.booked() && other.rested < h })
+		return !found
+	})
+	return found
+}
+
 // offers reports whether a taker on that side would find so many lots within its limit.
 func (b *book) offers(m unit.Market, side unit.Side, limit unit.Ticks, lots unit.Lots) bool {
 	b.levels(m, side.Opposite()).Scan(func(_ unit.Ticks, l *level) bool {

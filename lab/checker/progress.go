@@ -4,14 +4,18 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// maxStall is the longest that a network within its fault tolerance may go without a
-// block. It is also how long one has to resume, after a spell with too many faults.
+// maxGap is the longest that a network within its fault tolerance may go without a block (P39 in audit/promises.md).
+const maxGap = 10 * unit.Second
+
+// maxStall is the longest that it may go without a block that has a cut. It is also how
+// long it has to resume, after a spell with too many faults.
 const maxStall = 15 * unit.Second
 
 // maxClosed is the longest that such a network may go without a block in which an order can fill (P40 in
@@ -31,6 +35,8 @@ func (c *checker) checkProgress() {
 	trading := c.withoutCancelOnly(cuts)
 	c.checkStalls(Live, "none", blocks, maxStall, canCommit)
 	c.checkStalls(Trading, "none", cuts, maxStall, canCut)
+	c.checkGaps(blocks, canCut) // With too few witnesses, each proposer waits for them in vain.
+	c.checkShortFaults(cuts, canCut)
 	c.checkStalls(Trading, "none in which an order can fill", trading, maxClosed, canCut)
 	c.checkPaceAfterLies(cuts, trading)
 	c.checkPaceAfterFaults(cuts, trading)
@@ -70,17 +76,69 @@ func (c *checker) withoutCancelOnly(cuts []sighting) []sighting {
 	return slices.DeleteFunc(slices.Clone(cuts), func(s sighting) bool { return c.chain.at(s.height).header.CancelOnly })
 }
 
-// checkStalls looks between each two sightings of the run for a long stretch in which progress was owed.
-func (c *checker) checkStalls(p Promise, what string, sightings []sighting, limit unit.Time, owed func(faulty, lagging int) bool) {
+// A wait is the time from one sighting to the next.
+type wait struct {
+	period
+	after unit.Height
+}
+
+// waits divides the load into the waits between sightings.
+func (c *checker) waits(sightings []sighting) (waits []wait) {
 	end := c.loadEnd()
 	last := sighting{at: c.Zero}
 	for _, next := range append(sightings, sighting{at: end}) {
-		if next.at = min(next.at, end); next.at > last.at {
-			stall := c.longestOwed(last.at, next.at, owed)
-			c.expect(p, stall <= limit, last.height, "%s followed from %v to %v of the run, though for %v of that the faults were tolerable",
-				what, (last.at - c.Zero).Duration(), (next.at - c.Zero).Duration(), stall.Duration())
+		next.at = min(next.at, end)
+		if next.at > last.at {
+			waits = append(waits, wait{period{last.at, next.at}, last.height})
 		}
 		last = sighting{max(last.at, next.at), next.height}
+	}
+	return waits
+}
+
+// checkStalls looks in each wait for a long stretch in which progress was owed.
+func (c *checker) checkStalls(p Promise, what string, sightings []sighting, limit unit.Time, owed func(faulty, lagging int) bool) {
+	for _, w := range c.waits(sightings) {
+		stall := c.longestOwed(w.from, w.to, owed)
+		c.expect(p, stall <= limit, w.after, "%s followed from %v to %v of the run, though for %v of that the faults were tolerable",
+			what, (w.from - c.Zero).Duration(), (w.to - c.Zero).Duration(), stall.Duration())
+	}
+}
+
+// tolerableWaits are those throughout which progress was owed. Validators take time to come back, so that
+// must also have been so for maxStall before.
+func (c *checker) tolerableWaits(sightings []sighting, owed func(faulty, lagging int) bool) []wait {
+	return slices.DeleteFunc(c.waits(sightings), func(w wait) bool {
+		from := w.from - maxStall
+		return c.longestOwed(from, w.to, owed) < w.to-from
+	})
+}
+
+// checkGaps holds a network that is not recovering from too many faults to maxGap.
+func (c *checker) checkGaps(blocks []sighting, owed func(faulty, lagging int) bool) {
+	var longest unit.Time
+	for _, w := range c.tolerableWaits(blocks, owed) {
+		longest = max(longest, w.length())
+		c.expect(Live, w.length() <= maxGap, w.after, "none followed for %v from %v of the run, though the faults were tolerable",
+			w.length().Duration(), (w.from - c.Zero).Duration())
+	}
+	c.measured("the longest wait for a block under tolerable faults was %v", longest.Duration().Round(time.Millisecond))
+}
+
+// checkShortFaults finds a stall that is over maxGap, and lasts as long as a tolerable fault. It
+// would have lasted for ever if the fault had, so the fault's shortness must not excuse it.
+func (c *checker) checkShortFaults(cuts []sighting, owed func(faulty, lagging int) bool) {
+	const inFlight = 2 * unit.Second // Blocks that were under way may still come so long into a fault.
+	for _, w := range c.tolerableWaits(cuts, owed) {
+		if w.length() <= maxGap {
+			continue
+		}
+		for _, f := range c.network.Faults {
+			stoppedWithIt := f.Began-inFlight <= w.from && w.from <= f.Began+inFlight
+			resumedWithIt := w.to-maxGap/2 <= f.Ended && f.Ended <= w.to
+			c.expect(Trading, !stoppedWithIt || !resumedWithIt, w.after, "none followed from %v of the run until a tolerable %s had ended, %v later",
+				(w.from - c.Zero).Duration(), f.Kind, w.length().Duration())
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/testkit"
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 	"github.com/halyard-exchange/halyard/lab/record"
 	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
@@ -87,24 +86,35 @@ func TestTheUsualPaceMustReturnAndLast(t *testing.T) {
 	})
 }
 
-// The promise is the usual pace, and the checker is content with half.
 func TestALastingLossOfAThirdOfThePaceIsCaught(t *testing.T) {
-	if knownbug.Open(t, 83, "that recovers is kept is true") {
-		return
-	}
 	seconds := strings.Repeat("o", 10) + strings.Repeat("oo-", 60)
 	judgeTimelines(t, Recovers, map[string]timelineCase{
 		"two thirds of the pace": {seconds, []record.Fault{faultOfOne(workload.Lie, 10, 20)}, false},
+		"a machine that is busy for 40 s": {
+			seconds[:100] + strings.Repeat("o", 10) + seconds[110:150] + strings.Repeat("o", 40),
+			[]record.Fault{faultOfOne(workload.Lie, 10, 20)}, true,
+		},
 	})
 }
 
 // A stall that lasts just as long as a tolerable fault would have lasted for ever if the fault had.
 func TestAStallForTheWholeOfAShortFaultIsCaught(t *testing.T) {
-	if knownbug.Open(t, 83, "that trading is kept is true") {
-		return
-	}
 	seconds := strings.Repeat("o", 10) + strings.Repeat("-", 13) + strings.Repeat("o", 10)
 	judgeTimelines(t, Trading, map[string]timelineCase{
-		"one is cut off for 13 s": {seconds, []record.Fault{faultOfOne(workload.Partition, 10, 23)}, false},
+		"one is cut off for 13 s":     {seconds, []record.Fault{faultOfOne(workload.Partition, 10, 23)}, false},
+		"a stall that ends by itself": {seconds, []record.Fault{faultOfOne(workload.Partition, 10, 30)}, true},
+	})
+}
+
+func TestNoGapBetweenBlocksIsOverTenSeconds(t *testing.T) {
+	gap := func(seconds int) string { return strings.Repeat("o", 20) + strings.Repeat("-", seconds-1) + "ooo" }
+	oneDown := faultOfOne(workload.Crash, 1, 60)
+	twoDown := faultOfOne(workload.Crash, 20, 21)
+	twoDown.Validators = []int{0, 1}
+	judgeTimelines(t, Live, map[string]timelineCase{
+		"10 s":                      {gap(10), []record.Fault{oneDown}, true},
+		"11 s":                      {gap(11), []record.Fault{oneDown}, false},
+		"16 s, as too many restart": {gap(16), []record.Fault{twoDown}, true},
+		"17 s, as too many restart": {gap(17), []record.Fault{twoDown}, false},
 	})
 }

@@ -22,6 +22,9 @@ const (
 	// paceTolerance is the share of its usual pace that a network must reach. Validators that share a
 	// machine vary a lot, and the turns of a liar that was caught are still being skipped.
 	paceTolerance = 0.5
+	// A loss that lasts is not such variation. In every lastingWindow, some paceWindow must reach lastingTolerance.
+	lastingWindow    = 60 * unit.Second
+	lastingTolerance = 0.8
 
 	// A restart may take restartFactor times as long as the first start, and restartSlack more.
 	// The slack is for what only a restart does: it reads its ledger back and asks its peers what it
@@ -96,10 +99,19 @@ func (c *checker) checkPaceAfterFaults(cuts, trading []sighting) {
 	if calm == 0 {
 		return
 	}
+	var paces []float64 // of windows in a row
 	for from := calm + settlingTime; from+paceWindow <= c.loadEnd(); from += paceWindow {
 		after := period{from, from + paceWindow}
 		if c.busiestRate(after) > c.busiestRate(usual) || c.isFlooded(after) {
+			paces = nil
 			continue
+		}
+		paces = append(paces, after.pace(trading))
+		if windows := int(lastingWindow / paceWindow); len(paces) >= windows {
+			best := slices.Max(paces[len(paces)-windows:])
+			c.expect(Recovers, best >= usual.pace(cuts)*lastingTolerance, heightAt(cuts, from),
+				"for the %v up to %v after the last fault, at best %.1f blocks a second could trade, against %.1f before the first",
+				lastingWindow.Duration(), (after.to - calm).Duration(), best, usual.pace(cuts))
 		}
 		c.expect(Recovers, after.pace(trading) >= usual.pace(cuts)*paceTolerance, heightAt(cuts, from),
 			"%v after the last fault, %.1f blocks a second could trade, against %.1f before the first",

@@ -1,11 +1,13 @@
 package checker
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
+	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
 	"github.com/halyard-exchange/halyard/protocol/genesis"
 	"github.com/halyard-exchange/halyard/protocol/refusal"
@@ -23,10 +25,10 @@ func TestOnlyAReopeningBookThatCannotFillAStopLeavesItArmed(t *testing.T) {
 		blocks         int // ordinary ones, after the one that is cancel-only
 		want           string
 	}{
-		"it waits, and then for as long as any may": {distant, bid + 1, reopening + maxTriggerDelay, ""},
-		"it waits for too long":                     {distant, bid + 1, reopening + maxTriggerDelay + 1, "still armed"},
-		"it waits, though it could fill":            {distant, bid, maxTriggerDelay + 1, "still armed"},
-		"it ends unfilled":                          {near, bid + 1, 1, "while the book was reopening"},
+		"it waits while the book reopens": {distant, bid + 1, reopening, ""},
+		"it waits for too long":           {distant, bid + 1, reopening + 1, "still armed"},
+		"it waits, though it could fill":  {distant, bid, maxTriggerDelay + 1, "still armed"},
+		"it ends unfilled":                {near, bid + 1, 1, "while the book was reopening"},
 	} {
 		s := blankStory(t, func(g *genesis.Genesis) {
 			g.Accounts = []genesis.Account{
@@ -60,19 +62,24 @@ func TestOnlyAWaitingStopThatMeetsAnOrderExcusesASelfTrade(t *testing.T) {
 		trigger, limit unit.Ticks
 		ask            envelope.TimeInForce
 		reset          bool
+		betterQuote    bool
 		fair           bool
 	}{
-		{"the stop meets it", 101_000, 102_000, envelope.PostOnly, false, true},
-		{"it is beyond the stop's limit", 101_000, 101_999, envelope.PostOnly, false, false},
-		{"the stop is not due", 101_001, 102_000, envelope.PostOnly, false, false},
-		{"the ask cannot have rested", 101_000, 102_000, envelope.IOC, false, false},
-		{"a reset has ended the stop", 101_000, 102_000, envelope.PostOnly, true, false},
+		{"the stop meets it", 101_000, 102_000, envelope.PostOnly, false, false, true},
+		{"it is beyond the stop's limit", 101_000, 101_999, envelope.PostOnly, false, false, false},
+		{"the stop is not due", 101_001, 102_000, envelope.PostOnly, false, false, false},
+		{"the ask cannot have rested", 101_000, 102_000, envelope.IOC, false, false, false},
+		{"a reset has ended the stop", 101_000, 102_000, envelope.PostOnly, true, false, false},
+		{"a better quote was in its way", 101_000, 102_000, envelope.PostOnly, false, true, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := blankStory(t, func(g *genesis.Genesis) { g.Rules.HaltGap = 2 * interval })
 			s.place("ben", "stop", envelope.Order{
 				Side: unit.Buy, Size: 10, Price: c.limit, TimeInForce: envelope.IOC, Trigger: envelope.Stop, TriggerPrice: c.trigger,
 			})
+			if c.betterQuote {
+				s.place("ana", "quote", envelope.Order{Side: unit.Sell, Size: 10, Price: 101_500})
+			}
 			s.commit(100_000)
 			if c.reset {
 				s.resetBook()
@@ -81,6 +88,9 @@ func TestOnlyAWaitingStopThatMeetsAnOrderExcusesASelfTrade(t *testing.T) {
 			s.commit(100_000) // cancel-only
 			s.place("ben", "ask", envelope.Order{Side: unit.Sell, Size: 10, Price: 102_000, TimeInForce: c.ask})
 			s.commit(101_000)
+			if c.betterQuote {
+				s.undoTrades(len(s.blocks), "ask")
+			}
 			expectDropIsJudged(t, s, s.outcome(len(s.blocks), "ask"), refusal.SelfTrade, FairDrops, c.fair)
 		})
 	}
@@ -96,6 +106,15 @@ func TestATWAPThatAResetEndedExcusesNoSelfTrade(t *testing.T) {
 	s.place("ben", "ask", envelope.Order{Side: unit.Sell, Size: 10, Price: 100_100})
 	s.commit(100_000)
 	expectDropIsJudged(t, s, s.outcome(len(s.blocks), "ask"), refusal.SelfTrade, FairDrops, false)
+}
+
+// undoTrades takes the fills out of a block, and every outcome but those of one order.
+func (s *story) undoTrades(h int, kept string) {
+	withoutFills(h)(s)
+	for i := range s.at(h).Statements {
+		statement := &s.at(h).Statements[i]
+		statement.Outcomes = slices.DeleteFunc(statement.Outcomes, func(o block.Outcome) bool { return o.ID != s.ids[kept] })
+	}
 }
 
 // resetBook adds a block that ends every order, with no outcome.

@@ -100,7 +100,7 @@ func (r *replay) apply(b *contents) {
 		r.orders.apply(b)
 		r.money.apply(b, r.orders.book)
 		reopening := r.cancelOnly.followReopening(&b.Header)
-		r.money.checkDrops(b, r.orders.reported, r.orders.floor, reopening)
+		r.money.checkDrops(b, r.orders.reported, r.orders.book, r.orders.floor, reopening)
 		r.checkTerms(b, reopening)
 		r.checkCancelOnly(&b.Header)
 		r.Fills += len(b.fills)

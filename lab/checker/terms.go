@@ -27,6 +27,7 @@ type terms struct {
 	// index reached its trigger, or 0.
 	waited, armed, reached unit.Height
 	overdue                int       // blocks with room to spare that have left it armed, though due
+	dead                   bool      // its position has closed, in a block that had no room to end it
 	traded                 unit.Lots // as far as the model of the money has got
 
 	// Of a TWAP: how many slices were due in the last block that had room, and how many more such blocks have passed
@@ -127,16 +128,20 @@ func (r *replay) checkTerms(b *contents, reopening bool) {
 	if reopening {
 		r.checkHeldNearIndex(b)
 	}
+	r.markDeadExits()
 	hadRoom := !b.Header.CancelOnly && len(b.fills) < roomyBlock && !r.money.held && !b.Header.Reset && r.orders.book != nil
 	for _, w := range r.watched {
 		if w.id <= r.orders.floor {
 			continue // a reset has ended it, with no outcome
 		}
+		if w.terms.dead {
+			continue // it only waits to be swept
+		}
 		if w.isTWAP() {
 			r.checkTWAPEnds(b.height, w.order, hadRoom, reopening)
 		} else if w.hasTrigger() {
 			waitsForQuotes := reopening && w.mayWaitForQuotes() && r.lacksQuotes(w.order)
-			r.checkTrigger(b.height, w.order, hadRoom && !waitsForQuotes)
+			r.checkTrigger(b.height, w.order, hadRoom && !waitsForQuotes, reopening)
 		}
 		if w.reduceOnly && w.ended == 0 && r.orders.book != nil {
 			r.checkExitMayStay(b.height, w)
@@ -168,7 +173,8 @@ func (r *replay) followOutcome(h unit.Height, outcome report) {
 			"%v was dropped for its sibling, which has not filled", outcome.order)
 	case refusal.PositionClosed:
 		r.Effects[ExitEndedWithPosition]++
-		r.expect(FairDrops, outcome.reduceOnly && r.money.closed[closedBy(outcome.account.address, outcome.order)], h,
+		closedNow := outcome.reduceOnly && r.money.closed[closedBy(outcome.account.address, outcome.order)]
+		r.expect(FairDrops, closedNow || t.dead, h,
 			"%v was dropped for its position, which has not closed", outcome.order)
 	case refusal.KeyNotAllowed:
 		r.Effects[DeadKeyDropped]++

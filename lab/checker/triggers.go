@@ -14,10 +14,13 @@ import (
 const (
 	// A block with fewer than roomyBlock fills has room for every trigger that a workload makes due.
 	roomyBlock = 1024
-	// maxTriggerDelay is how many such blocks may leave a due trigger armed. An exit that is armed after
-	// its block's triggers have fired must wait for one, and a side that the band has cleared for another.
+	// maxTriggerDelay is how many such blocks may leave a due trigger armed, if mayFireLate gives a cause.
 	maxTriggerDelay = 2
 )
+
+// tiedRoom is how many orders a block ends with the positions that it closes. Any others are dead, and end in later
+// blocks. It is a variable so that a test can use it up.
+var tiedRoom = 131_072
 
 // isReached reports whether an index is at or past o's trigger.
 func (o *order) isReached(index unit.Ticks) bool {
@@ -29,7 +32,7 @@ func (o *order) isReached(index unit.Ticks) bool {
 
 // checkTrigger checks that o has met the book only if the index has reached its trigger since it was
 // armed, and that it does not stay armed once that has happened.
-func (r *replay) checkTrigger(h unit.Height, o *order, couldFire bool) {
+func (r *replay) checkTrigger(h unit.Height, o *order, couldFire, reopening bool) {
 	if int(o.market) >= len(r.money.markets) {
 		return
 	}
@@ -44,9 +47,43 @@ func (r *replay) checkTrigger(h unit.Height, o *order, couldFire bool) {
 	}
 	if isDue && o.ended == 0 && o.rested == 0 && couldFire && !m.stale {
 		t.overdue++
-		r.expect(Triggers, t.overdue != maxTriggerDelay+1, h,
+		excused := t.overdue <= maxTriggerDelay && r.mayFireLate(h, o, reopening)
+		r.expect(Triggers, excused, h,
 			"%v is still armed, though the index, %d, reached its trigger of %d at height %d",
 			o, m.index, t.triggerPrice, t.reached)
+	}
+}
+
+// mayFireLate reports whether a block with room to spare may have had a cause to leave a due trigger armed.
+func (r *replay) mayFireLate(h unit.Height, o *order, reopening bool) bool {
+	t, m := o.terms, &r.money.markets[o.market]
+	hasEntry := t.waited != 0 || t.bracket != nil && len(t.bracket.entries) > 0
+	if hasEntry && t.armed == h {
+		return true // Its entry may have ended after the block's triggers had fired.
+	}
+	if reopening {
+		return true // The quotes that the block leaves may have come after its turn.
+	}
+	best := r.orders.book.best(o.market, o.side.Opposite())
+	return best != nil && abs(best.price-m.index) > m.reach(m.Band) // That side does not trade until the band has cleared it.
+}
+
+// markDeadExits notes the reduce-only orders that outlive their positions because the block has used up tiedRoom.
+func (r *replay) markDeadExits() {
+	ended := 0
+	for _, outcome := range r.orders.reported {
+		if outcome.Reason == refusal.PositionClosed {
+			ended++
+		}
+	}
+	if ended < tiedRoom {
+		return
+	}
+	for _, w := range r.watched {
+		wasActive := w.activeSince() != 0 && w.activeSince() < r.height
+		if w.reduceOnly && wasActive && r.money.closed[closedBy(w.account.address, w.order)] {
+			w.terms.dead = true
+		}
 	}
 }
 
@@ -178,7 +215,7 @@ func (l *accounts) checkTermsOfFill(h unit.Height, sequence int, f *block.Fill, 
 	l.checkKeyOfFill(h, sequence, l.account(account), o)
 	if o.reduceOnly {
 		wasActive := o.activeSince() != 0 && o.activeSince() < h
-		l.expect(Exits, !wasActive || !l.closed[closedBy(account, o)], h,
+		l.expect(Exits, !o.terms.dead && (!wasActive || !l.closed[closedBy(account, o)]), h,
 			"fill %d is of %v, whose position has closed", sequence, o)
 		l.expect(Exits, !o.siblingHasFilled(), h, "fill %d is of %v, whose sibling has filled", sequence, o)
 	}
