@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"io"
@@ -105,7 +106,7 @@ func (d *direct) onSketch(from int, e p2p.Envelope) {
 // completeSketch waits for what a sketch lacks, and returns the block's parts or nil.
 // If that takes long or fails, it also asks for them.
 func (d *direct) completeSketch(proposer int, at position, s *sketch) (set *types.PartSet) {
-	late := time.AfterFunc(sketchPatience, func() { d.sketchMissed(proposer, at) })
+	late := time.AfterFunc(cmp.Or(d.engine.cfg.sketchPatience, sketchPatience), func() { d.sketchMissed(proposer, at) })
 	ctx, cancel := context.WithTimeout(d.engine.ctx, d.engine.cfg.ProposeTimeout)
 	defer cancel()
 	if omitted := d.engine.cfg.Recall(ctx, s.Omitted); omitted != nil {

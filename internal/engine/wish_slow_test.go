@@ -1,11 +1,12 @@
 package engine
 
-// A sketch must be completed within 100 ms of real time, so this test needs cores to itself.
+// Repair sends parts to a validator that is slow to vote, so this test needs cores to itself.
 
 import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
@@ -35,6 +36,7 @@ func TestPartsGoOnlyToThoseWhoCannotCompleteASketch(t *testing.T) {
 	for i := range w.configs {
 		w.configs[i].Absent = func(v int) bool { return v == 3 }
 		w.configs[i].Tap = func(r p2p.Reactor) p2p.Reactor { return partCounter{r, &heard[i]} }
+		w.configs[i].sketchPatience = time.Minute // So a sketch is missed for want of its transaction, and never by a busy machine.
 		w.configs[i].Recall = func(context.Context, [32]byte) []byte {
 			if i == 0 && forgetful.Load() {
 				return nil
