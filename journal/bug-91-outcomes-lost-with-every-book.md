@@ -34,5 +34,5 @@ and 7 ms (at most 23) for 30,000, which is a block of the peak. It was not measu
 
 - `TestACommittedTransferHasAnOutcomeAfterEverySavedBookIsLost` failed, and passes.
 - `internal/archive/witnessed_test.go`: two power cuts, rival blocks, a jump, and the bound.
-- The case that found it, now `MODE=no-books` of `lost-outcomes`, lost nothing in twenty rounds.
+- The case that found it, `lost-outcomes`, lost nothing in twenty rounds.
 - The simulator no longer excuses lost outcomes when only saved books were lost.

@@ -9,12 +9,13 @@ import (
 
 // The kinds of fault, by what they do to a validator.
 var (
-	losesDisk = []string{"wipe", "old_disk", "damaged_disk", "lost_book"}
-	restarts  = append([]string{"crash", "power_loss"}, losesDisk...)
-	down      = append([]string{"pause"}, restarts...)
-	absent    = append([]string{"partition"}, down...)
-	faulty    = append([]string{"lie"}, absent...)
-	lags      = []string{"gossip_delay", "gossip_cut"}
+	losesArchive = []string{"wipe", "old_disk", "damaged_disk"}
+	losesDisk    = append([]string{"lost_book"}, losesArchive...)
+	restarts     = append([]string{"crash", "power_loss"}, losesDisk...)
+	down         = append([]string{"pause"}, restarts...)
+	absent       = append([]string{"partition"}, down...)
+	faulty       = append([]string{"lie"}, absent...)
+	lags         = []string{"gossip_delay", "gossip_cut"}
 )
 
 // settlingTime is how long after its end a fault may still excuse something (P42 in audit/promises.md).

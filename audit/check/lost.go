@@ -11,8 +11,8 @@ import (
 	"github.com/halyard-exchange/halyard/audit/wire"
 )
 
-// mayLackOutcomes reports whether a block's outcomes may be lost. Only a book works them out, so if every validator
-// stops at once and saved books are lost, the last blocks before that can be left with none (docs/recovery.md#outcomes-without-a-book).
+// mayLackOutcomes reports whether a block's outcomes may be lost. Its witnesses keep them in their archives, so if every validator
+// stops at once and archives are lost, the last blocks before that can be left with none (docs/recovery.md#outcomes-without-a-book).
 // The next block that has outcomes must then be the reset.
 func (c *checker) mayLackOutcomes(b *block) bool {
 	if b.Empty {
@@ -20,7 +20,7 @@ func (c *checker) mayLackOutcomes(b *block) bool {
 	}
 	// The audit may have heard of the block only once the validators were back, so go by the block's own time.
 	at := c.elapsed(b.Time)
-	if len(c.struck(at-settlingTime, at+haltMargin, losesDisk)) == 0 {
+	if len(c.struck(at-settlingTime, at+haltMargin, losesArchive)) == 0 {
 		return false
 	}
 	for v := range c.Validators() {

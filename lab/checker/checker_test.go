@@ -73,9 +73,10 @@ func keepEveryDisk(r *telling) {
 	lost.Kind, lost.Validators = workload.Crash, []int{0, 1, 2, 3}
 }
 
-// loseTheBookLongAgo moves the story's lost book to well before its first block.
+// loseTheBookLongAgo moves the story's lost book to well before its first block, and has the whole disk go with it.
 func loseTheBookLongAgo(r *telling) {
 	lost := &r.network.Faults[len(r.network.Faults)-1]
+	lost.Kind = workload.Wipe
 	lost.Began = r.time(0) - 2*settlingTime
 	lost.Ended = lost.Began
 }
@@ -193,6 +194,11 @@ var corruptions = []corruption{
 			r.served[v].Blocks[1].Statements = record.NotKept
 		}
 	}},
+	{"a lost book loses outcomes", Outcomes, "kept its disk", nil, func(r *telling) {
+		for v := range r.served {
+			r.served[v].Blocks[1].Statements = record.NotKept
+		}
+	}},
 	{"a disk that was lost long ago resets the book", SameBook, "kept its disk", nil, loseTheBookLongAgo},
 	{"a disk that was lost long ago loses outcomes", Outcomes, "kept its disk", nil, func(r *telling) {
 		loseTheBookLongAgo(r)
@@ -259,6 +265,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 
 func TestLostOutcomesAreAdmitted(t *testing.T) {
 	r := newStory(t).tell()
+	r.network.Faults[len(r.network.Faults)-1].Kind = workload.Wipe
 	for v := range r.served {
 		r.served[v].Blocks[1].Statements = record.NotKept
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/halyard-exchange/halyard/lab/record"
+	"github.com/halyard-exchange/halyard/lab/workload"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/halyardv1"
 	"github.com/halyard-exchange/halyard/protocol/merkle"
@@ -123,14 +124,17 @@ func (c *checker) addServed(v int, proof claim, served *record.ServedBlock) {
 	}
 }
 
-// aDiskWasHarmed reports whether a fault took a validator's saved book later than settlingTime before a block's time.
+// harmsArchive reports whether a kind of fault can take the outcomes that a witness saved before it signed.
+func harmsArchive(kind workload.FaultKind) bool { return kind.HarmsDisk() && kind != workload.LostBook }
+
+// aDiskWasHarmed reports whether a fault of a harmful kind struck a validator later than settlingTime before a block's time.
 // Only that excuses a reset, or a block with no outcomes. Crashes and losses of power do not, however many there are,
 // and nor does a loss after which the network went on cutting for so long. A reset has the time of the last cut.
-func (c *checker) aDiskWasHarmed(header *block.Header) bool {
+func (c *checker) aDiskWasHarmed(header *block.Header, isHarmful func(workload.FaultKind) bool) bool {
 	isValidator := func(v int) bool { return v < c.validators() }
 	return slices.ContainsFunc(c.network.Faults, func(f record.Fault) bool {
 		isLongPast := f.Ended != 0 && f.Ended+settlingTime < header.Time
-		return f.Kind.HarmsDisk() && f.Began != 0 && !isLongPast && slices.ContainsFunc(f.Validators, isValidator)
+		return isHarmful(f.Kind) && f.Began != 0 && !isLongPast && slices.ContainsFunc(f.Validators, isValidator)
 	})
 }
 
