@@ -43,3 +43,10 @@ None to the validator. The audit may follow outcomes 10 s late after some have r
 
 `TestPartsGoOnlyToThoseWhoCannotCompleteASketch` failed once in `make test`, beside three other packages' networks. One sketch that takes over 100 ms of real time has its validator ask for parts again,
 which is right, and fails the test. It has moved unchanged to `make regressions`, and the engine's other tests now have the machine to themselves.
+
+## Two more false alarms
+
+- **`lie_never_told`.** On a slow machine each of 19 liars got only one or two turns, and those that were dealt `slow` had no block in theirs. Liars now say to each other what they have told,
+  and one whose next lie would be a repeat first tries those that nobody has told. See `TestAccomplicesTellTheLieOfALiarThatHadNoLuck`.
+- **A late `position_closed`.** A block ends at most 131,072 orders with their positions, and the lab's checker took any later one for a false reason. It now allows that, but only after a block that has used up this room.
+  No workload comes near it. See `TestAnExitMayEndLateOnlyIfItsBlockHadNoRoom`.

@@ -375,3 +375,16 @@ Somebody who wrote none of these changes read each against what it replaced. No 
 | The storm's P64 (08c7cfe) | The old rule was wrong, because an answer may now say that one figure is partial. All other fields must still agree, and so must that figure wherever it is called whole. It is **weaker than it need be:** it asks for no cause, so a node that always set `partialFunding` would pass. `TestFundingOfAllTimeOutlivesAnEmptiedAccount` would fail on that |
 | `TestLiarsCannotCommitACutLongAfterItWasWitnessed` (ffdd76e) | It is stricter. The longer wait is only for the set-up, whose failure was a skip. The larger quote outlasts the added takers, and the 5 s are as they were. As before, it does not check that the last liar got to propose the kept cut |
 | `TestAProposerWithTwoHeightsInARowKeepsTheBlockThatItHasReady` (733d892) | It stands. The added wait brings about the state that the test already required, and the assertion is the same |
+
+## A third look
+
+Somebody who wrote none of these changes read each against what it replaced.
+
+| Change | Verdict |
+|---|---|
+| The free ports of `internal/devnet`'s audit and slow-block tests (a8ecf1c) | They are as strict. Only the addresses changed. Each number still has one address of its own, which is held until the nodes have stopped |
+| `TestPartsGoOnlyToThoseWhoCannotCompleteASketch` moved to the slow tests (1b23d6a) | Its text is the same, but it **no longer runs under the race detector.** The move also left its cause of failure: one sketch that takes 100 ms. The test now gives a sketch a minute, so only a missing transaction misses one. Its workload and its counts are as they were |
+| The simulator's period of the saved book (b30d004) | It is as strict. The period is now a block for every 1,000 orders and records, and at least the edited 32. A simulated book is far too small to raise it |
+| The two tests of bug 92 (f4b5ebc, a8ecf1c, 1d3db73) | They stand. The first lost only its mark, and fails without the fix. It would pass if no book were ever shown, which the second forbids. That one fails with the first limit of 2 s. It has only 1.8 s of real time to spare, so it has moved unchanged to the slow tests |
+| The two tests of bug 90 (1d3db73) | They were added, and replaced nothing. The first holds its question for an hour, so it cannot pass by luck |
+| The storm's P58 and P64 | Both gaps above are closed. A replacement that fills at once counts as placed, and `partialFunding` needs a restart, a fresh payment, a lost disk or a jump. The old rules miss the two new negative controls |
