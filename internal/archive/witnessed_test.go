@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,8 +35,9 @@ func rivalOf(r *match.Result, later unit.Time) *match.Result {
 }
 
 func TestWhatWasWitnessedSurvivesAPowerCutWithNoBook(t *testing.T) {
+	const century = 100 * 365 * 24 * time.Hour // The test's blocks are dated years ago, and must not be pruned.
 	disk := vfs.NewCrashableMem()
-	c := newChain(t, Options{FS: disk})
+	c := newChain(t, Options{FS: disk, KeepOutcomes: century})
 	r := c.publish()
 	c.witness(rivalOf(r, 1))
 	c.witness(r)
@@ -43,7 +45,7 @@ func TestWhatWasWitnessedSurvivesAPowerCutWithNoBook(t *testing.T) {
 	c.save(r.State)
 	cutPower := func() {
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
-		c.reopen(Options{FS: disk})
+		c.reopen(Options{FS: disk, KeepOutcomes: century})
 	}
 	want := &Book{Outcomes: Outcomes{Height: 1, Statements: r.Statements}, Terms: r.Terms, Depth: r.Depth}
 	check := func(part Part, want []byte) {
