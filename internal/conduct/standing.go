@@ -35,6 +35,7 @@ type Standing struct {
 	turn    turn
 	decided unit.Height
 
+	row                 row
 	wastedInARow        int   // turns, since the last block with a cut
 	wastedPower         int64 // of their proposers
 	doublings           int   // of the deadline
@@ -51,6 +52,9 @@ type record struct {
 	silent  bool          // it let its last turn pass without asking
 
 	isUnfit bool // when Shortfall was last called, it was down or said that its book trails
+	isInRow bool // its turn is one of those of the row
+	// helpedToDouble says that it was unfit when the deadline doubled, and that the deadline is still doubled.
+	helpedToDouble bool
 
 	// These are about the time since the last block with a cut.
 	hasWasted bool // it has been penalised for a wasted turn

@@ -1,6 +1,7 @@
 package conduct
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -133,10 +134,16 @@ func (s *Standing) Deadline(down, trailing int64) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	doublings := max(s.doublings, min(s.turnsOf(s.wastedPower-s.liarsLeft(down, trailing)), maxDoublings))
+	if s.hasEarnedTheDoublings() {
+		doublings = 0
+	}
 
 	needed := max(lateFactor*s.medianWait(), travelTime+workFactor*s.medianWork())
 	deadline := max(needed, leastDeadline<<doublings)
 	extra := time.Duration(s.partOfAThird(max(down, trailing)) * float64(deadline))
+	if s.row.turns >= lengthenedTurns && s.liarsMayBeToBlame() {
+		extra = 0
+	}
 	return deadline + extra + s.turn.excused
 }
 
@@ -191,23 +198,34 @@ func (s *Standing) medianWork() time.Duration {
 }
 
 // median takes one sample of each proposer, so that liars count for no more than their number. It leaves out
-// proposers that have had no turn lately, and it is zero while the rest are so few that all could be liars.
+// proposers that have had no turn lately. The liars may then be most of the rest, as just after a start, so it is
+// never more than a third of the power has taken. The turns of a row do not count while it lasts.
 func (s *Standing) median(sampleOf func(*record) sample) time.Duration {
+	type entry struct {
+		took  time.Duration
+		power int64
+	}
 	lately := 2 * unit.Height(len(s.records))
-	var times []time.Duration
-	var power int64
+	distrustsRow := s.liarsMayBeToBlame() && s.row.power < s.validators.OneHonest()
+	var entries []entry
 	for v := range s.records {
+		if distrustsRow && s.records[v].isInRow {
+			continue
+		}
 		last := sampleOf(&s.records[v])
 		if last.height > 0 && last.height+lately > s.decided {
-			times = append(times, last.took)
-			power += s.validators[v].Power
+			entries = append(entries, entry{last.took, s.validators[v].Power})
 		}
 	}
-	if power < s.validators.OneHonest() {
-		return 0
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(b.took, a.took) })
+	var power int64
+	for i, e := range entries {
+		power += e.power
+		if i >= len(entries)/2 && power >= s.validators.OneHonest() {
+			return e.took
+		}
 	}
-	slices.Sort(times)
-	return times[(len(times)-1)/2]
+	return 0
 }
 
 // A Decision is what a committed block says about the turns that led to it.
@@ -221,13 +239,22 @@ type Decision struct {
 	LeftWaiting time.Duration
 }
 
+// isPostdated reports whether the next cut has to wait for this one's time.
+func (d Decision) isPostdated(now time.Time) bool { return d.CutTime.After(now) }
+
 // Decided ends the open turn. The turn was useful only if it brought its own proposer's block, and that block let
 // trading go on. Otherwise a liar could waste every turn by stopping just short of the deadline.
 func (s *Standing) Decided(d Decision, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	stale := s.isStale(d, now)
 	if s.turn.height == d.Height {
-		s.judgeTurn(d, now)
+		s.judgeTurn(d, stale, now)
+	}
+	if stale || d.isPostdated(now) {
+		s.extendRow(d.Maker)
+	} else if !d.Empty {
+		s.endRow()
 	}
 	s.turn = turn{}
 	s.decided = d.Height
@@ -236,14 +263,24 @@ func (s *Standing) Decided(d Decision, now time.Time) {
 	}
 }
 
-func (s *Standing) judgeTurn(d Decision, now time.Time) {
+// isStale reports whether a block's cut left out what had long been waiting when its turn began.
+func (s *Standing) isStale(d Decision, now time.Time) bool {
+	allowed := staleAfter
+	if s.turn.height == d.Height {
+		allowed += now.Sub(s.turn.began)
+	}
+	if s.row.turns > 0 {
+		allowed += staleAfter // The proposer has left out what it could not be sure that the witnesses have.
+	}
+	return d.LeftWaiting > allowed
+}
+
+func (s *Standing) judgeTurn(d Decision, stale bool, now time.Time) {
 	v := s.turn.proposer
-	stale := d.LeftWaiting > now.Sub(s.turn.began)+staleAfter
-	postdated := d.CutTime.After(now) // The next cut would have to wait for that time.
 	switch {
 	case d.Maker != v, d.Empty:
 		s.wasteTurn(now)
-	case stale, postdated, s.records[v].wait.took > max(lateAfter, lateFactor*s.medianWait()):
+	case stale, d.isPostdated(now), s.records[v].wait.took > max(lateAfter, lateFactor*s.medianWait()):
 		s.penalize(v, now)
 	default:
 		s.records[v].wasted = 0
@@ -261,16 +298,17 @@ func (s *Standing) wasteTurn(now time.Time) {
 	r.hasWasted = true
 	s.wastedInARow++
 	s.wastedPower += s.validators[s.turn.proposer].Power
-	var unfit int64
-	for v, other := range s.records {
-		if other.isUnfit && !other.hasWasted {
-			unfit += s.validators[v].Power
-		}
-	}
+	s.extendRow(s.turn.proposer)
+	counts := func(r *record) bool { return r.isUnfit && !r.hasWasted }
 	// A doubling that outlasts the stall never comes before likelyLiars turns, however many are down.
-	if s.wastedPower > s.liarsLeft(0, unfit) {
-		s.doublings = min(s.doublings+1, maxDoublings)
-		s.blocksSinceDoubling = 0
+	if s.wastedPower <= s.liarsLeft(0, s.powerOf(counts)) {
+		return
+	}
+	s.doublings = min(s.doublings+1, maxDoublings)
+	s.blocksSinceDoubling = 0
+	for v := range s.records {
+		other := &s.records[v]
+		other.helpedToDouble = other.helpedToDouble || counts(other)
 	}
 }
 
@@ -283,6 +321,7 @@ func (s *Standing) noteTrading(now time.Time) {
 		}
 		r.hasWasted = false
 		r.wasUnfit = false
+		r.helpedToDouble = r.helpedToDouble && s.doublings > 0
 	}
 	s.forgiveExcess(now)
 	s.wastedInARow = 0

@@ -22,6 +22,8 @@ type Monitor interface {
 	Awaiting(proposer int, height uint64, waited time.Duration) (left time.Duration)
 	// Overtime is how much to add to the propose timeout, because the proposer's block is slow to make.
 	Overtime(proposer int, height uint64) time.Duration
+	// VoteGrace is how long after a round's deadline to wait for more votes, when those that have come disagree.
+	VoteGrace() time.Duration
 	// NextUp says that this validator has stopped waiting for the rounds before its own.
 	NextUp()
 	// OwnTurnSkipped says that this validator's own turn is skipped, though it could propose.
@@ -38,6 +40,7 @@ type trusting struct{}
 func (trusting) Tally(int, func(int) bool) skip.Tally              { return skip.Tally{} }
 func (trusting) Awaiting(int, uint64, time.Duration) time.Duration { return 24 * time.Hour }
 func (trusting) Overtime(int, uint64) time.Duration                { return 0 }
+func (trusting) VoteGrace() time.Duration                          { return 200 * time.Millisecond }
 func (trusting) OwnTurnSkipped()                                   {}
 func (trusting) NextUp()                                           {}
 func (trusting) Overdue(int)                                       {}

@@ -96,6 +96,7 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 	facts.TimedOut = waited >= timeout
 	facts.NoQuorum = waited < splitWindow && e.lacksQuorum(w.at)
 
+	nextLook := min(timeout-waited, proposalPoll)
 	isPeer := proposer >= 0 && proposer != e.self
 	w.noteSittingOut(e.poll.sittingOut(), now)
 	isTimed := isPeer && !w.isExcused(now) && e.canJudge()
@@ -103,10 +104,13 @@ func (e *Engine) awaitProposal(w *wait, timeOut func()) {
 		left := e.cfg.Monitor.Awaiting(proposer, uint64(w.at.height), min(waited, now.Sub(w.excusedUntil)))
 		w.setDeadline(now.Add(left))
 		facts.PastDeadline = left <= 0
+		if left > 0 {
+			nextLook = min(nextLook, left)
+		}
 	}
 	reason := skip.Decide(facts)
 	if reason == skip.None {
-		time.AfterFunc(min(timeout-waited, proposalPoll), func() { e.awaitProposal(w, timeOut) })
+		time.AfterFunc(nextLook, func() { e.awaitProposal(w, timeOut) })
 		return
 	}
 	e.logSkip(w.at, proposer, reason)
@@ -127,9 +131,6 @@ func (e *Engine) canJudge() bool {
 	return e.Voting() && e.cfg.peerPowers(e.self).Quorum(e.reachable)
 }
 
-// voteGrace is how long after a round's deadline its votes are still waited for.
-const voteGrace = 200 * time.Millisecond
-
 // voteTimeout is how long to wait for more votes at p, once a quorum has voted without agreeing.
 //
 // A liar can cause that by sending its block to some validators just in time, and its accomplices then never vote.
@@ -143,7 +144,7 @@ func (e *Engine) voteTimeout(p position, usual time.Duration) time.Duration {
 	if deadline == nil {
 		return usual
 	}
-	return min(usual, max(time.Until(*deadline)+voteGrace, 0))
+	return min(usual, max(time.Until(*deadline)+e.cfg.Monitor.VoteGrace(), 0))
 }
 
 // untilDeserted returns a context that ends once so many have left the round at p that no block can win it.

@@ -44,10 +44,70 @@ func TestALaneThatHasSpoiledACutIsReadOnlyAsFarAsOthersHaveIt(t *testing.T) {
 
 // The two liars will not witness, so the cut needs three honest validators that have the batch. Only 0 and 1 do.
 func TestLiarsThatAdvertiseEachOthersBatchesCannotSpoilACut(t *testing.T) {
-	if knownbug.Open(t, 44, "too few honest witnesses") {
-		return
-	}
 	if readsLiarsBatch(t, []unit.Validator{6}, 1, 5, 6) {
 		t.Error("the first cut names a batch that too few honest witnesses have")
+	}
+}
+
+// A spoiler is validator 0 of 7, which has been given a batch of lane 6 that nobody else is known to have.
+type spoiler struct {
+	*Gossip
+	origin lanetest.Origin
+}
+
+func newSpoiler(t *testing.T, stamp, age unit.Time) *spoiler {
+	s := &spoiler{told(t), lanetest.Origin{Self: 6, Key: testkit.ValidatorKey(6), Tip: block.Tip{Incarnation: 1}}}
+	s.store.Add(lane.Checked{Batch: s.origin.Next(stamp), Verdict: lane.Sound}, lane.Direct, s.now()-age)
+	return s
+}
+
+// readsItAfterAWastedTurn reports whether the batch is in a cut of what has spread.
+func (s *spoiler) readsItAfterAWastedTurn() bool {
+	from := make(block.Cut, len(s.peers))
+	credits := s.OnlySpread(from, slices.Repeat(lane.Credits{lane.MaxBlockWork}, len(s.peers)))
+	return s.Choose(from, credits, lane.MaxBlockWork)[s.origin.Self] == s.origin.Tip
+}
+
+// hearFrom has the peers advertise what another validator holds.
+func (s *spoiler) hearFrom(holder *spoiler, peers ...unit.Validator) {
+	claim := holder.ownAdvert()
+	for _, v := range peers {
+		s.onAdvert(v, &claim)
+	}
+}
+
+func TestAfterAWastedTurnACutReadsOnlyWhatHasSpread(t *testing.T) {
+	const young = -3600 * unit.Second // however slow the machine
+	s := newSpoiler(t, 0, young)
+	s.hearFrom(s, 1, 5, 6)
+	if s.readsItAfterAWastedTurn() {
+		t.Error("a lane that has yet to spoil a cut is read, though two honest validators may be all that have it")
+	}
+	s.hearFrom(s, 2)
+	if !s.readsItAfterAWastedTurn() {
+		t.Error("a batch that three honest validators have is left out")
+	}
+
+	s = newSpoiler(t, 0, spreadTime)
+	if !s.readsItAfterAWastedTurn() {
+		t.Error("a batch is left out when witnesses are about to insist on it")
+	}
+	rival := lanetest.Origin{Self: 6, Key: testkit.ValidatorKey(6), Tip: block.Tip{Incarnation: 1}}
+	s.store.Add(lane.Checked{Batch: rival.Next(1), Verdict: lane.Sound}, lane.Direct, s.now())
+	if s.readsItAfterAWastedTurn() {
+		t.Error("a lane that is known to have forked is read")
+	}
+}
+
+// The liar signs one batch for the next proposer, and another in the same place for everyone else.
+func TestALiarCannotSpoilACutByAForkThatNobodyHasSeen(t *testing.T) {
+	if knownbug.Open(t, 44, "no other validator has") {
+		return
+	}
+	const young = -3600 * unit.Second
+	proposer, others := newSpoiler(t, 0, young), newSpoiler(t, 1, young)
+	proposer.hearFrom(others, 1, 2, 3, 4, 5, 6)
+	if proposer.readsItAfterAWastedTurn() {
+		t.Error("the cut names a batch that no other validator has")
 	}
 }

@@ -84,7 +84,7 @@ func premature(txs [][]byte) bool {
 	return !header.Reset && witness.IsPremature(header.Time)
 }
 
-// backs reports whether this validator needs no other's prevote for a block. It needs them if the cut is outdated, or
+// backs reports whether this validator needs no other's prevote for a block. It needs them if the cut is early or outdated, or
 // if the block is left to the voters to witness and this validator has not done that. It returns false only when ctx
 // has ended. Check refuses whatever is malformed.
 func (n *node) backs(ctx context.Context, txs [][]byte) bool {
@@ -97,7 +97,8 @@ func (n *node) backs(ctx context.Context, txs [][]byte) bool {
 		return true
 	}
 	witnessed := !certificate.LeftToVoters(&header) || n.witness.AwaitSigned(ctx, header.Hash())
-	if witnessed && !n.witness.IsOutdated(header.Time, header.Height, monitor{n}.deadline()) {
+	isDue := witnessed && n.witness.AwaitDate(ctx, header.Time)
+	if isDue && !n.witness.IsOutdated(header.Time, header.Height, monitor{n}.deadline()) {
 		return true
 	}
 	<-ctx.Done()

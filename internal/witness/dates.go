@@ -4,8 +4,10 @@ package witness
 // honest witness is enough for a block, and its clock may be wrong.
 
 import (
+	"context"
 	"time"
 
+	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
@@ -16,6 +18,13 @@ const maxPostdating = 5 * unit.Second
 // IsPremature reports whether a cut of that time is too far ahead to be voted for.
 func IsPremature(cut unit.Time) bool {
 	return cut > unit.TimeOf(time.Now())+maxPostdating
+}
+
+// AwaitDate reports whether a cut of that time may begin a vote before ctx ends. In a row of wasted turns it may not until
+// its time has come. The next turn begins an interval after that time, so each liar could otherwise put it off.
+func (s *Service) AwaitDate(ctx context.Context, cut unit.Time) bool {
+	early := time.Until(cut.Clock())
+	return early <= 0 || !s.Standing.IsInARow() || watch.Sleep(ctx, early) == nil
 }
 
 // IsOutdated reports whether a cut of that time is too old to begin a vote, given the usual deadline for a block.

@@ -55,6 +55,7 @@ import (
 type Lanes interface {
 	Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
 	Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut
+	OnlySpread(from block.Cut, credits lane.Credits) lane.Credits
 	Read(ctx context.Context, from, to block.Cut, source unit.Validator) (gossip.Span, error)
 	GiveWay() (resume func())
 	Behind() bool
@@ -218,7 +219,7 @@ func (s *Service) firstCut(head voter.Head) block.Cut {
 func (s *Service) choose(head voter.Head) block.Cut {
 	budget := head.State.Budget()
 	room := min(budget.BlockWork(), lane.MaxBlockWork) >> min(max(head.Idle-1, 0), maxShrink)
-	return s.Lanes.Choose(head.State.Cut(), budget.Credits(), room)
+	return s.Lanes.Choose(head.State.Cut(), s.credits(head), room)
 }
 
 // fallback is the cut that this validator tries when another has failed. It grows
@@ -228,7 +229,17 @@ func (s *Service) fallback(head voter.Head) block.Cut {
 	budget := head.State.Budget()
 	failures := max(head.Idle, s.Standing.WastedInARow()-likelyLiars)
 	room := budget.BlockWork() << min(failures, maxShrink)
-	return s.Lanes.Fallback(head.State.Cut(), budget.Credits(), room)
+	return s.Lanes.Fallback(head.State.Cut(), s.credits(head), room)
+}
+
+// credits is how much of each lane this validator's cuts may read. After a wasted turn that is only what the witnesses
+// have already, or liars could spoil one honest cut after another with batches that they give to its proposer alone.
+func (s *Service) credits(head voter.Head) lane.Credits {
+	credits := head.State.Budget().Credits()
+	if s.Standing.IsInARow() {
+		return s.Lanes.OnlySpread(head.State.Cut(), credits)
+	}
+	return credits
 }
 
 // parentOf waits until the book is ready to match a block, and returns what

@@ -19,17 +19,26 @@ type censorship struct {
 type censor struct {
 	witness.Lanes
 	plot *plot
+	liar *machine
 }
 
 func (p *process) tapLanes(lanes witness.Lanes) witness.Lanes {
 	if !p.liar {
 		return lanes
 	}
-	return censor{lanes, p.plot}
+	return censor{lanes, p.plot, p.machine}
+}
+
+func (c censor) Fallback(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
+	if c.plot.row != nil {
+		return from
+	}
+	return c.Lanes.Fallback(from, credits, room)
 }
 
 func (c censor) Choose(from block.Cut, credits lane.Credits, room lane.Work) block.Cut {
 	if c.plot.row != nil {
+		c.plot.row.awaitLastMoment(c.liar)
 		return from
 	}
 	a := c.plot.act

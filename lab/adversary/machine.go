@@ -262,7 +262,7 @@ func (p *process) tapApp(app engine.App, parts node.Parts) engine.App {
 	}
 	p.parts = &parts
 	if p.liar && p.row != nil {
-		return rowApp{app, p.row, parts}
+		return rowApp{app, p.row, p.machine, parts}
 	}
 	if p.liar {
 		return app

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halyard-exchange/halyard/internal/engine"
+	"github.com/halyard-exchange/halyard/internal/mesh"
 	"github.com/halyard-exchange/halyard/internal/node"
 	"github.com/halyard-exchange/halyard/internal/watch"
 	"github.com/halyard-exchange/halyard/lab/adversary/forge"
@@ -20,9 +21,13 @@ const (
 	split     waste = "show an empty block to a few at the last moment"
 	lateEmpty waste = "commit an empty block at the last moment"
 	lateCut   waste = "commit a cut that reads nothing at the last moment"
+	// The liars' clocks are as far ahead as witnesses allow, so that each next turn has to wait.
+	postdated waste = "commit a postdated cut that reads nothing"
+	// Liars say that their books trail until their turns are next, so that the others' deadlines are longer.
+	malinger waste = "show an empty block to a few, and malinger before"
 )
 
-var wastes = []waste{idle, split, lateEmpty, lateCut}
+var wastes = []waste{idle, split, lateEmpty, lateCut, postdated, malinger}
 
 const (
 	// farthest is the distance of every host in a row's network, so that each message takes 100 ms.
@@ -37,6 +42,9 @@ type row struct {
 	*world
 	waste waste
 	few   []*machine // the honest validators that are shown a split block
+
+	proposer int       // the last liar whose turn has begun, or -1
+	sendAt   time.Time // the last moment for its block
 }
 
 // runRow has a row of liars waste their turns in the first lap of a new network. The seed picks how.
@@ -47,10 +55,16 @@ func (w *world) runRow(seed uint64) {
 	for i, v := range turns {
 		w.machines[v].distance = farthest
 		w.machines[v].liar = first <= i && i <= last
-		w.machines[v].power = 1
-		w.genesis.Validators[v].Power = 1
 	}
-	w.row = &row{world: w, waste: wastes[seed%uint64(len(wastes))], few: w.honest()[:2]}
+	w.row = &row{world: w, waste: wastes[seed%uint64(len(wastes))], few: w.honest()[:2], proposer: -1}
+	for _, m := range w.liars() {
+		if w.row.waste == postdated {
+			m.ahead = 500 * time.Millisecond
+		}
+	}
+	if w.row.waste == malinger {
+		go w.row.malinger(turns[first : last+1])
+	}
 	w.begin()
 
 	var longest time.Duration
@@ -83,27 +97,62 @@ func (j *judge) lastMaker(turns []int) int {
 	return slices.Index(turns, j.lastCutBy)
 }
 
-// withholds reports whether a liar keeps a message from a validator.
+// withholds reports whether the liars keep a message from a validator.
 func (r *row) withholds(to *machine, m forge.Message) bool {
-	if to.liar || !slices.Contains(forge.ConsensusKinds, m.Kind) {
+	switch {
+	case to.liar || !slices.Contains(forge.ConsensusKinds, m.Kind):
 		return false
+	case m.Kind.Name == mesh.KindSuspects.String():
+		return r.waste == malinger
+	case m.Kind == forge.Vote, r.waste == idle:
+		return true
 	}
-	return m.Kind == forge.Vote || r.waste == idle || r.waste == split && !slices.Contains(r.few, to)
+	return (r.waste == split || r.waste == malinger) && !slices.Contains(r.few, to)
+}
+
+// malinger has each liar name itself as a suspect, which says that its book trails, until its turn is next.
+func (r *row) malinger(liars []int) {
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		next := max(slices.Index(liars, r.proposer), 0) + 1
+		for i, v := range liars {
+			suspects := make([]byte, (len(r.machines)+7)/8)
+			if i > next {
+				suspects[v/8] = 1 << (v % 8)
+			}
+			for _, m := range r.honest() {
+				r.machines[v].transmit(m, forge.Packet{Link: forge.Control, ID: byte(mesh.KindSuspects), Data: suspects})
+			}
+		}
+	}
+}
+
+// awaitLastMoment holds up a liar's cut until there is only just time to have it witnessed, so that it is dated late.
+func (r *row) awaitLastMoment(liar *machine) {
+	defer useClock(nil)()
+	const witnessRound = 4*farthest + 20*time.Millisecond
+	poll(time.Second, func() bool { return r.proposer == int(liar.id) })
+	time.Sleep(time.Until(r.sendAt.Add(-witnessRound)))
 }
 
 // A rowApp is a liar's part in a row.
 type rowApp struct {
 	engine.App
 	*row
+	liar  *machine
 	parts node.Parts
 }
 
 func (a rowApp) Propose(ctx context.Context, height uint64, round int32) (txs [][]byte) {
-	const margin = 2*farthest + 30*time.Millisecond
+	const journey = 2*farthest + 30*time.Millisecond
+	restoreClock := useClock(nil)
 	due := latest(time.Now(), a.parts.Head.Load().Earliest().Clock())
-	if a.waste == lateCut {
+	a.proposer = int(a.liar.id)
+	a.sendAt = due.Add(a.parts.Deadline() - journey)
+	restoreClock()
+	if a.waste == lateCut || a.waste == postdated {
 		txs = a.App.Propose(ctx, height, round) // Its censor chooses the cut.
 	}
-	_ = watch.Sleep(ctx, time.Until(due.Add(a.parts.Deadline()-margin)))
+	defer useClock(nil)()
+	_ = watch.Sleep(ctx, time.Until(a.sendAt))
 	return txs
 }

@@ -82,7 +82,7 @@ func drawGenesis(validators int) *genesis.Genesis {
 	g := testkit.Genesis(validators, markets, traderNames...)
 	g.Time = time.Now().UTC()
 	g.Draw = fmt.Sprint(rand.Uint64())
-	if chance(0.15) {
+	if chance(0.15) && *rowAmong == 0 {
 		for v := range g.Validators {
 			g.Validators[v].Power = between[int64](2, 5)
 		}

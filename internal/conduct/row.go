@@ -1,0 +1,78 @@
+package conduct
+
+// Liars whose turns are adjacent stop trading for as long as those turns last. A *row* is the turns since the last block
+// that let trading go on, for as long as all of them may be liars'. In a row nobody gets time that an honest proposer
+// can do without, and proposers choose cuts that liars cannot spoil. Once the row has outgrown the liars, or if a third of
+// the power is unfit, something else is wrong, and the usual allowances return.
+
+import (
+	"time"
+
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+const (
+	// voteGrace is how long after a round's deadline its votes are still waited for. In a row it is half as long.
+	voteGrace = 200 * time.Millisecond
+	// Validators that are unfit lengthen the deadline for only the first lengthenedTurns of a row. They may be liars that
+	// will be back for their own turns.
+	lengthenedTurns = 2
+)
+
+// A row counts the turns since the last block with a fresh cut.
+type row struct {
+	turns int
+	power int64 // of their proposers
+}
+
+func (s *Standing) extendRow(v unit.Validator) {
+	s.row.turns++
+	s.row.power += s.validators[v].Power
+	s.records[v].isInRow = true
+}
+
+func (s *Standing) endRow() {
+	s.row = row{}
+	for v := range s.records {
+		s.records[v].isInRow = false
+	}
+}
+
+// IsInARow reports whether the last turn was of no use or the open one is overdue, and liars may be all that is wrong.
+func (s *Standing) IsInARow() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return (s.row.turns > 0 || s.turn.penalized) && s.liarsMayBeToBlame()
+}
+
+func (s *Standing) liarsMayBeToBlame() bool {
+	third := s.validators.OneHonest()
+	unfit := s.powerOf(func(r *record) bool { return r.isUnfit })
+	return s.row.power <= third && unfit < third
+}
+
+// VoteGrace is how long after a round's deadline to wait for more votes, when those that have come disagree.
+func (s *Standing) VoteGrace() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.row.turns > 0 && s.liarsMayBeToBlame() {
+		return voteGrace / 2
+	}
+	return voteGrace
+}
+
+// hasEarnedTheDoublings reports whether the awaited proposer helped to double the deadline by being unfit. If a third
+// of the power did, the liars cannot be all of them.
+func (s *Standing) hasEarnedTheDoublings() bool {
+	helped := func(r *record) bool { return r.helpedToDouble }
+	return s.turn.height != 0 && helped(&s.records[s.turn.proposer]) && s.powerOf(helped) < s.validators.OneHonest()
+}
+
+func (s *Standing) powerOf(counts func(*record) bool) (power int64) {
+	for v := range s.records {
+		if counts(&s.records[v]) {
+			power += s.validators[v].Power
+		}
+	}
+	return power
+}
