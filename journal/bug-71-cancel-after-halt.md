@@ -16,8 +16,9 @@ while its node was behind.
 - An early cancel is kept until 7 s after any halt, and its order is looked for once more before it is forgotten (`admission/early.go`).
 - The gate takes cancels whether or not the node is current (`gate/behind.go`).
 
-Two recorded runs, in which cancels were received and never took effect after a crash with a partition, were not traced or repeated. A lane's uncommitted
-batches are only in memory, so a validator that crashes while cut off loses them. "Received" has never promised more, and clients send cancels again.
+Two recorded runs had cancels that were received and never took effect, after a crash with a partition. The first (`drawn-4.toml`, seed 117081) was run again, with no promise broken and
+4 stale fills of 4,174. The report traces three cancels, and a validator that was cut off had received each, within the 4 s before it could know that. The other three validators traded again before it was back.
+The lab's plain clients send only their last requests again when they move, and the shipped ones send a cancel until it has an outcome. "Received" has never promised more.
 
 ## Cost
 
@@ -32,3 +33,6 @@ Early cancels fill their 16 MiB for longer in a halt. Past that the validator re
 The gate took cancels in a halt, but a client that had just started often sent none. It needed a block from a validator that votes, which no observer or lone survivor is, and it asked paused validators in turn until its time ran out.
 A client with a cancel now asks all nodes at once if that takes long, and starts from the best block that any proves; if all are far behind, it then replays old blocks. A screen that was loaded in a halt had no button to cancel with, and now has "Cancel all".
 The tests are `TestANewClientCanCancelInAHalt`, `client/typescript/test/halt.test.ts` and `web/test/halt.spec.ts`.
+
+An early cancel was still forgotten 7 s after a halt, though a validator that stays cut off can bring its order up to 30 s late. Early cancels are now kept for 35 s while they take under a quarter of their room,
+and `TestACancelOutlastsAPartitionThatOutlastsTheHalt` failed before. A validator that has more than that, as in an overload, still forgets the oldest after 7 s.

@@ -10,6 +10,10 @@ const (
 	// An early cancel is kept until the book has followed a cut that is earlyTime later than it, and than any halt. That is longer
 	// than its order can take to enter a lane and be heard here, even after it has waited out cancel-only blocks.
 	earlyTime = maxCancelOnlyAge + 2*unit.Second
+	// But the lane of a validator that is cut off may hold the order for as long as a block would still take it, which
+	// by the default rules is 30 s. So while early cancels take under spareShelfBytes, they are kept for lateOrderTime.
+	lateOrderTime   = 35 * unit.Second
+	spareShelfBytes = maxShelfBytes / 4
 
 	// lookInterval is how often the orders of early cancels are looked for, if there is any news of orders.
 	// Most orders that come at all come soon. So those of cancels that are older than youngTime are looked for
@@ -99,12 +103,17 @@ func (q *Queue) reviewEarly(now unit.Time) {
 		q.takeUp(w, now)
 	}
 
-	forgetBefore := q.orders.knownUntil(q.terms.CutTime) - earlyTime
+	knownUntil := q.orders.knownUntil(q.terms.CutTime)
+	forgetBefore := knownUntil - earlyTime
 	if q.trouble.haltedUntil >= forgetBefore {
 		return // Their orders may have been out of reach until the halt ended.
 	}
 	appeared = nil
 	for len(c.cancels) > 0 && c.cancels[0].in.since < forgetBefore {
+		hasRoomToSpare := c.checked+c.unchecked < spareShelfBytes
+		if hasRoomToSpare && c.cancels[0].in.since >= knownUntil-lateOrderTime {
+			break
+		}
 		if kept := c.cancels[0].in; kept.Envelope != nil {
 			w := q.release(kept)
 			if q.isUrgent(w.Envelope) { // Its order has come since the last look.

@@ -242,7 +242,8 @@ func TestACancelThatComesBeforeItsOrderIsCarriedWhenTheOrderAppears(t *testing.T
 	}{
 		{"that waited at another validator", false, maxPlacementWait, true},
 		{"that is heard of only after a halt", true, 20 * unit.Second, true},
-		{"that comes long after", false, 20 * unit.Second, false},
+		{"that was in a lane that was cut off", false, 20 * unit.Second, true},
+		{"that comes when no block would take it", false, 40 * unit.Second, false},
 	} {
 		r := newRig(t)
 		order := r.envelope(1, place)
@@ -504,6 +505,18 @@ func TestEarlyCancelsAreBounded(t *testing.T) {
 	err := r.offer(e)
 	if err != nil || !r.hasCarried(e) {
 		t.Errorf("a cancel of an open order got %v", err)
+	}
+}
+
+func TestEarlyCancelsMakeRoomSoonWhenTheyAreMany(t *testing.T) {
+	r := newRig(t)
+	r.fill()
+	for err := error(nil); err == nil; {
+		err = r.offer(r.envelope(1, cancel(7)))
+	}
+	r.wait(earlyTime + unit.Second)
+	if kept := r.early.checked; kept >= spareShelfBytes {
+		t.Errorf("they still take %d bytes", kept)
 	}
 }
 
