@@ -178,3 +178,30 @@ func TestALanesStampsFollowAClockThatIsSetBack(t *testing.T) {
 		t.Error("a small step of the clock reorders the lane")
 	}
 }
+
+// The validator once ran with its clock ahead, so the ledger has its lane in an incarnation of the future.
+func TestALaneThatIsLeftForAnotherIncarnationKeepsItsCancels(t *testing.T) {
+	w := newWorld(t, 4)
+	cancel := testkit.Sign(testkit.Key("ana"), 1, envelope.Action{Kind: envelope.CancelAll})
+	writer := lane.NewWriter(w.genesis, 0, w.origins[0].Key, unit.Second)
+	writer.Add(cancel)
+	writer.Add(lanetest.Orders(2, 1))
+	writer.Seal(0)
+	writer.Committed(block.Tip{Incarnation: 9000, Number: 3}, lane.MaxBlockWork)
+	if got := writer.Seal(0).Contents.Envelopes; len(got) != 1 || got[0].Fingerprint != cancel.Fingerprint {
+		t.Errorf("the new incarnation begins with %d envelopes, and not with the cancel alone", len(got))
+	}
+}
+
+// Such a validator restarts twice, and its first batch has not committed in between, or its disk does not show that.
+func TestRestartsBehindAnIncarnationOfTheFutureDoNotForkTheLane(t *testing.T) {
+	w := newWorld(t, 4)
+	firstBatch := func(started unit.Time) lane.SignedHeader {
+		writer := lane.NewWriter(w.genesis, 0, w.origins[0].Key, started)
+		writer.Committed(block.Tip{Incarnation: 9000, Number: 3}, lane.MaxBlockWork)
+		return writer.Seal(started).SignedHeader()
+	}
+	if fork := (lane.Fork{firstBatch(unit.Second), firstBatch(3 * unit.Second)}); fork.IsLie() {
+		t.Error("an honest validator has signed two batches for one place")
+	}
+}
