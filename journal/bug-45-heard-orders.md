@@ -23,3 +23,8 @@ store and not just before, which was not timed.
 ## Tests
 
 `TestALiarsOrdersDoNotFillMemoryWhileNoCutCommits` passes with its control: the heap grew by 0 MiB. `TestWhatIsHeardOfALaneIsBoundedWhileNoCutCommits` shows the bound.
+
+## Attempts to break the fix
+
+A validator whose clock was an hour ahead remembered an hour of every lane's orders, since it dated them by its clock and forgot them by the cuts'. They are now dated at most 35 s after their batch's stamp,
+and `TestWhatIsHeardIsForgottenThoughTheClockIsAhead` failed before. The other tables of admission were read for growth, and each has a bound.

@@ -45,7 +45,6 @@ That is fixed, and `TestAValidatorThatStartedWithItsClockAheadWitnessesOnceItIsR
 One that had started with its clock behind took every old cut for one made since, and so let trading resume with no cancel-only blocks. The start is now dated afresh from the
 monotonic clock at each request. `TestAValidatorThatStartedWithItsClockBehindStillWaitsForAHalt` failed before.
 
-
-Such a validator's lane also stays in an incarnation of the future, and each later start has to leave its own for the next one. That lost the cancels that it had sealed by then, which it went on to refuse as copies.
+The lane of a validator that has started with its clock ahead stays in an incarnation of the future, and each later start has to leave its own for the next one. That lost the cancels that it had sealed by then, which it went on to refuse as copies.
 And two starts that found the same ledger took the same incarnation, so an honest validator signed two batches for one place. The cancels are now carried again, and the incarnation depends on the time of the start.
 `TestALaneThatIsLeftForAnotherIncarnationKeepsItsCancels` and `TestRestartsBehindAnIncarnationOfTheFutureDoNotForkTheLane` failed before.

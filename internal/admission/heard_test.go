@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
 // A liar's strays leave the store as empty blocks pass, so it can go on sending batches that are kept.
@@ -28,5 +29,18 @@ func TestWhatIsHeardOfALaneIsBoundedWhileNoCutCommits(t *testing.T) {
 	r.hear(unnoted)
 	if !r.isUseful(r.envelope(1, cancel(unnoted.Nonce))) {
 		t.Error("a cancel of an order that came beyond the bound is taken for useless")
+	}
+}
+
+// What is heard is forgotten by the time of cuts. A validator whose clock was an hour ahead kept an hour of all orders.
+func TestWhatIsHeardIsForgottenThoughTheClockIsAhead(t *testing.T) {
+	const hour = 3600 * unit.Second
+	r := newRig(t)
+	r.healthyFor(unit.Second, 0)
+	order := r.envelope(1, place)
+	r.Heard(1, r.now, []*envelope.Envelope{order}, r.now+hour)
+	r.healthyFor(60*unit.Second, hour)
+	if r.orders.keys.has(orderKey(r.orders.accountKey(order.Account), order.Nonce)) {
+		t.Error("an order that no block has taken is still remembered a minute later")
 	}
 }

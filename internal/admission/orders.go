@@ -220,14 +220,15 @@ func (o *openOrders) unclaim(e *envelope.Envelope) {
 	}
 }
 
-// hearFrom is hear for another validator's lane, which may be a liar's.
-func (o *openOrders) hearFrom(origin unit.Validator, envelopes []*envelope.Envelope, now unit.Time) {
+// hearFrom is hear for another validator's lane, which may be a liar's. The orders count as heard at most
+// lateOrderTime after their batch's stamp, or a clock that is an hour ahead would keep an hour of orders in memory.
+func (o *openOrders) hearFrom(origin unit.Validator, stamp unit.Time, envelopes []*envelope.Envelope, now unit.Time) {
 	if o.heardKeys[origin] >= maxHeardKeys {
 		o.forgottenUntil = max(o.forgottenUntil, now)
 		o.news++
 		return
 	}
-	o.hear(now, envelopes...)
+	o.hear(min(now, min(stamp, now)+lateOrderTime), envelopes...)
 	o.heardKeys[origin] += len(o.pending)
 }
 

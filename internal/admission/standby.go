@@ -207,7 +207,7 @@ func (q *Queue) Heard(origin unit.Validator, stamp unit.Time, envelopes []*envel
 	s := &q.standby
 	s.lags[origin] = max(now-max(stamp, 0), 0)
 	s.lastHeard = now
-	q.orders.hearFrom(origin, envelopes, now)
+	q.orders.hearFrom(origin, stamp, envelopes, now)
 	q.copies.fetch(envelopes)
 	for _, e := range envelopes {
 		switch before := q.copies.advance(e, heard); {
