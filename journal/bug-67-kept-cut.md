@@ -21,7 +21,12 @@ A later liar of the same height can then still commit it. Asking for a quorum's 
 Nor would ending an endorsement at a quorum for nil: they can lock one honest validator, which prevents such a quorum. A voter cannot tell
 that from an honest lock, for which it must vote, so we did not change the rules of locks for it.
 
-The option is shorter for [bug 44](bug-44-turns-in-a-row.md): it lasts for the liars' turns in a row, at about half a second each. Liars can also still propose
+**No rule for voters can close that.** Let the liars show a quorum's prevotes for the fresh block to 19 honest validators, which lock, while the other 22 precommit nil. If the liars now prevote nil, the locks
+are released and the block is dropped. If they fall silent, no other block can get a quorum, so every honest validator must vote for this one however old it is, or the chain halts. One of the 22 sees
+the same in both cases until the liars have chosen. So they can choose until an honest proposer's turn comes. Having validators lock on such a block late, so as to force it through, fails too: the liars can keep
+a later quorum for nil to themselves, and show it when it suits them. To refuse the weaker endorsement of the test would only make them show the block to more validators, so we did not.
+
+The option is shorter for [bug 44](bug-44-turns-in-a-row.md): it lasts for the liars' turns in a row, at about 0.7 s each, which is under 15 s for 19 of them. Liars can also still propose
 a fresh cut of old batches, as [the guarantees](../docs/guarantees.md#lies-that-gain-something) describe.
 
 ## Cost
