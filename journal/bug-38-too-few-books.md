@@ -63,7 +63,9 @@ Reading found no way to pass off a false book, or to get a holder's consent with
 A validator jumped and fetched a book, and the other three then lost theirs before the next anchor was signed. The book was reset, though an honest validator had all of it on disk.
 That is fixed, as above.
 
-A second reading found three more faults, which are fixed. A holder whose anchor was replaced while it wrote its copy never tried again, and liars could time that with their signatures
-(`TestACopyIsWrittenAgainIfItsAnchorWasReplacedMeanwhile`). A `keep_blocks` below the anchor's age left nothing to check a copy against (`TestAValidatorKeepsTheBlocksThatTheLastBookIsCheckedAgainst`).
+A second reading found four more faults, which are fixed. A holder whose anchor was replaced while it wrote its copy never tried again, and liars could time that with their signatures
+(`TestACopyIsWrittenAgainIfItsAnchorWasReplacedMeanwhile`). Nor did one that had yet to fetch the empty blocks that it had jumped over (`TestAHolderWaitsForTheBlocksThatItJumpedOver`).
+A `keep_blocks` below the anchor's age left nothing to check a copy against (`TestAValidatorKeepsTheBlocksThatTheLastBookIsCheckedAgainst`).
 And an anchor was synced in one piece, by all validators at once, so that every vote's sync could wait behind hundreds of megabytes (`TestAnAnchorIsSyncedAsItIsWritten`).
+In a trial of the disk alone, beside two files of 400 MB, the slowest small sync fell from 320 to 400 ms to under 20 ms. That disk took 900 MB/s, and a slower one would have held up votes for longer.
 No vote or match waits for an anchor otherwise, but writing it still takes a core of every validator for some seconds. Whether the sync or the core halved the pace on a busy machine was not measured.

@@ -33,6 +33,9 @@ const (
 	copySlack, copyPace = 5 * time.Second, 500 * time.Millisecond
 )
 
+// backfillWait is how long a donor keeps its promise of a copy while it lacks a block, which it may have jumped over and be fetching.
+const backfillWait = time.Minute
+
 // copyChunkBurst is how many chunks of copies a peer may get at full speed: 8 GiB, or three at the design peak.
 const copyChunkBurst = 16384
 
@@ -61,6 +64,10 @@ type copyDonor struct {
 	written copyOffer
 	triedBy time.Time // when every honest peer will have had it, or will have failed to
 	failed  copyOffer // the promise that could not be kept. Another anchor gets another try, since it may have been the cause.
+
+	// Only prepare uses these: the promise that it is working on, and since when.
+	promise  copyOffer
+	promised time.Time
 }
 
 func newCopyDonor(cfg Config) *copyDonor {
@@ -104,12 +111,18 @@ func (d *copyDonor) prepare(head voter.Head) {
 		return
 	}
 	began := time.Now()
+	if promise := (copyOffer{Anchor: anchor.Height, Ledger: o.Ledger}); promise != d.promise {
+		d.promise, d.promised = promise, began
+	}
 	item, err := d.write(head.Height, func(w io.Writer) error { return writeCopy(w, d.Config, anchor, head) })
+	if errors.Is(err, errNoBlock) && began.Sub(d.promised) < backfillWait {
+		return
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err != nil {
 		d.Logger.Warn("could not write a copy of the book", "anchor", anchor.Height, "err", err)
-		d.failed = copyOffer{Anchor: anchor.Height, Ledger: o.Ledger}
+		d.failed = d.promise
 		return
 	}
 	d.Logger.Info("wrote a copy of the book, since too few can vouch for a checkpoint", "anchor", anchor.Height, "chunks", item.tree.Len(), "took", time.Since(began))

@@ -42,6 +42,8 @@ const (
 	maxCopyBlocks = 16384
 )
 
+var errNoBlock = errors.New("a block is not here")
+
 // A Blocks gives the transactions of a block of this validator's own chain.
 type Blocks func(unit.Height) ([][]byte, error)
 
@@ -63,7 +65,7 @@ func (txsOf Blocks) between(from, to unit.Height) iter.Seq2[*block.Block, error]
 func (txsOf Blocks) decoded(height unit.Height) (*block.Block, error) {
 	txs, err := txsOf(height)
 	if err != nil {
-		return nil, fmt.Errorf("block %d: %w", height, err)
+		return nil, fmt.Errorf("%w: block %d: %w", errNoBlock, height, err)
 	}
 	b, err := block.Decode(txs)
 	if b != nil && b.Header.Reset {

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/halyard-exchange/halyard/internal/cutlog/cutlogtest"
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -85,32 +88,56 @@ func TestACopyIsTakenOnlyIfItProvesItself(t *testing.T) {
 	}
 }
 
-// Liars can keep back their signatures of the next anchor until a holder is writing its copy. The old anchor's files then go.
-func TestACopyIsWrittenAgainIfItsAnchorWasReplacedMeanwhile(t *testing.T) {
+// newHolder has the empty book of height 9, and its anchor is that of genesis.
+func newHolder(t *testing.T, blocks Blocks) (*copyDonor, voter.Head) {
 	g, quiet := testkit.Genesis(4, 1), slog.New(slog.DiscardHandler)
 	head := voter.Head{Height: 9, State: ledger.New(g)}
-	cfg := Config{
-		Genesis: g, Dir: t.TempDir(), Logger: quiet, Anchors: newAnchors(t),
+	d := newCopyDonor(Config{
+		Genesis: g, Dir: t.TempDir(), Logger: quiet, Anchors: newAnchors(t), Blocks: blocks,
 		Replica: replica.New(replica.Config{Lanes: noLanes{}, Logger: quiet}, head.Height, head.State),
+	})
+	t.Cleanup(d.close)
+	if err := d.Anchors.adoptEmpty(voter.Head{State: head.State}); err != nil {
+		t.Fatal(err)
 	}
-	anchorAt := func(height unit.Height) {
-		if err := cfg.Anchors.adoptEmpty(voter.Head{Height: height, State: head.State}); err != nil {
-			t.Fatal(err)
-		}
+	return d, head
+}
+
+// Liars can keep back their signatures of the next anchor until a holder is writing its copy. The old anchor's files then go.
+func TestACopyIsWrittenAgainIfItsAnchorWasReplacedMeanwhile(t *testing.T) {
+	d, head := newHolder(t, func(unit.Height) ([][]byte, error) { return nil, nil })
+	if err := os.Remove(d.Anchors.path(0, ledgerSuffix)); err != nil {
+		t.Fatal(err)
 	}
-	cfg.Blocks = func(height unit.Height) ([][]byte, error) {
-		if height < 8 {
-			anchorAt(8)
-			return nil, errors.New("what the old anchor needs has been freed")
-		}
-		return nil, nil
-	}
-	anchorAt(0)
-	d := newCopyDonor(cfg)
-	defer d.close()
 	d.prepare(head)
+	if err := d.Anchors.adoptEmpty(voter.Head{Height: 8, State: head.State}); err != nil {
+		t.Fatal(err)
+	}
 	d.prepare(head)
 	if o := d.offer(head); o == nil || o.Anchor != 8 || o.Copy.Chunks.Count == 0 {
 		t.Errorf("the holder offers %+v, and so the book would be reset", o)
+	}
+}
+
+// A holder that has jumped over empty blocks still has its book, and fetches those blocks in the background.
+func TestAHolderWaitsForTheBlocksThatItJumpedOver(t *testing.T) {
+	for comeAfter, isWritten := range map[time.Duration]bool{backfillWait / 2: true, 2 * backfillWait: false} {
+		synctest.Test(t, func(t *testing.T) {
+			come := time.Now().Add(comeAfter)
+			d, head := newHolder(t, func(unit.Height) ([][]byte, error) {
+				if time.Now().Before(come) {
+					return nil, errors.New("not kept")
+				}
+				return nil, nil
+			})
+			for range 12 {
+				d.prepare(head)
+				time.Sleep(backfillWait / 4)
+			}
+			o := d.offer(head)
+			if written := o != nil && o.Copy.Chunks.Count > 0; written != isWritten {
+				t.Errorf("with blocks that come after %v, the holder offers %+v", comeAfter, o)
+			}
+		})
 	}
 }
