@@ -11,7 +11,7 @@ import (
 )
 
 // Expiring yields the orders whose expiry is at least first and below limit: soonest first, and
-// then in order of arrival. The book must not change meanwhile.
+// then in order of arrival. No order may be added or removed meanwhile.
 func (b *Book) Expiring(first, limit unit.Height) iter.Seq[Handle] {
 	return func(yield func(Handle) bool) {
 		b.FileExpiries()
@@ -31,6 +31,19 @@ func (b *Book) Expiring(first, limit unit.Height) iter.Seq[Handle] {
 			}
 		}
 	}
+}
+
+// MarkExpired marks as dead the orders that expire before a height, or before a deadline. Expiries from
+// firstDeadline on are deadlines. No order may come later that expires so soon, unless it is marked already.
+func (b *Book) MarkExpired(height, firstDeadline, deadline unit.Height) {
+	for h := range b.Expiring(b.markedHeight, height) {
+		b.MarkDead(h)
+	}
+	for h := range b.Expiring(max(b.markedDeadline, firstDeadline), deadline) {
+		b.MarkDead(h)
+	}
+	b.markedHeight = height
+	b.markedDeadline = deadline
 }
 
 // firstExpiring is the first of the section's orders that Expiring would yield, or zero.

@@ -48,6 +48,7 @@ const (
 	added changeKind = iota
 	reduced
 	cut
+	died
 	removed
 )
 
@@ -202,7 +203,7 @@ type Committed struct {
 	Handle Handle
 }
 
-// OpenOrders returns an account's orders in the committed book, by ID.
+// OpenOrders returns an account's orders in the committed book, by ID, with those that are marked as dead.
 func (b *Book) OpenOrders(address unit.Address) []Committed {
 	a := b.find(address)
 	if a == nil {
@@ -215,6 +216,7 @@ func (b *Book) OpenOrders(address unit.Address) []Committed {
 			open = append(open, Committed{rec.Order, Handle(r)})
 			open[len(open)-1].Size = was.size
 			open[len(open)-1].Left = was.left
+			open[len(open)-1].Dead = was.dead
 		}
 	}
 	for e := range a.ids.all() {
@@ -230,9 +232,12 @@ func (b *Book) OpenOrders(address unit.Address) []Committed {
 }
 
 // sizes are the fields of an order that can change.
-type sizes struct{ size, left unit.Lots }
+type sizes struct {
+	size, left unit.Lots
+	dead       bool
+}
 
-func (r *record) sizes() sizes { return sizes{r.Size, r.Left} }
+func (r *record) sizes() sizes { return sizes{r.Size, r.Left, r.Dead} }
 
 // committedSizes returns the sizes at the last commit of each of the account's
 // orders that has changed since.
@@ -248,6 +253,9 @@ func (b *Book) committedSizes(a *Account) map[ref]sizes {
 		was.left = c.left
 		if c.kind == cut {
 			was.size += c.by
+		}
+		if c.kind == died {
+			was.dead = false
 		}
 		committed[c.order] = was
 		n = c.previous

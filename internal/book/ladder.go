@@ -32,7 +32,7 @@ func LadderOf(side unit.Side) Ladder { return Ladder(side) }
 // Waits reports whether the ladder's orders wait for something, and cannot yet trade.
 func (l Ladder) Waits() bool { return l >= Falling }
 
-// A level is the queue of orders at one price.
+// A level is the queue of orders at one price. Its size and its count leave out those that are marked as dead.
 type level struct {
 	queue
 	size    unit.Lots
@@ -98,9 +98,10 @@ func (b *Book) enqueue(d *ladder, n newcomer) {
 	rec := b.orders.at(n.order)
 	rec.level = *slot
 	rec.arrival = n.arrival
-	l := b.resize(d, n.rank, *slot, n.left)
+	lots, count := rec.shown(n.left)
+	l := b.resize(d, n.rank, *slot, lots)
 	b.push(&l.queue, byPrice, n.order)
-	l.orders++
+	l.orders += count
 	d.orders++
 	d.changes = grow.Append(d.changes, ladderChange{kind: added, order: n.order})
 }
@@ -126,9 +127,10 @@ func (b *Book) leave(d *ladder, r ref) {
 // dequeue takes an order out of its level, and returns its level if that is now empty.
 func (b *Book) dequeue(d *ladder, r ref) (emptied ref) {
 	rec := b.orders.at(r)
-	l := b.resize(d, d.rank(rec.Price), rec.level, -rec.Left)
+	lots, count := rec.shown(rec.Left)
+	l := b.resize(d, d.rank(rec.Price), rec.level, -lots)
 	b.unlink(&l.queue, byPrice, r)
-	l.orders--
+	l.orders -= count
 	d.orders--
 	if l.head != 0 {
 		return 0
@@ -140,8 +142,9 @@ func (b *Book) dequeue(d *ladder, r ref) (emptied ref) {
 // requeue reverses the latest dequeue not yet reversed.
 func (b *Book) requeue(d *ladder, r ref) {
 	rec := b.orders.at(r)
-	l := b.resize(d, d.rank(rec.Price), rec.level, rec.Left)
-	l.orders++
+	lots, count := rec.shown(rec.Left)
+	l := b.resize(d, d.rank(rec.Price), rec.level, lots)
+	l.orders += count
 	d.orders++
 	if l.head == 0 {
 		*d.levels.make(d.rank(rec.Price)) = rec.level

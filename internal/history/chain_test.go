@@ -217,7 +217,7 @@ func (v *validator) boot(options Options) {
 	v.stopAll()
 	c := v.chain
 	options.FS, options.OpenOrders = v.disk, func(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
-		return c.matcher.OpenOrders(account), c.height(), nil
+		return c.matcher.UnfinishedOrders(account), c.height(), nil
 	}
 	options.AwaitLedger = v.awaitLedger
 	v.archive = must(archive.Open("archive", archive.Options{FS: v.archiveDisk, KeepBlocks: v.keepBlocks}))

@@ -271,3 +271,17 @@ func TestNoOrderIsUnknownWhileTheBookTrails(t *testing.T) {
 		t.Errorf("the order is %+v, %v, %v", o, found, err)
 	}
 }
+
+// A dead order is in no list of open orders, and in no history until a block sweeps it out.
+func TestADeadOrderIsNeitherOpenNorUnknown(t *testing.T) {
+	c := newChain(t, 14, minute)
+	v := c.validator(forever).run()
+	followed := c.grow(10)
+	dead := match.OpenOrder{ID: unit.ID(c.state.Time()), Dead: true}
+	v.follow().options.OpenOrders = func(unit.Address) ([]match.OpenOrder, unit.Height, error) {
+		return []match.OpenOrder{dead}, followed, nil
+	}
+	if o, found, err := v.Order(t.Context(), ana, dead.ID); refusal.CodeOf(err) != refusal.CatchingUp {
+		t.Errorf("the order is %+v, %v, %v", o, found, err)
+	}
+}

@@ -48,7 +48,8 @@ type Options struct {
 	// Orders that ended with nothing filled, and valuations less than ten minutes apart, stay
 	// for KeepUnfilled. Both count in block time, and are met or a little exceeded.
 	Keep, KeepUnfilled time.Duration
-	// OpenOrders reads the committed book, so that Order finds open orders too.
+	// OpenOrders reads the committed book, so that Order finds open orders too. It must list the dead
+	// ones as well, which are in no history yet.
 	OpenOrders func(unit.Address) (byID []match.OpenOrder, height unit.Height, err error)
 	// AwaitLedger gives the newest committed ledger, once that has reached a height. Without it there are no Valuations.
 	AwaitLedger func(ctx context.Context, atLeast unit.Height) (*ledger.State, unit.Height, error)

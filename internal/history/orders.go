@@ -61,11 +61,19 @@ func (x *Index) find(ctx context.Context, account unit.Address, w window, wanted
 	head := x.archive.Height()
 	x.orders.linger(ctx, head)
 	open, height, noBook := x.openOrders(account)
+	awaitsOutcome := false
 	for _, o := range slices.Backward(open) {
 		outcome := block.Outcome{ID: o.ID, Filled: o.Filled, ClientID: o.Order.ClientID, Status: o.Status()}
-		if wanted(&outcome) {
+		if !wanted(&outcome) {
+			continue
+		}
+		if !o.Dead {
 			return Order{Account: account, Outcome: outcome, Terms: match.TermsOf(&o.Order)}, true, nil
 		}
+		awaitsOutcome = true
+	}
+	if awaitsOutcome {
+		return Order{}, false, refusal.Errorf(refusal.CatchingUp, "the order has ended and cannot fill, but a later block will give its outcome; ask again")
 	}
 	var found *Order
 	err := x.orders.read(ctx, endOfTime, ordersOf(account), func(v *view) (err error) {

@@ -2,6 +2,7 @@ package match
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/halyard-exchange/halyard/internal/book"
@@ -141,7 +142,7 @@ func (r *run) needsReview(t *trader) bool {
 	switch {
 	case t.OpenCount() == 0:
 		return false
-	case t.keysChanged, t.mayBePoorer && r.excessOrders(t) > 0:
+	case t.mayHoldUnsigned(), t.mayBePoorer && r.excessOrders(t) > 0:
 		return true
 	case !touched && !t.restedReduceOnly:
 		return false
@@ -176,22 +177,39 @@ func (r *run) chooseReviews() {
 			continue
 		}
 		r.book.Defer(t.Account, book.Review, unit.ID(dueSince(t)))
-		if t.keysChanged {
+		if t.mayHoldUnsigned() {
 			r.book.Defer(t.Account, book.LostKey, unit.ID(dueSince(t)))
 		}
-		if t.mayBePoorer && r.excessOrders(t) == t.Weight() {
+		if t.keysChanged {
+			t.desk.lostKeys = append(t.desk.lostKeys, t)
+		}
+		if r.isNewlyEmptied(t) {
 			r.killOpen(t, book.Emptied) // The ledger may take its keys or close it, and a later payment must not undo that.
 		}
 	}
 	r.enlargeCrew(orders)
 }
 
+// mayHoldUnsigned reports whether the key behind one of a trader's orders may have been lost.
+func (t *trader) mayHoldUnsigned() bool { return t.keysChanged || t.holdsOrdersOfLostKey }
+
+// isNewlyEmptied reports whether a trader has equity for no order, unless an earlier block found that and nothing has changed.
+func (r *run) isNewlyEmptied(t *trader) bool {
+	if !t.mayBePoorer || r.excessOrders(t) != t.Weight() {
+		return false
+	}
+	wasEmptied := t.sweep != nil && t.sweep.wasEmptied
+	return !wasEmptied || r.funds(t) != nil && t.funds.Changed()
+}
+
 // reviewAt drops, from the accounts that were chosen, the orders that are too many or could not fill.
 func (r *run) reviewAt(d *desk) {
 	r.trim(d)
 	for _, t := range d.chosen {
-		if t.keysChanged {
-			r.dropUnsigned(t)
+		if t.mayHoldUnsigned() {
+			for h := range r.unsigned(t) {
+				r.end(t, h, block.Dropped, refusal.KeyNotAllowed)
+			}
 		}
 		if t.mayBePoorer || t.positionsChanged || t.nearItsMargin {
 			r.dropUnbacked(t)
@@ -203,15 +221,17 @@ func (r *run) reviewAt(d *desk) {
 	}
 }
 
-// dropUnsigned drops the orders whose keys have been revoked or have expired.
-func (r *run) dropUnsigned(t *trader) {
-	var signers envelope.Signers
-	funds := r.funds(t)
-	for h := range t.Before(unit.MaxID + 1) {
-		t.desk.evidence = r.book.AppendEvidence(t.desk.evidence[:0], h)
-		signer := signers.Of(t.desk.evidence)
-		if funds == nil || !funds.MayTrade(signer) {
-			r.end(t, h, block.Dropped, refusal.KeyNotAllowed)
+// unsigned yields a trader's orders whose keys have been revoked or have expired. The caller may remove them.
+func (r *run) unsigned(t *trader) iter.Seq[book.Handle] {
+	return func(yield func(book.Handle) bool) {
+		var signers envelope.Signers
+		funds := r.funds(t)
+		for h := range t.Before(unit.MaxID + 1) {
+			t.desk.evidence = r.book.AppendEvidence(t.desk.evidence[:0], h)
+			isSigned := funds != nil && funds.MayTrade(signers.Of(t.desk.evidence))
+			if !isSigned && !yield(h) {
+				return
+			}
 		}
 	}
 }

@@ -284,7 +284,7 @@ func (c *comparison) restore() {
 	c.equal("orders listed", count, restored.Summary().Orders)
 	for account, names := range listed {
 		open := map[unit.ID]unit.ClientID{}
-		for _, o := range restored.OpenOrders(account) {
+		for _, o := range restored.UnfinishedOrders(account) {
 			open[o.ID] = o.Order.ClientID
 		}
 		c.equal("an account's listed orders", names, open)

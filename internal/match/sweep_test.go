@@ -3,6 +3,7 @@ package match
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"testing"
 
 	"github.com/halyard-exchange/halyard/internal/ledger"
@@ -55,6 +56,7 @@ type coroner struct {
 	open    map[subjectOf]OpenOrder
 	dead    map[subjectOf]string // with the cause
 	seen    map[string]int
+	mirror  map[block.Level]unit.Lots // the depth as a subscriber has it, by levels of no size
 
 	// mayBeDead has the orders that came in a block which closed a position of their account.
 	// The fills do not say which was first.
@@ -67,6 +69,7 @@ func newCoroner(t *testing.T, seed uint64, seen map[string]int) *coroner {
 	g := traffic.genesis
 	c := &coroner{T: t, traffic: traffic, matcher: New(g), steady: New(g), state: ledger.New(g), dead: map[subjectOf]string{}, seen: seen}
 	c.mayBeDead = map[subjectOf]bool{}
+	c.mirror = map[block.Level]unit.Lots{}
 	bounds := blockLimits
 	bounds.sweeps, bounds.tied, bounds.namesakes, bounds.reviews = 1, 1, 1, 1
 	c.matcher.limits, c.steady.limits = bounds, bounds
@@ -113,14 +116,18 @@ func (c *coroner) commit(in Input, cancels []*envelope.Envelope) {
 	before := c.open
 	c.open = map[subjectOf]OpenOrder{}
 	for account := range randomAccounts {
-		for _, o := range c.matcher.OpenOrders(addressOf(account)) {
+		for _, o := range c.matcher.UnfinishedOrders(addressOf(account)) {
 			order := subjectOf{addressOf(account), o.ID}
+			if cause := c.dead[order]; cause != "" && !o.Dead {
+				c.Fatalf("height %d: %+v is shown after %s", in.Height, o, cause)
+			}
 			c.open[order] = o
 			if old, wasOpen := before[order]; closers[order.account] && (!wasOpen || old.Waiting) {
 				c.mayBeDead[order] = true
 			}
 		}
 	}
+	c.compareDepth(r)
 	for _, cause := range c.dead {
 		c.seen[cause]++
 	}
@@ -130,6 +137,29 @@ func (c *coroner) commit(in Input, cancels []*envelope.Envelope) {
 	}
 	restored.limits, restored.crew = c.matcher.limits, c.matcher.crew
 	c.matcher = restored
+}
+
+// compareDepth requires the depth, and a copy that is made from its changes, to hold just the orders that are listed as open.
+func (c *coroner) compareDepth(r *Result) {
+	listed, served := map[block.Level]unit.Lots{}, map[block.Level]unit.Lots{}
+	for _, o := range c.open {
+		if !o.Dead && o.Status() == block.Resting {
+			listed[block.Level{Market: o.Order.Market, Side: o.Order.Side, Price: o.Order.Price}] += o.Order.Size - o.Filled
+		}
+	}
+	for market := range unit.Market(randomMarkets) {
+		bids, asks := c.matcher.Depth(market, 1000)
+		for _, l := range append(bids, asks...) {
+			served[block.Level{Market: l.Market, Side: l.Side, Price: l.Price}] = l.Size
+		}
+	}
+	for _, l := range r.Depth {
+		c.mirror[block.Level{Market: l.Market, Side: l.Side, Price: l.Price}] = l.Size
+	}
+	maps.DeleteFunc(c.mirror, func(_ block.Level, size unit.Lots) bool { return size == 0 })
+	if !maps.Equal(served, listed) || !maps.Equal(c.mirror, listed) {
+		c.Fatalf("height %d: the open orders add up to %v, the depth is %v, and its changes give %v", r.Header.Height, listed, served, c.mirror)
+	}
 }
 
 func (c *coroner) kill(account unit.Address, cause string, reaches func(OpenOrder) bool) {
@@ -178,6 +208,9 @@ func (c *coroner) followFills(r *Result) map[unit.Address]bool {
 	}
 	for _, f := range r.Fills {
 		for side, party := range map[unit.Side]block.Party{f.TakerSide: f.Taker, f.TakerSide.Opposite(): f.Maker} {
+			if c.open[subjectOf{party.Account, party.Order}].Dead {
+				c.Fatalf("height %d: an order fills that was not shown: %+v", r.Header.Height, f)
+			}
 			if cause := c.dead[subjectOf{party.Account, party.Order}]; cause != "" {
 				c.Fatalf("height %d: an order fills after %s: %+v", r.Header.Height, cause, f)
 			}

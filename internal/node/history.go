@@ -19,7 +19,7 @@ func (c *Config) historyOptions() history.Options {
 
 func (n *node) openHistory() (err error) {
 	options := n.historyOptions()
-	options.OpenOrders = n.replica.OpenOrders
+	options.OpenOrders = n.replica.UnfinishedOrders
 	options.AwaitLedger = n.awaitLedger
 	if n.history, err = history.Open(dataFolder(n.Dir).path(historyDir), n.Genesis, n.archive, options); err == nil {
 		n.opened = append(n.opened, n.history.Close)

@@ -156,12 +156,23 @@ func (r *Replica) Depth(market unit.Market, levels int) (bids, asks []block.Leve
 	return bids, asks, r.Position.Load().Height, nil
 }
 
-// OpenOrders is an account's orders in the committed book, and its height.
+// OpenOrders is an account's orders in the committed book that can still fill, and its height.
 func (r *Replica) OpenOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
+	return r.listOrders(account, (*match.Matcher).OpenOrders)
+}
+
+// UnfinishedOrders is OpenOrders with the dead ones that have yet to get their outcomes.
+func (r *Replica) UnfinishedOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
+	return r.listOrders(account, (*match.Matcher).UnfinishedOrders)
+}
+
+func (r *Replica) listOrders(
+	account unit.Address, list func(*match.Matcher, unit.Address) []match.OpenOrder,
+) ([]match.OpenOrder, unit.Height, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if r.matcher == nil {
 		return nil, 0, errNoBook
 	}
-	return r.matcher.OpenOrders(account), r.Position.Load().Height, nil
+	return list(r.matcher, account), r.Position.Load().Height, nil
 }

@@ -87,7 +87,7 @@ func (c *Chain) Restart() {
 
 // OpenHistory gives the chain an index, which is the caller's to run.
 func (c *Chain) OpenHistory() *history.Index {
-	index, err := history.Open("history", c.Genesis, c.Archive, history.Options{FS: vfs.NewMem(), OpenOrders: c.OpenOrders, AwaitLedger: c.awaitLedger})
+	index, err := history.Open("history", c.Genesis, c.Archive, history.Options{FS: vfs.NewMem(), OpenOrders: c.unfinishedOrders, AwaitLedger: c.awaitLedger})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -260,4 +260,10 @@ func (c *Chain) signedHeader(height unit.Height, txs [][]byte) []byte {
 		c.t.Error(err)
 	}
 	return encoded
+}
+
+func (c *Chain) unfinishedOrders(account unit.Address) ([]match.OpenOrder, unit.Height, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.matcher.UnfinishedOrders(account), c.height, nil
 }
