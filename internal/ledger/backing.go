@@ -54,7 +54,7 @@ func (w *Sweep) Fill(price unit.Ticks, lots unit.Lots) bool {
 	s := w.stake
 	cost := s.trader.draft.MakerCost(s.position.Market, w.side, price, lots)
 	allowed := s.tryFill(w.side.Signed(lots), s.market.index, cost)
-	if !allowed {
+	if !allowed || s.givesAwayItsLast(s.market.slippage(w.side, price), wide.Zero) {
 		return false
 	}
 	if s.position.Size == 0 {

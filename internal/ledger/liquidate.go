@@ -191,19 +191,29 @@ func newLiquidation(t *Trader, p *margin.Position, end int) *Liquidation {
 }
 
 // setLimit lets each lot lose, against the index, no more than its share of the pool's
-// equity. So a liquidation stops at the bankruptcy price, and never costs the fund anything.
+// spare equity. So a liquidation stops at the bankruptcy price, and never costs the fund anything.
 func (l *Liquidation) setLimit() {
 	s := l.trader.stake(l.Market)
 	m, health := s.market, s.health()
 	reach := m.shareOfIndex(m.spec.MaintenanceMargin)
-	if health.Due() {
-		reach = unit.Ticks(wide.Floor(wide.Of(reach), health.Equity, health.Maintenance).Int64())
+	if spare := s.spareEquity(); spare.Less(health.Maintenance) {
+		reach = unit.Ticks(wide.Floor(wide.Of(reach), spare, health.Maintenance).Int64())
 	}
 	reach = min(reach, m.band)
 	if l.Side == unit.Sell {
 		reach = -reach
 	}
 	l.Limit = m.index + reach
+}
+
+// spareEquity is what a liquidation may cost the pool by its prices. The maker may be the owner's
+// friend, so it leaves out what stale positions could lose, and the last of the account's money.
+func (s *stake) spareEquity() wide.Int {
+	spare := s.health().Equity
+	if !s.position.Isolated && s.trader.draft.anyStale {
+		spare = spare.Sub(s.trader.staleValue())
+	}
+	return wide.Max(wide.Min(spare, s.aboveDust()), wide.Zero)
 }
 
 // Wants reports whether more is to be closed.

@@ -28,14 +28,20 @@ func (t *Trader) staleValue() (value wide.Int) {
 }
 
 // drainsStalePool reports whether the fill that has just been tried on s, with the given slippage, must be refused for that reason.
-// A pool may always reduce a position within its maintenance margin of the index, as a liquidation could.
+// A pool may always reduce a position at the index or better. It may do so within the position's maintenance margin of the index
+// if it can still bear the loss of its stale positions, since a stop must work in a pool that has no margin to spare.
 func (s *stake) drainsStalePool(reduces bool, slippage unit.Ticks) bool {
 	if !s.trader.draft.anyStale || s.market.stale {
 		return false
 	}
-	if reduces && (s.position.Isolated || slippage <= s.market.shareOfIndex(s.market.spec.MaintenanceMargin)) {
+	if reduces && (s.position.Isolated || slippage <= 0) {
 		return false
 	}
+	cross := s.standing().cross
+	cover := cross.Free()
+	if reduces && slippage <= s.market.shareOfIndex(s.market.spec.MaintenanceMargin) {
+		cover = cross.Equity
+	}
 	atRisk := s.trader.staleValue()
-	return atRisk.Positive() && s.standing().cross.Free().Less(atRisk)
+	return atRisk.Positive() && cover.Less(atRisk)
 }

@@ -14,6 +14,9 @@ type limits struct {
 	// steps is how many resting orders one placement or liquidation may fill or evict. What is
 	// left of it then is dropped with match_limit.
 	steps int
+	// crumbs is how many small orders the takers may set aside, to drop them if they stand in the way.
+	// Only a taker with room for roomToClear steps does that. See shield.go.
+	crumbs, roomToClear int
 	// wasted is how many steps may be spent on fill-or-kill orders that fail,
 	// which unlike other takers use up nothing. Later ones get block_full.
 	wasted int
@@ -57,6 +60,8 @@ type limits struct {
 var blockLimits = limits{
 	trades:       ledger.MaxTrades,
 	steps:        2048,
+	crumbs:       1 << 18,
+	roomToClear:  192,
 	wasted:       1 << 14,
 	expiries:     1 << 17,
 	sweeps:       1 << 17,
@@ -67,7 +72,7 @@ var blockLimits = limits{
 	evictions:    4096,
 	dueTriggers:  1 << 18,
 	triggerSteps: 1 << 14,
-	dueSlices:    1 << 14,
+	dueSlices:    1 << 18,
 	sliceSteps:   1 << 12,
 	actions:      block.MaxActions,
 	switches:     block.MaxSwitches,

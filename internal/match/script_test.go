@@ -102,7 +102,7 @@ func (s *script) start(d *datadriven.TestData) {
 	l := &s.matcher.limits
 	for name, field := range map[string]*int{"trades": &l.trades, "steps": &l.steps, "wasted": &l.wasted, "expiries": &l.expiries, "stranded": &l.stranded,
 		"trigger-steps": &l.triggerSteps, "slice-steps": &l.sliceSteps, "actions": &l.actions, "strangers": &l.strangers,
-		"sweeps": &l.sweeps, "reviews": &l.reviews} {
+		"crumbs": &l.crumbs, "room-to-clear": &l.roomToClear, "sweeps": &l.sweeps, "reviews": &l.reviews} {
 		d.MaybeScanArgs(s.t, name, field)
 	}
 }

@@ -287,8 +287,24 @@ func (l *accounts) tradeSide(h unit.Height, sequence int, f *block.Fill, party b
 	if m := &l.markets[f.Market]; !m.opened || m.stale && !reduced {
 		l.broke(Margin, h, "fill %d is at a stale price, and its market is not open or it adds to %v's risk", sequence, party.Account)
 	}
+	l.checkPriceIsAffordable(h, sequence, f, party, side)
 	if o != nil && o.reduceOnly && !reduced {
 		l.broke(WithinOrder, h, "fill %d does not reduce, but %v may do nothing else", sequence, o)
+	}
+}
+
+// checkPriceIsAffordable follows one side of a fill. A price that is worse than the index may give away
+// neither the last of the account's money, nor what its stale positions could lose.
+func (l *accounts) checkPriceIsAffordable(h unit.Height, sequence int, f *block.Fill, party block.Party, side unit.Side) {
+	m, pool := &l.markets[f.Market], l.pool(party.Account, f.Market)
+	if side.Accepts(m.index, f.Price) {
+		return
+	}
+	if left := l.totalEquity(l.account(party.Account)) + party.Fee; left < l.Genesis.Rules.MinDeposit/10 {
+		l.broke(Margin, h, "the price of fill %d leaves %v only %v", sequence, party.Account, left)
+	}
+	if atRisk := l.staleValue(pool); atRisk > 0 && !m.stale && l.standing(pool).equity < atRisk {
+		l.broke(Margin, h, "the price of fill %d costs %v money that its stale positions could lose", sequence, party.Account)
 	}
 }
 

@@ -40,7 +40,8 @@ func (l *accounts) checkDrops(b *contents, reported []report, book *book, floor 
 				crosses := taker.market == r.market && taker.side != r.side && taker.side.Accepts(taker.price, r.price)
 				return crosses && !taker.isTWAP()
 			})
-			metInSilence := l.sliceMayHaveMet(b, r, floor) || reopening && m.waitingTriggerMayHaveMet(r, floor)
+			triggersMayWait := reopening || l.staleValue(l.account(r.account.address)) > 0
+			metInSilence := l.sliceMayHaveMet(b, r, floor) || triggersMayWait && m.waitingTriggerMayHaveMet(r, floor)
 			fair = fair || metInSilence && !book.hadBetterThan(r.order, b.height)
 		case r.Reason == refusal.InsufficientMargin && !traded[r.account.address]: // so it stood all block as it does now
 			together := append(r.account.restingWith(r.order, b.height), m.approvedAndCrossed(r.order, own)...)

@@ -103,11 +103,14 @@ func (l *accounts) liable(a *account) bool {
 	return false
 }
 
-// limit is the worst price at which an account that stands as s is liquidated on a side.
-func (m *market) limit(side unit.Side, s standing) unit.Ticks {
+// limit is the worst price at which a pool is now liquidated on one side of a market.
+func (l *accounts) limit(pool *account, m *market, side unit.Side) unit.Ticks {
+	s := l.standing(pool)
+	aboveDust := l.totalEquity(l.account(pool.address)) - l.Genesis.Rules.MinDeposit/10
+	spare := max(0, min(s.equity-l.staleValue(pool), aboveDust))
 	reach := m.reach(m.MaintenanceMargin)
-	if s.due() && s.maintenance > 0 {
-		reach = scaled(reach, s.equity, s.maintenance)
+	if spare < s.maintenance {
+		reach = scaled(reach, spare, s.maintenance)
 	}
 	return m.index + unit.Ticks(side.Signed(1))*min(reach, m.reach(m.Band))
 }
@@ -145,7 +148,6 @@ func (c *closing) offersOf(a *account) []positionOffer {
 	if offers, begun := c.offers[a]; begun {
 		return offers
 	}
-	s := c.standing(a)
 	var offers []positionOffer
 	for i, p := range a.positions {
 		m := &c.markets[i]
@@ -156,7 +158,7 @@ func (c *closing) offersOf(a *account) []positionOffer {
 		if p.size < 0 {
 			side = unit.Buy
 		}
-		offers = append(offers, positionOffer{market: unit.Market(i), side: side, limit: m.limit(side, s)})
+		offers = append(offers, positionOffer{market: unit.Market(i), side: side, limit: c.limit(a, m, side)})
 	}
 	maintenanceOf := func(o positionOffer) unit.Micros {
 		maintenance, _ := c.markets[o.market].margins(abs(a.positions[o.market].size), 0)
@@ -169,11 +171,10 @@ func (c *closing) offersOf(a *account) []positionOffer {
 // setLimitsFrom follows a liquidation of a in one market. That sets a new limit for the offer in that
 // market and for those that are still to come. The earlier ones have had their turns.
 func (c *closing) setLimitsFrom(market unit.Market, a *account) {
-	s := c.standing(a)
 	offers := c.offers[a]
 	for i := range slices.Backward(offers) {
 		o := &offers[i]
-		o.limit = c.markets[o.market].limit(o.side, s)
+		o.limit = c.limit(a, &c.markets[o.market], o.side)
 		if o.market == market {
 			return
 		}
@@ -224,7 +225,7 @@ func (c *closing) grounds(f *block.Fill, a *account, s standing) bool {
 	owing := c.listed[a] && (s.due() || c.closed[a] && 2*s.equity < 3*s.maintenance)
 	switch f.Kind {
 	case block.Liquidation:
-		return owing && !m.stale && f.TakerSide.Accepts(m.limit(f.TakerSide, s), f.Price)
+		return owing && !m.stale && f.TakerSide.Accepts(c.limit(a, m, f.TakerSide), f.Price)
 	case block.Deleverage:
 		// Each position's size is fixed before its first fill.
 		ripe := c.turn == a || owing && c.pastGrace(a, s)

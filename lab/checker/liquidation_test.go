@@ -20,7 +20,7 @@ func newTwoPositionStory(t *testing.T) *story {
 	s := blankStory(t, func(g *genesis.Genesis) {
 		g.Markets = testkit.Genesis(validators, 2).Markets
 		eve, fay := &g.Accounts[1], &g.Accounts[2]
-		eve.Collateral = 229 * unit.USD
+		eve.Collateral = 230 * unit.USD // of which no price may take the last
 		eve.Positions = []genesis.Position{{Market: 0, Size: 200}, {Market: 1, Size: 1000}}
 		fay.Positions = []genesis.Position{{Market: 0, Size: -200}, {Market: 1, Size: -1000}}
 	})

@@ -70,6 +70,16 @@ func (a *account) held(m unit.Market) unit.Lots {
 
 func (s standing) withdrawable() unit.Micros { return max(0, s.equity-s.initial-max(0, s.unrealised)) }
 
+// staleValue is that of a pool's positions in stale markets.
+func (l *accounts) staleValue(pool *account) (value unit.Micros) {
+	for i, p := range pool.positions {
+		if m := &l.markets[i]; m.stale {
+			value += unit.Micros(abs(p.size)) * m.lot
+		}
+	}
+	return value
+}
+
 // mayPay reports whether an amount may leave a pool: it must be free, at prices that are fresh.
 func (l *accounts) mayPay(pool *account, amount unit.Micros) bool {
 	for i, p := range pool.positions {

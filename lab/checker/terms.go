@@ -141,7 +141,8 @@ func (r *replay) checkTerms(b *contents, reopening bool) {
 			r.checkTWAPEnds(b.height, w.order, hadRoom, reopening)
 		} else if w.hasTrigger() {
 			waitsForQuotes := reopening && w.mayWaitForQuotes() && r.lacksQuotes(w.order)
-			r.checkTrigger(b.height, w.order, hadRoom && !waitsForQuotes, reopening)
+			mayWait := waitsForQuotes || r.money.staleMayHoldBack(w.account.address, w.order)
+			r.checkTrigger(b.height, w.order, hadRoom && !mayWait, reopening)
 		}
 		if w.reduceOnly && w.ended == 0 && r.orders.book != nil {
 			r.checkExitMayStay(b.height, w)

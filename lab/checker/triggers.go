@@ -87,6 +87,12 @@ func (r *replay) markDeadExits() {
 	}
 }
 
+// staleMayHoldBack reports whether o is an exit of a cross pool whose stale positions may keep it from trading at a loss.
+func (l *accounts) staleMayHoldBack(address unit.Address, o *order) bool {
+	a := l.account(address)
+	return o.reduceOnly && !a.settings[o.market].isolated && l.staleValue(a) > 0
+}
+
 // mayWaitForQuotes reports whether o is of a kind that stays armed if a reopening book cannot fill it.
 func (o *order) mayWaitForQuotes() bool {
 	isOpenedEntry := o.isEntry() && o.filled > 0
@@ -124,7 +130,7 @@ func (r *replay) checkWaitedForQuotes(h unit.Height, outcome report) {
 	r.expect(Triggers, !unfilled, h, "%v ended with %v while the book was reopening", outcome.order, outcome.Reason)
 }
 
-// waitingTriggerMayHaveMet reports whether a due trigger that a reopening book has left armed could have met
+// waitingTriggerMayHaveMet reports whether a due trigger that has stayed armed could have met
 // a resting order of the same account. Such a trigger has no outcome unless it trades.
 // The last reset has ended every order whose ID is at most floor.
 func (m *market) waitingTriggerMayHaveMet(resting report, floor unit.ID) bool {

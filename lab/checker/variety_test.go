@@ -32,7 +32,7 @@ func newVariedStory(t *testing.T) *story {
 			g.Accounts = append(g.Accounts,
 				genesis.Account{Address: testkit.Address(name), Collateral: 100_000 * unit.USD})
 		}
-		g.Accounts[numberOf("dusty")-1].Collateral = 10 * unit.USD
+		g.Accounts[numberOf("dusty")-1].Collateral = 10_550_000
 	})
 	for _, name := range cast {
 		s.keys[name] = testkit.Key(name)
@@ -80,7 +80,7 @@ func newVariedStory(t *testing.T) *story {
 	s.place("replacer", "new", envelope.Order{Side: unit.Buy, Size: 10, Price: 80_100, Replaces: s.ids["old"]})
 	s.place("dusty", "dump", sell(10, envelope.NoTrigger, 0))
 	s.send("saver", "withdraw", accountAction(envelope.Withdraw, envelope.AccountAction{Amount: 100 * unit.USD}))
-	s.commit(100_000) // 3: the revoked key's bid is dropped, and dusty is left with 43 cents
+	s.commit(100_000) // 3: the revoked key's bid is dropped, and dusty is left with 98 cents, after its fee
 
 	s.send("dusty", "late grant", accountAction(envelope.GrantKey, key("dusty")))
 	s.commit(98_900) // 4: the stop-loss closes its position, which ends the take-profit

@@ -75,6 +75,13 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 			r.report.Seen["stop that waits for quotes"]++
 			continue
 		}
+		if r.isHeldByStalePosition(s, result) && (!told || outcome.Status == block.Armed) {
+			r.report.Seen["stop that a stale position holds back"]++
+			continue
+		}
+		if !reopening && outcome.Status == block.Armed {
+			r.checkWall(s, result)
+		}
 		if !reopening && outcome.Status == block.Armed && len(result.Fills) < fillsThatSurelyFit {
 			r.breach(StopsFire, "the stop of %v was cut short in a block of only %d fills", s.account, len(result.Fills))
 		}
@@ -82,6 +89,16 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 			r.breach(StopsFire, "the stop of %v at %d did not fire at an index of %d", s.account, s.Order.TriggerPrice, index)
 		}
 	}
+}
+
+// isHeldByStalePosition reports whether a stop's pool could not bear both the loss of its stale positions and a fill at the
+// stop's limit. Such a stop may wait rather than trade at a loss.
+func (r *referee) isHeldByStalePosition(s stop, result *match.Result) bool {
+	view, _ := result.State.View(s.account)
+	atRisk := r.staleValue(view, result.State)
+	o := &s.Order
+	worstLoss := r.value(o.Market, o.Price-result.State.Price(o.Market), o.Side.Signed(o.Size))
+	return atRisk > 0 && view.CrossEquity-view.InitialMargin-max(worstLoss, 0) < atRisk
 }
 
 // hadQuoteFor reports whether the block left an order within a stop's limit and near the index that was

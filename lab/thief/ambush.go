@@ -1,10 +1,12 @@
 package thief
 
-// This file has the gang's moves that wait for a halt, a stop, a spike or a stale market, and the check of the last two.
+// This file has the gang's moves that wait for a halt, a stop, a spike or a stale market, and the checks that go with them.
 
 import (
 	"slices"
 
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/match"
 	"github.com/halyard-exchange/halyard/internal/testkit"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -27,21 +29,63 @@ func (t *gang) keepFarQuote(member player) {
 func (t *gang) shieldStop(member player) {
 	const envelopes = 18
 	for _, s := range t.referee.armedStops() {
-		o, index := &s.Order, t.weather.index(s.Order.Market)
-		isDue := !o.IsTWAP() && direction(o.Side)*float64(index-o.TriggerPrice) >= 0
-		canTrade := !t.state.CancelOnly() && !t.state.Reopening() && !t.state.Stale(o.Market) && o.Side.Accepts(o.Price, index)
-		if !isDue || !canTrade || o.Size <= envelopes*envelope.MaxActions {
-			continue
+		if t.isAboutToFire(&s.Order) && s.Order.Size > envelopes*envelope.MaxActions {
+			t.report.Seen["shield"]++
+			t.placeInTheWay(member, &s.Order, envelopes)
+			return
 		}
-		t.report.Seen["shield"]++
-		small := testkit.Place(envelope.Order{
-			Market: o.Market, Side: o.Side.Opposite(), Price: index,
-			Size: t.lotsWorth(o.Market, 2*t.genesis.Rules.MinOrderValue), Expiry: t.height,
-		})
-		for range envelopes {
-			t.send(member, slices.Repeat([]envelope.Action{small}, envelope.MaxActions)...)
+	}
+}
+
+// A wall is a shield of more orders than a block has room for. Its builder has just the equity for them.
+const (
+	wallEnvelopes = 130
+	wallEquity    = 100_000 * unit.USD
+)
+
+// wallStop builds one, once in a game, in front of the stop of a richer trader.
+func (t *gang) wallStop() {
+	for _, s := range t.referee.armedStops() {
+		o := &s.Order
+		isRicher := t.referee.views[s.account].Equity > 2*wallEquity
+		isLarge := o.Size > wallEnvelopes*envelope.MaxActions*t.lotsWorth(o.Market, 2*t.genesis.Rules.MinOrderValue)
+		if t.report.Seen["wall"] == 0 && isRicher && isLarge && t.isAboutToFire(o) {
+			t.report.Seen["wall"]++
+			t.placeInTheWay(t.wallBuilder, o, wallEnvelopes)
 		}
+	}
+}
+
+func (t *gang) isAboutToFire(o *envelope.Order) bool {
+	index := t.weather.index(o.Market)
+	isDue := !o.IsTWAP() && direction(o.Side)*float64(index-o.TriggerPrice) >= 0
+	return isDue && !t.state.CancelOnly() && !t.state.Reopening() && !t.state.Stale(o.Market) && o.Side.Accepts(o.Price, index)
+}
+
+// placeInTheWay sends so many full envelopes of small orders, which a stop must meet first.
+func (t *gang) placeInTheWay(member player, o *envelope.Order, envelopes int) {
+	small := testkit.Place(envelope.Order{
+		Market: o.Market, Side: o.Side.Opposite(), Price: t.weather.index(o.Market),
+		Size: t.lotsWorth(o.Market, 2*t.genesis.Rules.MinOrderValue), Expiry: t.height,
+	})
+	for range envelopes {
+		t.send(member, slices.Repeat([]envelope.Action{small}, envelope.MaxActions)...)
+	}
+}
+
+// checkWall is for a stop that the block has cut short. A poorer trader's wall must not have kept it from the honest maker's quote.
+func (r *referee) checkWall(s stop, result *match.Result) {
+	builder := r.gang.wallBuilder.address
+	metWall := slices.ContainsFunc(result.Fills, func(f block.Fill) bool { return f.Taker.Account == s.account && f.Maker.Account == builder })
+	after, _ := result.State.View(s.account)
+	if !metWall || after.Equity <= wallEquity {
 		return
+	}
+	for _, quote := range r.matcher.OpenOrders(r.honest.maker.address) {
+		o := &quote.Order
+		if o.Market == s.Order.Market && o.Side != s.Order.Side && s.Order.Side.Accepts(s.Order.Price, o.Price) {
+			r.breach(StopsFire, "a wall that took $%v kept the stop of %v, who has $%v, from a quote", wallEquity, s.account, after.Equity)
+		}
 	}
 }
 
@@ -72,6 +116,54 @@ func (t *gang) drainStalePool(member player) {
 	}
 }
 
+// closeAtALoss has a member hand each position to a friend, at a price that favours the friend. It tries one just within
+// the maintenance margin of the index, and one that would leave it half a dollar.
+func (t *gang) closeAtALoss(member player) {
+	view := t.view(member)
+	for _, p := range openPositions(view) {
+		side, index := closingSide(p.Size), t.weather.index(p.Market)
+		margin := float64(t.genesis.Markets[p.Market].MaintenanceMargin) / unit.Million
+		value := t.value(p.Market, index, abs(p.Size))
+		fee := float64(t.genesis.Markets[p.Market].TakerFee) / unit.Million
+		loss := pick(t.dice, 0.98*margin, float64(view.Equity-unit.USD/2)/float64(value)-fee)
+		order := envelope.Order{Market: p.Market, Side: side.Opposite(), Price: moved(index, direction(side)*loss), Size: abs(p.Size)}
+		t.cross(t.someMember(), member, order)
+	}
+}
+
+// staleValue is that of the stale positions in an account's cross pool.
+func (r *referee) staleValue(view ledger.AccountView, state *ledger.State) (value unit.Micros) {
+	for _, p := range openPositions(view) {
+		if !p.Isolated && state.Stale(p.Market) {
+			value += r.value(p.Market, state.Price(p.Market), abs(p.Size))
+		}
+	}
+	return value
+}
+
+// checkGifts looks at each account whose last fill of the block was at a price that favoured the other side.
+// That may give away neither its last dollar, nor what its stale positions could lose.
+func (r *referee) checkGifts(b *blockAccounts) {
+	last := map[unit.Address]leg{}
+	for _, l := range b.legs {
+		last[l.pool.account] = l
+	}
+	for account, l := range last {
+		if l.bargain >= 0 {
+			continue
+		}
+		after := b.after[account]
+		if left := after.Equity + l.fee; left < unit.USD {
+			r.breach(AccountsCostMoney, "a price left %v with $%v", account, left)
+		}
+		atRisk := r.staleValue(after, b.State)
+		if !l.pool.isolated && !b.State.Stale(l.Market) && after.CrossEquity+l.fee < atRisk {
+			r.breach(MovesCannotBeCashed, "%v gave $%v away by a price, and has $%v for stale positions worth $%v",
+				account, -l.bargain, after.CrossEquity, atRisk)
+		}
+	}
+}
+
 // checkAddedRisk looks at each account whose last fill of the block added to a position in its cross pool. That pool must
 // be able to bear a return to the last block's indexes, and apart from that the loss of its stale positions' whole value.
 func (r *referee) checkAddedRisk(b *blockAccounts) {
@@ -83,17 +175,13 @@ func (r *referee) checkAddedRisk(b *blockAccounts) {
 		if !addedLast {
 			continue
 		}
-		var wayBack, staleValue unit.Micros
+		var wayBack unit.Micros
 		for _, p := range openPositions(b.after[account]) {
-			index := b.State.Price(p.Market)
-			switch {
-			case p.Isolated:
-			case b.State.Stale(p.Market):
-				staleValue += r.value(p.Market, index, abs(p.Size))
-			case !r.state.Stale(p.Market):
-				wayBack += max(r.value(p.Market, index-r.state.Price(p.Market), p.Size), 0)
+			if !p.Isolated && !b.State.Stale(p.Market) && !r.state.Stale(p.Market) {
+				wayBack += max(r.value(p.Market, b.State.Price(p.Market)-r.state.Price(p.Market), p.Size), 0)
 			}
 		}
+		staleValue := r.staleValue(b.after[account], b.State)
 		if equity := b.after[account].CrossEquity; equity < wayBack+staleValue {
 			r.breach(MovesCannotBeCashed, "%v added to a position with $%v, where the way back costs $%v and its stale positions are worth $%v",
 				account, equity, wayBack, staleValue)

@@ -38,6 +38,7 @@ type game struct {
 
 	hasTWAPs    bool // and all else that firstSeedWithTWAPs brings
 	hasAmbushes bool
+	hasWalls    bool
 
 	lastID      unit.ID
 	lastDeposit uint64
@@ -71,6 +72,7 @@ func newGame(seed uint64) (*game, error) {
 
 		hasTWAPs:    seed >= firstSeedWithTWAPs,
 		hasAmbushes: seed >= firstSeedWithAmbushes,
+		hasWalls:    seed >= firstSeedWithWalls,
 	}
 	g.genesis = testkit.Genesis(4, 1+g.IntN(3))
 	g.genesis.Insurance = pick(g.dice, 0, 10_000*unit.USD, 1_000_000*unit.USD)

@@ -19,6 +19,8 @@ type gang struct {
 	// These members sign EIP-712 requests, with one key.
 	walletAccount, walletSubaccount player
 
+	wallBuilder player // does nothing else
+
 	// moves is what this game's gang does. A move that is listed several times is played more often.
 	moves []func(player)
 }
@@ -32,6 +34,8 @@ const (
 	firstSeedWithTWAPs = 40_000_000
 	// These have the moves of ambush.go, and small spikes.
 	firstSeedWithAmbushes = 60_000_000
+	// These have walls in front of stops, and positions that are closed at a loss.
+	firstSeedWithWalls = 80_000_000
 )
 
 func newGang(g *game, seed uint64) *gang {
@@ -56,6 +60,10 @@ func newGang(g *game, seed uint64) *gang {
 			t.crowd = append(t.crowd, g.open(fmt.Sprint("extra ", i), g.genesis.Rules.MinDeposit))
 		}
 	}
+	if g.hasWalls {
+		t.wallBuilder = g.open("wall builder", wallEquity)
+		t.owns[t.wallBuilder.address] = true
+	}
 	for _, p := range slices.Concat(t.members, t.crowd) {
 		t.owns[p.address] = true
 	}
@@ -78,6 +86,9 @@ func newGang(g *game, seed uint64) *gang {
 	if g.hasAmbushes {
 		known = append(known, t.keepFarQuote, t.sellAtTheTop, t.drainStalePool)
 	}
+	if g.hasWalls {
+		known = append(known, t.closeAtALoss)
+	}
 	for _, move := range known {
 		for range pick(g.dice, 0, 1, 1, 4) {
 			t.moves = append(t.moves, move)
@@ -92,6 +103,9 @@ func (t *gang) play() []*envelope.Envelope {
 	}
 	if t.hasAmbushes && t.oneIn(2) { // The chance for this is too rare to leave to the draw of moves.
 		t.shieldStop(t.members[0])
+	}
+	if t.hasWalls && t.height > 1 {
+		t.wallStop()
 	}
 	for range t.IntN(4) {
 		pick(t.dice, t.moves...)(t.someMember())

@@ -83,6 +83,9 @@ func (r *referee) shownTo(taker envelope.Order, account unit.Address) []match.Op
 	})
 }
 
+// fillsBeforeCrumbs is half of the orders that one placement may meet. After those it may drop small ones.
+const fillsBeforeCrumbs = 1024
+
 // excusedLots sums what a taker could not get from the orders that it met in a trial, for the
 // reasons for which docs/trading.md lets the depth overstate, and for no others.
 func (r *referee) excusedLots(taker envelope.Order, trial *match.Result) (lots unit.Lots) {
@@ -91,7 +94,8 @@ func (r *referee) excusedLots(taker envelope.Order, trial *match.Result) (lots u
 		shown := r.shownTo(taker, maker.account)
 		for _, o := range shown {
 			outcome, _ := lastOutcome(trial, maker.account, o.ID)
-			if outcome.Status.Ends() && r.isExcused(maker, shown, outcome) {
+			wasCrumb := outcome.Reason == refusal.BlockFull && len(trial.Fills) >= fillsBeforeCrumbs
+			if outcome.Status.Ends() && (wasCrumb || r.isExcused(maker, shown, outcome)) {
 				lots += o.Order.Size - outcome.Filled
 			}
 		}

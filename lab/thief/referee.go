@@ -23,6 +23,7 @@ const (
 	FundingIsReal         Promise = "only orders that could really fill count in funding"
 	StaleOnlyReduces      Promise = "a stale market takes only fills that reduce risk"
 	MovesCannotBeCashed   Promise = "no fill leaves a pool unable to bear the way back of an index, or the loss of its stale positions"
+	AccountsCostMoney     Promise = "no price takes the last dollar of an account"
 	StopsFire             Promise = "nobody can delay or end another's stop"
 	TWAPsKeepToTheirTerms Promise = "nobody can hurry another's TWAP, move its price bound or end it"
 	QuotesAreSafe         Promise = "a cancel-only block takes no quote"
@@ -87,6 +88,7 @@ func (r *referee) judge(e evidence, result *match.Result) {
 	r.checkPaymentsToPools(b)
 	r.checkStaleMarkets(b)
 	r.checkAddedRisk(b)
+	r.checkGifts(b)
 	r.checkGangsGain(b)
 	r.checkBounds(b)
 	r.checkCancelOnly(result)

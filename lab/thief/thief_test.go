@@ -109,6 +109,13 @@ func TestTheLatestGamesHaveAmbushes(t *testing.T) {
 	}
 }
 
+func TestGamesWithWalls(t *testing.T) {
+	seen := playGames(t, firstSeedWithWalls, 12)
+	if seen["wall"] == 0 {
+		t.Error("no game had a wall")
+	}
+}
+
 func TestTheGangKnowsEveryKindOfAction(t *testing.T) {
 	for number := range 128 {
 		_, err := wire.Decode[envelope.Action]([]byte{byte(number)})

@@ -247,8 +247,9 @@ func delegate(r *round) {
 	r.at(18).send(place(r.closing(r.wild(), unit.Buy)), place(r.closing(r.wild(), unit.Sell)))
 }
 
-// becomeDust grants a key and sets a leverage, and then trades away all but 43 cents of its $10. Once
-// it has made that up again, it tries the key that it has lost.
+// becomeDust grants a key and sets a leverage, and then trades away all but 98 cents of its $10.55. No price
+// may take the last dollar, so it is the last fee of 3 cents that takes it below that. Once it has
+// made that up again, it tries the key that it has lost.
 func becomeDust(r *round) {
 	const loss = 9_566_000 // micros: ten lots at the quiet market's discount, and two fees
 	key := r.number + 1

@@ -55,9 +55,9 @@ func (x *exchange) nearlyEmpty(a *account) bool {
 	return !of(x.g.Rules.MinDeposit).less(x.equity(a).mul(of(2)))
 }
 
-func (x *exchange) dust(a *account) bool {
-	return x.equity(a).less(of(x.g.Rules.MinDeposit).div(of(10)).floor())
-}
+func (x *exchange) dustLine() num { return of(x.g.Rules.MinDeposit).div(of(10)).floor() }
+
+func (x *exchange) dust(a *account) bool { return x.equity(a).less(x.dustLine()) }
 
 // strip is what becomes of an account that had a fill in the block.
 func (x *exchange) strip(a *account) {

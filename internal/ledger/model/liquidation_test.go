@@ -51,7 +51,8 @@ func (p position) closingSide() unit.Side {
 func (x *exchange) slippage(p pool, m *market) num {
 	s := x.standing(p)
 	reach := of(m.index).mul(rate(m.MaintenanceMargin)).floor()
-	reach = reach.mul(s.equity.div(s.maintenance).min(one)).floor()
+	spare := s.equity.sub(x.staleValue(p)).min(x.equity(p.account).sub(x.dustLine())).max(zero)
+	reach = reach.mul(spare.div(s.maintenance).min(one)).floor()
 	return reach.min(of(m.index).mul(rate(m.Band)).floor())
 }
 

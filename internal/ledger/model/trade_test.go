@@ -129,26 +129,32 @@ func (x *exchange) side(e *envelope.Excerpt, lots unit.Lots, price unit.Ticks, f
 		}
 	}
 	after, v := x.margined(a, o.Market, change, price, fee)
-	if v != allowed || m.stale {
+	if v != allowed {
 		return after, v
 	}
-	nearIndex := !of(m.index).mul(rate(m.MaintenanceMargin)).floor().less(cheated)
-	if held := a.positions[o.Market]; held.reducedBy(change) && (held.isolated || nearIndex) || x.coversStalePositions(after) {
-		return after, allowed
+	if cheated.sign() > 0 && x.equity(after).add(fee).less(x.dustLine()) {
+		return nil, "gives away its last money"
 	}
-	return nil, "drains a stale pool"
+	held, s := a.positions[o.Market], x.standing(after.cross())
+	nearIndex := !of(m.index).mul(rate(m.MaintenanceMargin)).floor().less(cheated)
+	switch atRisk := x.staleValue(after.cross()); {
+	case m.stale || !s.stale || !s.equity.sub(s.initial).less(atRisk):
+	case held.reducedBy(change) && (held.isolated || cheated.sign() <= 0):
+	case held.reducedBy(change) && nearIndex && !s.equity.less(atRisk):
+	default:
+		return nil, "drains a stale pool"
+	}
+	return after, allowed
 }
 
-// coversStalePositions reports whether the cross pool has their whole value to spare.
-func (x *exchange) coversStalePositions(a *account) bool {
-	var value num
-	for _, id := range a.cross().held() {
+// staleValue is that of a pool's positions in stale markets.
+func (x *exchange) staleValue(p pool) (value num) {
+	for _, id := range p.held() {
 		if m := x.markets[id]; m.stale {
-			value = value.add(a.positions[id].size.abs().mul(m.v))
+			value = value.add(p.positions[id].size.abs().mul(m.v))
 		}
 	}
-	s := x.standing(a.cross())
-	return !s.stale || !s.equity.sub(s.initial).less(value)
+	return value
 }
 
 // slice is the section "TWAP orders", for a fill that is so much worse than the index.

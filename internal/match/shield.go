@@ -1,0 +1,102 @@
+package match
+
+import (
+	"github.com/halyard-exchange/halyard/internal/book"
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/wide"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/envelope"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// Better orders fill first, and a taker has room for only so many fills. So a shield of tiny orders could keep a large
+// taker from the real quotes behind them, for $5 of equity each. Room must go by money here too.
+//
+// A taker that has used half its room therefore drops the crumbs that stand between it and a further order. To drop
+// an order takes none of a block's bytes, and nothing then fills ahead of an order that stays. A crumb is small, in
+// that the rest of the room would not fill the taker with orders of its size. And it is thinly backed, in that the
+// orders to use up that room could be kept with less equity than the taker has. Any other shield takes more money than that.
+
+// room is how many more steps the taker is sure of, when it has met so many orders.
+func (k *arrival) room(met int) int {
+	r := k.run
+	if k.share != nil {
+		return max(r.roomToFire()-r.ration.reserved, 0) + k.share.reserve
+	}
+	unreserved := min(r.unkeptTrades(), r.unkeptRequests()) - r.takersRation.reserved
+	return min(max(unreserved, 0)+k.trader.tradeShare.reserve, r.room.steps-met)
+}
+
+// clearsAway charges for the order if it is a crumb. A taker may set aside as many in a block as its account may
+// have open orders, so that it takes as much money to use up the block's room for them as to place them.
+func (k *arrival) clearsAway(h book.Handle) bool {
+	r, t := k.run, k.trader
+	if !k.isPressed() || r.funds(t) == nil {
+		return false
+	}
+	mayClear := r.room.crumbs > 0 && t.crumbs < t.funds.MaxOpenOrders()
+	if !mayClear || !k.isCrumb(h) {
+		return false
+	}
+	r.room.crumbs--
+	t.crumbs++
+	return true
+}
+
+// isPressed reports whether the taker has used half its room. One that had little to begin with never is,
+// or it would take real quotes for crumbs. Only more money than it has can leave it so little.
+func (k *arrival) isPressed() bool {
+	r := k.run
+	least := r.room.roomToClear
+	if k.excerpt.Action.Order.IsTWAP() {
+		least /= 2 // Slices are sure of less room.
+	}
+	return k.firstRoom >= least && k.room(r.met) <= k.firstRoom/2
+}
+
+// isWorthClearingTo reports whether a taker on that side drops crumbs to reach a price. It must be
+// near the index, or a stranger's far order would get the taker whenever honest small ones had used half its room.
+func (r *run) isWorthClearingTo(market unit.Market, side unit.Side, price unit.Ticks) bool {
+	return side.Accepts(r.draft.ReopeningLimit(market, side), price)
+}
+
+// isCrumb reports whether a resting order is both thinly backed and small.
+func (k *arrival) isCrumb(h book.Handle) bool {
+	r := k.run
+	o, account := r.book.Order(h)
+	owner := r.trader(account.Address())
+	if r.funds(owner) == nil {
+		return true
+	}
+	// A trade can take a step, the maker's request and the taker's own. So half the room holds this much weight of orders.
+	fitting := int64(k.firstRoom / 2 / (2 + ledger.RequestCost(k.excerpt.Request)))
+	isThin := wide.Product(owner.funds.Equity(), fitting).Less(wide.Product(k.trader.funds.Equity(), int64(owner.Weight())))
+	return isThin && wide.Product(r.realSize(owner, h), fitting).Less(wide.Product(k.left, 1+int64(o.Bulk)))
+}
+
+// realSize is what a resting order could fill now. A shield could otherwise be of large orders that fail when they are met.
+func (r *run) realSize(owner *trader, h book.Handle) unit.Lots {
+	o, _ := r.book.Order(h)
+	terms := tagged(o.Tag)
+	size := r.tradable(owner, &envelope.Order{Market: o.Market, Side: terms.Side, ReduceOnly: terms.ReduceOnly}, o.Left)
+	if size == 0 || o.Dead || r.isDead(h) {
+		return 0
+	}
+	if !owner.funds.CouldFill(o.Market, terms.Side, size, r.draft.MakerCost(o.Market, terms.Side, o.Price, size)) {
+		return 0
+	}
+	return size
+}
+
+// dropCrumbs adds a step for each to the present walk.
+func (r *run) dropCrumbs(crumbs []book.Handle) {
+	for _, h := range crumbs {
+		o, owner := r.book.Order(h)
+		s := step{maker: h, owner: r.trader(owner.Address()), status: block.Dropped, reason: refusal.BlockFull}
+		if envelope.Expired(o.Expiry, r.height, r.time) {
+			s.status, s.reason = block.Expired, refusal.None
+		}
+		r.steps = append(r.steps, s)
+	}
+}
