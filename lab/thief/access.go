@@ -85,10 +85,24 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 		if !reopening && outcome.Status == block.Armed && len(result.Fills) < fillsThatSurelyFit {
 			r.breach(StopsFire, "the stop of %v was cut short in a block of only %d fills", s.account, len(result.Fills))
 		}
-		if !told || outcome.Reason == refusal.BlockFull {
+		if !told && usedItsOwnShare(s.account, result) {
+			continue
+		}
+		if !told || outcome.Reason == refusal.BlockFull || outcome.Reason == refusal.MatchLimit {
 			r.breach(StopsFire, "the stop of %v at %d did not fire at an index of %d", s.account, s.Order.TriggerPrice, index)
 		}
 	}
+}
+
+// usedItsOwnShare reports whether an account's other stops have taken so much of the block that one more may find no room.
+func usedItsOwnShare(account unit.Address, result *match.Result) bool {
+	taken := 0
+	for _, f := range result.Fills {
+		if f.Taker.Account == account {
+			taken++
+		}
+	}
+	return taken >= fillsThatSurelyFit
 }
 
 // isHeldByStalePosition reports whether a stop's pool could not bear both the loss of its stale positions and a fill at the

@@ -159,6 +159,9 @@ func same[T comparable](w *world, what any, real, model T) {
 
 // step makes one block, has a voter check it, and holds it against the model.
 func (w *world) step() {
+	if w.seed%4 == 0 && w.x.height == blocksPerWorld-10 {
+		w.traffic.now += 24 * 3600 * unit.Second
+	}
 	reports, envelopes := w.traffic.next()
 	in := match.Input{Height: w.x.height + 1, Time: w.traffic.now, Cut: w.state.Cut(), Reports: reports, Envelopes: envelopes}
 	guards := w.guards()

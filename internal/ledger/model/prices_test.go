@@ -12,6 +12,10 @@ func (x *exchange) begin(height unit.Height, now unit.Time, reports []block.Repo
 	start, before := unit.TimeOf(x.g.Time), x.time
 	firstIn := func(span unit.Time) bool { return (now-start)/span != (before-start)/span }
 	x.height, x.time = height, now
+	for _, a := range x.accounts {
+		isEmpty := a.flat() && a.balance.sign() == 0
+		a.emptied = x.seen.count(isEmpty && firstIn(24*3600*unit.Second), "account: empty as a day begins")
+	}
 
 	weight := of(min(now-before, x.g.Rules.FundingInterval/60) / unit.Millisecond)
 	for id, m := range x.markets {

@@ -75,7 +75,7 @@ type account struct {
 	oldestOrder    unit.Time // one that was signed earlier could not have arrived since the account was opened
 	allowance      unit.Time // its own holds what has been earned since then
 	beganPoor      bool      // it was nearly empty at the start of this block
-	emptied        bool      // in this block, by a withdrawal or transfer
+	emptied        bool      // in this block by a payment, or as a day began
 }
 
 type position struct {
