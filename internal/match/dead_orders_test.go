@@ -139,3 +139,20 @@ func TestABlockLooksOnlyAtTheDeadOrdersThatItSweeps(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockSweepsOnlyAPartOfALargeAccount(t *testing.T) {
+	const part = endingAsks/2 + 1
+	f, ending := setUpMassEnding("dead-man switches fire")
+	f.matcher.limits.sweepsEach = part
+	left := uint64(1 + endingAccounts*endingAsks)
+	for height := unit.Height(endingHeight); left > 1; height++ {
+		r, _ := f.follow(f.inputAt(height, ending))
+		if removed := left - r.Header.Book.Orders; removed == 0 || height == endingHeight && removed != part {
+			t.Fatalf("block %d removes %d of %d orders", height, removed, left)
+		}
+		if _, asks := f.matcher.Depth(0, 10); len(asks) != 1 || asks[0].Size != 1 {
+			t.Fatalf("after block %d the depth is %+v", height, asks)
+		}
+		left = r.Header.Book.Orders
+	}
+}

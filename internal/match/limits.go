@@ -25,8 +25,11 @@ type limits struct {
 	expiries int
 	// sweeps is how many orders are swept out after wide cancels and dead-man switches, and tied how
 	// many with the positions that the block closes. The account that uses up either room is
-	// swept in full. Any others stay in the book, dead: see sweep.go.
+	// swept too. Any others stay in the book, dead: see sweep.go.
 	sweeps, tied int
+	// sweepsEach is how many of one account's orders a sweep removes in a block, since one goroutine does
+	// all of that. An account that has more uses up the block's room for sweeps, and goes on in the next.
+	sweepsEach int
 	// namesakes is how many orders one cancel by client ID ends in its turn. It leaves any others to a sweep.
 	namesakes int
 	// reviews is how many open orders the accounts that are reviewed may have in all.
@@ -65,6 +68,7 @@ var blockLimits = limits{
 	wasted:       1 << 14,
 	expiries:     1 << 17,
 	sweeps:       1 << 17,
+	sweepsEach:   1 << 15,
 	tied:         1 << 17,
 	namesakes:    64,
 	reviews:      1 << 17,

@@ -66,6 +66,7 @@ func TestAgreesWithModel(t *testing.T) {
 		"dropped sibling_filled", "dropped entry_unfilled", "dropped exit_refused", "slice traded", "slice cut short", "TWAP filled",
 		"request fills", "API wallet fills", "modified by name fills", "requests shared", "lapsed", "refused expired",
 		"dropped cancel_only", "waits for quotes", "held near the index", "taken from a reserve", "filled in part, and waits for quotes",
+		"crumb dropped",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("the traffic never caused %q", what)
@@ -102,8 +103,12 @@ func newComparison(t *testing.T, seed uint64, wallets bool) *comparison {
 	if seed%2 == 1 {
 		bounds = limits{trades: 30, steps: 4, wasted: 6, expiries: 8, stranded: 3, evictions: 1, dueTriggers: 9, triggerSteps: 7, dueSlices: 5, sliceSteps: 5, actions: 2, strangers: 1}
 		bounds.switches = blockLimits.switches
+		if seed%4 == 3 {
+			bounds.crumbs, bounds.roomToClear = 12, 4
+		}
 		// The model defers no work. TestDeferredWorkIsDoneAndDeadOrdersNeverFill has these bounds small.
 		bounds.sweeps, bounds.tied = blockLimits.sweeps, blockLimits.tied
+		bounds.sweepsEach = blockLimits.sweepsEach
 		bounds.namesakes, bounds.reviews = blockLimits.namesakes, blockLimits.reviews
 	}
 	c := &comparison{

@@ -80,7 +80,7 @@ func (r *run) realSize(owner *trader, h book.Handle) unit.Lots {
 	o, _ := r.book.Order(h)
 	terms := tagged(o.Tag)
 	size := r.tradable(owner, &envelope.Order{Market: o.Market, Side: terms.Side, ReduceOnly: terms.ReduceOnly}, o.Left)
-	if size == 0 || o.Dead || r.isDead(h) {
+	if size == 0 || envelope.Expired(o.Expiry, r.height, r.time) || r.isDead(h) {
 		return 0
 	}
 	if !owner.funds.CouldFill(o.Market, terms.Side, size, r.draft.MakerCost(o.Market, terms.Side, o.Price, size)) {

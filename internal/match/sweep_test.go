@@ -19,16 +19,23 @@ import (
 // outcomes and fills alone, the test works out which orders are dead. None of those may fill,
 // each must get its outcome in the end, and no other order may be ended as if it were dead.
 func TestDeferredWorkIsDoneAndDeadOrdersNeverFill(t *testing.T) {
+	playDeferredWork(t, blockLimits.sweepsEach, 2*randomAccounts) // A quiet block sweeps at least one account, and reviews one.
+}
+
+func TestAnAccountCanBeSweptInParts(t *testing.T) { playDeferredWork(t, 8, 8*randomAccounts) }
+
+func playDeferredWork(t *testing.T, sweepsEach, quietBlocks int) {
 	seen := map[string]int{}
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := newCoroner(t, seed, seen)
+			c.matcher.limits.sweepsEach, c.steady.limits.sweepsEach = sweepsEach, sweepsEach
 			for range 120 {
 				c.traffic.advance()
 				in := c.traffic.block(c.state.Cut())
 				c.commit(in, c.addWideCancels(&in))
 			}
-			for range 2 * randomAccounts { // A quiet block sweeps at least one account, and reviews one.
+			for range quietBlocks {
 				c.traffic.advance()
 				in := c.traffic.block(c.state.Cut())
 				in.Envelopes = nil

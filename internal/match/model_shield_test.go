@@ -1,0 +1,101 @@
+package match
+
+import (
+	"iter"
+
+	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/protocol/block"
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+	"github.com/halyard-exchange/halyard/protocol/unit"
+)
+
+// This is the model's part for "Crumbs" in docs/trading.md.
+
+// inTheWay yields the makers that a taker meets, and drops the others. The caller counts them in met.
+func (m *model) inTheWay(o *modelOrder, makers []*modelOrder, met *int) iter.Seq[*modelOrder] {
+	firstRoom := m.sureSteps(o, 0)
+	least := m.room.roomToClear
+	if o.IsTWAP() {
+		least /= 2
+	}
+	return func(yield func(*modelOrder) bool) {
+		var aside []*modelOrder
+		meetThoseAside := func() bool {
+			for ; len(aside) > 0; aside = aside[1:] {
+				if !yield(aside[0]) {
+					return false
+				}
+			}
+			return true
+		}
+		for _, maker := range makers {
+			index := m.draft.Price(o.Market)
+			reach := index * unit.Ticks(m.genesis.Markets[o.Market].MaintenanceMargin) / (2 * unit.Million)
+			if isFar := unit.Ticks(o.Side.Signed(1))*(maker.Price-index) > reach; isFar && !meetThoseAside() {
+				return
+			}
+			t := m.draft.Trader(o.x.Account)
+			isPressed := firstRoom >= least && m.sureSteps(o, *met) <= firstRoom/2
+			if isPressed && t != nil && m.room.crumbs > 0 && m.crumbs[o.x.Account] < t.MaxOpenOrders() && m.isCrumb(maker, o, firstRoom) {
+				m.room.crumbs--
+				m.crumbs[o.x.Account]++
+				aside = append(aside, maker)
+				continue
+			}
+			m.dropCrumbs(aside)
+			aside = nil
+			if !yield(maker) {
+				return
+			}
+		}
+		meetThoseAside()
+	}
+}
+
+// sureSteps is a taker's room.
+func (m *model) sureSteps(o *modelOrder, met int) int {
+	requests := m.draft.RequestRoom() - m.keptRequests
+	if o.armed {
+		room := min(m.stepRoom(), requests)
+		for _, reserve := range m.reserves {
+			room -= reserve
+		}
+		return max(room, 0) + m.reserves[claimant{account: o.x.Account}]
+	}
+	room := min(m.tradeRoom()-m.keptTrades, requests)
+	for _, reserve := range m.takersReserves {
+		room -= reserve
+	}
+	return min(max(room, 0)+m.takersReserves[o.x.Account], m.room.steps-met)
+}
+
+func (m *model) isCrumb(maker, taker *modelOrder, firstRoom int) bool {
+	owner := m.draft.Trader(maker.x.Account)
+	if owner == nil {
+		return true
+	}
+	fitting := firstRoom / 2 / (2 + ledger.RequestCost(taker.x.Request))
+	size := m.tradable(maker)
+	if size > 0 && !owner.CouldFill(maker.Market, maker.Side, size, m.draft.MakerCost(maker.Market, maker.Side, maker.Price, size)) {
+		size = 0
+	}
+	if m.expired(maker) {
+		size = 0
+	}
+	weight := countOf(maker.x.Account, m.whenTakerBegan)
+	isThin := owner.Equity()*unit.Micros(fitting) < m.draft.Trader(taker.x.Account).Equity()*unit.Micros(weight)
+	return isThin && size*unit.Lots(fitting) < (taker.Size-taker.filled)*unit.Lots(countOf(maker.x.Account, []*modelOrder{maker}))
+}
+
+func (m *model) dropCrumbs(crumbs []*modelOrder) {
+	for _, crumb := range crumbs {
+		if m.expired(crumb) {
+			m.settle(crumb, block.Expired, refusal.None)
+		} else {
+			m.settle(crumb, block.Dropped, refusal.BlockFull)
+		}
+		m.evicted++
+		m.crumbsDropped++
+		m.seen["crumb dropped"]++
+	}
+}
