@@ -86,7 +86,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 60 | [Repair never resent a vote in a network of four, and a start on a full disk could hang](bug-60-repair-and-full-disk.md) | fixed |
 | 61 | [A network stayed slow after its faults had ended](bug-61-stays-slow.md) | **open** |
 | 62 | [After a pause, stops were sold to a stranger's far bid, or were ended](bug-62-stops-after-a-pause.md) | fixed |
-| 63 | [A stop was kept from the book until its owner was liquidated](bug-63-stop-kept-from-the-book.md) | **partly fixed** |
+| 63 | [A stop was kept from the book until its owner was liquidated](bug-63-stop-kept-from-the-book.md) | fixed |
 | 64 | [An index that was wrong for one block, or stale, was cashed at a bystander's expense](bug-64-wrong-index-cashed.md) | fixed |
 | 65 | [One address could take all subscriptions, query turns or bytes](bug-65-one-address-takes-all.md) | fixed |
 | 66 | [A liar chooses the price limit of a market order](bug-66-false-index.md) | fixed |
@@ -97,7 +97,7 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 71 | [A cancel is forgotten as a halt ends, or refused by a node that is not current](bug-71-cancel-after-halt.md) | fixed |
 | 72 | [Backdated stamps go first in every block](bug-72-backdated-stamps.md) | fixed |
 | 73 | [A stranger spent an account's allowance for cancels](bug-73-copies-spend-allowance.md) | fixed |
-| 74 | [Money that is only held buys every validator's memory](bug-74-memory-for-little-money.md) | **partly fixed** |
+| 74 | [Money that is only held buys every validator's memory](bug-74-memory-for-little-money.md) | fixed |
 | 75 | [Voters let a freed wallet's order fill a second time](bug-75-freed-wallet-fills-twice.md) | fixed |
 | 76 | [Signatures for Hyperliquid's mainnet were good here, and ours there](bug-76-mainnet-signatures.md) | fixed |
 | 77 | [A genesis may name keys for which anyone can sign, and attestations outlive their network](bug-77-weak-genesis-keys.md) | fixed |
@@ -119,5 +119,8 @@ Our own reviews found these. Each file says how the bug showed, what caused it, 
 | 93 | [The lab took minutes to read the accounts after a run](bug-93-lab-reads-accounts-slowly.md) | fixed |
 | 94 | [A validator with an empty disk never caught up where peers prune their blocks](bug-94-ledger-of-a-pruned-block.md) | fixed |
 | 95 | [Liars that do not relay a block have honest proposers passed over](bug-95-silent-relays.md) | fixed |
+| 99 | [Orders that had ended were still shown](bug-99-dead-orders-shown.md) | fixed |
+| 100 | [A chain of bankrupt pools, or a backlog of dead orders, held up every block](bug-100-unbounded-plans-and-counts.md) | fixed |
+| 101 | [A pool with a stale position lost its other positions' margin to a friend](bug-101-stale-pool-closes-at-a-loss.md) | fixed |
 | 102 | [A liar can leave fills out of a list of everyone's](bug-102-hidden-past-fills.md) | fixed |
 | 105 | [After a joint start the first proposer was passed over](bug-105-first-proposer-blamed.md) | fixed |

@@ -34,12 +34,12 @@ validators have books, every empty block would take longer than the last, which 
 - **An exit is armed** from its tag and its trailer, with no decoding.
 - **The crew** grows with the orders that are due to end, and not only with the envelopes.
 
-Accounts are dealt with whole, so each bound can be passed by one account's 200,000 orders. **A bankruptcy's plan is still made in one block,** and so is the work for each account whose switch fires.
-Those grow with positions and accounts, and rest on overtime.
+A review takes an account whole, so its bound can be passed by one account's 200,000 orders. A bankruptcy's plan is made in one block, and so is the work for each account whose switch fires.
+Those grow in proportion to positions and accounts, and rest on overtime. [Bug 100](bug-100-unbounded-plans-and-counts.md) was the work that grew faster.
 
 ## Cost
 
-When a block has more to end than its bounds, some orders get their outcomes in later blocks. Until then they show in the depth and count against their accounts' limits and margin, and
+When a block has more to end than its bounds, some orders get their outcomes in later blocks. Until then they count against their accounts' limits and margin, and
 takers spend steps on them. A grant of a key is refused while a lost key's orders wait. The book's checkpoint has a new kind of frame.
 
 One new message between validators, `progress`, which is sent only during slow matches. A liar whose cut really is slow to match can hold its
@@ -62,6 +62,6 @@ Work that is slow outside the witness's match, such as undoing one, gets no over
 The deferred work had three faults, now fixed: an emptied account's orders, even those of a key that it had lost, filled after a new deposit and grant; a dead order
 had a post-only order dropped with `would_cross`; and a modification by client id went by a dead namesake, and so cost an entry its stop.
 Before those fixes, 48 seeds of 300 signed blocks with room for one order or none, with wallets, halts, stacked blocks and restores, found no two books or checkpoints that differ, no block that a voter refuses, and no order that ends twice.
-Dead orders still show in the depth and in their account's list until they are swept, as the rules say.
+Dead orders still showed in the depth and in their account's list until they were swept, which was [bug 99](bug-99-dead-orders-shown.md).
 
 Overtime was attacked by reading only. False `progress` messages, for any height or proposer, earn nothing unless an honest witness reports as much, and a second request in a round earns nothing.

@@ -1,6 +1,6 @@
 # Bug 63: a stop was kept from the book until its owner was liquidated
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -14,15 +14,26 @@ The bound of 2,048 steps for one taker also applied to a trigger, which had paid
 
 A trigger or a slice may use all the steps of its share. An order from a large request counts as several (bug 74), so those are no longer a cheaper shield.
 
-**What is left.** A block holds 11,000 to 45,000 trades, and priority says that better orders fill first. So a block's worth of $1 orders still holds a stop back, for about $60,000
-on deposit, or a quarter of that beside wash trades. That sum does not grow with the victim's. Raising `min_order_value` and `equity_per_order` in the genesis raises it in proportion.
-Passing over small orders, or dropping them, would end it, but breaks price-time priority for honest small traders.
+That left a block's worth of $1 orders, for about $60,000 whatever the victim had. So a taker that has used half its room now drops the [crumbs](../docs/trading.md#crumbs) between it and a real quote
+near the index (`match/shield.go`). That holds for stops, slices and ordinary orders. A crumb is small beside the taker's order, and its owner's equity for each order is small beside the taker's.
+
+| Set aside | Why |
+|---|---|
+| Passing over crumbs | An order would fill ahead of one that stays, which is the promise of priority |
+| Crumbs by the taker's measure alone | This was built first. A very rich trader could then drop every quote near the index, for the fees on 1,024 wash trades |
+| Dropping them for a quote at any price | A stranger's far bid would get a large stop whenever honest small orders had used half its room |
+
+**What is inherent.** Orders that are no crumbs must be filled first. [The rules](../docs/trading.md#what-it-takes-to-delay-someone) give the measured prices: a shield takes twice what its victim has, up to $839,000 for a stop.
+In a block that wash trades have filled, that bound is worked out to be about $70,000. A richer victim can then still be slowed by a poorer thief.
 
 ## Cost
 
-One trigger can now use up to 16,384 steps. The block's bound on all triggers is unchanged. Not measured.
+One trigger can now use up to 16,384 steps. The block's bound on all triggers is unchanged. A block may drop 262,144 crumbs, and looks at 262,144 due TWAPs where it looked at 16,384. None of that was measured at the peak.
+
+An honest order of under $1,000, from an account with under $250 for each open order, can now be dropped with `block_full` by a much larger and richer taker.
 
 ## Tests
 
-`TestAPoorerThiefCannotKeepAStopFromTheBookUntilItsOwnerIsLiquidated` passes. `TestAPoorerThiefCannotFillBlocksInFrontOfAStop`, with $98,000 against
-a victim of $600,000, is marked as an expected failure. The thief now plays shields, and with the bound of 2,048 put back it finds the bug in 5 of its 16 games with ambushes.
+`TestAPoorerThiefCannotKeepAStopFromTheBookUntilItsOwnerIsLiquidated`, and `TestAPoorerThiefCannotFillBlocksInFrontOfAStop`, with $98,000 against a victim of $600,000.
+`TestAShieldTakesMoreMoneyThanItsVictimHas`, `TestARichTakerCannotClearAwayRealQuotes` and the script `shields`. The matcher's model has the rule.
+The thief plays shields, and walls of more orders than a block holds: see [its results](thief.md#ambushes).

@@ -15,16 +15,16 @@ The volatility margin was 0 for a move of up to twice the band. Payments were re
 
 A position's initial margin is the greater of the usual one and the way back, with no threshold (`ledger/volatility.go`).
 
-After a fill in a fresh market, a cross pool must have the whole value of its stale positions to spare (`ledger/stale.go`), unless the fill reduces within the maintenance
-margin of the index. A bound on each fill's price was rejected: the same money leaves in more fills.
+After a fill in a fresh market, a cross pool must have the whole value of its stale positions to spare (`ledger/stale.go`), unless the fill reduces near the index.
+That exemption was at first too wide: see [bug 101](bug-101-stale-pool-closes-at-a-loss.md). A bound on each fill's price was rejected: the same money leaves in more fills.
 
 What is inherent, with its bounds, is in [the rules](../docs/trading.md#what-a-bad-price-can-cost).
 
 ## Cost
 
 For 5 to 10 minutes after a move of more than the initial margin, which is 5% by default, the side that gained needs more margin. Before, that took 20%. After a move of over 20% it needs less than before.
-An account whose stale positions are worth more than its free margin cannot add to any position until that market is fresh. Its quotes are dropped when they are met, and so is a
-stop that meets a price over 2.5% from the index. `long_volatility_margin` and `short_volatility_margin` in the API are now a floor, and are seldom 0.
+An account whose stale positions are worth more than its free margin cannot add to any position until that market is fresh. Its quotes are dropped when they are met, and its
+stops may have to wait. `long_volatility_margin` and `short_volatility_margin` in the API are now a floor, and are seldom 0.
 
 ## Tests
 

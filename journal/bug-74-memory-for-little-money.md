@@ -1,6 +1,6 @@
 # Bug 74: money that is only held buys every validator's memory
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -15,16 +15,23 @@ The limit on open orders counted orders and not bytes. Only a payment closes an 
 **The book is fixed.** An order from a request of over 512 bytes counts once more for each further 256. Siblings get no discount, because whether they really share their
 request in memory differs between validators, and a rule must not.
 
-**Accounts are still kept for 6 cents each.** Three fixes were considered, and none was built:
+**An account's last dollar cannot be given away** (`ledger/dust.go`). A fill at a price that is worse than the index must leave the account a tenth of `min_deposit`, before its fee, and a liquidation's limit leaves as much.
+So an account that is kept holds that dollar, or has paid it in fees. A real gap can still take it, and the first block of each day closes the accounts that have nothing left.
 
-- A fee of $1 on a transfer that opens an account is sound. It changes the amount of a payment, which every client, the history and each checker takes to be exact.
-- Closing a flat account with under $1 takes its owner's money, against the promise that an account with no position never loses any.
-- Refusing a trade that leaves under $1 stops an honest trader from closing, and a thief can lose the money to a friend by a real move instead.
+A smaller move can pass a part of the dollar to a friend who holds the other side. The liquidation's fee of 0.5%, on the $40 that a dollar can hold, is always lost. So the least that an account can
+cost is 20 cents, and that takes a real move of 2% within the few blocks of the grace.
+
+Two other fixes were set aside. A fee on a transfer that opens an account changes the amount of a payment, which every client and checker takes to be exact. Closing an account that has under $1
+takes its owner's money, against the promise that an account with no position never loses any.
 
 ## Cost
 
 An honest order from a batch of 1,500 bytes needs $25 of equity and not $5, and one from the largest about $70. The book's checkpoint has one more byte for each order.
 
+A trader cannot close at a price that would leave it under $1, and is liquidated or deleveraged instead. A liquidation stops a dollar short of the bankruptcy price.
+A trader who lost everything has no account a day later, and its next deposit opens a new one.
+
 ## Tests
 
-`TestADollarOfEquityHoldsLittleOfTheBooksMemory` passes. `TestAnAccountThatIsKeptForEverCostsAtLeastADollar` is marked as an expected failure.
+`TestADollarOfEquityHoldsLittleOfTheBooksMemory`, `TestAnAccountThatIsKeptForEverCostsAtLeastADollar`, `TestALiquidationDoesNotPassAnAccountsLastDollarToAFriend` and `TestAnAccountThatAGapLeavesEmptyIsClosedWithinADay`.
+The ledger's model has both rules. `lab/checker` and the thief have the first, and without it the thief finds the bug in 2 of 48 games.

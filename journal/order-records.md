@@ -65,7 +65,7 @@ Sizes are measured where a benchmark is named or a size is in bold, and prices f
 | Memory: records of fills | above | $1,100 for 28 days | bounded, or $5 held for each two |
 | Memory: accounts by least transfers | 386 B (`BenchmarkAccountSize`) | $26 million held | the same |
 | The same with 16 API wallets, their longest names and 40 settings | 11,887 B (the same) | $840,000 held | the same |
-| Such accounts with the deposit traded away, for $0.045 (`attacks` in the ledger's scripts) | | **$3,800, for ever** | $88,000, nearly all of it left in them; $117,000 if bare |
+| Such accounts with the deposit traded away, for $0.045 (`attacks` in the ledger's scripts) | | **$3,800, for ever** | about $2 million, since [bug 74](bug-74-memory-for-little-money.md) was fixed |
 | Memory: triggers | an open order, at $5 | as the book: $1 million held at worst | the same |
 | Memory: used IDs, cancel marks, records of account actions, retired wallets | | gone after the nonce window | the same |
 | Disk: account actions, such as withdrawals of a micro | **463 B** in a block | **$12 held, each day**; $4,100 filled every block, 330 GB a day | 0.64 GB a day free, and then $1,250 held, each day |

@@ -12,10 +12,11 @@ import (
 )
 
 // A shieldCase is a victim with $120,000 that sells $1,000,000, to a maker that bids for all of it.
-// A thief puts so many bids a tick above the maker's, which is a few more than the sale has room for.
+// A thief puts as many bids a tick above the maker's as the sale has room for. The first are met before
+// the sale has used half its room, so it gives those the least equity, and the others all the rest of its money.
 type shieldCase struct {
-	sale envelope.Order
-	bids int
+	sale        envelope.Order
+	first, rest int
 }
 
 const shieldedEquity, shieldedLots = 120_000, 1_000_000
@@ -26,22 +27,28 @@ func shieldCases() map[string]shieldCase {
 	stop.Trigger, stop.TriggerPrice = envelope.Stop, 100_000
 	slice.Size = 2 * shieldedLots
 	slice.SetSchedule(envelope.Schedule{Slices: 2, Seconds: 1, Slippage: 10_000})
-	return map[string]shieldCase{"stop": {stop, 16_384}, "slice": {slice, 4_096}, "ordinary order": {order, 2_048}}
+	return map[string]shieldCase{"stop": {stop, 13_312, 3_072}, "slice": {slice, 2_048, 2_048}, "ordinary order": {order, 1_024, 1_024}}
 }
 
 // holdsBack reports whether a thief with so many dollars, and bids like that, keeps any of the sale out of its block.
-func (c shieldCase) holdsBack(t testing.TB, dollars int64, bid envelope.Order) bool {
+func (c shieldCase) holdsBack(t testing.TB, victim, dollars int64, bid envelope.Order) bool {
 	g := testkit.Genesis(4, 1, "maker")
 	g.Markets[0] = genesis.NewMarket("M0", unit.USD/100, unit.Million/1000, 1000*unit.USD) // a lot is $1
-	addAccount(g, "victim", shieldedEquity, shieldedLots)
+	addAccount(g, "victim", victim, shieldedLots)
 	addAccount(g, "short", 1_000_000, 100-shieldedLots)
-	addAccount(g, "thief", dollars, -100)
+	front := 5 * int64(c.first)
+	addAccount(g, "front", front, 0)
+	addAccount(g, "thief", dollars-front, -100)
 	v := newVenue(t, g)
 	envelopes := []*envelope.Envelope{v.sign("maker", testkit.Place(envelope.Order{Price: 99_950, Size: shieldedLots, Expiry: 1000}))}
-	bid.Price, bid.Expiry = 99_951, 1000
-	for range c.bids / envelope.MaxActions {
-		envelopes = append(envelopes, v.sign("thief", slices.Repeat([]envelope.Action{testkit.Place(bid)}, envelope.MaxActions)...))
+	place := func(name string, bid envelope.Order, count int) {
+		bid.Price, bid.Expiry = 99_951, 1000
+		for range count / envelope.MaxActions {
+			envelopes = append(envelopes, v.sign(name, slices.Repeat([]envelope.Action{testkit.Place(bid)}, envelope.MaxActions)...))
+		}
 	}
+	place("front", envelope.Order{Size: 2}, c.first)
+	place("thief", bid, c.rest)
 	sale := v.sign("victim", testkit.Place(c.sale))
 	v.commitPastTheGate(append(envelopes, sale)...)
 	return v.state.Filled(sale.Account, sale.Nonce) < shieldedLots
@@ -54,30 +61,56 @@ func TestAShieldTakesMoreMoneyThanItsVictimHas(t *testing.T) {
 			"large bids that cannot fill": {Size: shieldedLots, ReduceOnly: true},
 		} {
 			t.Run(fmt.Sprint(name, ", ", shield), func(t *testing.T) {
-				if c.holdsBack(t, shieldedEquity, bid) {
+				if c.holdsBack(t, shieldedEquity, shieldedEquity, bid) {
 					t.Error("a thief that is no richer than the victim holds it back")
 				}
 			})
 		}
 	}
-	if c := shieldCases()["ordinary order"]; !c.holdsBack(t, 100*shieldedEquity, envelope.Order{Size: 2}) {
+	if c := shieldCases()["ordinary order"]; !c.holdsBack(t, shieldedEquity, 3*shieldedEquity, envelope.Order{Size: 2}) {
 		t.Error("well backed bids have lost their priority")
 	}
 }
 
-// BenchmarkThePriceOfAShield finds the least money that holds each sale back, as a multiple of the victim's.
+// A trader with $100 million uses half its room on a friend's bids, to have the honest ones behind them dropped.
+func TestARichTakerCannotClearAwayRealQuotes(t *testing.T) {
+	g := testkit.Genesis(4, 1, "friend")
+	addAccount(g, "thief", 100_000_000, 0)
+	addAccount(g, "small but well backed", 250, 0)
+	addAccount(g, "thinly backed but large", 100, 0)
+	v := newVenue(t, g)
+	bid := func(price unit.Ticks, size unit.Lots) envelope.Action {
+		return testkit.Place(envelope.Order{Price: price, Size: size, Expiry: 1000})
+	}
+	quotes := []*envelope.Envelope{v.sign("small but well backed", bid(99_990, 1)), v.sign("thinly backed but large", bid(99_990, 101))}
+	envelopes := append(slices.Clone(quotes), v.sign("friend", bid(99_980, 20_000)))
+	for range 1024 / envelope.MaxActions {
+		envelopes = append(envelopes, v.sign("friend", slices.Repeat([]envelope.Action{bid(100_000, 1)}, envelope.MaxActions)...))
+	}
+	sale := envelope.Order{Side: unit.Sell, TimeInForce: envelope.IOC, Price: 99_980, Size: 10_000_000, Expiry: 1000}
+	r := v.commit(append(envelopes, v.sign("thief", testkit.Place(sale)))...)
+	for _, quote := range quotes {
+		if got := v.outcome(r, quote); got != "filled" {
+			t.Errorf("the bid for %d lots is %q", quote.Actions[0].Order.Size, got)
+		}
+	}
+}
+
+// BenchmarkThePriceOfAShield finds the least money that holds each sale back.
 func BenchmarkThePriceOfAShield(b *testing.B) {
 	for name, c := range shieldCases() {
-		b.Run(name, func(b *testing.B) {
-			low, high := int64(5_000), int64(20*shieldedEquity)
-			for high-low > high/50 {
-				if middle := (low + high) / 2; c.holdsBack(b, middle, envelope.Order{Size: 2}) {
-					high = middle
-				} else {
-					low = middle
+		for _, victim := range []int64{shieldedEquity, 10_000_000} {
+			b.Run(fmt.Sprint(name, " of ", victim), func(b *testing.B) {
+				low, high := 5*int64(c.first+c.rest), int64(2_000_000)
+				for high-low > high/100 {
+					if middle := (low + high) / 2; c.holdsBack(b, victim, middle, envelope.Order{Size: 2}) {
+						high = middle
+					} else {
+						low = middle
+					}
 				}
-			}
-			b.ReportMetric(float64(high)/shieldedEquity, "x-victim")
-		})
+				b.ReportMetric(float64(high), "dollars")
+			})
+		}
 	}
 }

@@ -84,7 +84,11 @@ func (m *model) isCrumb(maker, taker *modelOrder, firstRoom int) bool {
 	}
 	weight := countOf(maker.x.Account, m.whenTakerBegan)
 	isThin := owner.Equity()*unit.Micros(fitting) < m.draft.Trader(taker.x.Account).Equity()*unit.Micros(weight)
-	return isThin && size*unit.Lots(fitting) < (taker.Size-taker.filled)*unit.Lots(countOf(maker.x.Account, []*modelOrder{maker}))
+	isThin = isThin && owner.Equity() < 50*m.genesis.Rules.EquityPerOrder*unit.Micros(weight)
+	ownWeight := countOf(maker.x.Account, []*modelOrder{maker})
+	value, _ := m.genesis.Markets[maker.Market].Notional(maker.Price, size)
+	isSmall := size*unit.Lots(fitting) < (taker.Size-taker.filled)*unit.Lots(ownWeight)
+	return isThin && isSmall && value < 1000*m.genesis.Rules.MinOrderValue*unit.Micros(ownWeight)
 }
 
 func (m *model) dropCrumbs(crumbs []*modelOrder) {

@@ -3,6 +3,7 @@ package match
 import (
 	"github.com/halyard-exchange/halyard/internal/book"
 	"github.com/halyard-exchange/halyard/internal/ledger"
+	"github.com/halyard-exchange/halyard/internal/margin"
 	"github.com/halyard-exchange/halyard/internal/wide"
 	"github.com/halyard-exchange/halyard/protocol/block"
 	"github.com/halyard-exchange/halyard/protocol/envelope"
@@ -17,6 +18,16 @@ import (
 // an order takes none of a block's bytes, and nothing then fills ahead of an order that stays. A crumb is small, in
 // that the rest of the room would not fill the taker with orders of its size. And it is thinly backed, in that the
 // orders to use up that room could be kept with less equity than the taker has. Any other shield takes more money than that.
+//
+// Nothing tells a shield from honest orders, and a rich trader can use half its room on a friend's orders at will.
+// So a crumb must also be small and thinly backed by a fixed measure, or that trader could empty the book for nothing.
+
+// An order is no crumb if it is worth so many times the least order, or if its owner
+// has so many times the equity that its open orders need. By default those are $1,000 and $250 each.
+const (
+	crumbValueFactor  = 1000
+	crumbEquityFactor = 50
+)
 
 // room is how many more steps the taker is sure of, when it has met so many orders.
 func (k *arrival) room(met int) int {
@@ -71,8 +82,17 @@ func (k *arrival) isCrumb(h book.Handle) bool {
 	}
 	// A trade can take a step, the maker's request and the taker's own. So half the room holds this much weight of orders.
 	fitting := int64(k.firstRoom / 2 / (2 + ledger.RequestCost(k.excerpt.Request)))
-	isThin := wide.Product(owner.funds.Equity(), fitting).Less(wide.Product(k.trader.funds.Equity(), int64(owner.Weight())))
-	return isThin && wide.Product(r.realSize(owner, h), fitting).Less(wide.Product(k.left, 1+int64(o.Bulk)))
+	rules := &r.genesis.Rules
+	equity, orders := owner.funds.Equity(), int64(owner.Weight())
+	isThinForTaker := wide.Product(equity, fitting).Less(wide.Product(k.trader.funds.Equity(), orders))
+	isThin := wide.Of(equity).Less(wide.Product(rules.EquityPerOrder, crumbEquityFactor*orders))
+	if !isThinForTaker || !isThin {
+		return false
+	}
+	size, weight := r.realSize(owner, h), 1+int64(o.Bulk)
+	value := wide.Product(size, margin.LotValue(&r.genesis.Markets[o.Market], o.Price))
+	isSmallForTaker := wide.Product(size, fitting).Less(wide.Product(k.left, weight))
+	return isSmallForTaker && value.Less(wide.Product(rules.MinOrderValue, crumbValueFactor*weight))
 }
 
 // realSize is what a resting order could fill now. A shield could otherwise be of large orders that fail when they are met.
