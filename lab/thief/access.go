@@ -85,7 +85,7 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 		if !reopening && outcome.Status == block.Armed && len(result.Fills) < fillsThatSurelyFit {
 			r.breach(StopsFire, "the stop of %v was cut short in a block of only %d fills", s.account, len(result.Fills))
 		}
-		if !told && usedItsOwnShare(s.account, result) {
+		if !told && r.usedItsOwnShare(s.account, result) {
 			continue
 		}
 		if !told || outcome.Reason == refusal.BlockFull || outcome.Reason == refusal.MatchLimit {
@@ -94,15 +94,18 @@ func (r *referee) checkStops(stops []stop, result *match.Result) {
 	}
 }
 
-// usedItsOwnShare reports whether an account's other stops have taken so much of the block that one more may find no room.
-func usedItsOwnShare(account unit.Address, result *match.Result) bool {
-	taken := 0
+// usedItsOwnShare reports whether the block is full, and an account's other stops have had the trades that its equity is sure of.
+func (r *referee) usedItsOwnShare(account unit.Address, result *match.Result) bool {
+	taken := map[unit.Address]int{}
 	for _, f := range result.Fills {
-		if f.Taker.Account == account {
-			taken++
-		}
+		taken[f.Taker.Account]++
 	}
-	return taken >= fillsThatSurelyFit
+	var stakes float64
+	for taker := range taken {
+		stakes += float64(r.views[taker].Equity)
+	}
+	share := fillsThatSurelyFit / 2 * float64(r.views[account].Equity) / stakes
+	return len(result.Fills) >= fillsThatSurelyFit && float64(taken[account]) >= max(share, 1)
 }
 
 // isHeldByStalePosition reports whether a stop's pool could not bear both the loss of its stale positions and a fill at the
