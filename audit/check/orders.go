@@ -221,7 +221,19 @@ func (c *checker) fairDrop(r report, all []report) bool {
 		}
 		return o.TimeInForce >= wire.IOC
 	}
-	return o.rested == 0 // a block's limits turn orders away, but take none off the book
+	return o.rested == 0 || r.Reason == blockFull && c.mayBeCrumb(o, all) // a block's limits take no other order off the book
+}
+
+// mayBeCrumb reports whether an order is worth under $1,000, and the block has filled as many others on its
+// side as a slice must meet before it drops any: half of 96.
+func (c *checker) mayBeCrumb(o *action, all []report) bool {
+	ahead := 0
+	for _, other := range all {
+		if other.action != o && other.Kind == wire.Place && other.Sell == o.Sell && other.Status == wire.Filled {
+			ahead++
+		}
+	}
+	return ahead >= 48 && o.shown()*c.market.Value(o.Price) < 1000*wire.Million
 }
 
 // cutReduceOnly limits each account's resting reduce-only orders to its position, in their order of priority.

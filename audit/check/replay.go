@@ -18,6 +18,7 @@ const (
 	nothingToReduce    = 20
 	selfTrade          = 21
 	outsideBand        = 17
+	blockFull          = 24
 	orderClosed        = 25
 	deadMan            = 27
 	positionClosed     = 42
