@@ -11,8 +11,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -50,7 +52,17 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	if err := flag.Set("test.parallel", strconv.Itoa(networksAtOnce())); err != nil { // The command line can still change it.
+		log.Fatal(err)
+	}
 	os.Exit(m.Run())
+}
+
+// networksAtOnce leaves a network two cores, unless the machine is small. Under the race detector one needs up to a
+// whole core. With much less, its rounds time out, and the repair and the new rounds that follow need more still.
+func networksAtOnce() int {
+	cores := runtime.GOMAXPROCS(0)
+	return max(cores/2, min(cores, 3))
 }
 
 // runValidator reports each block on stdout until stdin closes.

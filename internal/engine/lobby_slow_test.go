@@ -9,6 +9,8 @@ import (
 	"time"
 )
 
+// The strangers fill the lobby three times a second, and the peer's handshake must end in between. So this test
+// needs cores to itself.
 func TestStrangersCannotKeepAPeerOut(t *testing.T) {
 	const squatters = 3 * lobbySeats
 	w := newNetwork(t, 2)
