@@ -1,6 +1,6 @@
 # Bug 90: A cancel waited behind a question on its socket
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 ## How it showed
 
@@ -12,28 +12,21 @@ Hyperliquid's socket answered a query on the goroutine that reads.
 
 ## Fix
 
-Up to 32 queries of a socket are answered while it is read on. A `subscribe` still holds up what follows it, because a bot that subscribes and then trades must hear of that trade.
+The goroutine that reads waits for no quorum and no block. Up to 32 queries of a socket are answered at once. Others wait on goroutines of their own, charged to the budget of bytes, and one that has no room is refused.
+
+Subscriptions are answered in their order on another goroutine (`hlapi/changes.go`). A bot that subscribes and then trades must hear of that trade, so an action first has the socket join the topics of events that it has asked for.
+Their events are held until the subscription is confirmed, and follow its snapshot.
 
 ## Cost
 
-Answers to queries may come in any order, as those to actions already did. Each has its `id`. Not measured.
+Answers to queries may come in any order, as those to actions already did. Each has its `id`. The answer to an action or a ping may come before the acknowledgement of an earlier subscription.
+The snapshot of a subscription that an action has overtaken is of the moment of that action. Speed was not measured.
 
 ## Tests
 
-`TestACancelDoesNotWaitBehindAQuestionOnItsSocket` in `internal/hlapi`. `TestACancelDoesNotWaitBehindManyQuestionsOnItsSocket` shows what is left, and is expected to fail.
+`TestACancelDoesNotWaitBehindAQuestionOnItsSocket`, and all of `internal/hlapi/many_questions_test.go`.
 
 ## Attempts to break the fix
 
-The fix holds within its bounds, and **beyond them a cancel waits as it did.** The test above was varied, with the real timeouts and no new block, so that each question waited 2.5 s.
-
-| Ahead of the cancel | It reached the gossip after |
-|---|---|
-| 32 questions | 6 ms |
-| 33 questions | 2.5 s |
-| 100 questions | 7.5 s |
-| One question of over 512 bytes | 2.5 s |
-
-So in a halt, a bot that goes on asking over about 13 such questions a second falls ever further behind on its own socket, though it may send 100 messages a second. By reading, each `subscribe` holds the socket up too.
-Only that client is harmed, and a second socket avoids it. To refuse the question that has no room, as is done with orders, would end this. That has not been tried.
-
-Reading found no race between the reader and those who answer, and no way for an action to overtake another.
+The first fix let only 32 queries of up to 512 bytes wait. With no new block, a cancel reached the gossip after 2.5 s behind 33 questions or one long one, and after 7.5 s behind 100. It also waited behind each subscription.
+The present fix answers that attack, and has been attacked only by its author. A client that sends over 100 messages a second, actions apart, is still read more slowly, as the limits say.

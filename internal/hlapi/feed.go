@@ -70,13 +70,14 @@ func newFeed(s *Server) *feed {
 }
 
 // subscribe sends the acknowledgement, then a snapshot, then all that follows it.
-func (f *feed) subscribe(ctx context.Context, k *socket, t topic, ack []byte) error {
+func (f *feed) subscribe(ctx context.Context, k *socket, asked *change) error {
+	t := asked.topic
 	c := channels[t.kind]
 	state, err := f.prepare(ctx, t)
 	if err != nil {
 		return err
 	}
-	first := []letter{{text: ack}}
+	first := []letter{{text: asked.acknowledgement()}}
 	if state != nil {
 		first = append(first, letter{text: message(c.name, state)})
 	}
@@ -84,16 +85,24 @@ func (f *feed) subscribe(ctx context.Context, k *socket, t topic, ack []byte) er
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer signal(k.outbox.ready)
-	if _, already := k.topics[t]; already {
+	if asked.noRoom != nil {
+		return asked.noRoom
+	}
+	_, joined := k.topics[t]
+	_, joinedAhead := k.held[t]
+	if joined && !joinedAhead {
 		k.queue(first[0])
 		return nil
 	}
-	if err := f.join(k, t); err != nil {
-		return err
+	if !joined {
+		if err := f.join(k, t); err != nil {
+			return err
+		}
 	}
-	if upTo := f.height; c.backlog != nil {
+	if upTo := f.audiences[t].members[k]; c.backlog != nil {
 		first = append(first, letter{compose: func() ([]byte, error) { return f.backlog(ctx, t, upTo) }})
 	}
+	first = append(first, k.takeHeld(t)...)
 	for _, l := range first {
 		k.queue(l)
 	}
@@ -173,12 +182,6 @@ func (f *feed) join(k *socket, t topic) error {
 	return nil
 }
 
-func (f *feed) unsubscribe(k *socket, t topic) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.part(k, t)
-}
-
 func (f *feed) leave(k *socket) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -192,6 +195,7 @@ func (f *feed) part(k *socket, t topic) {
 		return
 	}
 	a := f.audiences[t]
+	k.takeHeld(t)
 	delete(k.topics, t)
 	delete(a.members, k)
 	k.subscriptions.Release(1)
@@ -355,7 +359,7 @@ func (f *feed) queueAll(audiences []*audience, texts [][][]byte, height unit.Hei
 				continue
 			}
 			for _, text := range texts[i] {
-				k.queue(letter{text: text})
+				k.queueOrHold(a.topic, letter{text: text})
 			}
 			if k.served != height {
 				k.served, served = height, append(served, k)

@@ -51,6 +51,7 @@ func FuzzSocket(f *testing.F) {
 			Server: v.server, outbox: newOutbox(v.server.queued.ShareOf(t.Context())),
 			subscriptions: v.server.feed.places.ShareOf(t.Context()), newTopics: v.server.feed.topicPlaces.ShareOf(t.Context()),
 			posts: semaphore.NewWeighted(1), questions: semaphore.NewWeighted(1), topics: map[topic]struct{}{},
+			waiting: newOutbox(v.server.queued.ShareOf(t.Context())), held: map[topic][]letter{},
 		}
 		ctx, end := context.WithCancelCause(t.Context())
 		k.end = end

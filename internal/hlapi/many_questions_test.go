@@ -2,18 +2,14 @@ package hlapi
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/halyard-exchange/halyard/internal/testkit/knownbug"
 )
 
 // Each question waits for a block that does not come, and there is one more than the socket has room for.
 func TestACancelDoesNotWaitBehindManyQuestionsOnItsSocket(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 90, "the cancel waited") {
-		return
-	}
 	const questions, questionWait = 33, 4 * time.Second
 	const post = `{"method":"post","id":%d,"request":{"type":%q,"payload":%s}}`
 	v := newChain(t).serve(func(s *Server) { s.times.trail = questionWait })
@@ -30,4 +26,86 @@ func TestACancelDoesNotWaitBehindManyQuestionsOnItsSocket(t *testing.T) {
 	if waited := time.Since(began); waited > questionWait/2 {
 		t.Errorf("the cancel waited %v behind the questions", waited)
 	}
+}
+
+const (
+	postFormat      = `{"method":"post","id":%d,"request":{"type":%q,"payload":%s}}`
+	subscribeFormat = `{"method":%q,"subscription":{"type":%q,"user":"%v"}}`
+)
+
+// loseQuorum has every question about the present wait, until the function returned is called.
+func (v *validator) loseQuorum() (regain func()) {
+	quorum := make(chan struct{})
+	v.Quorum.Store(&quorum)
+	return func() { close(quorum) }
+}
+
+func TestACancelWaitsBehindNothingThatNeedsAQuorum(t *testing.T) {
+	question := fmt.Sprintf(`{"type":"openOrders","user":"%v"}`, ana.Address())
+	for name, ahead := range map[string]struct {
+		message string
+		times   int
+	}{
+		"a subscription to events":  {fmt.Sprintf(subscribeFormat, "subscribe", "userFills", ana.Address()), 1},
+		"a subscription to a state": {fmt.Sprintf(subscribeFormat, "subscribe", "openOrders", ana.Address()), 1},
+		"a long question":           {fmt.Sprintf(postFormat, 1, "info", "{"+strings.Repeat(" ", 600)+question[1:]), 1},
+		"more than may wait":        {fmt.Sprintf(postFormat, 1, "info", question), maxSocketBytes/questionBytes + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newChain(t).serve(func(s *Server) { s.times.answer = time.Hour })
+			ask := v.rest(ana, sell(1, 1001))
+			v.loseQuorum()
+			socket := v.dial()
+			for range ahead.times {
+				socket.say("%s", ahead.message)
+			}
+			socket.say(postFormat, 2, "action", v.sign(ana, cancel(ask.ID(0))).json)
+			eventually(t, "the cancel is gossiped", func() bool { return v.Gossiped() == 1 })
+			if ahead.times > 1 {
+				socket.next().has("data.response.type", "error")
+			}
+		})
+	}
+}
+
+// The trade is committed, and the feed goes past it, before the subscriptions are confirmed.
+func TestASubscriptionHearsOfATradeThatOvertookIt(t *testing.T) {
+	v := newChain(t).serve()
+	v.rest(ben, sell(1, 1001))
+	bystander := v.dial().subscribe(`{"type":"orderUpdates","user":"%v"}`, ben.Address())
+	regainQuorum := v.loseQuorum()
+	socket := v.dial()
+	socket.say(subscribeFormat, "subscribe", "userFills", ana.Address())
+	socket.say(subscribeFormat, "unsubscribe", "orderUpdates", ana.Address())
+	socket.say(subscribeFormat, "subscribe", "orderUpdates", ana.Address())
+	order := v.sign(ana, buy(1, 1001))
+	socket.say(postFormat, 1, "action", order.json)
+	eventually(t, "the order is gossiped", func() bool { return v.Gossiped() == 1 })
+	v.commit()
+	socket.next().has("channel", "post")
+	for bystander.next().at("data.0.status") != "filled" {
+	}
+
+	regainQuorum()
+	socket.next().has("channel", "subscriptionResponse", "data.subscription.type", "userFills")
+	socket.next().has("data.isSnapshot", true, "data.fills", "[]")
+	socket.next().has("channel", "userFills", "data.fills.0.oid", order.ID(0))
+	socket.next().has("channel", "subscriptionResponse", "data.method", "unsubscribe")
+	socket.next().has("channel", "subscriptionResponse", "data.subscription.type", "orderUpdates")
+	socket.next().has("channel", "orderUpdates", "data.0.order.oid", order.ID(0))
+}
+
+func TestASubscriptionThatIsOvertakenAndThenRefusedHoldsNothing(t *testing.T) {
+	v := newChain(t).serve()
+	regainQuorum := v.loseQuorum()
+	socket := v.dial().say(subscribeFormat, "subscribe", "orderUpdates", ana.Address())
+	socket.say(postFormat, 1, "action", v.sign(ana, buy(1, 990)).json)
+	eventually(t, "the order is gossiped", func() bool { return v.Gossiped() == 1 })
+	v.commit()
+	socket.next().has("channel", "post")
+
+	v.Behind.Store(true)
+	regainQuorum()
+	socket.next().has("channel", "error")
+	v.holdsNothing()
 }

@@ -69,6 +69,20 @@ func (o *outbox) release(letters []letter) {
 	}
 }
 
+// charge counts bytes that are kept elsewhere, or reports false if there is no room for them.
+func (o *outbox) charge(n int64) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.held+n <= maxSocketBytes && o.hold(n)
+}
+
+// refund undoes a charge.
+func (o *outbox) refund(n int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.hold(-n)
+}
+
 // close gives back all that is held. The writer must have ended.
 func (o *outbox) close() {
 	o.mu.Lock()

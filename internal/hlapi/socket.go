@@ -20,12 +20,13 @@ import (
 	"github.com/halyard-exchange/halyard/protocol/unit"
 )
 
-// Bounds on one socket. Beyond any, it is not read for a while.
+// Bounds on one socket. Beyond a rate, it is not read for a while. Beyond any other, a request is refused.
 const (
 	maxPosts = 1024 // actions that wait for a block
-	// maxQuestions bounds the queries that are answered while the socket is read on. They may have questionBytes each.
-	maxQuestions  = 32
-	questionBytes = 512
+	// maxQuestions bounds the queries that are being answered. Others wait for their turn.
+	maxQuestions = 32
+	// questionBytes is charged for each query that waits, beside its length. It is about the stack of its goroutine.
+	questionBytes = 8 << 10
 	// chatRate is of messages a second, but for actions that the gate takes:
 	// those have their account's limit.
 	chatRate  = 100
@@ -40,11 +41,13 @@ const maxIDBytes = 128
 
 var (
 	errTooManySockets = refusal.Errorf(refusal.Overloaded, "this validator holds all the sockets that it can; try another")
+	errTooManyAsked   = refusal.Errorf(refusal.Overloaded, "too many of this socket's queries and subscriptions wait for an answer; ask again later")
 	errSlowReader     = refusal.Errorf(refusal.Overloaded, "this socket reads too slowly")
 	errIdle           = refusal.Errorf(refusal.BadRequest, "this socket has been silent too long; send pings")
 )
 
 // A socket is one WebSocket client. One goroutine reads, and one writes.
+// The reader never waits for a quorum or a block, since the next message may be a cancel.
 type socket struct {
 	*Server
 	early  bool
@@ -58,12 +61,18 @@ type socket struct {
 	work   sync.WaitGroup
 
 	questions *semaphore.Weighted
+	// waiting is charged for the queries and subscriptions that have no answer yet. No letter is put in it.
+	waiting *outbox
+	// changedSinceAction says that a subscription has come since the last action. It belongs to the reader.
+	changedSinceAction bool
 
 	subscriptions, newTopics api.Share // of its address
 
 	// These belong to the feed's lock.
-	topics map[topic]struct{}
-	served unit.Height // the last block that brought it a message
+	topics  map[topic]struct{}
+	served  unit.Height        // the last block that brought it a message
+	changes []*change          // those that have no answer yet, oldest first
+	held    map[topic][]letter // the events of topics that it has joined ahead of their acknowledgement
 }
 
 func (s *Server) upgrade(early bool) http.Handler {
@@ -78,6 +87,7 @@ func (s *Server) upgrade(early bool) http.Handler {
 			subscriptions: s.feed.places.ShareOf(r.Context()), newTopics: s.feed.topicPlaces.ShareOf(r.Context()),
 			chat: rate.NewLimiter(chatRate, chatBurst), shed: rate.NewLimiter(shedRate, shedRate),
 			posts: semaphore.NewWeighted(maxPosts), questions: semaphore.NewWeighted(maxQuestions), topics: map[topic]struct{}{},
+			waiting: newOutbox(s.queued.ShareOf(r.Context())), held: map[topic][]letter{},
 		}
 		// Any origin may connect: authority lies in signatures, never in cookies.
 		conn, err := websocket.Accept(k.cork, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
@@ -103,6 +113,7 @@ func (k *socket) serve(ctx context.Context) {
 	_ = k.conn.CloseNow() // and so the reader ends
 	k.work.Wait()
 	k.feed.leave(k)
+	k.waiting.close()
 }
 
 // contained has a panic end only this socket, as net/http has one end only its
@@ -202,7 +213,7 @@ func (k *socket) handle(ctx context.Context, text []byte) *rate.Limiter {
 	case c.Method == "ping":
 		k.send([]byte(`{"channel":"pong"}`))
 	case c.Method == "subscribe" || c.Method == "unsubscribe":
-		k.subscription(ctx, &c)
+		k.requestChange(ctx, &c)
 	case c.Method != "post":
 		k.complain("bad_request: the methods are subscribe, unsubscribe, post and ping", nil)
 	case len(c.ID) > maxIDBytes:
@@ -222,25 +233,10 @@ func (k *socket) complain(text string, subscription json.RawMessage) {
 	k.send(message("error", text+string(subscription)))
 }
 
-func (k *socket) subscription(ctx context.Context, c *command) {
-	ack := message("subscriptionResponse", object{"method": c.Method, "subscription": c.Subscription})
-	t, err := k.parseTopic(c.Subscription)
-	switch {
-	case err != nil:
-	case c.Method == "subscribe":
-		err = k.feed.subscribe(ctx, k, t, ack)
-	default:
-		k.feed.unsubscribe(k, t)
-		k.send(ack)
-	}
-	if err != nil {
-		k.complain("Invalid subscription: "+withoutBraces.Replace(k.failureOf(err).Response)+": ", c.Subscription)
-	}
-}
-
 // postAction admits on the reader's goroutine, so that actions enter the gossip in the order sent.
 // It never waits for room, since the next message may be a cancel. It returns what handle does.
 func (k *socket) postAction(ctx context.Context, c *command) *rate.Limiter {
+	k.overtakeChanges()
 	hasRoom := k.posts.TryAcquire(1)
 	var noRoom error
 	if !hasRoom {
@@ -273,32 +269,37 @@ func (k *socket) postAction(ctx context.Context, c *command) *rate.Limiter {
 	return k.chat
 }
 
-// postInfo answers on another goroutine if it can, since a query may wait for a quorum or a block, and the next message may be a cancel.
+// postInfo answers on another goroutine, since a query may wait for a quorum or a block.
 func (k *socket) postInfo(ctx context.Context, c *command) {
 	id, payload := c.ID, c.Request.Payload
-	hasRoom := len(payload) <= questionBytes && k.questions.TryAcquire(1)
-	if !hasRoom {
-		k.answerInfo(ctx, id, payload)
+	weight := int64(len(payload)) + questionBytes
+	if !k.waiting.charge(weight) {
+		k.answer(id, "error", k.failureOf(errTooManyAsked).Response)
 		return
 	}
 	k.work.Go(k.contained(func() {
-		defer k.questions.Release(1)
-		k.answerInfo(ctx, id, payload)
+		defer k.waiting.refund(weight)
+		if reply, err := k.askInTurn(ctx, payload); err != nil {
+			k.answer(id, "error", k.failureOf(err).Response)
+		} else {
+			k.answer(id, "info", reply)
+		}
 	}))
 }
 
-func (k *socket) answerInfo(ctx context.Context, id, payload json.RawMessage) {
+func (k *socket) askInTurn(ctx context.Context, payload json.RawMessage) (object, error) {
+	patience, cancel := context.WithTimeout(ctx, k.times.answer)
+	defer cancel()
+	if k.questions.Acquire(patience, 1) != nil {
+		return nil, errTooManyAsked
+	}
+	defer k.questions.Release(1)
 	var q query
-	var reply json.RawMessage
-	err := decode(payload, &q)
-	if err == nil {
-		reply, err = k.ask(ctx, &q)
+	if err := decode(payload, &q); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		k.answer(id, "error", k.failureOf(err).Response)
-	} else {
-		k.answer(id, "info", object{"type": q.Type, "data": reply})
-	}
+	reply, err := k.ask(ctx, &q)
+	return object{"type": q.Type, "data": reply}, err
 }
 
 func (k *socket) answer(id json.RawMessage, kind string, payload any) {

@@ -40,6 +40,8 @@ type Chain struct {
 	// lane is full, or that its book trails by so many nanoseconds.
 	Behind, LaneFull atomic.Bool
 	Lag              atomic.Int64
+	// A test sets Quorum to have Confirm wait until that channel is closed.
+	Quorum atomic.Pointer[chan struct{}]
 	// DepthReads counts the calls of Depth.
 	DepthReads atomic.Int64
 
@@ -101,7 +103,14 @@ func (c *Chain) CatchingUp() bool        { return c.Behind.Load() }
 func (c *Chain) BookLag() time.Duration  { return time.Duration(c.Lag.Load()) }
 
 // Confirm has nobody to ask.
-func (c *Chain) Confirm(context.Context) (unit.Height, error) {
+func (c *Chain) Confirm(ctx context.Context) (unit.Height, error) {
+	if quorum := c.Quorum.Load(); quorum != nil {
+		select {
+		case <-*quorum:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
 	_, height := c.Ledger()
 	return height, nil
 }

@@ -1,0 +1,154 @@
+package hlapi
+
+// This file answers a socket's subscribe and unsubscribe messages, in their order, while the socket is read on.
+//
+// A subscription waits for a quorum, and an action that follows it does not. But a bot that subscribes and then trades
+// must hear of that trade. So an action first has the socket join the topics of events that it has asked for. Those
+// events are held until the subscription is acknowledged, and are dropped if it is refused.
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/halyard-exchange/halyard/protocol/refusal"
+)
+
+// changeBytes is charged for each change that waits, beside its length.
+const changeBytes = 1 << 10
+
+var errTooMuchHeld = refusal.Errorf(refusal.Overloaded, "too many events wait for a subscription to be confirmed")
+
+// A change is a subscribe or an unsubscribe.
+type change struct {
+	method       string
+	subscription json.RawMessage // as the client wrote it
+	topic        topic
+	invalid      error // why it has no topic
+
+	// These belong to the feed's lock.
+	overtaken bool  // by an action
+	noRoom    error // why it could not join then
+}
+
+func (c *change) weight() int64 { return int64(len(c.subscription)) + changeBytes }
+
+func (c *change) subscribes() bool { return c.invalid == nil && c.method == "subscribe" }
+
+// requestChange puts a change in line, and starts a goroutine to answer the line if there is none.
+func (k *socket) requestChange(ctx context.Context, asked *command) {
+	c := &change{method: asked.Method, subscription: asked.Subscription}
+	c.topic, c.invalid = k.parseTopic(c.subscription)
+	if !k.waiting.charge(c.weight()) {
+		k.refuseChange(c, errTooManyAsked)
+		return
+	}
+	k.changedSinceAction = true
+	k.feed.mu.Lock()
+	defer k.feed.mu.Unlock()
+	k.changes = append(k.changes, c)
+	if len(k.changes) == 1 {
+		k.work.Go(k.contained(func() { k.answerChanges(ctx, c) }))
+	}
+}
+
+func (k *socket) answerChanges(ctx context.Context, first *change) {
+	for c := first; c != nil && ctx.Err() == nil; {
+		err := c.invalid
+		if c.subscribes() {
+			err = k.feed.subscribe(ctx, k, c)
+		}
+		c = k.finishChange(c, err)
+	}
+}
+
+// finishChange takes the first change out of the line, and returns the next, if any.
+func (k *socket) finishChange(c *change, refused error) (next *change) {
+	k.feed.mu.Lock()
+	defer k.feed.mu.Unlock()
+	k.waiting.refund(c.weight())
+	k.changes[0] = nil
+	k.changes = k.changes[1:]
+
+	_, joinedAhead := k.held[c.topic]
+	wantsTopic := func(later *change) bool { return later.subscribes() && later.topic == c.topic }
+	if joinedAhead && !slices.ContainsFunc(k.changes, wantsTopic) {
+		k.feed.part(k, c.topic)
+	}
+	switch {
+	case refused != nil:
+		k.refuseChange(c, refused)
+	case !c.subscribes():
+		if !joinedAhead {
+			k.feed.part(k, c.topic)
+		}
+		k.send(c.acknowledgement())
+	}
+	if len(k.changes) == 0 {
+		return nil
+	}
+	k.joinAhead() // a later change may subscribe to the topic that was just left
+	return k.changes[0]
+}
+
+func (c *change) acknowledgement() []byte {
+	return message("subscriptionResponse", object{"method": c.method, "subscription": c.subscription})
+}
+
+func (k *socket) refuseChange(c *change, why error) {
+	k.complain("Invalid subscription: "+withoutBraces.Replace(k.failureOf(why).Response)+": ", c.subscription)
+}
+
+// overtakeChanges must be called before an action is admitted.
+func (k *socket) overtakeChanges() {
+	if !k.changedSinceAction {
+		return
+	}
+	k.changedSinceAction = false
+	k.feed.mu.Lock()
+	defer k.feed.mu.Unlock()
+	for _, c := range k.changes {
+		c.overtaken = true
+	}
+	k.joinAhead()
+}
+
+// joinAhead joins the topics of events whose subscriptions an action has overtaken. A state needs none of this,
+// since its first message is the present one. The caller holds the feed's lock.
+func (k *socket) joinAhead() {
+	for _, c := range k.changes {
+		if !c.overtaken {
+			return // nor are those after it
+		}
+		_, joined := k.topics[c.topic]
+		if joined || c.noRoom != nil || !c.subscribes() || channels[c.topic.kind].events == nil {
+			continue
+		}
+		// To join later would be to miss events in silence, so a subscription that has no room now is refused.
+		c.noRoom = k.feed.join(k, c.topic)
+		if c.noRoom == nil {
+			k.held[c.topic] = nil
+		}
+	}
+}
+
+// queueOrHold gives the socket a message of a topic. The caller holds the feed's lock.
+func (k *socket) queueOrHold(t topic, l letter) {
+	held, joinedAhead := k.held[t]
+	switch {
+	case !joinedAhead:
+		k.queue(l)
+	case k.waiting.charge(l.weight()):
+		k.held[t] = append(held, l)
+	default:
+		k.end(errTooMuchHeld)
+	}
+}
+
+// takeHeld ends the holding of a topic's events, and returns them. The caller holds the feed's lock.
+func (k *socket) takeHeld(t topic) []letter {
+	held := k.held[t]
+	delete(k.held, t)
+	k.waiting.release(held)
+	return held
+}
