@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -150,14 +149,16 @@ func (l *fillList) check(conn *Conn, claimed []*halyardv1.FillsPage) (pages []*F
 			fills.Fills = append(fills.Fills, fill)
 			at = Cursor{fill.Height, fill.Sequence + 1}
 		}
-		pages = append(pages, fills)
+		if len(fills.Fills) > 0 { // or else a liar could fill our memory with empty pages
+			pages = append(pages, fills)
+		}
 	}
 	return pages, at, nil
 }
 
-// joinPages makes one Fills of each height's pages, and drops empty ones.
+// joinPages makes one Fills of each height's pages.
 func joinPages(pages []*Fills) (blocks []*Fills) {
-	for _, page := range slices.DeleteFunc(pages, func(f *Fills) bool { return len(f.Fills) == 0 }) {
+	for _, page := range pages {
 		if n := len(blocks); n > 0 && blocks[n-1].Height == page.Height {
 			blocks[n-1].Fills = append(blocks[n-1].Fills, page.Fills...)
 		} else {

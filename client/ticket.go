@@ -16,7 +16,7 @@ import (
 )
 
 // ErrNoOutcome ends a ticket whose fate cannot be proved: a cancel that no
-// block took in time or whose ID another action took, or an action whose first
+// block took in time or whose ID another action took, a deposit that no block took, or an action whose first
 // outcome may be in a block that the Client has not seen the outcomes of. The action may have taken effect.
 // Once Wait gives it, an order can no longer fill, and its fills are still to be had. First may give it while the order rests.
 var ErrNoOutcome = errors.New("no_outcome")
@@ -376,6 +376,7 @@ func (k *tracker) record(o Outcome) {
 	}
 	if o.Status == block.Cancelled {
 		for _, t := range slices.Clone(k.cancels[o.ID]) {
+			k.fresh = max(k.fresh, t.newestID()+1) // a cancel that succeeds has no outcome under its own ID
 			k.finish(t, Result{Outcome: o}, nil)
 		}
 	}
@@ -410,6 +411,10 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 		k.conclude(t, o.Height, lost)
 		return
 	}
+	cameTooLate := t.Action.Kind == envelope.Cancel && o.Reason == refusal.OrderClosed
+	if cameTooLate && t.doubtful && len(t.copies) > 0 { // another of its copies may be what closed the order
+		k.finish(t, Result{}, t.unseen())
+	}
 	t.taken = true
 	t.filled = o.Filled
 	t.answer(nil)
@@ -418,7 +423,6 @@ func (k *tracker) recordUnderID(t *Ticket, o Outcome) {
 		k.finish(t, Result{Outcome: o}, nil)
 	}
 	// An order that may have ended unseen has ended, if a cancel of it comes too late.
-	cameTooLate := t.Action.Kind == envelope.Cancel && o.Reason == refusal.OrderClosed
 	if order := k.open[t.Action.Target]; cameTooLate && order != nil && order.doubtful && order.places() {
 		k.finish(order, Result{}, order.unseen())
 	}
@@ -457,6 +461,12 @@ func (k *tracker) isTooOld(t *Ticket, b *Block) bool {
 	return b.Header.Time > t.newestID().Time()+k.rules.NonceBehind
 }
 
+// mayHaveActedInSilence reports whether t is a cancel of many orders that has been signed again under a later ID.
+// The older copy still cancels when it is too old to have an outcome.
+func (t *Ticket) mayHaveActedInSilence() bool {
+	return t.cancels() && t.Action.Kind != envelope.Cancel && t.newestID() > t.ID
+}
+
 // unseen is the error of a doubtful ticket.
 func (t *Ticket) unseen() error {
 	return fmt.Errorf("%w: action %d may have had an outcome in a block whose outcomes the client could not see", ErrNoOutcome, t.ID)
@@ -468,6 +478,11 @@ func (k *tracker) conclude(t *Ticket, height unit.Height, outcome block.Outcome)
 		k.finish(t, Result{}, t.unseen())
 	case t.Action.Kind.IsCancel() && outcome.Reason == refusal.NonceTooOld: // a cancel is never too old to act
 		k.finish(t, Result{}, fmt.Errorf("%w: no block took cancel %d in time; send another", ErrNoOutcome, t.ID))
+	case t.mayHaveActedInSilence():
+		k.finish(t, Result{}, fmt.Errorf("%w: an old copy of cancel %d may have acted without an outcome", ErrNoOutcome, t.ID))
+	case t.Action.Kind == envelope.Deposit: // its attestations never expire, and whoever has seen them can send them
+		k.finish(t, Result{}, fmt.Errorf("%w: no block took action %d, but anyone who saw it can have deposit %d credited; send it again under that number, and no other",
+			ErrNoOutcome, t.ID, t.Action.Account.Number))
 	default:
 		inferred := Outcome{Cursor{Height: height}, t.account, outcome}
 		k.finish(t, Result{Outcome: inferred, Inferred: true, MayHaveFilledMore: t.taken}, nil)

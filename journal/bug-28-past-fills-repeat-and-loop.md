@@ -22,3 +22,8 @@ A long list of busy blocks is now read from several validators in turn. Not meas
 ## Tests
 
 `client/past_fills_range_test.go`, `cmd/halyard/repeated_fills_test.go` and `client/typescript/test/past-fills-loop.test.ts`.
+
+## Attempts to break the fix
+
+Both clients' checks were read against false heights, cursors and pages, and no repeat or endless list was found.
+But the Go client kept a liar's empty pages, 300,000 from each answer, until the list was whole. It now keeps none (`TestAListOfFillsKeepsNoEmptyPages`).

@@ -23,3 +23,8 @@ An order that ended in a lost block keeps its ticket until its expiry, unless it
 ## Tests
 
 `client/lost_resting_test.go`, `client/pruned_test.go` and `client/typescript/test/lost-resting.test.ts`.
+
+## Attempts to break the fix
+
+Each way in which a ticket ends was read against lost blocks, and none ends an order that can still fill. The seeded liar, which has blocks marked as lost, found no such order among replacements either.
+It did find a cancel that was called refused after a lost block, which is [bug 104](bug-104-cancel-refused-by-its-own-copy.md).

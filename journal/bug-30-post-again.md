@@ -22,3 +22,8 @@ An envelope that is posted within 5 s of connecting, or after one with a higher 
 ## Tests
 
 `client/post_again_test.go`.
+
+## Attempts to break the fix
+
+A cancel that succeeds has no outcome under its own ID. So its second ticket was not doubtful, and ended as `refused` once it had been signed again.
+Its ID now counts as used, and that ticket ends with `no_outcome` (`TestACancelThatIsPostedAgainIsNotRefusedOnceDone`).

@@ -22,3 +22,8 @@ One more pass over each answer; not measured. A TypeScript caller that brings it
 ## Tests
 
 `client/answer_size_test.go` and `client/typescript/test/answer-size.test.ts`.
+
+## Attempts to break the fix
+
+Both counts were read against unknown fields, groups, wrong wire types, compressed bodies and long errors, and no single answer got past them.
+Many answers together did: see the empty pages under [bug 28](bug-28-past-fills-repeat-and-loop.md).

@@ -22,3 +22,8 @@ A reset in the gap is missed, so the tickets of the orders that it ended stay op
 ## Tests
 
 `cmd/halyard/pruned_session_slow_test.go`, `client/pruned_test.go`, and "a session goes on past pruned blocks" in `client/typescript/test/devnet.test.ts`.
+
+## Attempts to break the fix
+
+By reading, a liar's `keptFrom` cannot carry a session beyond the blocks that were already proved, and a gap makes tickets doubtful and never refused.
+The seeded liar sends false `not_kept`, also as a client's only endpoint. The one wrong answer that came of it is [bug 104](bug-104-cancel-refused-by-its-own-copy.md).

@@ -32,6 +32,26 @@ export const outcomeSource = (filter: Filter): Source<Outcomes> => ({
   lost,
 });
 
+/**
+ * Passes on the blocks that were committed after some time. A block's own time does not show that, since one that a halt
+ * held up is old when it commits. The next block's time does, so an old block waits for the next.
+ */
+class News<B extends Block> {
+  #waiting: B[] = [];
+
+  constructor(private since = 0) {}
+
+  /** Returns the blocks that are now known to be new. */
+  add(block: B): B[] {
+    if (block.time < this.since) {
+      this.#waiting = [block];
+      return [];
+    }
+    this.since = 0;
+    return [...this.#waiting.splice(0), block];
+  }
+}
+
 export interface SenderOptions {
   rules: Rules;
   lifetimeMs: number;
@@ -54,6 +74,9 @@ export class Sender {
   #session?: Session;
   /** The last height whose fills were heard. A new session may start before it. */
   #fillsHeard = 0;
+  /** A session that starts from an old block goes through the past, which listeners must not take for news. */
+  #newFills = new News<Fills>();
+  #newOutcomes = new News<Outcomes>();
 
   constructor(
     private readonly pool: Pool,
@@ -207,6 +230,7 @@ export class Sender {
    */
   async #findStart(): Promise<Block> {
     const cancelWaits = (this.#cancelWaits = new Verdict());
+    const recently = this.pool.now() - 2 * 1000 * this.pool.options.patienceMs;
     const last = this.pool.lastBlock();
     const patience = this.pool.scope(undefined, this.pool.options.patienceMs);
     try {
@@ -214,7 +238,10 @@ export class Sender {
     } catch {
       await Promise.race([last.catch(() => {}), cancelWaits.promise]);
       const claimed = cancelWaits.given ? await this.pool.newestClaimed() : undefined;
-      return claimed ?? last;
+      if (!claimed) return last;
+      this.#newFills = new News(recently);
+      this.#newOutcomes = new News(recently);
+      return claimed;
     } finally {
       patience.end();
     }
@@ -234,7 +261,8 @@ export class Sender {
   #hearFills(block: Fills): void {
     if (block.height <= this.#fillsHeard) return;
     this.#fillsHeard = block.height;
-    for (const listener of this.#fillListeners) queueMicrotask(() => listener(block));
+    for (const news of this.#newFills.add(block))
+      for (const listener of this.#fillListeners) queueMicrotask(() => listener(news));
   }
 
   async #settle(from: number): Promise<void> {
@@ -250,7 +278,8 @@ export class Sender {
         if (block.header) this.#outbox.noteBlock(block.header.time, this.pool.now());
         this.#dispatch();
         // A listener that throws must not end the tickets.
-        for (const listener of this.#outcomeListeners) queueMicrotask(() => listener(block));
+        for (const news of this.#newOutcomes.add(block))
+          for (const listener of this.#outcomeListeners) queueMicrotask(() => listener(news));
         const listeners = this.#outcomeListeners.size + this.#fillListeners.size;
         this.#idleBlocks = this.#tickets.idle && listeners === 0 ? this.#idleBlocks + 1 : 0;
         if (this.#idleBlocks >= IDLE_BLOCKS) return (this.#tracking = undefined);

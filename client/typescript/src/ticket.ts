@@ -232,13 +232,15 @@ export class Tracker {
   #record(result: Result): void {
     const entry = this.#open.get(result.id);
     if (entry && isOf(entry, result)) {
+      const cameTooLate = entry.action.kind === "cancel" && result.reason === "order_closed";
+      // Another of its copies may be what closed the order.
+      if (cameTooLate && entry.doubtful && entry.copies.length > 0) this.#fail(entry, unseen(entry));
       entry.taken = true;
       entry.filled = result.filled;
       entry.receipt.give();
       entry.first.give(result);
       if (!isOpen(result)) this.#finish(entry, result);
       // An order that may have ended unseen has ended, if a cancel of it comes too late.
-      const cameTooLate = entry.action.kind === "cancel" && result.reason === "order_closed";
       const order = cameTooLate ? this.#open.get(entry.target!) : undefined;
       if (order?.doubtful && places(order)) this.#fail(order, unseen(order));
     } else if (entry) {
@@ -289,6 +291,13 @@ export class Tracker {
       this.#fail(entry, unseen(entry));
     } else if (isCancel(action) && ending.reason === "nonce_too_old") {
       this.#fail(entry, new HalyardError("no_outcome", `no block took cancel ${id} in time; send another`));
+    } else if (cancels(entry) && action.kind !== "cancel" && entry.copies.some((copy) => copy.id > id)) {
+      // A cancel of many orders still acts when it is too old to have an outcome.
+      this.#fail(entry, new HalyardError("no_outcome", `an old copy of cancel ${id} may have acted without an outcome`));
+    } else if (action.kind === "deposit") {
+      // Its attestations never expire, and whoever has seen them can send them.
+      const doubt = `no block took action ${id}, but anyone who saw it can have deposit ${action.number} credited`;
+      this.#fail(entry, new HalyardError("no_outcome", `${doubt}; send it again under that number, and no other`));
     } else {
       const clientId = action.kind === "place" ? (action.clientId?.toLowerCase() ?? "") : "";
       const { account } = envelope;

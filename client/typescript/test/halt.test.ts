@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Code, ConnectError, type Interceptor } from "@connectrpc/connect";
-import { api, Client, Key, Refusal } from "../src/index.js";
+import { api, type Block, Client, Key, Refusal } from "../src/index.js";
 import { type Devnet, startDevnet, through } from "./devnet.js";
 
 const key = Key.generate();
@@ -31,4 +32,29 @@ test("a new client can cancel through an observer in a halt, and sends nothing e
   );
   const [ticket] = await client.send({ kind: "cancel_all" });
   assert.equal((await ticket.first).status, "done");
+});
+
+test("a client that starts from an old block in order to cancel does not give its listeners the past", async (t) => {
+  const patienceMs = 500;
+  const reader = new Client({ ...net, patienceMs: 10_000 });
+  t.after(() => reader.close());
+  const old = await reader.head();
+  let later = 0; // how many blocks are too old to pass for new
+  for await (const block of reader.blocks({ from: old.height + 1 })) if (++later >= 3 && block.header) break;
+  await sleep(3 * patienceMs);
+
+  const claimsAnOldBlock: Interceptor = (next) => async (request) => {
+    const response = await haltedObserver(next)(request);
+    if (request.method.name === "GetStatus") (response.message as api.GetStatusResponse).height = BigInt(old.height);
+    return response;
+  };
+  const endpoints = [net.endpoints[0]!];
+  const client = new Client({ ...net, endpoints, key, transport: through(claimsAnOldBlock, ...endpoints), patienceMs });
+  t.after(() => client.close());
+  const firstOutcomes = new Promise<Block>((resolve) => client.onOutcomes(resolve));
+  const firstFills = new Promise<Block>((resolve) => client.onFills(resolve));
+  // With so little patience, a busy machine may fail to give even the old block.
+  while (!(await client.send({ kind: "cancel_all" }).catch(() => undefined)));
+  for (const { height } of [await firstOutcomes, await firstFills])
+    assert.ok(height > old.height + 1, `block ${height}, which came just after block ${old.height}, was heard as new`);
 });

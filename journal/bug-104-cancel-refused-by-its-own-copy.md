@@ -1,0 +1,24 @@
+# Bug 104: A cancel that had ended its order was called refused
+
+**Status: fixed.**
+
+## How it showed
+
+The seeded liar, as a client's only endpoint, had a block's outcomes marked as lost. The client signed its cancel again, and reported that copy's `order_closed` as the cancel's refusal.
+By reading, a cancel of many orders could likewise be called refused by a reset, after an old copy had acted with no outcome.
+
+## Cause
+
+The outcome of any one copy was taken for that of all.
+
+## Fix
+
+Both cases end with `no_outcome`, in both clients.
+
+## Cost
+
+None beyond those two answers.
+
+## Tests
+
+`client/unproved_refusal_test.go`, `client/typescript/test/unproved-refusal.test.ts`, and both tests of `cmd/halyard/liar_cancels_slow_test.go`.
