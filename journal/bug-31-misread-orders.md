@@ -22,3 +22,7 @@ A script that passed an empty flag to mean the default now fails.
 ## Tests
 
 `cmd/halyard/misread_order_test.go`.
+
+## Attempts to break the fix
+
+Every flag and argument of the commands that sign was read for a value that is taken for absent. `--lifetime 0s` placed an order for the default of a day, and is now refused (`TestALifetimeOfZeroIsNotADay`).

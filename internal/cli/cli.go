@@ -27,8 +27,11 @@ func Main() {
 	os.Exit(Run(ctx, os.Args[1:], os.Stdout, os.Stderr))
 }
 
-// statusUnknown is the exit status of a command whose action may have taken effect, so that a script need not take it for a failure.
-const statusUnknown = 3
+// These exit statuses keep a script from repeating an action. Status 1 says that nothing has been done.
+const (
+	statusUnknown    = 3 // the action may have taken effect
+	statusDoneInPart = 4 // some of the command's work was done, and the message says which
+)
 
 // Run runs one command and returns its exit status.
 func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
@@ -40,6 +43,9 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintln(stderr, "error:", err)
 		if errors.Is(err, client.ErrUnknownOutcome) {
 			return statusUnknown
+		}
+		if errors.Is(err, trader.ErrDoneInPart) {
+			return statusDoneInPart
 		}
 		return 1
 	}

@@ -131,7 +131,7 @@ takes whatever may leave when the block comes, so that a late payment cannot spo
 			return err
 		}
 		if err := s.saveReceipt(ctx, result.Account, result.ID, path); err != nil {
-			return fmt.Errorf("%w\nThe money WAS withdrawn. Get the receipt with `halyard receipt get %d %v`", err, result.ID, result.Account)
+			return doneInPart(fmt.Errorf("%w\nThe money WAS withdrawn. Get the receipt with `halyard receipt get %d %v`", err, result.ID, result.Account))
 		}
 		return nil
 	})

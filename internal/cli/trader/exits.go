@@ -99,7 +99,7 @@ func (f *orderFlags) guardPosition(ctx context.Context, s *session, args []strin
 	if len(views) == 0 {
 		return err
 	}
-	return errors.Join(err, s.report(map[string]any{"exits": views}, "%s", strings.TrimPrefix(text, "\n")))
+	return doneInPart(errors.Join(err, s.report(map[string]any{"exits": views}, "%s", strings.TrimPrefix(text, "\n"))))
 }
 
 // awaitExits waits for the first outcome of each exit. It describes those that the book took,

@@ -124,7 +124,7 @@ func (f *orderFlags) place(ctx context.Context, s *session, actions ...envelope.
 	if endedBadly && result.Filled == 0 && !result.MayHaveFilledMore {
 		return errors.Join(s.failure(&ticket.Action, result, fmt.Sprint("order ", ticket.ID)), exitsErr)
 	}
-	return errors.Join(s.reportOrder(&ticket.Action.Order, result, fills, exits, aboutExits), exitsErr)
+	return doneInPart(errors.Join(s.reportOrder(&ticket.Action.Order, result, fills, exits, aboutExits), exitsErr))
 }
 
 func (s *session) atMostOne(flags ...string) error {
@@ -180,7 +180,7 @@ func (f *orderFlags) order(ctx context.Context, s *session, side, size, market s
 	} else {
 		o.Price, err = f.slippageBound(ctx, s, &o)
 	}
-	if err == nil && f.lifetime != 0 {
+	if err == nil && s.cmd.Flags().Changed("lifetime") {
 		o.Expiry, err = s.client.Expiry(ctx, f.lifetime)
 	}
 	return o, err
@@ -399,6 +399,11 @@ func (s *session) cancelMany(ctx context.Context, action envelope.Action) error 
 	if err != nil {
 		return err
 	}
+	return doneInPart(s.reportCancelled(ctx, result))
+}
+
+// reportCancelled lists the orders that were cancelled in the block of a cancel of many.
+func (s *session) reportCancelled(ctx context.Context, result client.Result) error {
 	cancelled := []outcomeView{}
 	for b, err := range s.client.Outcomes(ctx, client.Subscription{From: client.Cursor{Height: result.Height}, Accounts: []unit.Address{result.Account}, Complete: true}) {
 		if err != nil {
@@ -444,10 +449,11 @@ func (s *session) cancelEach(ctx context.Context, ids []string) error {
 			lines = append(lines, fmt.Sprintf("Order %d is cancelled%s (height %d).", result.ID, when(result.Filled > 0, ", after it had partly filled"), result.Height))
 		}
 	}
-	if len(views) > 0 {
-		failures = append(failures, s.report(map[string]any{"outcomes": views}, "%s", strings.Join(lines, "\n")))
+	if len(views) == 0 {
+		return errors.Join(failures...)
 	}
-	return errors.Join(failures...)
+	failures = append(failures, s.report(map[string]any{"outcomes": views}, "%s", strings.Join(lines, "\n")))
+	return doneInPart(errors.Join(failures...))
 }
 
 func deadManCommand() *cobra.Command {

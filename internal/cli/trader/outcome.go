@@ -3,6 +3,7 @@ package trader
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/halyard-exchange/halyard/client"
@@ -59,8 +60,27 @@ func (s *session) failure(a *envelope.Action, r client.Result, what string) erro
 	if r.Status == block.Expired {
 		code = refusal.Expired
 	}
-	return refusal.Errorf(code, "%s was %v at height %d: %s", what, r.Status, r.Height, s.explain(a, code))
+	err := refusal.Errorf(code, "%s was %v at height %d: %s", what, r.Status, r.Height, s.explain(a, code))
+	if old := a.Order.Replaces; a.Kind == envelope.Place && old != 0 && code != refusal.OrderClosed {
+		return doneInPart(fmt.Errorf("%w\nIt may have cancelled order %d all the same, or may yet: see `halyard orders`", err, old))
+	}
+	return err
 }
+
+// ErrDoneInPart is wrapped by the failure of a command that has changed something, or may have. To repeat it could do that twice.
+var ErrDoneInPart = errors.New("done in part")
+
+// doneInPart marks an error, if there is one, and leaves its words as they are.
+func doneInPart(err error) error {
+	if err == nil {
+		return nil
+	}
+	return partError{err}
+}
+
+type partError struct{ error }
+
+func (e partError) Unwrap() []error { return []error{e.error, ErrDoneInPart} }
 
 // await gives the next outcome of a ticket, and makes plain that giving up is not a no.
 func await(ctx context.Context, t *client.Ticket, next func(context.Context) (client.Result, error)) (client.Result, error) {
@@ -113,6 +133,9 @@ func (s *session) awaitPayment(ctx context.Context, t *client.Ticket) (client.Re
 	fmt.Fprintf(s.cmd.ErrOrStderr(), "A validator said %v\nThat is only its word, and action %d may yet take effect. Waiting about %v for proof.\n",
 		word, t.ID, window)
 	result, err := t.First(ctx)
+	if errors.Is(err, client.ErrNoOutcome) {
+		return result, &client.UnknownError{Ticket: t, Cause: fmt.Errorf("%w; a validator said %v", err, word)}
+	}
 	if err != nil {
 		return result, &client.UnknownError{Ticket: t, Cause: word}
 	}
@@ -161,5 +184,5 @@ func (s *session) announce(ctx context.Context, action envelope.Action, format s
 	if err != nil {
 		return err
 	}
-	return s.report(viewOutcome(result), "%s (height %d).", fmt.Sprintf(format, args...), result.Height)
+	return doneInPart(s.report(viewOutcome(result), "%s (height %d).", fmt.Sprintf(format, args...), result.Height))
 }

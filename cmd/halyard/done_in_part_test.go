@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// A script takes status 1 to mean that nothing was done, and runs the command again.
+func TestACommandThatHasChangedSomethingDoesNotExitWithOne(t *testing.T) {
+	u, _ := newTraders(t)
+	u.awaitFreshPrices()
+	rest := func(dollars int) string {
+		return u.says(fmt.Sprintf("order buy 0.01 BTC --price %d --json", dollars), `"id": "(\d+)"`)
+	}
+	u.run("order sell 0.01 BTC --price 65100 --key bob")
+	replaced, cancelled := rest(64_000), rest(64_001)
+	for _, c := range []struct {
+		line, says string
+		status     int
+	}{
+		{"withdraw 20 bank --out " + filepath.Join(u.home, "no", "such", "folder"), "WAS withdrawn", 4},
+		{"order buy 0.01 BTC --price 65100 --post-only --replace " + replaced, "may have cancelled order " + replaced, 4},
+		{"cancel " + cancelled + " " + replaced, "is cancelled", 4},
+		{"order buy 0.01 BTC --price 65100 --post-only", "would_cross", 1},
+	} {
+		cmd := u.command(c.line)
+		out, _ := cmd.CombinedOutput()
+		if status := cmd.ProcessState.ExitCode(); status != c.status || !strings.Contains(string(out), c.says) {
+			t.Errorf("halyard %s exited with %d, want %d and the words %q: %s", c.line, status, c.status, c.says, out)
+		}
+	}
+}

@@ -1,0 +1,25 @@
+# Bug 97: The command exited with status 1 after its action had taken effect
+
+**Status: fixed.**
+
+## How it showed
+
+The seeded liar let a withdrawal through and falsified its receipt. The message said that the money was withdrawn, but a script sees only status 1, and withdraws again.
+A replacement that was dropped had cancelled the old order, and the command did not say so.
+
+## Cause
+
+Every error but an unknown outcome had the one status.
+
+## Fix
+
+A command that fails after it has changed something exits with status 4: a withdrawal without its receipt, an order with an exit that failed, some of several cancels, a cancel whose orders could not be listed.
+So does a dropped replacement, which says that the old order may have been cancelled.
+
+## Cost
+
+A script must know one more status.
+
+## Tests
+
+`TestACommandThatHasChangedSomethingDoesNotExitWithOne`, and both tests of `cmd/halyard/liar_cancels_slow_test.go`.
